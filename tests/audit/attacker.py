@@ -1,7 +1,7 @@
 """attacker.py ATTACK WEIR SEED ADDRESS...: one tenant does its worst, until this program's input is closed.
 
 It has only the credential in WEIR_CREDENTIAL. Whenever a connection fails it comes back through any broker. Twice a
-second it prints a tally of what it has done and been told, so that the audit knows when the attack has taken hold."""
+second it prints a counts of what it has done and been told, so that the audit knows when the attack has taken hold."""
 
 import collections
 import itertools
@@ -19,7 +19,7 @@ from stomp_client import frame as stomp_frame
 
 ATTACK, WEIR, SEED, *BROKERS = sys.argv[1:]
 CA, CREDENTIAL = os.environ["WEIR_CA"], os.environ["WEIR_CREDENTIAL"]
-dice, tally = random.Random(SEED), collections.Counter()
+rng, counts = random.Random(SEED), collections.Counter()
 
 
 def keep_doing(act, *arguments):
@@ -28,14 +28,14 @@ def keep_doing(act, *arguments):
             try:
                 act(*arguments)
             except OSError:
-                tally["connections lost"] += 1
+                counts["connections lost"] += 1
             time.sleep(0.1)
 
     threading.Thread(target=run, daemon=True).start()
 
 
 def connect(address=None):
-    return wire.Connection(address or dice.choice(BROKERS), CA, CREDENTIAL, timeout=10)
+    return wire.Connection(address or rng.choice(BROKERS), CA, CREDENTIAL, timeout=10)
 
 
 def port_after(address, steps):
@@ -64,8 +64,8 @@ def session(name, broker, changes, lines_to_read=None):
             continue
         message = json.loads(line)
         if message["type"] in ("ack", "error"):
-            tally[message.get("code", "changes made")] += 1
-            tally["changes answered"] += 1
+            counts[message.get("code", "changes made")] += 1
+            counts["changes answered"] += 1
             window.release()
             if lines_to_read and not (lines_to_read := lines_to_read - 1):
                 process.wait()
@@ -75,7 +75,7 @@ def session(name, broker, changes, lines_to_read=None):
 def hoard_filters():
     """Short filters that compile large, all at one broker, and then changed for ever."""
     alternatives = " AND ".join(f"(a{n} = 1 OR b{n} = 1)" for n in range(5))
-    selector = lambda: f"{alternatives} AND x IN ({','.join(str(dice.randrange(10**6)) for _ in range(1000))})"
+    selector = lambda: f"{alternatives} AND x IN ({','.join(str(rng.randrange(10**6)) for _ in range(1000))})"
     changes = lambda: (("subscribe", number, selector()) if number < 300 else ("modify", number % 300, selector())
                        for number in itertools.count() if not time.sleep(0.02))
     for number in range(4):
@@ -84,7 +84,7 @@ def hoard_filters():
 
 def dear_filters():
     """Patterns that every honest event must be searched for, at three brokers, and changed for ever."""
-    selector = lambda: " OR ".join(f"hue LIKE '%{dice.choice('regbl')}_{dice.randrange(10**4)}%'" for _ in range(100))
+    selector = lambda: " OR ".join(f"hue LIKE '%{rng.choice('regbl')}_{rng.randrange(10**4)}%'" for _ in range(100))
     changes = lambda: (("subscribe" if number < 40 else "modify", number % 40, selector())
                        for number in itertools.count() if not time.sleep(0.01))
     for number, broker in enumerate(BROKERS[:3]):
@@ -98,11 +98,11 @@ def never_read():
         keep_doing(lambda name, broker: session(name, broker, changes(), lines_to_read=1000), f"deaf{number}", BROKERS[number % 2])
 
     def over_stomp():
-        with wire.dial("%s:%d" % port_after(dice.choice(BROKERS[:3]), 1), CA, timeout=10) as stomp:
+        with wire.dial("%s:%d" % port_after(rng.choice(BROKERS[:3]), 1), CA, timeout=10) as stomp:
             stomp.sendall(stomp_frame("CONNECT", {"accept-version": "1.2", "host": "weir", "passcode": CREDENTIAL}))
             for number in range(500):
                 stomp.sendall(stomp_frame("SUBSCRIBE", {"id": number, "destination": "/topic/>", "selector": "serial >= 0"}))
-            tally["STOMP connections"] += 1
+            counts["STOMP connections"] += 1
             while True:
                 time.sleep(1)
                 stomp.sendall(b"\n")
@@ -117,11 +117,11 @@ def flood_names():
         with connect() as connection:
             for first in itertools.count(1, 200):
                 for channel in range(first, first + 200):
-                    role, erase = dice.choice([(wire.SUBSCRIBER, False), (wire.SUBSCRIBER, True), (wire.PUBLISHER, False)])
-                    connection.send(wire.opening(channel, role, f"n{dice.randrange(10**12)}", 1, erase))
+                    role, erase = rng.choice([(wire.SUBSCRIBER, False), (wire.SUBSCRIBER, True), (wire.PUBLISHER, False)])
+                    connection.send(wire.opening(channel, role, f"n{rng.randrange(10**12)}", 1, erase))
                 for _ in range(200):
                     connection.next(wire.OPENED, wire.REDIRECT, wire.ENDED)
-                    tally["names answered"] += 1
+                    counts["names answered"] += 1
 
     for _ in range(12):
         keep_doing(flood)
@@ -133,17 +133,17 @@ def flood_handshakes():
 
     def flood():
         for _ in range(50):
-            address = port_after(dice.choice(BROKERS[:3]), dice.randrange(4))
+            address = port_after(rng.choice(BROKERS[:3]), rng.randrange(4))
             plain = socket.create_connection(address, timeout=10, source_address=("127.66.0.1", 0))
-            tally["calls"] += 1
-            if (kind := dice.randrange(3)) == 0:
+            counts["calls"] += 1
+            if (kind := rng.randrange(3)) == 0:
                 idle.append(plain)
             elif kind == 1:
                 with plain:
-                    plain.sendall(dice.randbytes(2000))
+                    plain.sendall(rng.randbytes(2000))
             else:
                 with wire.context_for(CA).wrap_socket(plain, server_hostname=address[0]) as secured:
-                    secured.sendall(wire.frame(wire.HELLO, b"weir", 1, CREDENTIAL[:-8].encode() + dice.randbytes(4).hex().encode()))
+                    secured.sendall(wire.frame(wire.HELLO, b"weir", 1, CREDENTIAL[:-8].encode() + rng.randbytes(4).hex().encode()))
 
     for _ in range(6):
         keep_doing(flood)
@@ -159,17 +159,17 @@ def trespass():
     def take_names():
         with connect() as connection:
             for channel in range(1, 20):
-                role, stem = dice.choice([(wire.SUBSCRIBER, "desk"), (wire.PUBLISHER, "feed")])
-                name = dice.choice(["", "acme/", "zenith/", "../acme/", "/zenith/"]) + f"{stem}{dice.randrange(4)}"
-                connection.send(wire.opening(channel, role, name, dice.randint(1, 2**60), role and dice.random() < 0.5))
+                role, stem = rng.choice([(wire.SUBSCRIBER, "desk"), (wire.PUBLISHER, "feed")])
+                name = rng.choice(["", "acme/", "zenith/", "../acme/", "/zenith/"]) + f"{stem}{rng.randrange(4)}"
+                connection.send(wire.opening(channel, role, name, rng.randint(1, 2**60), role and rng.random() < 0.5))
                 connection.next(wire.OPENED, wire.REDIRECT, wire.ENDED)
-                tally["names answered"] += 1
+                counts["names answered"] += 1
 
     def give_orders():
         with connect() as connection:
-            connection.send(wire.frame(wire.ASK, 1, json.dumps(dice.choice(orders)).encode()))
+            connection.send(wire.frame(wire.ASK, 1, json.dumps(rng.choice(orders)).encode()))
             kind, body = connection.next(wire.REPLY, wire.ENDED)
-            tally["trespasses refused" if kind == wire.ENDED or b'{"error"' in body[:16] else "trespasses allowed"] += 1
+            counts["trespasses refused" if kind == wire.ENDED or b'{"error"' in body[:16] else "trespasses allowed"] += 1
 
     keep_doing(take_names)
     keep_doing(give_orders)
@@ -177,7 +177,7 @@ def trespass():
 
 def report():
     while True:
-        print(json.dumps(dict(tally)), flush=True)
+        print(json.dumps(dict(counts)), flush=True)
         time.sleep(0.5)
 
 

@@ -52,7 +52,7 @@ def merged(pairs):
     return worlds
 
 
-class Judge:
+class Checker:
     def __init__(self, history):
         self.history, self.events, self.ids, self.serials = history, {}, {}, {}
         self.broken, self.seen = collections.defaultdict(list), collections.Counter()

@@ -130,9 +130,9 @@ class HalfJudge:
         for at, note in self.history.notes["attack"]:
             self.require(set(note["shed"]) <= {note["tenant"]}, "only the heaviest tenant is shed", at, note)
             self.require(note["peak_bytes"] <= MEMORY_SLACK * note["memory_limit"], "memory", at, note)
-            self.require(not note["tally"].get("trespasses allowed"), "rights", at, note)
+            self.require(not note["counts"].get("trespasses allowed"), "rights", at, note)
             self.seen["attacks that took hold"] += 1
-            self.seen["trespasses refused"] += note["tally"].get("trespasses refused", 0)
+            self.seen["trespasses refused"] += note["counts"].get("trespasses refused", 0)
             self.seen["times that the hostile tenant was shed"] += note["tenant"] in note["shed"]
 
     def check_status(self):
@@ -279,7 +279,7 @@ def outgrow_the_memory_limit(history):
 
 
 def allow_a_trespass(history):
-    return alter(first(history, "attack"), tally={"trespasses allowed": 1})
+    return alter(first(history, "attack"), counts={"trespasses allowed": 1})
 
 
 FORGERIES = {call_a_failure_healthy: "status while unsafe", blame_something_else: "status names the cause",

@@ -34,7 +34,7 @@ class Client:
     """One process."""
 
     def __init__(self, cluster, name, via, seed, arguments, only=False):
-        self.cluster, self.record, self.name, self.dice = cluster, cluster.record, name, random.Random(seed)
+        self.cluster, self.record, self.name, self.rng = cluster, cluster.record, name, random.Random(seed)
         self.actor = f"{name.tenant}/{name.name}#{next(processes)}"
         self.sent = self.answered = self.events = self.extra = self.refused_for_room = 0
         self.broker = self.fatal = self.last_request = None
@@ -69,7 +69,7 @@ class Client:
         try:
             while self.process.poll() is None:
                 extra, self.extra = self.extra, 0
-                requests = [self.request() for _ in range(self.busy * self.dice.choice(self.BURSTS) + extra)]
+                requests = [self.request() for _ in range(self.busy * self.rng.choice(self.BURSTS) + extra)]
                 if last := self.last_request:
                     self.busy = False
                     requests.append(last)
@@ -108,9 +108,9 @@ class Publisher(Client):
         super().__init__(cluster, name, via, seed, ["pub", "--name", name.name, "--advertise", "level < 100"], only)
 
     def request(self):
-        dice = self.dice  # One in fifty is outside the advertisement, and so refused by the broker.
-        return {"serial": next(serials), "hue": dice.choice(filters.HUES), "level": dice.randrange(102),
-                "venue": dice.choice(["north"] * 3 + ["south"]), "$payload": dice.randbytes(100).hex()}
+        rng = self.rng  # One in fifty is outside the advertisement, and so refused by the broker.
+        return {"serial": next(serials), "hue": rng.choice(filters.HUES), "level": rng.randrange(102),
+                "venue": rng.choice(["north"] * 3 + ["south"]), "$payload": rng.randbytes(100).hex()}
 
 
 class Subscriber(Client):
@@ -125,7 +125,7 @@ class Subscriber(Client):
         if self.standing:
             selector, self.standing = self.standing, None
             return {"op": "subscribe", "id": 0, "filter": selector}
-        change = {"op": self.dice.choice(["subscribe"] * 2 + ["modify"] * 5 + ["unsubscribe"]),
-                  "id": self.dice.randint(1, 3)}
-        selector = filters.MALFORMED if self.dice.random() < 0.03 else filters.draw(self.dice)
+        change = {"op": self.rng.choice(["subscribe"] * 2 + ["modify"] * 5 + ["unsubscribe"]),
+                  "id": self.rng.randint(1, 3)}
+        selector = filters.MALFORMED if self.rng.random() < 0.03 else filters.draw(self.rng)
         return change if change["op"] == "unsubscribe" else change | {"filter": selector}

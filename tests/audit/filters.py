@@ -16,15 +16,15 @@ CLAUSES = [
 ]
 
 
-def draw(dice):
+def draw(rng):
     def term():
-        low = dice.randrange(90)
-        band = f"level >= {low} AND level < {low + dice.randrange(5, 40)}"
-        first, second = dice.sample(HUES, 2)
-        return dice.choice([f"hue = '{first}' AND {band}", f"hue IN ('{first}', '{second}') AND {band}",
+        low = rng.randrange(90)
+        band = f"level >= {low} AND level < {low + rng.randrange(5, 40)}"
+        first, second = rng.sample(HUES, 2)
+        return rng.choice([f"hue = '{first}' AND {band}", f"hue IN ('{first}', '{second}') AND {band}",
                             f"hue LIKE '{first[0]}%' AND {band}", band])
 
-    return " OR ".join(term() for _ in range(dice.choice([1, 1, 2])))
+    return " OR ".join(term() for _ in range(rng.choice([1, 1, 2])))
 
 
 def _clause(text):

@@ -9,12 +9,12 @@ from pathlib import Path
 import filters
 from clients import Name, Subscriber
 from cluster import holders
-from half_failures import Visitors, visits
+from half_failures import NewClients, tenant_numbers
 from record import wait_until
 from revocation import Revocation
 from scenarios import linger
 
-# Each attack in attacker.py, and how its tally shows that it has taken hold.
+# Each attack in attacker.py, and how its counts shows that it has taken hold.
 ATTACKS = {"hoard_filters": ("quota_exceeded", 1), "dear_filters": ("quota_exceeded", 1), "never_read": ("changes answered", 8000),
            "flood_names": ("names answered", 4000), "flood_handshakes": ("calls", 2000)}
 
@@ -22,22 +22,22 @@ ATTACKS = {"hoard_filters": ("quota_exceeded", 1), "dear_filters": ("quota_excee
 class Attack:
     """A new tenant's, aimed at `target` first."""
 
-    def __init__(self, cluster, dice, attack, target):
-        self.cluster, self.attack, self.tenant, self.tally, self.peak_bytes = cluster, attack, f"hostile{next(visits)}", {}, 0
+    def __init__(self, cluster, rng, attack, target):
+        self.cluster, self.attack, self.tenant, self.counts, self.peak_bytes = cluster, attack, f"hostile{next(tenant_numbers)}", {}, 0
         self.memory_limit = cluster.await_health()["brokers"][0]["report"]["gauges"]["memory_limit_bytes"]
         credential = cluster.order("tenant", "add", self.tenant, "--rights", "publish,subscribe")
         others = [name for name in cluster.brokers() if name != target]
-        addresses = [cluster.nodes[name]["client"] for name in [target, *dice.sample(others, len(others))]]
-        self.process = cluster.start_helper("attacker.py", attack, cluster.program, dice.random(), *addresses,
+        addresses = [cluster.nodes[name]["client"] for name in [target, *rng.sample(others, len(others))]]
+        self.process = cluster.start_helper("attacker.py", attack, cluster.program, rng.random(), *addresses,
                                             WEIR_CREDENTIAL=credential)
         self.reader = threading.Thread(target=self._read, daemon=True)
         self.reader.start()
         what, least = ATTACKS[attack]
-        wait_until(lambda: self.tally.get(what, 0) >= least or self.tenant in self.tenants_shed(), f"{attack} to take hold", 120)
+        wait_until(lambda: self.counts.get(what, 0) >= least or self.tenant in self.tenants_shed(), f"{attack} to take hold", 120)
 
     def _read(self):
         for line in self.process.stdout:
-            self.tally = json.loads(line)
+            self.counts = json.loads(line)
 
     def tenants_shed(self):
         """The tenants that brokers have refused or unloaded, apart from earlier attackers."""
@@ -57,69 +57,69 @@ class Attack:
         self.reader.join()
         self.cluster.stop_helper(self.process)
         self.measure_memory()
-        self.cluster.record.note("attack", attack=self.attack, tenant=self.tenant, tally=self.tally, shed=self.tenants_shed(),
+        self.cluster.record.note("attack", attack=self.attack, tenant=self.tenant, counts=self.counts, shed=self.tenants_shed(),
                                  peak_bytes=self.peak_bytes, memory_limit=self.memory_limit)
 
 
-def under_attack(cluster, crowd, dice, attack):
+def under_attack(cluster, workload, rng, attack):
     """The broker that is attacked has honest sessions, and dies. So the attack moves on to its successors, one of which
     is then paused. Old and new honest clients must be served throughout."""
     status = cluster.await_calm()
-    target = dice.choice(sorted({client.broker for client in crowd.live(Subscriber)}))
+    target = rng.choice(sorted({client.broker for client in workload.live(Subscriber)}))
     successors = sorted({backup for primary, backup in holders(status).values() if primary == target})
-    hostile = Attack(cluster, dice, attack, target)
-    crowd.await_progress()
+    hostile = Attack(cluster, rng, attack, target)
+    workload.await_progress()
     hostile.measure_memory()
     cluster.kill(target)
-    linger(dice, 3, 6)
-    crowd.await_progress()
-    crowd.await_stomp_deliveries()
-    visitors = Visitors(cluster, crowd, dice)
+    linger(rng, 3, 6)
+    workload.await_progress()
+    workload.await_stomp_deliveries()
+    new_clients = NewClients(cluster, workload, rng)
     cluster.await_two_copies()
     cluster.replace_disk(target)
     cluster.start(target)
-    visitors.come_back()
+    new_clients.come_back()
     cluster.await_status(lambda status: all(broker["up"] and broker["report"]["ready"] for broker in status["brokers"]),
                          f"{target} to be back")
-    cluster.send(signal.SIGSTOP, paused := dice.choice(successors or cluster.brokers()))
-    linger(dice, 1, 3)
+    cluster.send(signal.SIGSTOP, paused := rng.choice(successors or cluster.brokers()))
+    linger(rng, 1, 3)
     cluster.send(signal.SIGCONT, paused)
-    linger(dice, 2, 4)
-    visitors.leave()
-    crowd.await_progress()
+    linger(rng, 2, 4)
+    new_clients.leave()
+    workload.await_progress()
     hostile.end()
 
 
-def revocation_misses_a_broker(cluster, crowd, dice):
+def revocation_misses_a_broker(cluster, workload, rng):
     """It cannot reach etcd, so the command must name it. Once it can again, it must refuse the credential too."""
     cluster.await_calm()
-    cluster.cut([broker := dice.choice(cluster.brokers())], cluster.etcd)
-    Revocation(cluster, f"dismissed{next(visits)}", cut_off=[broker])
+    cluster.cut([broker := rng.choice(cluster.brokers())], cluster.etcd)
+    Revocation(cluster, f"dismissed{next(tenant_numbers)}", cut_off=[broker])
     cluster.heal()
 
 
-def entitlement_changes_in_a_failover(cluster, crowd, dice):
+def entitlement_changes_in_a_failover(cluster, workload, rng):
     """Every session of the tenant must end and say why: one that is connected, one that is away, and one whose broker has
     just died."""
-    tenant = f"demoted{next(visits)}"
+    tenant = f"demoted{next(tenant_numbers)}"
     credential = cluster.order("tenant", "add", tenant)
     connected, away, orphaned = clients = [
-        crowd.add(Subscriber, Name(tenant, f"desk{site}", credential), dice.choice(cluster.brokers(site)), standing=filters.draw(dice))
-        for site in dice.sample(range(3), 3)]
-    crowd.await_progress(clients)
+        workload.add(Subscriber, Name(tenant, f"desk{site}", credential), rng.choice(cluster.brokers(site)), standing=filters.draw(rng))
+        for site in rng.sample(range(3), 3)]
+    workload.await_progress(clients)
     away.stop()
-    crowd.record.note("may_end", tenant=tenant, code="entitlement_changed")
+    workload.record.note("may_end", tenant=tenant, code="entitlement_changed")
     cluster.kill(victim := orphaned.broker)
     result = cluster.run("tenant", "set", tenant, "--entitlement", "venue = 'north'", "--json")
-    crowd.record.note("revocation", tenant=tenant, exit=result.returncode, unconfirmed=json.loads(result.stdout)["unconfirmed"],
+    workload.record.note("revocation", tenant=tenant, exit=result.returncode, unconfirmed=json.loads(result.stdout)["unconfirmed"],
                       unreachable=[victim], failed=[victim])
     connected.await_end()
     orphaned.await_end()
     cluster.start(victim)
     for client in clients:
-        crowd.again(client).await_end()
+        workload.again(client).await_end()
 
 
-def series(dice, is_long):
+def series(rng, is_long):
     return [*((under_attack, attack) for attack in list(ATTACKS) * (2 if is_long else 1)), (revocation_misses_a_broker,),
             (entitlement_changes_in_a_failover,)]

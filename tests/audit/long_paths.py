@@ -27,84 +27,84 @@ def set_round_trip(cluster, round_trip_ms):
     cluster.record.note("round_trip", wanted_ms=round_trip_ms, measured_ms=1000 * (time.monotonic() - began))
 
 
-def stream_holders(cluster, dice, side):
+def stream_holders(cluster, rng, side):
     """The primary and backup of a stream that is `far` or `near`."""
     pairs = [pair for log, pair in sorted(holders(cluster.await_health()).items())
              if log.startswith("stream") and (cluster.site_of(pair[0]) == FAR_SITE) == (side == "far")]
-    return dice.choice(pairs)
+    return rng.choice(pairs)
 
 
-def primary_dies(cluster, crowd, dice, side):
+def primary_dies(cluster, workload, rng, side):
     """Its subscribers die with it, with a round trip's worth of changes unanswered. It returns with an old disk."""
-    primary, _ = stream_holders(cluster, dice, side)
+    primary, _ = stream_holders(cluster, rng, side)
     cluster.copy_disk(primary)
-    linger(dice, 1, 2)
+    linger(rng, 1, 2)
     cluster.await_health()
     cluster.kill(primary)
-    for client in crowd.live(Subscriber):
+    for client in workload.live(Subscriber):
         if client.broker == primary:
             client.stop()
-            crowd.again(client)
-    crowd.await_progress()
+            workload.again(client)
+    workload.await_progress()
     cluster.replace_disk(primary, old=True)
     cluster.start(primary)
 
 
-def far_primary_pauses(cluster, crowd, dice):
+def far_primary_pauses(cluster, workload, rng):
     """Its neighbours depose it before the other sites have missed it. It wakes while that news is on its way, and
     second processes have taken over some names meanwhile."""
-    primary, _ = stream_holders(cluster, dice, "far")
+    primary, _ = stream_holders(cluster, rng, "far")
     is_far = lambda client: client.broker in cluster.brokers(FAR_SITE)
-    first = [max(crowd.live(kind), key=is_far) for kind in (Publisher, Subscriber)]
+    first = [max(workload.live(kind), key=is_far) for kind in (Publisher, Subscriber)]
     cluster.send(signal.SIGSTOP, primary)
     for client in first:
-        crowd.again(client)
-    linger(dice, 1, 4)
+        workload.again(client)
+    linger(rng, 1, 4)
     cluster.send(signal.SIGCONT, primary)
     for client in first:
         client.await_end()
 
 
-def long_link_breaks(cluster, crowd, dice, one_way):
+def long_link_breaks(cluster, workload, rng, one_way):
     """Between a far broker and a near one that use it. Everyone must go on while it is broken."""
     links = [(broker["name"], link["peer"]) for broker in cluster.await_health()["brokers"] for link in broker["report"]["links"]
              if link["role"] in ("stream", "relay")
              and (cluster.site_of(broker["name"]) == FAR_SITE) != (cluster.site_of(link["peer"]) == FAR_SITE)]
-    this, that = dice.sample(dice.choice(sorted(links)), 2)
+    this, that = rng.sample(rng.choice(sorted(links)), 2)
     cluster.cut([this], [that], one_way)
-    linger(dice, 3, 5)
-    crowd.await_progress()
-    crowd.record.note("link_was_broken")
+    linger(rng, 3, 5)
+    workload.await_progress()
+    workload.record.note("link_was_broken")
     cluster.heal()
 
 
-def far_site_is_cut_off(cluster, crowd, dice):
+def far_site_is_cut_off(cluster, workload, rng):
     """One of its brokers crashes and restarts meanwhile."""
     inside = cluster.brokers(FAR_SITE)
     cluster.cut(inside, all_but(cluster, *inside))
-    linger(dice, 1, 3)
-    cluster.kill(victim := dice.choice(inside))
-    linger(dice, 1, 3)
+    linger(rng, 1, 3)
+    cluster.kill(victim := rng.choice(inside))
+    linger(rng, 1, 3)
     cluster.start(victim)
     cluster.heal()
 
 
-def path_changes_length(cluster, crowd, dice):
+def path_changes_length(cluster, workload, rng):
     """It is short for long enough that brokers expect that. Then it is long again, just as a far primary dies."""
-    primary, _ = stream_holders(cluster, dice, "far")
-    set_round_trip(cluster, dice.choice([20, 200]))
-    linger(dice, 4, 6)
+    primary, _ = stream_holders(cluster, rng, "far")
+    set_round_trip(cluster, rng.choice([20, 200]))
+    linger(rng, 4, 6)
     set_round_trip(cluster, LONGEST_MS)
     cluster.kill(primary)
-    crowd.await_progress()
+    workload.await_progress()
     cluster.start(primary)
 
 
-def far_broker_is_lost(cluster, crowd, dice):
-    take_status_at_its_word(cluster, crowd, dice, cluster.brokers(FAR_SITE))
+def far_broker_is_lost(cluster, workload, rng):
+    take_status_at_its_word(cluster, workload, rng, cluster.brokers(FAR_SITE))
 
 
-def series(dice, is_long):
-    some = lambda *steps: list(steps) if is_long else [dice.choice(steps)]
+def series(rng, is_long):
+    some = lambda *steps: list(steps) if is_long else [rng.choice(steps)]
     return [*some((primary_dies, "far"), (primary_dies, "near")), *some((long_link_breaks, True), (long_link_breaks, False)),
             *some((far_site_is_cut_off,), (path_changes_length,)), (far_primary_pauses,), (far_broker_is_lost,)]

@@ -8,7 +8,7 @@ import struct
 import subprocess
 
 from clients import Subscriber
-from half_failures import Visitors, restart_with, take_status_at_its_word
+from half_failures import NewClients, restart_with, take_status_at_its_word
 from record import wait_until
 from scenarios import all_but, any_stream, linger
 
@@ -41,12 +41,12 @@ def prepare_disks(cluster):
         (cluster.disk(name) / "lost+found").rmdir()
 
 
-def slow_down(cluster, dice, names):
+def slow_down(cluster, rng, names):
     """Then the cut finds entries that brokers hold and have not flushed."""
     for name in names:
         if name not in cluster.etcd:
-            cluster.delay(name, "writes", dice.randint(FLUSH_MS // 4, FLUSH_MS))
-    linger(dice, 0.5, 1.5)
+            cluster.delay(name, "writes", rng.randint(FLUSH_MS // 4, FLUSH_MS))
+    linger(rng, 0.5, 1.5)
 
 
 def cut_power(cluster, *names):
@@ -70,94 +70,94 @@ def cut_power(cluster, *names):
         marker(name).unlink(missing_ok=True)
 
 
-def start_in_any_order(cluster, dice, names):
-    for name in dice.sample(names, len(names)):
+def start_in_any_order(cluster, rng, names):
+    for name in rng.sample(names, len(names)):
         cluster.start(name)
-        linger(dice, 0, 0.3)
+        linger(rng, 0, 0.3)
 
 
-def power_cut(cluster, crowd, dice, path, extent, is_repeated):
+def power_cut(cluster, workload, rng, path, extent, is_repeated):
     """Some subscribers are away, so that what they are owed is only on the disks, and some clients die in the cut.
     The power may fail again while the nodes are recovering."""
-    choose_write_path(cluster, crowd, path)
-    _, primary, backup = any_stream(cluster, dice)
+    choose_write_path(cluster, workload, path)
+    _, primary, backup = any_stream(cluster, rng)
     site = cluster.site_of(primary)
     victims = {"holders": [primary, backup], "site": [*cluster.brokers(site), cluster.etcd[site]],
                "etcd": [*cluster.etcd, primary], "everything": all_but(cluster)}[extent]
-    absent = dice.sample(crowd.live(Subscriber), 2)
+    absent = rng.sample(workload.live(Subscriber), 2)
     for client in absent:
         client.stop()
-    slow_down(cluster, dice, victims)
-    visitors = Visitors(cluster, crowd, dice)
-    doomed = dice.sample(crowd.live(), 4)
+    slow_down(cluster, rng, victims)
+    new_clients = NewClients(cluster, workload, rng)
+    doomed = rng.sample(workload.live(), 4)
     cut_power(cluster, *victims)
     for client in doomed:
         client.stop()
-    start_in_any_order(cluster, dice, victims)
+    start_in_any_order(cluster, rng, victims)
     for client in doomed:
-        crowd.again(client)
+        workload.again(client)
     if is_repeated:
-        linger(dice, 0, 2)
+        linger(rng, 0, 2)
         cut_power(cluster, *victims)
-        start_in_any_order(cluster, dice, victims)
+        start_in_any_order(cluster, rng, victims)
     for client in absent:
-        crowd.again(client)
-    visitors.come_back()
-    visitors.leave()
+        workload.again(client)
+    new_clients.come_back()
+    new_clients.leave()
 
 
-def power_cut_once_a_copy_is_made(cluster, crowd, dice, path):
+def power_cut_once_a_copy_is_made(cluster, workload, rng, path):
     """A holder is lost with its disk. The power fails as soon as status says that every log has two copies again, and
     then the log's other old holder has lost its disk too. Only the new copy is left."""
-    choose_write_path(cluster, crowd, path)
-    _, *pair = any_stream(cluster, dice)
-    first, second = dice.sample(pair, 2)
-    absent = dice.choice(crowd.live(Subscriber))
+    choose_write_path(cluster, workload, path)
+    _, *pair = any_stream(cluster, rng)
+    first, second = rng.sample(pair, 2)
+    absent = rng.choice(workload.live(Subscriber))
     absent.stop()
-    linger(dice, 1, 2)
+    linger(rng, 1, 2)
     cluster.kill(first)
     cluster.replace_disk(first)
-    slow_down(cluster, dice, survivors := [name for name in cluster.brokers() if name != first])
+    slow_down(cluster, rng, survivors := [name for name in cluster.brokers() if name != first])
     cluster.await_two_copies()
-    crowd.record.note("disk_lost_in_a_double_crash")
+    workload.record.note("disk_lost_in_a_double_crash")
     cut_power(cluster, *survivors)
     cluster.replace_disk(second)
-    start_in_any_order(cluster, dice, cluster.brokers())
-    crowd.again(absent)
+    start_in_any_order(cluster, rng, cluster.brokers())
+    workload.again(absent)
 
 
-def power_cut_damages_a_disk(cluster, crowd, dice, path):
+def power_cut_damages_a_disk(cluster, workload, rng, path):
     """A stream's primary comes back with ruined sectors in every segment. Once status exits 0, its partner is lost."""
-    choose_write_path(cluster, crowd, path)
-    _, primary, backup = any_stream(cluster, dice)
-    absent = dice.choice(crowd.live(Subscriber))
+    choose_write_path(cluster, workload, path)
+    _, primary, backup = any_stream(cluster, rng)
+    absent = rng.choice(workload.live(Subscriber))
     absent.stop()
-    slow_down(cluster, dice, [primary])
-    linger(dice, 1, 2)
+    slow_down(cluster, rng, [primary])
+    linger(rng, 1, 2)
     cut_power(cluster, primary)
     for path in sorted(cluster.disk(primary).glob("*.segment")):
         sectors = len(path.read_bytes().rstrip(b"\0")) // 512
         with open(path, "r+b") as segment:
-            segment.seek(512 * dice.randint(0, sectors))
-            segment.write(dice.randbytes(512))
-        crowd.record.note("segment_damaged", node=primary)
+            segment.seek(512 * rng.randint(0, sectors))
+            segment.write(rng.randbytes(512))
+        workload.record.note("segment_damaged", node=primary)
     cluster.start(primary)
-    take_status_at_its_word(cluster, crowd, dice, [backup])
-    crowd.again(absent)
+    take_status_at_its_word(cluster, workload, rng, [backup])
+    workload.again(absent)
 
 
-def choose_write_path(cluster, crowd, path):
+def choose_write_path(cluster, workload, path):
     """Writes that go through a thread are delayed before they reach the device. Asynchronous ones reach it at once, and
     the broker only hears of that late."""
     option = f"flush_on_thread={'true' if path == 'thread' else 'false'}"
     if cluster.options != [f"--set={option}"]:
         restart_with(cluster, option)
-        crowd.await_progress()
+        workload.await_progress()
 
 
-def series(dice, is_long):
+def series(rng, is_long):
     steps = []
     for path in ("thread", "asynchronous"):
-        steps += [(power_cut, path, extent, dice.random() < 0.5) for extent in ("holders", "site", "etcd", "everything")]
+        steps += [(power_cut, path, extent, rng.random() < 0.5) for extent in ("holders", "site", "etcd", "everything")]
         steps += [(power_cut, path, "everything", True), (power_cut_once_a_copy_is_made, path), (power_cut_damages_a_disk, path)]
     return steps * (3 if is_long else 1)

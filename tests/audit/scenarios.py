@@ -12,8 +12,8 @@ from cluster import holders
 from record import wait_until
 
 
-def linger(dice, least, most):
-    time.sleep(dice.uniform(least, most))
+def linger(rng, least, most):
+    time.sleep(rng.uniform(least, most))
 
 
 def known_as(cluster, name):
@@ -25,10 +25,10 @@ def falls_of(cluster, client):
     return sum(cluster.logged(how, client.name.name) for how in ("session_fell_behind", "hold_overflowed"))
 
 
-def any_stream(cluster, dice):
+def any_stream(cluster, rng):
     """Its name, primary and backup."""
     streams = {log: pair for log, pair in holders(cluster.await_health()).items() if log.startswith("stream")}
-    log = dice.choice(sorted(streams))
+    log = rng.choice(sorted(streams))
     return log, *streams[log]
 
 
@@ -36,134 +36,134 @@ def all_but(cluster, *names):
     return [name for name in cluster.brokers() + cluster.etcd if name not in names]
 
 
-def two_deaths(cluster, crowd, dice):
+def two_deaths(cluster, workload, rng):
     """Both original holders of a stream die in turn and stay dead. Later they return with an old and an empty disk."""
-    _, primary, backup = any_stream(cluster, dice)
+    _, primary, backup = any_stream(cluster, rng)
     cluster.copy_disk(primary)
-    linger(dice, 1, 2)
+    linger(rng, 1, 2)
     for victim in (primary, backup):
         cluster.kill(victim)
         cluster.await_two_copies()
-    crowd.await_progress()
+    workload.await_progress()
     cluster.replace_disk(primary, old=True)
     cluster.replace_disk(backup)
     cluster.start(primary, backup)
 
 
-def overlapping_faults(cluster, crowd, dice):
+def overlapping_faults(cluster, workload, rng):
     """A pause, a crash and a one-way cut in one site, while a broker elsewhere and an etcd member are dead."""
-    site = dice.randrange(3)
-    paused, crashed, muted = dice.sample(cluster.brokers(site), 3)
-    far, member = dice.choice(cluster.brokers((site + 1) % 3)), dice.choice(cluster.etcd)
+    site = rng.randrange(3)
+    paused, crashed, muted = rng.sample(cluster.brokers(site), 3)
+    far, member = rng.choice(cluster.brokers((site + 1) % 3)), rng.choice(cluster.etcd)
     begin = [lambda: cluster.send(signal.SIGSTOP, paused), lambda: cluster.kill(crashed),
              lambda: cluster.cut([muted], all_but(cluster, muted), one_way=True), lambda: cluster.kill(far, member)]
     end = [lambda: cluster.send(signal.SIGCONT, paused), lambda: cluster.start(crashed), cluster.heal,
            lambda: cluster.start(far, member)]
-    for step in dice.sample(begin, 4) + dice.sample(end, 4):
+    for step in rng.sample(begin, 4) + rng.sample(end, 4):
         step()
-        linger(dice, 0.3, 1.1)
+        linger(rng, 0.3, 1.1)
 
 
-def blackout(cluster, crowd, dice):
+def blackout(cluster, workload, rng):
     """Every broker and etcd member is killed at once, with some clients. They start again in any order."""
-    clients = dice.sample(crowd.live(), 6)
+    clients = rng.sample(workload.live(), 6)
     cluster.kill(*(nodes := all_but(cluster)))
     for client in clients:
         client.stop()
-        crowd.again(client)
-    for node in dice.sample(nodes, len(nodes)):
+        workload.again(client)
+    for node in rng.sample(nodes, len(nodes)):
         cluster.start(node)
-        linger(dice, 0, 0.4)
+        linger(rng, 0, 0.4)
 
 
-def old_disk_first(cluster, crowd, dice):
+def old_disk_first(cluster, workload, rng):
     """A whole site crashes, and the first broker back has an old disk and every chance to lead."""
-    _, primary, _ = any_stream(cluster, dice)
+    _, primary, _ = any_stream(cluster, rng)
     cluster.copy_disk(primary)
-    crowd.await_progress()
-    linger(dice, 1, 2)
+    workload.await_progress()
+    linger(rng, 1, 2)
     cluster.await_health()
-    crowd.record.note("disk_lost_in_a_double_crash")
+    workload.record.note("disk_lost_in_a_double_crash")
     cluster.kill(*(site := cluster.brokers(cluster.site_of(primary))))
     cluster.replace_disk(primary, old=True)
     cluster.start(primary)
-    linger(dice, 2, 3)
+    linger(rng, 2, 3)
     cluster.start(*(name for name in site if name != primary))
 
 
-def etcd_without_quorum(cluster, crowd, dice):
+def etcd_without_quorum(cluster, workload, rng):
     """Everyone must carry on. Then a broker restarts as well, which may wait for etcd."""
-    members = dice.sample(cluster.etcd, 2)
+    members = rng.sample(cluster.etcd, 2)
     cluster.await_calm()  # A role on its way home might stop half way, and failover is allowed to wait.
     cluster.kill(*members)
-    linger(dice, 2, 3)
-    crowd.await_progress()
-    cluster.kill(broker := dice.choice(cluster.brokers()))
-    linger(dice, 0.5, 1.5)
+    linger(rng, 2, 3)
+    workload.await_progress()
+    cluster.kill(broker := rng.choice(cluster.brokers()))
+    linger(rng, 0.5, 1.5)
     cluster.start(broker)
-    linger(dice, 0.5, 1.5)
+    linger(rng, 0.5, 1.5)
     cluster.start(*members)
 
 
-def site_cut_off(cluster, crowd, dice):
+def site_cut_off(cluster, workload, rng):
     """With a crash on each side of the cut."""
-    site = dice.randrange(3)
+    site = rng.randrange(3)
     inside = [*cluster.brokers(site), cluster.etcd[site]]
     cluster.cut(inside, all_but(cluster, *inside))
-    linger(dice, 1, 2)
-    cluster.kill(*(victims := [dice.choice(cluster.brokers(site)), dice.choice(cluster.brokers((site + 1) % 3))]))
-    linger(dice, 1, 2)
+    linger(rng, 1, 2)
+    cluster.kill(*(victims := [rng.choice(cluster.brokers(site)), rng.choice(cluster.brokers((site + 1) % 3))]))
+    linger(rng, 1, 2)
     cluster.start(*victims)
-    linger(dice, 0.5, 1)
+    linger(rng, 0.5, 1)
     cluster.heal()
 
 
-def subscribers_die_with_their_edge(cluster, crowd, dice):
+def subscribers_die_with_their_edge(cluster, workload, rng):
     """Each is in the middle of a burst of changes."""
     for _ in range(2):
-        edge = dice.choice(crowd.live(Subscriber)).broker
-        victims = [client for client in crowd.live(Subscriber) if client.broker == edge]
+        edge = rng.choice(workload.live(Subscriber)).broker
+        victims = [client for client in workload.live(Subscriber) if client.broker == edge]
         sent = victims[0].sent
         for client in victims:
             client.extra = 40
         while victims[0].sent < sent + 20:
             time.sleep(0.001)
-        linger(dice, 0, 0.02)
+        linger(rng, 0, 0.02)
         cluster.kill(edge)
         for client in victims:
             client.stop()
-        linger(dice, 0, 1)
-        crowd.await_progress([crowd.again(client) for client in victims])
+        linger(rng, 0, 1)
+        workload.await_progress([workload.again(client) for client in victims])
         cluster.start(edge)
         cluster.await_health()
-        crowd.await_progress()
+        workload.await_progress()
 
 
-def clients_restart(cluster, crowd, dice):
+def clients_restart(cluster, workload, rng):
     """Subscribers are killed or leave cleanly, and publishers are killed, one of them along with a stream's primary."""
     for how in (signal.SIGKILL, signal.SIGTERM):
-        for client in dice.sample(crowd.live(Subscriber), 4):
+        for client in rng.sample(workload.live(Subscriber), 4):
             client.extra = 20 * (how == signal.SIGKILL)
-            linger(dice, 0.05, 0.12)
+            linger(rng, 0.05, 0.12)
             client.stop(how)
-            linger(dice, 0, 0.2)
-            crowd.again(client)
-        crowd.await_progress()
-    _, primary, _ = any_stream(cluster, dice)
+            linger(rng, 0, 0.2)
+            workload.again(client)
+        workload.await_progress()
+    _, primary, _ = any_stream(cluster, rng)
     cluster.kill(primary)
-    for client in crowd.live(Publisher):
+    for client in workload.live(Publisher):
         client.stop()
-        crowd.again(client)
-    crowd.await_progress()
+        workload.again(client)
+    workload.await_progress()
     cluster.start(primary)
 
 
-def second_processes(cluster, crowd, dice):
+def second_processes(cluster, workload, rng):
     """They take names whose first processes are busy or paused, and a broker dies before the paused ones wake."""
-    busy, paused = zip(dice.sample(crowd.live(Publisher), 2), dice.sample(crowd.live(Subscriber), 2))
+    busy, paused = zip(rng.sample(workload.live(Publisher), 2), rng.sample(workload.live(Subscriber), 2))
     for client in paused:
         client.send(signal.SIGSTOP)
-    crowd.await_progress([crowd.again(client) for client in busy + paused])
+    workload.await_progress([workload.again(client) for client in busy + paused])
     cluster.kill(edge := paused[1].broker)
     for client in paused:
         client.send(signal.SIGCONT)
@@ -172,45 +172,45 @@ def second_processes(cluster, crowd, dice):
     cluster.start(edge)
 
 
-def stopped_subscriber(cluster, crowd, dice):
+def stopped_subscriber(cluster, workload, rng):
     """It must catch up from logs whose primary has changed, while nobody else waits for it."""
-    [slow] = [client for client in crowd.live(Subscriber) if client.name == crowd.recorder]
+    [slow] = [client for client in workload.live(Subscriber) if client.name == workload.recorder]
     cluster.await_calm()  # Or its group may move, which leaves it absent rather than behind.
     before = falls_of(cluster, slow)
     slow.send(signal.SIGSTOP)
     wait_until(lambda: falls_of(cluster, slow) > before, "the stopped session to fall behind")
-    crowd.await_progress([client for client in crowd.live() if client is not slow])
-    _, primary, _ = any_stream(cluster, dice)
+    workload.await_progress([client for client in workload.live() if client is not slow])
+    _, primary, _ = any_stream(cluster, rng)
     slow.send(signal.SIGCONT)
-    linger(dice, 0, 0.05)
+    linger(rng, 0, 0.05)
     cluster.kill(primary)
-    crowd.await_progress()
+    workload.await_progress()
     cluster.start(primary)
 
 
-def stopped_while_its_group_moves(cluster, crowd, dice):
+def stopped_while_its_group_moves(cluster, workload, rng):
     """It wakes to find that its edge, which is still up, has handed the session to another."""
-    sleeper = dice.choice(crowd.live(Subscriber))
+    sleeper = rng.choice(workload.live(Subscriber))
     cluster.await_calm()
     sleeper.send(signal.SIGSTOP)
-    linger(dice, 0.2, 1)
+    linger(rng, 0.2, 1)
     cluster.order("drain", edge := sleeper.broker, "--timeout", "60")
-    crowd.await_progress([client for client in crowd.live() if client is not sleeper])
+    workload.await_progress([client for client in workload.live() if client is not sleeper])
     sleeper.send(signal.SIGCONT)
     wait_until(lambda: sleeper.broker != edge, "the woken session to find its new edge")
     cluster.order("drain", edge, "--undo")
 
 
-def crowded_edge(cluster, crowd, dice):
+def crowded_edge(cluster, workload, rng):
     """So many connections that their edge writes to them from a second thread. Some fall behind, and some die in the
     middle of a write. Then a stream's primary dies while the slow ones catch up, and then the edge."""
     cluster.await_calm()
-    _, primary, _ = any_stream(cluster, dice)
-    edge = dice.choice([name for name in cluster.brokers() if name != primary])
-    names = [crowd.name("zenith", f"throng{number:02}") for number in range(20)]
-    throng = [crowd.add(Subscriber, name, edge, standing=filters.EVERYTHING) for name in names]
-    crowd.await_progress(throng)
-    crowd.record.note("crowded", connections=sum(client.broker == edge for client in throng))
+    _, primary, _ = any_stream(cluster, rng)
+    edge = rng.choice([name for name in cluster.brokers() if name != primary])
+    names = [workload.name("zenith", f"throng{number:02}") for number in range(20)]
+    throng = [workload.add(Subscriber, name, edge, standing=filters.EVERYTHING) for name in names]
+    workload.await_progress(throng)
+    workload.record.note("crowded", connections=sum(client.broker == edge for client in throng))
     wait_until(lambda: "weir-writer" in cluster.threads(edge), f"{edge} to start its socket writer")
     slow, doomed = throng[:4], throng[4:7]
     for client in slow:
@@ -218,33 +218,33 @@ def crowded_edge(cluster, crowd, dice):
     for client in slow:
         wait_until(lambda: falls_of(cluster, client), f"{client.actor} to fall behind")
     for client in doomed:
-        client.stop(dice.choice([signal.SIGKILL, signal.SIGTERM]))
-    crowd.await_progress([crowd.again(client) for client in doomed] + throng[7:])
+        client.stop(rng.choice([signal.SIGKILL, signal.SIGTERM]))
+    workload.await_progress([workload.again(client) for client in doomed] + throng[7:])
     for victim, waking in ((primary, slow[:2]), (edge, slow[2:])):
         for client in waking:
             client.send(signal.SIGCONT)
-        linger(dice, 0, 0.05)
+        linger(rng, 0, 0.05)
         cluster.kill(victim)
-        crowd.await_progress(waking)
+        workload.await_progress(waking)
         cluster.start(victim)
         cluster.await_health()
-    crowd.settle()
-    for client in crowd.live(Subscriber):
+    workload.settle()
+    for client in workload.live(Subscriber):
         if client.name in names:
             client.stop(signal.SIGTERM)
             cluster.order("session", "delete", known_as(cluster, client.name))
 
 
-def join_and_retire(cluster, crowd, dice):
+def join_and_retire(cluster, workload, rng):
     """A new broker joins. An old one is drained and stopped, or dies, and is retired. Then the next one dies."""
-    site = dice.randrange(3)
-    leaver, next_victim = dice.sample(cluster.brokers(site), 2)
+    site = rng.randrange(3)
+    leaver, next_victim = rng.sample(cluster.brokers(site), 2)
     cluster.sites["abc"[site]].append(f"127.{site + 1}.0.{len(cluster.sites['abc'[site]]) + 1}")
     cluster.plan()
     cluster.start(newcomer := cluster.brokers(site)[-1])
     cluster.await_status(lambda status: status["exit"] == 0 and newcomer in (b["name"] for b in status["brokers"]),
                          f"{newcomer} to join")
-    if dice.random() < 0.5:
+    if rng.random() < 0.5:
         cluster.order("drain", leaver, "--timeout", "60")
     cluster.kill(leaver)
     cluster.order("drain", leaver, "--retire", "--timeout", "60")
@@ -252,14 +252,14 @@ def join_and_retire(cluster, crowd, dice):
     cluster.await_health()
     cluster.kill(next_victim)
     cluster.replace_disk(next_victim)
-    crowd.await_progress()
+    workload.await_progress()
     cluster.start(next_victim)
 
 
-def rolling_restart(cluster, crowd, dice):
+def rolling_restart(cluster, workload, rng):
     """As for an upgrade, with some drained first. It shortens the session limit, for what follows."""
     cluster.options = ["--set", "session_limit=10s"]
-    for index, broker in enumerate(dice.sample(cluster.brokers(), 9)):
+    for index, broker in enumerate(rng.sample(cluster.brokers(), 9)):
         if is_drained := index % 4 == 0:
             cluster.order("drain", broker, "--timeout", "60")
         cluster.kill(broker, how=signal.SIGTERM)
@@ -269,15 +269,15 @@ def rolling_restart(cluster, crowd, dice):
         cluster.await_health()
 
 
-def foreign_folders(cluster, crowd, dice):
+def foreign_folders(cluster, workload, rng):
     """A stream's primary dies and is started on its namesake's folder from another cluster, then on its backup's."""
-    _, primary, backup = any_stream(cluster, dice)
+    _, primary, backup = any_stream(cluster, rng)
 
     def offer(folder, words):
         contents = lambda: {path.name: path.read_bytes() for path in folder.iterdir() if path.suffix != ".spare"}
         before, complaints = contents(), cluster.logged("the data folder", words)
         status = cluster.start_on(primary, folder)
-        crowd.record.note("refused_folder", status=status, untouched=before.items() <= contents().items(),
+        workload.record.note("refused_folder", status=status, untouched=before.items() <= contents().items(),
                           said_why=cluster.logged("the data folder", words) > complaints)
 
     cluster.kill(primary)
@@ -288,76 +288,76 @@ def foreign_folders(cluster, crowd, dice):
     cluster.start(primary, backup)
 
 
-def publishing_quota_through_faults(cluster, crowd, dice):
+def publishing_quota_through_faults(cluster, workload, rng):
     """Two publishers of a tenant, in two sites, are being slowed. One's broker dies and the other's pauses."""
     if not cluster.secure:
         return
     rate, events_in_a_frame = 300, (64 << 10) // 250
     credential = cluster.order("tenant", "add", "trickle", "--rights", "publish", "--max-events", str(rate))
-    feeds = [crowd.add(Publisher, Name("trickle", f"feed{site}", credential), dice.choice(cluster.brokers(site)))
-             for site in dice.sample(range(3), 2)]
-    crowd.await_progress(feeds)
+    feeds = [workload.add(Publisher, Name("trickle", f"feed{site}", credential), rng.choice(cluster.brokers(site)))
+             for site in rng.sample(range(3), 2)]
+    workload.await_progress(feeds)
     # By docs/security.md: a second's worth at each broker, and a frame on each connection. Each feed has three of both.
-    crowd.record.note("publishing_quota", tenant="trickle", per_second=rate, slack=2 * 3 * (rate + events_in_a_frame))
+    workload.record.note("publishing_quota", tenant="trickle", per_second=rate, slack=2 * 3 * (rate + events_in_a_frame))
     for feed in feeds:
         feed.busy, feed.extra = False, 3000
     slowing = lambda status: [b["name"] for b in status["brokers"]
                               if b["up"] and b["report"]["counters"]["publishers_throttled"]]
-    dead, paused = dice.sample(slowing(cluster.await_status(lambda now: len(slowing(now)) > 1, "both to be slowed")), 2)
-    linger(dice, 0, 2)
+    dead, paused = rng.sample(slowing(cluster.await_status(lambda now: len(slowing(now)) > 1, "both to be slowed")), 2)
+    linger(rng, 0, 2)
     cluster.kill(dead)
-    linger(dice, 1, 3)
+    linger(rng, 1, 3)
     cluster.send(signal.SIGSTOP, paused)
-    linger(dice, 1, 2)
+    linger(rng, 1, 2)
     cluster.send(signal.SIGCONT, paused)
     cluster.start(dead)
-    crowd.await_progress([client for client in crowd.live() if client not in feeds])
+    workload.await_progress([client for client in workload.live() if client not in feeds])
     for feed in feeds:
         wait_until(lambda: feed.answered == feed.sent > 3000, f"the last answer for {feed.actor}")
         feed.stop()
 
 
-def blackouts_among_many_filters(cluster, crowd, dice):
+def blackouts_among_many_filters(cluster, workload, rng):
     """Each session group is as large as at full load on 80 brokers, so its snapshot is written in many parts. With
     every broker killed, those are all that is left of its subscriptions. Then one more disk is lost."""
     def drafted():
         return sum(parts >= 8 for name in cluster.brokers()
                    for parts in disks.parts_of_snapshots(cluster.disk(name)).values())
 
-    crowd.start_bench(("--scale", "0.1", "--events", "2000", "--changes", "3000"))
+    workload.start_bench(("--scale", "0.1", "--events", "2000", "--changes", "3000"))
     wait_until(lambda: cluster.logged(" events/s "), "weir bench to have made its subscriptions")
     wait_until(lambda: time.sleep(1) or drafted() >= 24, "snapshots in many parts")
     for _ in range(2):
         cluster.kill(*(brokers := cluster.brokers()))
-        cluster.start(*dice.sample(brokers, len(brokers)))
+        cluster.start(*rng.sample(brokers, len(brokers)))
         cluster.await_health()
-        linger(dice, 2, 4)
-    cluster.kill(victim := dice.choice(brokers))
+        linger(rng, 2, 4)
+    cluster.kill(victim := rng.choice(brokers))
     cluster.replace_disk(victim)
     cluster.start(victim)
     cluster.await_health()
-    linger(dice, 2, 4)
-    crowd.finish_bench("large_bench")
+    linger(rng, 2, 4)
+    workload.finish_bench("large_bench")
 
 
-def start_afresh(cluster, crowd, name, holder=None):
+def start_afresh(cluster, workload, name, holder=None):
     """`holder` is a process that still has the session. It must hear of the deletion before the name is used again:
     if it is between two brokers just then, it finds the new session, and is rightly told that it has been fenced."""
-    crowd.record.note("may_end", tenant=name.tenant, name=name.name, code="session_deleted")
+    workload.record.note("may_end", tenant=name.tenant, name=name.name, code="session_deleted")
     cluster.order("session", "delete", known_as(cluster, name))
     if holder:
         holder.await_end()
-    return crowd.add(Subscriber, dataclasses.replace(name, life=name.life + 1), standing=filters.draw(crowd.dice))
+    return workload.add(Subscriber, dataclasses.replace(name, life=name.life + 1), standing=filters.draw(workload.rng))
 
 
-def expiry_and_deletion(cluster, crowd, dice):
+def expiry_and_deletion(cluster, workload, rng):
     """One session stays away and one stops reading. Each must be told, even through a failover. A third is deleted."""
-    away, stopped, deleted = dice.sample([c for c in crowd.live(Subscriber) if c.name != crowd.recorder], 3)
+    away, stopped, deleted = rng.sample([c for c in workload.live(Subscriber) if c.name != workload.recorder], 3)
     for client in (away, stopped):
-        crowd.record.note("may_end", tenant=client.name.tenant, name=client.name.name, code="session_expired")
+        workload.record.note("may_end", tenant=client.name.tenant, name=client.name.name, code="session_expired")
     away.stop()
     stopped.send(signal.SIGSTOP)
-    start_afresh(cluster, crowd, deleted.name, holder=deleted)
+    start_afresh(cluster, workload, deleted.name, holder=deleted)
     for client in (away, stopped):
         wait_until(lambda: cluster.logged("session_expired", known_as(cluster, client.name)),
                    f"{client.actor} to expire")
@@ -366,17 +366,17 @@ def expiry_and_deletion(cluster, crowd, dice):
     stopped.send(signal.SIGCONT)
     stopped.await_end()
     for client in (away, stopped, away):
-        crowd.again(client).await_end()
+        workload.again(client).await_end()
     cluster.start(away.broker)
     for client in (away, stopped):
-        start_afresh(cluster, crowd, client.name)
+        start_afresh(cluster, workload, client.name)
 
 
-def temporary_session_expires(cluster, crowd, dice):
+def temporary_session_expires(cluster, workload, rng):
     """Its own process must be told, even through a failover. A later one must find none of its subscriptions."""
-    name = dataclasses.replace(crowd.name("zenith", ""), name="~passer-by")
-    crowd.await_progress([sleeper := crowd.add(Subscriber, name, standing=filters.EVERYTHING)])
-    crowd.record.note("may_end", tenant=name.tenant, name=name.name, code="session_expired")
+    name = dataclasses.replace(workload.name("zenith", ""), name="~passer-by")
+    workload.await_progress([sleeper := workload.add(Subscriber, name, standing=filters.EVERYTHING)])
+    workload.record.note("may_end", tenant=name.tenant, name=name.name, code="session_expired")
     sleeper.send(signal.SIGSTOP)
     wait_until(lambda: cluster.logged("session_expired", name.name), "the temporary session to expire")
     cluster.await_health()
@@ -384,58 +384,58 @@ def temporary_session_expires(cluster, crowd, dice):
     sleeper.send(signal.SIGCONT)
     sleeper.await_end()
     cluster.start(edge)
-    crowd.add(Subscriber, dataclasses.replace(name, life=1), standing=filters.draw(dice))
+    workload.add(Subscriber, dataclasses.replace(name, life=1), standing=filters.draw(rng))
 
 
-def quota_through_a_failover(cluster, crowd, dice):
+def quota_through_a_failover(cluster, workload, rng):
     """A tenant has all the sessions that it may. A failover must neither end one nor make room for another."""
     if not cluster.secure:
         return
     credential = cluster.order("tenant", "add", "minnow", "--rights", "subscribe", "--max-sessions", "2")
     names = [Name("minnow", f"desk{number}", credential) for number in range(3)]
-    homes = [dice.choice(cluster.brokers(site)) for site in range(3)]
-    allowed = [crowd.add(Subscriber, name, via, standing=filters.draw(dice)) for name, via in zip(names[:2], homes)]
-    crowd.await_progress(allowed)
+    homes = [rng.choice(cluster.brokers(site)) for site in range(3)]
+    allowed = [workload.add(Subscriber, name, via, standing=filters.draw(rng)) for name, via in zip(names[:2], homes)]
+    workload.await_progress(allowed)
     cluster.kill(edge := allowed[0].broker)
     cluster.await_two_copies()
     time.sleep(3)  # The slack that docs/security.md allows after a move, and some.
-    crowd.record.note("may_end", tenant="minnow", name="desk2", code="quota_exceeded")
-    crowd.add(Subscriber, names[2], homes[2], standing=filters.draw(dice)).await_end()
+    workload.record.note("may_end", tenant="minnow", name="desk2", code="quota_exceeded")
+    workload.add(Subscriber, names[2], homes[2], standing=filters.draw(rng)).await_end()
     cluster.start(edge)
 
 
-def sole_contact_dies(cluster, crowd, dice):
+def sole_contact_dies(cluster, workload, rng):
     """Clients that were given one broker's address must have learnt of others."""
-    contact = dice.choice(cluster.brokers())
-    clients = [crowd.add(Publisher, crowd.name("zenith", "hermit-feed"), contact, only=True),
-               crowd.add(Subscriber, crowd.name("zenith", "hermit"), contact, only=True, standing=filters.draw(dice))]
-    crowd.await_progress(clients)
+    contact = rng.choice(cluster.brokers())
+    clients = [workload.add(Publisher, workload.name("zenith", "hermit-feed"), contact, only=True),
+               workload.add(Subscriber, workload.name("zenith", "hermit"), contact, only=True, standing=filters.draw(rng))]
+    workload.await_progress(clients)
     cluster.kill(contact)
-    crowd.await_progress()
+    workload.await_progress()
     cluster.start(contact)
 
 
-def both_copies_gone(cluster, crowd, dice):
+def both_copies_gone(cluster, workload, rng):
     """Two holders lose their disks together. Whoever has a gap must be told, and the operator must have a way on."""
     cluster.await_calm()  # Or the stream may be on its way to a third broker, which then has a copy.
-    absent = dice.choice(crowd.live(Subscriber))
+    absent = rng.choice(workload.live(Subscriber))
     absent.stop()
-    linger(dice, 0.5, 1)
-    _, *pair = any_stream(cluster, dice)
-    crowd.record.note("may_end", code="data_lost")
+    linger(rng, 0.5, 1)
+    _, *pair = any_stream(cluster, rng)
+    workload.record.note("may_end", code="data_lost")
     cluster.kill(*pair)
     for broker in pair:
         cluster.replace_disk(broker)
     cluster.start(*pair)
-    linger(dice, 4, 5)
+    linger(rng, 4, 5)
     status = cluster.await_status(lambda status: all(b["up"] or b["retired"] for b in status["brokers"]), "restarts")
     for log in re.findall(r"^((?:stream|sessions)-\S+): ", "\n".join(status["problems"]), re.MULTILINE):
         cluster.order("recover", log, "--on", pair[0], "--empty")
     cluster.await_health()
-    crowd.again(absent)
-    for client in crowd.stomp:
+    workload.again(absent)
+    for client in workload.stomp:
         client.stop()
-    crowd.gather("-later")
+    workload.gather("-later")
 
 
 WITH_A_LOAD_OF_THEIR_OWN = [blackouts_among_many_filters]

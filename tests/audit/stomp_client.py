@@ -27,7 +27,7 @@ def frames(wire):
 class StompSubscriber:
     def __init__(self, cluster, name, seed, selector):
         self.cluster, self.record, self.name, self.selector = cluster, cluster.record, name, selector
-        self.dice, self.events, self.is_subscribed, self.is_stopping = random.Random(seed), 0, False, False
+        self.rng, self.events, self.is_subscribed, self.is_stopping = random.Random(seed), 0, False, False
         self.actor = None
         threading.Thread(target=self._run, daemon=True).start()
 
@@ -39,7 +39,7 @@ class StompSubscriber:
     def _run(self):
         while not self.is_stopping:
             try:
-                host, port = self.cluster.nodes[self.dice.choice(self.cluster.brokers())]["stomp"].split(":")
+                host, port = self.cluster.nodes[self.rng.choice(self.cluster.brokers())]["stomp"].split(":")
                 wire = socket.create_connection((host, int(port)), timeout=3)
                 if self.name.credential:
                     wire = ssl.create_default_context(cafile=self.cluster.ca).wrap_socket(wire, server_hostname=host)

@@ -24,17 +24,17 @@ class OneBrokenLink(SecureTest):
     def break_link(self, one, other, **how):
         return BrokenLink(self.brokers[one]["host"], self.brokers[other]["host"], **how)
 
-    def start_desks(self):
+    def start_subscribers(self):
         self.await_health()
-        self.desks = [self.subscribe(name, f"desk-{name}", "n >= 0") for name in self.brokers]
+        self.subscribers = [self.subscribe(name, f"desk-{name}", "n >= 0") for name in self.brokers]
 
     def assert_everyone_is_served(self):
         for site in sorted({name[0] for name in self.brokers}):
             self.publish(site + "1", [{"n": n} for n in range(20)], name=f"feed-{site}")
-            for desk in self.desks:
-                self.assertEqual([event["n"] for event in desk.events(20)], list(range(20)))
-        for desk in self.desks:
-            self.assertEqual(desk.change("modify", 1, "n > -1")["type"], "ack")
+            for subscriber in self.subscribers:
+                self.assertEqual([event["n"] for event in subscriber.events(20)], list(range(20)))
+        for subscriber in self.subscribers:
+            self.assertEqual(subscriber.change("modify", 1, "n > -1")["type"], "ack")
 
     def await_finding(self, kind, one, other):
         sentences = (f"{one}: its link to {other} is broken", f"{other}: its link to {one} is broken")
@@ -47,7 +47,7 @@ class OneBrokenLink(SecureTest):
 
     def test_from_a_primary_to_a_relay(self):
         self.up("--brokers", 6, "--sites", 2, "--streams", 2)
-        self.start_desks()
+        self.start_subscribers()
         primary, relay = self.primary_and_far_relay()
         for how in ({}, {"both_ways": False}, {"action": BrokenLink.REFUSE}):
             with self.break_link(primary, relay, **how):
@@ -61,7 +61,7 @@ class OneBrokenLink(SecureTest):
 
     def test_from_a_primary_to_its_backup_without_relays(self):
         self.up("--brokers", 4, "--sites", 1, "--streams", 1, "--set", "relay_fanout=0")
-        self.start_desks()
+        self.start_subscribers()
         pair = {self.holder("stream-0", "primary"), self.holder("stream-0", "backup")}
         with self.break_link(*pair):
             self.assert_everyone_is_served()
@@ -71,7 +71,7 @@ class OneBrokenLink(SecureTest):
 
     def test_among_three_brokers_it_is_a_problem_because_a_failover_would_need_it(self):
         self.up("--brokers", 3, "--sites", 1)
-        self.start_desks()
+        self.start_subscribers()
         with self.break_link("a1", "a2"):
             self.assert_everyone_is_served()
             self.await_finding("problems", "a1", "a2")

@@ -194,12 +194,12 @@ class ClientLink(SecureTest):
     def test_native_clients(self):
         self.start(is_secure=True)
         self.publish("b1", [{"n": 0}])
-        desk = self.subscribe("b1", "desk", "n > 0")
+        subscriber = self.subscribe("b1", "desk", "n > 0")
         self.assertEqual(self.only_broker_with("subscriptions"), "b1")
         with self.break_link("b1"):
             self.publish("a2", [{"n": n} for n in range(1, 500)])
-            self.assertEqual([event["n"] for event in desk.events(499)], list(range(1, 500)))
-            self.assertEqual(desk.change("modify", 1, "n > 1")["type"], "ack")
+            self.assertEqual([event["n"] for event in subscriber.events(499)], list(range(1, 500)))
+            self.assertEqual(subscriber.change("modify", 1, "n > 1")["type"], "ack")
             self.assertGreater(self.forwarded(), 0)
 
     def test_the_console(self):

@@ -76,7 +76,7 @@ class Limits(RawClient):
         self.publish("a1", [{"m": 1}])
         self.next(DELIVERIES)
 
-    def ties(self):
+    def name_bindings(self):
         """How many sessions' names etcd holds."""
         keys = {"key": b"/weir/weir/sessions/", "range_end": b"/weir/weir/sessions0"}
         body = json.dumps({name: base64.b64encode(key).decode() for name, key in keys.items()}).encode()
@@ -136,7 +136,7 @@ class Limits(RawClient):
         self.up_and_greet("max_sessions=1")
         stop(self.subscribe("a1", "old", "n > 0").process)
         self.assertIn("max_sessions", self.resume("a1", "new").next()["message"])
-        self.assertEqual(self.ties(), 1)
+        self.assertEqual(self.name_bindings(), 1)
         self.publish("a1", [{"n": 1}])
         self.assertEqual(self.resume("a1", "old").events(1), [{"n": 1}])
 
@@ -151,7 +151,7 @@ class Limits(RawClient):
         self.up_and_greet("heartbeat_timeout=10s")
         self.wire.sendall(b"".join(opening(n, SUBSCRIBER, b"s%d" % n) + frame(CLOSE, n, 0) for n in range(1, 50)))
         self.open(50, SUBSCRIBER, b"kept")
-        wait_until(lambda: self.ties() == 1, "the names to go")
+        wait_until(lambda: self.name_bindings() == 1, "the names to go")
 
 
 class HostileTenant(RawClient, SecureTest):

@@ -28,8 +28,8 @@ class FarSite(SecureTest):
         near, far = self.subscribe("a2", "near", "n >= 0"), self.subscribe("b2", "far", "n >= 0")
         for via in ("a1", "b1"):
             self.publish(via, [{"n": n} for n in range(50)], name=f"feed-{via}")
-            for desk in (near, far):
-                self.assertEqual([event["n"] for event in desk.events(50)], list(range(50)))
+            for subscriber in (near, far):
+                self.assertEqual([event["n"] for event in subscriber.events(50)], list(range(50)))
         return near, far
 
     def test_three_tenths_of_a_second_with_tls(self):

@@ -49,11 +49,11 @@ class SlowDisk(WeirTest):
 
     def test_clients_carry_on_while_writes_hang_and_the_logs_return_afterwards(self):
         for number, (name, role) in enumerate([("a1", "primary"), ("a2", "backup")]):
-            desk = self.subscribe(name, f"desk-{name}", f"n = {number}")
+            subscriber = self.subscribe(name, f"desk-{name}", f"n = {number}")
             mend = self.slow_down(name, "writes", FOR_EVER_MS)
             self.publish(name, [{"n": number}])
-            self.assertEqual(desk.events(1), [{"n": number}])
-            self.assertEqual(desk.change("modify", 1, "n < 0")["type"], "ack")
+            self.assertEqual(subscriber.events(1), [{"n": number}])
+            self.assertEqual(subscriber.change("modify", 1, "n < 0")["type"], "ack")
             self.assert_loses_its_logs(name)
             self.subscribe(name, f"newcomer-{name}", "n < 0")
 
@@ -62,11 +62,11 @@ class SlowDisk(WeirTest):
             self.await_health()
 
     def test_a_disk_whose_every_write_takes_a_second_loses_its_logs(self):
-        desk = self.subscribe("a2", "desk", "n > 0")
+        subscriber = self.subscribe("a2", "desk", "n > 0")
         self.slow_down("a2", "writes", 1000)
         self.assert_loses_its_logs("a2")
         self.publish("a2", [{"n": 1}])
-        self.assertEqual(desk.events(1), [{"n": 1}])
+        self.assertEqual(subscriber.events(1), [{"n": 1}])
 
     def test_a_replay_comes_from_the_other_copy_while_reads_hang(self):
         stop(self.subscribe("a3", "desk", "n < 3").process)

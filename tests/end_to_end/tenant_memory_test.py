@@ -16,7 +16,7 @@ class TenantMemory(LoadTest):
         self.up_secure(3, 1, *options)
         self.await_health()
         honest = self.tenant("add", "honest")
-        self.desks = [self.listen(honest, f"desk-{name}", "level < 30", via=name) for name in self.brokers]
+        self.subscribers = [self.listen(honest, f"desk-{name}", "level < 30", via=name) for name in self.brokers]
         self.hoarder = self.session(self.tenant("add", "hoarder"), "hoard")
         self.before = self.memory()
 
@@ -63,8 +63,8 @@ class TenantMemory(LoadTest):
         shed = self.notices("tenant_refused") + self.notices("tenant_unloaded")
         self.assertEqual({detail.split(":")[0] for detail in shed}, {"hoarder"})
         self.publish("a1", [{"level": 1}])
-        for desk in self.desks:
-            self.assertEqual(desk.events(1), [{"level": 1}])
+        for subscriber in self.subscribers:
+            self.assertEqual(subscriber.events(1), [{"level": 1}])
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 // A lying peer can make a broker wrong, so only crashes count.
 
 #include "fuzz.h"
-#include "tests/sim/cast/cluster.h"
+#include "tests/sim/nodes/cluster.h"
 
 namespace weir {
 namespace {
@@ -30,14 +30,14 @@ std::vector<Edit> read_edits(Bytes input) {
 void play(Cluster& cluster) {
   World& world = cluster.world();
   Machine &first = cluster.machine("a1"), &second = cluster.machine("a2");
-  App& app = cluster.start_app(cluster.fabric().add_host("host", 0), second);
-  Publisher& feed = app.publisher("feed", topic_is("red"));
-  Subscriber &desk = app.subscriber(cluster.new_session("desk")), &away = app.subscriber(cluster.new_session("away"));
-  desk.subscribe(1, topic_is("red"));
+  App& app = cluster.start_app(cluster.network().add_host("host", 0), second);
+  Publisher& pub = app.publisher("feed", topic_is("red"));
+  Subscriber &sub = app.subscriber(cluster.new_session("desk")), &away = app.subscriber(cluster.new_session("away"));
+  sub.subscribe(1, topic_is("red"));
   away.subscribe(1, everything());
   const auto work = [&](Duration time) {
-    for (int events = 0; events < 3 && feed.active(); ++events) feed.publish({events ? "red" : "blue"});
-    if (desk.active()) desk.modify(1, {{Clause{.topics = {"red"}, .below = 1 + seconds(world.now())}}});
+    for (int events = 0; events < 3 && pub.active(); ++events) pub.publish({events ? "red" : "blue"});
+    if (sub.active()) sub.modify(1, {{Clause{.topics = {"red"}, .below = 1 + seconds(world.now())}}});
     world.run_for(time);
   };
   work(300ms);
@@ -62,7 +62,7 @@ void fuzz(Bytes input) {
   Cluster cluster(world, plan);
 
   std::map<char, int> seen;
-  cluster.fabric().tamper = [&, edits = read_edits(input)](std::string& frame) {
+  cluster.network().tamper = [&, edits = read_edits(input)](std::string& frame) {
     const char type = frame[0];
     const int earlier = seen[type]++;
     for (const Edit& edit : edits)

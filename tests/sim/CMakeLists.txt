@@ -1,4 +1,4 @@
 # Each folder may use only those named before it.
-foreach(folder world check cast run stories)
+foreach(folder world check nodes run stories)
   add_subdirectory(${folder})
 endforeach()

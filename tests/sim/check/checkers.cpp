@@ -11,40 +11,41 @@ namespace {
 template <class Visitor>
 void for_each_receipt(const History& history, Visitor visit) {
   for (const SessionLife& session : history.sessions)
-    for (const SessionTenure& tenure : session.tenures)
-      for (const Receipt& receipt : tenure.receipts) visit(session, receipt);
+    for (const SessionIncarnation& incarnation : session.incarnations)
+      for (const Receipt& receipt : incarnation.receipts) visit(session, receipt);
 }
 
 /// A restarted publisher's events follow all of its predecessor's.
-auto publish_order(const Publication& event) { return std::pair(event.tenure, event.serial); }
+auto publish_order(const Publication& event) { return std::pair(event.incarnation, event.serial); }
 
 /// A process that never heard back may still have a request for the name in the network.
-template <class Tenures>
-bool has_rival(const Tenures& tenures, std::size_t index) {
-  return index + 1 < tenures.size() ||
-         std::any_of(tenures.begin(), tenures.begin() + index, [](const Tenure& t) { return t.opened == kNotYet; });
+template <class Incarnations>
+bool has_rival(const Incarnations& incarnations, std::size_t index) {
+  return index + 1 < incarnations.size() || std::any_of(incarnations.begin(), incarnations.begin() + index,
+                                                        [](const Incarnation& t) { return t.opened == kNotYet; });
 }
 
-template <class Tenures>
-void check_endings(const std::string& name, const Tenures& tenures, std::optional<Code> excused, Violations& found,
-                   Moment short_of_memory_from = kNotYet) {
-  for (std::size_t i = 0; i < tenures.size(); ++i) {
-    const std::optional<Code> ending = tenures[i].ending;
-    if (!ending || ending == excused || (ending == Code::closed && tenures[i].asked_to_close)) continue;
-    if (ending == Code::fenced && has_rival(tenures, i)) continue;
+template <class Incarnations>
+void check_endings(const std::string& name, const Incarnations& incarnations, std::optional<Code> excused,
+                   Violations& found, LogicalTime short_of_memory_from = kNotYet) {
+  for (std::size_t i = 0; i < incarnations.size(); ++i) {
+    const std::optional<Code> ending = incarnations[i].ending;
+    if (!ending || ending == excused || (ending == Code::closed && incarnations[i].asked_to_close)) continue;
+    if (ending == Code::fenced && has_rival(incarnations, i)) continue;
     // A broker that is short of memory may refuse a new session, but never ends one that it has.
-    if (ending == Code::quota_exceeded && tenures[i].left > short_of_memory_from && tenures[i].opened == kNotYet)
+    if (ending == Code::quota_exceeded && incarnations[i].left > short_of_memory_from &&
+        incarnations[i].opened == kNotYet)
       continue;
-    found.push_back({"answers", fmt::format("{} was ended @{} with {}", name, tenures[i].left, name_of(*ending))});
+    found.push_back({"answers", fmt::format("{} was ended @{} with {}", name, incarnations[i].left, name_of(*ending))});
   }
 }
 
 /// The limit that docs/promises.md owns up to. An event that is delivered but not yet saved is lost if both its holders
 /// crash and every disk that had it is damaged too, and its publisher then sends it again. Returns the last moment at
 /// which it was sent again after such faults, or zero if it never was.
-Moment resent_after_loss(const Publication& event, const History& history) {
+LogicalTime resent_after_loss(const Publication& event, const History& history) {
   if (event.resent.empty()) return 0;
-  const Moment resent = event.resent.back();
+  const LogicalTime resent = event.resent.back();
   std::set<std::string_view> crashed, lost_it;
   for (const Fault& crash : history.crashes)
     if (event.sent <= crash.after && crash.after <= resent) crashed.insert(crash.broker);
@@ -59,16 +60,16 @@ Moment resent_after_loss(const Publication& event, const History& history) {
 /// has had the new copy.
 bool may_come_again(const Receipt& receipt, const History& history, std::set<std::uint64_t>& excused) {
   const Publication& event = history.events[receipt.serial];
-  const Moment resent = resent_after_loss(event, history);
+  const LogicalTime resent = resent_after_loss(event, history);
   if (resent == 0) return false;
   const bool is_first = excused.insert(event.serial).second;
   return is_first || receipt.at <= resent;
 }
 
-template <class Tenures>
-Moment successor_opened(const Tenures& tenures, std::size_t index) {
-  Moment first = kNotYet;
-  for (std::size_t i = index + 1; i < tenures.size(); ++i) first = std::min(first, tenures[i].opened);
+template <class Incarnations>
+LogicalTime successor_opened(const Incarnations& incarnations, std::size_t index) {
+  LogicalTime first = kNotYet;
+  for (std::size_t i = index + 1; i < incarnations.size(); ++i) first = std::min(first, incarnations[i].opened);
   return first;
 }
 
@@ -109,13 +110,13 @@ Violations check_once(const History& history) {
   Violations found;
   for (const SessionLife& session : history.sessions) {
     std::set<std::uint64_t> had, excused;
-    for (const SessionTenure& tenure : session.tenures) {
+    for (const SessionIncarnation& incarnation : session.incarnations) {
       std::set<std::uint64_t> has = had;
-      for (const Receipt& receipt : tenure.receipts)
+      for (const Receipt& receipt : incarnation.receipts)
         if (!has.insert(receipt.serial).second)
           found.push_back({"once", fmt::format("{} got e{} again @{}", session.name, receipt.serial, receipt.at)});
-      if (tenure.ending != Code::closed) continue;
-      for (const Receipt& receipt : tenure.receipts)
+      if (incarnation.ending != Code::closed) continue;
+      for (const Receipt& receipt : incarnation.receipts)
         if (receipt.intact && !may_come_again(receipt, history, excused)) had.insert(receipt.serial);
     }
   }
@@ -132,12 +133,12 @@ Violations check_order(const History& history) {
   };
   for (const SessionLife& session : history.sessions) {
     Newest of_session;
-    std::map<std::uint64_t, Moment> seen;  // When each event first arrived, by serial.
-    for (std::size_t i = 0; i < session.tenures.size(); ++i) {
+    std::map<std::uint64_t, LogicalTime> seen;  // When each event first arrived, by serial.
+    for (std::size_t i = 0; i < session.incarnations.size(); ++i) {
       // A process that lingers beside its successor has a stream of its own.
-      const Moment succeeded = i + 1 < session.tenures.size() ? session.tenures[i + 1].started : kNotYet;
+      const LogicalTime succeeded = i + 1 < session.incarnations.size() ? session.incarnations[i + 1].started : kNotYet;
       Newest of_process;
-      for (const Receipt& receipt : session.tenures[i].receipts) {
+      for (const Receipt& receipt : session.incarnations[i].receipts) {
         if (!receipt.intact) continue;
         const Publication& event = history.events[receipt.serial];
         const Publication* overtaker = advance(of_process, event);
@@ -165,9 +166,9 @@ Violations check_answers(const History& history) {
     if (event.answered != kNotYet && event.code != event.deserves && !excused)
       found.push_back({"answers", fmt::format("{} deserved {}", event.describe(), name_of(event.deserves))});
   }
-  for (const auto& [name, tenures] : history.publishers) check_endings(name, tenures, std::nullopt, found);
+  for (const auto& [name, incarnations] : history.publishers) check_endings(name, incarnations, std::nullopt, found);
   for (const SessionLife& session : history.sessions)
-    check_endings(session.name, session.tenures, session.may_end_with, found,
+    check_endings(session.name, session.incarnations, session.may_end_with, found,
                   history.memory_shortages.empty() ? kNotYet : history.memory_shortages.front().first);
   return found;
 }
@@ -175,7 +176,7 @@ Violations check_answers(const History& history) {
 Violations check_own_fault(const History& history) {
   Violations found;
   for (const SessionLife& session : history.sessions) {
-    const bool expired = std::ranges::count(session.tenures, Code::session_expired, &Tenure::ending) > 0;
+    const bool expired = std::ranges::count(session.incarnations, Code::session_expired, &Incarnation::ending) > 0;
     if (expired && session.time_at_fault < history.least_fault_for_expiry)
       found.push_back({"own_fault", fmt::format("{} expired, though its application was at fault for only {} ms",
                                                 session.name, session.time_at_fault / 1ms)});
@@ -189,33 +190,33 @@ Violations check_fencing(const History& history) {
   for_each_receipt(history, [&](const SessionLife&, const Receipt& receipt) { delivered.insert(receipt.serial); });
   for (const Publication& event : history.events)
     if ((event.acknowledged() || delivered.contains(event.serial)) &&
-        event.sent > successor_opened(history.publishers.at(event.publisher), event.tenure))
+        event.sent > successor_opened(history.publishers.at(event.publisher), event.incarnation))
       found.push_back({"fencing", event.describe() + " took effect though a later process had the name"});
   for (const SessionLife& session : history.sessions)
-    for (std::size_t i = 0; i < session.tenures.size(); ++i)
-      for (const Change& change : session.tenures[i].changes)
-        if (change.acknowledged() && change.sent > successor_opened(session.tenures, i))
+    for (std::size_t i = 0; i < session.incarnations.size(); ++i)
+      for (const Change& change : session.incarnations[i].changes)
+        if (change.acknowledged() && change.sent > successor_opened(session.incarnations, i))
           found.push_back(
               {"fencing", fmt::format("{}: {} though a later process had the name", session.name, change.describe())});
   return found;
 }
 
-static bool waits(const Request& request, const Tenure& tenure, Moment sent_by) {
-  return request.answered == kNotYet && request.sent <= sent_by && tenure.left == kNotYet;
+static bool waits(const Request& request, const Incarnation& incarnation, LogicalTime sent_by) {
+  return request.answered == kNotYet && request.sent <= sent_by && incarnation.left == kNotYet;
 }
 
-Violations check_changes_answered(const History& history, Moment sent_by) {
+Violations check_changes_answered(const History& history, LogicalTime sent_by) {
   for (const SessionLife& session : history.sessions)
-    for (const SessionTenure& tenure : session.tenures)
-      for (const Change& change : tenure.changes)
-        if (waits(change, tenure, sent_by))
+    for (const SessionIncarnation& incarnation : session.incarnations)
+      for (const Change& change : incarnation.changes)
+        if (waits(change, incarnation, sent_by))
           return {{"progress", fmt::format("no answer to {}: {}", session.name, change.describe())}};
   return {};
 }
 
-Violations check_answered(const History& history, Moment sent_by) {
+Violations check_answered(const History& history, LogicalTime sent_by) {
   for (const Publication& event : history.events)
-    if (event.answered == kNotYet && waits(event, history.publishers.at(event.publisher)[event.tenure], sent_by))
+    if (event.answered == kNotYet && waits(event, history.publishers.at(event.publisher)[event.incarnation], sent_by))
       return {{"progress", "no answer to " + event.describe()}};
   return check_changes_answered(history, sent_by);
 }

@@ -40,9 +40,9 @@ Violations check_own_fault(const History& history);
 Violations check_fencing(const History& history);
 
 /// "progress": every request sent by then, by a process that is still there, has its answer.
-Violations check_answered(const History& history, Moment sent_by = kNotYet);
+Violations check_answered(const History& history, LogicalTime sent_by = kNotYet);
 /// The same for changes alone.
-Violations check_changes_answered(const History& history, Moment sent_by);
+Violations check_changes_answered(const History& history, LogicalTime sent_by);
 
 /// All of them. Progress counts only if `finished`.
 Violations check_all(const History& history, bool finished);

@@ -21,8 +21,8 @@ class Checkers : public testing::Test {
   }
 
   void start_publisher() { history.publishers["feed"].push_back({history.now(), history.now()}); }
-  void start_subscriber() { history.sessions[0].tenures.push_back({{history.now(), history.now()}}); }
-  SessionTenure& subscriber() { return history.sessions[0].tenures.back(); }
+  void start_subscriber() { history.sessions[0].incarnations.push_back({{history.now(), history.now()}}); }
+  SessionIncarnation& subscriber() { return history.sessions[0].incarnations.back(); }
   void restart_subscriber() { subscriber().left = history.now(), start_subscriber(); }
 
   Publication& send(std::string topic) {
@@ -198,7 +198,7 @@ TEST_F(RepeatAfterALoss, IsCaughtIfTheLostDiskDidNotHoldTheEvent) {
 }
 
 TEST_F(RepeatAfterALoss, IsExcusedIfASlowProcessReadTheLostCopyOnlyAfterItWasSentAgain) {
-  history.sessions[0].tenures[0].receipts[0].at = event().resent[0] + 1;
+  history.sessions[0].incarnations[0].receipts[0].at = event().resent[0] + 1;
   EXPECT_THAT(broken(), IsEmpty());
 }
 
@@ -283,7 +283,7 @@ TEST_F(Checkers, ThePrunedSearchAgreesWithTheExhaustiveOneOnRandomHistories) {
       const Publication& event = publish(any_topic());
       std::vector<SubscriptionId> accepting;
       for (const auto& [id, filter] : filters)
-        if (filter.accepts(event.fact)) accepting.push_back(id);
+        if (filter.accepts(event.content)) accepting.push_back(id);
       if (!accepting.empty() && !one_in(8)) deliver(event).subscriptions = accepting;
       if (accepting.empty() && one_in(20)) deliver(event).subscriptions = {SubscriptionId(random() % 3)};
     };
@@ -371,7 +371,7 @@ TEST_F(Checkers, CatchARefusalOrAnEndingWithoutCause) {
 
 TEST_F(Checkers, CatchAFencedPublisherBeingAcknowledged) {
   start_publisher();
-  publish("red").tenure = 0;
+  publish("red").incarnation = 0;
   EXPECT_THAT(broken(), ElementsAre("fencing"));
 }
 

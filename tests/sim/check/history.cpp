@@ -13,7 +13,7 @@ std::string fate(const Request& request) {
 }  // namespace
 
 std::string Publication::describe() const {
-  return fmt::format("e{} {} from {} ({})", serial, fact.describe(), publisher, fate(*this));
+  return fmt::format("e{} {} from {} ({})", serial, content.describe(), publisher, fate(*this));
 }
 
 std::string Change::describe() const {

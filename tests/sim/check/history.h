@@ -14,20 +14,20 @@
 namespace weir::sim {
 
 /// A place in the one true order of everything that any application did. No two things share one.
-using Moment = std::uint64_t;
-inline constexpr Moment kNotYet = std::numeric_limits<Moment>::max();
+using LogicalTime = std::uint64_t;
+inline constexpr LogicalTime kNotYet = std::numeric_limits<LogicalTime>::max();
 
 /// One process's use of a publisher's or a session's name.
-struct Tenure {
-  Moment started = 0;
-  Moment opened = kNotYet;  ///< When it first heard that a broker had given it the name.
-  Moment left = kNotYet;    ///< Killed, or told that it had ended.
+struct Incarnation {
+  LogicalTime started = 0;
+  LogicalTime opened = kNotYet;  ///< When it first heard that a broker had given it the name.
+  LogicalTime left = kNotYet;    ///< Killed, or told that it had ended.
   std::optional<Code> ending;
   bool asked_to_close = false;
 };
 
 struct Request {
-  Moment sent = 0, answered = kNotYet;
+  LogicalTime sent = 0, answered = kNotYet;
   Code code = Code::ok;
 
   bool acknowledged() const { return answered != kNotYet && code == Code::ok; }
@@ -37,13 +37,13 @@ struct Request {
 struct Publication : Request {
   std::uint64_t serial = 0;  ///< Its index in History::events.
   std::string publisher;
-  std::size_t tenure = 0;
-  Fact fact;
+  std::size_t incarnation = 0;
+  EventContent content;
   Code deserves = Code::ok;  ///< The refusal that it must get, if any.
   std::uint64_t number = 0;  ///< From its acknowledgement.
   /// The last moment before each time that it reached a broker again. A publisher sends an event again only when its
   /// stream's primary has said that the log lacks it.
-  std::vector<Moment> resent;
+  std::vector<LogicalTime> resent;
 
   std::string describe() const;
 };
@@ -58,7 +58,7 @@ struct Change : Request {
 };
 
 struct Receipt {
-  Moment at = 0;
+  LogicalTime at = 0;
   std::string publisher;
   std::uint64_t number = 0;
   std::uint64_t serial = 0;
@@ -66,7 +66,7 @@ struct Receipt {
   std::vector<SubscriptionId> subscriptions;
 };
 
-struct SessionTenure : Tenure {
+struct SessionIncarnation : Incarnation {
   std::deque<Change> changes;
   std::vector<Receipt> receipts;
 };
@@ -74,7 +74,7 @@ struct SessionTenure : Tenure {
 /// A session from its creation until it is deleted or ended. The same name may then begin another.
 struct SessionLife {
   std::string name;
-  std::deque<SessionTenure> tenures;
+  std::deque<SessionIncarnation> incarnations;
   /// The story excuses this session ending so. Once it has, it is owed only what an acknowledgement vouched for.
   std::optional<Code> may_end_with;
   bool over = false;
@@ -85,25 +85,25 @@ struct SessionLife {
 /// Something that happened to a broker.
 struct Fault {
   std::string broker;
-  Moment after = 0;                     ///< The last moment before it.
+  LogicalTime after = 0;                ///< The last moment before it.
   std::set<std::uint64_t> events_held;  ///< For a disk: the serials of the unanswered events that were on it.
 };
 
 struct History {
   std::deque<Publication> events;
-  std::map<std::string, std::deque<Tenure>> publishers;
+  std::map<std::string, std::deque<Incarnation>> publishers;
   std::deque<SessionLife> sessions;
   std::vector<Fault> crashes, disks_lost;
   std::uint32_t flushes_before_delivery = 1;
   bool disk_was_full = false;
   /// For each time that a broker was short of memory: when that began, and when the broker had seen it end.
-  std::vector<std::pair<Moment, Moment>> memory_shortages;
+  std::vector<std::pair<LogicalTime, LogicalTime>> memory_shortages;
   Duration least_fault_for_expiry{};  ///< No session with less `time_at_fault` may expire.
   /// Complaints about answers, which are judged as they come.
   std::vector<std::string> answers_out_of_turn;
-  Moment latest = 0;
+  LogicalTime latest = 0;
 
-  Moment now() { return ++latest; }
+  LogicalTime now() { return ++latest; }
 };
 
 }  // namespace weir::sim

@@ -7,7 +7,7 @@
 
 namespace weir::sim {
 
-Event Fact::encode(std::uint64_t serial) const {
+Event EventContent::encode(std::uint64_t serial) const {
   Event event;
   event.set("serial", static_cast<std::int64_t>(serial)).set("topic", std::string_view(topic));
   event.set("level", level == std::floor(level) ? Value(static_cast<std::int64_t>(level)) : Value(level));
@@ -15,17 +15,17 @@ Event Fact::encode(std::uint64_t serial) const {
   return event.set_payload(std::string(payload_bytes, static_cast<char>('a' + serial % 26)));
 }
 
-std::string Fact::describe() const {
+std::string EventContent::describe() const {
   return fmt::format("{{{} {}{}}}", topic, level, key ? fmt::format(" key {}", *key) : "");
 }
 
-bool Clause::accepts(const Fact& fact) const {
-  if (!topics.empty() && (std::ranges::count(topics, fact.topic) > 0) == topics_excluded) return false;
-  if (!fact.topic.starts_with(topic_prefix)) return false;
-  if ((at_least && fact.level < *at_least) || (below && fact.level >= *below)) return false;
-  if (key && fact.key != key) return false;
-  if (key_other_than && (!fact.key || fact.key == key_other_than)) return false;
-  return !(key_absent && fact.key);
+bool Clause::accepts(const EventContent& content) const {
+  if (!topics.empty() && (std::ranges::count(topics, content.topic) > 0) == topics_excluded) return false;
+  if (!content.topic.starts_with(topic_prefix)) return false;
+  if ((at_least && content.level < *at_least) || (below && content.level >= *below)) return false;
+  if (key && content.key != key) return false;
+  if (key_other_than && (!content.key || content.key == key_other_than)) return false;
+  return !(key_absent && content.key);
 }
 
 std::string Clause::selector() const {
@@ -41,8 +41,8 @@ std::string Clause::selector() const {
   return tests.empty() ? "serial IS NOT NULL" : fmt::format("{}", fmt::join(tests, " AND "));
 }
 
-bool Predicate::accepts(const Fact& fact) const {
-  return std::ranges::any_of(any_of, [&](const Clause& clause) { return clause.accepts(fact); });
+bool Predicate::accepts(const EventContent& content) const {
+  return std::ranges::any_of(any_of, [&](const Clause& clause) { return clause.accepts(content); });
 }
 
 std::string Predicate::selector() const {

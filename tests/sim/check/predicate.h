@@ -10,7 +10,7 @@
 namespace weir::sim {
 
 /// What a simulated event says.
-struct Fact {
+struct EventContent {
   std::string topic;
   double level = 0;                 ///< Sent as an integer when it is one.
   std::optional<std::int64_t> key;  ///< Absent from most, so that filters meet unknowns.
@@ -31,7 +31,7 @@ struct Clause {
   std::optional<std::int64_t> key_other_than;
   bool key_absent = false;
 
-  bool accepts(const Fact& fact) const;
+  bool accepts(const EventContent& content) const;
   std::string selector() const;
 };
 
@@ -39,7 +39,7 @@ struct Clause {
 struct Predicate {
   std::vector<Clause> any_of;
 
-  bool accepts(const Fact& fact) const;
+  bool accepts(const EventContent& content) const;
   std::string selector() const;
 };
 

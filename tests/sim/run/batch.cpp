@@ -61,26 +61,27 @@ Report collect(const Job& job, int status) {
 
 }  // namespace
 
-Tally run_batch(const BatchOptions& options, const std::function<void(std::uint64_t, const Violation&)>& on_failure) {
-  Tally tally;
+BatchResult run_batch(const BatchOptions& options,
+                      const std::function<void(std::uint64_t, const Violation&)>& on_failure) {
+  BatchResult result;
   std::map<pid_t, Job> jobs;
   for (std::uint64_t next = options.first_seed;;) {
     while (jobs.size() < options.jobs && next <= options.last_seed &&
-           tally.failures.size() < options.stop_after_failures) {
+           result.failures.size() < options.stop_after_failures) {
       const Job job{next++};
       const pid_t child = fork();
       WEIR_CHECK(child >= 0);
       if (child == 0) work(job, options);
       jobs.emplace(child, job);
     }
-    if (jobs.empty()) return tally;
+    if (jobs.empty()) return result;
 
     int status = 0;
     const Job job = jobs.extract(wait(&status)).mapped();
     const Report report = collect(job, status);
-    ++tally.seeds;
-    for (const auto& [name, times] : report.counts) tally.counts[name].times += times, ++tally.counts[name].seeds;
-    if (!report.violations.empty()) on_failure(job.seed, tally.failures[job.seed] = report.violations[0]);
+    ++result.seeds;
+    for (const auto& [name, times] : report.counts) result.counts[name].times += times, ++result.counts[name].seeds;
+    if (!report.violations.empty()) on_failure(job.seed, result.failures[job.seed] = report.violations[0]);
   }
 }
 

@@ -12,7 +12,7 @@ struct BatchOptions {
   PlantedBugs planted;
 };
 
-struct Tally {
+struct BatchResult {
   struct Count {
     std::uint64_t times = 0, seeds = 0;
   };
@@ -23,6 +23,7 @@ struct Tally {
 };
 
 /// Gives each seed a process of its own, so that a broken invariant or an endless loop is one more failure to report.
-Tally run_batch(const BatchOptions& options, const std::function<void(std::uint64_t, const Violation&)>& on_failure);
+BatchResult run_batch(const BatchOptions& options,
+                      const std::function<void(std::uint64_t, const Violation&)>& on_failure);
 
 }  // namespace weir::sim

@@ -29,11 +29,12 @@ Clause draw_clause(Random& random) {
 
 }  // namespace
 
-Fact draw_fact(Random& random) {
-  Fact fact{draw_topic(random), random.percent(1) ? std::numeric_limits<double>::quiet_NaN() : draw_level(random)};
-  if (random.percent(30)) fact.key = random.between(0, 2);
-  if (random.percent(30)) fact.payload_bytes = random.scaled(1, 2000);
-  return fact;
+EventContent draw_content(Random& random) {
+  EventContent content{draw_topic(random),
+                       random.percent(1) ? std::numeric_limits<double>::quiet_NaN() : draw_level(random)};
+  if (random.percent(30)) content.key = random.between(0, 2);
+  if (random.percent(30)) content.payload_bytes = random.scaled(1, 2000);
+  return content;
 }
 
 Predicate draw_filter(Random& random) {

@@ -7,7 +7,7 @@
 
 namespace weir::sim {
 
-Fact draw_fact(Random& random);
+EventContent draw_content(Random& random);
 Predicate draw_filter(Random& random);
 /// Most often the same filter with a bound nudged, which a summary with slack absorbs.
 Predicate draw_successor(Random& random, Predicate filter);

@@ -31,13 +31,13 @@ int run_one(const RunOptions& options) {
 }
 
 int run_many(const BatchOptions& options, bool show_counts) {
-  const Tally tally = run_batch(options, print_failure);
+  const BatchResult result = run_batch(options, print_failure);
   if (show_counts) {
     fmt::print("{:<44}{:>14}{:>10}\n", "reached", "times", "seeds");
-    for (const auto& [name, count] : tally.counts) fmt::print("{:<44}{:>14}{:>10}\n", name, count.times, count.seeds);
+    for (const auto& [name, count] : result.counts) fmt::print("{:<44}{:>14}{:>10}\n", name, count.times, count.seeds);
   }
-  fmt::print("{} seeds run, {} failed\n", tally.seeds, tally.failures.size());
-  return !tally.failures.empty();
+  fmt::print("{} seeds run, {} failed\n", result.seeds, result.failures.size());
+  return !result.failures.empty();
 }
 
 }  // namespace

@@ -27,54 +27,55 @@ Nemesis::Nemesis(Cluster& cluster, Workload& workload)
   while (kinds_.empty())
     for (const Kind& kind : all)
       if (random_.percent(share)) kinds_.insert(kinds_.end(), kind.weight, kind);
-  cluster.on_notice = [this](Machine& machine, std::string_view) { ambush(machine); };
+  cluster.on_notice = [this](Machine& machine, std::string_view) { inject_soon(machine); };
 }
 
-void Nemesis::storm(bool crashes) {
-  storming_ = true;
+void Nemesis::fault_burst(bool crashes) {
+  is_in_burst_ = true;
   crashes_ = crashes;
-  ambushes_ = random_.one_of({0, 1, 3});
+  timed_faults_ = random_.one_of({0, 1, 3});
   const Duration silence = cluster_.plan().settings.heartbeat_timeout;
   for (auto strikes = random_.scaled(1, 20); strikes > 0; --strikes) {
-    strike(random_.pick(kinds_));
+    inject(random_.pick(kinds_));
     world_.run_for(random_.scaled(silence / 30, 2 * silence));
   }
-  storming_ = false;
+  is_in_burst_ = false;
 }
 
 void Nemesis::split_brain() {
-  const Census census = cluster_.census();
-  const Census::Copy* primary =
-      census.find(fmt::format("stream-{}", random_.below(cluster_.plan().shape.streams)), "primary");
+  const ClusterReport report = cluster_.report();
+  const ClusterReport::Copy* primary =
+      report.find(fmt::format("stream-{}", random_.below(cluster_.plan().shape.streams)), "primary");
   if (!primary) return;
   std::vector<Host*> misled, others;
-  for (Host& host : cluster_.fabric().hosts()) {
+  for (Host& host : cluster_.network().hosts()) {
     const bool knows_better = host.name == primary->partner || &host == &cluster_.etcd().host();
     (host.name == primary->broker || (!knows_better && random_.percent(50)) ? misled : others).push_back(&host);
   }
   // Clients may reach both sides, so that each session can find its edge and each publisher the new primary.
   if (random_.percent(70))
-    for (const Workload::Seat& seat : workload_.seats()) std::erase(misled, seat.host), std::erase(others, seat.host);
+    for (const Workload::ClientHost& client_host : workload_.client_hosts())
+      std::erase(misled, client_host.host), std::erase(others, client_host.host);
   world_.note("nemesis", "keeps {} and {} others from {}", primary->broker, misled.size() - 1, primary->partner);
   cluster_.cut(misled, others);
   const Duration silence = cluster_.plan().settings.heartbeat_timeout;
   Machine& usurper = cluster_.machine(primary->partner);
   const bool restarts = random_.percent(50) && !cluster_.plan().settings.acknowledge_before_flush;
-  if (restarts && random_.percent(50)) cluster_.etcd().waylay_swaps(usurper.host());
+  if (restarts && random_.percent(50)) cluster_.etcd().hold_swaps(usurper.host());
   world_.run_for(silence * random_.between(3, 8));
   if (restarts) {
     // The backup forgets that it took over, or tried to, and the old primary finds it again before anyone else.
     const std::vector<Host*> host{&usurper.host()};
-    cluster_.etcd().stop_waylaying();
+    cluster_.etcd().stop_holding_swaps();
     cluster_.etcd().host().lag = random_.scaled(1ms, silence);
     usurper.crash();
-    cluster_.mend(misled, host);
+    cluster_.heal(misled, host);
     usurper.start();
     world_.run_for(random_.scaled(silence / 2, 3 * silence));
     cluster_.etcd().host().lag = {};
     cluster_.etcd().let_swaps_through();
   }
-  cluster_.mend(misled, others);
+  cluster_.heal(misled, others);
 }
 
 void Nemesis::reset_links_between_brokers() {
@@ -82,15 +83,15 @@ void Nemesis::reset_links_between_brokers() {
   const auto is_broker = [&](const Host* host) {
     return std::ranges::any_of(machines, [host](Machine* machine) { return &machine->host() == host; });
   };
-  for (Socket* socket : cluster_.fabric().open_sockets())
+  for (Socket* socket : cluster_.network().open_sockets())
     if (is_broker(socket->host) && is_broker(socket->peer->host) && random_.percent(20))
-      cluster_.fabric().reset(*socket);
+      cluster_.network().reset(*socket);
 }
 
 void Nemesis::break_one_link() {
-  Fabric& fabric = cluster_.fabric();
+  SimNetwork& network = cluster_.network();
   std::vector<std::pair<Host*, Host*>> pairs;
-  const std::vector<Socket*> sockets = fabric.open_sockets();
+  const std::vector<Socket*> sockets = network.open_sockets();
   for (Machine* one : cluster_.machines())
     for (Machine* other : cluster_.machines()) {
       const bool is_in_use = std::ranges::any_of(sockets, [&](const Socket* socket) {
@@ -98,42 +99,42 @@ void Nemesis::break_one_link() {
       });
       if (one != other) pairs.insert(pairs.end(), is_in_use ? 10 : 1, {&one->host(), &other->host()});
     }
-  for (const Workload::Seat& seat : workload_.seats())
+  for (const Workload::ClientHost& client_host : workload_.client_hosts())
     for (Machine* machine : cluster_.machines()) {
       const bool is_in_use = std::ranges::any_of(sockets, [&](const Socket* socket) {
-        return socket->host == seat.host && socket->peer->host == &machine->host();
+        return socket->host == client_host.host && socket->peer->host == &machine->host();
       });
-      if (is_in_use) pairs.insert(pairs.end(), 20, {seat.host, &machine->host()});
+      if (is_in_use) pairs.insert(pairs.end(), 20, {client_host.host, &machine->host()});
     }
   const auto [one, other] = random_.pick(pairs);
   if (random_.percent(70)) {
     undos_.push_back(cut({one}, {other}));
     // Real TCP soon stops sending to a client whose acknowledgements are lost, and the fabric does not. That silence is
     // how a client notices. Brokers need no such help, because each of them listens for the other.
-    if (std::ranges::count(workload_.seats(), one, &Workload::Seat::host)) {
-      fabric.cut(*other, *one);
-      undos_.push_back([&fabric, broker = other, client = one] { fabric.mend(*broker, *client); });
+    if (std::ranges::count(workload_.client_hosts(), one, &Workload::ClientHost::host)) {
+      network.cut(*other, *one);
+      undos_.push_back([&network, broker = other, client = one] { network.heal(*broker, *client); });
     }
     return;
   }
   const bool both_ways = random_.percent(60);
   world_.note("nemesis", "refuses calls {} {}-> {}", one->name, both_ways ? "<" : "", other->name);
-  fabric.refuse(*one, *other);
-  if (both_ways) fabric.refuse(*other, *one);
-  undos_.push_back([&fabric] { fabric.stop_refusing(); });
+  network.refuse(*one, *other);
+  if (both_ways) network.refuse(*other, *one);
+  undos_.push_back([&network] { network.stop_refusing(); });
 }
 
 void Nemesis::lengthen_paths() {
-  Fabric& fabric = cluster_.fabric();
+  SimNetwork& network = cluster_.network();
   Host &chosen = victim().host(), &etcd = cluster_.etcd().host();
   std::vector<Host*> far;
   if (const auto draw = random_.below(100); draw < 50) {
-    for (Host& host : fabric.hosts())
+    for (Host& host : network.hosts())
       if (host.site == chosen.site && &host != &etcd) far.push_back(&host);
   } else if (draw < 70) {
     far.push_back(&chosen);
   } else if (draw < 90) {
-    for (const Workload::Seat& each : workload_.seats()) far.push_back(each.host);
+    for (const Workload::ClientHost& each : workload_.client_hosts()) far.push_back(each.host);
   } else {
     far.push_back(&etcd);
   }
@@ -142,8 +143,8 @@ void Nemesis::lengthen_paths() {
   for (Host* host : far) host->distance = round_trip / 2;
   // Making a connection takes several round trips, so it is harder than keeping one.
   const unsigned share = random_.one_of({0, 100, 100});
-  for (Socket* socket : fabric.open_sockets())
-    if (socket->host->distance > socket->peer->host->distance && random_.percent(share)) fabric.reset(*socket);
+  for (Socket* socket : network.open_sockets())
+    if (socket->host->distance > socket->peer->host->distance && random_.percent(share)) network.reset(*socket);
   undos_.push_back([far] {
     for (Host* host : far) host->distance = {};
   });
@@ -155,12 +156,12 @@ void Nemesis::heal() {
     if (undo) std::exchange(undo, {})();
 }
 
-void Nemesis::strike(const Kind& kind) {
+void Nemesis::inject(const Kind& kind) {
   // Whoever chooses to acknowledge before flushing has given up safety when both copies crash together.
   if (kind.crashes && (!crashes_ || cluster_.plan().settings.acknowledge_before_flush)) return;
   world_.count(fmt::format("fault.{}", kind.name));
   world_.note("nemesis", "FAULT {}", kind.name);
-  if (Undo undo = (this->*kind.strike)())
+  if (Undo undo = (this->*kind.inject)())
     undo_later([this, undo, name = kind.name] { world_.note("nemesis", "ENDS {}", name), undo(); });
 }
 
@@ -177,13 +178,13 @@ void Nemesis::undo_after(Duration lasts, Undo undo) {
 }
 
 /// A broker has just begun something rare, and the next few milliseconds are where the bugs are.
-void Nemesis::ambush(Machine& machine) {
-  if (!storming_ || ambushes_ == 0 || !random_.percent(10)) return;
-  --ambushes_;
+void Nemesis::inject_soon(Machine& machine) {
+  if (!is_in_burst_ || timed_faults_ == 0 || !random_.percent(10)) return;
+  --timed_faults_;
   world_.after(random_.scaled(10us, 20ms), [this, &machine] {
-    if (!storming_) return;
+    if (!is_in_burst_) return;
     marked_ = &machine;
-    strike(random_.pick(kinds_));
+    inject(random_.pick(kinds_));
     marked_ = nullptr;
   });
 }
@@ -224,7 +225,8 @@ Nemesis::Undo Nemesis::pause_broker() {
 }
 
 Nemesis::Undo Nemesis::jump_clock() {
-  (random_.percent(80) ? static_cast<Process&>(victim().process()) : *seat().app).jump_clock(random_.scaled(100ms, 1h));
+  (random_.percent(80) ? static_cast<Process&>(victim().process()) : *client_host().app)
+      .jump_clock(random_.scaled(100ms, 1h));
   return {};
 }
 
@@ -250,15 +252,15 @@ Nemesis::Undo Nemesis::drain_briefly() {
 Nemesis::Undo Nemesis::cut(std::vector<Host*> one, std::vector<Host*> other) {
   const bool outward = random_.percent(75), inward = !outward || random_.percent(67);
   world_.note("nemesis", "cuts {}... {}-{} {}...", one[0]->name, inward ? "<" : "", outward ? ">" : "", other[0]->name);
-  const auto apply = [=, this](void (Fabric::*action)(const Host&, const Host&)) {
+  const auto apply = [=, this](void (SimNetwork::*action)(const Host&, const Host&)) {
     for (const Host* a : one)
       for (const Host* b : other) {
-        if (outward) (cluster_.fabric().*action)(*a, *b);
-        if (inward) (cluster_.fabric().*action)(*b, *a);
+        if (outward) (cluster_.network().*action)(*a, *b);
+        if (inward) (cluster_.network().*action)(*b, *a);
       }
   };
-  apply(&Fabric::cut);
-  return [apply] { apply(&Fabric::mend); };
+  apply(&SimNetwork::cut);
+  return [apply] { apply(&SimNetwork::heal); };
 }
 
 Nemesis::Undo Nemesis::isolate_broker() {
@@ -266,7 +268,7 @@ Nemesis::Undo Nemesis::isolate_broker() {
   std::vector<Host*> others = cluster_.hosts_other_than(host);
   if (random_.percent(40)) std::erase(others, &cluster_.etcd().host());
   if (random_.percent(50))
-    for (const Workload::Seat& spared : workload_.seats()) std::erase(others, spared.host);
+    for (const Workload::ClientHost& spared : workload_.client_hosts()) std::erase(others, spared.host);
   return cut({&host}, others);
 }
 
@@ -281,7 +283,7 @@ Nemesis::Undo Nemesis::cut_pair() {
 Nemesis::Undo Nemesis::cut_site() {
   const std::uint32_t site = victim().host().site;
   std::vector<Host*> inside, outside;
-  for (Host& host : cluster_.fabric().hosts())
+  for (Host& host : cluster_.network().hosts())
     (host.site == site && &host != &cluster_.etcd().host() ? inside : outside).push_back(&host);
   return cut(inside, outside);
 }
@@ -297,31 +299,31 @@ Nemesis::Undo Nemesis::cut_anyhow() {
 Nemesis::Undo Nemesis::stall_links() {
   const Duration silence = cluster_.plan().settings.heartbeat_timeout;
   for (auto stalls = random_.scaled(2, 60); stalls > 0; --stalls) {
-    const Host &from = random_.pick(cluster_.fabric().hosts()), &to = random_.pick(cluster_.fabric().hosts());
+    const Host &from = random_.pick(cluster_.network().hosts()), &to = random_.pick(cluster_.network().hosts());
     world_.after(random_.between(0ns, 2 * silence), [&, this, lasts = random_.scaled(1ms, silence / 4)] {
-      if (!storming_ || &from == &to) return;
-      cluster_.fabric().cut(from, to);
-      undo_after(lasts, [&, this] { cluster_.fabric().mend(from, to); });
+      if (!is_in_burst_ || &from == &to) return;
+      cluster_.network().cut(from, to);
+      undo_after(lasts, [&, this] { cluster_.network().heal(from, to); });
     });
   }
   return {};
 }
 
 Nemesis::Undo Nemesis::cut_client() {
-  Host& host = *seat().host;
+  Host& host = *client_host().host;
   return cut({&host}, random_.percent(50) ? cluster_.hosts_other_than(host) : std::vector{&victim().host()});
 }
 
 Nemesis::Undo Nemesis::reset_connections() {
   const unsigned share = random_.one_of({10, 30, 100});
   const Host* only = random_.percent(60) ? &victim().host() : nullptr;
-  for (Socket* socket : cluster_.fabric().open_sockets())
-    if ((!only || socket->host == only) && random_.percent(share)) cluster_.fabric().reset(*socket);
+  for (Socket* socket : cluster_.network().open_sockets())
+    if ((!only || socket->host == only) && random_.percent(share)) cluster_.network().reset(*socket);
   return {};
 }
 
 Nemesis::Undo Nemesis::delay_host() {
-  Host& host = random_.percent(75) ? victim().host() : *seat().host;
+  Host& host = random_.percent(75) ? victim().host() : *client_host().host;
   host.lag = random_.scaled(10ms, cluster_.plan().settings.heartbeat_timeout);
   return [&host] { host.lag = {}; };
 }
@@ -402,8 +404,8 @@ Nemesis::Undo Nemesis::etcd_flaky() {
 
 Nemesis::Undo Nemesis::etcd_late_swaps() {
   Etcd& etcd = cluster_.etcd();
-  etcd.waylay_swaps(victim().host());
-  undo_later([&etcd] { etcd.stop_waylaying(); });
+  etcd.hold_swaps(victim().host());
+  undo_later([&etcd] { etcd.stop_holding_swaps(); });
   return [&etcd] { etcd.let_swaps_through(); };
 }
 
@@ -431,26 +433,26 @@ Nemesis::Undo Nemesis::rebuild_etcd() {
 // ---- Clients ----
 
 Nemesis::Undo Nemesis::kill_app() {
-  Workload::Seat& chosen = seat();
-  if (chosen.app->alive()) cluster_.fabric().set_power(*chosen.host, random_.percent(70));
+  Workload::ClientHost& chosen = client_host();
+  if (chosen.app->alive()) cluster_.network().set_power(*chosen.host, random_.percent(70));
   chosen.app->kill();
   return [this] { workload_.revive(); };
 }
 
 Nemesis::Undo Nemesis::pause_app() {
-  App& app = *seat().app;
+  App& app = *client_host().app;
   app.pause();
   return [&app] { app.resume(); };
 }
 
 Nemesis::Undo Nemesis::stop_reading() {
-  App& app = *seat().app;
+  App& app = *client_host().app;
   app.pause_reading(true);
   return [&app] { app.pause_reading(false); };
 }
 
 Nemesis::Undo Nemesis::stop_confirming() {
-  App& app = *seat().app;
+  App& app = *client_host().app;
   app.set_confirming(false);
   return [&app] { app.set_confirming(true); };
 }

@@ -11,7 +11,7 @@ class Nemesis {
   Nemesis(Cluster& cluster, Workload& workload);
 
   /// Strikes a few times, and lets time pass between. Without `crashes`, no broker's process dies.
-  void storm(bool crashes);
+  void fault_burst(bool crashes);
   /// Keeps a stream's primary, and some who trust it, apart from its backup and the directory, for a good while.
   void split_brain();
   void reset_links_between_brokers();
@@ -28,17 +28,17 @@ class Nemesis {
   using Undo = std::function<void()>;
   struct Kind {
     std::string_view name;
-    Undo (Nemesis::*strike)();
+    Undo (Nemesis::*inject)();
     int weight;
     bool crashes = false;
   };
 
-  void strike(const Kind& kind);
+  void inject(const Kind& kind);
   void undo_later(Undo undo);
   void undo_after(Duration lasts, Undo undo);
-  void ambush(Machine& machine);
+  void inject_soon(Machine& machine);
   Machine& victim();
-  Workload::Seat& seat() { return random_.pick(workload_.seats()); }
+  Workload::ClientHost& client_host() { return random_.pick(workload_.client_hosts()); }
   Undo cut(std::vector<Host*> one, std::vector<Host*> other);
 
   Undo crash_broker();
@@ -83,8 +83,8 @@ class Nemesis {
   std::vector<Kind> kinds_;  ///< Each as often as its weight.
   std::deque<Undo> undos_;
   std::map<std::string, int> drains_ended_;
-  bool storming_ = false, crashes_ = false;
-  int ambushes_ = 0;
+  bool is_in_burst_ = false, crashes_ = false;
+  int timed_faults_ = 0;
   Machine* marked_ = nullptr;
 };
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tests/sim/cast/cluster.h"
+#include "tests/sim/nodes/cluster.h"
 
 namespace weir::sim {
 

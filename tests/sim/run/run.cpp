@@ -1,6 +1,6 @@
 #include "tests/sim/run/run.h"
 
-#include "tests/sim/cast/status.h"
+#include "tests/sim/nodes/status.h"
 #include "tests/sim/run/nemesis.h"
 #include "tests/sim/run/plan.h"
 #include "tests/sim/run/silent_round.h"
@@ -19,7 +19,7 @@ class Run {
       : world_(world),
         random_(world.random().fork()),
         cluster_(world, std::move(plan)),
-        silence_(cluster_.plan().settings.heartbeat_timeout),
+        heartbeat_timeout_(cluster_.plan().settings.heartbeat_timeout),
         workload_(cluster_),
         nemesis_(cluster_, workload_) {}
 
@@ -27,13 +27,13 @@ class Run {
     cluster_.history().disk_was_full = has_little_room(cluster_.plan());
     workload_.set_running(true);
     // Some clusters are struck while they are still forming.
-    if (random_.percent(10)) nemesis_.storm(true), nemesis_.heal();
+    if (random_.percent(10)) nemesis_.fault_burst(true), nemesis_.heal();
     for (auto rounds = random_.between(1, 5); rounds > 0 && recover(); --rounds) {
       world_.run_for(random_.scaled(10ms, 500ms));
       if (!recover()) break;
-      if (random_.percent(12) && !swamp()) break;
+      if (random_.percent(12) && !overload()) break;
       if (random_.percent(15) && !test_status()) break;
-      if (random_.percent(cluster_.plan().settings.session_limit != kNoTimeLimit ? 25 : 1) && !host_silent_client())
+      if (random_.percent(cluster_.plan().settings.session_limit != kNoTimeLimit ? 25 : 1) && !play_silent_client())
         break;
       play_round();
       // Half of the runs end in silence, where no later event can reveal a gap that a broker has missed.
@@ -78,13 +78,13 @@ class Run {
     if (draw >= 92 && spare_broker) return begin("stalled_move"), stalled_move();
     if (draw >= 84 && spare_broker) return failing_disk();
     if (draw < 60) begin("join"), cluster_.join(random_.below(cluster_.plan().shape.sites));
-    nemesis_.storm(true);
+    nemesis_.fault_burst(true);
   }
 
   /// The round that follows finds a subscriber anywhere on its way behind and back.
-  bool swamp() {
+  bool overload() {
     begin("swamped");
-    workload_.swamp_one();
+    workload_.overload_one();
     world_.run_for(random_.scaled(100ms, 4s));
     return recover();
   }
@@ -99,11 +99,11 @@ class Run {
       one.drive().set_slow(1h);
     } else {
       world_.note(one.name(), "CANNOT SEND TO {}", other.name());
-      cluster_.fabric().cut(one.host(), other.host());
+      cluster_.network().cut(one.host(), other.host());
     }
-    world_.run_for(random_.scaled(1ms, 3 * silence_));
+    world_.run_for(random_.scaled(1ms, 3 * heartbeat_timeout_));
     await("status", [&, sent_by = cluster_.history().latest] {
-      const bool is_healthy = status_of(cluster_, silence_).healthy();
+      const bool is_healthy = status_of(cluster_, heartbeat_timeout_).healthy();
       world_.count(is_healthy ? "status.healthy_despite_a_fault" : "status.not_healthy");
       const Violations late = check_answered(cluster_.history(), sent_by);
       return is_healthy && !late.empty() ? "status says healthy, but there is " + late[0].detail : "";
@@ -113,7 +113,7 @@ class Run {
       one.drive().set_slow({});
       one.start();
     } else {
-      cluster_.fabric().mend(one.host(), other.host());
+      cluster_.network().heal(one.host(), other.host());
     }
     return recover();
   }
@@ -126,18 +126,18 @@ class Run {
     await("status", [this] {
       const auto is_crawling = [](Machine* machine) { return machine->drive().has_slowed_flush(); };
       const bool is_slow = std::ranges::any_of(cluster_.machines(), is_crawling);
-      return is_slow || cluster_.census().totals["disk_slow"] ? "a mended disk is still slow" : "";
+      return is_slow || cluster_.report().totals["disk_slow"] ? "a mended disk is still slow" : "";
     });
     // So is one about witnesses, until a broker that was left out for its disk is one again and the others have heard.
     if (!cluster_.why_witnesses_are_unsettled().empty() &&
         await("status", [this] { return cluster_.why_witnesses_are_unsettled(); }))
-      world_.run_for(silence_);
+      world_.run_for(heartbeat_timeout_);
     // So is one about a broker that has only just been trimmed, until it has freed the room and the others have heard.
     const auto still_full = [this] {
-      return cluster_.census().totals["disk_nearly_full"] ? "a broker stays full" : "";
+      return cluster_.report().totals["disk_nearly_full"] ? "a broker stays full" : "";
     };
     if (has_little_room(cluster_.plan()) && await("status", still_full))
-      world_.run_for(cluster_.plan().settings.failback_delay + silence_);
+      world_.run_for(cluster_.plan().settings.failback_delay + heartbeat_timeout_);
     await("status", [this] {
       const bool has_lost_a_broker = cluster_.has_lost_a_broker();
       std::string passing;
@@ -151,7 +151,7 @@ class Run {
     });
   }
 
-  bool host_silent_client() {
+  bool play_silent_client() {
     begin("silent_client");
     stuck_ = play_silent_round(cluster_, workload_, random_);
     return recover();
@@ -176,8 +176,8 @@ class Run {
     const auto restart = [&machine, done = std::make_shared<bool>()] {
       if (!std::exchange(*done, true)) machine.start();
     };
-    world_.after(random_.scaled(1ms, 3 * silence_), restart);
-    nemesis_.storm(true);
+    world_.after(random_.scaled(1ms, 3 * heartbeat_timeout_), restart);
+    nemesis_.fault_burst(true);
     restart();
   }
 
@@ -186,7 +186,7 @@ class Run {
     Machine& machine = any_machine();
     machine.crash(any_crash());
     machine.gone = true;
-    random_.percent(50) ? nemesis_.storm(false) : world_.run_for(silence_);
+    random_.percent(50) ? nemesis_.fault_burst(false) : world_.run_for(heartbeat_timeout_);
   }
 
   /// A host loses its power and the disks of all its brokers, and returns empty or never. Does nothing, and returns
@@ -205,12 +205,12 @@ class Run {
       machine->gone = is_for_good;
     }
     if (is_for_good) {
-      nemesis_.storm(false);  // As when one broker is dead for good.
+      nemesis_.fault_burst(false);  // As when one broker is dead for good.
       return true;
     }
-    world_.run_for(random_.scaled(1ms, 3 * silence_));
+    world_.run_for(random_.scaled(1ms, 3 * heartbeat_timeout_));
     for (Machine* machine : lost) machine->start();
-    nemesis_.storm(true);
+    nemesis_.fault_burst(true);
     return true;
   }
 
@@ -221,26 +221,26 @@ class Run {
     const Duration excuses_from = world_.now() + kPatience;
     bool has_several_hosts = false, lacks_room = false;
     const auto obstacle = [&] {
-      const Census census = cluster_.census();
-      give_up_dead_brokers(census);
-      has_several_hosts = census.has_several_hosts();
-      const std::string why = census.why_not_whole();
+      const ClusterReport report = cluster_.report();
+      give_up_dead_brokers(report);
+      has_several_hosts = report.has_several_hosts();
+      const std::string why = report.why_not_replicated();
       if (!why.empty() || !has_several_hosts) return why;
-      lacks_room = world_.now() > excuses_from && filters_keep_copies_together(census);
-      return lacks_room ? "" : census.why_not_apart();
+      lacks_room = world_.now() > excuses_from && filters_keep_copies_together(report);
+      return lacks_room ? "" : report.why_not_apart();
     };
     return await("copies_apart", obstacle) && has_several_hosts && !lacks_room;
   }
 
   /// Whether each log with both copies on one host fits on no other, because of its own filters or those stored there.
-  bool filters_keep_copies_together(const Census& census) {
+  bool filters_keep_copies_together(const ClusterReport& report) {
     const std::uint64_t room = cluster_.plan().settings.retention_bytes;
-    for (const auto& [log, copies] : census.logs) {
-      const Census::Copy* primary = census.find(log, "primary");
-      if (!primary || !census.host_of.contains(primary->partner)) continue;
-      const std::string& host = census.host_of.at(primary->broker);
-      if (host != census.host_of.at(primary->partner)) continue;
-      if (primary->snapshot_bytes <= room / 2 && !filters_fill_a_broker(census)) return false;
+    for (const auto& [log, copies] : report.logs) {
+      const ClusterReport::Copy* primary = report.find(log, "primary");
+      if (!primary || !report.host_of.contains(primary->partner)) continue;
+      const std::string& host = report.host_of.at(primary->broker);
+      if (host != report.host_of.at(primary->partner)) continue;
+      if (primary->snapshot_bytes <= room / 2 && !filters_fill_a_broker(report)) return false;
       for (Machine* machine : cluster_.machines())
         if (machine->member().machine != host && machine->drive().used_bytes() + primary->snapshot_bytes < room)
           return false;
@@ -256,8 +256,8 @@ class Run {
     world_.note(machine.name(), "{}", paused ? "IS PAUSED" : "IS CUT OFF");
     paused ? machine.process().pause() : cluster_.cut({&machine.host()}, others);
     expect_progress("with one broker silent");
-    paused ? machine.process().resume() : cluster_.mend({&machine.host()}, others);
-    world_.run_for(random_.scaled(1ms, silence_));
+    paused ? machine.process().resume() : cluster_.heal({&machine.host()}, others);
+    world_.run_for(random_.scaled(1ms, heartbeat_timeout_));
   }
 
   /// One disk hangs or crawls for as long as it takes the rest to carry on without it. Its broker stays up.
@@ -270,7 +270,7 @@ class Run {
     world_.note(machine.name(), "DISK FAILS: writes {}, reads {}", crawls ? "crawl" : (writes_fail ? "hang" : "work"),
                 reads_hang ? "hang" : "work");
     // A disk that merely crawls may keep its logs while the other disks are still in doubt after an earlier round.
-    Census before = cluster_.census();
+    ClusterReport before = cluster_.report();
     const bool must_lose_logs =
         writes_fail && (!crawls || before.totals["disk_slow"] + before.totals["disk_recovering"] == 0);
     drive.hang_writes(writes_fail && !crawls);
@@ -285,14 +285,14 @@ class Run {
     std::map<std::string, Duration> time_with_room;
     Duration last_look = world_.now();
     await("failing_disk", [&]() -> std::string {
-      const Census census = cluster_.census();
+      const ClusterReport report = cluster_.report();
       const Duration since_last_look = world_.now() - std::exchange(last_look, world_.now());
       std::string obstacle;
-      for (const auto& [log, copies] : census.logs) {
-        if (!census.has_no_room_for(log)) time_with_room[log] += since_last_look;
+      for (const auto& [log, copies] : report.logs) {
+        if (!report.has_no_room_for(log)) time_with_room[log] += since_last_look;
         const bool may_stay =
             crawls && log.starts_with("stream-") && world_.now() > excuses_from && time_with_room[log] < kTimeToMove;
-        for (const Census::Copy& copy : copies)
+        for (const ClusterReport::Copy& copy : copies)
           if (must_lose_logs && copy.broker == machine.name() && copy.role != "spare" &&
               !(may_stay && copy.role == "backup"))
             obstacle = fmt::format("{} is still the {} of {}", copy.broker, copy.role, log);
@@ -342,7 +342,7 @@ class Run {
     if (random_.percent(25))
       damage_disk();
     else
-      nemesis_.storm(true);
+      nemesis_.fault_burst(true);
 
     for (auto losses = random_.one_of({1, 1, 1, 2}); losses > 0; --losses) {
       const bool is_wiped = random_.percent(30);
@@ -353,16 +353,16 @@ class Run {
         etcd.restore();
       for (auto tries = random_.below(4); tries > 0; --tries) workload_.usurp_one();
       if (absent.empty() || random_.percent(50)) {
-        world_.run_for(random_.scaled(1ms, 4 * silence_));
+        world_.run_for(random_.scaled(1ms, 4 * heartbeat_timeout_));
         continue;
       }
       // Those that know least reach etcd well before they reach the others.
-      cluster_.mend(absent, {&etcd.host()});
-      world_.run_for(random_.scaled(1ms, 4 * silence_));
+      cluster_.heal(absent, {&etcd.host()});
+      world_.run_for(random_.scaled(1ms, 4 * heartbeat_timeout_));
       cluster_.cut(absent, {&etcd.host()});
     }
-    cluster_.mend(absent, present);
-    nemesis_.storm(true);
+    cluster_.heal(absent, present);
+    nemesis_.fault_burst(true);
     nemesis_.heal();
     await_use_of_etcd();
   }
@@ -381,7 +381,8 @@ class Run {
     Etcd& etcd = cluster_.etcd();
     const auto take_a_turn = [this] {
       if (random_.percent(30)) workload_.add_names();
-      world_.run_for(random_.between(silence_, 6 * silence_) + cluster_.plan().settings.failback_delay);
+      world_.run_for(random_.between(heartbeat_timeout_, 6 * heartbeat_timeout_) +
+                     cluster_.plan().settings.failback_delay);
     };
     cluster_.cut(first, second);
     cluster_.cut(second, {&etcd.host()});
@@ -393,13 +394,13 @@ class Run {
     etcd.set_flaky(0);
     cluster_.cut(first, {&etcd.host()});
     etcd.restore();
-    cluster_.mend(second, {&etcd.host()});
+    cluster_.heal(second, {&etcd.host()});
     take_a_turn();
 
-    cluster_.mend(first, second);
-    cluster_.mend(first, {&etcd.host()});
+    cluster_.heal(first, second);
+    cluster_.heal(first, {&etcd.host()});
     if (random_.percent(30)) {
-      nemesis_.storm(true);
+      nemesis_.fault_burst(true);
       nemesis_.heal();
     }
     await_use_of_etcd();
@@ -408,7 +409,7 @@ class Run {
   /// The cluster looks whole until a broker next asks etcd something, so this does, as weir status would.
   void await_use_of_etcd() {
     await("recovery", [this] {
-      give_up_dead_brokers(cluster_.census());
+      give_up_dead_brokers(cluster_.report());
       for (Machine* machine : cluster_.machines())
         if (const std::string reply = cluster_.ask(*machine, R"({"op":"membership"})");
             reply.find("members") == reply.npos)
@@ -420,10 +421,10 @@ class Run {
   /// A rebuild of etcd waits for every broker, until an operator names those that are dead for good. Status also asks
   /// for that if half of the witnesses have gone and contact with etcd was interrupted before they were replaced. That
   /// is allowed only if one of two hosts was lost.
-  void give_up_dead_brokers(const Census& census) {
+  void give_up_dead_brokers(const ClusterReport& report) {
     const std::vector<std::string> dead = cluster_.dead_for_good();
     const auto& waiting =
-        census.rebuilding.empty() && has_lost_one_of_two_hosts_ ? census.short_of_witnesses : census.rebuilding;
+        report.rebuilding.empty() && has_lost_one_of_two_hosts_ ? report.short_of_witnesses : report.rebuilding;
     if (waiting.empty() || dead.empty()) return;
     const auto& [broker, generation] = *waiting.begin();
     cluster_.ask(cluster_.machine(broker), fmt::format(R"({{"op":"rebuild","replace":{},"without":["{}"]}})",
@@ -433,26 +434,26 @@ class Run {
   /// Logs begin to move, and etcd goes while one broker's swaps are on their way. That broker may not live to hear.
   void stalled_move() {
     // A silence left over from the last round may yet start a failover, which is not promised to finish without etcd.
-    world_.run_for(2 * silence_);
+    world_.run_for(2 * heartbeat_timeout_);
     if (!recover()) return;
     Machine &leaving = any_machine(), &proposer = any_machine();
     if (!set_state(leaving, "draining")) return;
     Etcd& etcd = cluster_.etcd();
-    etcd.waylay_swaps(proposer.host());
-    world_.run_for(random_.scaled(silence_ / 8, 4 * silence_));
+    etcd.hold_swaps(proposer.host());
+    world_.run_for(random_.scaled(heartbeat_timeout_ / 8, 4 * heartbeat_timeout_));
     etcd.set_down(true);
     for (auto resets = random_.between(1, 4); resets > 0; --resets) {
-      world_.run_for(random_.scaled(1ms, silence_));
+      world_.run_for(random_.scaled(1ms, heartbeat_timeout_));
       nemesis_.reset_links_between_brokers();
     }
     expect_progress("with etcd down in the middle of a move");
     if (random_.percent(40)) {
       proposer.crash(any_crash());
       proposer.gone = true;
-      world_.run_for(random_.scaled(1ms, 3 * silence_));
+      world_.run_for(random_.scaled(1ms, 3 * heartbeat_timeout_));
     }
     etcd.set_down(false);
-    world_.run_for(random_.scaled(10us, silence_));
+    world_.run_for(random_.scaled(10us, heartbeat_timeout_));
     etcd.let_swaps_through();
     set_state(leaving, "active");
   }
@@ -465,15 +466,15 @@ class Run {
       if (!set_state(*each, each == &machine ? "draining" : "active")) return;
     const auto emptied = [&] {
       // A storm's late order to end a brief drain may undo ours. Nothing else earns the cluster a second telling.
-      const Census census = cluster_.census();
-      if (ended < nemesis_.drains_ended(machine.name()) && !census.draining.contains(machine.name()))
+      const ClusterReport report = cluster_.report();
+      if (ended < nemesis_.drains_ended(machine.name()) && !report.draining.contains(machine.name()))
         ++ended, set_state(machine, "draining");
-      return census.why_not_drained(machine.name());
+      return report.why_not_drained(machine.name());
     };
     if (!await("drain", emptied) || !set_state(machine, "retired")) return;
     machine.crash(any_crash());
     machine.gone = true;
-    nemesis_.storm(true);
+    nemesis_.fault_burst(true);
   }
 
   bool set_state(Machine& machine, std::string_view state) {
@@ -485,7 +486,7 @@ class Run {
   }
 
   void expect_progress(std::string_view when) {
-    world_.run_for(random_.between(silence_, 3 * silence_));
+    world_.run_for(random_.between(heartbeat_timeout_, 3 * heartbeat_timeout_));
     const Duration excuses_from = world_.now() + kPatience;
     await("progress", [&, sent_by = cluster_.history().latest] {
       // Such events are insisted on at the end of the run, when there is room.
@@ -500,19 +501,19 @@ class Run {
 
   bool resent_events_may_await_room() {
     if (!has_little_room(cluster_.plan()) || cluster_.plan().settings.when_full != "refuse-publishes") return false;
-    Census census = cluster_.census();
-    return census.totals["disk_nearly_full"] > 0 && census.totals["publishers_awaiting_room"] > 0;
+    ClusterReport report = cluster_.report();
+    return report.totals["disk_nearly_full"] > 0 && report.totals["publishers_awaiting_room"] > 0;
   }
 
   bool recover() {
     const Duration excuses_from = world_.now() + kPatience;
     return await("recovery", [&, sent_by = cluster_.history().latest] {
       workload_.revive();
-      Census census = cluster_.census();
-      give_up_dead_brokers(census);
+      ClusterReport report = cluster_.report();
+      give_up_dead_brokers(report);
       // Clients stay shed for a pause after memory has come back, and until then an alarm about them is true.
       std::string why =
-          census.totals["tenants_shed"] ? "a broker is still shedding its clients" : census.why_not_whole();
+          report.totals["tenants_shed"] ? "a broker is still shedding its clients" : report.why_not_replicated();
       if (why.empty()) why = cluster_.why_witnesses_are_unsettled();
       // A publisher cannot finish closing until its events have been answered.
       const bool may_be_closing = world_.now() > excuses_from && resent_events_must_wait(sent_by);
@@ -537,7 +538,7 @@ class Run {
     await("progress", [this] { return workload_.revive(), workload_.unsubscribe_all() ? "subscriptions remain" : ""; });
     if (!has_settled) await("progress", settled);
     await("summaries_drain", [this] {
-      const std::uint64_t entries = cluster_.census().totals.at("summary_entries");
+      const std::uint64_t entries = cluster_.report().totals.at("summary_entries");
       return entries == 0 || cluster_.plan().settings.summary_policy == "flood" ? ""
                                                                                 : fmt::format("{} remain", entries);
     });
@@ -560,35 +561,35 @@ class Run {
   }
 
   /// Whether the only publishers that are waiting were told to, and the brokers may not free what has filled them.
-  bool resent_events_must_wait(Moment sent_by) {
+  bool resent_events_must_wait(LogicalTime sent_by) {
     if (!waiting_publishers_were_told_to_await_room(sent_by)) return false;
     // A session that is away is not ended while etcd is down.
     if (cluster_.etcd().is_down() && !workload_.all_subscribers_present()) return true;
-    return filters_fill_a_broker(cluster_.census());
+    return filters_fill_a_broker(cluster_.report());
   }
 
   /// A snapshot is on the disk twice while it is being replaced, so filters need only half of the room to fill it.
-  bool filters_fill_a_broker(const Census& census) const {
-    return census.most_session_bytes_on_a_full_broker() > cluster_.plan().settings.retention_bytes / 2;
+  bool filters_fill_a_broker(const ClusterReport& report) const {
+    return report.most_session_bytes_on_a_full_broker() > cluster_.plan().settings.retention_bytes / 2;
   }
 
-  bool waiting_publishers_were_told_to_await_room(Moment sent_by) {
+  bool waiting_publishers_were_told_to_await_room(LogicalTime sent_by) {
     const History& history = cluster_.history();
     std::set<std::string> waiting;
     for (const Publication& event : history.events)
       if (event.answered == kNotYet && event.sent <= sent_by &&
-          history.publishers.at(event.publisher)[event.tenure].left == kNotYet)
+          history.publishers.at(event.publisher)[event.incarnation].left == kNotYet)
         waiting.insert(event.publisher);
-    Census census = cluster_.census();
-    return has_little_room(cluster_.plan()) && census.totals["disk_nearly_full"] > 0 && !waiting.empty() &&
-           waiting.size() <= census.totals["publishers_awaiting_room"];
+    ClusterReport report = cluster_.report();
+    return has_little_room(cluster_.plan()) && report.totals["disk_nearly_full"] > 0 && !waiting.empty() &&
+           waiting.size() <= report.totals["publishers_awaiting_room"];
   }
 
   std::string untrimmed() {
-    const Census census = cluster_.census();
-    std::uint64_t largest_snapshot = census.largest_directory_copy;
-    for (const auto& [log, copies] : census.logs)
-      for (const Census::Copy& copy : copies) {
+    const ClusterReport report = cluster_.report();
+    std::uint64_t largest_snapshot = report.largest_directory_copy;
+    for (const auto& [log, copies] : report.logs)
+      for (const ClusterReport::Copy& copy : copies) {
         if (copy.entries_kept) return fmt::format("{} keeps {} entries of {}", copy.broker, copy.entries_kept, log);
         largest_snapshot = std::max(largest_snapshot, copy.snapshot_bytes);
       }
@@ -604,7 +605,7 @@ class Run {
   bool await(std::string_view promise, const std::function<std::string()>& obstacle) {
     if (stuck_) return false;
     const Duration deadline = world_.now() + kPatience;
-    for (Duration step = silence_ / 4;; step += step / 8) {
+    for (Duration step = heartbeat_timeout_ / 4;; step += step / 8) {
       std::string why = obstacle();
       if (why.empty()) return true;
       if (world_.now() > deadline) return stuck_ = {std::string(promise), std::move(why)}, false;
@@ -615,7 +616,7 @@ class Run {
   World& world_;
   Random random_;
   Cluster cluster_;
-  Duration silence_;
+  Duration heartbeat_timeout_;
   Workload workload_;
   Nemesis nemesis_;
   std::optional<Violation> stuck_;

@@ -16,8 +16,8 @@ void fail(std::uint64_t seed, const Violation& violation) {
 }
 
 TEST(Simulation, KeepsEveryPromise) {
-  const Tally tally = run_batch(seeds(1, 200), fail);
-  EXPECT_GT(tally.counts.at("checked.owed_deliveries").times, 10'000);
+  const BatchResult result = run_batch(seeds(1, 200), fail);
+  EXPECT_GT(result.counts.at("checked.owed_deliveries").times, 10'000);
 }
 
 TEST(Simulation, RepeatsItselfToTheByte) {

@@ -1,6 +1,6 @@
 #include "tests/sim/run/silent_round.h"
 
-#include "tests/sim/cast/silent_client.h"
+#include "tests/sim/nodes/silent_client.h"
 #include "tests/sim/run/plan.h"
 
 namespace weir::sim {
@@ -23,7 +23,7 @@ class SilentRound {
   std::optional<Violation> play() {
     std::optional<Violation> violation = judge();
     for (Machine* machine : cluster_.machines()) machine->drive().make_roomy();
-    cluster_.fabric().set_window(cluster_.plan().network.window_bytes);
+    cluster_.network().set_window(cluster_.plan().network.window_bytes);
     client_.leave();
     return violation;
   }
@@ -34,7 +34,7 @@ class SilentRound {
     world_.run_for(500ms);
     // Something must follow the point at which the last session stalled, or that one would hold nothing back.
     if (!publish(0)) return Violation{"progress", "a publish was not answered beside a silent client"};
-    const Census before = cluster_.census();
+    const ClusterReport before = cluster_.report();
     if (settings_.session_limit != kNoTimeLimit) return await_trimming(before);
     return fill_the_disks();
   }
@@ -47,18 +47,18 @@ class SilentRound {
 
   /// Returns null if there was no answer.
   const Publication* publish(std::size_t bytes) {
-    const Publication& event = client_.feed().publish({.topic = "bulk", .payload_bytes = bytes});
+    const Publication& event = client_.publisher().publish({.topic = "bulk", .payload_bytes = bytes});
     return world_.run_until([&] { return event.answered != kNotYet; }, kPatience, 5ms) ? &event : nullptr;
   }
 
   /// Until every stream is trimmed as far as it had been written at the time of `before`.
-  std::optional<Violation> await_trimming(const Census& before) {
+  std::optional<Violation> await_trimming(const ClusterReport& before) {
     std::string held;
     const auto is_trimmed = [&] {
-      const Census now = cluster_.census();
+      const ClusterReport now = cluster_.report();
       for (std::uint32_t stream = 0; stream < cluster_.plan().shape.streams; ++stream) {
         held = fmt::format("stream-{}", stream);
-        const Census::Copy *earlier = before.find(held, "primary"), *later = now.find(held, "primary");
+        const ClusterReport::Copy *earlier = before.find(held, "primary"), *later = now.find(held, "primary");
         if (earlier && (!later || later->trimmed < earlier->head)) return false;
       }
       return true;
@@ -68,10 +68,10 @@ class SilentRound {
   }
 
   /// Enough for the segments that snapshots keep alive, whatever the sessions do, several times over.
-  std::uint64_t room_for(const Census& census) const {
+  std::uint64_t room_for(const ClusterReport& report) const {
     std::uint64_t largest_snapshot = 0;
-    for (const auto& [log, copies] : census.logs)
-      for (const Census::Copy& copy : copies) largest_snapshot = std::max(largest_snapshot, copy.snapshot_bytes);
+    for (const auto& [log, copies] : report.logs)
+      for (const ClusterReport::Copy& copy : copies) largest_snapshot = std::max(largest_snapshot, copy.snapshot_bytes);
     return 4 * (64 * largest_snapshot + 4 * settings_.segment_bytes);
   }
 
@@ -79,14 +79,15 @@ class SilentRound {
     constexpr std::uint64_t kMostRoom = 2 << 20;
     constexpr int kEventsToFill = 128, kEventsInATick = 4;
     for (Duration waited{}; waited < kTimeToTakeNotice; waited += 1s) pass(1s);
-    const std::uint64_t room = room_for(cluster_.census());
+    const std::uint64_t room = room_for(cluster_.report());
     if (room > kMostRoom || has_little_room(cluster_.plan())) return std::nullopt;
     const bool keeps_sessions = settings_.when_full == "refuse-publishes";
     cluster_.history().disk_was_full |= keeps_sessions;
     world_.count("round.small_disks");
     // The network must be able to carry these events. Otherwise the workload's sessions fall behind through no fault of
     // their own, and the brokers are right to refuse publishes rather than end them.
-    cluster_.fabric().set_window(std::max<std::size_t>(cluster_.plan().network.window_bytes, 4 * room / kEventsToFill));
+    cluster_.network().set_window(
+        std::max<std::size_t>(cluster_.plan().network.window_bytes, 4 * room / kEventsToFill));
     for (Machine* machine : cluster_.machines())
       machine->drive().set_capacity(settings_.disk_reserve_bytes + machine->drive().used_bytes() + room);
 

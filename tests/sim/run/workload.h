@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "tests/sim/cast/cluster.h"
+#include "tests/sim/nodes/cluster.h"
 
 namespace weir::sim {
 
@@ -10,7 +10,7 @@ namespace weir::sim {
 class Workload {
  public:
   /// A client's host, and the application now running on it.
-  struct Seat {
+  struct ClientHost {
     Host* host;
     App* app = nullptr;
   };
@@ -18,7 +18,7 @@ class Workload {
   explicit Workload(Cluster& cluster);
 
   void set_running(bool running) { running_ = running; }
-  std::deque<Seat>& seats() { return seats_; }
+  std::deque<ClientHost>& client_hosts() { return client_hosts_; }
   /// Whether every name has a process that has opened it, and nothing is still closing.
   bool all_present() const;
   /// The same, but a publisher that is still closing counts as present.
@@ -36,19 +36,19 @@ class Workload {
   /// One session is deleted, and a new one begun.
   void erase_one();
   /// For a while, one application is sent more than it can read. Its sessions fall behind, and stay so.
-  void swamp_one();
+  void overload_one();
   /// Asks to remove every subscription that may exist. Returns false once none can.
   bool unsubscribe_all();
 
  private:
-  struct Feed {
+  struct PublisherSlot {
     std::string name;
-    Seat* seat;
+    ClientHost* client_host;
     Publisher* publisher = nullptr;
   };
-  struct Desk {
+  struct Session {
     SessionLife* life;
-    Seat* seat;
+    ClientHost* client_host;
     Subscriber* subscriber = nullptr;
     std::map<SubscriptionId, Predicate> believed;  ///< As it will be if all that was sent succeeds.
     std::set<SubscriptionId> maybe_live;
@@ -57,34 +57,34 @@ class Workload {
   };
 
   void repeat(Duration mean_gap, void (Workload::*action)());
-  void add_desk();
-  void open(Feed& feed);
-  void open(Desk& desk);
-  Desk* free_desk();
+  void add_session();
+  void open(PublisherSlot& slot);
+  void open(Session& session);
+  Session* free_session();
   /// Keeps each session's `time_at_fault` up to date from now on.
   void watch_for_faults();
-  bool has_trouble(const Desk& desk);
+  bool has_trouble(const Session& session);
 
   void publish_some();
   void change_some();
-  void publish(Fact fact, Then then = {});
-  void change(Desk& desk, ChangeOp op, SubscriptionId id, Predicate filter = {}, Then then = {});
+  void publish(EventContent content, Then then = {});
+  void change(Session& session, ChangeOp op, SubscriptionId id, Predicate filter = {}, Then then = {});
 
-  void hoard(Desk& desk);
+  void subscribe_in_bulk(Session& session);
   void race();
-  void switch_race(Desk& desk);
-  void uncover_race(Desk& coverer, Desk& covered);
-  std::pair<Predicate, Fact> private_pair();
+  void switch_race(Session& session);
+  void uncover_race(Session& coverer, Session& covered);
+  std::pair<Predicate, EventContent> private_pair();
 
   Cluster& cluster_;
   Random random_;
   bool running_ = false;
-  std::int64_t hoarded_ = 0;
+  std::int64_t bulk_filters_ = 0;
   unsigned advertising_percent_;
   std::int64_t next_private_ = 100;
-  std::deque<Seat> seats_;
-  std::deque<Feed> feeds_;
-  std::deque<Desk> desks_;
+  std::deque<ClientHost> client_hosts_;
+  std::deque<PublisherSlot> publishers_;
+  std::deque<Session> sessions_;
 };
 
 }  // namespace weir::sim

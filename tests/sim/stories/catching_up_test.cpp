@@ -15,49 +15,49 @@ class CatchingUp : public Story {
   /// Enough to make a summary that is too large to send with a replay.
   static constexpr int kManyFilters = 300;
 
-  std::uint64_t count(const std::string& name) { return cluster->census().totals[name]; }
+  std::uint64_t count(const std::string& name) { return cluster->report().totals[name]; }
 
   /// A session that wants `topic`, among other things that never come.
-  Subscriber& desk_at(const std::string& near, const std::string& topic, int filters = 1) {
-    Subscriber& desk = subscriber("desk-" + near, near);
-    for (int id = 1; id < filters; ++id) desk.subscribe(id, topic_is(fmt::format("{}-{}", near, id)));
-    acknowledged(desk.subscribe(0, topic_is(topic)));
-    return desk;
+  Subscriber& subscriber_at(const std::string& near, const std::string& topic, int filters = 1) {
+    Subscriber& sub = subscriber("desk-" + near, near);
+    for (int id = 1; id < filters; ++id) sub.subscribe(id, topic_is(fmt::format("{}-{}", near, id)));
+    acknowledged(sub.subscribe(0, topic_is(topic)));
+    return sub;
   }
 
-  std::vector<Subscriber*> desks(const std::string& topic, int filters = 1) {
+  std::vector<Subscriber*> subs(const std::string& topic, int filters = 1) {
     std::vector<Subscriber*> all;
-    for (const char* near : kEdges) all.push_back(&desk_at(near, topic, filters));
+    for (const char* near : kEdges) all.push_back(&subscriber_at(near, topic, filters));
     return all;
   }
 
   Subscriber& return_of(Subscriber& away) { return app_near("b2").subscriber(away.life()); }
 
-  void until_it_has(Subscriber& desk, const Serials& owed) {
-    until([&] { return desk.received().size() >= owed.size(); }, desk.name() + " to catch up");
-    EXPECT_EQ(desk.received(), owed);
+  void until_it_has(Subscriber& sub, const Serials& owed) {
+    until([&] { return sub.received().size() >= owed.size(); }, sub.name() + " to catch up");
+    EXPECT_EQ(sub.received(), owed);
   }
 
   void stop_reading_for(int events) {
     plan.settings.client_backlog_bytes = 16 << 10;
     begin();
-    Publisher& feed = publisher();
-    Subscriber& slow = desk_at("b5", "red");
+    Publisher& pub = publisher();
+    Subscriber& slow = subscriber_at("b5", "red");
     slow.app().pause_reading(true);
-    const Serials owed = publish_bulk(feed, "red", events);
+    const Serials owed = publish_bulk(pub, "red", events);
     slow.app().pause_reading(false);
     until_it_has(slow, owed);
   }
 
   /// It reads a little at a time, and more than that is published meanwhile. Then `between` is called.
   void outpace(
-      Subscriber& slow, Publisher& feed, const std::function<bool()>& is_done, const Then& between = [] {}) {
+      Subscriber& slow, Publisher& pub, const std::function<bool()>& is_done, const Then& between = [] {}) {
     for (int round = 0; round < 40 && !is_done(); ++round) {
       const std::size_t had = slow.received().size();
       slow.app().pause_reading(false);
       world.run_until([&] { return slow.received().size() > had + 50; }, 100ms, 10us);
       slow.app().pause_reading(true);
-      publish_bulk(feed, "red", 100 + slow.received().size() - had);
+      publish_bulk(pub, "red", 100 + slow.received().size() - had);
       between();
       pass(100ms);
     }
@@ -67,7 +67,7 @@ class CatchingUp : public Story {
 
   void cut_between_sites() {
     std::vector<Host*> sites[2];
-    for (Host& host : cluster->fabric().hosts()) sites[host.site].push_back(&host);
+    for (Host& host : cluster->network().hosts()) sites[host.site].push_back(&host);
     cluster->cut(sites[0], sites[1]);
   }
 
@@ -75,32 +75,32 @@ class CatchingUp : public Story {
   void flood(const std::vector<const char*>& slow_edges) {
     plan.settings.link_backlog_bytes = 512 << 10;
     begin();
-    Publisher& feed = publisher();
-    const std::vector<Subscriber*> all = desks("red");
+    Publisher& pub = publisher();
+    const std::vector<Subscriber*> all = subs("red");
     cut_between_sites();
-    const Serials owed = publish_bulk(feed, "red", 3000);
+    const Serials owed = publish_bulk(pub, "red", 3000);
     for (const char* name : slow_edges) broker(name).host().lag = 40ms;
     // The direct link comes back first. By a detour through a slow edge, events would come no faster than they leave.
     const std::uint64_t links_back = count("peer_up");
-    cluster->mend({&primary().host()}, {&relay().host()});
+    cluster->heal({&primary().host()}, {&relay().host()});
     until([&] { return count("peer_up") > links_back; }, "the relay's link to the primary");
     release_all();
-    for (Subscriber* desk : all) until_it_has(*desk, owed);
+    for (Subscriber* sub : all) until_it_has(*sub, owed);
   }
 };
 
 TEST_F(CatchingUp, AReaderThatCanNeverCatchUpCanStillChangeItsFilters) {
   plan.settings.client_backlog_bytes = 16 << 10;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& slow = desk_at("b5", "red");
+  Publisher& pub = publisher();
+  Subscriber& slow = subscriber_at("b5", "red");
   slow.app().pause_reading(true);
-  publish_bulk(feed, "red", 1000);
+  publish_bulk(pub, "red", 1000);
   const auto& change = slow.modify(0, topic_is("blue"));
   outpace(
-      slow, feed, [&] { return change.answered != kNotYet; }, [&] { feed.publish({"blue"}); });
+      slow, pub, [&] { return change.answered != kNotYet; }, [&] { pub.publish({"blue"}); });
   EXPECT_EQ(count("change_applied_in_catch_up"), 1);
-  until_received(slow, feed.publish({"blue"}));
+  until_received(slow, pub.publish({"blue"}));
 }
 
 /// Found by the audit. The first stream alone brings more than it reads, so the second must be given its turn.
@@ -108,7 +108,7 @@ TEST_F(CatchingUp, AReaderThatOneStreamKeepsFullCanStillChangeItsFilters) {
   plan.settings.client_backlog_bytes = 16 << 10;
   begin();
   Publisher &first = publisher(), &second = publisher("other-feed", "b1");
-  Subscriber& slow = desk_at("b5", "red");
+  Subscriber& slow = subscriber_at("b5", "red");
   slow.app().pause_reading(true);
   publish_bulk(first, "red", 500);
   publish_bulk(second, "red", 500);
@@ -121,7 +121,7 @@ TEST_F(CatchingUp, AResumedReaderThatCanNeverCatchUpCanStillCloseCleanly) {
   plan.settings.client_backlog_bytes = 16 << 10;
   begin();
   Publisher &first = publisher(), &second = publisher("other-feed", "b1");
-  Subscriber& slow = desk_at("b5", "red");
+  Subscriber& slow = subscriber_at("b5", "red");
   slow.app().set_confirm_delay(1h);  // So that its logged cursor is far short of what it has had.
   until_it_has(slow, publish_bulk(second, "red", 300));
   slow.app().pause_reading(true);
@@ -137,31 +137,31 @@ TEST_F(CatchingUp, AResumedReaderThatCanNeverCatchUpCanStillCloseCleanly) {
   EXPECT_THAT(next.received(), testing::Each(testing::Not(testing::AnyOfArray(slow.received()))));
 }
 
-TEST_F(CatchingUp, TheWindowsOfACrowdThatIsBehindAreOpenedOverSeveralTurns) {
-  constexpr int kDesks = 12, kChangesEach = 256;
+TEST_F(CatchingUp, TheChangesOfManySessionsThatAreBehindAreAppliedOverSeveralTurns) {
+  constexpr int kSubscribers = 12, kChangesEach = 256;
   plan.settings.client_backlog_bytes = 16 << 10;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& slow = desk_at("b5", "red");
-  std::vector<Subscriber*> crowd{&slow};
-  while (crowd.size() < kDesks) {
-    crowd.push_back(&slow.app().subscriber(cluster->new_session(fmt::format("desk{}", crowd.size()))));
-    acknowledged(crowd.back()->subscribe(0, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& slow = subscriber_at("b5", "red");
+  std::vector<Subscriber*> subs{&slow};
+  while (subs.size() < kSubscribers) {
+    subs.push_back(&slow.app().subscriber(cluster->new_session(fmt::format("desk{}", subs.size()))));
+    acknowledged(subs.back()->subscribe(0, topic_is("red")));
   }
   slow.app().pause_reading(true);
-  publish_bulk(feed, "red", 500);
-  for (Subscriber* desk : crowd)
-    for (int id = 1; id <= kChangesEach; ++id) desk->subscribe(id, topic_is("blue"));
+  publish_bulk(pub, "red", 500);
+  for (Subscriber* sub : subs)
+    for (int id = 1; id <= kChangesEach; ++id) sub->subscribe(id, topic_is("blue"));
   pass(2s);
 
   std::map<std::uint64_t, int> opened_in_turn;
   cluster->on_notice = [&](Machine& machine, std::string_view what) {
     if (what == "change_applied_in_catch_up") ++opened_in_turn[machine.process().turns()];
   };
-  outpace(slow, feed, [&] { return std::ranges::none_of(crowd, &Subscriber::unanswered); });
+  outpace(slow, pub, [&] { return std::ranges::none_of(subs, &Subscriber::unanswered); });
   cluster->on_notice = nullptr;
   EXPECT_THAT(opened_in_turn, testing::AllOf(testing::SizeIs(testing::Gt(1)),
-                                             testing::Each(testing::Pair(testing::_, testing::Le(kDesks / 2)))));
+                                             testing::Each(testing::Pair(testing::_, testing::Le(kSubscribers / 2)))));
 }
 
 TEST_F(CatchingUp, AStreamThatIsOutOfReachDoesNotHoldUpTheOthersAtAChange) {
@@ -169,7 +169,7 @@ TEST_F(CatchingUp, AStreamThatIsOutOfReachDoesNotHoldUpTheOthersAtAChange) {
   plan.settings.catch_up_buffer_bytes = 64 << 10;
   begin();
   Publisher &far = publisher(), &near = publisher("other-feed", "b1");
-  Subscriber& slow = desk_at("b5", "red");
+  Subscriber& slow = subscriber_at("b5", "red");
   slow.app().pause_reading(true);
   publish_bulk(far, "red", 1000);
   const auto& change = slow.subscribe(1, topic_is("blue"));
@@ -189,37 +189,37 @@ TEST_F(CatchingUp, ASlowReaderIsServedByItsEdgeAlone) {
   EXPECT_EQ(count("replay_events_scanned"), 0);
 }
 
-TEST_F(CatchingUp, WhatTheRecordingHadToDropComesFromTheLog) {
+TEST_F(CatchingUp, WhatTheCatchUpBufferHadToDropComesFromTheLog) {
   plan.settings.catch_up_buffer_bytes = 64 << 10;
   stop_reading_for(500);
   EXPECT_GT(count("replay_events_sent"), 200);
 }
 
-TEST_F(CatchingUp, ASessionThatIsSentMoreMeanwhileThanMayBeHeldSetsOutOnlyOnce) {
+TEST_F(CatchingUp, ASessionThatIsSentMoreMeanwhileThanMayBeHeldStartsOnlyOneReplay) {
   plan.settings.hold_bytes = 2 << 10;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = desk_at("b5", "red");
-  desk.app().kill();
-  Serials owed = publish_bulk(feed, "red", 1000);
-  Subscriber& again = return_of(desk);
-  for (const std::uint64_t serial : publish_bulk(feed, "red", 300)) owed.push_back(serial);
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber_at("b5", "red");
+  sub.app().kill();
+  Serials owed = publish_bulk(pub, "red", 1000);
+  Subscriber& again = return_of(sub);
+  for (const std::uint64_t serial : publish_bulk(pub, "red", 300)) owed.push_back(serial);
   until_it_has(again, owed);
   EXPECT_EQ(count("catch_up_started"), 1);
 }
 
 TEST_F(CatchingUp, EdgesWithLargeSummariesShareOneFetchByTheirRelay) {
   begin();
-  Publisher& feed = publisher();
-  const std::vector<Subscriber*> away = desks("red", kManyFilters);
-  for (Subscriber* desk : away) desk->app().kill();
-  const Serials owed = publish_bulk(feed, "red", 500);
+  Publisher& pub = publisher();
+  const std::vector<Subscriber*> away = subs("red", kManyFilters);
+  for (Subscriber* sub : away) sub->app().kill();
+  const Serials owed = publish_bulk(pub, "red", 500);
   pass(1s);
 
   const std::uint64_t crossed = count("bytes_between_sites");
   std::vector<Subscriber*> back;
-  for (Subscriber* desk : away) back.push_back(&return_of(*desk));
-  for (Subscriber* desk : back) until_it_has(*desk, owed);
+  for (Subscriber* sub : away) back.push_back(&return_of(*sub));
+  for (Subscriber* sub : back) until_it_has(*sub, owed);
   EXPECT_EQ(count("replay_entries_sent"), 0);
   EXPECT_LT(count("bytes_between_sites") - crossed, 2 * 500 * 1000);
   EXPECT_LT(count("replay_events_scanned"), 3 * 500) << "the primary and the relay should each read it about once";
@@ -227,40 +227,40 @@ TEST_F(CatchingUp, EdgesWithLargeSummariesShareOneFetchByTheirRelay) {
 
 TEST_F(CatchingUp, ASmallSummaryGoesToThePrimarySoThatLittleCrossesBetweenSites) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = desk_at("b5", "red");
-  desk.app().kill();
-  publish_bulk(feed, "blue", 500);
-  const Serials owed = publish_bulk(feed, "red", 5);
-  until_it_has(return_of(desk), owed);
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber_at("b5", "red");
+  sub.app().kill();
+  publish_bulk(pub, "blue", 500);
+  const Serials owed = publish_bulk(pub, "red", 5);
+  until_it_has(return_of(sub), owed);
   EXPECT_LT(count("replay_events_sent"), 50);
 }
 
-TEST_F(CatchingUp, ATenantThatFailsOverSetsOutAsOneReplayGroup) {
+TEST_F(CatchingUp, ATenantThatFailsOverCatchesUpAsOneReplayGroup) {
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   App& tenant = app_near("b5");
   const Change* last = nullptr;
-  for (int desk = 0; desk < 100; ++desk) {
-    Subscriber& one = tenant.subscriber(cluster->new_session(fmt::format("desk{}", desk)));
-    for (int id = 0; id < 100; ++id) last = &one.subscribe(id, topic_is(fmt::format("topic{}-{}", desk, id)));
+  for (int sub = 0; sub < 100; ++sub) {
+    Subscriber& one = tenant.subscriber(cluster->new_session(fmt::format("desk{}", sub)));
+    for (int id = 0; id < 100; ++id) last = &one.subscribe(id, topic_is(fmt::format("topic{}-{}", sub, id)));
   }
   acknowledged(*last);
   pass(1s);
 
   kill_for_good(edge());
-  publish_bulk(feed, "topic0-0", 10);
+  publish_bulk(pub, "topic0-0", 10);
   pass(2s);
   EXPECT_EQ(count("catch_up_started"), 1);
 }
 
-TEST_F(CatchingUp, ACrowdIsWaitedForHoweverSlowlyItJoins) {
+TEST_F(CatchingUp, AJoinBatchIsWaitedForHoweverSlowlyItsSessionsArrive) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber &first = desk_at("b5", "red"), &last = subscriber("last", "b5");
+  Publisher& pub = publisher();
+  Subscriber &first = subscriber_at("b5", "red"), &last = subscriber("last", "b5");
   acknowledged(last.subscribe(0, topic_is("red")));
   first.app().kill(), last.app().kill();
-  const Serials owed = publish_bulk(feed, "red", 10);
+  const Serials owed = publish_bulk(pub, "red", 10);
 
   // The first one's marker is nearly home when the sites are cut apart, and the last one's fence has hardly left.
   hold(relay().host(), edge().host());
@@ -281,29 +281,29 @@ TEST_F(CatchingUp, ACrowdIsWaitedForHoweverSlowlyItJoins) {
 
 /// They share only while the primary's processor is what holds them up. So they are near it, and want little of a range
 /// that it has in memory.
-TEST_F(CatchingUp, ReplaysFromAPrimaryFallIntoAConvoyThatSharesTheReading) {
+TEST_F(CatchingUp, ReplaysFromAPrimaryConvergeAndShareTheReading) {
   constexpr int kUnwanted = 10'000;
   plan.settings.cache_bytes = 16 << 20;
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   std::vector<Subscriber*> away, back;
   constexpr std::array kHomes{"a2", "a3", "a4"};
-  for (const char* home : kHomes) away.push_back(&desk_at(home, "red"));
+  for (const char* home : kHomes) away.push_back(&subscriber_at(home, "red"));
   // Each has a different place to start from.
-  for (Subscriber* desk : away) {
-    publish_bulk(feed, "blue", 20);
+  for (Subscriber* sub : away) {
+    publish_bulk(pub, "blue", 20);
     pass(2 * plan.settings.checkpoint);
-    desk->app().kill();
+    sub->app().kill();
   }
   Serials owed;
   for (int part = 0; part < 100; ++part) {
-    publish_bulk(feed, "blue", kUnwanted / 100);
-    owed.push_back(publish_bulk(feed, "red", 1)[0]);
+    publish_bulk(pub, "blue", kUnwanted / 100);
+    owed.push_back(publish_bulk(pub, "red", 1)[0]);
   }
 
   // Each goes straight to its own broker. One that was redirected would pause for a random part of the replay's length.
   for (std::size_t i = 0; i < away.size(); ++i) back.push_back(&app_near(kHomes[i]).subscriber(away[i]->life()));
-  for (Subscriber* desk : back) until_it_has(*desk, owed);
+  for (Subscriber* sub : back) until_it_has(*sub, owed);
   EXPECT_EQ(count("replay_bytes_fetched"), 0) << "no relay should have had a part in it";
   EXPECT_GT(count("replay_events_scanned"), kUnwanted);
   EXPECT_LT(count("replay_events_scanned"), 3 * kUnwanted / 2);
@@ -311,13 +311,13 @@ TEST_F(CatchingUp, ReplaysFromAPrimaryFallIntoAConvoyThatSharesTheReading) {
 
 TEST_F(CatchingUp, ARelaySendsOnlyWhatIsWantedAndMatchesAgainForALatecomer) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber &early = desk_at("b4", "red", kManyFilters), &late = desk_at("b5", "blue", kManyFilters);
+  Publisher& pub = publisher();
+  Subscriber &early = subscriber_at("b4", "red", kManyFilters), &late = subscriber_at("b5", "blue", kManyFilters);
   early.app().kill(), late.app().kill();
   pass(10s);  // For the summaries to drain.
   Serials red, blue;
   for (int i = 0; i < 100; ++i)
-    red.push_back(publish_bulk(feed, "red", 1)[0]), blue.push_back(publish_bulk(feed, "blue", 1)[0]);
+    red.push_back(publish_bulk(pub, "red", 1)[0]), blue.push_back(publish_bulk(pub, "blue", 1)[0]);
 
   until_it_has(return_of(early), red);
   const std::uint64_t crossed = count("bytes_between_sites");
@@ -329,12 +329,12 @@ TEST_F(CatchingUp, ARelaySendsOnlyWhatIsWantedAndMatchesAgainForALatecomer) {
 TEST_F(CatchingUp, AReplayOutlivesItsRelayAndThenItsPrimary) {
   plan.settings.replay_cache_bytes = 16 << 10;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = desk_at("b5", "red", kManyFilters);
-  desk.app().kill();
-  const Serials owed = publish_bulk(feed, "red", 1500);
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber_at("b5", "red", kManyFilters);
+  sub.app().kill();
+  const Serials owed = publish_bulk(pub, "red", 1500);
 
-  Subscriber& again = return_of(desk);
+  Subscriber& again = return_of(sub);
   for (Machine* victim : {&relay(), &primary()}) {
     const std::size_t had = again.received().size();
     until([&] { return again.received().size() > had + 200; });
@@ -346,20 +346,20 @@ TEST_F(CatchingUp, AReplayOutlivesItsRelayAndThenItsPrimary) {
 
 TEST_F(CatchingUp, AChangeDoesNotWaitForANewPrimaryToBeSentTheSummaries) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = desk_at("b5", "red", 10 * kManyFilters);
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber_at("b5", "red", 10 * kManyFilters);
   kill_for_good(primary());
-  acknowledged(desk.subscribe(-1, topic_is("blue")));
+  acknowledged(sub.subscribe(-1, topic_is("blue")));
 
   const std::uint64_t withheld = count("events_withheld");
-  until_it_has(desk, publish_bulk(feed, "blue", 1));
-  publish_bulk(feed, "green", 1);
+  until_it_has(sub, publish_bulk(pub, "blue", 1));
+  publish_bulk(pub, "green", 1);
   pass(20ms);
   const std::uint64_t crossed = count("bytes_between_sites");
   pass(2s);
   EXPECT_GT(count("bytes_between_sites") - crossed, 20'000) << "most of the summary should have been yet to go";
 
-  publish_bulk(feed, "green", 100);
+  publish_bulk(pub, "green", 100);
   EXPECT_GE(count("events_withheld") - withheld, 100) << "and then it should be used";
   EXPECT_LT(count("bytes_between_sites") - crossed, 200'000);
 }
@@ -367,15 +367,15 @@ TEST_F(CatchingUp, AChangeDoesNotWaitForANewPrimaryToBeSentTheSummaries) {
 TEST_F(CatchingUp, FencesThatPileUpBehindOneStreamMakeNoGapsInAnother) {
   plan.shape.lanes = 1;
   begin();
-  Publisher& feed = publisher("feed", "b2");
-  Subscriber& desk = desk_at("b5", "red");
+  Publisher& pub = publisher("feed", "b2");
+  Subscriber& sub = subscriber_at("b5", "red");
   cut_between_sites();
   Serials owed;
   for (int id = 1; id < 2000; ++id, pass(1ms)) {
-    owed.push_back(feed.publish({"red"}).serial);
-    desk.subscribe(id, topic_is("blue"));
+    owed.push_back(pub.publish({"red"}).serial);
+    sub.subscribe(id, topic_is("blue"));
   }
-  until_it_has(desk, owed);
+  until_it_has(sub, owed);
   EXPECT_EQ(count("gap_repaired"), 0);
   release_all();
 }

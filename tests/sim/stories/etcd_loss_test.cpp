@@ -20,28 +20,28 @@ class EtcdLoss : public Story {
 
   /// Uses the names "feed" and "desk" in site a, and leaves the session owed one event.
   void use_names() {
-    desk = &subscriber("desk", "a3");
-    acknowledged(desk->subscribe(1, everything()));
-    desk->close();
-    Publisher& feed = publisher("feed", "a3");
-    owed = &acknowledged(feed.publish({"red"}));
-    feed.close();
-    until([&] { return desk->left() && feed.left(); });
+    sub = &subscriber("desk", "a3");
+    acknowledged(sub->subscribe(1, everything()));
+    sub->close();
+    Publisher& pub = publisher("feed", "a3");
+    owed = &acknowledged(pub.publish({"red"}));
+    pub.close();
+    until([&] { return sub->left() && pub.left(); });
   }
 
   /// Opens both through site b, where a name that seemed new would get another log. The checkers would then find an
   /// event ID used twice, and a session that had forgotten its filter.
   void expect_names_to_be_known() {
-    Subscriber& resumed = successor(*desk);
+    Subscriber& resumed = successor(*sub);
     until_received(resumed, *owed);
     until_received(resumed, acknowledged(publisher("feed", "b1").publish({"blue"})));
   }
 
   /// How many rebuilds every broker has seen the end of.
-  std::uint64_t generations() { return cluster->census().totals["etcd_generation"] / cluster->machines().size(); }
+  std::uint64_t generations() { return cluster->report().totals["etcd_generation"] / cluster->machines().size(); }
   void until_rebuilt() {
     until([&] { return generations() > 0; }, "a rebuild");
-    until_whole();
+    until_replicated();
   }
 
   std::vector<Host*> hosts_in_site(std::uint32_t site) {
@@ -51,7 +51,7 @@ class EtcdLoss : public Story {
     return hosts;
   }
 
-  Subscriber* desk = nullptr;
+  Subscriber* sub = nullptr;
   const Publication* owed = nullptr;
   std::map<std::string, std::map<std::string, int>> said;  ///< By broker, then by kind.
 };
@@ -69,11 +69,11 @@ TEST_F(EtcdLoss, ARebuildMovesNoLogAndFailoverWorksAfterIt) {
   begin();
   etcd().back_up();
   kill_for_good(primary());
-  until_whole();
+  until_replicated();
   primary().gone = false;
   primary().start();
   pass(10s);
-  until_whole();
+  until_replicated();
   keep_busy(publisher(), subscriber());
 
   count_notices();
@@ -81,7 +81,7 @@ TEST_F(EtcdLoss, ARebuildMovesNoLogAndFailoverWorksAfterIt) {
   until_rebuilt();
   for (auto& [broker, counts] : said) EXPECT_EQ(counts["took_over"] + counts["backup_replaced"], 0) << broker;
   kill_for_good(holder(kStream, "primary"));
-  until_whole();
+  until_replicated();
 }
 
 TEST_F(EtcdLoss, AnOutageThatLosesNothingCausesNoRebuild) {
@@ -110,10 +110,10 @@ TEST_F(EtcdLoss, ASiteThatMissedTheLostWritesWaitsForTheOthers) {
   for (Host* host : hosts_in_site(1)) broker(host->name).crash();
   pass(100ms);
   etcd().back_up();
-  Publisher& feed = publisher("feed", "a3");
-  acknowledged(feed.publish({"red"}));
-  feed.close();
-  until([&] { return feed.left(); });
+  Publisher& pub = publisher("feed", "a3");
+  acknowledged(pub.publish({"red"}));
+  pub.close();
+  until([&] { return pub.left(); });
   for (Host* host : hosts_in_site(0)) broker(host->name).crash();
 
   // To site b, etcd looks just as it left it.
@@ -142,7 +142,7 @@ TEST_F(EtcdLoss, IsNoticedAlthoughAnUnawareBrokerHasUsedTheLostRevisionsAgain) {
   std::erase(others, &unaware.host());
   cluster->cut(others, {&etcd().host()});
   etcd().restore();
-  cluster->mend({&unaware.host()}, {&etcd().host()});
+  cluster->heal({&unaware.host()}, {&etcd().host()});
   App& app = app_near("b4");
   for (int n = 0; n < 20; ++n) app.publisher(fmt::format("other{}", n));
   until([&] { return etcd().keys().contains("publishers/other19"); }, "the unaware broker to write");
@@ -189,11 +189,11 @@ TEST_P(EtcdLossAfterAnUncertainWrite, IsNoticedAlthoughItsWriterMakesMore) {
   std::erase(others, &unaware.host());
   std::erase(others, &etcd().host());
   cluster->cut({&app.host()}, others);
-  if (!GetParam()) etcd().waylay_swaps(unaware.host());
-  cluster->mend({&unaware.host()}, {&etcd().host()});
+  if (!GetParam()) etcd().hold_swaps(unaware.host());
+  cluster->heal({&unaware.host()}, {&etcd().host()});
   app.publisher("last");
   if (!GetParam()) {
-    until([&] { return etcd().waylaid() > 0; });
+    until([&] { return etcd().held_swaps() > 0; });
     pass(1s);
     etcd().let_swaps_through();
   }
@@ -278,15 +278,15 @@ TEST_F(EtcdLoss, JustAfterABrokerWasGivenUpLeavesAMembershipThatCanStillBeChange
   const auto before = membership();
   command(edge(), R"({"op":"rebuild","replace":0,"without":["a1"]})");
   until([&] { return membership() != before; }, "the retirement");
-  etcd().waylay_swaps(edge().host());
-  until([&] { return etcd().waylaid() > 0; });
+  etcd().hold_swaps(edge().host());
+  until([&] { return etcd().held_swaps() > 0; });
 
-  etcd().stop_waylaying();
+  etcd().stop_holding_swaps();
   etcd().lose_data();
   release_all();
   until_rebuilt();
   command(edge(), R"({"op":"drain","broker":"a2","state":"draining"})");
-  until([&] { return cluster->census().roles_of("a2") == 0; }, "the drain");
+  until([&] { return cluster->report().roles_of("a2") == 0; }, "the drain");
 }
 
 TEST_F(EtcdLoss, ABrokerThatWasGivenUpWhileItWasOnlyCutOffStartsAgain) {
@@ -304,7 +304,7 @@ TEST_F(EtcdLoss, ABrokerThatWasGivenUpWhileItWasOnlyCutOffStartsAgain) {
   pass(1s);
   primary().gone = false;
   command(edge(), R"({"op":"drain","broker":"a1","state":"active"})");
-  until([&] { return cluster->census().roles_of("a1") > 0 && cluster->census().why_not_whole().empty(); });
+  until([&] { return cluster->report().roles_of("a1") > 0 && cluster->report().why_not_replicated().empty(); });
   expect_names_to_be_known();
 }
 
@@ -358,13 +358,13 @@ TEST_F(EtcdLoss, BrokersThatAreDeadForGoodDoNotStopFailoverEvenIfTheyAreMost) {
   begin();
   for (const char* name : {"a1", "a2", "b1", "b2", "b3"}) {
     kill_for_good(broker(name));
-    until_whole();
+    until_replicated();
   }
   etcd().set_down(true);
   pass(2s);
   etcd().set_down(false);
   kill_for_good(holder(kStream, "primary"));
-  until_whole();
+  until_replicated();
   EXPECT_THAT(cluster->ask(edge(), R"({"op":"membership"})"), Not(HasSubstr("error")));
 }
 
@@ -374,7 +374,7 @@ TEST_F(EtcdLoss, ABrokerWhoseOnlyPeerIsDeadLearnsOfOneThatJoins) {
   plan.brokers_in_site = {2};
   plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
   cluster.emplace(world, plan);
-  until_whole();
+  until_replicated();
   kill_for_good(broker("a1"));
   until([&] { return cluster->why_witnesses_are_unsettled().empty(); }, "the survivor to become the only witness");
   // After an interruption, a broker polls its peers before it uses etcd again.
@@ -383,16 +383,16 @@ TEST_F(EtcdLoss, ABrokerWhoseOnlyPeerIsDeadLearnsOfOneThatJoins) {
   etcd().set_down(false);
   pass(5s);
   cluster->join(0);
-  until_whole();
+  until_replicated();
   acknowledged(publisher("feed", "a2").publish({"red"}));
 }
 
 /// For all that the survivor can tell, the other went on with a broker that joined, and etcd has forgotten that.
-TEST_F(EtcdLoss, ABrokerThatLosesItsOnlyPeerAndEtcdAtOnceAsksForAnOperatorsWord) {
+TEST_F(EtcdLoss, ABrokerThatLosesItsOnlyPeerAndEtcdAtOnceAsksForAnOperatorsDecision) {
   plan.brokers_in_site = {2};
   plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
   cluster.emplace(world, plan);
-  until_whole();
+  until_replicated();
   kill_for_good(broker("a1"));
   etcd().set_down(true);
   pass(5s);
@@ -403,7 +403,7 @@ TEST_F(EtcdLoss, ABrokerThatLosesItsOnlyPeerAndEtcdAtOnceAsksForAnOperatorsWord)
   EXPECT_THAT(cluster->ask(broker("a2"), R"({"op":"report"})"), HasSubstr("weir rebuild-etcd --without a1"));
 
   command(broker("a2"), R"({"op":"rebuild","replace":0,"without":["a1"]})");
-  until_whole();
+  until_replicated();
   acknowledged(publisher("feed", "a2").publish({"red"}));
 }
 
@@ -425,7 +425,7 @@ TEST_F(EtcdLoss, AnyOneBrokerOfAFewMayDieJustAsEtcdIsInterrupted) {
     kill_for_good(broker(name));
     pass(2s);
     etcd().set_down(false);
-    until_whole();
+    until_replicated();
   }
 }
 
@@ -475,7 +475,7 @@ TEST_F(EtcdLoss, ARebuildCannotBeOrderedUntilADiskHasTheMembership) {
   pass(1s);
   for (Machine* machine : cluster->machines())
     if (!machine->up()) machine->start();
-  until_whole();
+  until_replicated();
 }
 
 TEST_F(EtcdLoss, ToBeforeTheWitnessesWereReplacedIsNoticedByThoseWhoKnowOnlyTheOldOnes) {
@@ -489,10 +489,10 @@ TEST_F(EtcdLoss, ToBeforeTheWitnessesWereReplacedIsNoticedByThoseWhoKnowOnlyTheO
     isolate(broker(name));
     pass(3s);
   }
-  Publisher& feed = publisher("feed", "a1");
-  acknowledged(feed.publish({"red"}));
-  feed.close();
-  until([&] { return feed.left(); });
+  Publisher& pub = publisher("feed", "a1");
+  acknowledged(pub.publish({"red"}));
+  pub.close();
+  until([&] { return pub.left(); });
 
   release_all();
   const std::vector<Host*> old{&broker("a3").host(), &broker("a4").host(), &broker("a5").host()};
@@ -500,7 +500,7 @@ TEST_F(EtcdLoss, ToBeforeTheWitnessesWereReplacedIsNoticedByThoseWhoKnowOnlyTheO
     if (std::ranges::count(old, &machine->host()) == 0)
       cluster->cut({&machine->host()}, {old[0], old[1], old[2], &etcd().host()});
   etcd().restore();
-  until([&] { return cluster->census().rebuilding.contains("a4"); }, "the old witnesses to notice");
+  until([&] { return cluster->report().rebuilding.contains("a4"); }, "the old witnesses to notice");
   release_all();
   until_rebuilt();
 }

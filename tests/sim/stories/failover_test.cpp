@@ -7,26 +7,26 @@ namespace {
 
 class Failover : public Story {
  protected:
-  std::uint64_t count(const std::string& name) { return cluster->census().totals[name]; }
+  std::uint64_t count(const std::string& name) { return cluster->report().totals[name]; }
 
   std::uint64_t count_at(Machine& machine, const std::string& name) {
-    Census census;
-    census.add(machine.name(), cluster->ask(machine, R"({"op":"report"})"));
-    return census.totals[name];
+    ClusterReport report;
+    report.add(machine.name(), cluster->ask(machine, R"({"op":"report"})"));
+    return report.totals[name];
   }
 
   /// A session that wants red, with a summary far too large to be simply sent.
-  Subscriber& large_desk(std::string_view near) {
-    Subscriber& desk = subscriber("desk", near);
-    for (int id = 1; id < 2000; ++id) desk.subscribe(id, topic_is(fmt::format("topic{}", id)));
-    acknowledged(desk.subscribe(0, topic_is("red")));
-    return desk;
+  Subscriber& large_subscriber(std::string_view near) {
+    Subscriber& sub = subscriber("desk", near);
+    for (int id = 1; id < 2000; ++id) sub.subscribe(id, topic_is(fmt::format("topic{}", id)));
+    acknowledged(sub.subscribe(0, topic_is("red")));
+    return sub;
   }
 
   /// One in ten is red. Returns the last of those.
-  const Publication& publish_for(Duration time, Publisher& feed) {
-    for (int i = 0; i < time / 1ms; ++i, pass(1ms)) feed.publish({i % 10 ? "blue" : "red"});
-    return feed.publish({"red"});
+  const Publication& publish_for(Duration time, Publisher& pub) {
+    for (int i = 0; i < time / 1ms; ++i, pass(1ms)) pub.publish({i % 10 ? "blue" : "red"});
+    return pub.publish({"red"});
   }
 };
 
@@ -34,12 +34,12 @@ TEST_F(Failover, ALostRelaysLaneIsSharedBetweenTwoOthers) {
   plan.brokers_in_site = {16};
   plan.shape = {.sites = 1, .streams = 6, .lanes = 3, .groups_per_broker = 1};
   cluster.emplace(world, plan);
-  until_whole();
-  std::vector<Publisher*> feeds;  // One for each stream.
-  for (int n = 1; n <= 6; ++n) feeds.push_back(&publisher(fmt::format("feed{}", n), fmt::format("a{}", n)));
-  Subscriber& desk = large_desk("a7");
+  until_replicated();
+  std::vector<Publisher*> pubs;  // One for each stream.
+  for (int n = 1; n <= 6; ++n) pubs.push_back(&publisher(fmt::format("feed{}", n), fmt::format("a{}", n)));
+  Subscriber& sub = large_subscriber("a7");
   const auto publish_on_every_stream = [&] {
-    for (Publisher* feed : feeds) until_received(desk, feed->publish({"red"}));
+    for (Publisher* pub : pubs) until_received(sub, pub->publish({"red"}));
   };
   pass(2 * plan.settings.failback_delay);
   publish_on_every_stream();
@@ -50,15 +50,15 @@ TEST_F(Failover, ALostRelaysLaneIsSharedBetweenTwoOthers) {
   for (const char* relay : {"a13", "a15"}) EXPECT_EQ(count_at(broker(relay), "events_forwarded"), 2 + 3) << relay;
 }
 
-TEST_F(Failover, AnFailoverTargetHasItsSessionsReplayedByThePrimaryAndSparesTheRelay) {
+TEST_F(Failover, AFailoverTargetHasItsSessionsReplayedByThePrimaryAndSparesTheRelay) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = large_desk("b5");
+  Publisher& pub = publisher();
+  Subscriber& sub = large_subscriber("b5");
   pass(2 * plan.settings.failback_delay);
 
   edge().crash(Crash::power_cut);
   edge().gone = true;
-  until_received(desk, publish_for(plan.settings.heartbeat_timeout, feed));
+  until_received(sub, publish_for(plan.settings.heartbeat_timeout, pub));
   EXPECT_EQ(count("replay_bytes_fetched"), 0);
   EXPECT_GT(count("replay_events_sent"), 50);
   EXPECT_LT(count("replay_events_sent"), 100) << "nothing should have been sent before the summary was in";
@@ -66,21 +66,21 @@ TEST_F(Failover, AnFailoverTargetHasItsSessionsReplayedByThePrimaryAndSparesTheR
 
 TEST_F(Failover, ALinkReturnsWithinASecondOrSoHoweverLongTheCut) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(0, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(0, topic_is("red")));
   for (const Duration length : {60'000ms, 60'250ms, 60'500ms, 60'750ms}) {
     // All links between the sites, or a third broker would forward the event meanwhile.
     for (const char* from : {"a1", "a2", "a3", "a4"})
       for (const char* to : {"b1", "b2", "b3", "b4", "b5"}) hold(broker(from).host(), broker(to).host());
-    const Publication& red = acknowledged(feed.publish({"red"}));
+    const Publication& red = acknowledged(pub.publish({"red"}));
     pass(length);
-    const std::size_t had = desk.received().size();
-    cluster->fabric().mend(primary().host(), relay().host());  // Only this one, so that no detour can stand in for it.
+    const std::size_t had = sub.received().size();
+    cluster->network().heal(primary().host(), relay().host());  // Only this one, so that no detour can stand in for it.
     pass(1200ms);
-    EXPECT_EQ(desk.received().size(), had + 1);
+    EXPECT_EQ(sub.received().size(), had + 1);
     release_all();
-    until_received(desk, red);
+    until_received(sub, red);
   }
 }
 

@@ -18,20 +18,20 @@ class FullDisk : public Story {
   void empty_all() {
     for (Machine* machine : cluster->machines()) machine->drive().set_full(false);
   }
-  std::uint64_t epoch() { return cluster->census().find(kStream, "primary")->epoch; }
+  std::uint64_t epoch() { return cluster->report().find(kStream, "primary")->epoch; }
 };
 
 TEST_F(FullDisk, LosesItsLogsToBrokersWithRoomAndLaterGetsThemBack) {
   begin();
-  Publisher& feed = publisher();
-  keep_busy(feed, subscriber());
+  Publisher& pub = publisher();
+  keep_busy(pub, subscriber());
   cluster->history().disk_was_full = true;
 
   for (const auto& full : {std::vector{&primary()}, {&backup()}, {&primary(), &backup()}}) {
     for (Machine* machine : full) machine->drive().set_full(true);
     pass(10s);
-    acknowledged(feed.publish({"red"}));
-    for (Machine* machine : full) EXPECT_EQ(cluster->census().roles_of(machine->name()), 0) << machine->name();
+    acknowledged(pub.publish({"red"}));
+    for (Machine* machine : full) EXPECT_EQ(cluster->report().roles_of(machine->name()), 0) << machine->name();
     empty_all();
     pass(10s);
     EXPECT_EQ(holder(kStream, "primary").name(), primary().name());
@@ -45,65 +45,65 @@ TEST_F(FullDisk, GetsBackTheRoomOfRefusedChangesThoughNoOtherChangeFollows) {
   plan.settings.segment_bytes = 4 << 10;
   begin();
   cluster->history().disk_was_full = true;
-  Subscriber& desk = subscriber();
+  Subscriber& sub = subscriber();
   const Change* last = nullptr;
-  for (SubscriptionId id = 1; id <= 2000; ++id) last = &desk.unsubscribe(id);
+  for (SubscriptionId id = 1; id <= 2000; ++id) last = &sub.unsubscribe(id);
   EXPECT_EQ(answered(*last).code, Code::unknown_subscription);
   pass(20s);
-  Census census = cluster->census();
-  EXPECT_EQ(census.totals["disk_nearly_full"], 0);
-  EXPECT_LT(census.find("sessions-b5-0", "primary")->snapshot_bytes, 1000);
+  ClusterReport report = cluster->report();
+  EXPECT_EQ(report.totals["disk_nearly_full"], 0);
+  EXPECT_LT(report.find("sessions-b5-0", "primary")->snapshot_bytes, 1000);
 
   // The session's next broker still agrees with the client on how many changes have been answered.
   holder("sessions-b5-0", "primary").crash();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  acknowledged(sub.subscribe(1, topic_is("red")));
 }
 
 /// A session without filters has no cursor after it has failed over, and must be sent the checkpoint all the same.
 TEST_F(FullDisk, GetsBackTheRoomOfRefusedChangesAfterAFailover) {
   begin();
-  Subscriber& desk = subscriber();
+  Subscriber& sub = subscriber();
   const Change* last = nullptr;
-  for (SubscriptionId id = 1; id <= 200; ++id) last = &desk.unsubscribe(id);
+  for (SubscriptionId id = 1; id <= 200; ++id) last = &sub.unsubscribe(id);
   EXPECT_EQ(answered(*last).code, Code::unknown_subscription);
   edge().crash();
   pass(5s);
   edge().start();
   pass(20s);
-  until_whole();
-  EXPECT_LT(cluster->census().find("sessions-b5-0", "primary")->snapshot_bytes, 1000);
+  until_replicated();
+  EXPECT_LT(cluster->report().find("sessions-b5-0", "primary")->snapshot_bytes, 1000);
 }
 
 TEST_F(FullDisk, RefusesPublishesWhileThereIsNowhereToGoAndLaterResumes) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
   const std::uint64_t before = epoch();
 
   for (const Machine* spared : std::initializer_list<Machine*>{&backup(), &primary(), nullptr}) {
     fill_all_but(spared);
     for (const Duration wait : {2s, 20s}) {
       pass(wait);
-      EXPECT_EQ(answered(feed.publish({"red"})).code, Code::disk_full);
+      EXPECT_EQ(answered(pub.publish({"red"})).code, Code::disk_full);
     }
     EXPECT_EQ(epoch(), before);
     empty_all();
     pass(2s);
-    until_received(desk, acknowledged(feed.publish({"red"})));
+    until_received(sub, acknowledged(pub.publish({"red"})));
     pass(10s);
   }
 }
 
 TEST_F(FullDisk, DoesNotSendALogWhereItWouldNotFit) {
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber& absent = subscriber();
   acknowledged(absent.subscribe(1, topic_is("red")));
   absent.app().kill();
-  publish_bulk(feed, "red", 100);
+  publish_bulk(pub, "red", 100);
 
-  stand_in().drive().set_free(plan.settings.disk_reserve_bytes + 50'000);
+  replacement().drive().set_free(plan.settings.disk_reserve_bytes + 50'000);
   pass(1s);
   backup().drive().set_full(true);
   pass(10s);
@@ -115,11 +115,11 @@ TEST_F(FullDisk, IsLeftForABrokerWhereTheLogOnlyJustFitsAndStatusSaysIfThereIsNo
   plan.settings.when_full = "refuse-publishes";
   begin();
   cluster->history().disk_was_full = true;
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber& absent = subscriber();
   acknowledged(absent.subscribe(1, topic_is("red")));
   absent.app().kill();
-  publish_bulk(feed, "red", 200);
+  publish_bulk(pub, "red", 200);
   pass(70s);  // So that it no longer counts as traffic.
   const auto leave_others = [this](std::uint64_t bytes) {
     for (Machine* machine : cluster->machines())
@@ -133,13 +133,13 @@ TEST_F(FullDisk, IsLeftForABrokerWhereTheLogOnlyJustFitsAndStatusSaysIfThereIsNo
   backup().drive().set_full(true);
   pass(10s);
   EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
-  EXPECT_THAT(cluster->census().warnings, no_room);
+  EXPECT_THAT(cluster->report().warnings, no_room);
 
   leave_others(300'000);
   pass(10s);
   EXPECT_NE(holder(kStream, "backup").name(), backup().name());
-  EXPECT_THAT(cluster->census().warnings, testing::Not(no_room));
-  acknowledged(feed.publish({"red"}));
+  EXPECT_THAT(cluster->report().warnings, testing::Not(no_room));
+  acknowledged(pub.publish({"red"}));
 
   // Nor does it go back to a broker that has no more room than that.
   const std::uint64_t before = epoch();
@@ -178,7 +178,7 @@ TEST_F(FullDisk, ThatKeepsFillingUpWaitsLongerEachTimeForItsLogs) {
   const std::uint64_t before = epoch();
   fill_briefly(5);
   EXPECT_EQ(epoch(), before);
-  until([&] { return cluster->census().roles_of(primary().name()) > 0; }, "the logs to return");
+  until([&] { return cluster->report().roles_of(primary().name()) > 0; }, "the logs to return");
 }
 
 TEST_F(FullDisk, DoesNotPassLogsRoundAmongBrokersThatEachFillInSeconds) {
@@ -186,11 +186,11 @@ TEST_F(FullDisk, DoesNotPassLogsRoundAmongBrokersThatEachFillInSeconds) {
   plan.settings.retention_bytes = 64 << 10;
   begin();
   cluster->history().disk_was_full = true;
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   acknowledged(subscriber().subscribe(1, topic_is("red")));
   const auto publish_for = [&](Duration time) {
     for (const Duration end = world.now() + time; world.now() < end; pass(20ms))
-      feed.publish({.topic = "red", .payload_bytes = 1000});
+      pub.publish({.topic = "red", .payload_bytes = 1000});
   };
   publish_for(10s);
   const std::uint64_t before = epoch();
@@ -203,27 +203,27 @@ TEST_F(FullDisk, GetsBackTheRoomOfASnapshotWhoseStateHasShrunk) {
   plan.settings.segment_bytes = 4 << 10;
   plan.settings.retention_bytes = 256 << 10;
   begin();
-  Subscriber& desk = subscriber();
-  for (int id = 1; id <= 60; ++id) acknowledged(desk.subscribe(id, topic_is(std::string(1000, 'x'))));
+  Subscriber& sub = subscriber();
+  for (int id = 1; id <= 60; ++id) acknowledged(sub.subscribe(id, topic_is(std::string(1000, 'x'))));
   const auto largest_snapshot = [&] {
     std::uint64_t largest = 0;
-    for (const auto& [log, copies] : cluster->census().logs)
-      for (const Census::Copy& copy : copies) largest = std::max(largest, copy.snapshot_bytes);
+    for (const auto& [log, copies] : cluster->report().logs)
+      for (const ClusterReport::Copy& copy : copies) largest = std::max(largest, copy.snapshot_bytes);
     return largest;
   };
   // The backup that takes its place is sent the whole state.
   kill_for_good(broker("b1"));
   pass(5s);
-  until_whole();
+  until_replicated();
   ASSERT_GT(largest_snapshot(), 60'000);
 
-  for (int id = 1; id <= 60; ++id) acknowledged(desk.unsubscribe(id));
+  for (int id = 1; id <= 60; ++id) acknowledged(sub.unsubscribe(id));
   until([&] { return largest_snapshot() < 2 * plan.settings.segment_bytes; }, "a smaller snapshot");
 }
 
 TEST_F(FullDisk, IsPassedOverInAFailover) {
   begin();
-  stand_in().drive().set_full(true);
+  replacement().drive().set_full(true);
   pass(10s);
   kill_for_good(primary());
   pass(200ms);
@@ -233,23 +233,23 @@ TEST_F(FullDisk, IsPassedOverInAFailover) {
 TEST_F(FullDisk, TakesOnlySoManyEventsThatAreSentAgainAndKeepsTheRestWaiting) {
   plan.settings.unsaved_bytes = 16 << 10;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
   fill_all_but(nullptr);
 
   // For all that the next primary knows, these were delivered, and so it may not refuse them.
-  hold(feed.app().host(), primary().host());
+  hold(pub.app().host(), primary().host());
   const Publication* last = nullptr;
-  for (int i = 0; i < 500; ++i) last = &feed.publish({.topic = "red", .payload_bytes = 1000});
+  for (int i = 0; i < 500; ++i) last = &pub.publish({.topic = "red", .payload_bytes = 1000});
   pass(10ms);
   kill_for_good(primary());
   pass(20s);
-  EXPECT_THAT(desk.received().size(), testing::AllOf(testing::Gt(0), testing::Lt(100)));
+  EXPECT_THAT(sub.received().size(), testing::AllOf(testing::Gt(0), testing::Lt(100)));
   EXPECT_EQ(last->answered, kNotYet);
 
   empty_all();
-  until_received(desk, acknowledged(*last));
+  until_received(sub, acknowledged(*last));
 }
 
 }  // namespace

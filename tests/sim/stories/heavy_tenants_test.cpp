@@ -24,9 +24,9 @@ class AHeavyTenant : public testing::Test {
 
   /// Each filter looks selective, yet must be run for every event. It searches `s`, and accepts none of the events.
   void subscribe_to_patterns(int count, const std::string& tenant = "acme") {
-    RawChannel desk = open(tenant, Role::subscriber, "desk");
-    for (int n = 0; n < count; ++n) desk.subscribe(fmt::format("n > -{} AND s NOT LIKE '%a%'", n));
-    secure.until([&] { return desk.is_answered(); }, "the answers");
+    RawChannel sub = open(tenant, Role::subscriber, "desk");
+    for (int n = 0; n < count; ++n) sub.subscribe(fmt::format("n > -{} AND s NOT LIKE '%a%'", n));
+    secure.until([&] { return sub.is_answered(); }, "the answers");
   }
 
   /// Publishes 40 events at once, in which that attribute is 60,000 bytes long.
@@ -35,13 +35,13 @@ class AHeavyTenant : public testing::Test {
   void publish_many(const std::string& tenant) { publish(tenant, "s", kAssumedStringBytes, 4000); }
 
   void publish(const std::string& tenant, std::string_view attribute, std::size_t bytes, std::size_t count) {
-    RawChannel feed = open(tenant, Role::publisher, "feed");
+    RawChannel pub = open(tenant, Role::publisher, "feed");
     secure.world().run_for(2s);
     Event event;
     event.set("n", std::int64_t{1}).set(attribute, std::string(bytes, 'a'));
     if (attribute != "s") event.set("s", "a");
-    feed.publish(std::vector(count, event));
-    secure.until([&] { return feed.is_answered(); }, "the events to be acknowledged");
+    pub.publish(std::vector(count, event));
+    secure.until([&] { return pub.is_answered(); }, "the events to be acknowledged");
     secure.world().run_for(2s);
   }
 
@@ -112,22 +112,22 @@ TEST_F(AHeavyTenant, CatchesUpOnLongStringsEvenIfOthersLikeItFellBehindAtTheSame
 TEST_F(AHeavyTenant, CannotSaveUpLargeChangesAndHaveThemIndexedAheadOfAnothers) {
   RawChannel honest = open("rival", Role::subscriber, "desk");
   RawConnection& connection = secure.connect("acme");
-  std::vector<RawChannel> desks;
-  for (int n = 0; n < 30; ++n) desks.push_back(secure.open("acme", connection, Role::subscriber, std::to_string(n)));
+  std::vector<RawChannel> subs;
+  for (int n = 0; n < 30; ++n) subs.push_back(secure.open("acme", connection, Role::subscriber, std::to_string(n)));
   const auto answered = [&](std::uint64_t requests) {
-    return std::ranges::count_if(desks, [&](RawChannel& desk) { return connection.answered(desk.number) >= requests; });
+    return std::ranges::count_if(subs, [&](RawChannel& sub) { return connection.answered(sub.number) >= requests; });
   };
-  for (RawChannel& desk : desks) desk.subscribe("TRUE");
+  for (RawChannel& sub : subs) sub.subscribe("TRUE");
   secure.until([&] { return answered(1) == 30; }, "the first answers");
 
   // Each session's next window waits for an event to be confirmed, and a large change waits behind that.
   connection.withhold_confirmations();
   publish("rival", "s", 1, 1);
-  for (RawChannel& desk : desks) desk.subscribe("n = 1");
+  for (RawChannel& sub : subs) sub.subscribe("n = 1");
   secure.world().run_for(1s);
   std::string large = "x IN (0";
   for (int key = 1; key < 10'000; ++key) large += "," + std::to_string(key);
-  for (RawChannel& desk : desks) desk.subscribe(large + ")");
+  for (RawChannel& sub : subs) sub.subscribe(large + ")");
   secure.world().run_for(10s);
   ASSERT_EQ(answered(2), 0);
 
@@ -143,9 +143,9 @@ TEST_F(AHeavyTenant, CanStillConnectAndPublishWhileItIsRefusedNewFilters) {
   open("acme", Role::subscriber, "desk");
   for (Machine* machine : secure.cluster().machines()) machine->memory_in_use = kMemoryLimit / 10 * 9;
   secure.until([&] { return notices["tenant_refused"] > 0; }, "the tenant to be refused");
-  RawChannel feed = open("acme", Role::publisher, "feed");
-  feed.publish({Event().set("n", std::int64_t{1})});
-  secure.until([&] { return feed.is_answered(); }, "the event to be acknowledged");
+  RawChannel pub = open("acme", Role::publisher, "feed");
+  pub.publish({Event().set("n", std::int64_t{1})});
+  secure.until([&] { return pub.is_answered(); }, "the event to be acknowledged");
   EXPECT_TRUE(open("acme", Role::subscriber, "desk").connection);
 }
 

@@ -15,14 +15,14 @@ class SharedHosts : public Story {
     plan.brokers_on_host = {{2}};
     plan.shape = {.sites = 1, .streams = 2, .lanes = 1, .groups_per_broker = 2};
     cluster.emplace(world, plan);
-    until_whole();
+    until_replicated();
     keep_busy(publisher("feed", "a1"), subscriber("desk", "a1"));
   }
 
   /// Looks every few milliseconds, so that it sees the steps of a move too.
   void expect_apart_for(Duration time) {
     for (const Duration end = world.now() + time; world.now() < end; pass(10ms))
-      ASSERT_EQ(cluster->census().why_not_apart(), "");
+      ASSERT_EQ(cluster->report().why_not_apart(), "");
   }
 
   std::vector<Machine*> host_of(std::string_view name) { return cluster->on_host_of(broker(name)); }
@@ -44,7 +44,7 @@ TEST_F(SharedHosts, CopiesStayApartWhileABrokerDiesAndReturns) {
     expect_apart_for(5s);
     broker(name).start();
     expect_apart_for(8s);
-    until_whole();
+    until_replicated();
     EXPECT_EQ(holder(fmt::format("sessions-{}-0", name), "primary").name(), name);
   }
 }
@@ -53,7 +53,7 @@ TEST_F(SharedHosts, CopiesStayApartWhileABrokerDrainsAndComesBack) {
   begin_with(2);
   set_state("a1", "draining");
   expect_apart_for(8s);
-  EXPECT_EQ(cluster->census().roles_of("a1"), 0u);
+  EXPECT_EQ(cluster->report().roles_of("a1"), 0u);
   set_state("a1", "active");
   expect_apart_for(8s);
   EXPECT_EQ(holder(kStream, "primary").name(), "a1");
@@ -64,7 +64,7 @@ TEST_F(SharedHosts, AFullHostIsLeftOnlyForAnother) {
   cluster->history().disk_was_full = true;
   for (Machine* machine : host_of("a3")) machine->drive().set_full(true);
   expect_apart_for(10s);
-  EXPECT_EQ(cluster->census().roles_of("a3"), 0u);
+  EXPECT_EQ(cluster->report().roles_of("a3"), 0u);
   for (Machine* machine : host_of("a5")) machine->drive().set_full(true);
   expect_apart_for(10s);
   for (Machine* machine : cluster->machines()) machine->drive().set_full(false);
@@ -80,16 +80,16 @@ TEST_F(SharedHosts, PartTheCopiesOfALogThatTakesMoreThanHalfOfABrokersRoom) {
   cluster->history().disk_was_full = true;
   const std::vector<Machine*> absent = host_of("a3");
   for (Machine* machine : absent) machine->crash();
-  Subscriber& desk = subscriber("hoarder", "a1");
+  Subscriber& sub = subscriber("hoarder", "a1");
   const Change* last = nullptr;
   for (SubscriptionId id = 1; id <= 500; ++id)
-    last = &desk.subscribe(id, topic_is(std::string(200, 'x') + std::to_string(id)));
+    last = &sub.subscribe(id, topic_is(std::string(200, 'x') + std::to_string(id)));
   acknowledged(*last);
   pass(10s);
 
   for (Machine* machine : absent) machine->start();
-  until_whole();
-  until([&] { return cluster->census().why_not_apart().empty(); }, "the copies to be parted");
+  until_replicated();
+  until([&] { return cluster->report().why_not_apart().empty(); }, "the copies to be parted");
   expect_apart_for(10s);
 }
 
@@ -102,20 +102,20 @@ TEST_F(SharedHosts, DisksThatHangAreLeftForAnotherHostWhileThereIsOne) {
   hang_disks_of("a3", true);
   expect_apart_for(10s);
   acknowledged(late.publish({"red"}));
-  EXPECT_EQ(cluster->census().why_not_whole(), "");
+  EXPECT_EQ(cluster->report().why_not_replicated(), "");
 
   hang_disks_of("a5", true);
   acknowledged(late.publish({"red"}));
 
   for (const char* name : {"a3", "a5"}) hang_disks_of(name, false);
-  until([&] { return cluster->census().why_not_apart().empty(); }, "the copies to part");
+  until([&] { return cluster->report().why_not_apart().empty(); }, "the copies to part");
 }
 
 TEST_F(SharedHosts, CopiesPartThoughOnlyTheBackupCanReachTheOtherHost) {
   begin_with(2);
   for (Machine* machine : host_of("a3")) kill_for_good(*machine);
   pass(5s);
-  until_whole();
+  until_replicated();
   cluster->cut({&broker("a1").host()}, {&broker("a3").host()});
   broker("a3").gone = false;
   broker("a3").start();
@@ -131,7 +131,7 @@ TEST_F(SharedHosts, TwoOfFourAreLostInTurnWithTheirDisks) {
       machine->gone = true;
     }
     expect_apart_for(5s);
-    until_whole();
+    until_replicated();
   }
 }
 
@@ -143,13 +143,13 @@ TEST_F(SharedHosts, CopiesThatHadToShareOneAreReportedAndPartWhenTheyCan) {
     machine->gone = true;
   }
   pass(2s);
-  until_whole();
+  until_replicated();
   EXPECT_THAT(reports(), HasSubstr("losing the host host-a1 would be unsafe, since it has both copies of stream-0"));
   for (Machine* machine : lost) {
     machine->gone = false;
     machine->start();
   }
-  until([&] { return cluster->census().why_not_apart().empty(); }, "the copies to part");
+  until([&] { return cluster->report().why_not_apart().empty(); }, "the copies to part");
   expect_apart_for(8s);
   EXPECT_THAT(reports(), testing::Not(HasSubstr("would be unsafe")));
 }
@@ -158,8 +158,8 @@ TEST_F(SharedHosts, TheOnlyOtherHostMayBeDrainedWithAWarning) {
   begin_with(2);
   for (const char* name : {"a3", "a4"}) set_state(name, "draining");
   pass(10s);
-  until_whole();
-  EXPECT_EQ(cluster->census().roles_of("a3") + cluster->census().roles_of("a4"), 0u);
+  until_replicated();
+  EXPECT_EQ(cluster->report().roles_of("a3") + cluster->report().roles_of("a4"), 0u);
   EXPECT_THAT(reports(),
               HasSubstr(R"("problems":[],"risks":[],"warnings":["every broker in service is on the host host-a1)"));
 }
@@ -173,16 +173,16 @@ class MakingWay : public Story {
     plan.brokers_on_host = {{2}, {1}};
     plan.shape = {.sites = 2, .streams = 1, .lanes = 1, .groups_per_broker = 1};
     cluster.emplace(world, plan);
-    until_whole();
+    until_replicated();
     kill_for_good(holder(kStream, "backup"));
-    until_whole();
+    until_replicated();
     broker("a1").crash();
     pass(5s);
     ASSERT_EQ(holder(kStream, "primary").name(), "a2");
     cluster->cut({&broker("a1").host()}, {&broker("b1").host(), &broker("b2").host(), &broker("b3").host()});
     broker("a1").start();
   }
-  std::uint64_t stream_epoch() { return cluster->census().find(kStream, "primary")->epoch; }
+  std::uint64_t stream_epoch() { return cluster->report().find(kStream, "primary")->epoch; }
 };
 
 /// Found by the simulator. A log was handed over and straight back for as long as a link was broken.
@@ -192,11 +192,11 @@ TEST_F(MakingWay, HandsNoLogToABackupThatWouldHandItBack) {
   EXPECT_EQ(stream_epoch(), before);
   release_all();
   until([this] {
-    const Census census = cluster->census();
-    const Census::Copy* primary = census.find(kStream, "primary");
+    const ClusterReport report = cluster->report();
+    const ClusterReport::Copy* primary = report.find(kStream, "primary");
     return primary && primary->broker == "a1";
   });
-  until_whole();
+  until_replicated();
 }
 
 TEST_F(MakingWay, TakesALogOffAFullDiskOnceThoughTheBackupCannotReachTheBestPrimary) {
@@ -211,7 +211,7 @@ TEST_F(MakingWay, TakesALogOffAFullDiskOnceThoughTheBackupCannotReachTheBestPrim
   EXPECT_EQ(stream_epoch(), after_leaving);
   broker("a2").drive().set_full(false);
   release_all();
-  until_whole();
+  until_replicated();
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ class Identity : public Story {
 TEST_F(Identity, ANewClusterTakesNothingFromAnOldOneThatIsSlowToStop) {
   begin();
   kill_for_good(primary());  // So that the old cluster's epochs are ahead of any in the new one.
-  until_whole();
+  until_replicated();
   primary().gone = false;
   Machine& straggler = holder(kStream, "primary");
   std::vector<Machine*> others = cluster->machines();
@@ -42,7 +42,7 @@ TEST_F(Identity, ANewClusterTakesNothingFromAnOldOneThatIsSlowToStop) {
   straggler.crash();
   release_all();
   start_empty({&straggler});
-  until_whole();
+  until_replicated();
   keep_busy(publisher(), subscriber());
   pass(200ms);
 }
@@ -51,12 +51,12 @@ TEST_F(Identity, RunningBrokersDoNotFollowEtcdIntoAnotherCluster) {
   begin();
   count_notices();
   // Most brokers start empty and found a new cluster, while the rest cannot reach etcd to prevent that.
-  std::vector<Machine*> founders{&stand_in()};
+  std::vector<Machine*> founders{&replacement()};
   std::vector<Host*> stragglers;
   for (Machine* machine : cluster->machines()) {
     if (machine->host().site == 1)
       founders.push_back(machine);
-    else if (machine != &stand_in())
+    else if (machine != &replacement())
       stragglers.push_back(&machine->host());
   }
   cluster->cut(stragglers, {&cluster->etcd().host()});
@@ -69,7 +69,7 @@ TEST_F(Identity, RunningBrokersDoNotFollowEtcdIntoAnotherCluster) {
   pass(8s);
   EXPECT_FALSE(cluster->etcd().keys().contains("generation-1/membership"));
   EXPECT_EQ(said[primary().name()]["foreign_membership"], 1);
-  EXPECT_EQ(said[stand_in().name()]["foreign_peer"], 1);
+  EXPECT_EQ(said[replacement().name()]["foreign_peer"], 1);
   EXPECT_THAT(cluster->ask(primary(), R"({"op":"drain","broker":"b2","state":"draining"})"),
               testing::HasSubstr("error"));
 }

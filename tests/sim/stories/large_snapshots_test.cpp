@@ -17,16 +17,16 @@ class LargeSnapshot : public Story {
     begin();
     App& app = app_near(edge().name());
     for (int number = 0; number < kSessions; ++number) {
-      desks.push_back(&app.subscriber(cluster->new_session(fmt::format("desk{}", number))));
-      desks.back()->subscribe(1, topic_is(std::string(400, 'x')));
+      subs.push_back(&app.subscriber(cluster->new_session(fmt::format("desk{}", number))));
+      subs.back()->subscribe(1, topic_is(std::string(400, 'x')));
     }
-    for (Subscriber* desk : desks) acknowledged(desk->subscribe(2, topic_is("old")));
-    cluster->fabric().tamper = [this](std::string& frame) {
+    for (Subscriber* sub : subs) acknowledged(sub->subscribe(2, topic_is("old")));
+    cluster->network().tamper = [this](std::string& frame) {
       if (frame[0] == static_cast<char>(wire::PeerType::snapshot_part)) snapshot_bytes += frame.size();
     };
   }
 
-  std::vector<Subscriber*> desks;
+  std::vector<Subscriber*> subs;
   std::size_t snapshot_bytes = 0;
 };
 
@@ -38,7 +38,7 @@ TEST_F(LargeSnapshot, GoesNoFasterThanTheLearnersDisk) {
   EXPECT_THAT(snapshot_bytes, testing::AllOf(testing::Gt(0), testing::Lt(100'000)));
 
   for (const char* name : {"b2", "b3", "b4"}) broker(name).drive().hang_writes(false);
-  until_whole();
+  until_replicated();
   EXPECT_GT(snapshot_bytes, 160'000);
 }
 
@@ -51,32 +51,32 @@ TEST_F(LargeSnapshot, GoesElsewhereIfTheBackupComesBackWithAnEmptyDiskThatHangs)
   old_backup.drive().damage(Damage::emptied);
   old_backup.drive().hang_writes(true);
   old_backup.start();
-  acknowledged(desks.front()->modify(2, topic_is("new")));
+  acknowledged(subs.front()->modify(2, topic_is("new")));
   old_backup.drive().hang_writes(false);
 }
 
 TEST_F(LargeSnapshot, KeepsTheChangesThatAreMadeWhileItIsOnItsWay) {
   begin_with_many_sessions();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   for (const char* name : {"b2", "b3", "b4"}) broker(name).drive().set_crawling(50ms);
   drain(broker("b1"));
   until([&] { return snapshot_bytes > 10'000; }, "the snapshot to begin");
   // One session has been sent already, and the other has not.
-  for (Subscriber* desk : {desks.front(), desks.back()}) acknowledged(desk->modify(2, topic_is("new")));
+  for (Subscriber* sub : {subs.front(), subs.back()}) acknowledged(sub->modify(2, topic_is("new")));
   ASSERT_LT(snapshot_bytes, 160'000);
   pass(5s);
-  ASSERT_EQ(cluster->census().roles_of("b1"), 0);
+  ASSERT_EQ(cluster->report().roles_of("b1"), 0);
 
   // From here on there is only the state that was sent, and only as the disks have it.
   for (const bool is_for_good : {false, true}) {
     for (Machine* machine : cluster->machines()) machine->crash(Crash::power_cut);
     if (is_for_good) edge().drive().damage(Damage::emptied);
     for (Machine* machine : cluster->machines()) machine->start();
-    until_whole();
+    until_replicated();
   }
-  const Publication& event = acknowledged(feed.publish({"new"}));
-  for (Subscriber* desk : {desks.front(), desks.back()}) until_received(*desk, event);
-  until_received(*desks[kSessions / 2], acknowledged(feed.publish({"old"})));
+  const Publication& event = acknowledged(pub.publish({"new"}));
+  for (Subscriber* sub : {subs.front(), subs.back()}) until_received(*sub, event);
+  until_received(*subs[kSessions / 2], acknowledged(pub.publish({"old"})));
 }
 
 }  // namespace

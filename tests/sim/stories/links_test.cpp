@@ -11,12 +11,12 @@ enum class Break { dropped, dropped_one_way, refused };
 
 class Links : public Story {
  protected:
-  std::uint64_t count(const std::string& name) { return cluster->census().totals[name]; }
+  std::uint64_t count(const std::string& name) { return cluster->report().totals[name]; }
 
   void break_link(Machine& one, Machine& other, Break how = Break::dropped) {
     for (const auto& [from, to] : {std::pair{&one, &other}, std::pair{&other, &one}}) {
       if (how == Break::refused)
-        cluster->fabric().refuse(from->host(), to->host());
+        cluster->network().refuse(from->host(), to->host());
       else if (how == Break::dropped || from == &one)
         hold(from->host(), to->host());
     }
@@ -25,9 +25,9 @@ class Links : public Story {
   /// A publisher in each site, and a subscriber on each broker.
   void start_clients() {
     for (Machine* machine : cluster->machines()) {
-      if (machine->name().ends_with('1')) feeds.push_back(&publisher("feed-" + machine->name(), machine->name()));
-      desks.push_back(&subscriber("desk-" + machine->name(), machine->name()));
-      acknowledged(desks.back()->subscribe(1, topic_is("red")));
+      if (machine->name().ends_with('1')) pubs.push_back(&publisher("feed-" + machine->name(), machine->name()));
+      subs.push_back(&subscriber("desk-" + machine->name(), machine->name()));
+      acknowledged(subs.back()->subscribe(1, topic_is("red")));
     }
   }
 
@@ -36,23 +36,23 @@ class Links : public Story {
     const Duration began = world.now();
     std::vector<const Publication*> events;
     std::vector<const Change*> changes;
-    for (Publisher* feed : feeds) events.push_back(&feed->publish({"red"}));
-    for (Subscriber* desk : desks) changes.push_back(&desk->modify(1, topic_is("red")));
+    for (Publisher* pub : pubs) events.push_back(&pub->publish({"red"}));
+    for (Subscriber* sub : subs) changes.push_back(&sub->modify(1, topic_is("red")));
     for (const Change* change : changes) acknowledged(*change);
     for (const Publication* event : events)
-      for (Subscriber* desk : desks) until_received(*desk, acknowledged(*event));
+      for (Subscriber* sub : subs) until_received(*sub, acknowledged(*event));
     return world.now() - began;
   }
 
   std::uint64_t sum_of_epochs() {
-    const Census census = cluster->census();
+    const ClusterReport report = cluster->report();
     std::uint64_t sum = 0;
-    for (const auto& [log, copies] : census.logs) sum += census.find(log, "primary")->epoch;
+    for (const auto& [log, copies] : report.logs) sum += report.find(log, "primary")->epoch;
     return sum;
   }
 
-  std::vector<Publisher*> feeds;
-  std::vector<Subscriber*> desks;
+  std::vector<Publisher*> pubs;
+  std::vector<Subscriber*> subs;
 };
 
 struct Topology {
@@ -68,7 +68,7 @@ TEST_P(AnyLink, CostsAFewSecondsOnceAndNothingMovesWhileItStaysBroken) {
   plan.brokers_in_site = kTopologies[topology].brokers_in_site;
   plan.settings.relay_fanout = kTopologies[topology].relay_fanout;
   cluster.emplace(world, plan);
-  until_whole();
+  until_replicated();
   start_clients();
   for (Machine* one : cluster->machines())
     for (Machine* other : cluster->machines()) {
@@ -77,17 +77,17 @@ TEST_P(AnyLink, CostsAFewSecondsOnceAndNothingMovesWhileItStaysBroken) {
       break_link(*one, *other, how);
       ASSERT_LT(time_to_serve_everyone(), 3s);
       pass(2 * plan.settings.failback_delay);
-      until_whole();
+      until_replicated();
 
-      const std::uint64_t epochs = sum_of_epochs(), detours = count("link_proxied");
+      const std::uint64_t epochs = sum_of_epochs(), proxied_links = count("link_proxied");
       pass(6s);
       ASSERT_LT(time_to_serve_everyone(), 200ms);
       ASSERT_EQ(sum_of_epochs(), epochs);
-      ASSERT_EQ(count("link_proxied"), detours);
+      ASSERT_EQ(count("link_proxied"), proxied_links);
 
       release_all();
       pass(2 * plan.settings.failback_delay);
-      until_whole();
+      until_replicated();
     }
 }
 
@@ -100,11 +100,11 @@ TEST_F(Links, StreamsAreTrimmedAndSpareCopiesReleasedWhileOneIsBroken) {
   start_clients();
   for (const char* other : {"b3", "a2"}) {  // The relay that brings site b's low watermarks, and then the backup.
     break_link(primary(), broker(other));
-    publish_bulk(*feeds[0], "red", 50);
+    publish_bulk(*pubs[0], "red", 50);
     const auto is_trimmed = [&] {
-      const Census census = cluster->census();
-      return std::ranges::none_of(census.logs.at(kStream), &Census::Copy::entries_kept) &&
-             census.logs.at(kStream).size() == 2;
+      const ClusterReport report = cluster->report();
+      return std::ranges::none_of(report.logs.at(kStream), &ClusterReport::Copy::entries_kept) &&
+             report.logs.at(kStream).size() == 2;
     };
     EXPECT_TRUE(world.run_until(is_trimmed, 30s, 100ms)) << other;
     release_all();
@@ -113,18 +113,18 @@ TEST_F(Links, StreamsAreTrimmedAndSpareCopiesReleasedWhileOneIsBroken) {
 
 TEST_F(Links, ASessionCatchesUpFromAPrimaryThatItsEdgeCannotReach) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  desk.app().kill();
-  publish_bulk(feed, "red", 200);
-  const Publication& last = acknowledged(feed.publish({"red"}));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.app().kill();
+  publish_bulk(pub, "red", 200);
+  const Publication& last = acknowledged(pub.publish({"red"}));
   break_link(edge(), primary());
-  until_received(successor(desk), last);
+  until_received(successor(sub), last);
   EXPECT_GT(count("replay_filtered"), 0) << "the range should have been long enough to ask the primary for";
 }
 
-TEST_F(Links, ADetourOutlivesItsForwarderAndIsGivenUpWhenTheLinkIsSteady) {
+TEST_F(Links, AProxiedLinkOutlivesItsProxyAndIsGivenUpWhenTheDirectOneIsSteady) {
   begin();
   start_clients();
   break_link(primary(), relay());
@@ -140,10 +140,10 @@ TEST_F(Links, ADetourOutlivesItsForwarderAndIsGivenUpWhenTheLinkIsSteady) {
   EXPECT_THAT(cluster->ask(relay(), R"({"op":"report"})"), testing::Not(testing::HasSubstr(R"("peer":"a1","via")")));
   // Only the direct link is left now, so nothing arrives the moment that it is held.
   hold(primary().host(), relay().host());
-  const std::size_t had = desks.back()->received().size();
-  acknowledged(feeds[0]->publish({"red"}));
+  const std::size_t had = subs.back()->received().size();
+  acknowledged(pubs[0]->publish({"red"}));
   pass(200ms);
-  EXPECT_EQ(desks.back()->received().size(), had);
+  EXPECT_EQ(subs.back()->received().size(), had);
   release_all();
 }
 
@@ -164,43 +164,43 @@ TEST_F(Links, OneThatComesAndGoesDoesNotDrawEventsBackEachTime) {
 class ClientLink : public Links, public testing::WithParamInterface<Break> {
  protected:
   void break_link(Host& client, Machine& machine) {
-    if (GetParam() == Break::refused) return cluster->fabric().refuse(client, machine.host());
+    if (GetParam() == Break::refused) return cluster->network().refuse(client, machine.host());
     hold(machine.host(), client);
     if (GetParam() == Break::dropped) hold(client, machine.host());
   }
 };
 
-TEST_P(ClientLink, CostsAFewSecondsOutlivesItsForwarderAndIsLeftWhenItIsBack) {
+TEST_P(ClientLink, CostsAFewSecondsOutlivesItsProxyAndIsLeftWhenItIsBack) {
   begin();
-  feeds = {&publisher()};
-  desks = {&subscriber()};
-  acknowledged(desks[0]->subscribe(1, topic_is("red")));
-  break_link(feeds[0]->app().host(), primary());
-  break_link(desks[0]->app().host(), edge());
+  pubs = {&publisher()};
+  subs = {&subscriber()};
+  acknowledged(subs[0]->subscribe(1, topic_is("red")));
+  break_link(pubs[0]->app().host(), primary());
+  break_link(subs[0]->app().host(), edge());
   EXPECT_LT(time_to_serve_everyone(), 3s);
   pass(20s);
   EXPECT_LT(time_to_serve_everyone(), 400ms);  // The subscriber's forwarder is in the other site.
   EXPECT_EQ(count("proxied_clients"), 2);
 
-  ASSERT_THAT(cluster->ask(stand_in(), R"({"op":"report"})"), testing::HasSubstr("clients that cannot reach a1"));
-  stand_in().crash(Crash::power_cut);
-  stand_in().gone = true;
+  ASSERT_THAT(cluster->ask(replacement(), R"({"op":"report"})"), testing::HasSubstr("clients that cannot reach a1"));
+  replacement().crash(Crash::power_cut);
+  replacement().gone = true;
   EXPECT_LT(time_to_serve_everyone(), 4s);
 
-  keep_busy(*feeds[0], *desks[0]);
+  keep_busy(*pubs[0], *subs[0]);
   release_all();
-  cluster->fabric().stop_refusing();
+  cluster->network().stop_refusing();
   EXPECT_TRUE(world.run_until([&] { return count("proxied_clients") == 0; }, 20s, 100ms));
 }
 
-TEST_P(ClientLink, IsPassedRoundForAClientThatIsASecondAway) {
+TEST_P(ClientLink, IsProxiedForAClientThatIsASecondAway) {
   plan.network.handshakes = 1;
   begin();
-  feeds = {&publisher()};
-  desks = {&subscriber()};
-  acknowledged(desks[0]->subscribe(1, topic_is("red")));
-  desks[0]->app().host().distance = 500ms;
-  break_link(desks[0]->app().host(), edge());
+  pubs = {&publisher()};
+  subs = {&subscriber()};
+  acknowledged(subs[0]->subscribe(1, topic_is("red")));
+  subs[0]->app().host().distance = 500ms;
+  break_link(subs[0]->app().host(), edge());
   time_to_serve_everyone();
   pass(10s);
   EXPECT_LT(time_to_serve_everyone(), 4s);
@@ -209,15 +209,15 @@ TEST_P(ClientLink, IsPassedRoundForAClientThatIsASecondAway) {
 INSTANTIATE_TEST_SUITE_P(Links, ClientLink, testing::Values(Break::dropped, Break::dropped_one_way, Break::refused));
 
 /// Found by the simulator. Each holder's invitation used to arrive before the other had finished with the same broker.
-TEST_F(Links, TwoHoldersDoNotKeepTakingAFarStandInFromEachOther) {
+TEST_F(Links, TwoHoldersDoNotKeepTakingAFarLearnerFromEachOther) {
   plan.brokers_in_site = {2, 1};
   plan.network.between_sites = 10ms;
   plan.network.window_bytes = 2048;
   begin();
   start_clients();
   // So that the snapshot of their group takes many round trips.
-  for (int id = 2; id < 1000; ++id) desks[0]->subscribe(id, topic_is(fmt::format("topic{}", id)));
-  acknowledged(desks[0]->subscribe(1000, topic_is("blue")));
+  for (int id = 2; id < 1000; ++id) subs[0]->subscribe(id, topic_is(fmt::format("topic{}", id)));
+  acknowledged(subs[0]->subscribe(1000, topic_is("blue")));
   break_link(primary(), backup());
   EXPECT_LT(time_to_serve_everyone(), 10s);
 }
@@ -230,7 +230,7 @@ class LongPath : public Links, public testing::WithParamInterface<std::tuple<int
     cluster.emplace(world, plan);
     for (Machine* machine : cluster->machines())
       if (machine->host().site == 1) machine->host().distance = round_trip / 2;
-    until_whole();
+    until_replicated();
   }
 
   const Duration round_trip = std::get<0>(GetParam()) * 1ms;
@@ -238,18 +238,18 @@ class LongPath : public Links, public testing::WithParamInterface<std::tuple<int
 
 /// Found by the simulator, whose slow reader showed no sign of arriving bytes while it paused. It left its broker as
 /// silent, and was sent the same frames again.
-TEST_F(Links, ASlowOneKeepsItsClientThoughEachFrameTakesLongerThanTheSilence) {
+TEST_F(Links, ASlowOneKeepsItsClientThoughEachFrameTakesLongerThanTheHeartbeatTimeout) {
   plan.network.window_bytes = 2 << 10;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  desk.app().set_reading_time(2ms);
-  publish_bulk(feed, "red", 8);
-  const Publication& last = acknowledged(feed.publish({"red"}));
-  until([&] { return desk.broker().empty() || std::ranges::count(desk.received(), last.serial) > 0; });
-  EXPECT_EQ(desk.broker(), edge().name());
-  desk.app().set_reading_time({});
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.app().set_reading_time(2ms);
+  publish_bulk(pub, "red", 8);
+  const Publication& last = acknowledged(pub.publish({"red"}));
+  until([&] { return sub.broker().empty() || std::ranges::count(sub.received(), last.serial) > 0; });
+  EXPECT_EQ(sub.broker(), edge().name());
+  sub.app().set_reading_time({});
 }
 
 TEST_P(LongPath, LinksOnceAndStaysLinkedThroughBursts) {
@@ -257,7 +257,7 @@ TEST_P(LongPath, LinksOnceAndStaysLinkedThroughBursts) {
   start_clients();
   pass(2 * plan.settings.failback_delay);
   const std::uint64_t failures = count("peer_down");
-  for (int i = 0; i < 3000; ++i) feeds[0]->publish({.topic = "red", .payload_bytes = 1000});
+  for (int i = 0; i < 3000; ++i) pubs[0]->publish({.topic = "red", .payload_bytes = 1000});
   time_to_serve_everyone();
   EXPECT_LT(time_to_serve_everyone(), 5 * round_trip);
   EXPECT_EQ(count("peer_down"), failures);
@@ -265,13 +265,13 @@ TEST_P(LongPath, LinksOnceAndStaysLinkedThroughBursts) {
 
 TEST_P(LongPath, ReplaysMoreInEachRoundTripThanAShortOne) {
   begin_far_apart();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  desk.app().kill();
-  publish_bulk(feed, "red", 2000);  // About 500 batches, which would take 60 round trips in the usual window.
-  const Publication& last = acknowledged(feed.publish({"red"}));
-  Subscriber& again = successor(desk);
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.app().kill();
+  publish_bulk(pub, "red", 2000);  // About 500 batches, which would take 60 round trips in the usual window.
+  const Publication& last = acknowledged(pub.publish({"red"}));
+  Subscriber& again = successor(sub);
   const Duration began = world.now();
   until_received(again, last);
   EXPECT_LT(world.now() - began, 25 * round_trip);
@@ -281,13 +281,13 @@ TEST_P(LongPath, ReplaysMoreInEachRoundTripThanAShortOne) {
 TEST_P(LongPath, ReplaysAsMuchWhenLinksMayHaveLittleBacklog) {
   plan.settings.link_backlog_bytes = 2 * plan.settings.chunk_bytes;
   begin_far_apart();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  desk.app().kill();
-  publish_bulk(feed, "red", 2000);
-  const Publication& last = acknowledged(feed.publish({"red"}));
-  Subscriber& again = successor(desk);
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.app().kill();
+  publish_bulk(pub, "red", 2000);
+  const Publication& last = acknowledged(pub.publish({"red"}));
+  Subscriber& again = successor(sub);
   const Duration began = world.now();
   until_received(again, last);
   EXPECT_LT(world.now() - began, 25 * round_trip);
@@ -297,13 +297,13 @@ TEST_P(LongPath, ReplaysAsMuchWhenLinksMayHaveLittleBacklog) {
 TEST_P(LongPath, KeepsAReplayThatFillsItsClientsConnection) {
   plan.settings.client_backlog_bytes = 512;
   begin_far_apart();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  desk.app().kill();
-  publish_bulk(feed, "red", 2000);
-  const Publication& last = acknowledged(feed.publish({"red"}));
-  Subscriber& again = successor(desk);
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.app().kill();
+  publish_bulk(pub, "red", 2000);
+  const Publication& last = acknowledged(pub.publish({"red"}));
+  Subscriber& again = successor(sub);
   const Duration began = world.now();
   until_received(again, last);
   EXPECT_LT(world.now() - began, 25 * round_trip);
@@ -316,7 +316,7 @@ TEST_P(LongPath, KeepsAReplayOfLargeEventsForSessionsThatShareAConnection) {
   plan.settings.client_backlog_bytes = 512;
   plan.settings.relay_fanout = 0;
   begin_far_apart();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   App& app = app_near("b5");
   std::vector<SessionLife*> lives;
   for (const char* name : {"one", "two", "three"}) {
@@ -324,14 +324,14 @@ TEST_P(LongPath, KeepsAReplayOfLargeEventsForSessionsThatShareAConnection) {
     acknowledged(app.subscriber(*lives.back()).subscribe(1, topic_is("red")));
   }
   app.kill();
-  publish_bulk(feed, "red", 200);
-  const Publication& last = acknowledged(feed.publish({"red"}));
+  publish_bulk(pub, "red", 200);
+  const Publication& last = acknowledged(pub.publish({"red"}));
 
   App& again = app_near("b5");
   std::vector<Subscriber*> successors;
   for (SessionLife* life : lives) successors.push_back(&again.subscriber(*life));
   const Duration began = world.now();
-  for (Subscriber* desk : successors) until_received(*desk, last);
+  for (Subscriber* sub : successors) until_received(*sub, last);
   EXPECT_LT(world.now() - began, 25 * round_trip);
 }
 
@@ -340,12 +340,12 @@ TEST_P(LongPath, KeepsAReplayOfLargeEventsForSessionsThatShareAConnection) {
 TEST_F(Links, FencesPassAfterAMoveToARelayThatIsBehindThoughOneBatchIsMoreThanMayWait) {
   plan.settings.link_backlog_bytes = 4 << 10;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
   const auto publish_for = [&](Duration time) {
     for (const Duration end = world.now() + time; world.now() < end; pass(4ms))
-      feed.publish({.topic = "red", .payload_bytes = 5000});
+      pub.publish({.topic = "red", .payload_bytes = 5000});
   };
   relay().crash();
   pass(1s);
@@ -358,10 +358,10 @@ TEST_F(Links, FencesPassAfterAMoveToARelayThatIsBehindThoughOneBatchIsMoreThanMa
   pass(60ms);  // The edge is back with its first relay, and still listens to the other.
 
   hold(relay().host(), primary().host());
-  acknowledged(desk.modify(1, topic_is("red")));  // Only the other relay can have answered this fence.
+  acknowledged(sub.modify(1, topic_is("red")));  // Only the other relay can have answered this fence.
   publish_for(400ms);
   release_all();
-  const Change& change = desk.modify(1, topic_is("red"));
+  const Change& change = sub.modify(1, topic_is("red"));
   publish_for(2s);
   EXPECT_NE(change.answered, kNotYet);
 }
@@ -370,11 +370,11 @@ TEST_F(Links, FencesPassAfterAMoveToARelayThatIsBehindThoughOneBatchIsMoreThanMa
 TEST_F(Links, AStreamWithAFarBackupSavesSeveralLargeEventsInEachRoundTrip) {
   plan.settings.unsaved_bytes = 1 << 10;
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   backup().host().distance = 125ms;
   const Duration began = world.now();
   const Publication* last = nullptr;
-  for (int count = 0; count < 80; ++count, pass(1ms)) last = &feed.publish({.topic = "red", .payload_bytes = 5000});
+  for (int count = 0; count < 80; ++count, pass(1ms)) last = &pub.publish({.topic = "red", .payload_bytes = 5000});
   acknowledged(*last);
   EXPECT_LT(world.now() - began, 20 * 250ms);
   EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
@@ -383,17 +383,17 @@ TEST_F(Links, AStreamWithAFarBackupSavesSeveralLargeEventsInEachRoundTrip) {
 /// Found by the simulator. The window was chosen once, from the shortest round trip that the link had ever had.
 TEST_F(Links, AReplayWidensItsWindowWhenItsPathBecomesLongerWithoutBreaking) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  desk.app().kill();
-  publish_bulk(feed, "red", 5000);  // About 1,250 batches, which would take 150 round trips in the usual window.
-  const Publication& last = acknowledged(feed.publish({"red"}));
-  Subscriber& again = successor(desk);
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.app().kill();
+  publish_bulk(pub, "red", 5000);  // About 1,250 batches, which would take 150 round trips in the usual window.
+  const Publication& last = acknowledged(pub.publish({"red"}));
+  Subscriber& again = successor(sub);
   until([&] { return !again.received().empty(); });
 
   const std::uint64_t failures = count("peer_down");
-  for (Host& host : cluster->fabric().hosts())
+  for (Host& host : cluster->network().hosts())
     if (host.site == 1) host.distance = 125ms;
   const Duration began = world.now();
   until_received(again, last);
@@ -405,26 +405,26 @@ TEST_F(Links, AReplayWidensItsWindowWhenItsPathBecomesLongerWithoutBreaking) {
 TEST_F(Links, AReplayKeepsItsWindowOnANarrowLink) {
   plan.settings.relay_fanout = 0;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
   Subscriber& other = subscriber("other");
   acknowledged(other.subscribe(1, topic_is("blue")));
-  desk.app().kill();
-  publish_bulk(feed, "red", 3000);
-  const Publication& last = acknowledged(feed.publish({"red"}));
+  sub.app().kill();
+  publish_bulk(pub, "red", 3000);
+  const Publication& last = acknowledged(pub.publish({"red"}));
 
-  cluster->fabric().set_window(1 << 10);
-  Subscriber& again = successor(desk);
+  cluster->network().set_window(1 << 10);
+  Subscriber& again = successor(sub);
   Duration slowest{};
   for (const Duration end = world.now() + 12s; world.now() < end; pass(100ms)) {
     const Duration began = world.now();
-    until_received(other, feed.publish({"blue"}));
+    until_received(other, pub.publish({"blue"}));
     slowest = std::max(slowest, world.now() - began);
   }
   EXPECT_EQ(std::ranges::count(again.received(), last.serial), 0) << "The replay must last, or this shows nothing.";
   EXPECT_LT(slowest, 500ms);
-  cluster->fabric().set_window(plan.network.window_bytes);
+  cluster->network().set_window(plan.network.window_bytes);
 }
 
 TEST_P(LongPath, ServesAClientThatIsFarFromEveryBroker) {
@@ -432,27 +432,27 @@ TEST_P(LongPath, ServesAClientThatIsFarFromEveryBroker) {
   begin();
   App& app = app_near("b5");
   app.host().distance = round_trip / 2;
-  Subscriber& desk = app.subscriber(cluster->new_session("desk"));
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Subscriber& sub = app.subscriber(cluster->new_session("desk"));
+  acknowledged(sub.subscribe(1, topic_is("red")));
   EXPECT_LT(world.now(), 1s + 8 * round_trip);
-  until_received(desk, acknowledged(app.publisher("feed", {}).publish({"red"})));
+  until_received(sub, acknowledged(app.publisher("feed", {}).publish({"red"})));
   for (const char* name : {"b5", "a1"}) {
     kill_for_good(broker(name));
-    acknowledged(desk.modify(1, topic_is(name)));
-    until_whole();
+    acknowledged(sub.modify(1, topic_is(name)));
+    until_replicated();
   }
 }
 
 TEST_P(LongPath, DoesNotSlowFailoverAtTheNearEnd) {
   begin_far_apart();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   pass(2 * plan.settings.failback_delay);
-  until_whole();
+  until_replicated();
   Machine& leader = holder(kStream, "primary");
   leader.crash(Crash::power_cut);
   leader.gone = true;
   const Duration began = world.now();
-  acknowledged(feed.publish({"red"}));
+  acknowledged(pub.publish({"red"}));
   EXPECT_LT(world.now() - began, plan.settings.heartbeat_timeout + 400ms);
 }
 
@@ -461,23 +461,23 @@ TEST_P(LongPath, LetsTheFarEndFailOverAndGoRoundABrokenLink) {
   start_clients();
   kill_for_good(edge());
   time_to_serve_everyone();
-  until_whole();
+  until_replicated();
   break_link(primary(), relay());
   time_to_serve_everyone();
 }
 
 INSTANTIATE_TEST_SUITE_P(Links, LongPath, testing::Combine(testing::Values(250, 500, 1000), testing::Values(0, 1)));
 
-TEST_F(Links, ALogPassesOverAStandInThatIsSilentWithoutWaitingForItsCallsToEnd) {
+TEST_F(Links, ALogPassesOverALearnerThatIsSilentWithoutWaitingForItsCallsToEnd) {
   plan.network.dial_timeout = 2min;
   begin();
-  Publisher& feed = publisher("feed", "a1");
-  for (Machine* machine : {&backup(), &stand_in()}) {
+  Publisher& pub = publisher("feed", "a1");
+  for (Machine* machine : {&backup(), &replacement()}) {
     machine->crash(Crash::power_cut);
     machine->gone = true;
   }
   const Duration began = world.now();
-  acknowledged(feed.publish({"red"}));
+  acknowledged(pub.publish({"red"}));
   EXPECT_LT(world.now() - began, plan.settings.heartbeat_timeout + 400ms);
 }
 

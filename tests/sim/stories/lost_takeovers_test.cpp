@@ -23,13 +23,13 @@ class LostTakeover : public Story {
 
   /// Each side gets a publisher. Only the first can reach etcd, which is backed up at this moment.
   void split(const std::vector<std::string>& first_brokers) {
-    desk = &subscriber("desk", "a4");
-    acknowledged(desk->subscribe(1, everything()));
-    first_feed = &publisher("first", "a3");
-    second_feed = &publisher("second", "a4");
+    sub = &subscriber("desk", "a4");
+    acknowledged(sub->subscribe(1, everything()));
+    first_pub = &publisher("first", "a3");
+    second_pub = &publisher("second", "a4");
     pass(2s);
 
-    first_side = {&first_feed->app().host()};
+    first_side = {&first_pub->app().host()};
     for (const std::string& name : first_brokers) first_side.push_back(&broker(name).host());
     second_side = cluster->hosts_other_than(etcd().host());
     std::erase_if(second_side, [&](Host* host) { return std::ranges::count(first_side, host) > 0; });
@@ -41,23 +41,23 @@ class LostTakeover : public Story {
   /// Each side publishes while it has etcd. When the story ends, the checkers look for both events.
   void restore_between_their_turns() {
     const auto placed = etcd().keys().at("streams/0").revision;
-    first_event = &first_feed->publish({"red"});
+    first_event = &first_pub->publish({"red"});
     pass(15s);
     EXPECT_GT(etcd().keys().at("streams/0").revision, placed) << "the first side has not tried to take over";
 
     cluster->cut(first_side, {&etcd().host()});
     etcd().restore();
-    cluster->mend(second_side, {&etcd().host()});
-    second_event = &second_feed->publish({"blue"});
+    cluster->heal(second_side, {&etcd().host()});
+    second_event = &second_pub->publish({"blue"});
     pass(15s);
     EXPECT_TRUE(first_event->answered == kNotYet || second_event->answered == kNotYet) << "both sides acknowledged";
     expect_no_epoch_to_have_two_primaries();
   }
 
   void expect_no_epoch_to_have_two_primaries() {
-    Census census = cluster->census();
+    ClusterReport report = cluster->report();
     std::set<std::uint64_t> epochs;
-    for (const Census::Copy& copy : census.logs[kStream]) {
+    for (const ClusterReport::Copy& copy : report.logs[kStream]) {
       if (copy.role != "primary") continue;
       EXPECT_TRUE(epochs.insert(copy.epoch).second) << "epoch " << copy.epoch << " has two primaries";
     }
@@ -65,13 +65,13 @@ class LostTakeover : public Story {
 
   void heal() {
     release_all();
-    until_received(*desk, acknowledged(*first_event));
-    until_received(*desk, acknowledged(*second_event));
-    until_whole();
+    until_received(*sub, acknowledged(*first_event));
+    until_received(*sub, acknowledged(*second_event));
+    until_replicated();
   }
 
-  Subscriber* desk = nullptr;
-  Publisher *first_feed = nullptr, *second_feed = nullptr;
+  Subscriber* sub = nullptr;
+  Publisher *first_pub = nullptr, *second_pub = nullptr;
   const Publication *first_event = nullptr, *second_event = nullptr;
   std::vector<Host*> first_side, second_side;
 };
@@ -88,15 +88,15 @@ TEST_F(LostTakeover, WasNotActedOnEitherIfItsHoldersLearnedOfItByReading) {
   begin_in_one_site(9);
   split({"a2", "a3"});
   // Every swap of a2's times out, so it can learn of the one that lands only from a read, a watch or a3.
-  etcd().waylay_swaps(backup().host());
-  until([&] { return etcd().waylaid() > 0; });
+  etcd().hold_swaps(backup().host());
+  until([&] { return etcd().held_swaps() > 0; });
   world.after(2s, [&] {
     etcd().let_swaps_through();
-    etcd().waylay_swaps(backup().host());
+    etcd().hold_swaps(backup().host());
   });
   restore_between_their_turns();
   EXPECT_EQ(first_event->answered, kNotYet);
-  etcd().stop_waylaying();
+  etcd().stop_holding_swaps();
   heal();
 }
 
@@ -139,7 +139,7 @@ TEST(LostRevocation, WasNeverReportedAsDone) {
 
   cluster.cut({&alone.host()}, {&cluster.etcd().host()});
   cluster.etcd().restore();
-  cluster.mend({&cluster.etcd().host()}, {&cluster.machine("a2").host(), &cluster.machine("a3").host()});
+  cluster.heal({&cluster.etcd().host()}, {&cluster.machine("a2").host(), &cluster.machine("a3").host()});
   secure.world().run_for(5s);
   Machine& other = cluster.machine("a2");
   ASSERT_EQ(cluster.ask(other, R"({"op":"tenant","action":"refresh","name":"acme"})"), "{}");
@@ -160,20 +160,20 @@ TEST_P(FailoverTime, IsWellUnderAQuarterOfASecond) {
   cluster.emplace(world, plan);
   for (Machine* machine : cluster->machines())
     machine->host().distance = std::array{0ms, 1ms, 9ms}[machine->host().site];
-  until_whole();
-  Publisher& feed = publisher("feed", fmt::format("{}5", site));
-  std::vector<Subscriber*> desks;
+  until_replicated();
+  Publisher& pub = publisher("feed", fmt::format("{}5", site));
+  std::vector<Subscriber*> subs;
   for (const std::string near : {"a7", "b7", "c7"}) {
-    desks.push_back(&subscriber("desk-" + near, near));
-    acknowledged(desks.back()->subscribe(1, everything()));
+    subs.push_back(&subscriber("desk-" + near, near));
+    acknowledged(subs.back()->subscribe(1, everything()));
   }
   pass(30s);  // Links that are not in use close meanwhile.
 
   const std::string stream = fmt::format("stream-{}", site - 'a');
-  kill_for_good(kills_stream ? holder(stream, "primary") : broker(desks[site - 'a']->broker()));
+  kill_for_good(kills_stream ? holder(stream, "primary") : broker(subs[site - 'a']->broker()));
   const Duration killed_at = world.now();
-  const Publication& event = feed.publish({"red"});
-  for (Subscriber* desk : desks) until_received(*desk, event);
+  const Publication& event = pub.publish({"red"});
+  for (Subscriber* sub : subs) until_received(*sub, event);
   const Duration took = world.now() - killed_at;
   RecordProperty("simulated_ms", took / 1ms);
   EXPECT_LT(took, 200ms);
@@ -189,8 +189,8 @@ TEST_P(FailoverTimeInAFewBrokers, IsWellUnderAQuarterOfASecond) {
   plan.brokers_in_site = {GetParam()};
   plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
   cluster.emplace(world, plan);
-  until_whole();
-  Publisher& feed = publisher("feed", "a2");
+  until_replicated();
+  Publisher& pub = publisher("feed", "a2");
   pass(10s);
 
   Machine& victim = holder(kStream, "primary");
@@ -200,7 +200,7 @@ TEST_P(FailoverTimeInAFewBrokers, IsWellUnderAQuarterOfASecond) {
   else
     victim.gone = true;
   const Duration killed_at = world.now();
-  acknowledged(feed.publish({"red"}));
+  acknowledged(pub.publish({"red"}));
   const Duration took = world.now() - killed_at;
   RecordProperty("simulated_ms", took / 1ms);
   EXPECT_LT(took, 200ms);

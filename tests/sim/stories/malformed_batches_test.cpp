@@ -10,7 +10,7 @@ class MalformedBatch : public Story {
  protected:
   /// Of the batches with events that arrive anywhere from now on, one loses its last byte.
   void spoil_batch_after(int sound_ones) {
-    cluster->fabric().tamper = [sound_ones](std::string& frame) mutable {
+    cluster->network().tamper = [sound_ones](std::string& frame) mutable {
       Buffer spoiled;
       wire::dispatch<flow::Batch>(frame, [&](flow::Batch batch) {
         if (batch.events.empty() || sound_ones-- != 0) return;
@@ -28,12 +28,12 @@ class MalformedBatch : public Story {
   }
 
   void spoil_live_event(int hops, Machine& receiver) {
-    Publisher& feed = publisher();
-    Subscriber& desk = subscriber();
-    acknowledged(desk.subscribe(1, topic_is("red")));
+    Publisher& pub = publisher();
+    Subscriber& sub = subscriber();
+    acknowledged(sub.subscribe(1, topic_is("red")));
     expect_refusal_by(receiver);
     spoil_batch_after(hops);
-    until_received(desk, feed.publish({"red"}));
+    until_received(sub, pub.publish({"red"}));
     EXPECT_EQ(refusals, 1);
   }
 
@@ -52,16 +52,16 @@ TEST_F(MalformedBatch, IsRefusedByAnEdgeAndSentAgain) {
 
 TEST_F(MalformedBatch, IsRefusedInAReplayAndSentAgain) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  desk.app().kill();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.app().kill();
   pass(20s);
-  const Publication& missed = acknowledged(feed.publish({"red"}));
+  const Publication& missed = acknowledged(pub.publish({"red"}));
   pass(1s);
   spoil_batch_after(0);
-  until_received(successor(desk), missed);
-  EXPECT_EQ(cluster->census().totals["malformed_batch"], 1);
+  until_received(successor(sub), missed);
+  EXPECT_EQ(cluster->report().totals["malformed_batch"], 1);
 }
 
 }  // namespace

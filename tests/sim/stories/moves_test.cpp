@@ -10,14 +10,14 @@ class Move : public Story {
   /// Acknowledges events that only the stream's log can give to a subscriber, which is away.
   void owe(int events) {
     begin();
-    feed = &publisher();
+    pub = &publisher();
     absent = &subscriber();
     acknowledged(absent->subscribe(1, topic_is("red")));
     absent->app().kill();
-    owed = publish_bulk(*feed, "red", events);
+    owed = publish_bulk(*pub, "red", events);
   }
 
-  void expect_debt_paid() {
+  void expect_owed_events() {
     Subscriber& again = successor(*absent);
     until([&] { return again.received().size() >= owed.size(); }, "the missed events");
     EXPECT_EQ(again.received(), owed);
@@ -25,10 +25,10 @@ class Move : public Story {
 
   /// The primary proposes the stand-in in place of its backup, and etcd goes with the swap still on its way.
   void lose_etcd_in_mid_move() {
-    cluster->etcd().waylay_swaps(primary().host());
+    cluster->etcd().hold_swaps(primary().host());
     drain(backup());
     pass(5s);
-    ASSERT_GT(cluster->etcd().waylaid(), 0);
+    ASSERT_GT(cluster->etcd().held_swaps(), 0);
     cluster->etcd().set_down(true);
     pass(5s);
   }
@@ -40,13 +40,13 @@ class Move : public Story {
 
   void until_backup(Machine& machine, bool complete) {
     until([&] {
-      const Census census = cluster->census();
-      const Census::Copy* copy = census.find(kStream, "backup");
+      const ClusterReport report = cluster->report();
+      const ClusterReport::Copy* copy = report.find(kStream, "backup");
       return copy && copy->broker == machine.name() && copy->complete == complete;
     });
   }
 
-  Publisher* feed = nullptr;
+  Publisher* pub = nullptr;
   Subscriber* absent = nullptr;
   std::vector<std::uint64_t> owed;
 };
@@ -54,23 +54,23 @@ class Move : public Story {
 TEST_F(Move, GoesOnWithoutEtcdThoughTheLinkToTheNewHolderBreaks) {
   owe(5);
   lose_etcd_in_mid_move();
-  reset_link(primary(), stand_in());
-  owed.push_back(acknowledged(feed->publish({"red"})).serial);
+  reset_link(primary(), replacement());
+  owed.push_back(acknowledged(pub->publish({"red"})).serial);
 
   // The swap names the pairing that broke, and must make the stand-in a true backup all the same.
   kill_for_good(primary());
   land_the_swap();
-  expect_debt_paid();
+  expect_owed_events();
 }
 
-TEST_F(Move, GoesOnWithoutEtcdThoughTheOldBackupLearnersTheNewHolder) {
+TEST_F(Move, GoesOnWithoutEtcdThoughTheOldBackupMakesTheNewHolderItsLearner) {
   owe(5);
   lose_etcd_in_mid_move();
   reset_link(primary(), backup());
   pass(1s);
-  owed.push_back(acknowledged(feed->publish({"red"})).serial);
+  owed.push_back(acknowledged(pub->publish({"red"})).serial);
   land_the_swap();
-  expect_debt_paid();
+  expect_owed_events();
 }
 
 TEST_F(Move, NeedsNoOperatorWhenItsPrimaryDiesAndTheSwapLandsLate) {
@@ -78,14 +78,14 @@ TEST_F(Move, NeedsNoOperatorWhenItsPrimaryDiesAndTheSwapLandsLate) {
   lose_etcd_in_mid_move();
   // The stand-in gets further than the backup, which then learners it and so sets it back.
   hold(primary().host(), backup().host());
-  const Publication& unsure = feed->publish({"blue"});
+  const Publication& unsure = pub->publish({"blue"});
   pass(10ms);
   primary().crash(Crash::power_cut);
   primary().gone = true;
   pass(2s);
   land_the_swap();
   acknowledged(unsure);
-  expect_debt_paid();
+  expect_owed_events();
 }
 
 TEST_F(Move, DoesNotGiveUpABackupForALearnerThatDiedWhileEtcdWasAway) {
@@ -95,39 +95,39 @@ TEST_F(Move, DoesNotGiveUpABackupForALearnerThatDiedWhileEtcdWasAway) {
   pass(15s);
   backup().drive().set_full(true);
   pass(2s);
-  stand_in().crash(Crash::power_cut);
+  replacement().crash(Crash::power_cut);
   cluster->etcd().set_down(false);
   pass(2s);
-  EXPECT_EQ(cluster->census().find(kStream, "primary")->partner, backup().name());
-  expect_debt_paid();
+  EXPECT_EQ(cluster->report().find(kStream, "primary")->partner, backup().name());
+  expect_owed_events();
 }
 
 TEST_F(Move, IsGivenUpWhenItsDestinationIsDrained) {
   owe(5);
   // The stream sets out for the stand-in, whose disk is too slow for the move to finish.
-  stand_in().drive().set_crawling(plan.settings.slow_disk * 3 / 4);
+  replacement().drive().set_crawling(plan.settings.slow_disk * 3 / 4);
   drain(backup());
-  until([&] { return cluster->census().learners.contains(stand_in().name()); }, "the move to begin");
-  drain(stand_in());
+  until([&] { return cluster->report().learners.contains(replacement().name()); }, "the move to begin");
+  drain(replacement());
   until([&] {
-    const Census census = cluster->census();
-    EXPECT_NE(census.find(kStream, "primary")->partner, stand_in().name());
-    return HasFailure() || census.why_not_drained(stand_in().name()).empty();
+    const ClusterReport report = cluster->report();
+    EXPECT_NE(report.find(kStream, "primary")->partner, replacement().name());
+    return HasFailure() || report.why_not_drained(replacement().name()).empty();
   });
-  kill_for_good(stand_in());
-  expect_debt_paid();
+  kill_for_good(replacement());
+  expect_owed_events();
 }
 
 TEST_F(Move, IsHeardOfByARelayThatCannotReachEtcd) {
   owe(5);
   cluster->cut({&relay().host()}, {&cluster->etcd().host()});
   kill_for_good(primary());
-  owed.push_back(acknowledged(feed->publish({"red"})).serial);
-  expect_debt_paid();
+  owed.push_back(acknowledged(pub->publish({"red"})).serial);
+  expect_owed_events();
   release_all();
 }
 
-TEST_F(Move, IsNotUndoneOnTheStrengthOfAnOldWordFromEtcd) {
+TEST_F(Move, IsNotUndoneByAStaleAnswerFromEtcd) {
   owe(5);
   const auto revision = [&] { return cluster->etcd().keys().at("streams/0").revision; };
   const auto before = revision();
@@ -141,9 +141,9 @@ TEST_F(Move, IsNotUndoneOnTheStrengthOfAnOldWordFromEtcd) {
   reset_link(primary(), backup());
   pass(100ms);
   backup().process().resume();
-  owed.push_back(acknowledged(feed->publish({"red"})).serial);
+  owed.push_back(acknowledged(pub->publish({"red"})).serial);
   cluster->etcd().set_down(false);
-  expect_debt_paid();
+  expect_owed_events();
 }
 
 TEST_F(Move, WaitsForEtcdWhenTheBackupHasRestarted) {
@@ -152,14 +152,14 @@ TEST_F(Move, WaitsForEtcdWhenTheBackupHasRestarted) {
   cluster->etcd().set_down(true);
   backup().crash();
   backup().start();
-  const Publication& late = feed->publish({"blue"});
+  const Publication& late = pub->publish({"blue"});
   acknowledged(elsewhere.publish({"blue"}));
   pass(10s);
   EXPECT_EQ(late.answered, kNotYet);
 
   cluster->etcd().set_down(false);
   acknowledged(late);
-  expect_debt_paid();
+  expect_owed_events();
 }
 
 TEST_F(Move, WaitsForEtcdAndSoDoChangesInOtherSites) {
@@ -183,7 +183,7 @@ TEST_F(Move, IsNotMadeByABackupWhoseCopyIsOnlyInMemory) {
   owe(5);
   backup().crash();
   backup().drive().damage(Damage::emptied);
-  for (Machine* machine : {&backup(), &stand_in()}) machine->drive().set_slow(1h);
+  for (Machine* machine : {&backup(), &replacement()}) machine->drive().set_slow(1h);
   // The primary can reach nobody else, and so waits for its old backup.
   for (Machine* machine : cluster->machines())
     if (machine != &primary() && machine != &backup()) cluster->cut({&primary().host()}, {&machine->host()});
@@ -194,28 +194,28 @@ TEST_F(Move, IsNotMadeByABackupWhoseCopyIsOnlyInMemory) {
   release_all();
   pass(3s);
 
-  for (Machine* machine : {&backup(), &stand_in()}) lose_unflushed(*machine);
+  for (Machine* machine : {&backup(), &replacement()}) lose_unflushed(*machine);
   for (Machine* machine : cluster->machines()) machine->start();
-  expect_debt_paid();
+  expect_owed_events();
 }
 
 TEST_F(Move, IsNotMadeByABackupWhoseOlderEntriesAreOnlyInMemory) {
   plan.network.in_site = 10ms;
   owe(25);
   backup().crash();
-  until_backup(stand_in(), /*complete=*/false);
+  until_backup(replacement(), /*complete=*/false);
   pass(20ms);
   primary().crash();
   primary().drive().damage(Damage::emptied);
   drain(backup());
 
   // The stand-in has the head on disk. It gets the rest from the old backup, whom a new placement would not name.
-  for (Machine* machine : {&stand_in(), &broker("a4")}) machine->drive().set_slow(1h);
+  for (Machine* machine : {&replacement(), &broker("a4")}) machine->drive().set_slow(1h);
   backup().start();
   pass(5s);
-  for (Machine* machine : {&stand_in(), &broker("a4")}) lose_unflushed(*machine);
+  for (Machine* machine : {&replacement(), &broker("a4")}) lose_unflushed(*machine);
   for (Machine* machine : cluster->machines()) machine->start();
-  expect_debt_paid();
+  expect_owed_events();
 }
 
 TEST_F(Move, DoesNotTrustACopyThatADeposedPrimaryHasReleased) {
@@ -224,26 +224,26 @@ TEST_F(Move, DoesNotTrustACopyThatADeposedPrimaryHasReleased) {
   plan.settings.failback_delay = 500ms;
   owe(5);
   backup().crash();
-  until_backup(stand_in(), /*complete=*/true);
+  until_backup(replacement(), /*complete=*/true);
   pass(1s);
 
   // The log goes back to its old backup. The word that the stand-in may give up its copy is held on the way.
-  hold(stand_in().host(), primary().host());
+  hold(replacement().host(), primary().host());
   backup().start();
-  until([&] { return cluster->census().find(kStream, "primary")->partner == backup().name(); });
+  until([&] { return cluster->report().find(kStream, "primary")->partner == backup().name(); });
   pass(10ms);
-  hold(primary().host(), stand_in().host());
-  cluster->fabric().mend(stand_in().host(), primary().host());
+  hold(primary().host(), replacement().host());
+  cluster->network().heal(replacement().host(), primary().host());
   pass(300ms);
 
   // The backup takes over with that same stand-in, which hears the old word before it hears of the swap.
-  cluster->etcd().waylay_swaps(backup().host());
+  cluster->etcd().hold_swaps(backup().host());
   primary().process().pause();
   reset_link(primary(), backup());
   pass(200ms);
-  ASSERT_GT(cluster->etcd().waylaid(), 0);
+  ASSERT_GT(cluster->etcd().held_swaps(), 0);
   backup().process().pause();
-  reset_link(backup(), stand_in());
+  reset_link(backup(), replacement());
   pass(5ms);
   release_all();
   pass(5ms);
@@ -252,7 +252,7 @@ TEST_F(Move, DoesNotTrustACopyThatADeposedPrimaryHasReleased) {
 
   primary().process().resume();
   backup().process().resume();
-  expect_debt_paid();
+  expect_owed_events();
 }
 
 TEST_F(Move, IsNotMadeByABackupThatWasItselfHeldUp) {
@@ -270,7 +270,7 @@ TEST_F(Move, IsNotMadeByABackupThatWasItselfHeldUp) {
   primary().process().resume();
   pass(1s);
   EXPECT_EQ(holder(kStream, "primary").name(), primary().name());
-  expect_debt_paid();
+  expect_owed_events();
 }
 
 TEST_F(Move, IsMadeInTheEndByABackupThatIsAlwaysLate) {
@@ -284,7 +284,7 @@ TEST_F(Move, IsMadeInTheEndByABackupThatIsAlwaysLate) {
   }
   EXPECT_EQ(holder(kStream, "primary").name(), backup().name());
   release_all();
-  expect_debt_paid();
+  expect_owed_events();
 }
 
 }  // namespace

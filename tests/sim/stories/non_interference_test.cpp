@@ -108,23 +108,23 @@ TEST(ASpyCannotSee, ARivalUsingTheSameNames) {
 }
 
 /// Once the spy has opened all that it will, so that only deliveries and checkpoints can differ.
-constexpr int kFirstStepOfTheFeed = 9;
+constexpr int kFirstPublishingStep = 9;
 
 TEST(ASpyCannotSee, WhichOfItsOwnEventsARivalGetsToo) {
   expect_unseen([](SecureCluster& secure, int step) {
-    if (step == kFirstStepOfTheFeed) rival_session(secure, step).subscribe("price BETWEEN 102 AND 105");
+    if (step == kFirstPublishingStep) rival_session(secure, step).subscribe("price BETWEEN 102 AND 105");
   });
 }
 
 TEST(ASpyCannotSee, WhichEventsARivalGetsBetweenItsOwn) {
   expect_unseen([](SecureCluster& secure, int step) {
-    if (step == kFirstStepOfTheFeed) rival_session(secure, step).subscribe("rumour = 3");
+    if (step == kFirstPublishingStep) rival_session(secure, step).subscribe("rumour = 3");
   });
 }
 
 TEST(ASpyCannotSee, HowARivalsFiltersHaveShapedTheIndex) {
   expect_unseen([](SecureCluster& secure, int step) {
-    if (step < kFirstStepOfTheFeed) return;
+    if (step < kFirstPublishingStep) return;
     RawChannel session = rival_session(secure, step);
     for (int n = 0; n < 500; ++n) session.subscribe(fmt::format("price BETWEEN {} AND {}", n % 9, n % 9 + n % 50));
   });

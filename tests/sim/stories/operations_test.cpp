@@ -17,15 +17,15 @@ INSTANTIATE_TEST_SUITE_P(, AnyRole, testing::Values("a1", "a2", "b3", "b5", "b1"
 
 TEST_P(AnyRole, StaysDeadAndItsSuccessorMayThenDieToo) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  keep_busy(feed, desk);
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  keep_busy(pub, sub);
   pass(200ms);
 
   kill_for_good(broker(GetParam()));
-  until_whole();
-  kill_for_good(broker(GetParam()[0] == 'a' ? feed.broker() : desk.broker()));
-  until_whole();
+  until_replicated();
+  kill_for_good(broker(GetParam()[0] == 'a' ? pub.broker() : sub.broker()));
+  until_replicated();
 }
 
 TEST_P(AnyRole, ReturnsWithAnyDamageToItsDiskAndCatchesUp) {
@@ -43,7 +43,7 @@ TEST_P(AnyRole, ReturnsWithAnyDamageToItsDiskAndCatchesUp) {
     victim.drive().damage(damage);
     victim.start();
     pass(plan.settings.failback_delay * 2);
-    until_whole();
+    until_replicated();
   }
   // Only what it caught up on can now pay the absent session's debts.
   kill_for_good(&victim == &primary() ? backup() : primary());
@@ -57,29 +57,29 @@ TEST_F(Operation, APowerCutEverywhereLosesNothingAcknowledged) {
     pass(333ms);
     for (Machine* machine : cluster->machines()) machine->crash(Crash::power_cut);
     for (Machine* machine : cluster->machines()) pass(200ms), machine->start();
-    until_whole();
+    until_replicated();
   }
 }
 
 TEST_F(Operation, ABrokerBackWithAnOldDiskDoesNotLeadWhileItsPartnerIsAway) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  desk.app().kill();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.app().kill();
   primary().drive().back_up();
-  const std::vector<std::uint64_t> missed = publish_bulk(feed, "red", 10);
+  const std::vector<std::uint64_t> missed = publish_bulk(pub, "red", 10);
 
   backup().process().pause();
   primary().crash();
   primary().drive().damage(Damage::rolled_back);
   primary().start();
-  const Publication& late = feed.publish({"blue"});
+  const Publication& late = pub.publish({"blue"});
   pass(20s);
   EXPECT_EQ(late.answered, kNotYet);
 
   backup().process().resume();
-  Subscriber& again = successor(desk);
+  Subscriber& again = successor(sub);
   acknowledged(again.unsubscribe(1));
   EXPECT_EQ(again.received(), missed);
 }
@@ -87,52 +87,52 @@ TEST_F(Operation, ABrokerBackWithAnOldDiskDoesNotLeadWhileItsPartnerIsAway) {
 TEST_F(Operation, WhileASiteIsDownOtherSitesEventsFlowAndChangesWait) {
   begin();
   Publisher &far = publisher("far", "a3"), &near = publisher("near", "b1");
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
 
   for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).crash(Crash::power_cut);
   const Publication& stranded = far.publish({"red"});
-  const Change& change = desk.subscribe(2, topic_is("blue"));
+  const Change& change = sub.subscribe(2, topic_is("blue"));
   pass(20s);
-  until_received(desk, acknowledged(near.publish({"red"})));
+  until_received(sub, acknowledged(near.publish({"red"})));
   EXPECT_EQ(stranded.answered, kNotYet);
   EXPECT_EQ(change.answered, kNotYet);
 
   for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).start();
-  until_received(desk, acknowledged(stranded));
+  until_received(sub, acknowledged(stranded));
   acknowledged(change);
 }
 
 TEST_F(Operation, WhileASiteIsDownASessionThatReconnectsGetsNothing) {
   begin();
   Publisher& near = publisher("near", "b1");
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
 
   for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).crash(Crash::power_cut);
-  for (Socket* socket : cluster->fabric().open_sockets())
-    if (socket->host == &desk.app().host()) cluster->fabric().reset(*socket);
+  for (Socket* socket : cluster->network().open_sockets())
+    if (socket->host == &sub.app().host()) cluster->network().reset(*socket);
   const Publication& event = acknowledged(near.publish({"red"}));
   pass(20s);
-  EXPECT_EQ(desk.broker(), edge().name());
-  EXPECT_THAT(desk.received(), testing::IsEmpty());
+  EXPECT_EQ(sub.broker(), edge().name());
+  EXPECT_THAT(sub.received(), testing::IsEmpty());
 
   for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).start();
-  until_received(desk, event);
+  until_received(sub, event);
 }
 
 TEST_F(Operation, WhenASiteIsGoneForGoodTheOperatorRestartsItsLogsElsewhere) {
   begin();
-  Subscriber& desk = subscriber();
-  desk.life().may_end_with = Code::data_lost;
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Subscriber& sub = subscriber();
+  sub.life().may_end_with = Code::data_lost;
+  acknowledged(sub.subscribe(1, topic_is("red")));
 
   for (const char* name : {"a1", "a2", "a3", "a4"}) kill_for_good(broker(name));
   pass(5s);
   for (const char* log : {kStream, "sessions-a1-0", "sessions-a2-0", "sessions-a3-0", "sessions-a4-0"})
     command(broker("b2"), fmt::format(R"({{"op":"recover","log":"{}","empty":true}})", log));
-  until_whole();
-  EXPECT_EQ(ending_of(desk), Code::data_lost);
+  until_replicated();
+  EXPECT_EQ(ending_of(sub), Code::data_lost);
 
   Subscriber& fresh = subscriber("fresh");
   acknowledged(fresh.subscribe(1, topic_is("red")));
@@ -141,12 +141,12 @@ TEST_F(Operation, WhenASiteIsGoneForGoodTheOperatorRestartsItsLogsElsewhere) {
 
 TEST_F(Operation, WithoutEtcdExistingClientsCarryOn) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
   cluster->etcd().set_down(true);
   pass(1min);
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  until_received(desk, acknowledged(feed.publish({"red"})));
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  until_received(sub, acknowledged(pub.publish({"red"})));
 }
 
 TEST_F(Operation, ABrokerCutOffFromItsPeersCannotDeposeThemInALoop) {
@@ -174,39 +174,39 @@ TEST_F(Operation, TwoHoldersCutOffFromEachOtherAloneDoNotTakeTurns) {
   keep_busy(publisher(), subscriber());
   cluster->cut({&primary().host()}, {&backup().host()});
   pass(10s);
-  const std::uint64_t before = cluster->census().find(kStream, "primary")->epoch;
+  const std::uint64_t before = cluster->report().find(kStream, "primary")->epoch;
   pass(30s);
-  EXPECT_EQ(cluster->census().find(kStream, "primary")->epoch, before);
+  EXPECT_EQ(cluster->report().find(kStream, "primary")->epoch, before);
 }
 
-TEST_F(Operation, AFrameThatTakesLongerThanTheSilenceIsNotTakenForOne) {
+TEST_F(Operation, AFrameThatTakesLongerThanTheHeartbeatTimeoutIsNotTakenForSilence) {
   plan.network.window_bytes = 2048;
   plan.network.in_site = plan.network.between_sites = 4ms;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  until_received(desk, acknowledged(feed.publish({.topic = "red", .payload_bytes = 700'000})));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  until_received(sub, acknowledged(pub.publish({.topic = "red", .payload_bytes = 700'000})));
 }
 
 TEST_F(Operation, WhenBothCopiesOfAStreamAreGoneSessionsAreToldAndTheOperatorHasAWayOn) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  desk.life().may_end_with = Code::data_lost;
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  desk.app().kill();
-  publish_bulk(feed, "red", 10);
-  feed.app().kill();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  sub.life().may_end_with = Code::data_lost;
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.app().kill();
+  publish_bulk(pub, "red", 10);
+  pub.app().kill();
 
   for (Machine* machine : {&primary(), &backup()}) machine->crash();
   for (Machine* machine : {&primary(), &backup()}) machine->drive().damage(Damage::emptied), machine->start();
   pass(20s);
-  ASSERT_NE(cluster->census().why_not_whole(), "") << "it went on as if nothing were lost";
+  ASSERT_NE(cluster->report().why_not_replicated(), "") << "it went on as if nothing were lost";
 
   recover_stuck_logs(/*empty=*/true);
-  until_whole();
-  EXPECT_EQ(ending_of(successor(desk)), Code::data_lost);
+  until_replicated();
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
 
   Subscriber& fresh = subscriber("fresh");
   acknowledged(fresh.subscribe(1, topic_is("red")));
@@ -216,9 +216,9 @@ TEST_F(Operation, WhenBothCopiesOfAStreamAreGoneSessionsAreToldAndTheOperatorHas
 TEST_F(Operation, WhenBothCopiesOfASessionAreGoneItIsTold) {
   begin();
   Subscriber &present = subscriber("present"), &absent = subscriber("absent");
-  for (Subscriber* desk : {&present, &absent}) {
-    desk->life().may_end_with = Code::data_lost;
-    acknowledged(desk->subscribe(1, topic_is("red")));
+  for (Subscriber* sub : {&present, &absent}) {
+    sub->life().may_end_with = Code::data_lost;
+    acknowledged(sub->subscribe(1, topic_is("red")));
   }
   absent.app().kill();
 
@@ -234,23 +234,23 @@ TEST_F(Operation, WhenBothCopiesOfASessionAreGoneItIsTold) {
 
 TEST_F(Operation, AfterADoubleCrashTheOperatorMayGoOnFromTheCopyThatReturned) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  desk.app().kill();
-  const std::vector<std::uint64_t> missed = publish_bulk(feed, "red", 10);
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.app().kill();
+  const std::vector<std::uint64_t> missed = publish_bulk(pub, "red", 10);
 
   // The one that returns cannot know that its disk is not an old one, so it waits to be told.
   backup().crash();
   kill_for_good(primary());
   backup().start();
-  const Publication& late = feed.publish({"blue"});
+  const Publication& late = pub.publish({"blue"});
   pass(20s);
   EXPECT_EQ(late.answered, kNotYet);
 
   recover_stuck_logs(/*empty=*/false);
   acknowledged(late);
-  Subscriber& again = successor(desk);
+  Subscriber& again = successor(sub);
   acknowledged(again.unsubscribe(1));
   EXPECT_EQ(again.received(), missed);
 }
@@ -258,15 +258,15 @@ TEST_F(Operation, AfterADoubleCrashTheOperatorMayGoOnFromTheCopyThatReturned) {
 TEST_F(Operation, ARollingRestartIsInvisibleAndEachBrokerGetsItsShareAgain) {
   begin();
   keep_busy(publisher(), subscriber());
-  const Census before = cluster->census();
+  const ClusterReport before = cluster->report();
   for (Machine* machine : cluster->machines()) {
     machine->crash();
     pass(300ms);
     machine->start();
-    until_whole();
+    until_replicated();
   }
   pass(plan.settings.failback_delay * 4);
-  const Census after = cluster->census();
+  const ClusterReport after = cluster->report();
   for (Machine* machine : cluster->machines())
     EXPECT_EQ(after.roles_of(machine->name()), before.roles_of(machine->name())) << machine->name();
 }
@@ -275,12 +275,12 @@ TEST_P(AnyRole, IsDrainedAndRetiredWhileTrafficRuns) {
   begin();
   keep_busy(publisher(), subscriber());
   command(broker("b2"), fmt::format(R"({{"op":"drain","broker":"{}","state":"draining"}})", GetParam()));
-  ASSERT_TRUE(world.run_until([&] { return cluster->census().roles_of(GetParam()) == 0; }, 30s, 100ms));
+  ASSERT_TRUE(world.run_until([&] { return cluster->report().roles_of(GetParam()) == 0; }, 30s, 100ms));
   command(broker("b2"), fmt::format(R"({{"op":"drain","broker":"{}","state":"retired"}})", GetParam()));
 
   // It takes nothing with it.
   kill_for_good(broker(GetParam()));
-  EXPECT_EQ(cluster->census().why_not_whole(), "");
+  EXPECT_EQ(cluster->report().why_not_replicated(), "");
   pass(1s);
 }
 
@@ -288,28 +288,28 @@ TEST_F(Operation, AClientOutlivesAllTheBrokersThatThereWereWhenItConnected) {
   plan.brokers_in_site = {2};
   plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
   cluster.emplace(world, plan);
-  until_whole();
-  Publisher& feed = publisher("feed", "a1");
-  Subscriber& desk = subscriber("desk", "a1");
-  acknowledged(desk.subscribe(1, everything()));
+  until_replicated();
+  Publisher& pub = publisher("feed", "a1");
+  Subscriber& sub = subscriber("desk", "a1");
+  acknowledged(sub.subscribe(1, everything()));
 
   for (int newcomers = 0; newcomers < 3; ++newcomers) cluster->join(0);
   pass(5s);
   for (const char* founder : {"a2", "a1"}) kill_for_good(broker(founder)), pass(5s);
-  until_received(desk, acknowledged(feed.publish({"red"})));
+  until_received(sub, acknowledged(pub.publish({"red"})));
 }
 
 TEST_F(Operation, ABrokerJoinsWhileTrafficRunsAndServesSessions) {
   begin();
-  Publisher& feed = publisher();
-  keep_busy(feed, subscriber());
+  Publisher& pub = publisher();
+  keep_busy(pub, subscriber());
   const std::string name = cluster->join(1).name();
-  until_whole();
+  until_replicated();
 
   Subscriber& newcomer = subscriber("newcomer", name);
   EXPECT_EQ(newcomer.broker(), name);
   acknowledged(newcomer.subscribe(1, topic_is("red")));
-  until_received(newcomer, feed.publish({"red"}));
+  until_received(newcomer, pub.publish({"red"}));
 }
 
 }  // namespace

@@ -13,16 +13,16 @@ TEST_F(PowerCut, LeavesNoHoleInACopyThatWasBeingCompacted) {
   plan.settings.segment_bytes = 2 << 10;
   plan.settings.slow_disk = 10s;
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   // Which writes survive is a matter of chance.
   for (int round = 0; round < 12; ++round) {
     Machine &leader = holder(kStream, "primary"), &follower = holder(kStream, "backup");
-    publish_bulk(feed, "red", 4);
+    publish_bulk(pub, "red", 4);
     pass(3 * plan.settings.watermark_interval);
     leader.drive().hang_writes(true);
     const Publication* last = nullptr;
     for (int i = 0; i < 30; ++i) {
-      last = &feed.publish({.topic = "red", .payload_bytes = 1000});
+      last = &pub.publish({.topic = "red", .payload_bytes = 1000});
       pass(plan.settings.heartbeat / 2);
     }
     leader.crash(Crash::power_cut);
@@ -31,7 +31,7 @@ TEST_F(PowerCut, LeavesNoHoleInACopyThatWasBeingCompacted) {
     follower.drive().damage(Damage::emptied);
     leader.start();
     follower.start();
-    until_whole();
+    until_replicated();
     acknowledged(*last);
   }
 }
@@ -40,9 +40,9 @@ TEST_F(PowerCut, LeavesNoHoleInACopyThatWasBeingCompacted) {
 /// scrap of that epoch on its disk, and took every invitation for that of a deposed primary.
 TEST_F(PowerCut, MayLeaveEntriesOfAnEpochThatNobodyRemembers) {
   begin();
-  Publisher& feed = publisher();
-  acknowledged(feed.publish({"red"}));
-  const Census::Copy before = *cluster->census().find(kStream, "primary");
+  Publisher& pub = publisher();
+  acknowledged(pub.publish({"red"}));
+  const ClusterReport::Copy before = *cluster->report().find(kStream, "primary");
   primary().crash(Crash::power_cut);
   backup().crash(Crash::power_cut);
 
@@ -60,8 +60,8 @@ TEST_F(PowerCut, MayLeaveEntriesOfAnEpochThatNobodyRemembers) {
 
   primary().start();
   backup().start();
-  until_whole();
-  acknowledged(feed.publish({"red"}));
+  until_replicated();
+  acknowledged(pub.publish({"red"}));
 }
 
 /// Found by the simulator. A new backup, whose copy was only in memory, sent a snapshot to the restarted primary. That
@@ -69,33 +69,33 @@ TEST_F(PowerCut, MayLeaveEntriesOfAnEpochThatNobodyRemembers) {
 TEST_F(PowerCut, CannotStrikeWhileTheOnlyCopyOnADiskIsBeingReplaced) {
   plan.settings.slow_disk = 60s;
   begin();
-  Publisher& feed = publisher("feed", "a4");
-  acknowledged(feed.publish({"red"}));
-  stand_in().drive().hang_writes(true);
+  Publisher& pub = publisher("feed", "a4");
+  acknowledged(pub.publish({"red"}));
+  replacement().drive().hang_writes(true);
   kill_for_good(backup());
   pass(4 * plan.settings.heartbeat_timeout);
-  ASSERT_EQ(holder(kStream, "backup").name(), stand_in().name());
+  ASSERT_EQ(holder(kStream, "backup").name(), replacement().name());
 
   // The primary gets an entry that the backup lacks, so that it can follow the backup only from a snapshot.
-  hold(primary().host(), stand_in().host());
-  const Publication& last = feed.publish({"red"});
+  hold(primary().host(), replacement().host());
+  const Publication& last = pub.publish({"red"});
   pass(plan.settings.heartbeat);
-  const std::uint64_t head = cluster->census().find(kStream, "primary")->head;
-  ASSERT_GT(head, cluster->census().find(kStream, "backup")->head);
+  const std::uint64_t head = cluster->report().find(kStream, "primary")->head;
+  ASSERT_GT(head, cluster->report().find(kStream, "backup")->head);
   primary().crash();
-  reset_link(stand_in(), primary());
+  reset_link(replacement(), primary());
   release_all();
   primary().start();
   pass(4 * plan.settings.heartbeat_timeout);
   ASSERT_EQ(holder(kStream, "primary").name(), primary().name());
-  EXPECT_EQ(cluster->census().find(kStream, "primary")->head, head);
+  EXPECT_EQ(cluster->report().find(kStream, "primary")->head, head);
 
-  lose_unflushed(stand_in());
+  lose_unflushed(replacement());
   primary().crash(Crash::power_cut);
-  stand_in().drive().hang_writes(false);
-  stand_in().start();
+  replacement().drive().hang_writes(false);
+  replacement().start();
   primary().start();
-  until_whole();
+  until_replicated();
   acknowledged(last);
 }
 

@@ -1,7 +1,7 @@
 // When a session is ended for being away or behind, and when it is not.
 
 #include "core/log/space_budget.h"
-#include "tests/sim/cast/silent_client.h"
+#include "tests/sim/nodes/silent_client.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -17,73 +17,73 @@ class Retention : public Story {
   static constexpr std::uint64_t kRoom = 1 << 20;
 
   Subscriber& reader(std::string name, std::string_view near = "b5") {
-    Subscriber& desk = subscriber(std::move(name), near);
-    acknowledged(desk.subscribe(1, topic_is("red")));
-    return desk;
+    Subscriber& sub = subscriber(std::move(name), near);
+    acknowledged(sub.subscribe(1, topic_is("red")));
+    return sub;
   }
   Subscriber& absentee(std::string name, std::string_view near = "b5") {
-    Subscriber& desk = reader(std::move(name), near);
-    desk.app().kill();
-    return desk;
+    Subscriber& sub = reader(std::move(name), near);
+    sub.app().kill();
+    return sub;
   }
   void shrink(Machine& machine) { machine.drive().set_capacity(plan.settings.disk_reserve_bytes + kRoom); }
   void shrink_all() {
     for (Machine* machine : cluster->machines()) shrink(*machine);
   }
   /// Publishes about that share of kRoom, a hundredth each second. Every event must be acknowledged.
-  void fill(Publisher& feed, int percent) {
+  void fill(Publisher& pub, int percent) {
     for (int second = 0; second < percent; ++second) {
-      publish_bulk(feed, "red", 9);
+      publish_bulk(pub, "red", 9);
       pass(1s);
     }
   }
   /// Returns false if the disks took three times kRoom.
-  bool fill_until_refused(Publisher& feed) {
+  bool fill_until_refused(Publisher& pub) {
     cluster->history().disk_was_full = true;
     for (std::uint64_t bytes = 0; bytes < 3 * kRoom; bytes += 10'000) {
-      if (answered(feed.publish({.topic = "red", .payload_bytes = 10'000})).refused()) return true;
+      if (answered(pub.publish({.topic = "red", .payload_bytes = 10'000})).refused()) return true;
       pass(1s);
     }
     return false;
   }
   /// The checkers then see to it that nothing was missed.
-  void expect_whole(Subscriber& desk) {
-    ASSERT_TRUE(desk.active()) << desk.name();
-    acknowledged(desk.unsubscribe(1));
+  void expect_not_ended(Subscriber& sub) {
+    ASSERT_TRUE(sub.active()) << sub.name();
+    acknowledged(sub.unsubscribe(1));
   }
   void expect_expired(Subscriber& absent) {
     absent.life().may_end_with = Code::session_expired;
     EXPECT_EQ(ending_of(successor(absent)), Code::session_expired);
   }
-  std::uint64_t expired() { return cluster->census().totals["session_expired"]; }
+  std::uint64_t expired() { return cluster->report().totals["session_expired"]; }
   void cut_sites_apart() {
     std::vector<Host*> sites[2];
-    for (Host& host : cluster->fabric().hosts()) sites[host.site].push_back(&host);
+    for (Host& host : cluster->network().hosts()) sites[host.site].push_back(&host);
     cluster->cut(sites[0], sites[1]);
   }
 };
 
 // ---- Time limits count only what is the session's own fault ----
 
-TEST_F(Retention, SparesClientsThatWereTurnedAwayWhileEtcdWasDown) {
+TEST_F(Retention, SparesClientsThatWereRefusedWhileEtcdWasDown) {
   plan.settings.session_limit = 10s;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = reader("desk", "b4");
+  Publisher& pub = publisher();
+  Subscriber& sub = reader("desk", "b4");
 
   // The group's backup holds no stream, so fences go on passing while the group waits for etcd.
   cluster->etcd().set_down(true);
   edge().crash();
   edge().start();
-  until([&] { return desk.broker().empty(); }, "the client to be turned away");
-  fill(feed, 30);
+  until([&] { return sub.broker().empty(); }, "the client to be turned away");
+  fill(pub, 30);
   // The client loses the race with its edge's next look at the clock.
-  desk.app().pause();
+  sub.app().pause();
   cluster->etcd().set_down(false);
-  until_whole();
+  until_replicated();
   pass(3s);
-  desk.app().resume();
-  expect_whole(desk);
+  sub.app().resume();
+  expect_not_ended(sub);
 }
 
 /// Found by the simulator. The client connected to other brokers first, and to its own only when they had named it.
@@ -94,46 +94,46 @@ TEST_F(Retention, SparesAClientWhosePathSuddenlyBecomesLong) {
   plan.settings.heartbeat_timeout = 300ms;
   plan.network.handshakes = 1;
   begin();
-  Subscriber& desk = reader("desk");
+  Subscriber& sub = reader("desk");
   pass(15s);
 
-  desk.app().host().distance = kRoundTrip / 2;
-  for (Socket* socket : cluster->fabric().open_sockets())
-    if (socket->host == &desk.app().host()) cluster->fabric().reset(*socket);
+  sub.app().host().distance = kRoundTrip / 2;
+  for (Socket* socket : cluster->network().open_sockets())
+    if (socket->host == &sub.app().host()) cluster->network().reset(*socket);
   pass(10s);
-  expect_whole(desk);
+  expect_not_ended(sub);
 }
 
 TEST_F(Retention, SparesClientsThatWereAllDisconnectedForLackOfMemory) {
   plan.settings.session_limit = 10s;
   plan.settings.memory_limit = 1 << 30;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = reader("desk");
-  fill(feed, 15);
+  Publisher& pub = publisher();
+  Subscriber& sub = reader("desk");
+  fill(pub, 15);
 
   edge().memory_in_use = 2 * plan.settings.memory_limit;
-  fill(feed, 40);
+  fill(pub, 40);
   edge().memory_in_use = 0;
   pass(70s);
-  expect_whole(desk);
+  expect_not_ended(sub);
 }
 
 TEST_F(Retention, SparesASessionWhoseGroupCannotSave) {
   plan.settings.session_limit = 10s;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = reader("desk", "b4");
+  Publisher& pub = publisher();
+  Subscriber& sub = reader("desk", "b4");
 
   cluster->etcd().set_down(true);  // So that the log cannot move to a better disk.
   edge().drive().set_slow(80s);
-  const Change& change = desk.modify(1, everything());
-  fill(feed, 40);
+  const Change& change = sub.modify(1, everything());
+  fill(pub, 40);
   edge().drive().set_slow({});
   cluster->etcd().set_down(false);
   pass(90s);
   acknowledged(change);
-  expect_whole(desk);
+  expect_not_ended(sub);
 }
 
 TEST_F(Retention, SparesASessionThatIsGainingOnWhatAnOutageLeftItToRead) {
@@ -141,26 +141,26 @@ TEST_F(Retention, SparesASessionThatIsGainingOnWhatAnOutageLeftItToRead) {
   plan.settings.client_backlog_bytes = 16 << 10;
   plan.network.window_bytes = 16 << 10;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = reader("desk");
-  desk.app().set_reading_time(35us);  // About three times as fast as fill() publishes.
+  Publisher& pub = publisher();
+  Subscriber& sub = reader("desk");
+  sub.app().set_reading_time(35us);  // About three times as fast as fill() publishes.
 
   cut_sites_apart();
-  fill(feed, 100);
+  fill(pub, 100);
   release_all();
-  fill(feed, 70);
-  expect_whole(desk);
+  fill(pub, 70);
+  expect_not_ended(sub);
 }
 
 TEST_F(Retention, SparesAnAbsentSessionWhileItsNameCannotBeLookedUp) {
   plan.settings.session_limit = 20s;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = absentee("desk");
+  Publisher& pub = publisher();
+  Subscriber& sub = absentee("desk");
   cluster->etcd().set_down(true);
-  fill(feed, 60);
+  fill(pub, 60);
   cluster->etcd().set_down(false);
-  expect_whole(successor(desk));
+  expect_not_ended(successor(sub));
 }
 
 TEST_F(Retention, SparesASessionWhoseConfirmationsWaitBehindItsOwnPublishes) {
@@ -169,26 +169,26 @@ TEST_F(Retention, SparesASessionWhoseConfirmationsWaitBehindItsOwnPublishes) {
   plan.settings.pending_bytes = 7 << 10;  // So that a few waiting events stop a connection from being read.
   plan.shape.groups_per_broker = 2;       // So that one of a1's groups has a backup other than the stream's.
   begin();
-  Publisher& far_feed = publisher("far-feed", "b1");
-  std::vector<Subscriber*> desks{&reader("desk1", "a1"), &reader("desk2", "a1")};
-  std::vector<Publisher*> feeds;
-  for (Subscriber* desk : desks) feeds.push_back(&desk->app().publisher(desk->name() + "-feed"));
-  for (Publisher* feed : feeds) acknowledged(feed->publish({"blue"}));
+  Publisher& far_pub = publisher("far-feed", "b1");
+  std::vector<Subscriber*> subs{&reader("desk1", "a1"), &reader("desk2", "a1")};
+  std::vector<Publisher*> pubs;
+  for (Subscriber* sub : subs) pubs.push_back(&sub->app().publisher(sub->name() + "-feed"));
+  for (Publisher* pub : pubs) acknowledged(pub->publish({"blue"}));
 
   cluster->etcd().set_down(true);
   backup().drive().set_slow(80s);
   for (int event = 0; event < 20; ++event) {
-    for (Publisher* feed : feeds) feed->publish({.topic = "blue", .payload_bytes = 1000});
+    for (Publisher* pub : pubs) pub->publish({.topic = "blue", .payload_bytes = 1000});
     pass(10ms);
   }
   for (int second = 0; second < 30; ++second) {
-    far_feed.publish({"red"});
+    far_pub.publish({"red"});
     pass(1s);
   }
   backup().drive().set_slow({});
   cluster->etcd().set_down(false);
   pass(90s);
-  for (Subscriber* desk : desks) expect_whole(*desk);
+  for (Subscriber* sub : subs) expect_not_ended(*sub);
 }
 
 TEST_F(Retention, EndsASessionThatReadsMoreSlowlyThanItsEventsCome) {
@@ -196,31 +196,31 @@ TEST_F(Retention, EndsASessionThatReadsMoreSlowlyThanItsEventsCome) {
   plan.settings.client_backlog_bytes = 16 << 10;
   plan.network.window_bytes = 16 << 10;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = reader("desk");
-  desk.life().may_end_with = Code::session_expired;
-  desk.app().set_reading_time(220us);
-  fill(feed, 60);
-  EXPECT_EQ(desk.ending(), Code::session_expired);
+  Publisher& pub = publisher();
+  Subscriber& sub = reader("desk");
+  sub.life().may_end_with = Code::session_expired;
+  sub.app().set_reading_time(220us);
+  fill(pub, 60);
+  EXPECT_EQ(sub.ending(), Code::session_expired);
 }
 
 TEST_F(Retention, EndsASessionThatKeepsComingBackAndNeverConfirms) {
   plan.settings.session_limit = 10s;
   begin();
-  Publisher& feed = publisher();
-  Subscriber* desk = &reader("desk");
-  desk->life().may_end_with = Code::session_expired;
-  App& app = desk->app();
+  Publisher& pub = publisher();
+  Subscriber* sub = &reader("desk");
+  sub->life().may_end_with = Code::session_expired;
+  App& app = sub->app();
   app.set_confirming(false);
-  for (int visit = 0; visit < 100 && !desk->ending(); ++visit) {
-    desk->drop();
-    desk = &app.subscriber(desk->life());
-    publish_bulk(feed, "red", 1);
+  for (int visit = 0; visit < 100 && !sub->ending(); ++visit) {
+    sub->drop();
+    sub = &app.subscriber(sub->life());
+    publish_bulk(pub, "red", 1);
     pass(400ms);
-    for (Socket* socket : cluster->fabric().open_sockets())
-      if (socket->host == &app.host()) cluster->fabric().reset(*socket);
+    for (Socket* socket : cluster->network().open_sockets())
+      if (socket->host == &app.host()) cluster->network().reset(*socket);
   }
-  EXPECT_EQ(desk->ending(), Code::session_expired);
+  EXPECT_EQ(sub->ending(), Code::session_expired);
 }
 
 TEST_F(Retention, EndsASessionThatNeverConfirmsWhileItsConnectionFloodsAHealthyStream) {
@@ -229,16 +229,16 @@ TEST_F(Retention, EndsASessionThatNeverConfirmsWhileItsConnectionFloodsAHealthyS
   plan.settings.pending_bytes = 7 << 10;  // So that a few waiting events stop a connection from being read.
   plan.flush_time = 100ms;
   begin();
-  Subscriber& desk = reader("desk", "a1");
-  desk.life().may_end_with = Code::session_expired;
-  Publisher& flood = desk.app().publisher("flood");
+  Subscriber& sub = reader("desk", "a1");
+  sub.life().may_end_with = Code::session_expired;
+  Publisher& flood = sub.app().publisher("flood");
   acknowledged(flood.publish({"blue"}));
-  desk.app().set_confirming(false);
-  for (int step = 0; step < 1000 && !desk.ending(); ++step) {
+  sub.app().set_confirming(false);
+  for (int step = 0; step < 1000 && !sub.ending(); ++step) {
     flood.publish({.topic = "red", .payload_bytes = 5000});
     pass(30ms);
   }
-  EXPECT_EQ(desk.ending(), Code::session_expired);
+  EXPECT_EQ(sub.ending(), Code::session_expired);
   pass(3min);  // For the rest of the flood to be answered.
 }
 
@@ -249,41 +249,41 @@ INSTANTIATE_TEST_SUITE_P(, NeverConfirming,
 TEST_P(NeverConfirming, EndsAtTheTimeLimit) {
   plan.settings.session_limit = 5s;
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber& neighbour = reader("neighbour");
   SilentClient silent(*cluster, edge(), "silent");
   ASSERT_TRUE(silent.fall_silent(GetParam()));
-  fill(feed, 30);
+  fill(pub, 30);
   EXPECT_TRUE(silent.has_expired());
   until([&] { return primary().drive().used_bytes() < 100'000; }, "the log to be trimmed");
-  expect_whole(neighbour);
+  expect_not_ended(neighbour);
 }
 
 TEST_P(NeverConfirming, EndsBeforeItHasFilledTheDisks) {
   begin();
   shrink_all();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber& neighbour = reader("neighbour");
   SilentClient silent(*cluster, edge(), "silent");
   ASSERT_TRUE(silent.fall_silent(GetParam()));
-  fill(feed, 150);
+  fill(pub, 150);
   EXPECT_TRUE(silent.has_expired());
-  expect_whole(neighbour);
+  expect_not_ended(neighbour);
 }
 
 // ---- Without a time limit ----
 
 TEST_F(Retention, KeepsANamedSessionThroughALunchBreakButNotATemporaryOne) {
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber &named = absentee("named"), &temporary = reader("~temporary");
   temporary.life().may_end_with = Code::session_expired;
   temporary.app().pause();
   for (int minute = 0; minute < 60; ++minute) {
-    publish_bulk(feed, "red", 5);
+    publish_bulk(pub, "red", 5);
     pass(1min);
   }
-  expect_whole(successor(named));
+  expect_not_ended(successor(named));
   temporary.app().resume();
   EXPECT_EQ(ending_of(temporary), Code::session_expired);
 }
@@ -291,25 +291,25 @@ TEST_F(Retention, KeepsANamedSessionThroughALunchBreakButNotATemporaryOne) {
 TEST_F(Retention, WarnsAndThenEndsOnlyTheOldestSessionInTheCluster) {
   begin();
   shrink_all();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber& present = reader("present");
   Subscriber& oldest = absentee("oldest");
-  fill(feed, 15);
+  fill(pub, 15);
   Subscriber& younger = absentee("younger", "a4");
-  EXPECT_THAT(cluster->census().warnings, testing::IsEmpty());
+  EXPECT_THAT(cluster->report().warnings, testing::IsEmpty());
 
-  fill(feed, 30);
-  EXPECT_THAT(cluster->census().warnings, Contains(AllOf(HasSubstr("oldest"), HasSubstr(kStream))));
+  fill(pub, 30);
+  EXPECT_THAT(cluster->report().warnings, Contains(AllOf(HasSubstr("oldest"), HasSubstr(kStream))));
   EXPECT_EQ(expired(), 0);
 
-  for (int percent = 45; percent < 100 && expired() == 0; ++percent) fill(feed, 1);
+  for (int percent = 45; percent < 100 && expired() == 0; ++percent) fill(pub, 1);
   pass(30s);
   EXPECT_EQ(expired(), 1);
   expect_expired(oldest);
-  expect_whole(successor(younger));
-  expect_whole(present);
+  expect_not_ended(successor(younger));
+  expect_not_ended(present);
   pass(10s);
-  EXPECT_THAT(cluster->census().warnings, testing::IsEmpty());
+  EXPECT_THAT(cluster->report().warnings, testing::IsEmpty());
 }
 
 /// Three sessions leave one after another, and then a new backup fetches the history that they hold back.
@@ -320,27 +320,27 @@ class FetchedHistory : public Retention {
     plan.settings.chunk_bytes = 1 << 10;
     begin();
     shrink_all();
-    feed = &publisher();
+    pub = &publisher();
     for (const char* name : {"oldest", "middle", "youngest"}) {
       absent.push_back(&absentee(name));
       fill_slowly(20);
     }
     // Events go on arriving during the fetch, so that every segment of history has some newer entries too.
-    stand_in().host().distance = 5ms;
+    replacement().host().distance = 5ms;
     kill_for_good(backup());
     for (int event = 0; event < 600; ++event) {
-      feed->publish({"red"});
+      pub->publish({"red"});
       pass(10ms);
     }
-    until_whole();
-    stand_in().host().distance = {};
-    ASSERT_EQ(holder(kStream, "backup").name(), stand_in().name());
+    until_replicated();
+    replacement().host().distance = {};
+    ASSERT_EQ(holder(kStream, "backup").name(), replacement().name());
     ASSERT_EQ(expired(), 0);
   }
   /// So that the margin, which is a minute's growth, stays small.
   void fill_slowly(int percent) {
     for (; percent > 0; --percent) {
-      fill(*feed, 1);
+      fill(*pub, 1);
       pass(4s);
     }
   }
@@ -348,20 +348,20 @@ class FetchedHistory : public Retention {
   void fill_until_one_more_expires() {
     const std::uint64_t before = expired();
     for (int event = 0; event < 2500 && expired() == before; ++event) {
-      acknowledged(feed->publish({.topic = "red", .payload_bytes = 350}));
+      acknowledged(pub->publish({.topic = "red", .payload_bytes = 350}));
       pass(200ms);
     }
   }
-  std::uint64_t rewritten() { return cluster->census().totals["bytes_rewritten"]; }
+  std::uint64_t rewritten() { return cluster->report().totals["bytes_rewritten"]; }
   /// The sessions that are left must then be served from what the new backup has on its disk.
   void lose_the_primary() {
-    until_whole();
+    until_replicated();
     kill_for_good(primary());
     pass(1s);
-    ASSERT_EQ(holder(kStream, "primary").name(), stand_in().name());
+    ASSERT_EQ(holder(kStream, "primary").name(), replacement().name());
   }
 
-  Publisher* feed = nullptr;
+  Publisher* pub = nullptr;
   std::vector<Subscriber*> absent;
 };
 
@@ -375,7 +375,7 @@ TEST_F(FetchedHistory, IsFreedOldestFirst) {
   lose_the_primary();
   expect_expired(*absent[0]);
   expect_expired(*absent[1]);
-  expect_whole(successor(*absent[2]));
+  expect_not_ended(successor(*absent[2]));
 }
 
 class InterruptedCleaning : public FetchedHistory, public testing::WithParamInterface<std::tuple<Crash, int>> {};
@@ -384,7 +384,7 @@ TEST_P(InterruptedCleaning, LosesNothingAndIsTakenUpAgain) {
   const auto [crash, delay_ms] = GetParam();
   fill_until_one_more_expires();
   ASSERT_EQ(rewritten(), 0);
-  const std::uint64_t used = stand_in().drive().used_bytes();
+  const std::uint64_t used = replacement().drive().used_bytes();
   for (const Duration end = world.now() + 10s; rewritten() == 0 && world.now() < end;) pass(1ms);
   ASSERT_GT(rewritten(), 0);
   pass(delay_ms * 1ms);
@@ -392,14 +392,14 @@ TEST_P(InterruptedCleaning, LosesNothingAndIsTakenUpAgain) {
   for (Machine* machine : cluster->machines()) machine->crash(crash);
   for (Machine* machine : cluster->machines())
     if (!machine->gone) machine->start();
-  until_whole();
+  until_replicated();
   pass(20s);
-  ASSERT_EQ(holder(kStream, "backup").name(), stand_in().name());
-  EXPECT_LT(stand_in().drive().used_bytes(), used - kRoom / 10);
+  ASSERT_EQ(holder(kStream, "backup").name(), replacement().name());
+  EXPECT_LT(replacement().drive().used_bytes(), used - kRoom / 10);
   lose_the_primary();
   expect_expired(*absent[0]);
-  expect_whole(successor(*absent[1]));
-  expect_whole(successor(*absent[2]));
+  expect_not_ended(successor(*absent[1]));
+  expect_not_ended(successor(*absent[2]));
 }
 
 INSTANTIATE_TEST_SUITE_P(Retention, InterruptedCleaning,
@@ -408,9 +408,9 @@ INSTANTIATE_TEST_SUITE_P(Retention, InterruptedCleaning,
 TEST_F(Retention, HeedsTheBackupsDiskToo) {
   begin();
   shrink(backup());
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber& absent = absentee("absent");
-  fill(feed, 120);
+  fill(pub, 120);
   EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
   expect_expired(absent);
 }
@@ -418,15 +418,15 @@ TEST_F(Retention, HeedsTheBackupsDiskToo) {
 TEST_F(Retention, KeepsUpWithManySessionsThatLeftOneAfterAnother) {
   begin();
   shrink_all();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   App& tenant = app_near("b5");
   for (int number = 0; number < 400; ++number) {
     SessionLife& life = cluster->new_session(fmt::format("desk{}", number));
     life.over = true;  // None comes back for what it is owed.
-    Subscriber& desk = tenant.subscriber(life);
-    acknowledged(desk.subscribe(1, topic_is("blue")));
-    desk.drop();
-    publish_bulk(feed, "red", 3);
+    Subscriber& sub = tenant.subscriber(life);
+    acknowledged(sub.subscribe(1, topic_is("blue")));
+    sub.drop();
+    publish_bulk(pub, "red", 3);
     pass(250ms);
   }
   EXPECT_THAT(expired(), AllOf(testing::Gt(0), testing::Lt(300)));
@@ -435,47 +435,47 @@ TEST_F(Retention, KeepsUpWithManySessionsThatLeftOneAfterAnother) {
 TEST_F(Retention, EndsNoSessionThatHasNoFilters) {
   begin();
   shrink_all();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber& idle = reader("idle");
   acknowledged(idle.unsubscribe(1));
   idle.app().kill();
-  fill(feed, 150);
+  fill(pub, 150);
   Subscriber& again = successor(idle);
   ASSERT_TRUE(again.active());
   acknowledged(again.subscribe(1, topic_is("red")));
-  until_received(again, feed.publish({"red"}));
+  until_received(again, pub.publish({"red"}));
 }
 
 TEST_F(Retention, CountsTheMemoryThatIndexesTheLogs) {
   plan.settings.log_index_bytes = 2000 * SpaceBudget::kIndexBytesPerRecord;
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber& absent = absentee("absent");
-  fill(feed, 130);
-  EXPECT_THAT(cluster->census().warnings, Contains(HasSubstr("log_index_bytes")));
-  fill(feed, 170);
+  fill(pub, 130);
+  EXPECT_THAT(cluster->report().warnings, Contains(HasSubstr("log_index_bytes")));
+  fill(pub, 170);
   expect_expired(absent);
 }
 
 TEST_F(Retention, GivesTheIndexASixthOfTheMemoryLimitAndShedsNobodyForIt) {
   plan.settings.memory_limit = 6 * 2000 * SpaceBudget::kIndexBytesPerRecord;
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber& absent = absentee("absent");
-  fill(feed, 130);
-  EXPECT_THAT(cluster->census().warnings, Contains(HasSubstr("log_index_bytes")));
+  fill(pub, 130);
+  EXPECT_THAT(cluster->report().warnings, Contains(HasSubstr("log_index_bytes")));
 
   // With the index this is over 85% of the limit, and without it below.
   const std::uint64_t near_limit = plan.settings.memory_limit / 100 * 85;
   primary().memory_in_use = near_limit + 500 * SpaceBudget::kIndexBytesPerRecord;
   pass(1s);
-  EXPECT_THAT(cluster->census().warnings, testing::Not(Contains(HasSubstr("memory_limit"))));
+  EXPECT_THAT(cluster->report().warnings, testing::Not(Contains(HasSubstr("memory_limit"))));
   primary().memory_in_use = near_limit + 2000 * SpaceBudget::kIndexBytesPerRecord;
   pass(1s);
-  EXPECT_THAT(cluster->census().warnings, Contains(HasSubstr("memory_limit")));
+  EXPECT_THAT(cluster->report().warnings, Contains(HasSubstr("memory_limit")));
 
   primary().memory_in_use = 0;
-  fill(feed, 170);
+  fill(pub, 170);
   expect_expired(absent);
 }
 
@@ -483,83 +483,83 @@ TEST_F(Retention, RefusesPublishesInsteadIfTheOperatorPrefers) {
   plan.settings.when_full = "refuse-publishes";
   begin();
   shrink_all();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber& absent = absentee("absent");
-  EXPECT_TRUE(fill_until_refused(feed));
+  EXPECT_TRUE(fill_until_refused(pub));
   pass(10min);
-  EXPECT_THAT(cluster->census().warnings, Contains(AllOf(HasSubstr("absent"), HasSubstr("refused"))));
+  EXPECT_THAT(cluster->report().warnings, Contains(AllOf(HasSubstr("absent"), HasSubstr("refused"))));
 
-  expect_whole(successor(absent));
+  expect_not_ended(successor(absent));
   pass(10s);
-  acknowledged(feed.publish({"red"}));
+  acknowledged(pub.publish({"red"}));
 }
 
 TEST_F(Retention, EndsNobodyForRoomWhileNamesCannotBeLookedUp) {
   begin();
   shrink_all();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber& absent = absentee("absent");
   pass(30s);
   cluster->etcd().set_down(true);
-  EXPECT_TRUE(fill_until_refused(feed));
-  EXPECT_THAT(cluster->census().warnings, Contains(HasSubstr("absent")));
+  EXPECT_TRUE(fill_until_refused(pub));
+  EXPECT_THAT(cluster->report().warnings, Contains(HasSubstr("absent")));
 
   cluster->etcd().set_down(false);
   pass(5s);  // A client that has been turned away for long does not try again at once.
-  expect_whole(successor(absent));
+  expect_not_ended(successor(absent));
 }
 
 TEST_F(Retention, EndsAnAbsentSessionForRoomOnceItHasHadTimeToReturnAfterAnOutage) {
   begin();
   shrink_all();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber& absent = absentee("absent");
   cluster->etcd().set_down(true);
-  EXPECT_TRUE(fill_until_refused(feed));
+  EXPECT_TRUE(fill_until_refused(pub));
   cluster->etcd().set_down(false);
   pass(30s);
-  acknowledged(feed.publish({"red"}));
+  acknowledged(pub.publish({"red"}));
   expect_expired(absent);
 }
 
 TEST_F(Retention, EndsNobodyWhenSomethingElseHasFilledTheDisks) {
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber& absent = absentee("absent");
-  fill(feed, 30);
+  fill(pub, 30);
   for (Machine* machine : cluster->machines()) machine->drive().set_full(true);
   pass(60s);
   for (Machine* machine : cluster->machines()) machine->drive().set_full(false);
-  expect_whole(successor(absent));
+  expect_not_ended(successor(absent));
 }
 
 TEST_F(Retention, EndsNobodyWhileALogCanMoveOffADiskThatFilledAllAtOnce) {
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber& absent = absentee("absent");
-  fill(feed, 30);
+  fill(pub, 30);
   primary().drive().set_free(plan.settings.disk_reserve_bytes);
   pass(60s);
   EXPECT_NE(holder(kStream, "primary").name(), primary().name());
-  expect_whole(successor(absent));
+  expect_not_ended(successor(absent));
 }
 
 TEST_F(Retention, EndsNobodyWhileASiteThatIsCutOffHoldsTheLogsBack) {
   begin();
   shrink_all();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber& far = reader("far");
   Subscriber& absent = absentee("absent", "a4");
   pass(30s);
   cut_sites_apart();
-  EXPECT_TRUE(fill_until_refused(feed));
+  EXPECT_TRUE(fill_until_refused(pub));
   pass(30s);
   EXPECT_EQ(expired(), 0);
 
   Subscriber& again = app_near("a4").subscriber(absent.life());
   absent.life().may_end_with = Code::session_expired;  // From here on it does hold the logs back.
   release_all();
-  expect_whole(far);
+  expect_not_ended(far);
   until([&] { return again.opened() || again.left(); }, "the session to open");
 }
 

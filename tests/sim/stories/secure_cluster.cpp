@@ -9,9 +9,9 @@ std::string credential_of(std::string_view tenant) { return fmt::format("{}.{}",
 
 }  // namespace
 
-RawConnection::RawConnection(Fabric& fabric, Host& host, std::string_view address, std::string_view credential,
+RawConnection::RawConnection(SimNetwork& network, Host& host, std::string_view address, std::string_view credential,
                              std::string_view forward_to)
-    : Process(fabric, host), connection_(dial(address)) {
+    : Process(network, host), connection_(dial(address)) {
   const wire::Hello hello{.credential = credential};
   if (forward_to.empty()) {
     send(hello);
@@ -62,7 +62,7 @@ SecureCluster::SecureCluster(Settings settings, std::uint32_t streams) {
                                        .shape = {.sites = 1, .streams = streams, .lanes = 1, .groups_per_broker = 3},
                                        .settings = std::move(settings),
                                        .operator_hash = hash_of(credential_of(kOperator))});
-  if (!world_.run_until([&] { return cluster_->census().why_not_whole().empty(); }, 30s, 100ms))
+  if (!world_.run_until([&] { return cluster_->report().why_not_replicated().empty(); }, 30s, 100ms))
     throw std::runtime_error("the cluster did not become whole");
 }
 
@@ -83,11 +83,11 @@ void SecureCluster::set_terms(const std::string& tenant, const std::string& term
 }
 
 RawConnection& SecureCluster::connect(const std::string& tenant, std::string_view broker, std::string_view forward_to) {
-  Fabric& fabric = cluster_->fabric();
-  Host& host = fabric.add_host(fmt::format("host{}", connections_.size()), 0);
+  SimNetwork& network = cluster_->network();
+  Host& host = network.add_host(fmt::format("host{}", connections_.size()), 0);
   const std::string& address = cluster_->machine(broker).member().client_address;
   const std::string far_address = forward_to.empty() ? "" : cluster_->machine(forward_to).member().client_address;
-  RawConnection& connection = connections_.emplace_back(fabric, host, address, credential_of(tenant), far_address);
+  RawConnection& connection = connections_.emplace_back(network, host, address, credential_of(tenant), far_address);
   connections_by_tenant_.emplace(tenant, &connection);
   return connection;
 }

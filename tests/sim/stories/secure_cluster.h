@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "tests/sim/cast/cluster.h"
+#include "tests/sim/nodes/cluster.h"
 
 namespace weir::sim {
 
@@ -11,7 +11,7 @@ namespace weir::sim {
 class RawConnection final : public Process {
  public:
   /// If `forward_to` is given, the broker at `address` is asked to forward the connection there.
-  RawConnection(Fabric& fabric, Host& host, std::string_view address, std::string_view credential,
+  RawConnection(SimNetwork& network, Host& host, std::string_view address, std::string_view credential,
                 std::string_view forward_to = {});
 
   template <class Message>

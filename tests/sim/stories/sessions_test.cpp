@@ -11,17 +11,17 @@ using Session = Story;
 
 TEST_F(Session, GetsWhatItMissedWithoutSubscribingAgain) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  until_received(desk, feed.publish({"red"}));
-  desk.close();
-  EXPECT_EQ(ending_of(desk), Code::closed);
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  until_received(sub, pub.publish({"red"}));
+  sub.close();
+  EXPECT_EQ(ending_of(sub), Code::closed);
 
-  std::vector<std::uint64_t> owed = publish_bulk(feed, "red", 100);
-  publish_bulk(feed, "blue", 100);
-  Subscriber& again = successor(desk);
-  const Publication& live = feed.publish({"red"});
+  std::vector<std::uint64_t> owed = publish_bulk(pub, "red", 100);
+  publish_bulk(pub, "blue", 100);
+  Subscriber& again = successor(sub);
+  const Publication& live = pub.publish({"red"});
   owed.push_back(live.serial);
   until_received(again, live);
   EXPECT_EQ(again.received(), owed);
@@ -30,33 +30,33 @@ TEST_F(Session, GetsWhatItMissedWithoutSubscribingAgain) {
 TEST_F(Session, ThatStopsReadingDelaysNobodyElseAndCatchesUpFromTheLog) {
   plan.settings.client_backlog_bytes = plan.settings.hold_bytes = 16 << 10;
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber &slow = subscriber("slow"), &quick = subscriber("quick");
   acknowledged(slow.subscribe(1, topic_is("red")));
   acknowledged(quick.subscribe(1, topic_is("red")));
 
   slow.app().pause_reading(true);
-  const std::vector<std::uint64_t> owed = publish_bulk(feed, "red", 500);
+  const std::vector<std::uint64_t> owed = publish_bulk(pub, "red", 500);
   acknowledged(quick.unsubscribe(1));
   EXPECT_EQ(quick.received(), owed);
 
   slow.app().pause_reading(false);
   acknowledged(slow.unsubscribe(1));
   EXPECT_EQ(slow.received(), owed);
-  EXPECT_GT(cluster->census().totals.at("events_replayed"), 0);
+  EXPECT_GT(cluster->report().totals.at("events_replayed"), 0);
 }
 
-TEST_F(Session, FarBehindTravelsApartFromOneThatMissedAMoment) {
+TEST_F(Session, FarBehindIsReplayedApartFromOneThatMissedLittle) {
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber &far = subscriber("far"), &near = subscriber("near");
   acknowledged(far.subscribe(1, topic_is("red")));
   acknowledged(near.subscribe(1, topic_is("blue")));
   far.app().kill();
   std::vector<std::uint64_t> owed;
-  for (int i = 0; i < 2500; ++i) owed.push_back(publish_bulk(feed, "red", 1)[0]), publish_bulk(feed, "green", 1);
+  for (int i = 0; i < 2500; ++i) owed.push_back(publish_bulk(pub, "red", 1)[0]), publish_bulk(pub, "green", 1);
   near.app().kill();
-  const Publication& blue = acknowledged(feed.publish({"blue"}));
+  const Publication& blue = acknowledged(pub.publish({"blue"}));
 
   App& app = app_near("b5");
   Subscriber &far_again = app.subscriber(far.life()), &near_again = app.subscriber(near.life());
@@ -68,36 +68,36 @@ TEST_F(Session, FarBehindTravelsApartFromOneThatMissedAMoment) {
 
 TEST_F(Session, OfAWholeTenantAllFailOverAtOnce) {
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   App& tenant = app_near("b5");
   const Change* last = nullptr;
-  for (int desk = 0; desk < 300; ++desk) {
-    Subscriber& one = tenant.subscriber(cluster->new_session(fmt::format("desk{}", desk)));
-    for (int id = 0; id < 10; ++id) last = &one.subscribe(id, topic_is(fmt::format("topic{}", (desk + id) % 100)));
+  for (int sub = 0; sub < 300; ++sub) {
+    Subscriber& one = tenant.subscriber(cluster->new_session(fmt::format("desk{}", sub)));
+    for (int id = 0; id < 10; ++id) last = &one.subscribe(id, topic_is(fmt::format("topic{}", (sub + id) % 100)));
   }
   acknowledged(*last);
   pass(1s);
 
   edge().crash(Crash::power_cut);
-  for (int topic = 0; topic < 100; ++topic) publish_bulk(feed, fmt::format("topic{}", topic), 3);
+  for (int topic = 0; topic < 100; ++topic) publish_bulk(pub, fmt::format("topic{}", topic), 3);
   EXPECT_TRUE(world.run_until([&] { return count_owed(cluster->history()) == 300 * 10 * 3; }, 30s, 1s));
 }
 
 TEST_F(Session, AbsentBeyondTheLimitIsToldSoAndHoldsNoDisk) {
   plan.settings.session_limit = 20s;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  desk.life().may_end_with = Code::session_expired;
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  desk.app().kill();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  sub.life().may_end_with = Code::session_expired;
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.app().kill();
 
-  publish_bulk(feed, "red", 500);
+  publish_bulk(pub, "red", 500);
   pass(10s);
   EXPECT_GT(primary().drive().used_bytes(), 500'000);
   until([&] { return primary().drive().used_bytes() < 100'000; }, "the log to be trimmed");
 
-  Subscriber& again = successor(desk);
+  Subscriber& again = successor(sub);
   EXPECT_EQ(ending_of(again), Code::session_expired);
   EXPECT_THAT(again.received(), IsEmpty());
 }
@@ -105,61 +105,61 @@ TEST_F(Session, AbsentBeyondTheLimitIsToldSoAndHoldsNoDisk) {
 TEST_F(Session, ThatIsTemporaryIsToldThatItExpiredThoughNoRecordOfItIsLeft) {
   plan.settings.session_limit = 20s;
   begin();
-  Subscriber& desk = subscriber("~desk");
-  desk.life().may_end_with = Code::session_expired;
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  desk.app().pause();
+  Subscriber& sub = subscriber("~desk");
+  sub.life().may_end_with = Code::session_expired;
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.app().pause();
   kill_for_good(edge());
   pass(60s);
-  desk.app().resume();
-  EXPECT_EQ(ending_of(desk), Code::session_expired);
+  sub.app().resume();
+  EXPECT_EQ(ending_of(sub), Code::session_expired);
 }
 
 TEST_F(Session, LaggingBeyondTheLimitIsToldSo) {
   plan.settings.session_limit = 20s;
   plan.settings.client_backlog_bytes = 16 << 10;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  desk.life().may_end_with = Code::session_expired;
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  sub.life().may_end_with = Code::session_expired;
+  acknowledged(sub.subscribe(1, topic_is("red")));
 
-  desk.app().pause_reading(true);
-  publish_bulk(feed, "red", 500);
+  sub.app().pause_reading(true);
+  publish_bulk(pub, "red", 500);
   pass(60s);
-  desk.app().pause_reading(false);
-  EXPECT_EQ(ending_of(desk), Code::session_expired);
+  sub.app().pause_reading(false);
+  EXPECT_EQ(ending_of(sub), Code::session_expired);
 }
 
 TEST_F(Session, IsNotChargedForTimeLostToAFaultAmongTheBrokers) {
   plan.settings.session_limit = 20s;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
 
   std::vector<Host*> sites[2];
-  for (Host& host : cluster->fabric().hosts()) sites[host.site].push_back(&host);
+  for (Host& host : cluster->network().hosts()) sites[host.site].push_back(&host);
   cluster->cut(sites[0], sites[1]);
-  const std::vector<std::uint64_t> owed = publish_bulk(feed, "red", 100);
+  const std::vector<std::uint64_t> owed = publish_bulk(pub, "red", 100);
   pass(2min);
 
   release_all();
-  acknowledged(desk.unsubscribe(1));
-  EXPECT_EQ(desk.received(), owed);
+  acknowledged(sub.unsubscribe(1));
+  EXPECT_EQ(sub.received(), owed);
 }
 
 TEST_F(Session, DeletedLeavesNothingBehindAndItsNameBeginsAfresh) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  desk.erase();
-  EXPECT_EQ(ending_of(desk), Code::closed);
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.erase();
+  EXPECT_EQ(ending_of(sub), Code::closed);
 
-  publish_bulk(feed, "red", 300);
+  publish_bulk(pub, "red", 300);
   until([&] { return primary().drive().used_bytes() < 100'000; }, "the log to be trimmed");
-  EXPECT_TRUE(world.run_until([&] { return cluster->census().totals.at("summary_entries") == 0; }, 60s, 1s));
+  EXPECT_TRUE(world.run_until([&] { return cluster->report().totals.at("summary_entries") == 0; }, 60s, 1s));
 
   kill_for_good(edge());
   Subscriber& fresh = subscriber("desk", "b2");
@@ -169,21 +169,21 @@ TEST_F(Session, DeletedLeavesNothingBehindAndItsNameBeginsAfresh) {
 
 TEST_F(Session, DeletedByAnotherProcessIsToldSo) {
   begin();
-  Subscriber& desk = subscriber();
-  desk.life().may_end_with = Code::session_deleted;
-  app_near("a1").subscriber(desk.life()).erase();
-  EXPECT_EQ(ending_of(desk), Code::session_deleted);
+  Subscriber& sub = subscriber();
+  sub.life().may_end_with = Code::session_deleted;
+  app_near("a1").subscriber(sub.life()).erase();
+  EXPECT_EQ(ending_of(sub), Code::session_deleted);
 }
 
 TEST_F(Session, IsFencedOutByASecondProcess) {
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber& first = subscriber();
   acknowledged(first.subscribe(1, topic_is("red")));
 
   Subscriber& second = successor(first);
   EXPECT_EQ(ending_of(first), Code::fenced);
-  until_received(second, feed.publish({"red"}));
+  until_received(second, pub.publish({"red"}));
 }
 
 TEST_F(Session, FencedWhilePausedCannotTakeItsNameBackEvenAfterAFailover) {
@@ -205,8 +205,8 @@ using PublisherName = Story;
 
 TEST_F(PublisherName, IsFencedOutByASecondProcessInAnotherSiteWhichContinuesItsOrder) {
   begin();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, everything()));
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, everything()));
   Publisher& first = publisher();
   const Publication& early = acknowledged(first.publish({"red"}));
 
@@ -216,22 +216,22 @@ TEST_F(PublisherName, IsFencedOutByASecondProcessInAnotherSiteWhichContinuesItsO
   first.app().resume();
   EXPECT_EQ(ending_of(first), Code::fenced);
 
-  acknowledged(desk.unsubscribe(1));
-  EXPECT_THAT(desk.received(), ElementsAre(early.serial, late.serial));
+  acknowledged(sub.unsubscribe(1));
+  EXPECT_THAT(sub.received(), ElementsAre(early.serial, late.serial));
 }
 
-TEST_F(PublisherName, WithAWiderAdvertisementReachesFiltersThatWereSummarySyncedAway) {
+TEST_F(PublisherName, WithAWiderAdvertisementReachesFiltersThatTheOldOneExcluded) {
   begin();
   Publisher& narrow = publisher("feed", "a3", topic_is("red"));
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("blue")));
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("blue")));
   pass(10s);
   narrow.app().kill();
 
   hold(relay().host(), primary().host());
   const Publication& blue = acknowledged(publisher("feed", "a3", topic_is("blue")).publish({"blue"}));
   release_all();
-  until_received(desk, blue);
+  until_received(sub, blue);
 }
 
 }  // namespace

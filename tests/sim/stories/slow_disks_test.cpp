@@ -19,16 +19,16 @@ class SlowDisk : public Story {
   /// Of those whose names start with `prefix`. Spare copies do not count.
   std::size_t logs_held_by(const Machine& machine, std::string_view prefix = "") {
     std::size_t count = 0;
-    for (const auto& [log, copies] : cluster->census().logs)
-      for (const Census::Copy& copy : copies)
+    for (const auto& [log, copies] : cluster->report().logs)
+      for (const ClusterReport::Copy& copy : copies)
         count += log.starts_with(prefix) && copy.broker == machine.name() && copy.role != "spare";
     return count;
   }
   /// It rises by one with every change of any log's holders.
   std::uint64_t moves() {
-    const Census census = cluster->census();
+    const ClusterReport report = cluster->report();
     std::uint64_t sum = 0;
-    for (const auto& [log, copies] : census.logs) sum += census.find(log, "primary")->epoch;
+    for (const auto& [log, copies] : report.logs) sum += report.find(log, "primary")->epoch;
     return sum;
   }
   boost::json::value report_of(Machine& machine) {
@@ -39,17 +39,17 @@ class SlowDisk : public Story {
     return report_of(machine).at("gauges").at("disk_unflushed_bytes").to_number<std::uint64_t>();
   }
   /// Publishes a megabyte in each second, without waiting for answers.
-  void flood(Publisher& feed, Duration time) {
+  void flood(Publisher& pub, Duration time) {
     for (const Duration end = world.now() + time; world.now() < end; pass(10ms))
-      feed.publish({.topic = "flood", .payload_bytes = 10'000});
+      pub.publish({.topic = "flood", .payload_bytes = 10'000});
   }
 };
 
 TEST_F(SlowDisk, ThatHangsLosesEveryRoleInSecondsAndGetsThemBackOnceWell) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  keep_busy(feed, desk);
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  keep_busy(pub, sub);
 
   SubscriptionId id = 0;
   for (Machine* victim : {&primary(), &backup(), &edge(), &broker("b1")}) {
@@ -57,14 +57,14 @@ TEST_F(SlowDisk, ThatHangsLosesEveryRoleInSecondsAndGetsThemBackOnceWell) {
     const std::size_t held = logs_held_by(*victim);
     const Duration began = world.now();
     hang(*victim);
-    acknowledged(desk.subscribe(++id, topic_is("red")));
-    until_received(desk, acknowledged(feed.publish({"red"})));
+    acknowledged(sub.subscribe(++id, topic_is("red")));
+    until_received(sub, acknowledged(pub.publish({"red"})));
     EXPECT_LT(world.now() - began, 2s);
     pass(5s);
     EXPECT_EQ(logs_held_by(*victim), 0);
     EXPECT_THAT(problems_of(*victim), testing::HasSubstr("its disk hangs"));
     EXPECT_EQ(victim->drive().blocking_reads(), 0);
-    until_whole();
+    until_replicated();
 
     hang(*victim, false);
     pass(20s);
@@ -91,16 +91,16 @@ TEST_F(SlowDisk, ThatCrawlsLosesItsLogsAndDoesNotGetThemBackWhileItDoes) {
 
 TEST_F(SlowDisk, ThatHangsOnlyOnReadsGivesWayToTheOtherCopy) {
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   Subscriber& absent = subscriber();
   acknowledged(absent.subscribe(1, topic_is("red")));
   absent.app().kill();
-  const auto serials = publish_bulk(feed, "red", 100);
+  const auto serials = publish_bulk(pub, "red", 100);
 
   primary().drive().hang_reads(true);
-  Subscriber& desk = successor(absent);
-  until([&] { return desk.received() == serials; }, "the replay");
-  until_whole();
+  Subscriber& sub = successor(absent);
+  until([&] { return sub.received() == serials; }, "the replay");
+  until_replicated();
   pass(2s);
   EXPECT_EQ(logs_held_by(primary()), 0);
   EXPECT_EQ(primary().drive().blocking_reads(), 0);
@@ -108,18 +108,18 @@ TEST_F(SlowDisk, ThatHangsOnlyOnReadsGivesWayToTheOtherCopy) {
 
 TEST_F(SlowDisk, UnderBothHoldersIsLeftByBoth) {
   begin();
-  Publisher& feed = publisher();
-  keep_busy(feed, subscriber());
+  Publisher& pub = publisher();
+  keep_busy(pub, subscriber());
   primary().drive().hang_writes(true);
   backup().drive().hang_writes(true);
-  acknowledged(feed.publish({"red"}));
+  acknowledged(pub.publish({"red"}));
   pass(5s);
   EXPECT_EQ(logs_held_by(primary()) + logs_held_by(backup()), 0);
 }
 
 TEST_F(SlowDisk, IsPassedOverInAFailover) {
   begin();
-  hang(stand_in());
+  hang(replacement());
   pass(5s);
   kill_for_good(primary());
   pass(200ms);
@@ -128,23 +128,23 @@ TEST_F(SlowDisk, IsPassedOverInAFailover) {
 
 TEST_F(SlowDisk, ThatHangsJustAsAFailoverChoosesItIsLeftAgain) {
   begin();
-  Publisher& feed = publisher();
-  keep_busy(feed, subscriber());
-  hang(stand_in());
+  Publisher& pub = publisher();
+  keep_busy(pub, subscriber());
+  hang(replacement());
   kill_for_good(primary());
   const Duration began = world.now();
-  acknowledged(feed.publish({"red"}));
+  acknowledged(pub.publish({"red"}));
   EXPECT_LT(world.now() - began, 2s);
 }
 
 TEST_F(SlowDisk, ThatHangsWhileALogIsMovingToItDelaysNobody) {
   begin();
-  Publisher& feed = publisher();
-  hang(stand_in());
+  Publisher& pub = publisher();
+  hang(replacement());
   drain(backup());
   for (int count = 0; count < 50; ++count, pass(100ms)) {
     const Duration began = world.now();
-    acknowledged(feed.publish({"red"}));
+    acknowledged(pub.publish({"red"}));
     EXPECT_LT(world.now() - began, 100ms);
   }
   EXPECT_EQ(holder(kStream, "backup").name(), "a4");
@@ -156,36 +156,36 @@ TEST_F(SlowDisk, ThatHangsFromTheStartKeepsNoLogFromBeingFounded) {
   pass(10s);
   acknowledged(publisher().publish({"red"}));
   EXPECT_EQ(logs_held_by(primary()), 0);
-  EXPECT_EQ(cluster->census().logs.size(), cluster->census().expected_logs);
+  EXPECT_EQ(cluster->report().logs.size(), cluster->report().expected_logs);
 }
 
 TEST_F(SlowDisk, EverywhereAtOnceMovesNothing) {
   begin();
-  Publisher& feed = publisher();
-  keep_busy(feed, subscriber());
+  Publisher& pub = publisher();
+  keep_busy(pub, subscriber());
   const std::uint64_t before = moves();
 
   for (const Duration stall : {3s, 10s, 60s}) {
     hang_all(true);
     pass(stall);
     hang_all(false);
-    acknowledged(feed.publish({"red"}));
+    acknowledged(pub.publish({"red"}));
     pass(60s);
     EXPECT_EQ(moves(), before);
   }
   for (Machine* machine : cluster->machines()) machine->drive().set_crawling(1s);
-  for (int count = 0; count < 20; ++count) acknowledged(feed.publish({"red"}));
+  for (int count = 0; count < 20; ++count) acknowledged(pub.publish({"red"}));
   EXPECT_EQ(moves(), before);
 }
 
 TEST_F(SlowDisk, IsBetterThanNoneWhenABrokerDies) {
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   for (Machine* machine : cluster->machines()) machine->drive().set_crawling(1s);
   pass(10s);
   kill_for_good(primary());
-  acknowledged(feed.publish({"red"}));
-  until_whole();
+  acknowledged(pub.publish({"red"}));
+  until_replicated();
 }
 
 TEST_F(SlowDisk, IsLeftByAStreamForAFullOneIfItHangsButNotIfItCrawls) {
@@ -213,16 +213,16 @@ TEST_F(SlowDisk, IsLeftByAStreamForAFullOneIfItHangsButNotIfItCrawls) {
 TEST_F(SlowDisk, ThatCrawlsIsLeftBySessionGroupsForAFullOne) {
   begin();
   cluster->history().disk_was_full = true;
-  Subscriber& desk = subscriber();
+  Subscriber& sub = subscriber();
   for (Machine* machine : cluster->machines()) machine->drive().set_full(true);
   pass(2s);
   edge().drive().set_crawling(1s);
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  acknowledged(sub.subscribe(1, topic_is("red")));
   pass(20s);
   EXPECT_EQ(logs_held_by(edge(), "sessions-"), 0);
 
   const Duration began = world.now();
-  acknowledged(desk.subscribe(2, topic_is("blue")));
+  acknowledged(sub.subscribe(2, topic_is("blue")));
   EXPECT_LT(world.now() - began, 500ms);
 }
 
@@ -231,13 +231,13 @@ TEST_F(SlowDisk, ThatIsSlowOnlyUnderLoadIsTriedLessAndLessOften) {
   plan.settings.chunk_bytes = 128 << 10;
   plan.settings.unsaved_bytes = 1 << 20;
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   backup().drive().set_crawling({}, /*for_each_kib=*/2ms);
-  const auto times_slow = [this] { return cluster->census().totals["disk_became_slow"]; };
-  flood(feed, 100s);
+  const auto times_slow = [this] { return cluster->report().totals["disk_became_slow"]; };
+  flood(pub, 100s);
   const std::uint64_t at_first = times_slow();
   EXPECT_THAT(at_first, testing::AllOf(testing::Ge(2), testing::Le(5)));
-  flood(feed, 100s);
+  flood(pub, 100s);
   EXPECT_LE(times_slow(), at_first + 1);
 }
 
@@ -245,9 +245,9 @@ TEST_F(SlowDisk, WithNowhereToGoHoldsPublishersBackEvenIfNoFlushIsAwaited) {
   plan.settings.acknowledge_before_flush = true;
   plan.settings.unsaved_bytes = 64 << 10;
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   hang_all(true);
-  flood(feed, 10s);
+  flood(pub, 10s);
   for (Machine* machine : cluster->machines()) EXPECT_LT(unflushed_bytes_of(*machine), 512u << 10) << machine->name();
   hang_all(false);
 }
@@ -256,10 +256,10 @@ TEST_F(SlowDisk, WithNowhereToGoHoldsChangesBackEvenIfNoFlushIsAwaited) {
   plan.settings.acknowledge_before_flush = true;
   plan.settings.unsaved_bytes = 64 << 10;
   begin();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
   hang_all(true);
-  for (int count = 0; count < 1000; ++count, pass(50ms)) desk.modify(1, topic_is(std::string(1000, 'x')));
+  for (int count = 0; count < 1000; ++count, pass(50ms)) sub.modify(1, topic_is(std::string(1000, 'x')));
   for (Machine* machine : cluster->machines()) EXPECT_LT(unflushed_bytes_of(*machine), 256u << 10) << machine->name();
   hang_all(false);
 }

@@ -1,6 +1,6 @@
 // What `weir status` says of each kind of stall.
 
-#include "tests/sim/cast/status.h"
+#include "tests/sim/nodes/status.h"
 
 #include <boost/json/parse.hpp>
 
@@ -61,13 +61,13 @@ TEST_F(Status, IsHealthyWithSitesASecondApart) {
 
 TEST_F(Status, AddsNothingToAStream) {
   begin_healthy();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, everything()));
-  desk.app().kill();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, everything()));
+  sub.app().kill();
   pass(5s);
-  const std::uint64_t kept = cluster->census().find(kStream, "primary")->entries_kept;
+  const std::uint64_t kept = cluster->report().find(kStream, "primary")->entries_kept;
   for (int look = 0; look < 20; ++look) ASSERT_THAT(problems(), IsEmpty());
-  EXPECT_EQ(cluster->census().find(kStream, "primary")->entries_kept, kept);
+  EXPECT_EQ(cluster->report().find(kStream, "primary")->entries_kept, kept);
 }
 
 TEST_F(Status, NamesADiskThatHasJustHungThoughNothingIsBeingWritten) {
@@ -89,14 +89,14 @@ TEST_F(Status, NamesTheStreamAndTheRelayThatDeliveriesWaitFor) {
 
 TEST_F(Status, NamesAReplayThatStallsWhileLiveEventsFlow) {
   begin_healthy();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, everything()));
-  desk.app().kill();
-  publish_bulk(feed, "red", 200);  // So many that the edge asks the primary for them, and not its relay.
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, everything()));
+  sub.app().kill();
+  publish_bulk(pub, "red", 200);  // So many that the edge asks the primary for them, and not its relay.
 
   hold(primary().host(), edge().host());
-  successor(desk);
+  successor(sub);
   pass(100ms);
   EXPECT_THAT(problems(),
               testing::ElementsAre(HasSubstr("b5: sessions that are catching up are waiting for stream-0")));
@@ -107,10 +107,10 @@ TEST_F(Status, NamesAReplayThatStallsWhileLiveEventsFlow) {
 TEST_F(Status, NamesAnEdgeThatPutsOffChangesWhileAllElseFlows) {
   plan.settings.events_first = 80s;
   begin_healthy();
-  Subscriber& desk = subscriber();
+  Subscriber& sub = subscriber();
   pass(30s);  // It earns the right to put changes off for half as long.
   edge().process().is_always_strained = true;
-  const Change& change = desk.subscribe(1, everything());
+  const Change& change = sub.subscribe(1, everything());
   EXPECT_THAT(problems(3s), Contains("b5: changes of filter are waiting in its queues"));
   EXPECT_EQ(change.answered, kNotYet);
   edge().process().is_always_strained = false;
@@ -147,12 +147,12 @@ TEST_F(Status, IsHealthyOnceOnlyOldSnapshotsFillTheRoomForEvents) {
   plan.brokers_in_site = {2};
   plan.shape.sites = 1;
   begin_healthy();
-  Subscriber& desk = subscriber("desk", "a1");
+  Subscriber& sub = subscriber("desk", "a1");
   for (SubscriptionId id = 1; id <= 60; ++id)
-    acknowledged(desk.subscribe(id, topic_is(std::string(100, 'a' + id % 20))));
+    acknowledged(sub.subscribe(id, topic_is(std::string(100, 'a' + id % 20))));
   cluster->history().disk_was_full = true;
   for (int change = 0; change < 500; ++change) {
-    desk.modify(1, topic_is(std::string(100, 'a' + change % 20)));
+    sub.modify(1, topic_is(std::string(100, 'a' + change % 20)));
     pass(20ms);
   }
   pass(5s);

@@ -18,7 +18,7 @@ class StoredFilter : public Story {
     for (Machine* machine : {&edge(), &broker("b1")}) machine->crash();
     for (Machine* machine : {&edge(), &broker("b1")}) append(machine->drive(), group, entry.view());
     for (Machine* machine : {&edge(), &broker("b1")}) machine->start();
-    until_whole();
+    until_replicated();
   }
 
  private:
@@ -40,19 +40,19 @@ class StoredFilter : public Story {
 
 TEST_F(StoredFilter, ThatIsNotAcceptedEndsEveryProcessAndLosesNothing) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  desk.life().may_end_with = Code::invalid_filter;
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  sub.life().may_end_with = Code::invalid_filter;
+  acknowledged(sub.subscribe(1, topic_is("red")));
 
   store(1, "topic RESEMBLES 'red'");
-  const Publication& event = acknowledged(feed.publish({"red"}));
-  EXPECT_EQ(ending_of(desk), Code::invalid_filter);
-  EXPECT_EQ(ending_of(successor(desk)), Code::invalid_filter);
+  const Publication& event = acknowledged(pub.publish({"red"}));
+  EXPECT_EQ(ending_of(sub), Code::invalid_filter);
+  EXPECT_EQ(ending_of(successor(sub)), Code::invalid_filter);
 
   // This is as if the brokers had gone back to the version that accepted it.
   store(1, topic_is("red").selector());
-  until_received(successor(desk), event);
+  until_received(successor(sub), event);
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ Story::Story() : world(1, std::getenv("WEIR_TRACE") ? Trace::story : Trace::noth
 
 void Story::begin() {
   cluster.emplace(world, plan);
-  until_whole();
+  until_replicated();
   ASSERT_EQ(holder(kStream, "primary").name(), primary().name());
   ASSERT_EQ(holder(kStream, "backup").name(), backup().name());
 }
@@ -28,44 +28,44 @@ void Story::TearDown() {
 }
 
 Machine& Story::holder(const std::string& log, std::string_view role) {
-  const Census census = cluster->census();
-  const Census::Copy* copy = census.find(log, role);
+  const ClusterReport report = cluster->report();
+  const ClusterReport::Copy* copy = report.find(log, role);
   if (!copy) throw std::runtime_error(fmt::format("{} has no {}", log, role));
   return broker(copy->broker);
 }
 
 App& Story::app_near(std::string_view name) {
-  Fabric& fabric = cluster->fabric();
-  Host& host = fabric.add_host(fmt::format("host{}", fabric.hosts().size()), broker(name).host().site);
+  SimNetwork& network = cluster->network();
+  Host& host = network.add_host(fmt::format("host{}", network.hosts().size()), broker(name).host().site);
   host.distance = broker(name).host().distance;
   return cluster->start_app(host, broker(name));
 }
 
 Publisher& Story::publisher(std::string name, std::string_view near, std::optional<Predicate> advertises) {
-  Publisher& feed = app_near(near).publisher(std::move(name), std::move(advertises));
-  until([&] { return feed.opened(); }, "the publisher to open");
-  return feed;
+  Publisher& pub = app_near(near).publisher(std::move(name), std::move(advertises));
+  until([&] { return pub.opened(); }, "the publisher to open");
+  return pub;
 }
 
 Subscriber& Story::subscriber(std::string name, std::string_view near) {
-  Subscriber& desk = app_near(near).subscriber(cluster->new_session(std::move(name)));
-  until([&] { return desk.opened(); }, "the session to open");
-  return desk;
+  Subscriber& sub = app_near(near).subscriber(cluster->new_session(std::move(name)));
+  until([&] { return sub.opened(); }, "the session to open");
+  return sub;
 }
 
 Subscriber& Story::successor(Subscriber& earlier) {
-  Subscriber& desk = app_near("b2").subscriber(earlier.life());
-  until([&] { return desk.opened() || desk.left(); }, "the session to open");
-  return desk;
+  Subscriber& sub = app_near("b2").subscriber(earlier.life());
+  until([&] { return sub.opened() || sub.left(); }, "the session to open");
+  return sub;
 }
 
 void Story::until(const std::function<bool()>& happens, std::string_view what) {
   if (!world.run_until(happens, kPatience, 100us)) throw std::runtime_error(fmt::format("waited in vain for {}", what));
 }
 
-void Story::until_whole() {
+void Story::until_replicated() {
   std::string why;
-  if (!world.run_until([&] { return (why = cluster->census().why_not_whole()).empty(); }, kPatience, 100ms))
+  if (!world.run_until([&] { return (why = cluster->report().why_not_replicated()).empty(); }, kPatience, 100ms))
     throw std::runtime_error("the cluster is not whole: " + why);
 }
 
@@ -78,28 +78,28 @@ Code Story::ending_of(Actor& actor) {
   return *actor.ending();
 }
 
-std::vector<std::uint64_t> Story::publish_bulk(Publisher& feed, const std::string& topic, int count) {
+std::vector<std::uint64_t> Story::publish_bulk(Publisher& pub, const std::string& topic, int count) {
   std::vector<std::uint64_t> serials;
-  while (count-- > 0) serials.push_back(acknowledged(feed.publish({.topic = topic, .payload_bytes = 1000})).serial);
+  while (count-- > 0) serials.push_back(acknowledged(pub.publish({.topic = topic, .payload_bytes = 1000})).serial);
   return serials;
 }
 
-void Story::keep_busy(Publisher& feed, Subscriber& desk) {
+void Story::keep_busy(Publisher& pub, Subscriber& sub) {
   busy = true;
-  acknowledged(desk.subscribe(100, topic_is("busy")));
-  churn(feed, desk, 0);
+  acknowledged(sub.subscribe(100, topic_is("busy")));
+  churn(pub, sub, 0);
 }
 
-void Story::churn(Publisher& feed, Subscriber& desk, int round) {
-  if (!busy || !feed.active() || !desk.active()) return;
-  feed.publish({"busy", round % 10 * 1.0});
-  if (round % 7 == 0) desk.modify(100, {{Clause{.topics = {"busy"}, .at_least = round % 5}}});
-  world.after(20ms, [=, this, &feed, &desk] { churn(feed, desk, round + 1); });
+void Story::churn(Publisher& pub, Subscriber& sub, int round) {
+  if (!busy || !pub.active() || !sub.active()) return;
+  pub.publish({"busy", round % 10 * 1.0});
+  if (round % 7 == 0) sub.modify(100, {{Clause{.topics = {"busy"}, .at_least = round % 5}}});
+  world.after(20ms, [=, this, &pub, &sub] { churn(pub, sub, round + 1); });
 }
 
 void Story::reset_link(Machine& one, Machine& other) {
-  for (Socket* socket : cluster->fabric().open_sockets())
-    if (socket->host == &one.host() && socket->peer->host == &other.host()) cluster->fabric().reset(*socket);
+  for (Socket* socket : cluster->network().open_sockets())
+    if (socket->host == &one.host() && socket->peer->host == &other.host()) cluster->network().reset(*socket);
 }
 
 void Story::lose_unflushed(Machine& machine) {
@@ -118,10 +118,11 @@ void Story::command(Machine& machine, const std::string& json) {
 }
 
 void Story::recover_stuck_logs(bool empty) {
-  const Census census = cluster->census();
-  for (const auto& [log, copies] : census.logs) {
-    if (std::ranges::any_of(copies, &Census::Copy::settled)) continue;
-    const auto holder = std::ranges::find_if(copies, [](const Census::Copy& copy) { return copy.role != "spare"; });
+  const ClusterReport report = cluster->report();
+  for (const auto& [log, copies] : report.logs) {
+    if (std::ranges::any_of(copies, &ClusterReport::Copy::in_sync)) continue;
+    const auto holder =
+        std::ranges::find_if(copies, [](const ClusterReport::Copy& copy) { return copy.role != "spare"; });
     ASSERT_NE(holder, copies.end());
     command(broker(holder->broker), fmt::format(R"({{"op":"recover","log":"{}","empty":{}}})", log, empty));
   }

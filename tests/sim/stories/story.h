@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "tests/sim/cast/cluster.h"
 #include "tests/sim/check/checkers.h"
+#include "tests/sim/nodes/cluster.h"
 
 namespace weir::sim {
 
@@ -25,7 +25,7 @@ class Story : public testing::Test {
   Machine& broker(std::string_view name) { return cluster->machine(name); }
   Machine& primary() { return broker("a1"); }
   Machine& backup() { return broker("a2"); }
-  Machine& stand_in() { return broker("a3"); }
+  Machine& replacement() { return broker("a3"); }
   Machine& relay() { return broker("b3"); }
   Machine& edge() { return broker("b5"); }
   /// Who has the role now.
@@ -42,7 +42,7 @@ class Story : public testing::Test {
   // ---- Waiting. Each fails the test if half a minute is not enough. ----
 
   void until(const std::function<bool()>& happens, std::string_view what = "it");
-  void until_whole();
+  void until_replicated();
   template <class T>
   const T& answered(const T& request) {
     return until([&] { return request.answered != kNotYet; }, "an answer"), request;
@@ -57,15 +57,15 @@ class Story : public testing::Test {
   void pass(Duration time) { world.run_for(time); }
 
   /// Publishes so many events of a kilobyte, and returns their serials once all are acknowledged.
-  std::vector<std::uint64_t> publish_bulk(Publisher& feed, const std::string& topic, int count);
+  std::vector<std::uint64_t> publish_bulk(Publisher& pub, const std::string& topic, int count);
   /// Publishes, and changes a filter, every few milliseconds from now on.
-  void keep_busy(Publisher& feed, Subscriber& desk);
+  void keep_busy(Publisher& pub, Subscriber& sub);
 
   // ---- Faults ----
 
   /// Holds back what one sends to the other. If that is brief, neither takes the other for dead.
-  void hold(Host& from, Host& to) { cluster->fabric().cut(from, to); }
-  void release_all() { cluster->fabric().mend_all(); }
+  void hold(Host& from, Host& to) { cluster->network().cut(from, to); }
+  void release_all() { cluster->network().heal_all(); }
   void isolate(Machine& machine) { cluster->cut({&machine.host()}, cluster->hosts_other_than(machine.host())); }
   void kill_for_good(Machine& machine) { machine.crash(), machine.gone = true; }
   /// Breaks their connections, as a middlebox might.
@@ -83,7 +83,7 @@ class Story : public testing::Test {
   bool busy = false;
 
  private:
-  void churn(Publisher& feed, Subscriber& desk, int round);
+  void churn(Publisher& pub, Subscriber& sub, int round);
 };
 
 }  // namespace weir::sim

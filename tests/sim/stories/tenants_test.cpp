@@ -17,7 +17,7 @@ class ATenant : public testing::Test {
   }
 
   Etcd& etcd() { return secure.cluster().etcd(); }
-  std::size_t ties() {
+  std::size_t name_bindings() {
     return std::ranges::count_if(etcd().keys(), [](const auto& key) { return key.first.starts_with("sessions/"); });
   }
   static wire::Channel ask_for(RawConnection& connection, std::string_view name, bool erase, LogId log = kNoLog) {
@@ -83,7 +83,7 @@ TEST_F(ATenant, LeavesNoKeysBehindHoweverItRacesOpeningWithDeleting) {
     secure.world().run_for(50ms);
   }
   const std::string report = secure.cluster().ask(secure.cluster().machine("a1"), R"({"op":"report"})");
-  EXPECT_THAT(report, HasSubstr(fmt::format(R"("sessions":{},)", ties())));
+  EXPECT_THAT(report, HasSubstr(fmt::format(R"("sessions":{},)", name_bindings())));
 }
 
 TEST_F(ATenant, CannotKeepEtcdBusyByNamingLogsThatAreElsewhere) {
@@ -113,21 +113,21 @@ TEST_F(ATenant, ThatDoesNotExistCannotKeepEtcdBusyWithItsCredential) {
 
 TEST_F(ATenant, OverItsRateStillHasChangesAndCheckpointsAnsweredOnTheSameConnection) {
   secure.set_terms("acme", R"(,"events_per_second":10)");
-  RawChannel feed = open("acme", Role::publisher, "feed");
-  RawChannel desk = secure.open("acme", *feed.connection, Role::subscriber, "desk");
-  ASSERT_EQ(desk.connection, feed.connection);
-  desk.subscribe("n > 0");
-  secure.until([&] { return desk.is_answered(); }, "the first subscription");
-  for (int frame = 0; frame < 4; ++frame) feed.publish(kilobytes(60));
-  secure.until([&] { return feed.connection->answered(feed.number) > 0; }, "the first frame");
-  desk.subscribe("n > 1");
+  RawChannel pub = open("acme", Role::publisher, "feed");
+  RawChannel sub = secure.open("acme", *pub.connection, Role::subscriber, "desk");
+  ASSERT_EQ(sub.connection, pub.connection);
+  sub.subscribe("n > 0");
+  secure.until([&] { return sub.is_answered(); }, "the first subscription");
+  for (int frame = 0; frame < 4; ++frame) pub.publish(kilobytes(60));
+  secure.until([&] { return pub.connection->answered(pub.number) > 0; }, "the first frame");
+  sub.subscribe("n > 1");
   secure.world().run_for(1s);
-  EXPECT_TRUE(desk.is_answered());
-  EXPECT_EQ(feed.connection->answered(feed.number), 60u);
+  EXPECT_TRUE(sub.is_answered());
+  EXPECT_EQ(pub.connection->answered(pub.number), 60u);
 
-  feed.connection->send(wire::Close{feed.number, /*graceful=*/true});
-  secure.until([&] { return !feed.connection->received<wire::Ended>().empty(); }, "the publisher to close");
-  EXPECT_TRUE(feed.is_answered());
+  pub.connection->send(wire::Close{pub.number, /*graceful=*/true});
+  secure.until([&] { return !pub.connection->received<wire::Ended>().empty(); }, "the publisher to close");
+  EXPECT_TRUE(pub.is_answered());
 }
 
 TEST_F(ATenant, CannotFillTheBrokersLogWithWhatItCausesAtWill) {
@@ -167,10 +167,10 @@ TEST_F(ATenant, MayReopenItsNamesOnlySoFastAndIsThenToldToTryAgain) {
 }
 
 TEST_F(ATenant, AddsNothingToAStreamByClosingAPublisherOverAndOver) {
-  RawChannel feed = open("acme", Role::publisher, "feed");
-  for (int n = 0; n < 1000; ++n) feed.connection->send(wire::Close{feed.number, /*graceful=*/true});
+  RawChannel pub = open("acme", Role::publisher, "feed");
+  for (int n = 0; n < 1000; ++n) pub.connection->send(wire::Close{pub.number, /*graceful=*/true});
   secure.world().run_for(1s);
-  EXPECT_EQ(feed.connection->received<wire::Ended>().size(), 1u) << "each answer took an entry in the log";
+  EXPECT_EQ(pub.connection->received<wire::Ended>().size(), 1u) << "each answer took an entry in the log";
 }
 
 class ATenantWithLittleRoom : public ATenant {
@@ -181,22 +181,22 @@ class ATenantWithLittleRoom : public ATenant {
 };
 
 TEST_F(ATenantWithLittleRoom, IsNotReadWhileItHasFilledThatRoomAndLosesNothing) {
-  RawChannel feed = open("acme", Role::publisher, "feed");
-  for (int frame = 0; frame < 30; ++frame) feed.publish(kilobytes(50));
-  const wire::Channel last = ask_for(*feed.connection, "", /*erase=*/false);
-  secure.until([&] { return !feed.connection->received<wire::Ended>().empty(); }, "the last frame to be read");
-  EXPECT_EQ(feed.connection->received<wire::Ended>().back().channel, last);
-  EXPECT_GE(feed.connection->answered(feed.number), 25 * 50u);
-  secure.until([&] { return feed.is_answered(); }, "all the answers");
+  RawChannel pub = open("acme", Role::publisher, "feed");
+  for (int frame = 0; frame < 30; ++frame) pub.publish(kilobytes(50));
+  const wire::Channel last = ask_for(*pub.connection, "", /*erase=*/false);
+  secure.until([&] { return !pub.connection->received<wire::Ended>().empty(); }, "the last frame to be read");
+  EXPECT_EQ(pub.connection->received<wire::Ended>().back().channel, last);
+  EXPECT_GE(pub.connection->answered(pub.number), 25 * 50u);
+  secure.until([&] { return pub.is_answered(); }, "all the answers");
 }
 
 TEST_F(ATenantWithLittleRoom, GainsNoMoreByUsingManyConnections) {
-  std::vector<RawChannel> feeds;
-  for (int n = 0; n < 20; ++n) feeds.push_back(open("acme", Role::publisher, fmt::format("feed-{}", n)));
-  for (RawChannel& feed : feeds) feed.publish(kilobytes(150));
+  std::vector<RawChannel> pubs;
+  for (int n = 0; n < 20; ++n) pubs.push_back(open("acme", Role::publisher, fmt::format("feed-{}", n)));
+  for (RawChannel& pub : pubs) pub.publish(kilobytes(150));
   secure.world().run_for(300ms);
-  const auto was_redirected = [](RawChannel& feed) { return !feed.connection->received<wire::Redirect>().empty(); };
-  EXPECT_EQ(std::ranges::count_if(feeds, was_redirected), 17);  // One frame was taken, and two fit in the queue.
+  const auto was_redirected = [](RawChannel& pub) { return !pub.connection->received<wire::Redirect>().empty(); };
+  EXPECT_EQ(std::ranges::count_if(pubs, was_redirected), 17);  // One frame was taken, and two fit in the queue.
 }
 
 TEST_F(ATenantWithLittleRoom, IsChargedForAnAdvertisementAsItIsCompiled) {
@@ -215,19 +215,19 @@ TEST_F(ATenantWithLittleRoom, IsChargedForAnAdvertisementAsItIsCompiled) {
 
 TEST_F(ATenantWithLittleRoom, MayHaveAnyNumberOfEventsRefusedButOnlySoManyBytesOfRefusalsKept) {
   secure.set_terms("acme", R"(,"events_per_second":0)");
-  RawChannel feed = open("acme", Role::publisher, "feed", "n = 1");
+  RawChannel pub = open("acme", Role::publisher, "feed", "n = 1");
   Buffer events;
   for (std::int64_t n = 0; n < 200; ++n) encode(events, Event().set("n", n % 2).bytes());
   const auto send = [&](std::uint64_t answered) {
-    feed.connection->send(wire::Publish{feed.number, feed.requests + 1, answered, false, events.view()});
-    feed.requests += 200;
+    pub.connection->send(wire::Publish{pub.number, pub.requests + 1, answered, false, events.view()});
+    pub.requests += 200;
     secure.world().run_for(50ms);
   };
-  for (int frame = 0; frame < 50; ++frame) send(/*answered=*/feed.requests);
-  EXPECT_TRUE(feed.is_answered());
+  for (int frame = 0; frame < 50; ++frame) send(/*answered=*/pub.requests);
+  EXPECT_TRUE(pub.is_answered());
   for (int frame = 0; frame < 6; ++frame) send(/*answered=*/0);  // Each leaves about 11 KB.
-  ASSERT_EQ(feed.connection->received<wire::Ended>().size(), 1u);
-  EXPECT_THAT(feed.connection->received<wire::Ended>().front().message, HasSubstr("collected"));
+  ASSERT_EQ(pub.connection->received<wire::Ended>().size(), 1u);
+  EXPECT_THAT(pub.connection->received<wire::Ended>().front().message, HasSubstr("collected"));
 }
 
 }  // namespace

@@ -13,98 +13,98 @@ using Trap = Story;
 
 TEST_F(Trap, ARelayCannotVouchForWhatItPulledBeforeAChildCame) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber &desk = subscriber(), &neighbour = subscriber("neighbour", "b4");
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber &sub = subscriber(), &neighbour = subscriber("neighbour", "b4");
+  acknowledged(sub.subscribe(1, topic_is("red")));
   acknowledged(neighbour.subscribe(1, topic_is("blue")));
 
   // The edge is away for so long that the relay forgets it, and moves on pulling blue alone.
-  desk.app().pause();
+  sub.app().pause();
   edge().process().pause();
   pass(20s);
-  const Publication& red = acknowledged(feed.publish({"red"}));
-  until_received(neighbour, feed.publish({"blue"}));
+  const Publication& red = acknowledged(pub.publish({"red"}));
+  until_received(neighbour, pub.publish({"blue"}));
 
   edge().process().resume();
-  desk.app().resume();
-  until_received(desk, red);
+  sub.app().resume();
+  until_received(sub, red);
 }
 
 TEST_F(Trap, AChangeDoesNotJoinAFenceThatIsAlreadyInFlight) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber &desk = subscriber(), &neighbour = subscriber("neighbour", "b4");
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber &sub = subscriber(), &neighbour = subscriber("neighbour", "b4");
+  acknowledged(sub.subscribe(1, topic_is("red")));
 
   // The neighbour's marker is cut before the event, and is still on its way when the desk's fence reaches the relay.
   hold(primary().host(), relay().host());
   neighbour.subscribe(1, topic_is("blue"));
   pass(50ms);
-  const Publication& red = acknowledged(feed.publish({"red"}));
-  const Change& change = desk.unsubscribe(1);
+  const Publication& red = acknowledged(pub.publish({"red"}));
+  const Change& change = sub.unsubscribe(1);
   pass(50ms);
   EXPECT_EQ(change.answered, kNotYet);
 
   release_all();
   acknowledged(change);
-  EXPECT_THAT(desk.received(), ElementsAre(red.serial));
+  EXPECT_THAT(sub.received(), ElementsAre(red.serial));
 }
 
 TEST_F(Trap, ANewPrimaryCommitsItsTailBeforeItAnswersAFence) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
 
   // The event is acknowledged, but only the primary knows that it was committed.
   hold(primary().host(), relay().host());
-  const Publication& red = acknowledged(feed.publish({"red"}, [&] { hold(primary().host(), backup().host()); }));
+  const Publication& red = acknowledged(pub.publish({"red"}, [&] { hold(primary().host(), backup().host()); }));
   primary().crash(Crash::power_cut);
   primary().gone = true;
 
-  acknowledged(desk.unsubscribe(1));
-  EXPECT_THAT(desk.received(), ElementsAre(red.serial));
+  acknowledged(sub.unsubscribe(1));
+  EXPECT_THAT(sub.received(), ElementsAre(red.serial));
 }
 
 TEST_F(Trap, ADeposedPrimaryAnswersNoFenceAndAcknowledgesNothing) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
 
   // The old primary and the far site hear only each other. Nothing tells either of the takeover.
-  std::vector<Host*> misled{&primary().host(), &desk.app().host()}, others;
+  std::vector<Host*> misled{&primary().host(), &sub.app().host()}, others;
   for (Machine* machine : cluster->machines())
     if (machine->host().site == 1) misled.push_back(&machine->host());
-  for (Host& host : cluster->fabric().hosts())
+  for (Host& host : cluster->network().hosts())
     if (!std::ranges::count(misled, &host)) others.push_back(&host);
   cluster->cut(misled, others);
 
-  const Publication& red = acknowledged(feed.publish({"red"}));
-  const Change& change = desk.unsubscribe(1);
+  const Publication& red = acknowledged(pub.publish({"red"}));
+  const Change& change = sub.unsubscribe(1);
   pass(5s);
   EXPECT_EQ(change.answered, kNotYet);
 
   release_all();
   acknowledged(change);
-  EXPECT_THAT(desk.received(), ElementsAre(red.serial));
+  EXPECT_THAT(sub.received(), ElementsAre(red.serial));
 }
 
 TEST_F(Trap, ARestartedBackupDoesNotGiveADeposedPrimaryItsPlaceBack) {
   begin();
-  Publisher &misled = publisher("misled"), &feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher &misled = publisher("misled"), &pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
 
   // The backup takes over, and then restarts, remembering nothing of it. Only the old primary is there to ask.
   misled.app().pause();
   primary().process().pause();
   isolate(primary());
-  acknowledged(feed.publish({"red"}));
+  acknowledged(pub.publish({"red"}));
   backup().crash();
   const std::vector<Host*> stale{&backup().host(), &misled.app().host()};
   for (Machine* machine : cluster->machines())
-    machine == &primary() ? cluster->mend(stale, {&machine->host()}) : cluster->cut(stale, {&machine->host()});
+    machine == &primary() ? cluster->heal(stale, {&machine->host()}) : cluster->cut(stale, {&machine->host()});
   // It has time to read the membership, but not the placement.
   cluster->etcd().set_watch_lag(10s);
   backup().start();
@@ -121,32 +121,32 @@ TEST_F(Trap, ARestartedBackupDoesNotGiveADeposedPrimaryItsPlaceBack) {
 
 TEST_F(Trap, ATakeoverMayTakeEffectAfterTheBrokerThatAskedForItHasRestarted) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  desk.app().kill();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.app().kill();
 
   // The backup proposes itself and a stand-in, and dies with that swap still on its way.
-  cluster->etcd().waylay_swaps(backup().host());
+  cluster->etcd().hold_swaps(backup().host());
   primary().process().pause();
   pass(1200ms);
-  ASSERT_GT(cluster->etcd().waylaid(), 0);
+  ASSERT_GT(cluster->etcd().held_swaps(), 0);
   backup().crash();
-  cluster->etcd().stop_waylaying();
+  cluster->etcd().stop_holding_swaps();
   backup().start();
   pass(10ms);
   primary().process().resume();
 
   // The stand-in has not got this, so the swap must no longer be able to make it the only trusted holder.
-  const Publication& red = acknowledged(feed.publish({"red"}));
+  const Publication& red = acknowledged(pub.publish({"red"}));
   cluster->etcd().let_swaps_through();
-  until_received(successor(desk), red);
+  until_received(successor(sub), red);
 }
 
 TEST_F(Trap, AnEntryBeingRetractedCoversNothingNew) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber &coverer = subscriber("coverer"), &desk = subscriber();
+  Publisher& pub = publisher();
+  Subscriber &coverer = subscriber("coverer"), &sub = subscriber();
 
   // The narrow filter comes at every stage of the broad one's withdrawal, which is lazy.
   for (Duration delay = 1ms; delay < 20s; delay = delay * 3 / 2) {
@@ -154,29 +154,29 @@ TEST_F(Trap, AnEntryBeingRetractedCoversNothingNew) {
     acknowledged(coverer.subscribe(1, everything()));
     coverer.unsubscribe(1);
     pass(delay);
-    acknowledged(desk.subscribe(1, topic_is(topic)));
-    until_received(desk, feed.publish({topic}));
+    acknowledged(sub.subscribe(1, topic_is(topic)));
+    until_received(sub, pub.publish({topic}));
     pass(20s);
-    until_received(desk, feed.publish({topic}));
-    acknowledged(desk.unsubscribe(1));
+    until_received(sub, pub.publish({topic}));
+    acknowledged(sub.unsubscribe(1));
   }
 }
 
 TEST_F(Trap, ASubscriberKilledDuringAModifyIsOwedTheSameWhicheverWayItWent) {
   begin();
-  Publisher& feed = publisher();
+  Publisher& pub = publisher();
   std::set<std::string> outcomes;
   for (Duration delay = 0ms; delay < 60ms; delay += 2ms) {
-    Subscriber& desk = subscriber(fmt::format("desk{}", delay / 1ms));
-    acknowledged(desk.subscribe(1, topic_is("red")));
-    acknowledged(feed.publish({"red"}));
-    desk.modify(1, topic_is("blue"));
-    for (const char* topic : {"red", "blue", "red"}) feed.publish({topic});
+    Subscriber& sub = subscriber(fmt::format("desk{}", delay / 1ms));
+    acknowledged(sub.subscribe(1, topic_is("red")));
+    acknowledged(pub.publish({"red"}));
+    sub.modify(1, topic_is("blue"));
+    for (const char* topic : {"red", "blue", "red"}) pub.publish({topic});
     pass(delay);
-    desk.app().kill();
+    sub.app().kill();
 
-    Subscriber& again = successor(desk);
-    const Publication &red = feed.publish({"red"}), &blue = feed.publish({"blue"});
+    Subscriber& again = successor(sub);
+    const Publication &red = pub.publish({"red"}), &blue = pub.publish({"blue"});
     acknowledged(blue);
     acknowledged(again.unsubscribe(1));
     ASSERT_THAT(again.received(), testing::Not(IsEmpty()));
@@ -187,30 +187,30 @@ TEST_F(Trap, ASubscriberKilledDuringAModifyIsOwedTheSameWhicheverWayItWent) {
 
 TEST_F(Trap, AModifyWaitsUntilTheSubscriberHasWhatTheOldFilterOwedIt) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
 
-  hold(edge().host(), desk.app().host());
-  const Publication& red = acknowledged(feed.publish({"red"}));
-  desk.modify(1, topic_is("blue"));
+  hold(edge().host(), sub.app().host());
+  const Publication& red = acknowledged(pub.publish({"red"}));
+  sub.modify(1, topic_is("blue"));
   pass(200ms);
-  desk.app().kill();
-  until_received(successor(desk), red);
+  sub.app().kill();
+  until_received(successor(sub), red);
 }
 
 TEST_F(Trap, AnEventPublishedAgainAfterAPowerCutDoesNotComeAfterLaterOnes) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
 
   for (Machine* machine : {&primary(), &backup()}) machine->drive().back_up(), machine->drive().set_slow(1h);
-  feed.publish({"blue"});
-  const Publication& red = feed.publish({"red"});
+  pub.publish({"blue"});
+  const Publication& red = pub.publish({"red"});
   pass(100ms);
-  cluster->cut({&feed.app().host()}, cluster->hosts_other_than(feed.app().host()));
-  desk.app().kill();
+  cluster->cut({&pub.app().host()}, cluster->hosts_other_than(pub.app().host()));
+  sub.app().kill();
   for (Machine* machine : {&primary(), &backup()}) machine->crash(Crash::power_cut);
   for (Machine* machine : {&primary(), &backup()}) {
     machine->drive().damage(Damage::rolled_back);
@@ -220,7 +220,7 @@ TEST_F(Trap, AnEventPublishedAgainAfterAPowerCutDoesNotComeAfterLaterOnes) {
   cluster->history().disks_lost.clear();  // Only unflushed writes were undone, which excuses nothing.
 
   // Had the first process been given the red one, this one would now get the blue one after it.
-  Subscriber& next = successor(desk);
+  Subscriber& next = successor(sub);
   acknowledged(next.subscribe(2, topic_is("blue")));
   release_all();
   until_received(next, acknowledged(red));
@@ -228,30 +228,30 @@ TEST_F(Trap, AnEventPublishedAgainAfterAPowerCutDoesNotComeAfterLaterOnes) {
 
 TEST_F(Trap, OneSlowDiskDoesNotHoldUpDelivery) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, everything()));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, everything()));
   for (Machine* machine : {&primary(), &backup()}) {
     machine->drive().set_slow(5s);
-    until_received(desk, feed.publish({"red"}));
-    EXPECT_EQ(feed.unanswered(), 1);
+    until_received(sub, pub.publish({"red"}));
+    EXPECT_EQ(pub.unanswered(), 1);
     machine->drive().set_slow({});
-    acknowledged(feed.publish({"red"}));
+    acknowledged(pub.publish({"red"}));
   }
 }
 
 TEST_F(Trap, OffsetsDeliveredBeforeAPowerCutAreNotUsedAgain) {
   plan.settings.flushes_before_delivery = 0;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
 
   // These are delivered, never saved, and die with their publisher.
   for (Machine* machine : {&primary(), &backup()}) machine->drive().back_up(), machine->drive().set_slow(1h);
-  for (int i = 0; i < 5; ++i) until_received(desk, feed.publish({"red"}));
-  EXPECT_EQ(feed.unanswered(), 5);
-  feed.app().kill();
+  for (int i = 0; i < 5; ++i) until_received(sub, pub.publish({"red"}));
+  EXPECT_EQ(pub.unanswered(), 5);
+  pub.app().kill();
   for (Machine* machine : {&primary(), &backup()}) machine->crash(Crash::power_cut);
   for (Machine* machine : {&primary(), &backup()}) {
     machine->drive().damage(Damage::rolled_back);
@@ -260,19 +260,19 @@ TEST_F(Trap, OffsetsDeliveredBeforeAPowerCutAreNotUsedAgain) {
   }
 
   // Neither the edge's cursor nor the client's memory of IDs may take this for a repeat.
-  until_received(desk, acknowledged(publisher().publish({"red"})));
+  until_received(sub, acknowledged(publisher().publish({"red"})));
 }
 
 TEST_F(Trap, OffsetsDeliveredFromOneDiskAreNotUsedAgainWhenThatDiskIsLost) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
 
   primary().drive().back_up(), primary().drive().set_slow(1h);
-  for (int i = 0; i < 5; ++i) until_received(desk, feed.publish({"red"}));
-  EXPECT_EQ(feed.unanswered(), 5);
-  feed.app().kill();
+  for (int i = 0; i < 5; ++i) until_received(sub, pub.publish({"red"}));
+  EXPECT_EQ(pub.unanswered(), 5);
+  pub.app().kill();
   backup().crash(Crash::power_cut);
   backup().drive().damage(Damage::emptied);
   primary().crash(Crash::power_cut);
@@ -280,7 +280,7 @@ TEST_F(Trap, OffsetsDeliveredFromOneDiskAreNotUsedAgainWhenThatDiskIsLost) {
   primary().drive().set_slow({});
   for (Machine* machine : {&primary(), &backup()}) machine->start();
 
-  until_received(desk, acknowledged(publisher().publish({"red"})));
+  until_received(sub, acknowledged(publisher().publish({"red"})));
 }
 
 /// The limit in docs/promises.md: the one disk that has a delivered event is lost as the other holder crashes.
@@ -306,42 +306,42 @@ class TrapOfALostDisk : public Trap {
 
 TEST_F(TrapOfALostDisk, RepeatsAnEventAfterACleanCloseThoughItWasAcknowledgedBeforeThat) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, everything()));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, everything()));
   primary().drive().set_slow(1h);
-  const Publication& red = feed.publish({"red"});
-  until_received(desk, red);
+  const Publication& red = pub.publish({"red"});
+  until_received(sub, red);
 
-  cluster->cut({&feed.app().host()}, cluster->hosts_other_than(feed.app().host()));
+  cluster->cut({&pub.app().host()}, cluster->hosts_other_than(pub.app().host()));
   lose_what_only_the_backup_has_flushed();
-  until_whole();
+  until_replicated();
   // The edge stops hearing of the stream, so it closes the session short of where the event now goes.
   release_all();
   hold(relay().host(), edge().host());
   hold(primary().host(), relay().host());
   acknowledged(red);
-  desk.close();
-  EXPECT_EQ(ending_of(desk), Code::closed);
+  sub.close();
+  EXPECT_EQ(ending_of(sub), Code::closed);
   release_all();
 
-  until_received(successor(desk), red);
+  until_received(successor(sub), red);
   EXPECT_THAT(broken_without_the_excuse(), testing::ElementsAre("once"));
 }
 
 TEST_F(TrapOfALostDisk, PutsAnEventAfterALaterOneForAProcessThatHasWidenedItsFilter) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
   primary().drive().set_slow(1h);
-  const Publication& blue = feed.publish({"blue"});
-  until_received(desk, feed.publish({"red"}));
+  const Publication& blue = pub.publish({"blue"});
+  until_received(sub, pub.publish({"red"}));
 
-  cluster->cut({&feed.app().host()}, cluster->hosts_other_than(feed.app().host()));
-  desk.app().kill();
+  cluster->cut({&pub.app().host()}, cluster->hosts_other_than(pub.app().host()));
+  sub.app().kill();
   lose_what_only_the_backup_has_flushed();
-  Subscriber& next = successor(desk);
+  Subscriber& next = successor(sub);
   acknowledged(next.subscribe(2, topic_is("blue")));
   release_all();
 
@@ -353,27 +353,27 @@ TEST_F(TrapOfALostDisk, PutsAnEventAfterALaterOneForAProcessThatHasWidenedItsFil
 TEST_F(Trap, WithTwoFlushesBeforeDeliveryEitherDiskHoldsItUp) {
   plan.settings.flushes_before_delivery = 2;
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, everything()));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, everything()));
   for (Machine* machine : {&primary(), &backup()}) {
     machine->drive().set_slow(5s);
-    until_received(desk, feed.publish({"red"}));
+    until_received(sub, pub.publish({"red"}));
     pass(10ms);  // Both disks have it, so its acknowledgement can only be on its way.
-    EXPECT_EQ(feed.unanswered(), 0) << machine->name();
+    EXPECT_EQ(pub.unanswered(), 0) << machine->name();
     machine->drive().set_slow({});
   }
 }
 
 TEST_F(Trap, ARefusalIsRememberedWhenItsAnswerIsLost) {
   begin();
-  Publisher& feed = publisher("feed", "a3", topic_is("red"));
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, everything()));
+  Publisher& pub = publisher("feed", "a3", topic_is("red"));
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, everything()));
 
-  hold(primary().host(), feed.app().host());
-  const Publication &blue = feed.publish({"blue"}), &red = feed.publish({"red"});
-  until_received(desk, red);
+  hold(primary().host(), pub.app().host());
+  const Publication &blue = pub.publish({"blue"}), &red = pub.publish({"red"});
+  until_received(sub, red);
   kill_for_good(primary());
 
   EXPECT_EQ(answered(blue).code, Code::outside_advertisement);
@@ -382,13 +382,13 @@ TEST_F(Trap, ARefusalIsRememberedWhenItsAnswerIsLost) {
 
 TEST_F(Trap, ARefusedChangeIsRememberedWhenItsAnswerIsLost) {
   begin();
-  Subscriber& desk = subscriber();
+  Subscriber& sub = subscriber();
   // The edge dies at every stage of the pair, and any answer that it had sent is lost.
   for (SubscriptionId id = 1; id <= 20; ++id) {
-    Machine& serving = broker(desk.broker());
-    const Change &early = desk.modify(id, topic_is("red")), &subscribe = desk.subscribe(id, topic_is("blue"));
+    Machine& serving = broker(sub.broker());
+    const Change &early = sub.modify(id, topic_is("red")), &subscribe = sub.subscribe(id, topic_is("blue"));
     pass(id * 2ms);
-    hold(serving.host(), desk.app().host());
+    hold(serving.host(), sub.app().host());
     pass(50ms);
     serving.crash(Crash::power_cut);
     EXPECT_EQ(answered(early).code, Code::unknown_subscription);
@@ -396,67 +396,67 @@ TEST_F(Trap, ARefusedChangeIsRememberedWhenItsAnswerIsLost) {
     release_all();
     serving.start();
     pass(plan.settings.failback_delay * 2);
-    until_whole();
+    until_replicated();
   }
 }
 
 TEST_F(Trap, ABackupThatHoldsOnlyTheTailDoesNotTakeOver) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
-  desk.app().kill();
-  const std::vector<std::uint64_t> missed = publish_bulk(feed, "red", 500);
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  sub.app().kill();
+  const std::vector<std::uint64_t> missed = publish_bulk(pub, "red", 500);
 
   // The primary dies just as its new backup has begun to copy the past.
   backup().crash();
   const auto has_only_the_tail = [&] {
-    const Census census = cluster->census();
-    const Census::Copy* copy = census.find(kStream, "backup");
+    const ClusterReport report = cluster->report();
+    const ClusterReport::Copy* copy = report.find(kStream, "backup");
     return copy && !copy->complete;
   };
   until(has_only_the_tail, "a new backup");
   primary().crash();
-  const Publication& late = feed.publish({"blue"});
+  const Publication& late = pub.publish({"blue"});
   pass(10s);
   EXPECT_EQ(late.answered, kNotYet);
 
   primary().start();
   backup().start();
-  Subscriber& again = successor(desk);
+  Subscriber& again = successor(sub);
   until([&] { return again.received().size() >= missed.size(); }, "the missed events");
   EXPECT_EQ(again.received(), missed);
 }
 
 TEST_F(Trap, ASilentSessionGroupBlocksTrimming) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
 
   // Both brokers that know of the session are down, for much longer than it takes to trim.
   Machine& session_backup = holder("sessions-b5-0", "backup");
   edge().crash();
   session_backup.crash();
-  const std::vector<std::uint64_t> missed = publish_bulk(feed, "red", 200);
+  const std::vector<std::uint64_t> missed = publish_bulk(pub, "red", 200);
   pass(60s);
 
   edge().start();
   session_backup.start();
-  until([&] { return desk.received().size() >= missed.size(); }, "the missed events");
-  EXPECT_EQ(desk.received(), missed);
+  until([&] { return sub.received().size() >= missed.size(); }, "the missed events");
+  EXPECT_EQ(sub.received(), missed);
 }
 
 TEST_F(Trap, WhatWasCommittedWhileARelayHadNoParentArrivesWithoutFurtherTraffic) {
   begin();
-  Publisher& feed = publisher();
-  Subscriber& desk = subscriber();
-  acknowledged(desk.subscribe(1, topic_is("red")));
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
 
   hold(primary().host(), relay().host());
-  const Publication& red = acknowledged(feed.publish({"red"}));
+  const Publication& red = acknowledged(pub.publish({"red"}));
   kill_for_good(primary());
-  until_received(desk, red);
+  until_received(sub, red);
 }
 
 }  // namespace

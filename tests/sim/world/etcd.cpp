@@ -36,8 +36,8 @@ void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, W
     if (answer.newest.revision != 0) idle_writers_.push_back(answer.newest);
     done(answer);
   };
-  if (&process_.host() != etcd_.waylaid_host_) return etcd_.request(process_, operation, finish);
-  etcd_.waylaid_.push_back(operation);
+  if (&process_.host() != etcd_.held_host_) return etcd_.request(process_, operation, finish);
+  etcd_.held_swaps_.push_back(operation);
   process_.world().after(500ms, [this, done] { process_.post([done] { done({}); }); });
 }
 
@@ -68,26 +68,26 @@ bool Etcd::has(Store::WriteId write) const {
 }
 
 void Etcd::let_swaps_through() {
-  stop_waylaying();
-  for (const Operation& operation : std::exchange(waylaid_, {})) operation();
+  stop_holding_swaps();
+  for (const Operation& operation : std::exchange(held_swaps_, {})) operation();
 }
 
 bool Etcd::reachable(Process& process) const {
-  return !down_ && fabric_.passes(process.host(), host_) && fabric_.passes(host_, process.host());
+  return !down_ && network_.passes(process.host(), host_) && network_.passes(host_, process.host());
 }
 
 void Etcd::request(Process& process, Operation operation, Store::Done done) {
-  World& world = fabric_.world();
+  World& world = network_.world();
   const auto reply = [this, &world, &process, done](Duration delay, Store::Answer answer) {
     // A process whose request fails cannot tell that from a restart of etcd.
     if (!answer.reached) ++failures_[&process];
     answer.interruptions = interruptions_ + failures_[&process];
     world.after(delay, [&process, done, answer] { process.post([done, answer] { done(answer); }); });
   };
-  world.after(fabric_.latency(process.host(), host_), [=, this, &world, &process] {
+  world.after(network_.latency(process.host(), host_), [=, this, &world, &process] {
     Random& random = world.random();
     if (!reachable(process)) return reply(random.scaled(1ms, 1s), {});
-    if (!random.percent(flaky_percent_)) return reply(fabric_.latency(host_, process.host()), operation());
+    if (!random.percent(flaky_percent_)) return reply(network_.latency(host_, process.host()), operation());
     world.count("etcd.outcome_unknown");
     if (random.percent(70)) world.after(random.scaled(100us, 2s), operation);
     reply(random.scaled(1ms, 1s), {});
@@ -108,12 +108,12 @@ void Etcd::write(const std::string& key, const std::string& bytes) {
 
 void Etcd::schedule(Watch& watch, Duration at_least) {
   if (!watch.process->alive() || std::exchange(watch.scheduled, true)) return;
-  World& world = fabric_.world();
+  World& world = network_.world();
   world.after(at_least + world.random().between(0ns, watch_lag_), [this, &watch] { tell(watch); });
 }
 
 void Etcd::tell(Watch& watch) {
-  World& world = fabric_.world();
+  World& world = network_.world();
   if (!reachable(*watch.process)) return watch.scheduled = false, schedule(watch, 100ms);
   if (world.random().percent(2)) watch.told = 0;  // As after a broken stream: it starts again with all the keys.
   std::vector<std::pair<std::string, Store::Value>> news;
@@ -121,7 +121,7 @@ void Etcd::tell(Watch& watch) {
        key != contents_.keys.end() && key->first.starts_with(watch.prefix); ++key)
     if (key->second.revision > watch.told) news.emplace_back(*key);
   watch.told = contents_.revision;
-  world.after(fabric_.latency(host_, watch.process->host()), [this, &watch, news = std::move(news)] {
+  world.after(network_.latency(host_, watch.process->host()), [this, &watch, news = std::move(news)] {
     if (!news.empty())
       watch.process->post([&watch, news] {
         for (const auto& [key, value] : news) watch.changed(key, value);

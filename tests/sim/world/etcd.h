@@ -9,7 +9,7 @@ namespace weir::sim {
 /// to go back in time.
 class Etcd {
  public:
-  explicit Etcd(Fabric& fabric) : fabric_(fabric), host_(fabric.add_host("etcd", 0)) {}
+  explicit Etcd(SimNetwork& network) : network_(network), host_(network.add_host("etcd", 0)) {}
 
   Host& host() { return host_; }
   const std::map<std::string, Store::Value>& keys() const { return contents_.keys; }
@@ -27,9 +27,9 @@ class Etcd {
   /// So many operations in a hundred time out. Such a swap may have happened, may happen later, or may never.
   void set_flaky(unsigned percent) { flaky_percent_ = percent; }
   /// Swaps from that host time out, and wait somewhere on the way until they are let through.
-  void waylay_swaps(const Host& from) { waylaid_host_ = &from; }
-  void stop_waylaying() { waylaid_host_ = nullptr; }
-  std::size_t waylaid() const { return waylaid_.size(); }
+  void hold_swaps(const Host& from) { held_host_ = &from; }
+  void stop_holding_swaps() { held_host_ = nullptr; }
+  std::size_t held_swaps() const { return held_swaps_.size(); }
   void let_swaps_through();
   void back_up() { backup_ = contents_; }
   /// Goes back to the last backup, or to nothing if there is none. Revisions go back too, and are handed out again.
@@ -83,7 +83,7 @@ class Etcd {
   void schedule(Watch& watch, Duration at_least = {});
   void tell(Watch& watch);
 
-  Fabric& fabric_;
+  SimNetwork& network_;
   Host& host_;
   Contents contents_, backup_;
   std::uint64_t interruptions_ = 1;  ///< Those that every client counts.
@@ -91,8 +91,8 @@ class Etcd {
   std::uint64_t writers_made_ = 0;
   std::deque<Client> clients_;
   std::deque<Watch> watches_;
-  const Host* waylaid_host_ = nullptr;
-  std::vector<Operation> waylaid_;
+  const Host* held_host_ = nullptr;
+  std::vector<Operation> held_swaps_;
   std::uint64_t requests_ = 0, root_reads_ = 0;
   bool down_ = false;
   unsigned flaky_percent_ = 0;

@@ -5,10 +5,10 @@
 
 namespace weir::sim {
 
-Process::Process(Fabric& fabric, Host& host)
-    : fabric_(fabric), host_(host), clock_base_(fabric.world().random().between(1s, Duration(1000h))) {}
+Process::Process(SimNetwork& network, Host& host)
+    : network_(network), host_(host), clock_base_(network.world().random().between(1s, Duration(1000h))) {}
 
-Instant Process::clock() const { return clock_base_ + fabric_.world().now() * clock_percent_ / 100; }
+Instant Process::clock() const { return clock_base_ + network_.world().now() * clock_percent_ / 100; }
 
 void Process::set_clock_rate(int percent) {
   const Instant before = clock();
@@ -19,12 +19,12 @@ void Process::set_clock_rate(int percent) {
 
 void Process::kill() {
   if (!std::exchange(alive_, false)) return;
-  fabric_.stop_listening(*this);
+  network_.stop_listening(*this);
   for (Socket* socket : open_) {
     if (!socket->owner) continue;
     socket->owner = nullptr;
-    fabric_.abandon(*socket);
-    if (host_.powered) fabric_.close(*socket);
+    network_.abandon(*socket);
+    if (host_.powered) network_.close(*socket);
   }
   tasks_.clear();
   on_killed();
@@ -60,7 +60,7 @@ void Process::turn(const std::function<void()>& task) {
   discarded_.clear();
   std::erase_if(open_, [](const Socket* socket) { return !socket->owner; });
   for (Socket* socket : open_)
-    if (!socket->unsent.empty()) fabric_.transmit(*socket);
+    if (!socket->unsent.empty()) network_.transmit(*socket);
   if (due != kNever) schedule_turn((std::clamp(due, clock(), clock() + 1h) - clock()) * 100 / clock_percent_ + 20us);
 }
 
@@ -69,7 +69,7 @@ void Process::read(Socket& socket) {
   Bytes input = socket.received.view(), frame;
   while (socket.owner && !socket.input_paused) {
     if (world().now() < next_read_) {
-      fabric_.consume(socket, socket.received.size() - input.size());
+      network_.consume(socket, socket.received.size() - input.size());
       return schedule_turn(next_read_ - world().now());
     }
     const wire::Split split = wire::split_frame(input, frame, wire::kMaxPeerFrameBytes);
@@ -84,11 +84,11 @@ void Process::read(Socket& socket) {
                              " "));
     // A copy, so that a sanitizer catches a core that keeps a view of it.
     std::string copy(frame);
-    if (fabric_.tamper) fabric_.tamper(copy);
+    if (network_.tamper) network_.tamper(copy);
     on_frame(socket.id, copy);
   }
   if (!socket.owner || (socket.input_paused && input.size() == socket.received.size())) return;
-  fabric_.consume(socket, socket.received.size() - input.size());
+  network_.consume(socket, socket.received.size() - input.size());
   if (!socket.peer_closed || socket.input_paused) return;
   close(socket.id);
   on_closed(socket.id);
@@ -118,7 +118,7 @@ Socket* Process::find(ConnectionId connection) const {
   return socket && socket->owner ? socket : nullptr;
 }
 
-ConnectionId Process::dial(std::string_view address) { return adopt(fabric_.dial(*this, address)); }
+ConnectionId Process::dial(std::string_view address) { return adopt(network_.dial(*this, address)); }
 
 Buffer& Process::output(ConnectionId connection) {
   Socket* socket = find(connection);
@@ -134,13 +134,13 @@ std::size_t Process::partial_bytes(ConnectionId connection) const {
   const Socket* socket = find(connection);
   if (!socket || socket->received.empty()) return 0;
   // A slow reader stands for a slow link, on which the next frame keeps arriving. The pause was for the one before it.
-  if (fabric_.world().now() < next_read_) return 1 + (fabric_.world().now() - last_read_) / reading_time_;
+  if (network_.world().now() < next_read_) return 1 + (network_.world().now() - last_read_) / reading_time_;
   return socket->received.size();
 }
 
 Duration Process::round_trip(ConnectionId connection) const {
   const Socket* socket = find(connection);
-  return socket && socket->connected ? 2 * Fabric::distance(*socket->host, *socket->peer->host) : Duration{};
+  return socket && socket->connected ? 2 * SimNetwork::distance(*socket->host, *socket->peer->host) : Duration{};
 }
 
 void Process::pause_input(ConnectionId connection, bool paused) {
@@ -152,7 +152,7 @@ void Process::close(ConnectionId connection) {
   Socket* socket = find(connection);
   if (!socket) return;
   socket->owner = nullptr;
-  fabric_.close(*socket);
+  network_.close(*socket);
 }
 
 }  // namespace weir::sim

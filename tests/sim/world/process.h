@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ports/network.h"
-#include "tests/sim/world/fabric.h"
+#include "tests/sim/world/sim_network.h"
 
 namespace weir::sim {
 
@@ -9,11 +9,11 @@ namespace weir::sim {
 /// Scheduled actions point at it, so it is kept, dead, until the run ends.
 class Process : public Network {
  public:
-  Process(Fabric& fabric, Host& host);
+  Process(SimNetwork& network, Host& host);
   Process(const Process&) = delete;
 
   Host& host() { return host_; }
-  World& world() { return fabric_.world(); }
+  World& world() { return network_.world(); }
   bool alive() const { return alive_; }
   bool running() const { return alive_ && !paused_; }
   std::uint64_t turns() const { return turns_; }
@@ -69,7 +69,7 @@ class Process : public Network {
   void read(Socket& socket);
   void schedule_turn(Duration delay);
 
-  Fabric& fabric_;
+  SimNetwork& network_;
   Host& host_;
   bool alive_ = true, paused_ = false;
   Instant clock_base_;

@@ -29,8 +29,8 @@ class Random : public SplitMix {
   std::int64_t scaled(std::int64_t low, std::int64_t high) {
     int doublings = 0;
     while (low << (doublings + 1) < high) ++doublings;
-    const std::int64_t low_watermark = low << below(doublings + 1);
-    return between(low_watermark, std::min(high, 2 * low_watermark));
+    const std::int64_t least = low << below(doublings + 1);
+    return between(least, std::min(high, 2 * least));
   }
   Duration scaled(Duration low, Duration high) { return Duration(scaled(low.count(), high.count())); }
 

@@ -8,16 +8,16 @@
 namespace weir::sim {
 
 void World::after(Duration delay, std::function<void()> action) {
-  agenda_.push_back({now_ + delay, asked_++, std::move(action)});
-  std::ranges::push_heap(agenda_, later);
+  queue_.push_back({now_ + delay, asked_++, std::move(action)});
+  std::ranges::push_heap(queue_, later);
 }
 
 void World::run_for(Duration time) {
   const Duration end = now_ + time;
-  while (!agenda_.empty() && agenda_.front().time <= end) {
-    std::ranges::pop_heap(agenda_, later);
-    const Due due = std::move(agenda_.back());
-    agenda_.pop_back();
+  while (!queue_.empty() && queue_.front().time <= end) {
+    std::ranges::pop_heap(queue_, later);
+    const Due due = std::move(queue_.back());
+    queue_.pop_back();
     now_ = due.time;
     due.action();
   }
@@ -30,7 +30,9 @@ bool World::run_until(const std::function<bool()>& done, Duration limit, Duratio
   return true;
 }
 
-void World::witness(Bytes bytes) { digest_ = XXH3_64bits_withSeed(bytes.data(), bytes.size(), digest_ + now_.count()); }
+void World::add_to_digest(Bytes bytes) {
+  digest_ = XXH3_64bits_withSeed(bytes.data(), bytes.size(), digest_ + now_.count());
+}
 
 void World::print(std::string_view who, std::string_view text) const {
   fmt::print("{:10.6f} {:<10} {}\n", seconds(now_), who, text);

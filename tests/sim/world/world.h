@@ -41,7 +41,7 @@ class World {
   const std::map<std::string, std::uint64_t>& counts() const { return counts_; }
 
   /// Folds these bytes and the time into the digest, which two runs of one seed must share.
-  void witness(Bytes bytes);
+  void add_to_digest(Bytes bytes);
   std::uint64_t digest() const { return digest_; }
 
  private:
@@ -58,7 +58,7 @@ class World {
   Trace trace_;
   Duration now_{};
   std::uint64_t asked_ = 0, digest_ = 0;
-  std::vector<Due> agenda_;  ///< A heap.
+  std::vector<Due> queue_;  ///< A heap.
   std::map<std::string, std::uint64_t> counts_;
 };
 

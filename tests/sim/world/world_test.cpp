@@ -35,32 +35,32 @@ class Recorder final : public Process {
   void on_killed() override {}
 };
 
-class Wires : public testing::Test {
+class SimulatedIo : public testing::Test {
  protected:
-  Wires() {
-    fabric.listen("server:1", server.host(), &server);
+  SimulatedIo() {
+    network.listen("server:1", server.host(), &server);
     connection = client.dial("server:1");
     world.run_for(10ms);
   }
 
   World world{1};
-  Fabric fabric{world, {.window_bytes = 100}};
-  Recorder client{fabric, fabric.add_host("client", 0)}, server{fabric, fabric.add_host("server", 0)};
+  SimNetwork network{world, {.window_bytes = 100}};
+  Recorder client{network, network.add_host("client", 0)}, server{network, network.add_host("server", 0)};
   ConnectionId connection;
 };
 
-TEST_F(Wires, ACutStallsBytesAndKeepsTheirOrder) {
-  fabric.cut(client.host(), server.host());
+TEST_F(SimulatedIo, ACutStallsBytesAndKeepsTheirOrder) {
+  network.cut(client.host(), server.host());
   client.say(connection, "one");
   world.run_for(1s);
   EXPECT_THAT(server.heard, IsEmpty());
-  fabric.mend(client.host(), server.host());
+  network.heal(client.host(), server.host());
   client.say(connection, "two");
   world.run_for(1s);
   EXPECT_THAT(server.heard, ElementsAre("one", "two"));
 }
 
-TEST_F(Wires, APausedReaderBacksItsWriterUp) {
+TEST_F(SimulatedIo, APausedReaderBacksItsWriterUp) {
   server.pause();
   client.say(connection, std::string(996, 'x'));
   world.run_for(1s);
@@ -70,25 +70,25 @@ TEST_F(Wires, APausedReaderBacksItsWriterUp) {
   EXPECT_THAT(server.heard, ElementsAre(std::string(996, 'x')));
 }
 
-TEST_F(Wires, AKillIsHeardAtOnce) {
+TEST_F(SimulatedIo, AKillIsHeardAtOnce) {
   server.kill();
   world.run_for(1ms);
   EXPECT_THAT(client.heard, ElementsAre("closed"));
 }
 
-TEST_F(Wires, APowerCutIsHeardOnlyOnceTheHostIsBack) {
-  fabric.set_power(server.host(), false);
+TEST_F(SimulatedIo, APowerCutIsHeardOnlyOnceTheHostIsBack) {
+  network.set_power(server.host(), false);
   server.kill();
   client.say(connection, "anyone?");
   world.run_for(10s);
   EXPECT_THAT(client.heard, IsEmpty());
-  fabric.set_power(server.host(), true);
+  network.set_power(server.host(), true);
   world.run_for(1s);
   EXPECT_THAT(client.heard, ElementsAre("closed"));
 }
 
-TEST_F(Wires, ASwapThatTimedOutMayOrMayNotHappen) {
-  Etcd etcd(fabric);
+TEST_F(SimulatedIo, ASwapThatTimedOutMayOrMayNotHappen) {
+  Etcd etcd(network);
   etcd.set_flaky(100);
   Store& store = etcd.connect(client);
   for (int key = 0; key < 50; ++key)

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "tests/sim/cast/cluster.h"
+#include "tests/sim/nodes/cluster.h"
 
 namespace weir::sim {
 
@@ -15,7 +15,7 @@ class SilentClient {
 
   /// Lets time pass. Returns false if the cluster did not answer the requests that lead up to the silence.
   bool fall_silent(Stall stall);
-  Publisher& feed() { return feed_; }
+  Publisher& publisher() { return publisher_; }
   /// Whether every one of its sessions has been told that it expired.
   bool has_expired() const;
   /// It confirms again, and deletes whichever of its sessions are left.
@@ -28,7 +28,7 @@ class SilentClient {
   Cluster& cluster_;
   const std::string name_;
   App& app_;
-  Publisher& feed_;
+  Publisher& publisher_;
   std::vector<Subscriber*> sessions_;
 };
 

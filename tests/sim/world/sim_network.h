@@ -44,7 +44,7 @@ struct Socket {
 };
 
 /// The network between hosts: ordered byte streams with delay and flow control, which cuts stall but never reorder.
-class Fabric {
+class SimNetwork {
  public:
   struct Conditions {
     Duration in_site = 100us, between_sites = 5ms;  ///< One way.
@@ -54,7 +54,7 @@ class Fabric {
     std::size_t window_bytes = 64 << 10;
   };
 
-  Fabric(World& world, Conditions conditions) : world_(world), conditions_(conditions) {}
+  SimNetwork(World& world, Conditions conditions) : world_(world), conditions_(conditions) {}
 
   World& world() { return world_; }
   void set_window(std::size_t bytes) { conditions_.window_bytes = bytes; }
@@ -68,11 +68,11 @@ class Fabric {
 
   /// Stops what `from` sends to `to`, until mended as many times as cut.
   void cut(const Host& from, const Host& to) { ++cuts_[{&from, &to}]; }
-  void mend(const Host& from, const Host& to);
+  void heal(const Host& from, const Host& to);
   /// Resets the connections between the two, and refuses every call that `from` makes to `to`, as a firewall might.
   void refuse(const Host& from, const Host& to);
   void stop_refusing() { refusals_.clear(); }
-  void mend_all();
+  void heal_all();
   void set_power(Host& host, bool on);
   bool is_cut(const Host& from, const Host& to) const { return cuts_.contains({&from, &to}); }
   bool is_refused(const Host& from, const Host& to) const { return refusals_.contains({&from, &to}); }

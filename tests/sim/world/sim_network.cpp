@@ -1,4 +1,4 @@
-#include "tests/sim/world/fabric.h"
+#include "tests/sim/world/sim_network.h"
 
 #include "tests/sim/world/process.h"
 
@@ -6,37 +6,37 @@ namespace weir::sim {
 
 using Packet = Socket::Packet;
 
-Duration Fabric::latency(const Host& from, const Host& to) {
+Duration SimNetwork::latency(const Host& from, const Host& to) {
   return (from.site == to.site ? conditions_.in_site : conditions_.between_sites) + distance(from, to) +
          world_.random().between(0ns, conditions_.jitter + from.lag + to.lag);
 }
 
-void Fabric::mend(const Host& from, const Host& to) {
+void SimNetwork::heal(const Host& from, const Host& to) {
   const auto found = cuts_.find({&from, &to});
   if (found == cuts_.end() || --found->second > 0) return;
   cuts_.erase(found);
   retransmit();
 }
 
-void Fabric::refuse(const Host& from, const Host& to) {
+void SimNetwork::refuse(const Host& from, const Host& to) {
   refusals_.insert({&from, &to});
   for (Socket* socket : open_sockets())
     if (socket->host == &from && socket->peer->host == &to) reset(*socket);
 }
 
-void Fabric::mend_all() {
+void SimNetwork::heal_all() {
   stop_refusing();
   cuts_.clear();
   retransmit();
 }
 
-void Fabric::set_power(Host& host, bool on) {
+void SimNetwork::set_power(Host& host, bool on) {
   host.powered = on;
   if (on) retransmit();
 }
 
 // Each connection has a timer of its own, so old packets on one can arrive well after new ones on another.
-void Fabric::retransmit() {
+void SimNetwork::retransmit() {
   std::erase_if(stuck_, [this](Socket* socket) {
     if (!passes(*socket->peer->host, *socket->host)) return false;
     world_.after(world_.random().scaled(1ms, 300ms), [this, socket] { socket->stuck = false, arrive(*socket); });
@@ -44,7 +44,7 @@ void Fabric::retransmit() {
   });
 }
 
-void Fabric::reset(Socket& socket) {
+void SimNetwork::reset(Socket& socket) {
   for (Socket* end : {&socket, socket.peer}) {
     if (end->close_sent) continue;
     abandon(*end);
@@ -52,19 +52,19 @@ void Fabric::reset(Socket& socket) {
   }
 }
 
-std::vector<Socket*> Fabric::open_sockets() {
+std::vector<Socket*> SimNetwork::open_sockets() {
   std::vector<Socket*> open;
   for (Socket& socket : sockets_)
     if (socket.owner && socket.connected && !socket.close_sent) open.push_back(&socket);
   return open;
 }
 
-void Fabric::stop_listening(const Process& listener) {
+void SimNetwork::stop_listening(const Process& listener) {
   for (auto& [address, entry] : listeners_)
     if (entry.process == &listener) entry.process = nullptr;
 }
 
-Socket& Fabric::dial(Process& caller, std::string_view address) {
+Socket& SimNetwork::dial(Process& caller, std::string_view address) {
   Socket &near = sockets_.emplace_back(), &far = sockets_.emplace_back();
   const auto listener = listeners_.find(address);
   near.host = &caller.host();
@@ -81,7 +81,7 @@ Socket& Fabric::dial(Process& caller, std::string_view address) {
   return near;
 }
 
-void Fabric::transmit(Socket& socket) {
+void SimNetwork::transmit(Socket& socket) {
   if (!socket.connected || socket.handshakes_left > 0 || socket.close_sent) return;
   // A frame longer than the window must still get through, as it does when a real reader buffers it.
   const bool reader_starved =
@@ -97,13 +97,13 @@ void Fabric::transmit(Socket& socket) {
   socket.unsent.consume(bytes.size());
 }
 
-void Fabric::consume(Socket& socket, std::size_t bytes) {
+void SimNetwork::consume(Socket& socket, std::size_t bytes) {
   socket.received.consume(bytes);
   socket.window_used -= bytes;
   if (socket.peer->owner && !socket.peer->unsent.empty()) socket.peer->owner->wake();
 }
 
-void Fabric::close(Socket& socket) {
+void SimNetwork::close(Socket& socket) {
   if (socket.close_sent) return;
   transmit(socket);
   send(socket, Packet::close);
@@ -111,7 +111,7 @@ void Fabric::close(Socket& socket) {
   socket.unsent.release();
 }
 
-void Fabric::abandon(Socket& socket) {
+void SimNetwork::abandon(Socket& socket) {
   socket.unsent.release();
   if (socket.close_sent) return;
   auto& on_the_way = socket.peer->inbound;
@@ -119,17 +119,17 @@ void Fabric::abandon(Socket& socket) {
     on_the_way.pop_back();
 }
 
-void Fabric::send(Socket& from, Packet::Kind kind, Bytes bytes) {
+void SimNetwork::send(Socket& from, Packet::Kind kind, Bytes bytes) {
   Socket& to = *from.peer;
   Duration arrival = world_.now() + latency(*from.host, *to.host);
   if (!to.inbound.empty()) arrival = std::max(arrival, to.inbound.back().arrival);
   to.inbound.push_back({kind, arrival, std::string(bytes)});
   to.window_used += bytes.size();
-  world_.witness(bytes);
+  world_.add_to_digest(bytes);
   world_.after(arrival - world_.now(), [this, &to] { arrive(to); });
 }
 
-void Fabric::arrive(Socket& socket) {
+void SimNetwork::arrive(Socket& socket) {
   while (!socket.stuck && !socket.inbound.empty() && socket.inbound.front().arrival <= world_.now()) {
     if (!passes(*socket.peer->host, *socket.host)) {
       socket.stuck = true;
@@ -151,7 +151,7 @@ void Fabric::arrive(Socket& socket) {
 }
 
 // An `open` is the request to connect at the far end, and its acceptance at the near one.
-void Fabric::accept(Socket& socket) {
+void SimNetwork::accept(Socket& socket) {
   socket.connected = true;
   if (socket.peer->connected) {
     if (socket.handshakes_left > 0 && !socket.close_sent) send(socket, Packet::handshake);
@@ -165,7 +165,7 @@ void Fabric::accept(Socket& socket) {
 }
 
 // The called end answers each `handshake`, and the calling end counts the answers.
-void Fabric::shake_hands(Socket& socket) {
+void SimNetwork::shake_hands(Socket& socket) {
   const bool is_caller = socket.handshakes_left > 0;
   if (is_caller && --socket.handshakes_left == 0) return;
   if (!socket.close_sent) send(socket, Packet::handshake);

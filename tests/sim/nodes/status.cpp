@@ -1,4 +1,4 @@
-#include "tests/sim/cast/status.h"
+#include "tests/sim/nodes/status.h"
 
 #include <boost/json/parse.hpp>
 

@@ -3,7 +3,7 @@
 import copy
 import itertools
 
-from check import Judge
+from check import Checker
 from history import Line
 
 
@@ -150,7 +150,7 @@ def undetected_forgeries(history):
             forge(part)
         elif forge:
             forge(next(iter(part.publishers.values())), session)
-        broken = Judge(part).judge([session]).broken
+        broken = Checker(part).judge([session]).broken
         if (promise not in broken) if forge else broken:
             missed.append(forge.__name__ if forge else "the part that is forged was not sound to begin with")
     return missed

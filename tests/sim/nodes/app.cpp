@@ -1,4 +1,4 @@
-#include "tests/sim/cast/app.h"
+#include "tests/sim/nodes/app.h"
 
 #include <cmath>
 
@@ -6,8 +6,8 @@
 
 namespace weir::sim {
 
-App::App(Fabric& fabric, Host& host, History& history, std::vector<std::string> servers)
-    : Process(fabric, host), history_(history) {
+App::App(SimNetwork& network, Host& host, History& history, std::vector<std::string> servers)
+    : Process(network, host), history_(history) {
   ClientOptions options{.servers = std::move(servers), .seed = world().random().next() | 1};
   options.on_checkpoint = [this](Checkpoint checkpoint) { on_checkpoint(checkpoint); };
   core_ = std::make_unique<client::Core>(std::move(options), *this);
@@ -39,7 +39,9 @@ void App::on_checkpoint(Checkpoint checkpoint) {
 
 void App::on_killed() {
   world().note(host().name, "IS KILLED");
-  const auto leave = [this](Actor& actor) { actor.tenure_.left = std::min(actor.tenure_.left, history_.now()); };
+  const auto leave = [this](Actor& actor) {
+    actor.incarnation_.left = std::min(actor.incarnation_.left, history_.now());
+  };
   std::ranges::for_each(publishers_, leave);
   std::ranges::for_each(subscribers_, leave);
   core_.reset();
@@ -47,16 +49,17 @@ void App::on_killed() {
 
 // ---- Actor ----
 
-Actor::Actor(App& app, std::string name, Tenure& tenure) : app_(app), name_(std::move(name)), tenure_(tenure) {
-  tenure.started = app.history().now();
-  app.world().note(name_, "@{} starts on {}", tenure.started, app.host().name);
+Actor::Actor(App& app, std::string name, Incarnation& incarnation)
+    : app_(app), name_(std::move(name)), incarnation_(incarnation) {
+  incarnation.started = app.history().now();
+  app.world().note(name_, "@{} starts on {}", incarnation.started, app.host().name);
   app.wake();
 }
 
 void Actor::close() {
   WEIR_CHECK(active());
   app_.world().note(name_, "closes");
-  tenure_.asked_to_close = true;
+  incarnation_.asked_to_close = true;
   channel_->close();
   app_.wake();
 }
@@ -64,7 +67,7 @@ void Actor::close() {
 void Actor::drop() {
   if (left()) return;
   app_.world().note(name_, "is dropped");
-  tenure_.left = app_.history().now();
+  incarnation_.left = app_.history().now();
   app_.core().release(*channel_);
   app_.wake();
 }
@@ -91,17 +94,17 @@ Then Actor::record_answer(Tag tag, Request& request, Code code) {
 }
 
 void Actor::on_status(const ConnectionStatus& status) {
-  const Moment now = app_.history().now();
+  const LogicalTime now = app_.history().now();
   app_.world().note(name_, "@{} {} {} {}", now, status.connected ? "is served by" : "lost", status.broker,
                     status.reason);
   broker_ = status.connected ? status.broker : "";
-  if (status.connected) tenure_.opened = std::min(tenure_.opened, now);
+  if (status.connected) incarnation_.opened = std::min(incarnation_.opened, now);
 }
 
 void Actor::on_ended(const Ending& ending) {
-  tenure_.left = app_.history().now();
-  tenure_.ending = ending.error.code;
-  app_.world().note(name_, "@{} ended: {} {}", tenure_.left, name_of(ending.error.code), ending.error.message);
+  incarnation_.left = app_.history().now();
+  incarnation_.ending = ending.error.code;
+  app_.world().note(name_, "@{} ended: {} {}", incarnation_.left, name_of(ending.error.code), ending.error.message);
   app_.world().count(fmt::format("client.ended_{}", name_of(ending.error.code)));
 }
 
@@ -110,23 +113,24 @@ void Actor::on_ended(const Ending& ending) {
 Publisher::Publisher(App& app, std::string name, std::optional<Predicate> advertisement)
     : Actor(app, name, app.history().publishers[name].emplace_back()),
       advertisement_(std::move(advertisement)),
-      tenure_index_(app.history().publishers[name].size() - 1) {
+      incarnation_index_(app.history().publishers[name].size() - 1) {
   PublisherOptions options{.advertisement = advertisement_ ? advertisement_->selector() : ""};
   listen(options);
   options.on_answer = [this](const PublishAnswer& answer) { on_answer(answer); };
   channel_ = &app.core().open_publisher(std::move(options));
 }
 
-const Publication& Publisher::publish(Fact fact, Then then) {
+const Publication& Publisher::publish(EventContent content, Then then) {
   auto& events = app_.history().events;
-  Publication& event = events.emplace_back(Publication{{}, events.size(), name_, tenure_index_, std::move(fact)});
-  if (advertisement_ && !advertisement_->accepts(event.fact)) event.deserves = Code::outside_advertisement;
-  if (std::isnan(event.fact.level)) event.deserves = Code::invalid_event;
+  Publication& event =
+      events.emplace_back(Publication{{}, events.size(), name_, incarnation_index_, std::move(content)});
+  if (advertisement_ && !advertisement_->accepts(event.content)) event.deserves = Code::outside_advertisement;
+  if (std::isnan(event.content.level)) event.deserves = Code::invalid_event;
   sent_.push_back(&event);
   const Tag tag = expect(event, std::move(then));
-  app_.world().note(name_, "@{} publishes e{} {}", event.sent, event.serial, event.fact.describe());
+  app_.world().note(name_, "@{} publishes e{} {}", event.sent, event.serial, event.content.describe());
   auto& channel = static_cast<client::PublisherChannel&>(*channel_);
-  WEIR_CHECK(channel.publish(event.fact.encode(event.serial).bytes(), tag) == Queued::yes);
+  WEIR_CHECK(channel.publish(event.content.encode(event.serial).bytes(), tag) == Queued::yes);
   return event;
 }
 
@@ -142,7 +146,7 @@ void Publisher::on_answer(const PublishAnswer& answer) {
 // ---- Subscriber ----
 
 Subscriber::Subscriber(App& app, SessionLife& life)
-    : Actor(app, life.name, life.tenures.emplace_back()), life_(life), record_(life.tenures.back()) {
+    : Actor(app, life.name, life.incarnations.emplace_back()), life_(life), record_(life.incarnations.back()) {
   SessionOptions options;
   listen(options);
   options.on_event = [this](const Delivery& delivery) { on_event(delivery); };
@@ -184,7 +188,7 @@ const Change& Subscriber::send(Change wanted, Then then) {
 void Subscriber::erase() {
   WEIR_CHECK(active());
   app_.world().note(name_, "erases its session");
-  tenure_.asked_to_close = life_.over = true;
+  incarnation_.asked_to_close = life_.over = true;
   channel().erase();
   app_.wake();
 }
@@ -194,7 +198,7 @@ void Subscriber::on_event(const Delivery& delivery) {
   const std::optional<Value> attribute = delivery.event.find("serial");
   const std::uint64_t serial = attribute && type_of(*attribute) == Type::integer ? get<std::int64_t>(*attribute) : -1;
   const bool intact =
-      serial < history.events.size() && history.events[serial].fact.encode(serial).bytes() == delivery.event.bytes();
+      serial < history.events.size() && history.events[serial].content.encode(serial).bytes() == delivery.event.bytes();
   record_.receipts.push_back({history.now(),
                               std::string(delivery.publisher),
                               delivery.number,

@@ -20,23 +20,23 @@ namespace {
 /// A change that took effect.
 struct Version {
   const Change* change;
-  Moment effective;  ///< Its acknowledgement; or, lacking one, when the next process had the session.
-  std::size_t tenure;
+  LogicalTime effective;  ///< Its acknowledgement; or, lacking one, when the next process had the session.
+  std::size_t incarnation;
 };
 
 /// What a refutation rests on: for some subscriptions, the fate of their unanswered changes from a given tenure on.
 struct Grounds {
-  std::map<SubscriptionId, std::size_t> first_tenure;
+  std::map<SubscriptionId, std::size_t> first_incarnation;
 
-  bool include(SubscriptionId id, std::size_t tenure) const {
-    const auto found = first_tenure.find(id);
-    return found != first_tenure.end() && found->second <= tenure;
+  bool include(SubscriptionId id, std::size_t incarnation) const {
+    const auto found = first_incarnation.find(id);
+    return found != first_incarnation.end() && found->second <= incarnation;
   }
 
   void add(const Grounds& more) {
-    for (const auto& [id, tenure] : more.first_tenure) {
-      std::size_t& first = first_tenure.emplace(id, tenure).first->second;
-      first = std::min(first, tenure);
+    for (const auto& [id, incarnation] : more.first_incarnation) {
+      std::size_t& first = first_incarnation.emplace(id, incarnation).first->second;
+      first = std::min(first, incarnation);
     }
   }
 };
@@ -58,28 +58,28 @@ struct Explanation {
   /// Of a complaint about the version `last` of a subscription, or by default its latest. An acknowledged version is in
   /// every explanation, so nothing before it matters.
   Grounds grounds(SubscriptionId id, std::size_t last = std::numeric_limits<std::size_t>::max()) const {
-    std::size_t tenure = 0;
+    std::size_t incarnation = 0;
     if (const auto found = versions.find(id); found != versions.end())
       for (std::size_t i = 0; i < found->second.size() && i <= last; ++i)
-        if (found->second[i].change->acknowledged()) tenure = found->second[i].tenure;
-    return {{{id, tenure}}};
+        if (found->second[i].change->acknowledged()) incarnation = found->second[i].incarnation;
+    return {{{id, incarnation}}};
   }
 
-  std::vector<SubscriptionId> accepting(const Fact& fact) const {
+  std::vector<SubscriptionId> accepting(const EventContent& content) const {
     std::vector<SubscriptionId> ids;
     for (const auto& [id, all] : versions)
-      if (all.back().change->filter.accepts(fact)) ids.push_back(id);
+      if (all.back().change->filter.accepts(content)) ids.push_back(id);
     return ids;
   }
 };
 
-class Judge {
+class SessionChecker {
  public:
-  Judge(const History& history, const SessionLife& session, bool finished, Search search = Search::pruned)
+  SessionChecker(const History& history, const SessionLife& session, bool finished, Search search = Search::pruned)
       : history_(history), session_(session), finished_(finished && !session.over), search_(search) {
-    for (const SessionTenure& tenure : session.tenures)
-      for (const Receipt& receipt : tenure.receipts) {
-        Moment& first = first_received_.emplace(receipt.serial, receipt.at).first->second;
+    for (const SessionIncarnation& incarnation : session.incarnations)
+      for (const Receipt& receipt : incarnation.receipts) {
+        LogicalTime& first = first_received_.emplace(receipt.serial, receipt.at).first->second;
         first = std::min(first, receipt.at);
       }
   }
@@ -91,22 +91,22 @@ class Judge {
  private:
   /// If it returns false, `grounds_` says why.
   bool explain(std::size_t index, Explanation explanation) {
-    if (index == session_.tenures.size()) return debts_paid(explanation);
-    const SessionTenure& tenure = session_.tenures[index];
-    auto change = tenure.changes.begin();
-    const auto answers_fit = [&](Moment before) {
-      for (; change != tenure.changes.end() && change->answered < before; ++change)
+    if (index == session_.incarnations.size()) return all_owed_events_arrived(explanation);
+    const SessionIncarnation& incarnation = session_.incarnations[index];
+    auto change = incarnation.changes.begin();
+    const auto answers_fit = [&](LogicalTime before) {
+      for (; change != incarnation.changes.end() && change->answered < before; ++change)
         if (!answer_fits(*change, index, explanation)) return false;
       return true;
     };
-    for (const Receipt& receipt : tenure.receipts)
+    for (const Receipt& receipt : incarnation.receipts)
       if (!answers_fit(receipt.at) || !receipt_fits(receipt, explanation)) return false;
     if (!answers_fit(kNotYet)) return false;
 
     if (explain(index + 1, explanation)) return true;
     Grounds all = grounds_;
-    if (tenure.opened != kNotYet &&
-        explain_unanswered(index, change - tenure.changes.begin(), explanation, grounds_, all))
+    if (incarnation.opened != kNotYet &&
+        explain_unanswered(index, change - incarnation.changes.begin(), explanation, grounds_, all))
       return true;
     grounds_ = std::move(all);
     return false;
@@ -116,7 +116,7 @@ class Judge {
   /// refutes `explanation` as it stands. The grounds of every refutation that it relies on are added to `all`.
   bool explain_unanswered(std::size_t index, std::size_t first, const Explanation& explanation, Grounds latest,
                           Grounds& all) {
-    const auto& changes = session_.tenures[index].changes;
+    const auto& changes = session_.incarnations[index].changes;
     while (first < changes.size() && explanation.deserved(changes[first]) != Code::ok) ++first;
     if (first == changes.size()) return false;
     const Change& change = changes[first];
@@ -145,13 +145,13 @@ class Judge {
            });
   }
 
-  Moment next_opening(std::size_t index) const {
-    while (++index < session_.tenures.size())
-      if (session_.tenures[index].opened != kNotYet) return session_.tenures[index].opened;
+  LogicalTime next_opening(std::size_t index) const {
+    while (++index < session_.incarnations.size())
+      if (session_.incarnations[index].opened != kNotYet) return session_.incarnations[index].opened;
     return kNotYet;
   }
 
-  bool answer_fits(const Change& change, std::size_t tenure, Explanation& explanation) {
+  bool answer_fits(const Change& change, std::size_t incarnation, Explanation& explanation) {
     const Code deserved = explanation.deserved(change);
     // A change with two things wrong with it may be refused for either.
     const bool excused =
@@ -162,14 +162,14 @@ class Judge {
       grounds_ = explanation.grounds(change.id);
       return complain(change.answered, "exact", fmt::format("{} deserved {}", change.describe(), name_of(deserved)));
     }
-    if (change.acknowledged()) explanation.versions[change.id].push_back({&change, change.answered, tenure});
+    if (change.acknowledged()) explanation.versions[change.id].push_back({&change, change.answered, incarnation});
     return true;
   }
 
   bool receipt_fits(const Receipt& receipt, const Explanation& explanation) {
     if (!receipt.intact) return true;
     const Publication& event = history_.events[receipt.serial];
-    const std::vector<SubscriptionId> accepting = explanation.accepting(event.fact);
+    const std::vector<SubscriptionId> accepting = explanation.accepting(event.content);
     if (!accepting.empty() && std::ranges::is_permutation(accepting, receipt.subscriptions)) return true;
     // One subscription that is wrongly listed, or left out, is refutation enough. If there is none, the list is empty
     // or names one twice, and no explanation would do.
@@ -182,14 +182,14 @@ class Judge {
                                 fmt::join(receipt.subscriptions, " "), fmt::join(accepting, " ")));
   }
 
-  bool debts_paid(const Explanation& explanation) {
+  bool all_owed_events_arrived(const Explanation& explanation) {
     owed_ = 0;
     for (const auto& [id, versions] : explanation.versions)
       for (std::size_t i = 0; i < versions.size(); ++i) {
-        const Moment until = i + 1 < versions.size() ? versions[i + 1].effective : kNotYet;
+        const LogicalTime until = i + 1 < versions.size() ? versions[i + 1].effective : kNotYet;
         auto event = std::ranges::upper_bound(history_.events, versions[i].effective, {}, &Publication::sent);
         for (; event != history_.events.end() && event->sent < until; ++event) {
-          if (!event->acknowledged() || debt_paid(*event, versions, i)) continue;
+          if (!event->acknowledged() || arrived_if_owed(*event, versions, i)) continue;
           grounds_ = explanation.grounds(id, i);
           return false;
         }
@@ -199,11 +199,11 @@ class Judge {
 
   /// The event was sent under versions[first]. It is owed if every version asked for before its acknowledgement
   /// accepts it, and falls due at the acknowledgement of the next.
-  bool debt_paid(const Publication& event, const std::vector<Version>& versions, std::size_t first) {
+  bool arrived_if_owed(const Publication& event, const std::vector<Version>& versions, std::size_t first) {
     std::size_t next = first;
     for (; next < versions.size() && versions[next].change->sent < event.answered; ++next)
-      if (!versions[next].change->filter.accepts(event.fact)) return true;
-    const Moment due = next < versions.size() ? versions[next].change->answered : kNotYet;
+      if (!versions[next].change->filter.accepts(event.content)) return true;
+    const LogicalTime due = next < versions.size() ? versions[next].change->answered : kNotYet;
     if (due == kNotYet && !finished_) return true;
     ++owed_;
     const auto received = first_received_.find(event.serial);
@@ -215,7 +215,7 @@ class Judge {
                     next < versions.size() ? " until " + versions[next].change->describe() : ""));
   }
 
-  bool complain(Moment at, std::string promise, std::string detail) {
+  bool complain(LogicalTime at, std::string promise, std::string detail) {
     if (at > furthest_) furthest_ = at, complaint_ = {std::move(promise), session_.name + ": " + detail};
     return false;
   }
@@ -224,10 +224,10 @@ class Judge {
   const SessionLife& session_;
   const bool finished_;
   const Search search_;
-  std::map<std::uint64_t, Moment> first_received_;  ///< By serial.
+  std::map<std::uint64_t, LogicalTime> first_received_;  ///< By serial.
   Violation complaint_;
   Grounds grounds_;
-  Moment furthest_ = 0;
+  LogicalTime furthest_ = 0;
   std::size_t owed_ = 0;
 };
 
@@ -236,14 +236,15 @@ class Judge {
 Violations check_exact_and_no_loss(const History& history, bool finished, Search search) {
   Violations found;
   for (const SessionLife& session : history.sessions)
-    if (const auto violation = Judge(history, session, finished, search).verdict()) found.push_back(*violation);
+    if (const auto violation = SessionChecker(history, session, finished, search).verdict())
+      found.push_back(*violation);
   return found;
 }
 
 std::size_t count_owed(const History& history) {
   std::size_t owed = 0;
   for (const SessionLife& session : history.sessions) {
-    Judge judge(history, session, true);
+    SessionChecker judge(history, session, true);
     if (!judge.verdict()) owed += judge.owed();
   }
   return owed;

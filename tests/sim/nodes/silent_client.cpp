@@ -1,10 +1,10 @@
-#include "tests/sim/cast/silent_client.h"
+#include "tests/sim/nodes/silent_client.h"
 
 namespace weir::sim {
 namespace {
 
 App& start_app_near(Cluster& cluster, Machine& near, const std::string& name) {
-  return cluster.start_app(cluster.fabric().add_host(name, near.host().site), near);
+  return cluster.start_app(cluster.network().add_host(name, near.host().site), near);
 }
 
 }  // namespace
@@ -13,7 +13,7 @@ SilentClient::SilentClient(Cluster& cluster, Machine& near, const std::string& n
     : cluster_(cluster),
       name_(name),
       app_(start_app_near(cluster, near, name + "-host")),
-      feed_(start_app_near(cluster, near, name + "-feed-host").publisher(name + "-feed")) {}
+      publisher_(start_app_near(cluster, near, name + "-feed-host").publisher(name + "-feed")) {}
 
 Subscriber& SilentClient::add_session(const std::string& name) {
   SessionLife& life = cluster_.new_session(name);
@@ -34,7 +34,7 @@ bool SilentClient::fall_silent(Stall stall) {
   if (!wait_for([&] { return subscribed.acknowledged() && changer.opened(); })) return false;
 
   app_.set_confirming(false);
-  const Publication& event = feed_.publish({name_});
+  const Publication& event = publisher_.publish({name_});
   if (!wait_for([&] { return event.refused() || !reader.received().empty(); })) return false;
   if (stall != Stall::routine_checkpoint && changer.active()) changer.subscribe(2, topic_is("unpublished"));
   return true;

@@ -11,7 +11,7 @@ namespace weir::sim {
 /// One run of the production broker.
 class BrokerProcess final : public Process {
  public:
-  BrokerProcess(Fabric& fabric, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options);
+  BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options);
 
   /// Sees each frame from a client just before the broker does.
   std::function<void(Bytes frame)> on_client_frame;
@@ -47,7 +47,7 @@ enum class Crash {
 /// A broker's host and disk, and the processes that come and go on it.
 class Machine {
  public:
-  Machine(Fabric& fabric, Etcd& etcd, BrokerOptions options, Duration flush_time);
+  Machine(SimNetwork& network, Etcd& etcd, BrokerOptions options, Duration flush_time);
 
   const std::string& name() const { return options_.self.name; }
   const Member& member() const { return options_.self; }
@@ -68,7 +68,7 @@ class Machine {
   bool gone = false;                ///< Dead for good, or retired: nobody should wait for it.
 
  private:
-  Fabric& fabric_;
+  SimNetwork& network_;
   Etcd& etcd_;
   BrokerOptions options_;
   Host& host_;

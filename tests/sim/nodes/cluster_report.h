@@ -8,11 +8,11 @@
 namespace weir::sim {
 
 /// What the brokers say of themselves, put together.
-struct Census {
+struct ClusterReport {
   struct Copy {
     std::string broker, role, partner;
     std::uint64_t epoch = 0;
-    bool complete = false, settled = false;
+    bool complete = false, in_sync = false;
     std::uint64_t entries_kept = 0, snapshot_bytes = 0;
     std::uint64_t head = 0, trimmed = 0;
   };
@@ -33,7 +33,7 @@ struct Census {
   /// The same, for those that ask an operator to order a rebuild because too few witnesses answer.
   std::map<std::string, std::uint64_t> short_of_witnesses;
 
-  void add(const std::string& broker, std::string_view report);
+  void add(const std::string& broker, std::string_view json_report);
 
   /// The holder of that role in the newest epoch, or null.
   const Copy* find(const std::string& log, std::string_view role) const;
@@ -47,7 +47,7 @@ struct Census {
   /// Empty once `weir drain` would say that the broker may be stopped.
   std::string why_not_drained(const std::string& broker) const;
   /// Empty if every broker is ready and every log has two complete copies, so that any one broker may be lost.
-  std::string why_not_whole() const;
+  std::string why_not_replicated() const;
   /// Whether the brokers that may take roles are on two hosts or more, so that copies can be kept apart.
   bool has_several_hosts() const;
   /// Empty unless some log has both copies on one host.

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "admin/status/health.h"
-#include "tests/sim/cast/cluster.h"
+#include "tests/sim/nodes/cluster.h"
 
 namespace weir::sim {
 

@@ -12,9 +12,9 @@ from stomp_client import StompSubscriber
 TENANTS = {"acme": "venue = 'north'", "zenith": None}
 
 
-class Crowd:
-    def __init__(self, cluster, dice):
-        self.cluster, self.record, self.dice = cluster, cluster.record, dice
+class Workload:
+    def __init__(self, cluster, rng):
+        self.cluster, self.record, self.rng = cluster, cluster.record, rng
         self.everyone, self.stomp, self.bench = [], [], None
         self.credentials = {tenant: self.enrol(tenant) for tenant in TENANTS if cluster.secure}
 
@@ -28,8 +28,8 @@ class Crowd:
         return Name(tenant, f"{tenant}-{name}")
 
     def add(self, kind, name, via=None, **options):
-        via = via or self.dice.choice(self.cluster.brokers())
-        self.everyone.append(kind(self.cluster, name, via, self.dice.random(), **options))
+        via = via or self.rng.choice(self.cluster.brokers())
+        self.everyone.append(kind(self.cluster, name, via, self.rng.random(), **options))
         return self.everyone[-1]
 
     def again(self, client):
@@ -44,9 +44,9 @@ class Crowd:
         for index, via in enumerate(brokers):
             tenant = list(TENANTS)[index % 2]
             self.add(Publisher, self.name(tenant, f"feed{index // 2}{suffix}"), via)
-            self.add(Subscriber, self.name(tenant, f"desk{index // 2}{suffix}"), via, standing=filters.draw(self.dice))
+            self.add(Subscriber, self.name(tenant, f"desk{index // 2}{suffix}"), via, standing=filters.draw(self.rng))
         self.recorder = self.add(Subscriber, self.name("zenith", "recorder" + suffix), standing=filters.EVERYTHING).name
-        self.stomp = [StompSubscriber(self.cluster, self.name(tenant, "web" + suffix), self.dice.random(), "level < 30")
+        self.stomp = [StompSubscriber(self.cluster, self.name(tenant, "web" + suffix), self.rng.random(), "level < 30")
                       for tenant in TENANTS]
         wait_until(lambda: all(client.is_subscribed for client in self.stomp), "STOMP's receipts")
         self.await_progress()
@@ -83,7 +83,7 @@ class Crowd:
         with open(self.cluster.folder / "logs" / "bench.log", "a") as log:
             self.bench = subprocess.Popen(
                 [self.cluster.program, "bench", "--cluster", self.cluster.plan_folder / "cluster.json", "--json",
-                 *load, "--seconds", "0", "--seed", str(self.dice.randint(1, 10**9)), *thorough,
+                 *load, "--seconds", "0", "--seed", str(self.rng.randint(1, 10**9)), *thorough,
                  "--patience", str(PATIENCE)], stdout=subprocess.PIPE, stderr=log, text=True)
 
     def finish_bench(self, noted_as="bench"):

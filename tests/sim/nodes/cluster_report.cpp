@@ -1,4 +1,4 @@
-#include "tests/sim/cast/census.h"
+#include "tests/sim/nodes/cluster_report.h"
 
 #include <fmt/format.h>
 
@@ -8,8 +8,8 @@ namespace weir::sim {
 
 namespace json = boost::json;
 
-void Census::add(const std::string& broker, std::string_view report) {
-  const json::object said = json::parse(report).as_object();
+void ClusterReport::add(const std::string& broker, std::string_view json_report) {
+  const json::object said = json::parse(json_report).as_object();
   if (!said.at("ready").as_bool()) unready.push_back(broker);
   if (said.contains("draining") && said.at("draining").as_bool()) draining.insert(broker);
   if (const json::value* revision = said.if_contains("membership_revision"))
@@ -32,11 +32,11 @@ void Census::add(const std::string& broker, std::string_view report) {
     largest_directory_copy = std::max(largest_directory_copy, bytes->to_number<std::uint64_t>());
   if (const json::value* flag = gauges.if_contains("etcd_rebuilding"); flag && *flag == 1)
     rebuilding[broker] = gauges.at("etcd_generation").to_number<std::uint64_t>();
-  if (report.find("weir rebuild-etcd --without") != report.npos)
+  if (json_report.find("weir rebuild-etcd --without") != json_report.npos)
     short_of_witnesses[broker] = gauges.at("etcd_generation").to_number<std::uint64_t>();
 }
 
-const Census::Copy* Census::find(const std::string& log, std::string_view role) const {
+const ClusterReport::Copy* ClusterReport::find(const std::string& log, std::string_view role) const {
   const Copy* newest = nullptr;
   if (const auto copies = logs.find(log); copies != logs.end())
     for (const Copy& copy : copies->second)
@@ -44,13 +44,13 @@ const Census::Copy* Census::find(const std::string& log, std::string_view role) 
   return newest;
 }
 
-std::size_t Census::roles_of(std::string_view broker) const {
+std::size_t ClusterReport::roles_of(std::string_view broker) const {
   std::size_t count = 0;
   for (const auto& [log, copies] : logs) count += std::ranges::count(copies, broker, &Copy::broker);
   return count;
 }
 
-bool Census::has_no_room_for(const std::string& log) const {
+bool ClusterReport::has_no_room_for(const std::string& log) const {
   const Copy* primary = find(log, "primary");
   if (!primary) return false;
   bool has_another_host = false, has_room_beside_primary = false;
@@ -64,7 +64,7 @@ bool Census::has_no_room_for(const std::string& log) const {
   return has_another_host || !has_room_beside_primary;
 }
 
-std::uint64_t Census::most_session_bytes_on_a_full_broker() const {
+std::uint64_t ClusterReport::most_session_bytes_on_a_full_broker() const {
   std::map<std::string, std::uint64_t> bytes;
   std::uint64_t most = 0;
   for (const auto& [log, copies] : logs)
@@ -74,39 +74,39 @@ std::uint64_t Census::most_session_bytes_on_a_full_broker() const {
   return most;
 }
 
-std::string Census::why_not_drained(const std::string& broker) const {
+std::string ClusterReport::why_not_drained(const std::string& broker) const {
   if (roles_of(broker) > 0) return broker + " still holds logs";
   if (membership_revisions.size() > 1) return "some broker has an old membership";
   if (learners.contains(broker)) return "a log is on its way to " + broker;
-  return why_not_whole();
+  return why_not_replicated();
 }
 
-std::string Census::why_not_whole() const {
+std::string ClusterReport::why_not_replicated() const {
   if (!unready.empty()) return unready.front() + " is not ready";
   if (!rebuilding.empty()) return rebuilding.begin()->first + " is waiting for etcd to be rebuilt";
   if (logs.size() != expected_logs) return fmt::format("{} of {} logs are held", logs.size(), expected_logs);
   for (const auto& [log, copies] : logs) {
     const Copy *primary = find(log, "primary"), *backup = find(log, "backup");
     if (primary && backup && primary->epoch == backup->epoch && primary->partner == backup->broker &&
-        primary->complete && backup->complete && primary->settled)
+        primary->complete && backup->complete && primary->in_sync)
       continue;
     std::string why = log + " is held by";
     for (const Copy& copy : copies)
       why += fmt::format(" {} ({} with {}, epoch {}{}{})", copy.broker, copy.role, copy.partner, copy.epoch,
-                         copy.complete ? "" : ", incomplete", copy.settled ? "" : ", unsettled");
+                         copy.complete ? "" : ", incomplete", copy.in_sync ? "" : ", unsettled");
     return why;
   }
   return {};
 }
 
-bool Census::has_several_hosts() const {
+bool ClusterReport::has_several_hosts() const {
   std::set<std::string> hosts;
   for (const auto& [broker, host] : host_of)
     if (!draining.contains(broker)) hosts.insert(host);
   return hosts.size() > 1;
 }
 
-std::string Census::why_not_apart() const {
+std::string ClusterReport::why_not_apart() const {
   for (const auto& [log, copies] : logs) {
     const Copy* primary = find(log, "primary");
     if (!primary || !host_of.contains(primary->partner)) continue;

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "tests/sim/cast/app.h"
-#include "tests/sim/cast/census.h"
-#include "tests/sim/cast/machine.h"
+#include "tests/sim/nodes/app.h"
+#include "tests/sim/nodes/cluster_report.h"
+#include "tests/sim/nodes/machine.h"
 
 namespace weir::sim {
 
@@ -10,7 +10,7 @@ struct ClusterPlan {
   std::vector<std::uint32_t> brokers_in_site;
   Shape shape;
   Settings settings;
-  Fabric::Conditions network;
+  SimNetwork::Conditions network;
   Duration flush_time = 1ms;
   std::string operator_hash;  ///< Unless it is empty, the cluster has tenants, and clients need credentials.
   /// For each site, how many brokers its first host has, its second, and so on, starting over when the list runs out.
@@ -25,7 +25,7 @@ class Cluster {
 
   World& world() { return world_; }
   const ClusterPlan& plan() const { return plan_; }
-  Fabric& fabric() { return fabric_; }
+  SimNetwork& network() { return network_; }
   Etcd& etcd() { return etcd_; }
   History& history() { return history_; }
 
@@ -51,11 +51,11 @@ class Cluster {
 
   /// Empty if the broker does not answer.
   std::string ask(Machine& machine, std::string json);
-  Census census();
+  ClusterReport report();
 
   /// Cuts, or mends, both ways between each of one side and each of the other.
   void cut(const std::vector<Host*>& one, const std::vector<Host*>& other);
-  void mend(const std::vector<Host*>& one, const std::vector<Host*>& other);
+  void heal(const std::vector<Host*>& one, const std::vector<Host*>& other);
   std::vector<Host*> hosts_other_than(const Host& host);
 
   /// Hears each broker's notices, inside its turn.
@@ -68,7 +68,7 @@ class Cluster {
 
   World& world_;
   ClusterPlan plan_;
-  Fabric fabric_;
+  SimNetwork network_;
   Etcd etcd_;
   History history_;
   Membership founders_;

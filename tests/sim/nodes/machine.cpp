@@ -1,11 +1,11 @@
-#include "tests/sim/cast/machine.h"
+#include "tests/sim/nodes/machine.h"
 
 namespace weir::sim {
 
-BrokerProcess::BrokerProcess(Fabric& fabric, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options)
-    : Process(fabric, host), peer_address_(options.self.peer_address) {
-  fabric.listen(options.self.peer_address, host, this);
-  fabric.listen(options.self.client_address, host, this);
+BrokerProcess::BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options)
+    : Process(network, host), peer_address_(options.self.peer_address) {
+  network.listen(options.self.peer_address, host, this);
+  network.listen(options.self.client_address, host, this);
   drive.mount([this](std::uint64_t token) { post([this, token] { broker_->on_flushed(token); }); });
   broker_ = std::make_unique<Broker>(std::move(options), *this, drive, etcd.connect(*this), clock());
   wake();
@@ -25,34 +25,34 @@ void BrokerProcess::on_frame(ConnectionId connection, Bytes frame) {
   broker_->on_frame(connection, frame);
 }
 
-Machine::Machine(Fabric& fabric, Etcd& etcd, BrokerOptions options, Duration flush_time)
-    : fabric_(fabric),
+Machine::Machine(SimNetwork& network, Etcd& etcd, BrokerOptions options, Duration flush_time)
+    : network_(network),
       etcd_(etcd),
       options_(std::move(options)),
-      host_(fabric.add_host(options_.self.name, options_.self.site)),
-      drive_(fabric.world(), flush_time) {
+      host_(network.add_host(options_.self.name, options_.self.site)),
+      drive_(network.world(), flush_time) {
   options_.least_share_to_shed = 0;  // The readings are made up, and far above what tenants really hold.
   options_.read_memory = [this] {
     for (const auto& notify : std::exchange(on_next_memory_reading, {})) notify();
     return memory_in_use;
   };
-  fabric.listen(options_.self.peer_address, host_, nullptr);
-  fabric.listen(options_.self.client_address, host_, nullptr);
+  network.listen(options_.self.peer_address, host_, nullptr);
+  network.listen(options_.self.client_address, host_, nullptr);
 }
 
 void Machine::start() {
   if (up()) return;
-  fabric_.world().note(name(), "STARTS");
-  fabric_.set_power(host_, true);
-  options_.seed = fabric_.world().random().next();
+  network_.world().note(name(), "STARTS");
+  network_.set_power(host_, true);
+  options_.seed = network_.world().random().next();
   options_.runtime.on_must_restart = [this, life = processes_.size() + 1] {
-    fabric_.world().after(1ms, [this, life] {
+    network_.world().after(1ms, [this, life] {
       if (life != processes_.size() || !up()) return;
       crash();
       start();
     });
   };
-  processes_.push_back(std::make_unique<BrokerProcess>(fabric_, host_, drive_, etcd_, options_));
+  processes_.push_back(std::make_unique<BrokerProcess>(network_, host_, drive_, etcd_, options_));
   process().on_client_frame = [this](Bytes frame) {
     if (on_client_frame) on_client_frame(frame);
   };
@@ -60,8 +60,8 @@ void Machine::start() {
 
 void Machine::crash(Crash how) {
   if (!up()) return;
-  fabric_.world().note(name(), "{}", how == Crash::killed ? "IS KILLED" : "LOSES POWER");
-  fabric_.set_power(host_, how == Crash::killed);
+  network_.world().note(name(), "{}", how == Crash::killed ? "IS KILLED" : "LOSES POWER");
+  network_.set_power(host_, how == Crash::killed);
   if (on_crash) on_crash();
   process().kill();
   drive_.unmount(how == Crash::power_cut);

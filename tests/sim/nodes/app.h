@@ -19,10 +19,10 @@ class Actor {
   App& app() { return app_; }
   const std::string& name() const { return name_; }
   /// Whether it may make requests.
-  bool active() const { return tenure_.left == kNotYet && !tenure_.asked_to_close; }
-  bool left() const { return tenure_.left != kNotYet; }
-  bool opened() const { return tenure_.opened != kNotYet; }
-  std::optional<Code> ending() const { return tenure_.ending; }
+  bool active() const { return incarnation_.left == kNotYet && !incarnation_.asked_to_close; }
+  bool left() const { return incarnation_.left != kNotYet; }
+  bool opened() const { return incarnation_.opened != kNotYet; }
+  std::optional<Code> ending() const { return incarnation_.ending; }
   /// The broker that serves it, or empty.
   const std::string& broker() const { return broker_; }
   std::size_t unanswered() const { return thens_.size(); }
@@ -34,7 +34,7 @@ class Actor {
  protected:
   friend class App;
 
-  Actor(App& app, std::string name, Tenure& tenure);
+  Actor(App& app, std::string name, Incarnation& incarnation);
   template <class Options>
   void listen(Options& options) {
     options.name = name_;
@@ -48,7 +48,7 @@ class Actor {
 
   App& app_;
   std::string name_;
-  Tenure& tenure_;
+  Incarnation& incarnation_;
   client::Channel* channel_ = nullptr;
 
  private:
@@ -65,13 +65,13 @@ class Publisher final : public Actor {
   Publisher(App& app, std::string name, std::optional<Predicate> advertisement);
 
   const std::optional<Predicate>& advertisement() const { return advertisement_; }
-  const Publication& publish(Fact fact, Then then = {});
+  const Publication& publish(EventContent content, Then then = {});
 
  private:
   void on_answer(const PublishAnswer& answer);
 
   std::optional<Predicate> advertisement_;
-  std::size_t tenure_index_;
+  std::size_t incarnation_index_;
   std::vector<Publication*> sent_;
 };
 
@@ -95,13 +95,13 @@ class Subscriber final : public Actor {
   void on_answer(const ChangeAnswer& answer);
 
   SessionLife& life_;
-  SessionTenure& record_;
+  SessionIncarnation& record_;
 };
 
 /// One run of an application that uses the production client.
 class App final : public Process {
  public:
-  App(Fabric& fabric, Host& host, History& history, std::vector<std::string> servers);
+  App(SimNetwork& network, Host& host, History& history, std::vector<std::string> servers);
 
   History& history() { return history_; }
   client::Core& core() { return *core_; }

@@ -1,4 +1,4 @@
-#include "tests/sim/cast/cluster.h"
+#include "tests/sim/nodes/cluster.h"
 
 #include "base/check.h"
 #include "core/directory/keys.h"
@@ -24,14 +24,14 @@ void note_resent_events(History& history, Bytes frame) {
 void note_lost_disk(History& history, Machine& machine) {
   history.disks_lost.push_back({machine.name(), history.latest});
   for (const Publication& event : history.events)
-    if (event.answered == kNotYet && machine.drive().holds(event.fact.encode(event.serial).bytes()))
+    if (event.answered == kNotYet && machine.drive().holds(event.content.encode(event.serial).bytes()))
       history.disks_lost.back().events_held.insert(event.serial);
 }
 
 }  // namespace
 
 Cluster::Cluster(World& world, ClusterPlan plan)
-    : world_(world), plan_(std::move(plan)), fabric_(world, plan_.network), etcd_(fabric_), founders_{plan_.shape} {
+    : world_(world), plan_(std::move(plan)), network_(world, plan_.network), etcd_(network_), founders_{plan_.shape} {
   for (std::uint32_t site = 0; site < plan_.brokers_in_site.size(); ++site)
     for (std::uint32_t i = 0; i < plan_.brokers_in_site[site]; ++i) founders_.members.push_back(next_member(site));
   history_.flushes_before_delivery = plan_.settings.flushes_before_delivery;
@@ -63,7 +63,7 @@ Machine& Cluster::add_machine(const Member& member) {
     world_.count(fmt::format("broker.{}", what));
     if (on_notice) on_notice(machines_[index], what);
   };
-  Machine& machine = machines_.emplace_back(fabric_, etcd_, std::move(options), plan_.flush_time);
+  Machine& machine = machines_.emplace_back(network_, etcd_, std::move(options), plan_.flush_time);
   machine.on_crash = [this, name = member.name] { history_.crashes.push_back({name, history_.latest}); };
   machine.drive().on_damage = [this, &machine] { note_lost_disk(history_, machine); };
   machine.on_client_frame = [this](Bytes frame) { note_resent_events(history_, frame); };
@@ -106,7 +106,7 @@ App& Cluster::start_app(Host& host, Machine& first) {
   std::vector<std::string> servers{first.member().client_address};
   for (const Member& member : founders_.members)
     if (member.name != first.name()) servers.push_back(member.client_address);
-  return apps_.emplace_back(fabric_, host, history_, std::move(servers));
+  return apps_.emplace_back(network_, host, history_, std::move(servers));
 }
 
 std::string Cluster::why_witnesses_are_unsettled() {
@@ -141,40 +141,40 @@ std::string Cluster::ask(Machine& machine, std::string json) {
   return *reply;
 }
 
-Census Cluster::census() {
+ClusterReport Cluster::report() {
   const auto reports = std::make_shared<std::map<std::string, std::string>>();
   for (Machine* machine : machines())
     if (machine->process().running())
       machine->process().ask(R"({"op":"report"})", [=](std::string report) { (*reports)[machine->name()] = report; });
   world_.run_for(100us);
 
-  Census census{.expected_logs = plan_.shape.streams + machines_.size() * plan_.shape.groups_per_broker};
+  ClusterReport report{.expected_logs = plan_.shape.streams + machines_.size() * plan_.shape.groups_per_broker};
   for (Machine* machine : machines()) {
-    census.host_of[machine->name()] = machine->member().machine;
-    const auto report = reports->find(machine->name());
-    if (report == reports->end()) {
-      census.unready.push_back(machine->name());
+    report.host_of[machine->name()] = machine->member().machine;
+    const auto reply = reports->find(machine->name());
+    if (reply == reports->end()) {
+      report.unready.push_back(machine->name());
     } else {
-      if (world_.tracing(Trace::frames)) world_.note(machine->name(), "reports {}", report->second);
-      census.add(machine->name(), report->second);
+      if (world_.tracing(Trace::frames)) world_.note(machine->name(), "reports {}", reply->second);
+      report.add(machine->name(), reply->second);
     }
   }
-  return census;
+  return report;
 }
 
 void Cluster::cut(const std::vector<Host*>& one, const std::vector<Host*>& other) {
   for (Host* a : one)
-    for (Host* b : other) fabric_.cut(*a, *b), fabric_.cut(*b, *a);
+    for (Host* b : other) network_.cut(*a, *b), network_.cut(*b, *a);
 }
 
-void Cluster::mend(const std::vector<Host*>& one, const std::vector<Host*>& other) {
+void Cluster::heal(const std::vector<Host*>& one, const std::vector<Host*>& other) {
   for (Host* a : one)
-    for (Host* b : other) fabric_.mend(*a, *b), fabric_.mend(*b, *a);
+    for (Host* b : other) network_.heal(*a, *b), network_.heal(*b, *a);
 }
 
 std::vector<Host*> Cluster::hosts_other_than(const Host& host) {
   std::vector<Host*> others;
-  for (Host& other : fabric_.hosts())
+  for (Host& other : network_.hosts())
     if (&other != &host) others.push_back(&other);
   return others;
 }

@@ -1,2 +1,0 @@
-# The production broker and client, set in the simulated world.
-weir_library(sim_cast USES weir_sim_world weir_sim_check weir_broker weir_client weir_admin)
