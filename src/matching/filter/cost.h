@@ -22,6 +22,7 @@ inline constexpr std::size_t kAssumedStringBytes = 256;
 
 /// The amount that one filter, or the sum of many, counts against a tenant's quotas.
 struct Cost {
+  static constexpr int kFieldNumbers[] = {1, 2};
   /// The size of its text in the logs, and of its compiled form in the index and the summaries. A filter that is
   /// unusually slow to compile counts as larger, since each broker that takes its session over compiles it again.
   std::uint64_t bytes = 0;

@@ -17,12 +17,14 @@ void Authenticator::on(ConnectionId connection, const wire::Forward& forward) {
   // A client without a valid credential must not learn which addresses are brokers. So an unknown address is replaced
   // by this broker's own id, which admit() refuses once the credential has been checked.
   const BrokerId target = connections_.proxy().broker_at(forward.address);
-  authenticate(connection, forward.hello, target == kNoBroker ? context_.cluster.self : target);
+  authenticate(connection, forward.hello(), target == kNoBroker ? context_.cluster.self : target);
 }
 
 void Authenticator::authenticate(ConnectionId connection, const wire::Hello& hello, BrokerId proxy_target) {
-  if (hello.magic != wire::kClientMagic || hello.version != wire::kVersion)
-    return connections_.close_for_protocol_error(connection, "this broker speaks version 1 of Weir's client protocol");
+  if (hello.magic != wire::kClientMagic || !wire::highest_common(wire::kClientVersions, hello.versions()))
+    return connections_.close_for_protocol_error(
+        connection, "this broker speaks " + wire::kClientVersions.text() + " of Weir's client protocol");
+  connections_.set_versions(connection, hello.versions());
   if (!registry_) return admit(connection, {}, hello.credential, proxy_target);
   if (Account* account = registry_->recognise(hello.credential))
     return check_tenant(connection, *account, hello.credential, proxy_target);
