@@ -1,0 +1,72 @@
+#include "core/broker/clients/connections.h"
+
+#include "tests/support/front_end_fixture.h"
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+
+class ClientConnectionsTest : public front_end_test::Fixture {
+ protected:
+  void send_heartbeats() {
+    connections.send_heartbeats([](ConnectionId) { return false; });
+  }
+};
+
+TEST_F(ClientConnectionsTest, CountsAConnectionFromItsWelcomeUntilItCloses) {
+  const ConnectionId connection = connect(acme);
+  EXPECT_EQ(acme.here.connections, 1u);
+  connections.close(connection, {Code::unavailable, "go away"});
+  EXPECT_EQ(sent(connection), "closed: unavailable");
+  EXPECT_THAT(network.closed, ElementsAre(connection));
+  EXPECT_THAT(reported_closed, ElementsAre(connection));
+  EXPECT_EQ(acme.here.connections, 0u);
+  EXPECT_EQ(connections.find(connection), nullptr);
+}
+
+TEST_F(ClientConnectionsTest, DoesNotCountAProxiedConnectionAndForgetsItWhenTheFarEndCloses) {
+  const ConnectionId connection = connect_through_proxy(acme), onward{network.last_id};
+  EXPECT_EQ(acme.here.connections, 0u);
+  connections.on_closed(onward);
+  EXPECT_EQ(connections.find(connection), nullptr);
+  EXPECT_EQ(acme.here.connections, 0u);
+}
+
+TEST_F(ClientConnectionsTest, SendsHeartbeatsOnlyToWelcomedClientsThatHaveHeardNothingElse) {
+  const ConnectionId idle = connect(acme), busy = connect(acme), unknown = accept();
+  const ConnectionId proxied = connect_through_proxy(acme);
+  connections.send_heartbeats([&](ConnectionId connection) { return connection == busy; });
+  EXPECT_EQ(sent(idle), "heartbeat");
+  for (const ConnectionId connection : {busy, unknown, proxied}) EXPECT_EQ(sent(connection), "");
+}
+
+TEST_F(ClientConnectionsTest, LeavesOutEveryOtherHeartbeatIfTheTimeOutAllowsThat) {
+  const ConnectionId connection = connect(acme);
+  for (const char* expected : {"heartbeat", "", "heartbeat", ""}) {
+    send_heartbeats();
+    EXPECT_EQ(sent(connection), expected);
+  }
+  context.settings.silence = 3 * context.settings.heartbeat;
+  for (int round = 0; round < 2; ++round) {
+    send_heartbeats();
+    EXPECT_EQ(sent(connection), "heartbeat");
+  }
+}
+
+TEST_F(ClientConnectionsTest, WelcomesClientsAgainOnlyWhenTheNeighboursChange) {
+  const ConnectionId connection = connect(acme), proxied = connect_through_proxy(acme);
+  ++context.cluster.membership_revision;
+  connections.announce_new_neighbours();
+  EXPECT_EQ(sent(connection), "");
+
+  context.cluster.membership.members[2].draining = true;
+  context.cluster.layout = Layout(context.cluster.membership, 40);
+  ++context.cluster.membership_revision;
+  connections.announce_new_neighbours();
+  EXPECT_EQ(sent(connection), "welcome");
+  EXPECT_EQ(sent(proxied), "");
+}
+
+}  // namespace
+}  // namespace weir

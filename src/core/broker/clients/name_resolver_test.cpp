@@ -1,0 +1,158 @@
+#include "core/broker/clients/name_resolver.h"
+
+#include "core/broker/clients/name_binding.h"
+#include "tests/support/front_end_fixture.h"
+
+namespace weir {
+namespace {
+
+class NameResolverTest : public front_end_test::Fixture {
+ protected:
+  NameResolverTest() { logs.names = {{kStream, {}}, {kOwnGroup, {}}, {kSecondOwnGroup, {}}}; }
+
+  /// Opens a session on the next channel, without letting the directory answer.
+  ChannelKey open(ConnectionId connection, wire::Open open) {
+    open.channel = ++last_channel;
+    open.role = wire::Role::subscriber;
+    open.instance = 1;
+    resolver.open(connection, open);
+    return {connection, last_channel};
+  }
+  const Directory::Value& binding_of(const std::string& session) { return directory.values["sessions/" + session]; }
+  void bind(const std::string& session, LogId log) { directory.put("sessions/" + session, encoded(NameBinding{log})); }
+
+  const ConnectionId client = connect(acme);
+  wire::Channel last_channel = 0;
+  Placements placements{context.clock, context.cluster, directory};
+  NameLimits limits{context, logs};
+  NameResolver resolver{context, network, placements, limiter, connections, limits, logs};
+};
+
+TEST_F(NameResolverTest, OpensAKnownNameWithoutAskingTheDirectory) {
+  logs.names[kSecondOwnGroup] = {"acme/s"};
+  open(client, {.name = "s"});
+  EXPECT_EQ(logs.opened.at(0).log, kSecondOwnGroup);
+  EXPECT_TRUE(directory.answers.empty());
+}
+
+TEST_F(NameResolverTest, BindsANewNameUnderItsTenantBeforeOpeningIt) {
+  open(client, {.name = "s"});
+  EXPECT_TRUE(logs.opened.empty());
+  directory.answer();
+  EXPECT_EQ(logs.opened.at(0).name, "acme/s");
+  EXPECT_EQ(logs.opened.at(0).log, decoded<NameBinding>(binding_of("acme/s").bytes).value().log);
+  EXPECT_EQ(acme.here.sessions, 1u);
+  EXPECT_EQ(acme.pending_bytes, 0u);
+}
+
+TEST_F(NameResolverTest, KeepsAConnectionsSessionsTogetherAndSpreadsConnectionsOverItsOwnGroups) {
+  logs.names[kOthersGroup] = {};
+  open(client, {.name = "a"});
+  open(client, {.name = "b"});
+  open(connect(acme), {.name = "c"});
+  open(connect(acme), {.name = "d"});
+  directory.answer();
+  ASSERT_EQ(logs.opened.size(), 4u);
+  EXPECT_EQ(logs.opened[0].log, logs.opened[1].log);
+  EXPECT_NE(logs.opened[0].log, logs.opened[2].log);
+  EXPECT_TRUE(logs.names[kOthersGroup].empty());
+}
+
+TEST_F(NameResolverTest, RedirectsToThePrimaryOfTheLogThatHoldsTheName) {
+  bind("acme/s", kOthersGroup);
+  placements.learn(kOthersGroup, {.revision = 1, .primary = BrokerId{1}});
+  open(client, {.name = "s"});
+  directory.answer();
+  EXPECT_EQ(sent(client), "redirect to one:1");
+}
+
+TEST_F(NameResolverTest, WritesABindingAgainBeforeUsingItSoThatALateDeletionFails) {
+  bind("acme/s", kOwnGroup);
+  const Directory::Revision old = binding_of("acme/s").revision;
+  open(client, {.name = "s"});
+  directory.answer();
+  resolver.unbind("acme/s", old);
+  directory.answer();
+  EXPECT_GT(binding_of("acme/s").revision, old);
+  EXPECT_EQ(logs.opened.at(0).binding.revision, binding_of("acme/s").revision);
+}
+
+TEST_F(NameResolverTest, TellsTheLogWhenABindingIsOlderThanItsRestart) {
+  bind("acme/s", kOwnGroup);
+  placements.learn(kOwnGroup, {.revision = 1, .era = 1});
+  open(client, {.name = "s"});
+  directory.answer();
+  EXPECT_TRUE(logs.opened.at(0).binding.predates_loss);
+}
+
+TEST_F(NameResolverTest, DeletesANewBindingIfItsChannelOrConnectionHasClosedMeanwhile) {
+  const ConnectionId leaving = connect(acme);
+  EXPECT_TRUE(resolver.cancel(open(client, {.name = "a"})));
+  open(leaving, {.name = "b"});
+  connections.on_closed(leaving);
+  resolver.on_closed(leaving);
+  ASSERT_NE(binding_of("acme/a").revision, 0u);
+  directory.answer();
+  EXPECT_TRUE(logs.opened.empty());
+  EXPECT_EQ(binding_of("acme/a").revision, 0u);
+  EXPECT_EQ(binding_of("acme/b").revision, 0u);
+}
+
+TEST_F(NameResolverTest, AtItsQuotaATenantBindsNoNameButStillFindsItsOldOnes) {
+  acme.tenant.quotas.most.sessions = acme.here.sessions = 1;
+  bind("acme/old", kOthersGroup);
+  placements.learn(kOthersGroup, {.revision = 1, .primary = BrokerId{1}});
+  open(client, {.name = "new"});
+  open(client, {.name = "old"});
+  EXPECT_EQ(binding_of("acme/new").revision, 0u);
+  directory.answer();
+  EXPECT_EQ(sent(client), "refused: quota_exceeded, redirect to one:1");
+}
+
+TEST_F(NameResolverTest, HasTheClientRetryWhileTheDirectoryOrTheLogIsUnavailable) {
+  logs.names[kOwnGroup] = {"acme/known"};
+  logs.are_accepting = directory.is_reachable = false;
+  open(client, {.name = "known"});
+  open(client, {.name = "new"});
+  directory.answer();
+  EXPECT_EQ(sent(client), "retry, retry");
+}
+
+TEST_F(NameResolverTest, RefusesBadNamesAndMissingRights) {
+  open(client, {.name = "two words"});
+  acme.tenant.rights.subscribe = false;
+  open(client, {.name = "s"});
+  EXPECT_EQ(sent(client), "refused: invalid_name, refused: forbidden");
+}
+
+TEST_F(NameResolverTest, OnlyAnAdministratorReachesAnotherTenantsSessionAndOnlyToDeleteIt) {
+  logs.names[kOwnGroup] = {"rival/s"};
+  open(client, {.name = "rival/s", .erase = true});
+  directory.answer();
+  EXPECT_EQ(sent(client), "refused: session_deleted");
+  acme.tenant.rights.administer = true;
+  open(client, {.name = "rival/s", .erase = true});
+  open(client, {.name = "rival/s"});
+  directory.answer();
+  EXPECT_EQ(logs.opened.at(0).name, "rival/s");
+  EXPECT_EQ(logs.opened.at(1).name, "acme/rival/s");
+}
+
+TEST_F(NameResolverTest, ClosesAConnectionThatReusesAChannel) {
+  open(client, {.name = "a"});
+  --last_channel;
+  open(client, {.name = "b"});
+  EXPECT_EQ(sent(client), "closed: protocol_error");
+}
+
+TEST_F(NameResolverTest, AnUnloadedTenantMayDeleteASessionButNotOpenIt) {
+  logs.names[kOwnGroup] = {"acme/s"};
+  context.tenants.shedder.on_overwork("acme", context.clock.now);
+  open(client, {.name = "s", .erase = true});
+  open(client, {.name = "s"});
+  EXPECT_EQ(logs.opened.size(), 1u);
+  EXPECT_EQ(sent(client), "closed: unavailable");
+}
+
+}  // namespace
+}  // namespace weir
