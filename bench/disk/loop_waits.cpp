@@ -4,7 +4,7 @@
 #include <fmt/core.h>
 #include <sys/eventfd.h>
 
-#include "base/durations.h"
+#include "base/duration_histogram.h"
 #include "runtime/disk/file_disk.h"
 #include "runtime/os/files.h"
 
@@ -16,13 +16,13 @@ constexpr std::uint64_t kTimedFlushes = 3000, kRecordsPerLaterFlush = 100;
 
 Instant now() { return Instant::clock::now(); }
 
-void print(std::string_view name, const Durations& times) {
-  fmt::print("{:<14} p50_us={} p99_us={} p999_us={} max_us={} total_ms={}\n", name, times.bound(0.5) / 1us,
-             times.bound(0.99) / 1us, times.bound(0.999) / 1us, times.longest / 1us, times.total / 1ms);
+void print(std::string_view name, const DurationHistogram& times) {
+  fmt::print("{:<14} p50_us={} p99_us={} p999_us={} max_us={} total_ms={}\n", name, times.quantile(0.5) / 1us,
+             times.quantile(0.99) / 1us, times.quantile(0.999) / 1us, times.longest / 1us, times.total / 1ms);
 }
 
 void write(FileDisk& disk, int bell) {
-  Durations calls, flushes;
+  DurationHistogram calls, flushes;
   for (std::uint64_t record = 0; record < kSegments * kRecordsPerSegment; ++record) {
     Buffer bytes;
     bytes.append(std::string(kRecordBytes, 'x'));
@@ -40,7 +40,7 @@ void write(FileDisk& disk, int bell) {
 }
 
 void replay(FileDisk& disk, std::string_view name) {
-  Durations calls;
+  DurationHistogram calls;
   const Instant start = now();
   for (std::uint64_t record = 0; record < kSegments * kRecordsPerSegment;) {
     const std::uint64_t segment = 1 + record / kRecordsPerSegment, offset = record % kRecordsPerSegment * kRecordBytes;

@@ -129,7 +129,7 @@ void CrashReporter::on_out_of_memory() {
 void CrashReporter::post(Evidence& evidence) {
   const std::optional<Suspect> suspect = options_.suspect();
   if (!suspect || evidence.is_pending) return;
-  const Bytes name = suspect->report.session, address = suspect->successor_address;
+  const Bytes name = suspect->report.session, address = suspect->failover_target_address;
   if (name.size() + address.size() > evidence.text.size()) return;
   char* const middle = std::ranges::copy(name, evidence.text.data()).out;
   std::ranges::copy(address, middle);

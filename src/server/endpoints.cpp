@@ -64,7 +64,7 @@ void Endpoints::route(const http::Server::Request& request, http::Server::Respon
 
 void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acceptor, const gateway::Metrics& stomp,
                          json::object& report) {
-  const Durations& turns = loop.turns();
+  const DurationHistogram& turns = loop.turns();
   const net::TcpNetwork::Counters& counters = loop.network().counters();
   report["runtime"] =
       json::object{{"processor_us", os::processor_time().count()},
@@ -73,8 +73,8 @@ void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acc
                    {"loop_page_faults", os::page_faults_of_this_thread()},
                    {"turns", turns.count},
                    {"busy_us", turns.total / 1us},
-                   {"turn_p50_us", turns.bound(0.5) / 1us},
-                   {"turn_p99_us", turns.bound(0.99) / 1us},
+                   {"turn_p50_us", turns.quantile(0.5) / 1us},
+                   {"turn_p99_us", turns.quantile(0.99) / 1us},
                    {"turn_max_us", turns.longest / 1us},
                    {"connections", loop.network().connections()},
                    {"reads", counters.reads},

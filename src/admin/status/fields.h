@@ -5,7 +5,7 @@
 #include <boost/json/value.hpp>
 #include <string>
 
-#include "base/durations.h"
+#include "base/duration_histogram.h"
 
 namespace weir::admin {
 
@@ -46,12 +46,12 @@ inline const boost::json::object& table(const boost::json::value& object, std::s
 }
 
 /// One of a report's timings.
-inline Durations histogram(const boost::json::value& report, std::string_view timing) {
+inline DurationHistogram histogram(const boost::json::value& report, std::string_view timing) {
   const boost::json::value& written = field(field(report, "timings"), timing);
-  Durations durations;
+  DurationHistogram durations;
   std::uint64_t bucket = number(written, "first");
   for (const boost::json::value& count : list(written, "counts"))
-    if (bucket < Durations::kBuckets) durations.count += durations.buckets[bucket++] = number(count);
+    if (bucket < DurationHistogram::kBuckets) durations.count += durations.buckets[bucket++] = number(count);
   durations.total = 1us * number(written, "sum_us");
   return durations;
 }

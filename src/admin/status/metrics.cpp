@@ -126,12 +126,12 @@ class Exposition {
 /// JSON's escapes are Prometheus's, for the printable text that names are made of.
 std::string quoted(std::string_view label) { return json::serialize(json::string(label)); }
 
-void write_histogram(Exposition& out, const Durations& durations) {
+void write_histogram(Exposition& out, const DurationHistogram& durations) {
   std::uint64_t seen = 0;
-  for (std::size_t n = 0; n + 1 < Durations::kBuckets; ++n) {
+  for (std::size_t n = 0; n + 1 < DurationHistogram::kBuckets; ++n) {
     seen += durations.buckets[n];
     // Two for each doubling where a latency budget lies, and one for each outside it.
-    const Duration limit = Durations::limit(n);
+    const Duration limit = DurationHistogram::limit(n);
     const bool is_shown = limit > 1ms && limit < 100ms ? n % 2 == 1 : limit > 100us && n % 4 == 3;
     if (is_shown) out.sample(seen, fmt::format("_bucket{{le=\"{}\"}}", limit / 1us / 1e6));
   }

@@ -68,9 +68,9 @@ struct Span {
   double rate(std::string_view part, std::string_view key) const {
     return rate(field(before, part), field(now, part), key);
   }
-  void add_timed(Durations& sum, std::string_view timing) const {
-    const Durations earlier = histogram(before, timing), later = histogram(now, timing);
-    for (std::size_t n = 0; n < Durations::kBuckets; ++n) {
+  void add_timed(DurationHistogram& sum, std::string_view timing) const {
+    const DurationHistogram earlier = histogram(before, timing), later = histogram(now, timing);
+    for (std::size_t n = 0; n < DurationHistogram::kBuckets; ++n) {
       const std::uint64_t added = later.buckets[n] - std::min(earlier.buckets[n], later.buckets[n]);
       sum.buckets[n] += added;
       sum.count += added;
@@ -79,10 +79,10 @@ struct Span {
 };
 
 /// Takes the times in a bucket to be spread evenly over it.
-std::optional<double> quantile_ms(const Durations& durations, double share) {
+std::optional<double> quantile_ms(const DurationHistogram& durations, double share) {
   double rank = share * durations.count, low = 0;
-  for (std::size_t n = 0; n < Durations::kBuckets; ++n) {
-    const double count = durations.buckets[n], high = Durations::limit(n) / 1.0ms;
+  for (std::size_t n = 0; n < DurationHistogram::kBuckets; ++n) {
+    const double count = durations.buckets[n], high = DurationHistogram::limit(n) / 1.0ms;
     if (count > 0 && rank <= count) return low + (high - low) * rank / count;
     rank -= count;
     low = high;
@@ -101,7 +101,7 @@ Figures figures_of(const std::vector<const BrokerHealth*>& brokers, const std::v
     figures.cores += span.rate("runtime", "processor_us") / 1e6;
   }
   for (const auto& [latency, timing] : kTimings) {
-    Durations timed;
+    DurationHistogram timed;
     for (const Span& span : spans) span.add_timed(timed, timing);
     figures.*latency = {quantile_ms(timed, 0.5), quantile_ms(timed, 0.99)};
   }

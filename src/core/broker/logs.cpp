@@ -51,7 +51,7 @@ void Logs::on_leading(LogId log, bool leading) {
   Replica& replica = *replicas_.at(log);
   WEIR_CHECK(leading != (streams_.contains(log) || edge_.groups().contains(log)));
   if (leading)
-    host_.context.tenants.accounts.in_doubt_until =
+    host_.context.tenants.accounts.double_counted_until =
         host_.context.clock.now + 2 * host_.context.settings.heartbeat_timeout;
   if (!host_.context.cluster.membership.is_stream(log)) return leading ? edge_.lead(replica) : edge_.stop_leading(log);
   if (leading)

@@ -125,7 +125,7 @@ json::object gauges_of(Roles& roles) {
           {"etcd_rebuilding", roles.directory.rebuild() ? 1 : 0},
           {"directory_copy_bytes", roles.directory.local_copy().snapshot_bytes()},
           {"peer_links", roles.host.peers.count()},
-          {"proxied_links", roles.host.peers.detours()},
+          {"proxied_links", roles.host.peers.proxied_links()},
           {"journal_segments", roles.host.journal.segment_count()},
           {"disk_slow", roles.host.journal.disk_health().is_slow() ? 1 : 0},
           {"disk_recovering", roles.host.journal.disk_health().state == DiskHealth::State::recovering ? 1 : 0},
@@ -151,7 +151,7 @@ json::array slowest_of(const Edge& edge) {
 }
 
 /// Only the buckets from the first that is used to the last.
-json::object histogram_of(const Durations& durations) {
+json::object histogram_of(const DurationHistogram& durations) {
   const auto& buckets = durations.buckets;
   const auto first = std::ranges::find_if(buckets, std::identity{});
   const auto last = std::max(first, std::find_if(buckets.rbegin(), buckets.rend(), std::identity{}).base());

@@ -21,7 +21,7 @@ void Roles::on_peer_frame(Link from, Bytes frame) {
   const auto to_parent = [&](const auto& message) { pass_to_parent(from, message); };
   const auto to_replica = [&](const auto& message) {
     if (Replica* replica = logs.replica(message.log)) return replica->receive(from, message);
-    host.peers.cut(from, "it spoke of a log that is not in our membership yet");
+    host.peers.disconnect(from, "it spoke of a log that is not in our membership yet");
   };
   const bool understood =
       wire::dispatch<Batch, Advertisement, Dismiss, ShortOfRoom>(frame, to_child) ||
@@ -31,7 +31,7 @@ void Roles::on_peer_frame(Link from, Bytes frame) {
       wire::dispatch<UsageAggregator::Statement>(
           frame, [&](const auto& message) { usage_aggregator.receive(from, message); }) ||
       directory.on_peer_frame(from, frame);
-  if (!understood) host.peers.cut(from, "it sent a malformed frame");
+  if (!understood) host.peers.disconnect(from, "it sent a malformed frame");
 }
 
 void Roles::attach(Link from, const flow::Attach& attach) {

@@ -33,7 +33,7 @@ UsageAggregator::UsageAggregator(Context& context, Peers& peers, Placements& pla
 }
 
 void UsageAggregator::receive(Link from, const Statement& statement) {
-  if (statement.to_tier > kLeaf) return peers_.cut(from, "it spoke of a tier that does not exist");
+  if (statement.to_tier > kLeaf) return peers_.disconnect(from, "it spoke of a tier that does not exist");
   Node& node = nodes_[statement.to_tier];
   const bool is_from_child = statement.from_tier > statement.to_tier;
   const UsageNode::SideId side = is_from_child ? std::uint64_t{raw(from.peer)} << 32 | statement.from_tier : kParent;
@@ -50,7 +50,7 @@ void UsageAggregator::receive(Link from, const Statement& statement) {
 
 void UsageAggregator::work() {
   if (context_.tenants.accounts.empty()) return;
-  if (context_.clock.housekeeping && context_.tenants.accounts.have_news) report_own_usage();
+  if (context_.clock.housekeeping && context_.tenants.accounts.has_unreported_usage) report_own_usage();
   if (context_.clock.housekeeping) context_.tenants.accounts.has_several_in_use = count_tenants_in_use() > 1;
   for (std::uint32_t tier = kLeaf + 1; tier-- > 0;) {
     Node& node = nodes_[tier];
@@ -72,8 +72,8 @@ std::size_t UsageAggregator::count_tenants_in_use() const {
 }
 
 void UsageAggregator::report_own_usage() {
-  const bool is_in_doubt = context_.clock.now < context_.tenants.accounts.in_doubt_until;
-  context_.tenants.accounts.have_news = is_in_doubt;
+  const bool is_in_doubt = context_.clock.now < context_.tenants.accounts.double_counted_until;
+  context_.tenants.accounts.has_unreported_usage = is_in_doubt;
   has_quotas_ = false;
   std::vector<Reading> readings;
   for (auto& [name, account] : context_.tenants.accounts) {
@@ -96,12 +96,12 @@ void UsageAggregator::adopt(const std::vector<Reading>& elsewhere) {
     if (Account* account = context_.tenants.accounts.named(reading.tenant)) {
       elsewhere_.erase(reading.tenant);
       account->elsewhere = reading.usage;
-      account->changes.owe(Duration(reading.spent.changes_ns), context_.clock.now);
+      account->changes.charge(Duration(reading.spent.changes_ns), context_.clock.now);
       // A reading may come after its quota has been lifted.
       if (account->tenant.quotas.limits_publishing())
-        account->publishing.owe(Duration(reading.spent.publishing_ns), context_.clock.now);
-      account->lookups.owe(Duration(reading.spent.lookups_ns), context_.clock.now);
-      account->placement_reads.owe(Duration(reading.spent.placement_reads_ns), context_.clock.now);
+        account->publishing.charge(Duration(reading.spent.publishing_ns), context_.clock.now);
+      account->lookups.charge(Duration(reading.spent.lookups_ns), context_.clock.now);
+      account->placement_reads.charge(Duration(reading.spent.placement_reads_ns), context_.clock.now);
     } else {
       elsewhere_[reading.tenant] = reading.usage;
     }

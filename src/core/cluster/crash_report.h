@@ -27,7 +27,7 @@ struct CrashReport {
 /// The session for which a broker is compiling, indexing or running a filter. The views are good during that step.
 struct Suspect {
   CrashReport report;
-  Bytes successor_address;  ///< The peer address of the backup of the session's group.
+  Bytes failover_target_address;  ///< The peer address of the backup of the session's group.
 };
 
 }  // namespace weir

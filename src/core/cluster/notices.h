@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/time.h"
-#include "core/tenant/meter.h"
+#include "core/tenant/rate_limiter.h"
 
 namespace weir {
 
@@ -21,7 +21,7 @@ class Notices {
   struct Kind {
     std::uint64_t count = 0;
     std::deque<Item> latest;
-    Meter lines;  ///< In the log.
+    RateLimiter lines;  ///< In the log.
   };
 
   /// Returns whether it should be logged as well. A client can cause some kinds at will, and must not fill the disk.
@@ -30,8 +30,8 @@ class Notices {
     ++kind.count;
     kind.latest.push_back({++items_, now, std::string(detail)});
     if (kind.latest.size() > kKept) kind.latest.pop_front();
-    if (kind.lines.solvent_at(kBurst) > now) return false;
-    kind.lines.owe(Meter::price_of(1, kLinesPerSecond), now);
+    if (kind.lines.allowed_at(kBurst) > now) return false;
+    kind.lines.charge(RateLimiter::price_of(1, kLinesPerSecond), now);
     return true;
   }
 

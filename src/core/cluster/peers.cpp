@@ -103,7 +103,7 @@ std::size_t Peers::linked_peers() const {
       slots_, [](const Slot& state) { return raw(state.established) && state.established != kLoopback; });
 }
 
-std::size_t Peers::detours() const {
+std::size_t Peers::proxied_links() const {
   return std::ranges::count_if(detours_, [](const Slot& state) { return raw(state.established) != 0; });
 }
 
@@ -170,7 +170,7 @@ std::size_t Peers::backlog(Link link) const {
   return is_alive(link) && link.connection != kLoopback ? network_.backlog(link.connection) : 0;
 }
 
-void Peers::cut(Link link, std::string_view why) {
+void Peers::disconnect(Link link, std::string_view why) {
   if (is_alive(link) && link.connection != kLoopback) fail(link.connection, why);
 }
 

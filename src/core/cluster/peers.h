@@ -49,7 +49,7 @@ class Peers {
   /// before that.
   bool is_silent(BrokerId peer) const;
   /// Whether it hung up while we were held up ourselves, which says nothing against it, and is being dialled again.
-  bool is_being_recalled(BrokerId peer) const { return raw(peer) < slots_.size() && slots_[raw(peer)].recalled; }
+  bool is_being_redialled(BrokerId peer) const { return raw(peer) < slots_.size() && slots_[raw(peer)].recalled; }
   /// Whether its link has lasted long enough to move roles to it.
   bool is_steady(BrokerId peer) const;
   bool is_alive(Link link) const {
@@ -73,7 +73,7 @@ class Peers {
   /// How many other brokers have a direct link to this one.
   std::size_t linked_peers() const;
   /// How many have a detour to it.
-  std::size_t detours() const;
+  std::size_t proxied_links() const;
 
   /// Says how much our disk has free beyond its reserve. Heartbeats pass that on.
   void set_spare_bytes(std::uint64_t bytes) { note_spare_bytes(slot(context_.cluster.self), bytes); }
@@ -107,7 +107,7 @@ class Peers {
     wire::write(output(link), message);
   }
   /// For a peer that broke the protocol.
-  void cut(Link link, std::string_view why);
+  void disconnect(Link link, std::string_view why);
 
   bool owns(ConnectionId connection) const { return connections_.contains(connection) || forwarder_.owns(connection); }
   void on_accepted(ConnectionId connection);

@@ -3,7 +3,7 @@
 #include <functional>
 #include <string_view>
 
-#include "base/durations.h"
+#include "base/duration_histogram.h"
 #include "core/cluster/notices.h"
 #include "core/cluster/turn_clock.h"
 
@@ -36,10 +36,10 @@ struct Counters {
 
 /// Each of these starts and ends on this broker's own clock, so it means the same however machines' clocks differ.
 struct Timings {
-  Durations publish;  ///< For each event: from its entry being appended until that is saved.
-  Durations change;   ///< From a change's arrival to its acknowledgement.
-  Durations fence;    ///< From this edge to every stream's primary and backup, and back the way that events come.
-  Durations flush;    ///< Of the journal.
+  DurationHistogram publish;  ///< For each event: from its entry being appended until that is saved.
+  DurationHistogram change;   ///< From a change's arrival to its acknowledgement.
+  DurationHistogram fence;  ///< From this edge to every stream's primary and backup, and back the way that events come.
+  DurationHistogram flush;  ///< Of the journal.
 };
 
 /// What a broker records about itself for `weir status`, the metrics and the log. The Broker owns it.

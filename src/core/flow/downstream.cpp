@@ -61,7 +61,7 @@ void Downstream::apply(Child& child, const flow::Entries& entries) {
     }
   };
   if (!flow::read_entries(entries.changes, scratch_, prefetch, change))
-    peers_.cut(child.link, "its summary is malformed");
+    peers_.disconnect(child.link, "its summary is malformed");
 }
 
 void Downstream::prefetch_entries(const Child& child, std::span<const Summary::EntryId> ids) {

@@ -8,7 +8,7 @@ namespace weir {
 void FlowTable::receive(Link from, const flow::Batch& batch) {
   if (flow::is_well_formed(batch)) return receive<flow::Batch>(from, batch);
   context.telemetry.notice("malformed_batch", "from " + context.cluster.name_of(from.peer));
-  peers.cut(from, "it sent a malformed batch");
+  peers.disconnect(from, "it sent a malformed batch");
 }
 
 void ChildEnd::on(const flow::Dismiss& dismiss) {

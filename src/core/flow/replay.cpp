@@ -79,7 +79,7 @@ void Replay::widen_window() {
 
 void Replay::on(const flow::Batch& batch) {
   if (batch.stream != stream_ || batch.from != received_ || batch.to <= batch.from)
-    return flows_.peers.cut(link(), "it replayed the wrong range");
+    return flows_.peers.disconnect(link(), "it replayed the wrong range");
   received_ = batch.to;
   arrived_.emplace_back(batch);
   if (received_ >= until_) return detach();

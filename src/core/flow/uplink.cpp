@@ -8,7 +8,7 @@
 namespace weir {
 
 void Uplink::on(const flow::Batch& batch) {
-  if (batch.stream >= receivers_.size()) return flows_.peers.cut(link(), "it sent a batch of an unknown stream");
+  if (batch.stream >= receivers_.size()) return flows_.peers.disconnect(link(), "it sent a batch of an unknown stream");
   flows_.replay_allowance.on_live(batch.events.size());
   if (carries(batch.stream) && receivers_[batch.stream]) receivers_[batch.stream]->on(batch, covered_by(batch));
 }
@@ -84,7 +84,8 @@ void StreamUplink::pause(bool is_paused) {
 void StreamUplink::on(const flow::Advertisement& advertisement) {
   std::vector<Term> regions;
   for (Reader in(advertisement.terms); !in.empty();)
-    if (!decode_term(in, regions.emplace_back())) return flows_.peers.cut(link(), "its advertisement is malformed");
+    if (!decode_term(in, regions.emplace_back()))
+      return flows_.peers.disconnect(link(), "its advertisement is malformed");
   set_regions(std::move(regions));
   sync_ = SummarySync{advertisement.version};
 }

@@ -12,7 +12,7 @@ Follower::Follower(Copy& copy, Link link, const Invite& invite, bool is_party)
 }
 
 void Follower::on(const SnapshotPart& part) {
-  if (goal_ || part.slices == 0) return copy_.host().peers.cut(link_, "it sent a snapshot out of turn");
+  if (goal_ || part.slices == 0) return copy_.host().peers.disconnect(link_, "it sent a snapshot out of turn");
   partial_ += part.bytes;
   if (!part.is_whole) return;
   copy_.receive_snapshot(std::exchange(partial_, {}));
@@ -43,14 +43,14 @@ void Follower::on(const Begin& begin) {
 void Follower::on(const Append& append) {
   if (!goal_ || append.previous != copy_.local_log().head() || append.offset <= append.previous ||
       append.saved > append.offset || !is_plausible(append.offset))
-    return copy_.host().peers.cut(link_, "it sent an entry out of turn");
+    return copy_.host().peers.disconnect(link_, "it sent an entry out of turn");
   copy_.local_log().note_saved(append.saved);
   copy_.append(append.offset, append.body);
 }
 
 void Follower::on(const Probe& probe) {
   if (!goal_ || probe.trimmed > probe.saved || probe.saved > copy_.local_log().head())
-    return copy_.host().peers.cut(link_, "it sent a probe out of turn");
+    return copy_.host().peers.disconnect(link_, "it sent a probe out of turn");
   round_ = probe.round;
   copy_.local_log().trim(probe.trimmed);
   copy_.local_log().note_saved(probe.saved);

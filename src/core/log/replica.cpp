@@ -261,7 +261,7 @@ void Replica::on(Link from, const Progress& progress) {
   Replicator* paired = replicator(from, progress.replication_id);
   if (!paired) return peers_.send(from, Part{id(), progress.replication_id, placement_});
   if (progress.flushed > progress.head || progress.head > local_log().head() || progress.round > round_)
-    return peers_.cut(from, "it claimed to have what we never sent");
+    return peers_.disconnect(from, "it claimed to have what we never sent");
   paired->on(progress);
 }
 

@@ -97,7 +97,7 @@ void Replica::keep_backup() {
     const ReplicationId proposal_token =
         proposal_ && proposal_->placement.names(link.peer) ? proposal_->placement.replication_id : 0;
     leading().backup = std::make_unique<Replicator>(copy_, link, placement_, false, proposal_token);
-  } else if (!learner_ && !proposal_ && !peers_.is_being_recalled(placement_.backup)) {
+  } else if (!learner_ && !proposal_ && !peers_.is_being_redialled(placement_.backup)) {
     placements_.refresh(id());  // Perhaps it is we who were given up.
     enlist_stand_in();
   }

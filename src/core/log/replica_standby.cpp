@@ -61,7 +61,8 @@ void Replica::take_over(const TakingOver& taking_over) {
   // A partner that may be up, and has not told us that it restarted, is probably about to invite us.
   const BrokerId partner = placement_.partner_of(context_.cluster.self);
   const bool partner_may_lead = placement_.names(context_.cluster.self) && !taking_over.partner_restarted &&
-                                !taking_over.forced_era && (peers_.reach(partner) || peers_.is_being_recalled(partner));
+                                !taking_over.forced_era &&
+                                (peers_.reach(partner) || peers_.is_being_redialled(partner));
   if (!partner_may_lead || context_.clock.due(since_ + context_.settings.heartbeat_timeout)) enlist_stand_in();
 }
 
@@ -170,7 +171,7 @@ void Replica::on(Link from, const Invite& invite) {
 
 void Replica::on(Link from, const Begin& begin) {
   if (!follower() || !follower()->is(from, begin.replication_id)) return;
-  if (!follower()->expects(begin)) return peers_.cut(from, "it began a pairing out of turn");
+  if (!follower()->expects(begin)) return peers_.disconnect(from, "it began a pairing out of turn");
   if (begin.from_snapshot) {
     std::get<Following>(state_).is_trusted = false;
     if (begin.head > kFirstEntry) notice("snapshot_installed");

@@ -12,15 +12,16 @@ Result<std::string> Account::publisher_name(std::string_view own_name) const {
 
 bool Account::spend_change(Instant now) {
   if (tenant.quotas.changes_per_second == 0) return true;
-  const Duration price = Meter::price_of(1, tenant.quotas.changes_per_second);
-  if (changes.solvent_at() + price > now) return false;
-  changes.spend(price, now);
+  const Duration price = RateLimiter::price_of(1, tenant.quotas.changes_per_second);
+  if (changes.allowed_at() + price > now) return false;
+  changes.charge_and_report(price, now);
   return true;
 }
 
 void Account::spend_on_publishing(std::uint64_t events, std::uint64_t bytes, Instant now) {
   const Quotas::Publishing& most = tenant.quotas.publishing;
-  publishing.spend(std::max(Meter::price_of(events, most.events), Meter::price_of(bytes, most.bytes)), now);
+  publishing.charge_and_report(
+      std::max(RateLimiter::price_of(events, most.events), RateLimiter::price_of(bytes, most.bytes)), now);
 }
 
 bool Account::spend_on_reopening(const Resource& kind, std::size_t advertisement_bytes, Instant now) {
@@ -29,8 +30,9 @@ bool Account::spend_on_reopening(const Resource& kind, std::size_t advertisement
   constexpr Duration kBurst = 5s;
   const std::uint64_t most = tenant.quotas.most.*kind.amount;
   if (most == 0) return true;
-  if (reopening.solvent_at(kBurst) > now) return false;
-  reopening.owe(Meter::price_of(1 + advertisement_bytes / kBytesThatCostAnOpen, std::max(most, kLeastPerSecond)), now);
+  if (reopening.allowed_at(kBurst) > now) return false;
+  reopening.charge(
+      RateLimiter::price_of(1 + advertisement_bytes / kBytesThatCostAnOpen, std::max(most, kLeastPerSecond)), now);
   return true;
 }
 
@@ -41,7 +43,7 @@ Error Account::refusal(const Resource& resource) const {
 
 bool Accounts::has_room(const Account& account, const Resource& resource, std::uint64_t more, Instant now) const {
   const std::uint64_t most = account.tenant.quotas.most.*resource.amount;
-  const std::uint64_t elsewhere = now < in_doubt_until ? 0 : account.elsewhere.*resource.amount;
+  const std::uint64_t elsewhere = now < double_counted_until ? 0 : account.elsewhere.*resource.amount;
   return most == 0 || account.here.*resource.amount + elsewhere + more <= most;
 }
 

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "core/tenant/memory_reservation.h"
-#include "core/tenant/meter.h"
+#include "core/tenant/rate_limiter.h"
 #include "core/tenant/tenant.h"
 #include "matching/filter/bound.h"
 
@@ -18,12 +18,13 @@ struct Account {
 
   Usage here;       ///< As last counted, and raised for all that has been allowed since.
   Usage elsewhere;  ///< At all other brokers, a moment ago.
-  Meter changes, publishing;
-  Meter matching, loading;  ///< Of this broker's time: for matching its filters, and for compiling and indexing them.
-  Meter indexing;  ///< Paces the step of a change that puts its filter into the index, at the rate of `loading`.
+  RateLimiter changes, publishing;
+  RateLimiter matching,
+      loading;           ///< Of this broker's time: for matching its filters, and for compiling and indexing them.
+  RateLimiter indexing;  ///< Paces the step of a change that puts its filter into the index, at the rate of `loading`.
   /// Both run at its quota of lookups. They are apart so that a backlog of new names does not slow its own failover.
-  Meter lookups, placement_reads;
-  Meter reopening;                       ///< Of names that are held here. Other brokers are not told of it.
+  RateLimiter lookups, placement_reads;
+  RateLimiter reopening;                 ///< Of names that are held here. Other brokers are not told of it.
   std::uint64_t queued_event_bytes = 0;  ///< That it has published, and that wait here for a stream to take them.
   std::uint64_t pending_bytes = 0;       ///< Of its requests that are being held here.
   std::uint64_t summary_bytes = 0;       ///< What its filters here count for in summaries. Part of `here.filter_bytes`.
@@ -78,11 +79,11 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
 
   /// A log has just come to this broker, and what it holds may still be counted where it was. Until then the two
   /// counts are kept apart, since it is better to allow too much than to refuse wrongly.
-  Instant in_doubt_until;
+  Instant double_counted_until;
   /// More than one tenant is connected to the cluster, with sessions or publishers. A tenant that is alone can delay
   /// nobody else, so it is not held to a share of a broker's time.
   bool has_several_in_use = false;
-  bool have_news = false;  ///< Some quota or usage has changed since the other brokers were last told.
+  bool has_unreported_usage = false;  ///< Some quota or usage has changed since the other brokers were last told.
   std::uint64_t pending_bytes = 0, queued_event_bytes = 0;
 };
 

@@ -47,14 +47,14 @@ void DirectoryLimiter::erase(Account* account, std::string key, Directory::Revis
 
 bool DirectoryLimiter::allow_placement_read(Account* account) {
   if (quota_of(account) == 0) return true;
-  if (account->placement_reads.solvent_at(kBurst) > now_) return false;
+  if (account->placement_reads.allowed_at(kBurst) > now_) return false;
   charge(account, &Account::placement_reads);
   return true;
 }
 
 bool DirectoryLimiter::allow_credential_check() {
-  if (credential_checks_.solvent_at(kBurst) > now_) return false;
-  credential_checks_.owe(Meter::price_of(1, kCredentialChecksPerSecond), now_);
+  if (credential_checks_.allowed_at(kBurst) > now_) return false;
+  credential_checks_.charge(RateLimiter::price_of(1, kCredentialChecksPerSecond), now_);
   return true;
 }
 
@@ -63,13 +63,13 @@ bool DirectoryLimiter::has_slot(const Queue& queue) const {
 }
 
 Instant DirectoryLimiter::allowed_at(const Queue& queue) const {
-  return quota_of(queue.account) == 0 ? now_ : queue.account->lookups.solvent_at(kBurst);
+  return quota_of(queue.account) == 0 ? now_ : queue.account->lookups.allowed_at(kBurst);
 }
 
-void DirectoryLimiter::charge(Account* account, Meter Account::*meter) {
+void DirectoryLimiter::charge(Account* account, RateLimiter Account::*meter) {
   if (quota_of(account) == 0) return;
-  (account->*meter).spend(Meter::price_of(1, quota_of(account)), now_);
-  accounts_.have_news = true;
+  (account->*meter).charge_and_report(RateLimiter::price_of(1, quota_of(account)), now_);
+  accounts_.has_unreported_usage = true;
 }
 
 void DirectoryLimiter::drop_hopeless(Queue& queue, bool directory_has_failed) {

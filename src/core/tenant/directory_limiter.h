@@ -83,7 +83,7 @@ class DirectoryLimiter {
   bool has_slot(const Queue& queue) const;
   /// When the tenant's quota allows its next request.
   Instant allowed_at(const Queue& queue) const;
-  void charge(Account* account, Meter Account::*meter);
+  void charge(Account* account, RateLimiter Account::*meter);
   void drop_hopeless(Queue& queue, bool directory_has_failed);
   bool send_next(Queue& queue);
   void send(Queue& queue, Operation operation);
@@ -95,7 +95,7 @@ class DirectoryLimiter {
   std::deque<Queue*> rotation_;  ///< Those with something waiting. The first is served next.
   std::size_t in_flight_ = 0, waiting_ = 0;
   bool directory_has_failed_ = false;  ///< Since the last call of work().
-  Meter credential_checks_;
+  RateLimiter credential_checks_;
 };
 
 }  // namespace weir

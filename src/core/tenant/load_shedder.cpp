@@ -57,7 +57,7 @@ void LoadShedder::on_reading(Reading reading, const Weights& weights, Instant no
   }
 }
 
-void LoadShedder::on_overwork(const std::string& tenant, Instant now) {
+void LoadShedder::on_matching_overload(const std::string& tenant, Instant now) {
   if (!is_unloaded(tenant)) unload(tenant, Cause::matching, now);
 }
 

@@ -58,7 +58,7 @@ TEST_F(Shedding, ShedsTheHeaviestOfManyLightTenantsThatFillTheBroker) {
 
 TEST_F(Shedding, ThePauseDoublesUntilTheTenantHasBehavedForAWhile) {
   const auto pause = [&] {
-    shedder.on_overwork("busy", now);
+    shedder.on_matching_overload("busy", now);
     const Duration length = shedder.find("busy")->until - now;
     now += length;
     read(0);

@@ -46,7 +46,7 @@ void TenantRegistry::adopt(const std::string& name, const Directory::Value& valu
   if (!entitlement) tenant.hashes.clear();
 
   Account& account = accounts_[name];
-  accounts_.have_news = true;
+  accounts_.has_unreported_usage = true;
   account.name = name;
   account.revision = value.revision;
   if (entitlement) account.entitlement = std::move(*entitlement);

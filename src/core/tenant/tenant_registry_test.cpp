@@ -109,9 +109,9 @@ TEST(Account, PublishingCostsWhicheverIsMoreOfEventsAndBytes) {
   Account account{.tenant{.quotas{.publishing{.events = 100, .bytes = 10'000}}}};
   const Instant now = Instant() + 1h;
   account.spend_on_publishing(100, 500, now);
-  EXPECT_EQ(account.publishing.solvent_at(), now);
+  EXPECT_EQ(account.publishing.allowed_at(), now);
   account.spend_on_publishing(1, 30'000, now);
-  EXPECT_EQ(account.publishing.solvent_at(), now + 3s);
+  EXPECT_EQ(account.publishing.allowed_at(), now + 3s);
 }
 
 }  // namespace

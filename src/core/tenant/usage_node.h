@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "core/tenant/meter.h"
+#include "core/tenant/rate_limiter.h"
 #include "core/tenant/usage.h"
 
 namespace weir {

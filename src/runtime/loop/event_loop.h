@@ -4,7 +4,7 @@
 
 #include <atomic>
 
-#include "base/durations.h"
+#include "base/duration_histogram.h"
 #include "runtime/loop/pacer.h"
 #include "runtime/loop/strain.h"
 #include "runtime/net/tcp_network.h"
@@ -28,7 +28,7 @@ class EventLoop {
   net::TcpNetwork& network() { return network_; }
   const net::TcpNetwork& network() const { return network_; }
   const Strain& strain() const { return strain_; }
-  const Durations& turns() const { return turns_; }
+  const DurationHistogram& turns() const { return turns_; }
 
   /// From any thread. The task runs within a turn.
   void post(os::Inbox::Task task) { inbox_.post(std::move(task)); }
@@ -53,7 +53,7 @@ class EventLoop {
   Instant last_turn_ended_ = Instant::clock::now();
   std::vector<pollfd> awaited_;
   bool is_early_ = false;  ///< The latest turn came before its time, for the sake of events that were waiting.
-  Durations turns_;
+  DurationHistogram turns_;
   std::atomic<bool> stopping_ = false;
 };
 

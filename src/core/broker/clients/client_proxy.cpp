@@ -34,9 +34,9 @@ Error ClientProxy::open(ConnectionId caller, BrokerId target, Bytes credential, 
   TenantUse& tenant = tenants_[account];
   if (!has_room(account, tenant))
     return {Code::unavailable, "it forwards as many of the tenant's connections as it may"};
-  if (tenant.opening.solvent_at() > context_.clock.now)
+  if (tenant.opening.allowed_at() > context_.clock.now)
     return {Code::unavailable, "the tenant asks too often for connections to be forwarded"};
-  tenant.opening.owe(Meter::price_of(1, kOpensPerSecond), context_.clock.now);
+  tenant.opening.charge(RateLimiter::price_of(1, kOpensPerSecond), context_.clock.now);
   ++tenant.connections;
   callers_.emplace(caller, Caller{&tenant, target});
 

@@ -40,7 +40,7 @@ class ClientProxy {
  private:
   struct TenantUse {
     std::size_t connections = 0;
-    Meter opening;
+    RateLimiter opening;
   };
   struct Caller {
     TenantUse* tenant;

@@ -26,7 +26,7 @@ void ClientConnections::welcome(ConnectionId connection, Identity identity) {
   const Client& client = admit(connection, std::move(identity));
   if (Account* account = client.identity.account) {
     ++account->here.connections;
-    context_.tenants.accounts.have_news = true;
+    context_.tenants.accounts.has_unreported_usage = true;
   }
   send_welcome(connection);
 }
@@ -53,7 +53,7 @@ void ClientConnections::on_closed(ConnectionId connection) {
     Account& account = *client->identity.account;
     WEIR_CHECK(account.here.connections > 0);
     --account.here.connections;
-    context_.tenants.accounts.have_news = true;
+    context_.tenants.accounts.has_unreported_usage = true;
   }
   clients_.erase(connection);
   on_closed_(connection);

@@ -36,7 +36,7 @@ TEST_F(NameLimitsTest, CountsBindingsThatNoStreamKnowsYet) {
 }
 
 TEST_F(NameLimitsTest, AnUnloadedTenantGetsNoNewSessionButMayPublish) {
-  context.tenants.shedder.on_overwork("acme", context.clock.now);
+  context.tenants.shedder.on_matching_overload("acme", context.clock.now);
   EXPECT_EQ(limits.check_new_name(&acme, kSubscriber, kOwnGroup).code, Code::unavailable);
   EXPECT_EQ(limits.check_new_name(&acme, kPublisher, kStream).code, Code::ok);
   EXPECT_EQ(limits.check_new_name(&rival, kSubscriber, kOwnGroup).code, Code::ok);

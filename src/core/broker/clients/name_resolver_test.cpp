@@ -147,7 +147,7 @@ TEST_F(NameResolverTest, ClosesAConnectionThatReusesAChannel) {
 
 TEST_F(NameResolverTest, AnUnloadedTenantMayDeleteASessionButNotOpenIt) {
   logs.names[kOwnGroup] = {"acme/s"};
-  context.tenants.shedder.on_overwork("acme", context.clock.now);
+  context.tenants.shedder.on_matching_overload("acme", context.clock.now);
   open(client, {.name = "s", .erase = true});
   open(client, {.name = "s"});
   EXPECT_EQ(logs.opened.size(), 1u);

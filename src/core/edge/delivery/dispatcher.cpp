@@ -388,9 +388,9 @@ void Dispatcher::charge_tenants() {
   work_since_clearing_ += live_.work.total() + replay_.work.total();
   for (const Account* account : live_.work.charge_tenants(context_.clock.now))
     if (context_.tenants.accounts.has_several_in_use)
-      context_.tenants.shedder.on_overwork(account->name, context_.clock.now);
+      context_.tenants.shedder.on_matching_overload(account->name, context_.clock.now);
   for (const Account* account : replay_.work.take_tenants_beyond(most_work_of_a_replay()))
-    context_.tenants.shedder.on_overwork(account->name, context_.clock.now);
+    context_.tenants.shedder.on_matching_overload(account->name, context_.clock.now);
   live_.bytes = replay_.bytes = 0;
   live_.long_searches.clear();
 }

@@ -35,8 +35,8 @@ std::vector<Account*> MatchingWork::charge_tenants(Instant now) {
     const bool used_up_the_turn = matched_ < arrived_ && work >= total_ / 4;
     const Work for_each_event = work / (matched_ + 1);
     if (used_up_the_turn) work = for_each_event * arrived_;
-    account->matching.owe(Account::price_of_work(work), now);
-    if (account->matching.solvent_at() <= now) continue;
+    account->matching.charge(Account::price_of_work(work), now);
+    if (account->matching.allowed_at() <= now) continue;
     account->matching = {};  // It is either unloaded or has done no harm, and both settle the debt.
     if (used_up_the_turn && for_each_event > kMostOrdinaryWork) overdrawn.push_back(account);
   }

@@ -53,7 +53,7 @@ Suspect CrashGuard::describe(const Session& session) const {
   const Membership& membership = context_.cluster.membership;
   Suspect suspect{{.cluster = membership.identity, .from = context_.cluster.self, .session = session.name}};
   if (const BrokerId backup = session.group->log().placement().backup; membership.has(backup))
-    suspect.successor_address = membership[backup].peer_address;
+    suspect.failover_target_address = membership[backup].peer_address;
   return suspect;
 }
 

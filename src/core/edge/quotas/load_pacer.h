@@ -24,11 +24,11 @@ inline int share_of_turn(Work work) {
 /// each.
 class LoadPacer {
  public:
-  explicit LoadPacer(Meter Account::*meter = &Account::loading) : meter_(meter) {}
+  explicit LoadPacer(RateLimiter Account::*meter = &Account::loading) : meter_(meter) {}
 
   void charge(const Session& session, Work work, Instant now) {
     if (!session.account || !session.account->has_time_quota()) return;
-    (session.account->*meter_).owe(Account::price_of_work(work), now);
+    (session.account->*meter_).charge(Account::price_of_work(work), now);
     if (std::exchange(turn_, now) != now) work_in_turn_.clear();
     work_in_turn_[session.account] += work;
     if (work < kLeastWorkBeforeARest) return;
@@ -38,7 +38,7 @@ class LoadPacer {
 
   bool must_wait(const Session& session, Instant now) const {
     if (!session.account) return false;
-    if ((session.account->*meter_).solvent_at() > now) return true;
+    if ((session.account->*meter_).allowed_at() > now) return true;
     if (!rests_.empty() && rests_.contains(session.account)) return true;
     const auto work = work_in_turn_.find(session.account);
     return turn_ == now && work != work_in_turn_.end() && work->second >= kMostWorkInATurn;
@@ -46,9 +46,9 @@ class LoadPacer {
 
   /// Only for a session that must_wait().
   void hold(SessionRef session, Instant now) {
-    const Instant solvent_at = (session->account->*meter_).solvent_at();
-    if (solvent_at > now)
-      next_release_ = std::min(next_release_, solvent_at + kLeastWait);
+    const Instant allowed_at = (session->account->*meter_).allowed_at();
+    if (allowed_at > now)
+      next_release_ = std::min(next_release_, allowed_at + kLeastWait);
     else if (!rests_.contains(session->account))
       next_release_ = std::min(next_release_, now);
     waiting_.push_back(std::move(session));
@@ -83,7 +83,7 @@ class LoadPacer {
       if (rest.until == kNever && now != turn_) rest.until = now + rest.length;
     std::erase_if(rests_, [&](const auto& entry) {
       // A tenant that is out of time has to wait that long anyway.
-      return entry.second.until <= std::max(now, (entry.first->*meter_).solvent_at());
+      return entry.second.until <= std::max(now, (entry.first->*meter_).allowed_at());
     });
     for (const auto& [account, rest] : rests_)
       next_release_ = std::min(next_release_, rest.until == kNever ? now : rest.until);
@@ -98,7 +98,7 @@ class LoadPacer {
   /// So that a tenant that was out of time comes back with enough for a few turns.
   static constexpr Duration kLeastWait = 10ms;
 
-  Meter Account::*const meter_;
+  RateLimiter Account::*const meter_;
   std::vector<SessionRef> waiting_;
   Instant next_release_ = kNever;
   Instant turn_;

@@ -37,7 +37,7 @@ QuotaKeeper::QuotaKeeper(Context& context, const SessionRegistry& sessions, cons
 void QuotaKeeper::count_usage() {
   counted_at_ = context_.clock.now;
   turnover_at_count_ = sessions_.turnover();
-  context_.tenants.accounts.have_news = true;
+  context_.tenants.accounts.has_unreported_usage = true;
   for (auto& [name, account] : context_.tenants.accounts) {
     account.here.sessions = account.here.subscriptions = account.here.filter_work = 0;
     account.here.filter_bytes = account.summary_bytes;
@@ -105,7 +105,7 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& 
   if (!session.account) return {};
 
   Account& account = *session.account;
-  context_.tenants.accounts.have_news = true;
+  context_.tenants.accounts.has_unreported_usage = true;
   if (is_new)
     if (Error error = check_room(account, kSubscriptions, 1); error.code != Code::ok) return error;
   if (account.has_time_quota() && !dispatcher_.forms().has_room(account, filter)) return too_many_forms(account);
@@ -129,7 +129,7 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& 
 void QuotaKeeper::refund_subscription(const Session& session) {
   if (!session.account) return;
   --session.account->here.subscriptions;
-  context_.tenants.accounts.have_news = true;
+  context_.tenants.accounts.has_unreported_usage = true;
 }
 
 void QuotaKeeper::refund_version(const Session& session, Version version) {
@@ -137,7 +137,7 @@ void QuotaKeeper::refund_version(const Session& session, Version version) {
   const Cost cost = dispatcher_.cost(version);
   session.account->here.filter_bytes -= cost.bytes;
   session.account->here.filter_work -= cost.work;
-  context_.tenants.accounts.have_news = true;
+  context_.tenants.accounts.has_unreported_usage = true;
 }
 
 int QuotaKeeper::charge_for_loading(const Session& session, Cost cost) {

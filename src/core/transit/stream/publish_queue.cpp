@@ -8,7 +8,7 @@ namespace {
 /// A client's window counts only its events. This leaves room for the frames around them.
 constexpr std::size_t kMostBytesForAChannel = 2 * wire::kPublishWindowBytes;
 
-Instant solvent_at(const Account* account) { return account ? account->publishing.solvent_at() : Instant::min(); }
+Instant allowed_at(const Account* account) { return account ? account->publishing.allowed_at() : Instant::min(); }
 
 }  // namespace
 
@@ -25,7 +25,7 @@ PublishQueue::Pressure PublishQueue::pressure(ChannelKey key) const {
 void PublishQueue::push(ChannelKey key, Account* account, const wire::Publish& publish) {
   const auto [tenant, is_new_tenant] = tenants_.try_emplace(account);
   if (is_new_tenant) {
-    tenant->second.reserved = solvent_at(account);
+    tenant->second.reserved = allowed_at(account);
     tenant->second.position = rotation_.insert(rotation_.end(), account);
   }
   const auto [found, is_new_channel] = channels_.try_emplace(key);
@@ -52,7 +52,7 @@ void PublishQueue::erase(ChannelKey key) {
 
 /// The tenant may be within its rate sooner than was reserved, because a change of its quota clears its debt.
 Instant PublishQueue::due_for(Account* account) const {
-  return std::min(tenants_.at(account).reserved, solvent_at(account));
+  return std::min(tenants_.at(account).reserved, allowed_at(account));
 }
 
 Instant PublishQueue::next_due() const {
@@ -89,7 +89,7 @@ bool PublishQueue::pop(Instant now, const std::function<void(ChannelKey, const w
   const bool is_readable = wire::dispatch<wire::Publish>(frame, [&](const auto& publish) { take(key, publish); });
   WEIR_CHECK(is_readable);
   if (const auto tenant = tenants_.find(account); tenant != tenants_.end())
-    tenant->second.reserved = solvent_at(account);
+    tenant->second.reserved = allowed_at(account);
   return true;
 }
 

@@ -178,7 +178,7 @@ bool StreamWriter::publish(ChannelKey key, const wire::Publish& publish) {
   const auto found = channels_.find(key);
   if (found == channels_.end()) return false;
   const Channel& channel = found->second;
-  const bool is_over_rate = channel.account && channel.account->publishing.solvent_at() > context_.clock.now;
+  const bool is_over_rate = channel.account && channel.account->publishing.allowed_at() > context_.clock.now;
   if (!channel.is_open)
     end(key, kOutOfSequence);
   else if (is_over_rate || is_backed_up() || queue_.has_frames(key))
@@ -226,8 +226,8 @@ void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
   // This frame is taken whatever it costs. If it puts the tenant over its rate, the next frame waits.
   if (Account* account = channel.account; account && account->tenant.quotas.limits_publishing()) {
     account->spend_on_publishing(std::max<std::size_t>(publish.count(), 1), publish.events.size(), context_.clock.now);
-    context_.tenants.accounts.have_news = true;
-    context_.telemetry.counters.publishers_throttled += account->publishing.solvent_at() > context_.clock.now;
+    context_.tenants.accounts.has_unreported_usage = true;
+    context_.telemetry.counters.publishers_throttled += account->publishing.allowed_at() > context_.clock.now;
   }
   if (channel.awaits_room) return;
   if (publish.first != channel.taken + 1 || publish.answered > channel.answered) return end(key, kOutOfSequence);

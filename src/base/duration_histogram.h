@@ -10,7 +10,7 @@
 namespace weir {
 
 /// How long something took, each time: a histogram with four buckets for each doubling, from 1 µs to half a minute.
-struct Durations {
+struct DurationHistogram {
   static constexpr std::size_t kBuckets = 97;
 
   /// Bucket n counts those under limit(n) that fit no earlier one. The last takes all the rest.
@@ -32,7 +32,7 @@ struct Durations {
   }
 
   /// A time that at least this share of them did not exceed, and at most a quarter above the least such time.
-  Duration bound(double share) const {
+  Duration quantile(double share) const {
     std::uint64_t seen = 0;
     for (std::size_t n = 0; n + 1 < kBuckets; ++n) {
       if ((seen += buckets[n]) >= share * count) return std::min(limit(n), longest);

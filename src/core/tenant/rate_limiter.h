@@ -9,7 +9,7 @@
 namespace weir {
 
 /// Keeps a tenant to a rate. Whatever it does has a price in time, and it may be a little in debt.
-class Meter {
+class RateLimiter {
  public:
   static constexpr Duration kCredit = 1s;
   /// With a rate of one byte a second, a few thousand large frames would otherwise overflow the clock.
@@ -21,11 +21,13 @@ class Meter {
   }
 
   /// From then on the tenant is within its credit.
-  Instant solvent_at(Duration credit = kCredit) const { return paid_until_ - credit; }
+  Instant allowed_at(Duration credit = kCredit) const { return paid_until_ - credit; }
 
-  void spend(Duration price, Instant now) { owe(price, now), unreported_ += price; }
+  void charge_and_report(Duration price, Instant now) { charge(price, now), unreported_ += price; }
   /// For what was spent at other brokers.
-  void owe(Duration price, Instant now) { paid_until_ = std::min(std::max(paid_until_, now) + price, now + kMostDebt); }
+  void charge(Duration price, Instant now) {
+    paid_until_ = std::min(std::max(paid_until_, now) + price, now + kMostDebt);
+  }
   /// What has been spent here since the last call.
   std::uint64_t take_unreported_ns() { return std::exchange(unreported_, {}) / 1ns; }
 
