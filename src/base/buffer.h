@@ -34,7 +34,8 @@ inline char* store_varint(char* to, std::uint64_t value) {
   return to;
 }
 
-/// Returns the end. Most copies are of a few dozen bytes, for which two overlapping moves are quicker than a call.
+/// Copies `bytes` and returns the end. Most copies are of a few dozen bytes, for which two overlapping moves are
+/// quicker than a call.
 inline char* store_bytes(char* to, Bytes bytes) {
   const std::size_t size = bytes.size();
   const auto both_ends = [&]<std::size_t kEach>(std::integral_constant<std::size_t, kEach>) {
@@ -55,17 +56,20 @@ class Buffer {
  public:
   Buffer() = default;
   Buffer(Buffer&& other) noexcept { swap(other); }
-  Buffer& operator=(Buffer&& other) noexcept { return swap(other), *this; }
+  Buffer& operator=(Buffer&& other) noexcept {
+    swap(other);
+    return *this;
+  }
 
   char* data() { return memory_.get() + begin_; }
   std::size_t size() const { return end_ - begin_; }
   std::size_t capacity() const { return capacity_; }
-  /// The memory that cannot be given back until it has been emptied.
+  /// The memory that it must keep for its contents. That of an empty buffer is not counted, since it can be released.
   std::size_t bytes_held() const { return empty() ? 0 : capacity_; }
   bool empty() const { return begin_ == end_; }
   Bytes view() const { return {memory_.get() + begin_, size()}; }
 
-  /// Room for `bytes` more at the back. Follow with commit() for as many as were written.
+  /// Returns room for `bytes` more at the back. Call commit() afterwards with the number that were written.
   char* room(std::size_t bytes) {
     if (capacity_ - end_ < bytes) grow(bytes);
     return memory_.get() + end_;
@@ -104,7 +108,7 @@ class Buffer {
  private:
   [[gnu::noinline]] void grow(std::size_t bytes) {
     const std::size_t kept = size();
-    // Sliding down is only worth it if it frees as much as it moves.
+    // Moving the contents to the front is worth it only if that frees at least as many bytes as it moves.
     if (begin_ >= kept && capacity_ - kept >= bytes) {
       std::memmove(memory_.get(), data(), kept);
     } else {
@@ -121,7 +125,7 @@ class Buffer {
   std::size_t begin_ = 0, end_ = 0, capacity_ = 0;
 };
 
-/// Takes untrusted bytes apart. After any overrun every read yields zero or nothing, and ok() is false.
+/// Parses untrusted bytes. After a read past the end, ok() is false and every read returns zero or an empty view.
 class Reader {
  public:
   explicit Reader(Bytes bytes) : rest_(bytes) {}
@@ -129,10 +133,16 @@ class Reader {
   bool ok() const { return ok_; }
   bool empty() const { return rest_.empty(); }
   Bytes rest() const { return rest_; }
-  void fail() { ok_ = false, rest_ = {}; }
+  void fail() {
+    ok_ = false;
+    rest_ = {};
+  }
 
   Bytes bytes(std::uint64_t count) {
-    if (count > rest_.size()) return fail(), Bytes{};
+    if (count > rest_.size()) {
+      fail();
+      return {};
+    }
     const Bytes taken(rest_.data(), count);
     rest_.remove_prefix(count);
     return taken;
@@ -155,7 +165,8 @@ class Reader {
       value |= std::uint64_t{byte & 0x7fu} << shift;
       if (byte < 0x80) return value;
     }
-    return fail(), 0;
+    fail();
+    return 0;
   }
 
  private:

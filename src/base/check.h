@@ -3,7 +3,8 @@
 #include <cstdio>
 #include <cstdlib>
 
-/// States an invariant of our own code, in release builds too. Never for bytes from the network or the disk.
+/// Aborts if an invariant of our own code is broken, in release builds too. Bytes from the network or the disk must be
+/// validated instead.
 #define WEIR_CHECK(condition) ((condition) ? void() : ::weir::invariant_broken(#condition, __FILE__, __LINE__))
 
 namespace weir {

@@ -9,11 +9,11 @@
 
 namespace weir {
 
-/// How long something took, each time: a histogram with four buckets for each doubling, from 1 µs to half a minute.
+/// A histogram of how long something took, with four buckets for each doubling, from 1 µs to half a minute.
 struct DurationHistogram {
   static constexpr std::size_t kBuckets = 97;
 
-  /// Bucket n counts those under limit(n) that fit no earlier one. The last takes all the rest.
+  /// Bucket n counts the times from limit(n - 1) up to, but not including, limit(n). The last bucket has no limit.
   std::array<std::uint64_t, kBuckets> buckets{};
   std::uint64_t count = 0;
   Duration total{}, longest{};
@@ -31,11 +31,12 @@ struct DurationHistogram {
     longest = std::max(longest, taken);
   }
 
-  /// A time that at least this share of them did not exceed, and at most a quarter above the least such time.
+  /// Returns a time that at least this share of the samples did not exceed. It is at most 25% above the exact quantile.
   Duration quantile(double share) const {
     std::uint64_t seen = 0;
     for (std::size_t n = 0; n + 1 < kBuckets; ++n) {
-      if ((seen += buckets[n]) >= share * count) return std::min(limit(n), longest);
+      seen += buckets[n];
+      if (seen >= share * count) return std::min(limit(n), longest);
     }
     return longest;
   }

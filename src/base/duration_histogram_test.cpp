@@ -15,7 +15,7 @@ TEST(DurationHistogram, ATimeFallsInTheFirstBucketWhoseLimitIsAboveIt) {
   }
 }
 
-TEST(DurationHistogram, ABoundIsNeverTooLowAndAtMostAQuarterTooHigh) {
+TEST(DurationHistogram, AQuantileIsNeverTooLowAndAtMostAQuarterTooHigh) {
   DurationHistogram durations;
   durations.record(3100us, 99);
   durations.record(1h);

@@ -5,7 +5,7 @@
 
 namespace weir {
 
-/// A broker's place in the membership. Never reused.
+/// A broker's index in the membership. It is never reused.
 enum class BrokerId : std::uint32_t {};
 inline constexpr BrokerId kNoBroker{0xffffffff};
 
@@ -13,7 +13,7 @@ inline constexpr BrokerId kNoBroker{0xffffffff};
 enum class LogId : std::uint32_t {};
 inline constexpr LogId kNoLog{0xffffffff};
 
-/// One socket, as the shell names it. Never reused within a process, and never zero.
+/// The runtime's number for one socket. It is never zero, and is never reused within a process.
 enum class ConnectionId : std::uint64_t {};
 
 /// The number inside an id or other enum.

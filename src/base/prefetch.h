@@ -5,9 +5,9 @@
 
 namespace weir {
 
-/// Starts to load the cache lines that hold `bytes` from `address`, which need not be valid. Not __builtin_prefetch,
-/// because GCC takes a function that does nothing else to have no effect, and drops calls to it.
-/// An object and not a function, or argument-dependent lookup would offer it to Boost's calls of its own prefetch().
+/// Starts to load the cache lines that hold `bytes` from `address`, which need not be valid. It does not use
+/// __builtin_prefetch, because GCC drops calls to a function that does nothing else. It is an object because
+/// argument-dependent lookup would offer a function to Boost's calls of its own prefetch().
 inline constexpr auto prefetch = [](const void* address, std::size_t bytes = 1) {
   constexpr std::uintptr_t kLineBytes = 64;
   if (__builtin_constant_p(bytes) && bytes == 1) {
@@ -22,7 +22,7 @@ inline constexpr auto prefetch = [](const void* address, std::size_t bytes = 1) 
 /// The same for one line.
 inline void prefetch_line(const void* address) { asm volatile("prefetcht0 (%0)" : : "r"(address)); }
 
-/// Only as far as the L2 cache, which can wait for three times as many lines at once.
+/// Loads one line only as far as the L2 cache, which can have three times as many loads outstanding as L1.
 inline void prefetch_line_far(const void* address) { asm volatile("prefetcht1 (%0)" : : "r"(address)); }
 
 }  // namespace weir

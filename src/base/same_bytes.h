@@ -4,7 +4,8 @@
 
 namespace weir {
 
-/// For a few dozen bytes that are nearly always equal, where a call to memcmp() would cost more than the comparing.
+/// Compares two short strings that are nearly always equal. For a few dozen bytes, calling memcmp() costs more than the
+/// comparison itself.
 inline bool same_bytes(Bytes left, Bytes right) {
   const std::size_t size = left.size();
   if (size != right.size()) return false;

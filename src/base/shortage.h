@@ -6,7 +6,8 @@
 
 namespace weir {
 
-/// How far a stream has to be trimmed for the sake of a broker that holds it. All is zero while there is ample room.
+/// Says how far a stream must be trimmed because a broker that holds it is running out of space. Every field is zero
+/// while there is ample room.
 struct Shortage {
   Offset trim_soon = 0;            ///< Keeping the entries up to here takes more than half of what the broker may keep.
   Offset trim_now = 0;             ///< Keeping those up to here takes more than all of it.
@@ -15,7 +16,7 @@ struct Shortage {
   friend bool operator==(const Shortage&, const Shortage&) = default;
 };
 
-/// What satisfies both holders of a stream.
+/// Combines the shortages of a stream's primary and backup, so that trimming for the result satisfies both.
 inline Shortage worse_of(const Shortage& one, const Shortage& other) {
   return {std::max(one.trim_soon, other.trim_soon), std::max(one.trim_now, other.trim_now),
           std::max(one.used_percent, other.used_percent)};

@@ -4,7 +4,8 @@
 
 namespace weir {
 
-/// SplitMix64: eight bytes of state, and the same draws everywhere. It is not for secrets.
+/// The SplitMix64 random number generator. It has eight bytes of state, gives the same sequence on every platform, and
+/// must not be used for secrets.
 class SplitMix {
  public:
   static constexpr std::uint64_t kStep = 0x9e3779b97f4a7c15;
@@ -17,7 +18,10 @@ class SplitMix {
 
   explicit SplitMix(std::uint64_t seed) : state_(seed) {}
 
-  std::uint64_t next() { return scramble(state_ += kStep); }
+  std::uint64_t next() {
+    state_ += kStep;
+    return scramble(state_);
+  }
 
  private:
   std::uint64_t state_;

@@ -6,12 +6,12 @@
 
 namespace weir {
 
-/// Says what a thread is in the middle of, so that a signal handler on that thread can tell if it crashes or hangs
-/// there. Only that thread writes it. Marking a step costs three plain stores. Steps do not nest.
+/// Records what a thread is working on, so that a signal handler on that thread can name the cause of a crash or hang.
+/// Only that thread writes it. Marking a step costs three plain stores. Steps do not nest.
 template <class Subject>
 class StepMarker {
  public:
-  /// The step lasts as long as this does.
+  /// The step lasts until this object is destroyed.
   class Step {
    public:
     Step(StepMarker& marker, Subject subject) : marker_(marker) {
@@ -26,7 +26,7 @@ class StepMarker {
     StepMarker& marker_;
   };
 
-  /// Nothing between steps.
+  /// Returns nothing between steps.
   std::optional<Subject> subject() const {
     if (progress() % 2 == 0) return std::nullopt;
     return subject_.load(std::memory_order_relaxed);

@@ -4,7 +4,8 @@
 
 namespace weir {
 
-/// Protocol code never reads a clock: it is told the time, which only ever serves to pace and to suspect.
+/// The core never reads a clock, but is told the time. It uses time only for rates and time-outs, never to order
+/// events.
 using Instant = std::chrono::steady_clock::time_point;
 using Duration = std::chrono::steady_clock::duration;
 using namespace std::chrono_literals;

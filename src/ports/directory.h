@@ -6,8 +6,8 @@
 
 namespace weir {
 
-/// The cluster's one source of agreement: a linearizable map with compare-and-swap. Never on the event path.
-/// It is kept in etcd, behind a guard (src/core/directory) that keeps it from ever going back in time.
+/// The cluster's metadata, and its only source of consensus: a linearizable map with compare-and-swap. Events never
+/// wait for it. It is stored in etcd, behind a guard (src/core/directory) that prevents it from ever being rolled back.
 /// Callbacks run on the broker's thread, never from inside a call. Keys are text, and values any bytes.
 class Directory {
  public:
@@ -44,8 +44,8 @@ class Directory {
   /// The key must be one that is never deleted.
   virtual void remember(const std::string& /*key*/, const Value&) {}
 
-  /// A hint that this broker is about to write a key, or to read one that is just being written. That is quicker if the
-  /// links that it needs are made meanwhile.
+  /// A hint that this broker is about to write a key, or to read one that is just being written. The directory can then
+  /// start to connect to the brokers that it will need for that.
   virtual void expect_change() {}
 };
 

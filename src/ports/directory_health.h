@@ -6,7 +6,7 @@
 
 namespace weir {
 
-/// How one member of etcd was found to be doing.
+/// The result of testing one member of etcd.
 struct DirectoryMember {
   std::string address;
   std::string trouble;  ///< Empty if it works. Otherwise the rest of a sentence, such as "has no leader".

@@ -16,15 +16,16 @@ class Disk {
   /// The segments found at start, in rising order. They are never appended to again.
   virtual std::vector<std::uint64_t> segments() = 0;
 
-  /// Up to `length` bytes, and fewer at the segment's end. Only for bytes found at start or since flushed.
-  /// Anything may follow the last byte written (zeros, or a recycled file's old contents), and any byte may be damaged.
+  /// Returns up to `length` bytes, and fewer at the segment's end. Use it only for bytes found at start or flushed
+  /// since. Anything may follow the last byte written (zeros, or a recycled file's old contents), and any byte may be
+  /// damaged.
   virtual std::string read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) = 0;
 
-  /// Whether read() would now return these bytes without waiting for the device. If not, it soon will.
+  /// Returns whether read() would return these bytes without waiting for the device. If not, it starts to load them.
   virtual bool fetch(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) = 0;
 
-  /// A number for the piece that fetch() has the device working on, which differs from one piece to the next. It is
-  /// zero if there is none. Cheap to call.
+  /// Identifies the read that the device is doing for fetch(), or is zero if there is none. Each read has a different
+  /// number, so a caller can tell that one hangs. It is cheap to call.
   virtual std::uint64_t read_in_progress() const = 0;
 
   /// Creates the segment if it is new. Once a higher segment has been appended to, lower ones no longer are.
@@ -32,11 +33,11 @@ class Disk {
 
   virtual void remove(std::uint64_t segment) = 0;
 
-  /// Asks that all appended so far survive a power cut. Tokens rise. The broker's on_flushed() is told when, and may be
-  /// told of the latest of several only.
+  /// Makes everything that has been appended so far durable (fsync), and then calls the broker's on_flushed() with the
+  /// token. Tokens must rise. If several flushes finish together, only the latest may be reported.
   virtual void flush(std::uint64_t token) = 0;
 
-  /// A recent reading; cheap to call.
+  /// Returns a recent measurement, so it is cheap to call.
   virtual std::uint64_t free_bytes() const = 0;
 };
 

@@ -4,7 +4,8 @@
 
 namespace weir {
 
-/// How the directory's keys for clients' names begin. They are the only keys that clients can have written.
+/// The prefixes of the directory's keys for name bindings. These are the only keys that a client can cause to be
+/// written.
 inline constexpr std::string_view kSessionKeys = "sessions/", kPublisherKeys = "publishers/";
 
 /// Once etcd has been rebuilt, every key in it begins with this, the number of its generation and a slash.

@@ -21,7 +21,8 @@ inline Duration allowed_silence(Duration silence, Duration round_trip) {
 /// Whether a connection carries the traffic of another broker or of a client.
 enum class Port { peer, client };
 
-/// Ordered byte streams, as the protocol sees them. No method calls back into the protocol.
+/// The connections of a broker or a client, as ordered byte streams. The runtime and the simulator implement it. No
+/// method calls back into its caller.
 class Network {
  public:
   virtual ~Network() = default;
@@ -42,14 +43,16 @@ class Network {
   /// How much of a frame that is still arriving has come. On a slow link it is the only sign of life for a while.
   virtual std::size_t partial_bytes(ConnectionId) const { return 0; }
 
-  /// As TCP has measured it, which does not depend on how busy the other process is. Zero if it is not known.
+  /// Returns the round trip as TCP has measured it, which does not depend on how busy the other process is. Zero if it
+  /// is not known.
   virtual Duration round_trip(ConnectionId) const { return {}; }
 
   /// For how long TCP has been resending without an acknowledgement. It is zero for a process that merely does not
   /// read, and where it is not known. It takes a system call.
   virtual Duration unacknowledged_for(ConnectionId) const { return {}; }
 
-  /// Stops or resumes reporting the connection's frames, from the next one on. This is how overload pushes back.
+  /// Stops or resumes reporting the connection's frames, from the next one on. This applies back-pressure to the
+  /// sender.
   virtual void pause_input(ConnectionId connection, bool paused) = 0;
 
   /// Events are waiting for what comes next on this connection, so it should cut short the rest after this turn.

@@ -6,11 +6,12 @@
 
 namespace weir {
 
-/// etcd as it really is: a map with compare-and-swap that is linearizable only for as long as its disks can be trusted.
-/// A restore from backup, or a member that returns with an old or empty disk, takes it back to an earlier state, from
-/// which it hands out the same revisions again. Answers therefore carry the evidence that is needed to notice that.
+/// Direct access to etcd: a map with compare-and-swap that is linearizable only for as long as its disks can be
+/// trusted. A restore from backup, or a member that returns with an old or empty disk, takes it back to an earlier
+/// state, from which it hands out the same revisions again. Answers therefore carry the evidence that is needed to
+/// notice that.
 ///
-/// Only src/core/directory uses this port. It gives the rest of the broker a Directory, which never goes back.
+/// Only src/core/directory uses this port. It gives the rest of the broker a Directory, which is never rolled back.
 /// Callbacks run on the broker's thread, never from inside a call. Keys are text, and values any bytes.
 class Store {
  public:

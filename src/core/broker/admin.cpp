@@ -47,7 +47,7 @@ void drain(const json::object& request, MembershipWatcher& membership_watcher, R
     member.draining = state != "active";
     member.retired = state == "retired";
   };
-  membership_watcher.amend(text(request, "broker"), change, [reply](const Error& error) { reply(outcome(error)); });
+  membership_watcher.update(text(request, "broker"), change, [reply](const Error& error) { reply(outcome(error)); });
 }
 
 void recover(const json::object& request, Roles& roles, Reply reply) {
@@ -56,7 +56,7 @@ void recover(const json::object& request, Roles& roles, Reply reply) {
   while (log < membership.log_count() && membership.name_of(LogId{log}) != text(request, "log")) ++log;
   if (log == membership.log_count())
     return reply(outcome({Code::invalid_request, "there is no log named " + text(request, "log")}));
-  // The operator's word holds for one placement, and this broker may never have had reason to read the current one.
+  // The operator's command applies to one placement only, so read the current one first. This broker may not have it.
   const bool empty = request.contains("empty") && request.at("empty") == true;
   roles.host.placements.read(LogId{log}, [=, &roles](bool reached) {
     reply(outcome(reached ? roles.logs.replica(LogId{log})->force(empty)
@@ -78,7 +78,8 @@ std::uint64_t number(const json::object& request, std::string_view field) {
   return value ? value->to_number<std::uint64_t>(ignored) : 0;
 }
 
-/// Without "replace" it only reports. With it, it has that generation of etcd's contents replaced, if it has not been.
+/// Reports on the rebuilding of etcd. If "replace" names the current generation of etcd's contents, it also starts to
+/// rebuild that.
 std::string rebuild(const json::object& request, Roles& roles) {
   directory::Guard& directory = roles.directory;
   if (request.contains("replace") && number(request, "replace") == directory.generation()) {
@@ -105,9 +106,10 @@ Result<json::object> explain(const json::object& request, Roles& roles) {
   if (!request.contains("stream")) return locate(roles, event, session, text(request, "publisher"));
   if (number(request, "stream") >= roles.host.context.cluster.membership.shape.streams)
     return Error{Code::invalid_request, "there is no such stream"};
-  const Probe probe{event, flow::Stream(number(request, "stream")), Summary::EntryId(number(request, "first_entry"))};
-  if (!request.contains("flow")) return explain_at_edge(roles, probe, session);
-  return explain_at_parent(roles, probe, text(request, "child"), number(request, "flow"));
+  const ExplainQuery query{event, flow::Stream(number(request, "stream")),
+                           Summary::EntryId(number(request, "first_entry"))};
+  if (!request.contains("flow")) return explain_at_edge(roles, query, session);
+  return explain_at_parent(roles, query, text(request, "child"), number(request, "flow"));
 }
 
 std::string report(Roles* roles, const AddToReport& add_to_report, HealthCheck::Number check = 0) {
@@ -119,11 +121,11 @@ std::string report(Roles* roles, const AddToReport& add_to_report, HealthCheck::
 /// With no time to wait, the report is made at once, and the check serves the reports that follow.
 void check_and_report(const json::object& request, Roles& roles, const AddToReport& add_to_report, Reply reply) {
   constexpr std::uint64_t kLongestWaitMs = 3'600'000;
-  const Duration patience = 1ms * std::min(number(request, "check_ms"), kLongestWaitMs);
+  const Duration timeout = 1ms * std::min(number(request, "check_ms"), kLongestWaitMs);
   const bool is_same = request.contains("same_check") && request.at("same_check") == true;
   const HealthCheck::Number check = is_same ? roles.health_check.latest() : roles.health_check.request();
-  if (patience == Duration::zero()) return reply(report(&roles, add_to_report));
-  roles.health_check.await(check, patience, [&roles, add_to_report, check, reply = std::move(reply)] {
+  if (timeout == Duration::zero()) return reply(report(&roles, add_to_report));
+  roles.health_check.await(check, timeout, [&roles, add_to_report, check, reply = std::move(reply)] {
     reply(report(&roles, add_to_report, check));
   });
 }

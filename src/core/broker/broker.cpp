@@ -51,8 +51,9 @@ struct Broker::Parts {
   InspectDirectory inspect_directory;
 
   Logs::Found found;
-  std::optional<Roles> roles;  ///< Once enrolled.
-  /// Clients that came before that. Each is told why not once it speaks, since under TLS it can hear nothing sooner.
+  std::optional<Roles> roles;  ///< Set once this broker is in the membership.
+  /// Clients that connected before that. Each is refused when its first frame arrives, because under TLS nothing can be
+  /// sent to it sooner.
   std::set<ConnectionId> too_early;
   Instant next_housekeeping;
   Buffer loopback;
@@ -77,9 +78,9 @@ void Broker::begin_turn(Instant now, Pressure pressure) {
     context.telemetry.counters.events_first_us += (now - context.clock.now) / 1us;
   context.clock.priority.on_turn(now, pressure, context.settings.events_first);
   context.clock.now = now;
-  if (now > parts_->next_housekeeping) parts_->peers.excuse(now - parts_->next_housekeeping);
+  if (now > parts_->next_housekeeping) parts_->peers.discount_own_delay(now - parts_->next_housekeeping);
   context.clock.next_turn = kNever;
-  if (parts_->roles) parts_->roles->board.replay_allowance.begin_turn();
+  if (parts_->roles) parts_->roles->flows.replay_allowance.begin_turn();
 }
 
 Instant Broker::end_turn() {
@@ -100,7 +101,7 @@ Instant Broker::end_turn() {
   parts.membership_watcher.work();
   parts.peers.work();
 
-  // What one role here tells another need not wait for the next turn.
+  // Messages between this broker's own roles are delivered within the turn, for up to four passes.
   for (int pass = 0; parts.roles; ++pass) {
     parts.roles->work();
     context.clock.housekeeping = false;
@@ -117,7 +118,7 @@ Instant Broker::end_turn() {
   }
   context.clock.housekeeping = false;
   if (parts.roles) parts.roles->edge.end_turn();
-  // Until this broker has enrolled, the folder may yet turn out to be another cluster's.
+  // Until this broker has enrolled, its data folder may yet turn out to be another cluster's.
   if (parts.roles) parts.journal.probe_idle_disk();
   parts.journal.work();
   return std::min(context.clock.next_turn, parts.next_housekeeping);
@@ -136,12 +137,15 @@ std::optional<Suspect> Broker::suspect() const { return parts_->roles ? parts_->
 std::uint64_t Broker::filter_progress() const { return parts_->roles ? parts_->roles->edge.filter_progress() : 0; }
 
 void Broker::on_accepted(ConnectionId connection, Port port) {
-  if (parts_->roles)
-    port == Port::peer ? parts_->peers.on_accepted(connection) : parts_->roles->front_end.on_accepted(connection);
-  else if (port == Port::peer)
+  if (parts_->roles && port == Port::peer) {
+    parts_->peers.on_accepted(connection);
+  } else if (parts_->roles) {
+    parts_->roles->front_end.on_accepted(connection);
+  } else if (port == Port::peer) {
     parts_->network.close(connection);
-  else
+  } else {
     parts_->too_early.insert(connection);
+  }
 }
 
 void Broker::on_frame(ConnectionId connection, Bytes frame) {
@@ -156,7 +160,8 @@ void Broker::on_frame(ConnectionId connection, Bytes frame) {
 
 void Broker::on_closed(ConnectionId connection) {
   if (parts_->too_early.erase(connection) || !parts_->roles) return;
-  parts_->peers.owns(connection) ? parts_->peers.on_closed(connection) : parts_->roles->front_end.on_closed(connection);
+  if (parts_->peers.owns(connection)) return parts_->peers.on_closed(connection);
+  parts_->roles->front_end.on_closed(connection);
 }
 
 void Broker::on_flushed(std::uint64_t token) { parts_->journal.on_flushed(token); }
@@ -166,13 +171,13 @@ void Broker::ask(std::string_view json, std::function<void(std::string)> reply) 
                   parts_->add_to_report, std::move(reply));
 }
 
-void Broker::authenticate(std::string credential, std::function<void(Result<Rights>)> verdict) {
-  if (!parts_->context.tenants.is_secure()) return verdict(Rights{true, true, true, true});
-  if (!parts_->roles) return verdict(kNotEnrolled);
-  parts_->roles->front_end.tenants()->check(std::move(credential),
-                                            [verdict = std::move(verdict)](Result<Account*> account) {
-                                              account ? verdict((*account)->tenant.rights) : verdict(account.error());
-                                            });
+void Broker::authenticate(std::string credential, std::function<void(Result<Rights>)> done) {
+  if (!parts_->context.tenants.is_secure()) return done(Rights{true, true, true, true});
+  if (!parts_->roles) return done(kNotEnrolled);
+  parts_->roles->front_end.tenants()->check(std::move(credential), [done = std::move(done)](Result<Account*> account) {
+    if (!account) return done(account.error());
+    done((*account)->tenant.rights);
+  });
 }
 
 }  // namespace weir

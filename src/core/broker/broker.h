@@ -23,12 +23,12 @@ struct BrokerOptions {
   Membership founders;
   Settings settings;
   std::uint64_t seed = 0;  ///< Different for every start of a process.
-  /// Hears of everything rare, such as a takeover or a repaired gap: `what` is a stable snake_case name.
+  /// Called for every rare event, such as a takeover or a repaired gap: `what` is a stable snake_case name.
   std::function<void(std::string_view what, std::string_view detail)> notice;
-  /// Of the first operator's credential (core/tenant/credential.h). If it is empty, clients need none and may do
-  /// anything.
+  /// The hash of the first operator's credential (core/tenant/credential.h). If it is empty, clients need none and may
+  /// do anything.
   std::string operator_hash;
-  /// Adds what only the shell knows, such as processor time, to each report.
+  /// Adds what only the runtime knows, such as processor time, to each report.
   std::function<void(boost::json::object& report)> add_to_report;
   directory::Runtime runtime;
   InspectDirectory inspect_directory;  ///< May be null.
@@ -37,8 +37,8 @@ struct BrokerOptions {
   double least_share_to_shed = LoadShedder::kLeastShare;  ///< Only the simulator changes it.
 };
 
-/// One broker, with every role it holds. It has no sockets, clock or threads: a shell tells it what happened, and it
-/// acts through the three ports. One thread calls it, in turns:
+/// One broker, with every role it holds. It has no sockets, clock or threads: the runtime tells it what happened, and
+/// it acts through the three ports. One thread calls it, in turns:
 ///
 ///     begin_turn(now);  any number of on_...() calls and Store callbacks;  end_turn();  send all output
 class Broker {
@@ -50,7 +50,7 @@ class Broker {
   void begin_turn(Instant now, Pressure pressure = {});
   /// Returns when the next turn is due even if nothing happens. That may be at once, for work done in slices.
   Instant end_turn();
-  /// If not, events that arrive only wait for a beat, so it can do with fewer turns.
+  /// Whether it has a copy of a stream. If not, events that arrive only wait for a beat, so it needs fewer turns.
   bool holds_a_stream() const;
   /// Whether events are waiting for a flush, whose end should then cut any rest short.
   bool awaits_the_disk() const;
@@ -66,9 +66,9 @@ class Broker {
 
   /// Tells, perhaps in a later turn, what the holder of a credential may do. It is for ports that do not speak the
   /// client protocol. Call it within a turn.
-  void authenticate(std::string credential, std::function<void(Result<Rights>)> verdict);
+  void authenticate(std::string credential, std::function<void(Result<Rights>)> done);
 
-  /// The session in one of whose filters the broker is just now, if any. A signal handler on its thread may call this.
+  /// The session whose filter the broker is working on just now, if any. A signal handler on its thread may call this.
   std::optional<Suspect> suspect() const;
   /// Rises whenever it begins or finishes a filter. Such a handler may call this too, and once there has been a
   /// suspect, so may any thread.

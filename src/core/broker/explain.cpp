@@ -10,17 +10,17 @@ namespace {
 
 namespace json = boost::json;
 
-/// Events wait while a broker explains, so each question gets only a little reading.
+/// Events wait while a broker explains, so each request examines only a limited number of selectors and entries.
 constexpr std::size_t kMostSelectorBytesRead = 32 << 10;
 constexpr Summary::EntryId kEntriesReadAtOnce = 1024;
 constexpr std::size_t kMostMatchesShown = 20, kMostSelectorBytesShown = 1000;
 
-struct Found {
+struct SessionLookup {
   const SessionTable::Session* record = nullptr;
   const Session* attached = nullptr;
 };
 
-Found find_session(Roles& roles, std::string_view name) {
+SessionLookup find_session(Roles& roles, std::string_view name) {
   for (const auto& [log, group] : roles.edge.groups())
     if (const SessionTable::Session* record = group.session_table().find(name))
       return {record, group.attached(record->number)};
@@ -38,47 +38,48 @@ const PublisherTable& publisher_table_of(Roles& roles, LogId stream) {
   return static_cast<const PublisherTable&>(roles.logs.replica(stream)->machine());
 }
 
-/// Of one slice of the summary, the entry that admits the event, or else the one that comes nearest.
-json::object judge_summary(const Summary& summary, const Probe& probe) {
-  Nearest nearest(probe.event);
-  json::object verdict{{"entries", summary.entries()}};
-  const Summary::EntryId end = probe.first_entry + kEntriesReadAtOnce;
-  const bool has_more = summary.inspect(probe.first_entry, end, [&](Summary::EntryId id, const Term& term) {
-    if (!nearest.accepts() && nearest.consider(term)) verdict["entry"] = id;
+/// Finds the entry in one slice of the summary that accepts the event, or else the one that comes nearest.
+json::object evaluate_summary(const Summary& summary, const ExplainQuery& query) {
+  Nearest nearest(query.event);
+  json::object result{{"entries", summary.entries()}};
+  const Summary::EntryId end = query.first_entry + kEntriesReadAtOnce;
+  const bool has_more = summary.inspect(query.first_entry, end, [&](Summary::EntryId id, const Term& term) {
+    if (!nearest.accepts() && nearest.consider(term)) result["entry"] = id;
   });
-  verdict["admits"] = nearest.accepts();
-  if (has_more && !nearest.accepts()) verdict["next"] = end;
-  if (!nearest.term()) return verdict;
+  result["admits"] = nearest.accepts();
+  if (has_more && !nearest.accepts()) result["next"] = end;
+  if (!nearest.term()) return result;
   const auto [sets, ranges, gap] = nearest.distance();
-  verdict["distance"] = json::array{sets, ranges, gap};
-  verdict["text"] = to_text(*nearest.term());
-  if (!nearest.accepts()) verdict["unmet"] = to_text(nearest.unmet());
-  return verdict;
+  result["distance"] = json::array{sets, ranges, gap};
+  result["text"] = to_text(*nearest.term());
+  if (!nearest.accepts()) result["unmet"] = to_text(nearest.unmet());
+  return result;
 }
 
-void add_upstream(json::object& hop, const ClusterView& cluster, const Upstream& upstream, const Probe& probe) {
-  hop["summary"] = judge_summary(upstream.summary(), probe);
+void add_upstream(json::object& hop, const ClusterView& cluster, const Upstream& upstream, const ExplainQuery& query) {
+  hop["summary"] = evaluate_summary(upstream.summary(), query);
   upstream.uplinks().for_each([&](const Uplink& uplink) {
-    if (uplink.carries(probe.stream) && uplink.is_attached())
+    if (uplink.carries(query.stream) && uplink.is_attached())
       hop["parent"] = json::object{{"broker", cluster.name_of(uplink.link().peer)}, {"flow", uplink.id()}};
   });
 }
 
 json::object describe_subscription(const SessionTable::Session& record, wire::SubscriptionId id) {
   const std::string_view selector = record.selectors.find(id).value_or(Bytes());
-  const std::string_view cut = selector.size() > kMostSelectorBytesShown ? "..." : "";
-  return {{"id", id}, {"filter", std::string(selector.substr(0, kMostSelectorBytesShown)).append(cut)}};
+  const std::string_view ellipsis = selector.size() > kMostSelectorBytesShown ? "..." : "";
+  return {{"id", id}, {"filter", std::string(selector.substr(0, kMostSelectorBytesShown)).append(ellipsis)}};
 }
 
-/// Reads the session's logged selectors: for the nearest miss and, as a session that is away is not in the index, for
-/// those that will accept the event when it is replayed.
+/// Evaluates the session's stored selectors. It adds the nearest miss to `hop`, and returns those that accept the
+/// event. The index could not answer that for a session that is not connected, because its filters are not in it.
 std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const SessionTable::Session& record,
                                                  const Account* account, EventView event) {
   std::vector<wire::SubscriptionId> accepting;
   Nearest nearest(event);
   std::size_t bytes = 0, examined = 0;
   for (const auto& [id, selector] : record.selectors) {
-    if (std::exchange(bytes, bytes + selector.size()) > kMostSelectorBytesRead) break;
+    if (bytes > kMostSelectorBytesRead) break;
+    bytes += selector.size();
     ++examined;
     const auto filter = account ? account->entitlement.confine(selector) : Filter::parse(selector);
     if (!filter) continue;
@@ -119,9 +120,9 @@ json::object locate(Roles& roles, EventView event, std::string_view session, std
   return {{"has_session", find_session(roles, session).record != nullptr}, {"streams", std::move(streams)}};
 }
 
-Result<json::object> explain_at_edge(Roles& roles, const Probe& probe, std::string_view session) {
-  const EventView event = probe.event;
-  if (probe.first_entry > 0) return json::object{{"summary", judge_summary(roles.edge.upstream().summary(), probe)}};
+Result<json::object> explain_at_edge(Roles& roles, const ExplainQuery& query, std::string_view session) {
+  const EventView event = query.event;
+  if (query.first_entry > 0) return json::object{{"summary", evaluate_summary(roles.edge.upstream().summary(), query)}};
   const auto [record, attached] = find_session(roles, session);
   if (!record) return Error{Code::unavailable, "the session has just moved"};
   json::object hop{{"role", "edge"},
@@ -139,21 +140,22 @@ Result<json::object> explain_at_edge(Roles& roles, const Probe& probe, std::stri
   hop["passes"] = !accepting.empty();
   hop["accepting"] = accepting.size();
   hop["matches"] = std::move(matches);
-  add_upstream(hop, roles.host.context.cluster, roles.edge.upstream(), probe);
+  add_upstream(hop, roles.host.context.cluster, roles.edge.upstream(), query);
   return hop;
 }
 
-Result<json::object> explain_at_parent(Roles& roles, const Probe& probe, std::string_view child_name, flow::Id flow) {
-  const EventView event = probe.event;
+Result<json::object> explain_at_parent(Roles& roles, const ExplainQuery& query, std::string_view child_name,
+                                       flow::Id flow) {
+  const EventView event = query.event;
   const ClusterView& cluster = roles.host.context.cluster;
   const BrokerId broker = cluster.membership.find(child_name);
   for (auto& [tier, relay] : roles.relays) {
     const Child* child = find_child(relay.downstream(), broker, flow);
     if (!child) continue;
     json::object hop{{"role", "relay"},
-                     {"lane", probe.stream % cluster.membership.shape.lanes},
+                     {"lane", query.stream % cluster.membership.shape.lanes},
                      {"passes", relay.downstream().wants(*child, event)}};
-    add_upstream(hop, cluster, relay.upstream(), probe);
+    add_upstream(hop, cluster, relay.upstream(), query);
     return hop;
   }
   for (auto& [log, led] : roles.logs.streams()) {

@@ -9,7 +9,8 @@
 
 namespace weir {
 
-struct Probe {
+/// The event that an operator has asked about, and the stream that it would come from.
+struct ExplainQuery {
   EventView event;
   flow::Stream stream = 0;
   Summary::EntryId first_entry = 0;  ///< A summary is read a slice at a time. Each answer says where the next begins.
@@ -18,11 +19,12 @@ struct Probe {
 /// Whether this broker is the session's edge, and for each stream that it leads, whether the event could come from it.
 boost::json::object locate(Roles& roles, EventView event, std::string_view session, std::string_view publisher);
 
-/// What the session's filters and this edge's summary make of the event, and where the stream comes from.
-Result<boost::json::object> explain_at_edge(Roles& roles, const Probe& probe, std::string_view session);
+/// Whether the session's filters and this edge's summary accept the event, and where the stream comes from.
+Result<boost::json::object> explain_at_edge(Roles& roles, const ExplainQuery& query, std::string_view session);
 
-/// Whether the relay or stream that serves this flow would forward the event on it. A relay adds its own summary's
-/// verdict, and where the stream comes from.
-Result<boost::json::object> explain_at_parent(Roles& roles, const Probe& probe, std::string_view child, flow::Id flow);
+/// Whether the relay or stream that serves this flow would forward the event on it. A relay adds whether its own
+/// summary accepts the event, and where the stream comes from.
+Result<boost::json::object> explain_at_parent(Roles& roles, const ExplainQuery& query, std::string_view child,
+                                              flow::Id flow);
 
 }  // namespace weir

@@ -22,7 +22,7 @@ FrontEnd::FrontEnd(Host& host, Network& network, Directory& directory, Logs& log
 
 void FrontEnd::on_frame(ConnectionId connection, Bytes frame) {
   if (connections_.proxy().owns(connection)) return connections_.proxy().on_frame(connection, frame);
-  const ClientConnections::Client* client = connections_.find(connection);
+  const ConnectionTable::Client* client = connections_.find(connection);
   if (!client) return;
   const auto handle = [&](const auto& message) { on(connection, message); };
   const auto authenticate = [&](const auto& message) { authenticator_.on(connection, message); };

@@ -49,7 +49,7 @@ class FrontEnd {
 
   DirectoryLimiter limiter_;  ///< Every operation on the directory that a client can cause goes through this.
   LedLogs led_logs_;
-  ClientConnections connections_;
+  ConnectionTable connections_;
   Authenticator authenticator_;
   ConnectionLimits connection_limits_;
   NameLimits name_limits_;

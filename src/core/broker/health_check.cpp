@@ -10,9 +10,9 @@ const std::string kProbeKey = "health-check";
 
 /// About this many brokers test the members of etcd, and at least one in each site.
 constexpr std::uint32_t kInspectors = 3;
-/// A failure is looked at again this often, so that those who do not wait for a check are not told old news.
+/// A failure is tested again this often, so that a report that does not wait for a check is not out of date.
 constexpr Duration kRecheck = 2s;
-/// A partner for a log, and a broker to replace that partner.
+/// A broker needs two links: one to a log's other holder, and one to a broker that could replace that holder.
 constexpr std::size_t kLinksNeeded = 2;
 constexpr Duration kTimeToLink = 5 * kLongestRoundTrip;
 
@@ -50,9 +50,9 @@ HealthCheck::Number HealthCheck::request() {
   return requested_;
 }
 
-void HealthCheck::await(Number check, Duration patience, std::function<void()> done) {
+void HealthCheck::await(Number check, Duration timeout, std::function<void()> done) {
   is_idle_ = false;
-  waiters_.push_back({check, context_.clock.now + patience, std::move(done)});
+  waiters_.push_back({check, context_.clock.now + timeout, std::move(done)});
 }
 
 void HealthCheck::work() {
@@ -100,8 +100,8 @@ void HealthCheck::answer_waiters() {
 
 bool HealthCheck::begin(HealthProbe& probe) {
   if (!probe.begin(begun_, context_.clock.now)) return false;
-  context_.clock.wake_at(
-      context_.clock.now);  // The roles have had this turn already, and must act on what is asked of them.
+  // The roles have already done their work in this turn, so they need another to act on the probe.
+  context_.clock.wake_at(context_.clock.now);
   return true;
 }
 
@@ -163,7 +163,8 @@ void HealthCheck::probe_etcd() {
   }
 }
 
-/// The first brokers of each site do. If one of them is down, the cluster is unhealthy anyway.
+/// Only the first brokers of each site test the members of etcd. If one of them is down, the cluster is unhealthy
+/// anyway.
 bool HealthCheck::inspects_etcd() const {
   const Membership& membership = context_.cluster.membership;
   const auto is_ahead = [&](const Member& member) {
@@ -213,7 +214,7 @@ void HealthCheck::probe_links() {
   }
   // A cluster that has no third broker is small on purpose, and `weir status` only warns of that.
   const bool has_enough = linked == kLinksNeeded || candidates.size() < kLinksNeeded;
-  // A broker that is marked as down may be back, or only far away, so the calls are given time.
+  // A broker that is marked as down may be back, or only far away, so the handshakes are given time.
   if (!has_enough && (dialling > 0 || !context_.clock.due(links_.began_at() + kTimeToLink))) return;
   unreachable_ = has_enough ? std::vector<BrokerId>{} : down;
   links_.finish();
@@ -242,7 +243,7 @@ void HealthCheck::add_findings(Number check, Findings& findings) const {
   } else if (links_.is_late(check, now)) {
     findings.risks.push_back("it has no third broker to fail over to: its calls have not been answered yet");
   }
-  // A check that has not finished must never pass for one that has.
+  // An unfinished check must never look like one that has passed, even if no cause could be named.
   if (!has_finished(check) && causes_named() == named_before)
     findings.problems.push_back("it was given too little time to check its progress");
 }

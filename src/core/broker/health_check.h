@@ -13,8 +13,8 @@ namespace weir {
 ///
 /// - The disk flushes a new record.
 /// - Every log that the broker leads has all of its entries saved on both disks, and hears from its backup.
-/// - A new fence passes the edge. Its markers come behind every event that was committed on any stream, by the same
-///   relays, so this covers deliveries as well as changes of filter.
+/// - A new fence passes the edge. It comes back behind every event that was committed on any stream, through the same
+/// relays, so this covers deliveries as well as changes of filter.
 /// - A marker gets through the queues in which changes wait at the edge.
 /// - Every replay for sessions that are catching up gets a batch. Replays may take other links than live events do.
 /// - etcd answers a read. A few brokers also test each of its members.
@@ -34,8 +34,8 @@ class HealthCheck {
   Number request();
   /// The last check that was asked for. If there has been none, as after a restart, it asks for one.
   Number latest() { return requested_ > 0 ? requested_ : request(); }
-  /// Calls `done` in a later work(), once every probe has finished that check or `patience` has run out.
-  void await(Number check, Duration patience, std::function<void()> done);
+  /// Calls `done` in a later work(), once every probe has finished that check or `timeout` has run out.
+  void await(Number check, Duration timeout, std::function<void()> done);
   /// Call it after the roles have done their work.
   void work();
 

@@ -23,8 +23,9 @@ Replica* Logs::replica(LogId log) {
   return replica.get();
 }
 
-/// Those on our disk, and those that we may have to found. Any other that involves us, its holders tell us of.
-void Logs::take_up_ours() {
+/// Creates replicas for the logs that are on our disk, and for those that we may have to start. If any other log comes
+/// to involve this broker, its holders send a message, which creates its replica.
+void Logs::create_own_replicas() {
   const Context& context = host_.context;
   for (; logs_considered_ < context.cluster.membership.log_count(); ++logs_considered_) {
     const LogId log{logs_considered_};
@@ -34,7 +35,8 @@ void Logs::take_up_ours() {
   }
 }
 
-/// For when the directory does not answer. Whoever hears old news replies with newer.
+/// Used when the directory does not answer. It sends our placement to some of the log's likely holders, and any that
+/// knows a newer one replies with that.
 void Logs::ask_holders(LogId log) {
   constexpr std::size_t kAsked = 3;
   if (raw(log) >= host_.context.cluster.membership.log_count()) return;
@@ -53,7 +55,10 @@ void Logs::on_leading(LogId log, bool leading) {
   if (leading)
     host_.context.tenants.accounts.double_counted_until =
         host_.context.clock.now + 2 * host_.context.settings.heartbeat_timeout;
-  if (!host_.context.cluster.membership.is_stream(log)) return leading ? edge_.lead(replica) : edge_.stop_leading(log);
+  if (!host_.context.cluster.membership.is_stream(log)) {
+    if (leading) return edge_.lead(replica);
+    return edge_.stop_leading(log);
+  }
   if (leading)
     streams_.try_emplace(log, host_, network_, membership_watcher_, replica);
   else
@@ -61,7 +66,7 @@ void Logs::on_leading(LogId log, bool leading) {
 }
 
 void Logs::work() {
-  take_up_ours();
+  create_own_replicas();
   for (auto& [log, stream] : streams_) stream.stream_writer.work();
   for (const auto& [log, replica] : replicas_) replica->work();
   for (auto& [log, stream] : streams_) stream.stream_sender.work();

@@ -6,7 +6,8 @@
 
 namespace weir {
 
-/// The logs that this broker holds a copy of, or soon may, with the roles that come with leading each.
+/// The logs that this broker holds a copy of, or soon may, each with its Replica. When this broker becomes a log's
+/// primary, it starts the stream's writer and sender, or gives the session group to the edge. Roles owns it.
 class Logs {
  public:
   struct Stream {
@@ -21,17 +22,17 @@ class Logs {
   /// `found` is what the disk held.
   Logs(Host& host, Network& network, MembershipWatcher& membership_watcher, Edge& edge, Found found);
 
-  /// Takes up the log if need be. Null if there is no such log.
+  /// Creates the log's Replica if there is none yet. Returns null if the cluster has no such log.
   Replica* replica(LogId log);
   const std::map<LogId, std::unique_ptr<Replica>>& replicas() const { return replicas_; }
   /// Whether every log that was found on the disk is among replicas().
-  bool has_taken_up_all() const { return found_.empty(); }
+  bool has_replicas_for_all_found() const { return found_.empty(); }
   /// The streams that this broker leads.
   std::map<LogId, Stream>& streams() { return streams_; }
   void work();
 
  private:
-  void take_up_ours();
+  void create_own_replicas();
   void ask_holders(LogId log);
   void on_leading(LogId log, bool leading);
 

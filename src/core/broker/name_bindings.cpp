@@ -15,7 +15,7 @@ std::uint32_t era_of(LogId log, const Membership& membership, const directory::L
 
 std::optional<directory::Entries> bindings_in(const Logs& logs, const Membership& membership,
                                               const directory::LocalCopy& known) {
-  if (!logs.has_taken_up_all()) return std::nullopt;
+  if (!logs.has_replicas_for_all_found()) return std::nullopt;
   directory::Entries bindings;
   for (const auto& [log, replica] : logs.replicas()) {
     const std::string binding = encoded(NameBinding{log, era_of(log, membership, known)});

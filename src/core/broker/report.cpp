@@ -150,7 +150,7 @@ json::array slowest_of(const Edge& edge) {
   return slowest;
 }
 
-/// Only the buckets from the first that is used to the last.
+/// Leaves out the empty buckets at both ends.
 json::object histogram_of(const DurationHistogram& durations) {
   const auto& buckets = durations.buckets;
   const auto first = std::ranges::find_if(buckets, std::identity{});
@@ -171,14 +171,14 @@ json::object notices_of(const Notices& notices) {
   return counts;
 }
 
-json::array news_of(const Context& context) {
+json::array recent_notices_of(const Context& context) {
   constexpr Duration kFresh = 60s;
-  json::array news;
+  json::array recent;
   for (const auto& [what, kind] : context.telemetry.notices.kinds())
     for (const auto& [number, when, detail] : kind.latest)
       if (const Duration age = context.clock.now - when; age < kFresh)
-        news.push_back({{"number", number}, {"age_ms", age / 1ms}, {"what", what}, {"detail", detail}});
-  return news;
+        recent.push_back({{"number", number}, {"age_ms", age / 1ms}, {"what", what}, {"detail", detail}});
+  return recent;
 }
 
 /// A tenant that is unloaded gets no deliveries, which is a problem even if it has only itself to blame.
@@ -260,7 +260,7 @@ void note_shared_machines(Roles& roles, Findings& findings) {
     findings.risks.push_back("losing the host " + machine + " would be unsafe, since it has both copies of " + logs);
 }
 
-/// The harm of staying is reported for itself. This tells the operator why it does not pass.
+/// The reason that a copy ought to move is reported separately. This tells the operator why it has not moved.
 void note_logs_without_room(Roles& roles, Findings& findings) {
   for (const auto& [log, replica] : roles.logs.replicas())
     if (const auto bytes = replica->room_that_nobody_has())
@@ -338,7 +338,7 @@ json::object report_of(Roles& roles, HealthCheck::Number check) {
           {"gauges", gauges_of(roles)},
           {"timings", timings_of(context.telemetry.timings)},
           {"notices", notices_of(context.telemetry.notices)},
-          {"recent_notices", news_of(context)},
+          {"recent_notices", recent_notices_of(context)},
           {"slowest", slowest_of(roles.edge)}};
 }
 

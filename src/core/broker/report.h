@@ -8,10 +8,10 @@ namespace weir {
 
 /// What this broker holds, and how it is doing. `check` is the health check that the asker has waited for, if any.
 boost::json::object report_of(Roles& roles, HealthCheck::Number check = 0);
-/// For a broker that has not reached etcd yet.
+/// The report of a broker that has not reached etcd yet.
 boost::json::object empty_report();
 
-/// Such as "live", or "away" for null.
+/// Names the session's state for operators, such as "live". For null it returns "away".
 std::string_view state_of(const Session* session);
 
 }  // namespace weir

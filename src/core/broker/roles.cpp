@@ -6,8 +6,8 @@ Roles::Roles(Host& host, Network& network, directory::Guard& directory, Membersh
              Logs::Found found, FrontEnd::Ask ask, InspectDirectory inspect_directory)
     : host(host),
       directory(directory),
-      board{host.context, host.peers, host.placements},
-      edge(board, network, [this](const std::string& name, std::uint64_t binding) { front_end.unbind(name, binding); }),
+      flows{host.context, host.peers, host.placements},
+      edge(flows, network, [this](const std::string& name, std::uint64_t binding) { front_end.unbind(name, binding); }),
       logs(host, network, membership_watcher, edge, std::move(found)),
       front_end(host, network, directory, logs, edge, std::move(ask)),
       health_check(host, logs, edge, relays, directory, membership_watcher, std::move(inspect_directory)) {
@@ -17,7 +17,7 @@ Roles::Roles(Host& host, Network& network, directory::Guard& directory, Membersh
 
 void Roles::on_peer_frame(Link from, Bytes frame) {
   using namespace flow;
-  const auto to_child = [&](const auto& message) { board.receive(from, message); };
+  const auto to_child = [&](const auto& message) { flows.receive(from, message); };
   const auto to_parent = [&](const auto& message) { pass_to_parent(from, message); };
   const auto to_replica = [&](const auto& message) {
     if (Replica* replica = logs.replica(message.log)) return replica->receive(from, message);
@@ -28,8 +28,8 @@ void Roles::on_peer_frame(Link from, Bytes frame) {
       wire::dispatch<Fence, Entries, SummarySynced, More, LowWatermarks, Sublanes, Pause, Detach>(frame, to_parent) ||
       replication::dispatch(frame, to_replica) ||
       wire::dispatch<Attach, RelayReplay>(frame, [&](const auto& message) { attach(from, message); }) ||
-      wire::dispatch<UsageAggregator::Statement>(
-          frame, [&](const auto& message) { usage_aggregator.receive(from, message); }) ||
+      wire::dispatch<UsageAggregator::Message>(frame,
+                                               [&](const auto& message) { usage_aggregator.receive(from, message); }) ||
       directory.on_peer_frame(from, frame);
   if (!understood) host.peers.disconnect(from, "it sent a malformed frame");
 }
@@ -41,15 +41,15 @@ void Roles::attach(Link from, const flow::Attach& attach) {
     if (const LogId log{attach.stream}; host.context.cluster.membership.is_stream(log))
       return host.peers.send(from, flow::Dismiss{attach.flow, log, host.placements.of(log)});
   } else if (attach.tier <= 2) {
-    return relays.try_emplace(attach.tier, board, attach.tier).first->second.on(from, attach);
+    return relays.try_emplace(attach.tier, flows, attach.tier).first->second.on(from, attach);
   }
   host.peers.send(from, flow::Dismiss{attach.flow});
 }
 
 void Roles::attach(Link from, const flow::RelayReplay& relay_replay) {
   const auto relay = relays.find(relay_replay.tier);
-  relay == relays.end() ? host.peers.send(from, flow::Dismiss{relay_replay.flow})
-                        : relay->second.relay_replays().on(from, relay_replay);
+  if (relay == relays.end()) return host.peers.send(from, flow::Dismiss{relay_replay.flow});
+  relay->second.relay_replays().on(from, relay_replay);
 }
 
 template <class Message>

@@ -8,7 +8,8 @@
 
 namespace weir {
 
-/// Everything that a broker does once it knows the membership, and the routing of peers' messages to it.
+/// Everything that a broker does once it knows the membership, and the routing of peers' messages to it. The Broker
+/// owns it. Reports and operators' commands read its members directly.
 struct Roles {
   Roles(Host& host, Network& network, directory::Guard& directory, MembershipWatcher& membership_watcher,
         Logs::Found found, FrontEnd::Ask ask, InspectDirectory inspect_directory);
@@ -18,7 +19,7 @@ struct Roles {
 
   Host& host;
   directory::Guard& directory;
-  FlowTable board;
+  FlowTable flows;
   std::map<std::uint32_t, Relay> relays;  ///< By tier.
   Edge edge;
   Logs logs;

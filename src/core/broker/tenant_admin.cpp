@@ -19,9 +19,9 @@ constexpr std::pair<std::string_view, bool Rights::*> kRights[] = {{"publish", &
                                                                    {"administer", &Rights::administer},
                                                                    {"public-names", &Rights::public_names}};
 
-/// Each quota's name and place. `Terms` is Quotas, perhaps const.
-template <class Terms>
-auto listed(Terms& quotas) {
+/// Returns the name of each quota, and a pointer to it.
+template <class MaybeConstQuotas>
+auto quota_fields(MaybeConstQuotas& quotas) {
   std::vector list{std::pair(std::string_view("changes_per_second"), &quotas.changes_per_second),
                    std::pair(std::string_view("events_per_second"), &quotas.publishing.events),
                    std::pair(std::string_view("event_bytes_per_second"), &quotas.publishing.bytes),
@@ -47,7 +47,7 @@ json::object describe(const Account& account) {
   json::object fields{{"name", account.name}, {"entitlement", tenant.entitlement}};
   fields["credentials"] = std::move(credentials);
   fields["rights"] = std::move(rights);
-  for (const auto& [name, quota] : listed(tenant.quotas)) fields[name] = *quota;
+  for (const auto& [name, quota] : quota_fields(tenant.quotas)) fields[name] = *quota;
   json::object used;
   for (const auto& [amount, key, noun] : kResources)
     if (tenant.quotas.most.*amount) used[key] = account.here.*amount + account.elsewhere.*amount;
@@ -69,7 +69,7 @@ Error set_rights(Rights& rights, const json::value& names) {
 
 /// What the request does not mention stays as it is.
 Error set_terms(Tenant& tenant, const json::object& request) {
-  for (const auto& [name, quota] : listed(tenant.quotas)) {
+  for (const auto& [name, quota] : quota_fields(tenant.quotas)) {
     const json::value* value = request.if_contains(name);
     if (!value) continue;
     if (!value->is_int64() || value->get_int64() < 0 || value->get_int64() > kLargestQuota)
@@ -132,23 +132,23 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
   }
   if (!is_tenant_name(name))
     return reply(Error{Code::invalid_name, "a tenant's name is 1 to 32 letters, digits, - and _"});
-  const auto conclude = [reply](const Error& error) {
+  const auto finish = [reply](const Error& error) {
     if (error.code != Code::ok) return reply(error);
     reply(json::object{});
   };
   if (action == "refresh")
-    return tenants.refresh(name, [conclude](bool reached) { conclude(reached ? Error{} : kUnreachable); });
-  const auto amendment = [request, name](Tenant& tenant) {
+    return tenants.refresh(name, [finish](bool reached) { finish(reached ? Error{} : kUnreachable); });
+  const auto edit = [request, name](Tenant& tenant) {
     const Error error = apply(tenant, request);
     const bool is_lockout = name == kOperator && (tenant.hashes.empty() || !tenant.rights.administer);
     return error.code == Code::ok && is_lockout ? invalid("the operator must keep a credential, and administer")
                                                 : error;
   };
-  if (!request.contains("dry_run")) return tenants.amend(name, amendment, conclude);
-  tenants.refresh(name, [&accounts, name, amendment, conclude](bool reached) {
+  if (!request.contains("dry_run")) return tenants.update(name, edit, finish);
+  tenants.refresh(name, [&accounts, name, edit, finish](bool reached) {
     const auto known = accounts.find(name);
     Tenant copy = known == accounts.end() ? Tenant{} : known->second.tenant;
-    conclude(reached ? amendment(copy) : kUnreachable);
+    finish(reached ? edit(copy) : kUnreachable);
   });
 }
 

@@ -5,19 +5,19 @@
 namespace weir {
 namespace {
 
-using Kind = UsageAggregator::Statement::Kind;
+using Kind = UsageAggregator::Message::Kind;
 
-/// Least time between a node's tellings, so that it speaks once for many children.
-constexpr Duration kPace = 50ms;
+/// The least time between a node's updates, so that one message covers the changes of many children.
+constexpr Duration kUpdateInterval = 50ms;
 constexpr LogId kFirstStream{0};
-/// Most modifies alter a filter's length a little, which is not worth telling every broker.
-constexpr std::uint64_t kFilterBytesWorthTelling = 4096, kFilterWorkWorthTelling = 64;
+/// Usage is rounded down to these steps, because most modifications alter a filter too little to be worth reporting.
+constexpr std::uint64_t kFilterBytesStep = 4096, kFilterWorkStep = 64;
 
-/// What has no quota is not counted, and so costs no messages.
-Usage worth_telling(const Account& account) {
+/// A resource that has no quota is reported as zero, so that it causes no messages.
+Usage usage_to_report(const Account& account) {
   Usage usage = account.here;
-  usage.filter_bytes -= usage.filter_bytes % kFilterBytesWorthTelling;
-  usage.filter_work -= usage.filter_work % kFilterWorkWorthTelling;
+  usage.filter_bytes -= usage.filter_bytes % kFilterBytesStep;
+  usage.filter_work -= usage.filter_work % kFilterWorkStep;
   for (const Resource& resource : kResources)
     if (account.tenant.quotas.most.*resource.amount == 0) usage.*resource.amount = 0;
   return usage;
@@ -32,19 +32,21 @@ UsageAggregator::UsageAggregator(Context& context, Peers& peers, Placements& pla
   nodes_[kLeaf].usage_node.join(kOwnAccounts);
 }
 
-void UsageAggregator::receive(Link from, const Statement& statement) {
-  if (statement.to_tier > kLeaf) return peers_.disconnect(from, "it spoke of a tier that does not exist");
-  Node& node = nodes_[statement.to_tier];
-  const bool is_from_child = statement.from_tier > statement.to_tier;
-  const UsageNode::SideId side = is_from_child ? std::uint64_t{raw(from.peer)} << 32 | statement.from_tier : kParent;
-  if (is_from_child && statement.kind == Kind::joining) {
-    node.bonds[side] = {from, statement.from_tier, statement.bond};
+void UsageAggregator::receive(Link from, const Message& message) {
+  if (message.to_tier > kLeaf) return peers_.disconnect(from, "it spoke of a tier that does not exist");
+  Node& node = nodes_[message.to_tier];
+  const bool is_from_child = message.from_tier > message.to_tier;
+  const UsageNode::SideId side = is_from_child ? std::uint64_t{raw(from.peer)} << 32 | message.from_tier : kParent;
+  if (is_from_child && message.kind == Kind::joining) {
+    node.attachments[side] = {from, message.from_tier, message.attachment};
     return node.usage_node.join(side);
   }
-  const auto bond = node.bonds.find(side);
-  if (bond == node.bonds.end() || bond->second.link != from || bond->second.number != statement.bond) return;
-  if (statement.kind != Kind::leaving) return node.usage_node.hear(side, statement.readings);
-  node.bonds.erase(bond);
+  const auto attachment = node.attachments.find(side);
+  if (attachment == node.attachments.end() || attachment->second.link != from ||
+      attachment->second.number != message.attachment)
+    return;
+  if (message.kind != Kind::leaving) return node.usage_node.receive(side, message.readings);
+  node.attachments.erase(attachment);
   node.usage_node.leave(side);
 }
 
@@ -55,43 +57,47 @@ void UsageAggregator::work() {
   for (std::uint32_t tier = kLeaf + 1; tier-- > 0;) {
     Node& node = nodes_[tier];
     if (context_.clock.housekeeping) {
-      drop_dead_bonds(node);
-      const bool is_needed = tier == kLeaf ? has_quotas_ : node.bonds.size() > node.bonds.count(kParent);
-      set_parent(tier, is_needed && tier > 0 ? choose_parent(tier) : Bond{});
+      drop_dead_attachments(node);
+      const bool is_needed = tier == kLeaf ? has_quotas_ : node.attachments.size() > node.attachments.count(kParent);
+      set_parent(tier, is_needed && tier > 0 ? choose_parent(tier) : Attachment{});
     }
-    if (node.usage_node.has_news() && (tier == kLeaf || context_.clock.due(node.next_telling))) tell(tier);
+    if (node.usage_node.has_updates() && (tier == kLeaf || context_.clock.due(node.next_update))) send_updates(tier);
   }
 }
 
 std::size_t UsageAggregator::count_tenants_in_use() const {
   std::size_t tenants = 0;
-  for (const auto& [name, account] : context_.tenants.accounts)
-    tenants += is_in_use(Usage(account.here) += account.elsewhere);
+  for (const auto& [name, account] : context_.tenants.accounts) {
+    Usage total = account.here;
+    total += account.elsewhere;
+    tenants += is_in_use(total);
+  }
   for (const auto& [name, usage] : elsewhere_) tenants += is_in_use(usage);
   return tenants;
 }
 
 void UsageAggregator::report_own_usage() {
-  const bool is_in_doubt = context_.clock.now < context_.tenants.accounts.double_counted_until;
-  context_.tenants.accounts.has_unreported_usage = is_in_doubt;
+  const bool may_be_double_counted = context_.clock.now < context_.tenants.accounts.double_counted_until;
+  context_.tenants.accounts.has_unreported_usage = may_be_double_counted;
   has_quotas_ = false;
   std::vector<Reading> readings;
   for (auto& [name, account] : context_.tenants.accounts) {
     const Quotas& quotas = account.tenant.quotas;
     has_quotas_ |= quotas.most != Usage{} || quotas.changes_per_second != 0 || quotas.limits_publishing() ||
                    quotas.lookups_per_second != 0;
-    // For a tenant that the cluster had spoken of before this broker knew it.
-    if (const auto heard = elsewhere_.extract(name)) account.elsewhere = heard.mapped();
+    // Other brokers may have reported the tenant's usage before this broker had its record.
+    if (const auto received = elsewhere_.extract(name)) account.elsewhere = received.mapped();
     Usage& reported = reported_[name];
-    const Usage usage = is_in_doubt ? reported : worth_telling(account);
+    const Usage usage = may_be_double_counted ? reported : usage_to_report(account);
     const Spending spent{account.changes.take_unreported_ns(), account.publishing.take_unreported_ns(),
                          account.lookups.take_unreported_ns(), account.placement_reads.take_unreported_ns()};
-    if (std::exchange(reported, usage) != usage || spent != Spending{}) readings.push_back({name, usage, spent});
+    if (reported != usage || spent != Spending{}) readings.push_back({name, usage, spent});
+    reported = usage;
   }
-  nodes_[kLeaf].usage_node.hear(kOwnAccounts, readings);
+  nodes_[kLeaf].usage_node.receive(kOwnAccounts, readings);
 }
 
-void UsageAggregator::adopt(const std::vector<Reading>& elsewhere) {
+void UsageAggregator::apply_usage_elsewhere(const std::vector<Reading>& elsewhere) {
   for (const Reading& reading : elsewhere) {
     if (Account* account = context_.tenants.accounts.named(reading.tenant)) {
       elsewhere_.erase(reading.tenant);
@@ -108,15 +114,15 @@ void UsageAggregator::adopt(const std::vector<Reading>& elsewhere) {
   }
 }
 
-void UsageAggregator::drop_dead_bonds(Node& node) {
-  std::erase_if(node.bonds, [&](const auto& bond) {
-    if (peers_.is_alive(bond.second.link)) return false;
-    node.usage_node.leave(bond.first);
+void UsageAggregator::drop_dead_attachments(Node& node) {
+  std::erase_if(node.attachments, [&](const auto& attachment) {
+    if (peers_.is_alive(attachment.second.link)) return false;
+    node.usage_node.leave(attachment.first);
     return true;
   });
 }
 
-UsageAggregator::Bond UsageAggregator::choose_parent(std::uint32_t tier) {
+UsageAggregator::Attachment UsageAggregator::choose_parent(std::uint32_t tier) {
   const std::uint32_t above = tier == kLeaf ? context_.cluster.layout.relay_tiers(context_.cluster.self) : tier - 1;
   if (above == 0) return {peers_.reach_by_any_path(placements_.of(kFirstStream).primary), above};
   for (const BrokerId relay : context_.cluster.layout.relays(context_.cluster.self, /*lane=*/0, above))
@@ -124,30 +130,31 @@ UsageAggregator::Bond UsageAggregator::choose_parent(std::uint32_t tier) {
   return {};
 }
 
-void UsageAggregator::set_parent(std::uint32_t tier, Bond parent) {
+void UsageAggregator::set_parent(std::uint32_t tier, Attachment parent) {
   Node& node = nodes_[tier];
-  if (const auto found = node.bonds.find(kParent); found != node.bonds.end()) {
-    const Bond old = found->second;
+  if (const auto found = node.attachments.find(kParent); found != node.attachments.end()) {
+    const Attachment old = found->second;
     if (old.link == parent.link && old.tier == parent.tier) return;
-    peers_.send(old.link, Statement{Kind::leaving, tier, old.tier, old.number});
-    node.bonds.erase(found);
+    peers_.send(old.link, Message{Kind::leaving, tier, old.tier, old.number});
+    node.attachments.erase(found);
     node.usage_node.leave(kParent);
   }
   if (!parent.link) return;
-  WEIR_CHECK(parent.tier < tier);  // Or usage would go round in a circle.
-  parent.number = ++bonds_made_;
-  node.bonds[kParent] = parent;
+  WEIR_CHECK(parent.tier < tier);  // Otherwise the tree could have a cycle.
+  parent.number = ++attachments_made_;
+  node.attachments[kParent] = parent;
   node.usage_node.join(kParent);
-  peers_.send(parent.link, Statement{Kind::joining, tier, parent.tier, parent.number});
+  peers_.send(parent.link, Message{Kind::joining, tier, parent.tier, parent.number});
 }
 
-void UsageAggregator::tell(std::uint32_t tier) {
+void UsageAggregator::send_updates(std::uint32_t tier) {
   Node& node = nodes_[tier];
-  node.next_telling = context_.clock.now + kPace;
-  node.usage_node.tell([&](UsageNode::SideId side, std::vector<Reading> readings) {
-    if (side == kOwnAccounts) return adopt(readings);
-    const Bond& bond = node.bonds.at(side);
-    peers_.send(bond.link, Statement{Kind::readings, tier, bond.tier, bond.number, std::move(readings)});
+  node.next_update = context_.clock.now + kUpdateInterval;
+  node.usage_node.send_updates([&](UsageNode::SideId side, std::vector<Reading> readings) {
+    if (side == kOwnAccounts) return apply_usage_elsewhere(readings);
+    const Attachment& attachment = node.attachments.at(side);
+    peers_.send(attachment.link,
+                Message{Kind::readings, tier, attachment.tier, attachment.number, std::move(readings)});
   });
 }
 

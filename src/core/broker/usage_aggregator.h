@@ -7,23 +7,24 @@
 
 namespace weir {
 
-/// Tells each account what its tenant is using at all other brokers. Usage is added up over the tree that the first
-/// stream's events come down, so it needs no links of its own. No request ever waits for it.
+/// Keeps `Account::elsewhere` up to date, and passes on what tenants have been charged by rate limiters, so that quotas
+/// hold across the cluster. Usage is added up over the tree of relays that carries the first stream, so no extra links
+/// are needed. Roles owns it. No request ever waits for it, so the totals may be slightly out of date.
 class UsageAggregator {
  public:
-  struct Statement {
+  struct Message {
     static constexpr auto kType = wire::PeerType::usage;
     enum class Kind : std::uint8_t { joining, readings, leaving };
     Kind kind;
     std::uint32_t from_tier, to_tier;
-    std::uint64_t bond;  ///< Chosen by the child when it joins, so that late words from an earlier bond are ignored.
+    std::uint64_t attachment;  ///< Numbers the attachment, so that late messages from an earlier one are ignored.
     std::vector<Reading> readings;
   };
 
   UsageAggregator(Context& context, Peers& peers, Placements& placements);
 
-  void receive(Link from, const Statement& statement);
-  /// Passes on `Account::here`, at housekeeping.
+  void receive(Link from, const Message& message);
+  /// Call it in every turn. It reports this broker's own usage at housekeeping.
   void work();
 
  private:
@@ -31,31 +32,32 @@ class UsageAggregator {
   static constexpr std::uint32_t kLeaf = 3;
   static constexpr UsageNode::SideId kOwnAccounts = ~0ull, kParent = ~1ull;
 
-  struct Bond {
+  /// The connection between a node and its parent or one of its children. The child numbers it when it joins.
+  struct Attachment {
     Link link;
     std::uint32_t tier = 0;
     std::uint64_t number = 0;
   };
   struct Node {
     UsageNode usage_node;
-    std::map<UsageNode::SideId, Bond> bonds;
-    Instant next_telling;
+    std::map<UsageNode::SideId, Attachment> attachments;
+    Instant next_update;
   };
 
   std::size_t count_tenants_in_use() const;
   void report_own_usage();
-  void adopt(const std::vector<Reading>& elsewhere);
-  void drop_dead_bonds(Node& node);
-  Bond choose_parent(std::uint32_t tier);
-  void set_parent(std::uint32_t tier, Bond parent);
-  void tell(std::uint32_t tier);
+  void apply_usage_elsewhere(const std::vector<Reading>& elsewhere);
+  void drop_dead_attachments(Node& node);
+  Attachment choose_parent(std::uint32_t tier);
+  void set_parent(std::uint32_t tier, Attachment parent);
+  void send_updates(std::uint32_t tier);
 
   Context& context_;
   Peers& peers_;
   Placements& placements_;
   std::array<Node, kLeaf + 1> nodes_;
   std::map<std::string, Usage> reported_, elsewhere_;
-  std::uint64_t bonds_made_ = 0;
+  std::uint64_t attachments_made_ = 0;
   bool has_quotas_ = false;
 };
 

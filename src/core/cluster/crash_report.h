@@ -14,7 +14,7 @@ struct CrashReport {
     crashed,
     hung,
     stalled,    ///< It is too early to tell a hang from a starved machine. This is repeated until that is known.
-    recovered,  ///< Takes back `hung` or `stalled`: the filter was only slow.
+    recovered,  ///< Retracts `hung` or `stalled`: the filter was only slow.
   };
 
   static constexpr auto kType = wire::PeerType::crash_report;
@@ -24,7 +24,7 @@ struct CrashReport {
   Bytes session;
 };
 
-/// The session for which a broker is compiling, indexing or running a filter. The views are good during that step.
+/// The session for which a broker is compiling, indexing or running a filter. The views are valid during that step.
 struct Suspect {
   CrashReport report;
   Bytes failover_target_address;  ///< The peer address of the backup of the session's group.

@@ -12,7 +12,7 @@ namespace weir {
 struct DiskHealth {
   enum class State : std::uint8_t {
     healthy,
-    slow,        ///< It hangs or crawls. Its logs move to any broker whose disk is much faster.
+    slow,        ///< It hangs or is very slow. Its logs move to any broker whose disk is much faster.
     recovering,  ///< It was slow a short while ago. It keeps the logs that it still has, but is the last to get more.
   };
 
@@ -32,7 +32,7 @@ inline bool is_worth_leaving(DiskHealth holder, DiskHealth candidate, Duration s
   constexpr int kTimesFaster = 4, kAssumedOfARecentlySlowDisk = 5;
   if (!holder.is_slow() || holder.latency() < slow_disk) return false;
   // A disk that was slow until its logs left it may be fast now only because it is idle. If we believed its latency,
-  // logs would go round and round a cluster whose disks are all overloaded.
+  // logs would keep moving around a cluster whose disks are all overloaded.
   const Duration assumed = candidate.is_healthy() ? 0s : kAssumedOfARecentlySlowDisk * slow_disk;
   return holder.latency() >= kTimesFaster * std::max(candidate.latency(), assumed);
 }

@@ -10,8 +10,9 @@ namespace weir {
 struct Findings {
   /// Something is not making progress. `weir status` exits 1.
   std::vector<std::string> problems;
-  /// Work goes on, but the cluster has nothing to spare, as when an etcd member is dead. `weir status` exits 1. Unlike
-  /// a problem, a risk does not hold up `weir drain`, which may be just what the operator needs to get rid of it.
+  /// Work goes on, but the cluster has lost its redundancy, as when an etcd member is dead. `weir status` exits 1.
+  /// Unlike a problem, a risk does not hold up `weir drain`, which may be just what the operator needs to get rid of
+  /// it.
   std::vector<std::string> risks;
   /// Nothing is wrong yet, but an operator should know. `weir status` still exits 0.
   std::vector<std::string> warnings;

@@ -4,8 +4,8 @@
 
 namespace weir {
 
-/// The newest write to etcd that a broker knows of, from etcd itself or from a peer. An etcd that lacks it has gone
-/// back in time.
+/// The newest write to etcd that a broker knows of, from etcd itself or from a peer. An etcd that lacks it has been
+/// rolled back.
 struct KnownWrite {
   /// How many times etcd's contents have been rebuilt. Revisions can be compared only within one generation.
   std::uint64_t generation = 0;

@@ -5,10 +5,10 @@
 #include <optional>
 #include <set>
 
-// Within a site, the heavy roles take consecutive slots on the ring of its brokers: first the streams' primaries, then
-// their backups, then the relays, then the stand-ins. No broker gets two until every broker has one. The ring has the
-// first broker of every machine, then the second of every machine, and so on, so that those roles spread over machines
-// too.
+// Within a site, the busiest roles take consecutive slots on the ring of its brokers: first the streams' primaries,
+// then their backups, then the relays, then the standbys. No broker gets two until every broker has one. The ring has
+// the first broker of every machine, then the second of every machine, and so on, so that those roles spread over
+// machines too.
 
 namespace weir {
 namespace {
@@ -75,8 +75,8 @@ BrokerId Layout::home_of(LogId group) const {
   return BrokerId{(raw(group) - membership_.shape.streams) / membership_.shape.groups_per_broker};
 }
 
-/// Those who may take over another's sessions. Relays are left out if they are few: when one fails, the others have its
-/// lane to carry.
+/// The brokers that may take over this one's sessions. Relays are left out if they are few: when one fails, the others
+/// have its lane to carry.
 std::vector<BrokerId> Layout::failover_targets_in_site(BrokerId broker) const {
   std::vector<BrokerId> ring = site_of(broker);
   const std::size_t first_relay = 2 * streams_in_site(), relays = membership_.shape.lanes;
@@ -117,9 +117,9 @@ std::vector<BrokerId> Layout::group_holders(LogId group) const {
   const auto own_place = std::ranges::find(ring, home);
   const std::size_t next = (own_place == ring.end() ? rank : own_place - ring.begin()) + 1;
 
-  // The places of those on other machines, from the next one on. Where several brokers of one machine stand in a row,
-  // as they do if it has more than the others, each starts further along, so that they do not all choose the same
-  // failover targets.
+  // Collect the places on the ring of the brokers on other machines, from the next one on. Where several brokers of one
+  // machine stand in a row, as they do if it has more than the others, each starts further along, so that they do not
+  // all choose the same failover targets.
   std::vector<std::size_t> places;
   std::size_t own_in_a_row = 0;
   for (std::size_t place = next; place < next + ring.size(); ++place) {
@@ -138,7 +138,8 @@ std::vector<BrokerId> Layout::group_holders(LogId group) const {
   return list;
 }
 
-/// For a site with a single machine. A backup in another site is slower, but survives that machine.
+/// This matters for a site with a single machine. A backup in another site is slower, but survives the loss of that
+/// machine.
 void Layout::put_backup_on_another_machine(std::vector<BrokerId>& holders) const {
   if (holders.size() < 2) return;
   const auto backup = std::find_if(holders.begin() + 1, holders.end(),
@@ -159,7 +160,8 @@ std::vector<BrokerId> Layout::relays(BrokerId child, std::uint32_t lane, std::ui
     extend(list, ring, first_slot + lane, 1);
     extend(list, ring, first_slot + lanes + streams_in_site() + lane, kLocalChoices - 2);
   } else {
-    // The site is dealt into blocks. A block's relays come from its far end, away from the slots of the heavy roles.
+    // The site's brokers are divided round-robin into blocks. A block's relays are taken from its end, because the
+    // busiest roles have the slots at its start.
     const std::size_t blocks = (ring.size() + relay_fanout_ - 1) / relay_fanout_;
     std::vector<BrokerId> block;
     for (std::size_t rank = rank_in_site(child) % blocks; rank < ring.size(); rank += blocks)

@@ -6,27 +6,28 @@
 
 namespace weir {
 
-/// Which brokers should hold each role, best first. A pure function of the membership, so brokers agree without
-/// talking: a role belongs with the first broker on its list that is up.
+/// Which brokers should hold each role, best first. ClusterView owns it. It is a pure function of the membership, so
+/// brokers agree on it without exchanging messages: a role belongs with the first broker on its list that is up.
 ///
-/// Brokers on one machine may fail together. So each list takes in as many machines as it can before it repeats one,
+/// Brokers on one machine may fail together. So each list includes as many machines as it can before it repeats one,
 /// and a log's first two holders are on different machines unless every broker that may take roles is on the same one.
 class Layout {
  public:
   Layout() = default;
   Layout(Membership membership, std::uint32_t relay_fanout);
 
-  /// The primary, the backup, and then stand-ins: the log's own site before the others. Only if that site has a
+  /// The primary, the backup, and then standbys: the log's own site before the others. Only if that site has a
   /// single machine is the backup in another.
   std::vector<BrokerId> holders(LogId log) const;
 
   /// Relays form tiers below the streams, which are tier 0. This is the tier that `broker`, as an edge, attaches to.
   std::uint32_t relay_tiers(BrokerId broker) const;
-  /// Where `child` finds the lane's relay of that tier. It ends with `child`, which can always stand in for itself.
+  /// Where `child` finds the lane's relay of that tier. It ends with `child`, which can always be its own relay.
   std::vector<BrokerId> relays(BrokerId child, std::uint32_t lane, std::uint32_t tier) const;
 
   /// The stream for the nth new publisher that comes to `broker`: near it, and spread evenly however clients arrive.
   LogId stream_for(BrokerId broker, std::uint32_t nth) const;
+  /// The broker that leads this session group when all is well.
   BrokerId home_of(LogId group) const;
   /// A few others for a client to fall back on, nearest first.
   std::vector<BrokerId> neighbours(BrokerId broker) const;

@@ -133,7 +133,7 @@ TEST(Layout, ASiteWithOneMachineHasItsBackupsInAnother) {
   EXPECT_FALSE(Layout(membership_on({{4}}), 40).can_keep_copies_apart());
 }
 
-TEST(Layout, StandInsRelaysAndNeighboursTakeInEveryMachineFirst) {
+TEST(Layout, StandbysRelaysAndNeighboursIncludeEveryMachineFirst) {
   const Membership membership = membership_on({{4, 4, 4}, {7, 1, 2}});
   const Layout layout(membership, 40);
   for (std::uint32_t log = 0; log < membership.log_count(); ++log)

@@ -14,24 +14,25 @@ struct Member {
   std::string peer_address;    ///< HOST:PORT at which other brokers reach it.
   std::string client_address;  ///< HOST:PORT at which clients reach it.
   std::string http_address;
-  bool draining = false;  ///< It is given no roles, and hands on those it has.
+  bool draining = false;  ///< It is given no roles, and hands over those that it has.
   bool retired = false;   ///< Drained and gone for good: it no longer counts as down.
   /// Brokers with the same name here run on one machine, and so may fail together. Empty: it has a machine to itself.
   std::string machine;
 };
 
-/// Fixed when the cluster is made, so that "all streams" is never in doubt.
+/// How many sites, streams, lanes and session groups a cluster has. It is fixed when the cluster is created, so that
+/// every broker always agrees on what "all streams" means.
 struct Shape {
   std::uint32_t sites = 1;
   std::uint32_t streams = 1;  ///< Stream s lives in site s % sites.
   std::uint32_t lanes = 1;    ///< Stream s travels in lane s % lanes.
   std::uint32_t groups_per_broker = 4;
 
-  /// A lane is two sublanes, if it has the streams for that. They part only while its relay is gone.
+  /// A lane is two sublanes, if it has the streams for that. They take different relays only while its own is down.
   /// Stream s is in sublane s % sublanes(), and sublane t in lane t % lanes.
   std::uint32_t sublanes() const { return 2 * lanes <= std::min(streams, 64u) ? 2 * lanes : lanes; }
 
-  /// What suits a cluster of this size.
+  /// Returns a shape that suits a cluster of this size.
   static Shape suggested(std::uint32_t brokers, std::uint32_t sites);
 };
 
@@ -41,7 +42,8 @@ struct Membership {
 
   Shape shape;
   std::vector<Member> members;
-  /// Drawn when the membership is first written. Names, ids and addresses may all be those of another cluster too.
+  /// The cluster's id, chosen at random when the membership is first written. It is needed because another cluster may
+  /// have the same names, broker ids and addresses.
   std::uint64_t identity = 0;
 
   const Member& operator[](BrokerId id) const { return members[raw(id)]; }

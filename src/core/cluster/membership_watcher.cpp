@@ -16,7 +16,7 @@ bool is_listed(const Membership& membership, const Member& self) {
 
 MembershipWatcher::MembershipWatcher(Context& context, Directory& directory, Member self, Membership founders)
     : context_(context), directory_(directory), self_(std::move(self)), founders_(std::move(founders)) {
-  directory_.watch(Membership::kKey, [this](const std::string&, const Directory::Value& value) { adopt(value); });
+  directory_.watch(Membership::kKey, [this](const std::string&, const Directory::Value& value) { apply(value); });
 }
 
 void MembershipWatcher::work() {
@@ -25,14 +25,14 @@ void MembershipWatcher::work() {
   directory_.get(Membership::kKey, [this](const Directory::Answer& answer) {
     enrolling_ = false;
     if (!answer.reached) return;
-    adopt(answer.value);
+    apply(answer.value);
     if (!enrolled()) enrol(answer.value);
   });
 }
 
 void MembershipWatcher::enrol(const Directory::Value& current) {
   auto membership = current.revision ? decoded<Membership>(current.bytes) : founders_;
-  if (!membership || membership->members.empty()) return;  // A joiner, and the founders have not started yet.
+  if (!membership || membership->members.empty()) return;  // The founding brokers have not started yet.
   if (!current.revision) membership->identity = context_.random();
   if (const BrokerId id = membership->find(self_.name); id == kNoBroker) {
     membership->members.push_back(self_);
@@ -46,11 +46,11 @@ void MembershipWatcher::enrol(const Directory::Value& current) {
   enrolling_ = true;
   directory_.swap(Membership::kKey, current.revision, encoded(*membership), [this](const Directory::Answer& answer) {
     enrolling_ = false;
-    if (answer.reached) adopt(answer.value);
+    if (answer.reached) apply(answer.value);
   });
 }
 
-void MembershipWatcher::adopt(const Directory::Value& value) {
+void MembershipWatcher::apply(const Directory::Value& value) {
   auto membership = decoded<Membership>(value.bytes);
   if (!membership || value.revision <= context_.cluster.membership_revision) return;
   // A running broker never changes clusters: it would bring the old one's logs into the new one.
@@ -64,12 +64,12 @@ void MembershipWatcher::adopt(const Directory::Value& value) {
 
 void MembershipWatcher::refresh(std::function<void(bool)> done) {
   directory_.get(Membership::kKey, [this, done = std::move(done)](const Directory::Answer& answer) {
-    if (answer.reached) adopt(answer.value);
+    if (answer.reached) apply(answer.value);
     done(answer.reached);
   });
 }
 
-void MembershipWatcher::amend(std::string name, std::function<void(Member&)> change, std::function<void(Error)> done) {
+void MembershipWatcher::update(std::string name, std::function<void(Member&)> change, std::function<void(Error)> done) {
   refresh([=, this](bool reached) {
     const Error unreachable{Code::unavailable, "etcd did not answer"};
     if (!reached) return done(unreachable);
@@ -80,8 +80,9 @@ void MembershipWatcher::amend(std::string name, std::function<void(Member&)> cha
     directory_.swap(Membership::kKey, context_.cluster.membership_revision, encoded(membership),
                     [=, this](const Directory::Answer& answer) {
                       if (!answer.reached) return done(unreachable);
-                      adopt(answer.value);
-                      answer.swapped ? done({}) : amend(name, change, done);
+                      apply(answer.value);
+                      if (answer.swapped) return done({});
+                      update(name, change, done);
                     });
   });
 }

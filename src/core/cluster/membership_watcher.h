@@ -6,23 +6,24 @@
 
 namespace weir {
 
-/// Keeps the context's membership in step with the directory's, and enrols this broker in it. The membership is one
-/// key, so that a thousand brokers starting together cost one write and one watch each.
+/// Keeps the ClusterView in step with the directory's membership, and adds this broker to that. The Broker owns it. The
+/// membership is one key, so that a thousand brokers starting together cost one write and one watch each.
 class MembershipWatcher {
  public:
+  /// `founders` becomes the membership if the directory has none yet.
   MembershipWatcher(Context& context, Directory& directory, Member self, Membership founders);
 
-  /// Until then the context has no membership, and the broker can do nothing.
+  /// Whether this broker is in the membership. Until it is, the ClusterView is empty and the broker can do nothing.
   bool enrolled() const { return context_.cluster.self != kNoBroker; }
   void work();
 
   /// Reads the membership afresh, and says whether the directory answered.
   void refresh(std::function<void(bool reached)> done);
   /// Changes one member's entry.
-  void amend(std::string name, std::function<void(Member&)> change, std::function<void(Error)> done);
+  void update(std::string name, std::function<void(Member&)> change, std::function<void(Error)> done);
 
  private:
-  void adopt(const Directory::Value& value);
+  void apply(const Directory::Value& value);
   void enrol(const Directory::Value& current);
 
   Context& context_;

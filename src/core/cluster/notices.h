@@ -9,8 +9,8 @@
 
 namespace weir {
 
-/// The rare things that have happened to a broker: how many of each kind, and the last few. Kinds are kept apart so
-/// that a thousand sessions falling behind cannot push a takeover out of sight.
+/// The rare things that have happened to a broker: how many of each kind, and the last few. Telemetry owns it. Kinds
+/// are kept apart so that a thousand sessions falling behind cannot push a takeover out of sight.
 class Notices {
  public:
   struct Item {
@@ -21,7 +21,7 @@ class Notices {
   struct Kind {
     std::uint64_t count = 0;
     std::deque<Item> latest;
-    RateLimiter lines;  ///< In the log.
+    RateLimiter lines;  ///< Limits how often this kind is written to the log.
   };
 
   /// Returns whether it should be logged as well. A client can cause some kinds at will, and must not fill the disk.

@@ -7,9 +7,9 @@ namespace weir {
 namespace {
 
 constexpr Bytes kMagic = "weir-peer";
-constexpr Duration kLinger = 5s, kFirstRedial = 10ms, kLastRedial = 320ms, kBetweenForeignerNotices = 60s;
-/// A call takes a round trip each for TCP, TLS and the greetings. This leaves room for a lost packet.
-constexpr Duration kCallPatience = 5 * kLongestRoundTrip;
+constexpr Duration kIdleTimeout = 5s, kFirstRedial = 10ms, kLastRedial = 320ms, kBetweenRefusalNotices = 60s;
+/// A handshake takes a round trip each for TCP, TLS and the greetings. This leaves room for a lost packet.
+constexpr Duration kHandshakeTimeout = 5 * kLongestRoundTrip;
 
 struct Heartbeat {
   static constexpr auto kType = wire::PeerType::heartbeat;
@@ -32,7 +32,7 @@ struct Peers::Greeting {
   Bytes magic;
   std::uint32_t version = 0;
   BrokerId from = kNoBroker, to = kNoBroker;
-  BrokerId via = kNoBroker;   ///< The broker that is to forward this connection, if it is a detour.
+  BrokerId via = kNoBroker;   ///< The broker that is to be the proxy for this connection, if any.
   bool is_forwarded = false;  ///< Set by that broker.
   /// How many links the sender has had on this path. That tells a call made before the present link from one after it.
   std::uint64_t links_made = 0;
@@ -47,7 +47,7 @@ Peers::Peers(Context& context, Network& network)
 Peers::Slot& Peers::slot(BrokerId peer) {
   if (slots_.size() < context_.cluster.membership.members.size()) {
     slots_.resize(context_.cluster.membership.members.size());
-    detours_.resize(slots_.size());
+    proxied_slots_.resize(slots_.size());
     slots_[raw(context_.cluster.self)].established = kLoopback;
   }
   return slots_[raw(peer)];
@@ -55,7 +55,7 @@ Peers::Slot& Peers::slot(BrokerId peer) {
 
 Peers::Slot& Peers::slot(Path path) {
   Slot& direct = slot(path.peer);
-  return path.is_detour ? detours_[raw(path.peer)] : direct;
+  return path.is_proxied ? proxied_slots_[raw(path.peer)] : direct;
 }
 
 Link Peers::reach(BrokerId peer) { return context_.cluster.membership.has(peer) ? reach(Path{peer}) : Link{}; }
@@ -71,12 +71,12 @@ Link Peers::reach(Path path) {
 Link Peers::reach_by_any_path(BrokerId peer) {
   const Link link = reach(peer);
   if (!context_.cluster.membership.has(peer) || is_steady(peer)) return link;
-  const Slot &direct = slots_[raw(peer)], &detour = detours_[raw(peer)];
+  const Slot &direct = slots_[raw(peer)], &proxied = proxied_slots_[raw(peer)];
   // A direct link that has only just come back may not last. If both have only just come up, the first will do.
-  if (raw(detour.established) && (!link || detour.since < direct.since)) return reach(Path{peer, true});
+  if (raw(proxied.established) && (!link || proxied.since < direct.since)) return reach(Path{peer, true});
   // Most failures are of the peer itself, and by the end of this wait its roles have moved.
-  if (link || direct.troubled_since == kNever ||
-      !context_.clock.due(direct.troubled_since + context_.settings.heartbeat_timeout / 2))
+  if (link || direct.failing_since == kNever ||
+      !context_.clock.due(direct.failing_since + context_.settings.heartbeat_timeout / 2))
     return link;
   return reach(Path{peer, true});
 }
@@ -89,11 +89,11 @@ void Peers::keep(Link link) {
 std::vector<Peers::Unreachable> Peers::unreachable() const {
   std::vector<Unreachable> list;
   for (std::uint32_t id = 0; id < slots_.size(); ++id) {
-    const Slot &direct = slots_[id], &detour = detours_[id];
-    if (!direct.down || context_.clock.now - direct.troubled_since < context_.settings.heartbeat_timeout) continue;
-    if (context_.clock.now - direct.wanted_at > kLinger / 2) continue;
-    const bool is_needed = context_.clock.now - detour.wanted_at < context_.settings.heartbeat_timeout;
-    list.push_back({BrokerId{id}, is_needed, raw(detour.established) ? detour.via : kNoBroker});
+    const Slot &direct = slots_[id], &proxied = proxied_slots_[id];
+    if (!direct.down || context_.clock.now - direct.failing_since < context_.settings.heartbeat_timeout) continue;
+    if (context_.clock.now - direct.wanted_at > kIdleTimeout / 2) continue;
+    const bool is_needed = context_.clock.now - proxied.wanted_at < context_.settings.heartbeat_timeout;
+    list.push_back({BrokerId{id}, is_needed, raw(proxied.established) ? proxied.via : kNoBroker});
   }
   return list;
 }
@@ -104,7 +104,7 @@ std::size_t Peers::linked_peers() const {
 }
 
 std::size_t Peers::proxied_links() const {
-  return std::ranges::count_if(detours_, [](const Slot& state) { return raw(state.established) != 0; });
+  return std::ranges::count_if(proxied_slots_, [](const Slot& state) { return raw(state.established) != 0; });
 }
 
 bool Peers::is_down(BrokerId peer) const { return raw(peer) < slots_.size() && slots_[raw(peer)].down; }
@@ -135,16 +135,19 @@ void Peers::note_spare_bytes(Slot& state, std::uint64_t bytes) {
 Duration Peers::round_trip(Link link) const {
   if (!is_alive(link)) return {};
   const Slot& direct = slots_[raw(link.peer)];
-  return (link.connection == direct.established ? direct : detours_[raw(link.peer)]).round_trip.recent();
+  return (link.connection == direct.established ? direct : proxied_slots_[raw(link.peer)]).round_trip.recent();
 }
 
-std::size_t Peers::count() const { return connections_.size() + forwarder_.connections(); }
+std::size_t Peers::count() const { return connections_.size() + frame_proxy_.connections(); }
 
 Buffer& Peers::output(Link link) {
-  if (!is_alive(link)) return discarded_.clear(), discarded_;
+  if (!is_alive(link)) {
+    discarded_.clear();
+    return discarded_;
+  }
   if (link.connection == kLoopback) return loopback_;
   Slot& direct = slots_[raw(link.peer)];
-  return output(link.connection == direct.established ? direct : detours_[raw(link.peer)]);
+  return output(link.connection == direct.established ? direct : proxied_slots_[raw(link.peer)]);
 }
 
 Buffer& Peers::output(Slot& state) {
@@ -174,21 +177,21 @@ void Peers::disconnect(Link link, std::string_view why) {
   if (is_alive(link) && link.connection != kLoopback) fail(link.connection, why);
 }
 
-/// Each call tries the next broker, since one that is asked may be dead, or unable to reach the peer either.
-BrokerId Peers::next_forwarder(BrokerId peer) {
-  std::vector<BrokerId> choices = possible_forwarders(context_.cluster, peer);
+/// Each attempt tries the next broker, since one that is asked may be dead, or unable to reach the peer either.
+BrokerId Peers::next_proxy(BrokerId peer) {
+  std::vector<BrokerId> choices = proxy_candidates(context_.cluster, peer);
   std::erase_if(choices, [this](BrokerId broker) { return is_down(broker); });
-  return choices.empty() ? kNoBroker : choices[detours_[raw(peer)].failures % choices.size()];
+  return choices.empty() ? kNoBroker : choices[proxied_slots_[raw(peer)].failures % choices.size()];
 }
 
 void Peers::dial(Path path) {
   Slot& state = slot(path);
   WEIR_CHECK(path.peer != context_.cluster.self && !raw(state.established) && !raw(state.dialling));
-  const BrokerId via = path.is_detour ? next_forwarder(path.peer) : kNoBroker;
-  if (path.is_detour && via == kNoBroker) return note_failure(state);
-  state.dialling = network_.dial(context_.cluster.membership[path.is_detour ? via : path.peer].peer_address);
+  const BrokerId via = path.is_proxied ? next_proxy(path.peer) : kNoBroker;
+  if (path.is_proxied && via == kNoBroker) return note_failure(state);
+  state.dialling = network_.dial(context_.cluster.membership[path.is_proxied ? via : path.peer].peer_address);
   state.dialled_at = context_.clock.now;
-  state.calls.push_back({state.dialling, context_.clock.now});
+  state.handshakes.push_back({state.dialling, context_.clock.now});
   connections_[state.dialling] = path;
   greet(state.dialling, path, via);
 }
@@ -214,7 +217,7 @@ void Peers::on_accepted(ConnectionId connection) { connections_[connection] = {}
 Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   const auto found = connections_.find(connection);
   if (found == connections_.end()) {
-    forwarder_.on_frame(connection, frame);
+    frame_proxy_.on_frame(connection, frame);
     return {};
   }
   const Path path = found->second;
@@ -222,7 +225,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   const auto take_report = [&](const CrashReport& report) {
     if (report.cluster == context_.cluster.membership.identity && report.kind <= CrashReport::Kind::recovered)
       on_crash_report(report);
-    hang_up(connection);
+    close(connection);
   };
   if (peer == kNoBroker && wire::dispatch<CrashReport>(frame, take_report)) return {};
   if (peer == kNoBroker || slot(path).established != connection) {
@@ -231,7 +234,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
     return {};
   }
   Slot& state = slot(path);
-  hear(state);
+  note_heard(state);
   if (context_.cluster.membership[peer].site != context_.cluster.membership[context_.cluster.self].site)
     context_.telemetry.counters.bytes_between_sites += wire::kLengthBytes + frame.size();
   if (wire::dispatch<NewKnownWrite>(frame,
@@ -242,72 +245,72 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
     note_spare_bytes(state, heartbeat.spare_bytes);
     state.disk = heartbeat.disk;
     if (heartbeat.wanted) state.wanted_by_peer_at = context_.clock.now;
-    if (!heartbeat.is_answer) beat(state, /*is_answer=*/true);
+    if (!heartbeat.is_answer) send_heartbeat(state, /*is_answer=*/true);
   });
   frames_since_housekeeping_ += !was_heartbeat;
   return was_heartbeat ? Link{} : Link{peer, connection};
 }
 
-/// The caller greets, and the other answers with a greeting. The broker with the lower id then says that it has chosen
-/// this connection: by its answer if it was called, and otherwise by greeting a second time.
+/// The broker that dialled sends a greeting, and the other answers with one. The broker with the lower id then says
+/// that it has chosen this connection: by its answer if it was dialled, and otherwise by greeting a second time.
 void Peers::on_greeting(ConnectionId connection, const Greeting& greeting) {
   const Path expected = connections_.at(connection), path{greeting.from, greeting.via != kNoBroker};
   const BrokerId peer = path.peer;
-  const bool is_new_caller = expected.peer == kNoBroker;
+  const bool is_inbound = expected.peer == kNoBroker;
   const bool can_talk = greeting.magic == kMagic && greeting.version == wire::kVersion &&
                         context_.cluster.membership.has(context_.cluster.self);
   if (can_talk && greeting.cluster != context_.cluster.membership.identity)
-    return refuse_foreigner(connection, greeting);
-  if (can_talk && is_new_caller && greeting.via == context_.cluster.self && greeting.to != context_.cluster.self &&
+    return refuse_other_cluster(connection, greeting);
+  if (can_talk && is_inbound && greeting.via == context_.cluster.self && greeting.to != context_.cluster.self &&
       context_.cluster.membership.has(greeting.to))
-    return forward(connection, greeting);
+    return start_proxying(connection, greeting);
   // A broker that joined after our membership was written is refused below, but what it knows of etcd counts.
-  if (can_talk && is_new_caller && greeting.to == context_.cluster.self && !context_.cluster.membership.has(peer))
+  if (can_talk && is_inbound && greeting.to == context_.cluster.self && !context_.cluster.membership.has(peer))
     on_known_write(greeting.known.write, greeting.known.confirmed);
   if (!can_talk || greeting.to != context_.cluster.self || !context_.cluster.membership.has(peer) ||
       peer == context_.cluster.self ||
-      (!is_new_caller && (peer != expected.peer || path.is_detour != expected.is_detour)))
+      (!is_inbound && (peer != expected.peer || path.is_proxied != expected.is_proxied)))
     return fail(connection, "it is not who we expected");
 
   Slot& state = slot(path);
   if (context_.cluster.self < peer) {
-    const bool is_superfluous = raw(state.established) && greeting.incarnation == state.incarnation &&
-                                greeting.links_made <= state.links_made_by_peer;
-    if (is_superfluous) return hang_up(connection);
+    const bool is_redundant = raw(state.established) && greeting.incarnation == state.incarnation &&
+                              greeting.links_made <= state.links_made_by_peer;
+    if (is_redundant) return close(connection);
     greet(connection, path, greeting.via);
-  } else if (is_new_caller) {
+  } else if (is_inbound) {
     connections_[connection] = path;
-    state.calls.push_back({connection, context_.clock.now});
+    state.handshakes.push_back({connection, context_.clock.now});
     return greet(connection, path, greeting.via);
   }
   establish(connection, path, greeting);
 }
 
-void Peers::forward(ConnectionId connection, Greeting greeting) {
-  // We may have taken over the address of the broker that is wanted, and would then call ourselves without end.
-  if (greeting.is_forwarded) return hang_up(connection);
+void Peers::start_proxying(ConnectionId connection, Greeting greeting) {
+  // We may have taken over the address of the broker that is wanted, and would then dial ourselves without end.
+  if (greeting.is_forwarded) return close(connection);
   greeting.is_forwarded = true;
   Buffer frame;
   wire::write(frame, greeting);
   connections_.erase(connection);
-  forwarder_.open(connection, context_.cluster.membership[greeting.to].peer_address,
-                  frame.view().substr(wire::kLengthBytes));
+  frame_proxy_.open(connection, context_.cluster.membership[greeting.to].peer_address,
+                    frame.view().substr(wire::kLengthBytes));
 }
 
 void Peers::establish(ConnectionId connection, Path path, const Greeting& greeting) {
   Slot& state = slot(path);
   WEIR_CHECK(connection != state.established);
-  // Until heartbeats have measured the round trip, we know only that it is no longer than the call took.
-  Duration round_trip = kLongestRoundTrip * (path.is_detour ? 2 : 1);
-  for (const Call& call : std::exchange(state.calls, {})) {
-    if (call.connection == connection)
-      round_trip = std::min(round_trip, context_.clock.now - call.began);
+  // Until heartbeats have measured the round trip, we know only that it is no longer than the handshake took.
+  Duration round_trip = kLongestRoundTrip * (path.is_proxied ? 2 : 1);
+  for (const Handshake& handshake : std::exchange(state.handshakes, {})) {
+    if (handshake.connection == connection)
+      round_trip = std::min(round_trip, context_.clock.now - handshake.began);
     else
-      hang_up(call.connection);
+      close(handshake.connection);
   }
-  hang_up(state.established);
+  close(state.established);
   connections_[connection] = path;
-  if (path.is_detour)
+  if (path.is_proxied)
     context_.telemetry.notice(
         "link_proxied", context_.cluster.name_of(path.peer) + " through " + context_.cluster.name_of(greeting.via));
   else if (state.down)
@@ -317,7 +320,7 @@ void Peers::establish(ConnectionId connection, Path path, const Greeting& greeti
            .links_made_by_peer = greeting.links_made,
            .via = greeting.via,
            .round_trip = RoundTrip(round_trip),
-           .troubled_since = state.troubled_since,
+           .failing_since = state.failing_since,
            .incarnation = greeting.incarnation,
            .since = context_.clock.now,
            .heard_at = context_.clock.now,
@@ -326,13 +329,13 @@ void Peers::establish(ConnectionId connection, Path path, const Greeting& greeti
   note_spare_bytes(state, greeting.spare_bytes);
   state.disk = greeting.disk;
   on_known_write(greeting.known.write, greeting.known.confirmed);
-  beat(state, /*is_answer=*/true);
+  send_heartbeat(state, /*is_answer=*/true);
 }
 
-void Peers::refuse_foreigner(ConnectionId connection, const Greeting& greeting) {
+void Peers::refuse_other_cluster(ConnectionId connection, const Greeting& greeting) {
   const BrokerId expected = connections_.at(connection).peer;
-  if (context_.clock.now >= next_foreigner_notice_) {
-    next_foreigner_notice_ = context_.clock.now + kBetweenForeignerNotices;
+  if (context_.clock.now >= next_other_cluster_notice_) {
+    next_other_cluster_notice_ = context_.clock.now + kBetweenRefusalNotices;
     const std::string name = context_.cluster.name_of(greeting.from);
     context_.telemetry.notice(
         "foreign_peer", "refused a broker of another cluster" + (name.empty() ? "" : ", in the place of " + name));
@@ -342,43 +345,45 @@ void Peers::refuse_foreigner(ConnectionId connection, const Greeting& greeting) 
 }
 
 void Peers::on_closed(ConnectionId connection) {
-  if (forwarder_.owns(connection)) return forwarder_.on_closed(connection);
+  if (frame_proxy_.owns(connection)) return frame_proxy_.on_closed(connection);
   const BrokerId peer = connections_.at(connection).peer;
-  if (peer == kNoBroker || context_.clock.now >= suspect_until_ || slot(peer).established != connection)
+  if (peer == kNoBroker || context_.clock.now >= redial_on_close_until_ || slot(peer).established != connection)
     return fail(connection, "connection closed");
-  // If it is dead after all, the call is refused at once.
+  // The peer may only have timed us out. If it is dead after all, the new connection is refused at once.
   context_.telemetry.notice("peer_redialled",
                             context_.cluster.name_of(peer) + " hung up while this broker was held up");
-  hang_up(connection);
-  slot(peer).recalled = true;
+  close(connection);
+  slot(peer).is_redialling = true;
   dial(Path{peer});
 }
 
 void Peers::fail(ConnectionId connection, std::string_view why) {
   const Path path = connections_.at(connection);
-  if (path.peer == kNoBroker) return hang_up(connection);
+  if (path.peer == kNoBroker) return close(connection);
   Slot& state = slot(path);
   const bool was_established = connection == state.established, was_dialling = connection == state.dialling;
-  hang_up(connection);
-  if (was_established && !path.is_detour && context_.clock.now - state.wanted_at <= kLinger / 2)
+  close(connection);
+  if (was_established && !path.is_proxied && context_.clock.now - state.wanted_at <= kIdleTimeout / 2)
     context_.telemetry.notice("peer_down", context_.cluster.name_of(path.peer) + ": " + std::string(why));
-  // When two brokers call each other at once, one call is turned down. That is no failure while the other is open.
-  const bool may_have_crossed = !state.down && !state.calls.empty() &&
-                                context_.clock.now - state.calls.back().began < context_.settings.heartbeat_timeout;
-  if (was_established || (!may_have_crossed && !raw(state.established) && (was_dialling || state.recalled)))
+  // When two brokers dial each other at once, one connection is closed. That is no failure while the other is open.
+  const bool may_have_crossed =
+      !state.down && !state.handshakes.empty() &&
+      context_.clock.now - state.handshakes.back().began < context_.settings.heartbeat_timeout;
+  if (was_established || (!may_have_crossed && !raw(state.established) && (was_dialling || state.is_redialling)))
     note_failure(state);
 }
 
 void Peers::note_failure(Slot& state) {
   WEIR_CHECK(!raw(state.established));
-  state.recalled = false;
-  if (context_.clock.now - state.wanted_at > kLinger / 2) return;  // Nobody here was relying on it.
+  state.is_redialling = false;
+  if (context_.clock.now - state.wanted_at > kIdleTimeout / 2) return;  // Nobody here was relying on it.
   state.down = true;
-  state.troubled_since = std::min(state.troubled_since, context_.clock.now);
-  state.redial_at = context_.clock.now + std::min(kLastRedial, kFirstRedial * (1 << std::min(state.failures++, 8)));
+  state.failing_since = std::min(state.failing_since, context_.clock.now);
+  state.redial_at = context_.clock.now + std::min(kLastRedial, kFirstRedial * (1 << std::min(state.failures, 8)));
+  ++state.failures;
 }
 
-void Peers::hang_up(ConnectionId connection) {
+void Peers::close(ConnectionId connection) {
   if (!raw(connection)) return;
   const auto found = connections_.find(connection);
   WEIR_CHECK(found != connections_.end());
@@ -387,91 +392,101 @@ void Peers::hang_up(ConnectionId connection) {
   network_.close(connection);
   if (path.peer == kNoBroker) return;
   Slot& state = slot(path);
-  std::erase_if(state.calls, [&](const Call& call) { return call.connection == connection; });
+  std::erase_if(state.handshakes, [&](const Handshake& handshake) { return handshake.connection == connection; });
   if (state.established == connection) state.established = {};
   if (state.dialling == connection) state.dialling = {};
 }
 
-void Peers::hear(Slot& state) {
+void Peers::note_heard(Slot& state) {
   state.heard_at = context_.clock.now;
-  state.excused = {};
-  state.given_fresh_start = false;
+  state.own_delay = {};
+  state.timeout_was_restarted = false;
 }
 
-void Peers::excuse(Duration lateness) {
+void Peers::discount_own_delay(Duration lateness) {
   const bool was_stall = lateness > context_.settings.heartbeat;
-  if (was_stall) suspect_until_ = context_.clock.now + context_.settings.heartbeat_timeout;
-  const auto excuse_path = [&](Slot& state) {
+  if (was_stall) redial_on_close_until_ = context_.clock.now + context_.settings.heartbeat_timeout;
+  const auto discount = [&](Slot& state) {
     state.dialled_at = std::min(state.dialled_at + lateness, context_.clock.now);
-    state.excused += lateness;
-    // Whatever stalled us may have stalled them. Only once, or a broker that is always late would never miss anyone.
-    if (was_stall && !std::exchange(state.given_fresh_start, true)) state.excused = context_.clock.now - state.heard_at;
+    state.own_delay += lateness;
+    // Whatever stalled us may have stalled the peer too, so its time-out starts again. That happens only once, or a
+    // broker that is always late would never detect a failure.
+    if (was_stall && !state.timeout_was_restarted) {
+      state.timeout_was_restarted = true;
+      state.own_delay = context_.clock.now - state.heard_at;
+    }
   };
-  std::ranges::for_each(slots_, excuse_path);
-  std::ranges::for_each(detours_, excuse_path);
+  std::ranges::for_each(slots_, discount);
+  std::ranges::for_each(proxied_slots_, discount);
 }
 
 void Peers::work() {
-  forwarder_.work();
-  if (!context_.clock.housekeeping && !context_.clock.due(next_verdict_)) return;
-  if (context_.clock.housekeeping) is_busy_ = std::exchange(frames_since_housekeeping_, 0) > connections_.size();
-  next_verdict_ = kNever;
+  frame_proxy_.work();
+  if (!context_.clock.housekeeping && !context_.clock.due(next_timeout_)) return;
+  if (context_.clock.housekeeping) {
+    is_busy_ = frames_since_housekeeping_ > connections_.size();
+    frames_since_housekeeping_ = 0;
+  }
+  next_timeout_ = kNever;
   for (std::uint32_t id = 0; id < slots_.size(); ++id) {
     if (BrokerId{id} == context_.cluster.self) continue;
-    tend(Path{BrokerId{id}}, slots_[id]);
-    tend(Path{BrokerId{id}, true}, detours_[id]);
+    check_path(Path{BrokerId{id}}, slots_[id]);
+    check_path(Path{BrokerId{id}, true}, proxied_slots_[id]);
   }
-  context_.clock.wake_at(next_verdict_);
+  context_.clock.wake_at(next_timeout_);
 }
 
-void Peers::tend_calls(Path path, Slot& state) {
+void Peers::expire_handshakes(Path path, Slot& state) {
   const Instant now = context_.clock.now;
-  WEIR_CHECK(!raw(state.dialling) || std::ranges::count(state.calls, state.dialling, &Call::connection) == 1);
+  WEIR_CHECK(!raw(state.dialling) || std::ranges::count(state.handshakes, state.dialling, &Handshake::connection) == 1);
   if (raw(state.dialling) && now - state.dialled_at > context_.settings.heartbeat_timeout) {
     state.dialling = {};
     note_failure(state);
   }
-  const Duration patience = std::max(kCallPatience * (path.is_detour ? 2 : 1), context_.settings.heartbeat_timeout);
-  while (!state.calls.empty() && state.calls[0].connection != state.dialling && now - state.calls[0].began > patience)
-    fail(state.calls[0].connection, "no answer");
+  const Duration timeout = std::max(kHandshakeTimeout * (path.is_proxied ? 2 : 1), context_.settings.heartbeat_timeout);
+  while (!state.handshakes.empty() && state.handshakes[0].connection != state.dialling &&
+         now - state.handshakes[0].began > timeout)
+    fail(state.handshakes[0].connection, "no answer");
 }
 
-void Peers::tend(Path path, Slot& state) {
+void Peers::check_path(Path path, Slot& state) {
   const Instant now = context_.clock.now;
-  tend_calls(path, state);
+  expire_handshakes(path, state);
   if (!raw(state.established)) {
-    if (now - state.wanted_at <= kLinger) return;
+    if (now - state.wanted_at <= kIdleTimeout) return;
     // What we knew is too old to act on.
     state.down = false;
-    state.troubled_since = kNever;
+    state.failing_since = kNever;
     state.failures = 0;
     return;
   }
-  WEIR_CHECK(!state.down && !state.recalled && !raw(state.dialling));
-  if (now - state.since >= context_.settings.failback_delay) state.troubled_since = kNever;
+  WEIR_CHECK(!state.down && !state.is_redialling && !raw(state.dialling));
+  if (now - state.since >= context_.settings.failback_delay) state.failing_since = kNever;
   const std::size_t partial_bytes = network_.partial_bytes(state.established);
-  if (std::exchange(state.partial_bytes, partial_bytes) < partial_bytes) hear(state);
-  const Instant verdict =
-      state.heard_at + state.excused + allowed_silence(context_.settings.heartbeat_timeout, state.round_trip.least());
-  if (now >= verdict) return fail(state.established, "silent");
-  next_verdict_ = std::min(next_verdict_, verdict);
-  if (now - std::max(state.wanted_at, state.wanted_by_peer_at) > kLinger) return hang_up(state.established);
-  beat(state, /*is_answer=*/false);
+  if (partial_bytes > state.partial_bytes) note_heard(state);
+  state.partial_bytes = partial_bytes;
+  const Instant times_out_at =
+      state.heard_at + state.own_delay + allowed_silence(context_.settings.heartbeat_timeout, state.round_trip.least());
+  if (now >= times_out_at) return fail(state.established, "silent");
+  next_timeout_ = std::min(next_timeout_, times_out_at);
+  if (now - std::max(state.wanted_at, state.wanted_by_peer_at) > kIdleTimeout) return close(state.established);
+  send_heartbeat(state, /*is_answer=*/false);
 }
 
-/// Heartbeats are all that an idle broker spends. It has no long turns to allow for, so it sends half as many. And it
-/// answers one at once, while it is awake anyway, in place of its own next: the answers to a round arrive together.
-void Peers::beat(Slot& state, bool is_answer) {
+/// Heartbeats are the only work of an idle broker. It has no long turns that could delay them, so it sends half as
+/// many. A broker answers a heartbeat at once, in place of its own next one, because it is awake anyway. The sender
+/// then gets all its answers together, and wakes less often too.
+void Peers::send_heartbeat(Slot& state, bool is_answer) {
   const Duration period =
       context_.settings.heartbeat * (!is_busy_ && context_.settings.has_heartbeats_to_spare() ? 2 : 1);
-  if (context_.clock.now - state.beat_at < (is_answer ? period / 2 : period)) return;
-  state.beat_at = context_.clock.now;
+  if (context_.clock.now - state.heartbeat_sent_at < (is_answer ? period / 2 : period)) return;
+  state.heartbeat_sent_at = context_.clock.now;
   // A heartbeat that has to queue measures nothing. Otherwise a replay on a narrow link would take its own queue for a
   // longer path, widen its window, and so lengthen the queue.
   const bool must_queue = network_.backlog(state.established) > context_.settings.chunk_bytes;
   const RoundTrip::Stamps stamps =
       must_queue ? RoundTrip::Stamps{} : state.round_trip.stamps_to_send(context_.clock.now);
-  wire::write(output(state), Heartbeat{stamps, context_.clock.now - state.wanted_at < kLinger / 2, is_answer,
+  wire::write(output(state), Heartbeat{stamps, context_.clock.now - state.wanted_at < kIdleTimeout / 2, is_answer,
                                        spare_bytes(context_.cluster.self), disk_of(context_.cluster.self)});
 }
 

@@ -6,7 +6,7 @@
 #include "core/cluster/context.h"
 #include "core/cluster/crash_report.h"
 #include "core/cluster/disk_health.h"
-#include "core/cluster/forwarder.h"
+#include "core/cluster/frame_proxy.h"
 #include "core/cluster/known_write.h"
 #include "core/cluster/round_trip.h"
 #include "ports/network.h"
@@ -14,8 +14,8 @@
 
 namespace weir {
 
-/// One unbroken, ordered conversation with a broker. Once it is dead it stays dead, and both sides forget whatever
-/// they had agreed on it.
+/// One established connection to a broker, on which messages arrive in order. Once it is dead it stays dead, and both
+/// sides forget whatever they had agreed on it.
 struct Link {
   BrokerId peer = kNoBroker;
   ConnectionId connection{};
@@ -24,22 +24,23 @@ struct Link {
   friend bool operator==(const Link&, const Link&) = default;
 };
 
-/// The links to other brokers: made on demand, one for each pair, watched by heartbeats, and closed when unused.
-/// A broker also has a link to itself, so that no role needs to care where another runs.
+/// The links to other brokers: made on demand, one for each pair, watched by heartbeats, and closed when unused. The
+/// Broker owns it. A broker also has a link to itself, so that no role needs to care where another runs.
 ///
-/// A call may take seconds on a long path, yet a dead peer must be known for one within `heartbeat_timeout`. So a call
-/// that has gone unanswered for that long marks its peer as down, but stays open while newer calls are made. Of all the
-/// connections between two brokers, the one with the lower id chooses which becomes their link.
+/// A handshake may take seconds on a long path, yet a dead peer must be detected within `heartbeat_timeout`. So a
+/// handshake that goes unanswered for that long marks its peer as down, but stays open while newer ones are started. If
+/// two brokers have several connections, the broker with the lower id chooses which becomes their link.
 ///
-/// A pair may have a second link, a detour, which a third broker forwards while the direct one is broken.
+/// While their direct link is broken, a pair may have a second, proxied link through a third broker.
 class Peers {
  public:
   Peers(Context& context, Network& network);
 
-  /// The direct link to `peer` if it is up. Either way one is kept, or sought, for the next few seconds.
+  /// The direct link to `peer` if it is up. Either way the peer counts as wanted for the next few seconds: its link is
+  /// kept open, or is dialled.
   Link reach(BrokerId peer);
   /// The same, for callers to whom no other broker would do instead. If the direct link keeps failing this returns a
-  /// detour, and goes on returning it until the direct link is steady again.
+  /// proxied link, and goes on returning it until the direct link is steady again.
   Link reach_by_any_path(BrokerId peer);
   /// Keeps a link that is in use from being closed for the next few seconds.
   void keep(Link link);
@@ -48,13 +49,14 @@ class Peers {
   /// Whether nothing has been heard from it for `heartbeat_timeout`. One that was killed is known to be down long
   /// before that.
   bool is_silent(BrokerId peer) const;
-  /// Whether it hung up while we were held up ourselves, which says nothing against it, and is being dialled again.
-  bool is_being_redialled(BrokerId peer) const { return raw(peer) < slots_.size() && slots_[raw(peer)].recalled; }
+  /// Whether it closed its link just after a stall of this broker, and is being dialled again. That is no sign that it
+  /// failed.
+  bool is_being_redialled(BrokerId peer) const { return raw(peer) < slots_.size() && slots_[raw(peer)].is_redialling; }
   /// Whether its link has lasted long enough to move roles to it.
   bool is_steady(BrokerId peer) const;
   bool is_alive(Link link) const {
     return link && (link.connection == slots_[raw(link.peer)].established ||
-                    link.connection == detours_[raw(link.peer)].established);
+                    link.connection == proxied_slots_[raw(link.peer)].established);
   }
   /// The shortest that has lately been measured on the link.
   Duration round_trip(Link link) const;
@@ -67,12 +69,12 @@ class Peers {
   struct Unreachable {
     BrokerId peer;
     bool is_needed;  ///< No other broker would do instead.
-    BrokerId via;    ///< Who forwards the detour, or kNoBroker if there is none.
+    BrokerId via;    ///< The proxy through which it is linked, or kNoBroker if there is none.
   };
   std::vector<Unreachable> unreachable() const;
   /// How many other brokers have a direct link to this one.
   std::size_t linked_peers() const;
-  /// How many have a detour to it.
+  /// How many have a proxied link to it.
   std::size_t proxied_links() const;
 
   /// Says how much our disk has free beyond its reserve. Heartbeats pass that on.
@@ -83,7 +85,7 @@ class Peers {
   bool is_full(BrokerId peer) const;
   /// Says how our disk is doing. Heartbeats pass that on.
   void set_disk_health(DiskHealth health) { slot(context_.cluster.self).disk = health; }
-  /// As it last told us. Nothing is known against the disk of a broker that is not linked.
+  /// As it last told us. The disk of a broker that is not linked counts as healthy.
   DiskHealth disk_of(BrokerId peer) const {
     return raw(peer) < slots_.size() && raw(slots_[raw(peer)].established) ? slots_[raw(peer)].disk : DiskHealth{};
   }
@@ -106,16 +108,18 @@ class Peers {
   void send(Link link, const Message& message) {
     wire::write(output(link), message);
   }
-  /// For a peer that broke the protocol.
+  /// Closes the link to a peer that has broken the protocol.
   void disconnect(Link link, std::string_view why);
 
-  bool owns(ConnectionId connection) const { return connections_.contains(connection) || forwarder_.owns(connection); }
+  bool owns(ConnectionId connection) const {
+    return connections_.contains(connection) || frame_proxy_.owns(connection);
+  }
   void on_accepted(ConnectionId connection);
   /// Returns the link that the frame came on, unless the frame was only about the link itself.
   Link on_frame(ConnectionId connection, Bytes frame);
   void on_closed(ConnectionId connection);
-  /// This process was kept from running for so long, and that is not its peers' silence.
-  void excuse(Duration lateness);
+  /// Says that this process was kept from running for that long. The time does not count towards its peers' time-outs.
+  void discount_own_delay(Duration lateness);
   void work();
 
   Link self() const { return {context_.cluster.self, kLoopback}; }
@@ -125,26 +129,26 @@ class Peers {
  private:
   static constexpr ConnectionId kLoopback{~0ull};
 
-  /// A connection that may yet become the link.
-  struct Call {
+  /// A connection whose greetings have not finished, and which may yet become the link.
+  struct Handshake {
     ConnectionId connection;
     Instant began;
   };
-  /// What we know of one path to one peer: the direct one, or the detour.
+  /// What we know of one path to one peer: the direct one, or the proxied one.
   struct Slot {
     ConnectionId established{};
-    ConnectionId dialling{};  ///< Our latest call, until it is overdue. It is among `calls`.
-    std::vector<Call> calls;
+    ConnectionId dialling{};  ///< The last that we dialled, until it is overdue. It is among `handshakes`.
+    std::vector<Handshake> handshakes;
     std::uint64_t links_made = 0;          ///< So far, by this process.
     std::uint64_t links_made_by_peer = 0;  ///< Before the one that is established.
-    BrokerId via = kNoBroker;              ///< Who forwards the one that is established, if it is a detour.
+    BrokerId via = kNoBroker;              ///< The proxy of the one that is established, if it has one.
     RoundTrip round_trip;
-    Instant troubled_since = kNever;  ///< Its first failure since it was last steady.
+    Instant failing_since = kNever;  ///< Its first failure since it was last steady.
     std::uint64_t incarnation = 0;
-    bool down = false, recalled = false;
-    Instant since, heard_at, beat_at, wanted_at, wanted_by_peer_at, dialled_at, redial_at;
-    Duration excused{};  ///< Of the time since it was heard.
-    bool given_fresh_start = false;
+    bool down = false, is_redialling = false;
+    Instant since, heard_at, heartbeat_sent_at, wanted_at, wanted_by_peer_at, dialled_at, redial_at;
+    Duration own_delay{};                ///< For how much of the time since `heard_at` this broker was itself delayed.
+    bool timeout_was_restarted = false;  ///< Since `heard_at`, because this broker stalled.
     std::uint64_t spare_bytes = 0;
     Instant full_until;
     DiskHealth disk;
@@ -155,43 +159,44 @@ class Peers {
   /// Whose a connection is, and so which slot it belongs to.
   struct Path {
     BrokerId peer = kNoBroker;  ///< kNoBroker until a caller has said who it is.
-    bool is_detour = false;
+    bool is_proxied = false;
   };
   struct Greeting;
 
   Slot& slot(BrokerId peer);
   Slot& slot(Path path);
   Link reach(Path path);
-  BrokerId next_forwarder(BrokerId peer);
+  BrokerId next_proxy(BrokerId peer);
   void dial(Path path);
   void greet(ConnectionId connection, Path path, BrokerId via);
   void on_greeting(ConnectionId connection, const Greeting& greeting);
-  void forward(ConnectionId connection, Greeting greeting);
+  void start_proxying(ConnectionId connection, Greeting greeting);
   void establish(ConnectionId connection, Path path, const Greeting& greeting);
-  void refuse_foreigner(ConnectionId connection, const Greeting& greeting);
+  void refuse_other_cluster(ConnectionId connection, const Greeting& greeting);
   Buffer& output(Slot& slot);
-  void hear(Slot& slot);
+  void note_heard(Slot& slot);
   void note_spare_bytes(Slot& slot, std::uint64_t bytes);
-  void tend_calls(Path path, Slot& slot);
-  void tend(Path path, Slot& slot);
-  void beat(Slot& slot, bool is_answer);
+  void expire_handshakes(Path path, Slot& slot);
+  void check_path(Path path, Slot& slot);
+  void send_heartbeat(Slot& slot, bool is_answer);
   void fail(ConnectionId connection, std::string_view why);
   void note_failure(Slot& slot);
-  void hang_up(ConnectionId connection);
+  void close(ConnectionId connection);
 
   Context& context_;
   Network& network_;
   const std::uint64_t incarnation_;
-  std::vector<Slot> slots_, detours_;  ///< By peer. The two are always the same size.
+  std::vector<Slot> slots_, proxied_slots_;  ///< By peer. The two are always the same size.
   boost::unordered_flat_map<ConnectionId, Path> connections_;
-  Forwarder forwarder_{context_.settings, context_.clock, network_};
+  FrameProxy frame_proxy_{context_.settings, context_.clock, network_};
   Buffer loopback_, discarded_;
   std::size_t frames_since_housekeeping_ = 0;  ///< Other than heartbeats.
-  Instant next_verdict_ =
-      kNever;  ///< When a peer will have been silent too long. Failover need not wait for housekeeping.
+  /// When the next peer times out unless it is heard from. A turn is taken then, so failover need not wait for
+  /// housekeeping.
+  Instant next_timeout_ = kNever;
   bool is_busy_ = true;
-  Instant suspect_until_;  ///< After a stall of our own, peers may have given us up.
-  Instant next_foreigner_notice_;
+  Instant redial_on_close_until_;  ///< Peers may have timed us out during a stall.
+  Instant next_other_cluster_notice_;
   KnownWrite known_write_;
   Store::Revision confirmed_ = 0;
   std::uint64_t known_write_changes_ = 0;

@@ -20,37 +20,38 @@ struct OneBroker : Network {
 
   ConnectionId dial(std::string_view address) override {
     dialled.emplace_back(address);
-    return latest_call = ConnectionId{++connections};
+    last_dialled = ConnectionId{++connections};
+    return last_dialled;
   }
   Buffer& output(ConnectionId connection) override { return written[connection]; }
   std::size_t backlog(ConnectionId) const override { return 0; }
   void pause_input(ConnectionId, bool) override {}
   void close(ConnectionId) override {}
 
-  /// Accepts the latest call that `caller` has made, and reads its greeting.
+  /// Accepts the last connection that `caller` has dialled, and reads its greeting.
   void accept_from(OneBroker& caller) {
-    const std::string greeting(caller.written[caller.latest_call].view().substr(wire::kLengthBytes));
+    const std::string greeting(caller.written[caller.last_dialled].view().substr(wire::kLengthBytes));
     const ConnectionId connection{++connections};
     peers.on_accepted(connection);
     peers.on_frame(connection, greeting);
   }
 
   std::uint64_t connections = 0;
-  ConnectionId latest_call{};
+  ConnectionId last_dialled{};
   std::vector<std::string> dialled;
   std::map<ConnectionId, Buffer> written;
   Context context;
   Peers peers{context, *this};
 };
 
-/// Broker 0 cannot reach broker 2, and has just asked broker 1 to forward.
-class Detour : public testing::Test {
+/// Broker 0 cannot reach broker 2, and has just asked broker 1 to be its proxy.
+class ProxiedLink : public testing::Test {
  protected:
   static constexpr BrokerId kTarget{2};
 
   void SetUp() override {
     caller.peers.reach_by_any_path(kTarget);
-    caller.peers.on_closed(caller.latest_call);
+    caller.peers.on_closed(caller.last_dialled);
     caller.context.clock.now += caller.context.settings.heartbeat_timeout;
     caller.peers.reach_by_any_path(kTarget);
     ASSERT_EQ(caller.dialled.back(), "one");
@@ -60,16 +61,16 @@ class Detour : public testing::Test {
   OneBroker caller{0}, middle{1};
 };
 
-TEST_F(Detour, IsNotForwardedTwiceByABrokerThatNowHasTheTargetsAddress) {
+TEST_F(ProxiedLink, IsNotProxiedTwiceByABrokerThatNowHasTheTargetsAddress) {
   middle.accept_from(middle);
   EXPECT_THAT(middle.dialled, ElementsAre("two"));
 }
 
-TEST_F(Detour, NeverMakesItsPeerCountAsUp) {
+TEST_F(ProxiedLink, NeverMakesItsPeerCountAsUp) {
   OneBroker target{2};
   target.accept_from(middle);
   const Bytes answer = target.written.begin()->second.view().substr(wire::kLengthBytes);
-  caller.peers.on_frame(caller.latest_call, answer);
+  caller.peers.on_frame(caller.last_dialled, answer);
   ASSERT_TRUE(caller.peers.reach_by_any_path(kTarget));
   EXPECT_FALSE(caller.peers.reach(kTarget));
   EXPECT_TRUE(caller.peers.is_down(kTarget));

@@ -47,7 +47,10 @@ void Placements::refresh(LogId log) {
     known.reading = false;
     known.spacing = std::clamp(known.spacing * 5 / 4, kLeastSpacing, kMostSpacing);
     known.next_read = clock_.now + known.spacing;
-    if (!answer.reached) return void(unanswered_.insert(log));
+    if (!answer.reached) {
+      unanswered_.insert(log);
+      return;
+    }
     known.read_at = began;
     known.read_took = clock_.now - began;
     learn(log, answer.value);

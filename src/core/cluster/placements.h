@@ -11,7 +11,7 @@
 
 namespace weir {
 
-/// The directory's word on who holds a log.
+/// The directory's record of which brokers hold a log.
 struct Placement {
   Directory::Revision revision = 0;  ///< Zero: the log has never been placed, as far as we know.
   Epoch epoch = 0;
@@ -25,9 +25,9 @@ struct Placement {
   BrokerId partner_of(BrokerId broker) const { return broker == primary ? backup : primary; }
 };
 
-/// What this broker knows of placements. Everything here was once true, and may be out of date: only swap() decides.
-/// The streams' are watched. The session groups', of which there are thousands, are read when needed or heard from
-/// peers.
+/// This broker's cache of placements. The Broker owns it. Every entry was once true but may be out of date, so only a
+/// compare-and-swap in the directory changes a placement. Streams' placements are watched. There are thousands of
+/// session groups, so theirs are read when needed or learnt from peers.
 class Placements {
  public:
   Placements(TurnClock& clock, const ClusterView& cluster, Directory& directory)
@@ -37,7 +37,7 @@ class Placements {
   static std::string key_of(const Membership& membership, LogId log);
 
   void watch_streams();
-  /// The reference stays good, and shows whatever is learnt later.
+  /// The reference stays valid, and shows whatever is learnt later.
   const Placement& of(LogId log) { return known_[log].placement; }
   void learn(LogId log, const Placement& placement);
 

@@ -15,7 +15,8 @@ class PriorityTest : public testing::Test {
   PutOff run(Duration time, bool is_strained) {
     PutOff put_off;
     for (Duration stretch{}; time > 0s; time -= 1ms) {
-      priority.on_turn(now += 1ms, {is_strained}, patience);
+      now += 1ms;
+      priority.on_turn(now, {is_strained}, patience);
       stretch = priority.events_first() ? stretch + 1ms : 0ms;
       put_off.in_all += priority.events_first() * 1ms;
       put_off.longest = std::max(put_off.longest, stretch);
@@ -48,7 +49,8 @@ TEST_F(PriorityTest, EventsGoFirstThroughEachShortBurstAndNoLonger) {
 
 TEST_F(PriorityTest, NoRestEarnsMoreThanThePatience) {
   run(1min, false);
-  priority.on_turn(now += 24h, {}, patience);
+  now += 24h;
+  priority.on_turn(now, {}, patience);
   EXPECT_EQ(run(10s, true).longest, patience);
 }
 
@@ -61,7 +63,8 @@ TEST_F(PriorityTest, UnderLastingOverloadOtherWorkHasMostOfTheTime) {
 TEST_F(PriorityTest, OneLongTurnUsesUpThePatience) {
   run(1ms, true);
   ASSERT_TRUE(priority.events_first());
-  priority.on_turn(now += 1s, {true}, patience);
+  now += 1s;
+  priority.on_turn(now, {true}, patience);
   EXPECT_FALSE(priority.events_first());
 }
 

@@ -40,7 +40,8 @@ class RoundTrip {
     const Duration measured = std::chrono::microseconds(measured_us);
     least_ = std::min(least_, measured);
     least_of_this_run_ = std::min(least_of_this_run_, measured);
-    if (++measurements_ % kMeasurementsInARun == 0)
+    ++measurements_;
+    if (measurements_ % kMeasurementsInARun == 0)
       least_of_last_run_ = std::exchange(least_of_this_run_, Duration::max());
   }
 

@@ -12,8 +12,8 @@ namespace weir {
 struct TurnClock {
   Instant started, now;
   Instant next_turn = kNever;
-  bool housekeeping =
-      false;  ///< True for one turn in each heartbeat interval, in which work that is never urgent is done.
+  /// True for one turn in each heartbeat interval, in which work that is never urgent is done.
+  bool housekeeping = false;
   Priority priority;
 
   /// Asks for a turn no later than `when`. The request lasts only until the next turn, so it must be made in each.

@@ -9,7 +9,7 @@
 
 namespace weir {
 
-/// A tenant as one broker knows it, and what it is using there.
+/// One broker's copy of a tenant's record, with the tenant's usage and rate limiters. Accounts owns it.
 struct Account {
   std::string name;
   Tenant tenant;
@@ -21,14 +21,14 @@ struct Account {
   RateLimiter changes, publishing;
   RateLimiter matching,
       loading;           ///< Of this broker's time: for matching its filters, and for compiling and indexing them.
-  RateLimiter indexing;  ///< Paces the step of a change that puts its filter into the index, at the rate of `loading`.
-  /// Both run at its quota of lookups. They are apart so that a backlog of new names does not slow its own failover.
+  RateLimiter indexing;  ///< Limits how fast changes are put into the index. It has the rate of `loading`.
+  /// Both use the quota of lookups. They are separate so that a backlog of new names cannot slow the tenant's failover.
   RateLimiter lookups, placement_reads;
   RateLimiter reopening;                 ///< Of names that are held here. Other brokers are not told of it.
   std::uint64_t queued_event_bytes = 0;  ///< That it has published, and that wait here for a stream to take them.
   std::uint64_t pending_bytes = 0;       ///< Of its requests that are being held here.
   std::uint64_t summary_bytes = 0;       ///< What its filters here count for in summaries. Part of `here.filter_bytes`.
-  std::uint64_t publishers_bound = 0;    ///< By this process.
+  std::uint64_t publishers_bound = 0;    ///< How many bindings this process has written for its publishers.
 
   /// The name under which the cluster keeps one of the tenant's sessions: TENANT/NAME.
   std::string session_name(std::string_view own_name) const { return name + '/' + std::string(own_name); }
@@ -37,16 +37,17 @@ struct Account {
 
   /// Takes one change from the quota, if there is one to take. A second's worth may come at once.
   bool spend_change(Instant now);
-  /// Never refuses. The events cost whichever is more, their number or their size.
+  /// Charges for the number of the events or for their size, whichever costs more. It never refuses.
   void spend_on_publishing(std::uint64_t events, std::uint64_t bytes, Instant now);
-  /// Pays for opening again one of its sessions or publishers, or returns false if it has done that too often. The rate
-  /// is all the names of that kind that it may have, each second, so a failover never comes near it.
+  /// Charges for reopening one of its sessions or publishers, or returns false if it has done that too often. Each
+  /// second it may reopen as many names as its quota lets it have, so a failover never reaches the limit.
   bool spend_on_reopening(const Resource& kind, std::size_t advertisement_bytes, Instant now);
+  /// The error for a request that would exceed the quota on `resource`.
   Error refusal(const Resource& resource) const;
 
   /// Whether `matching` and `loading` apply. An operator who lifts the quota on work lifts these too.
   bool has_time_quota() const { return tenant.quotas.most.filter_work != 0; }
-  /// On each of those meters a tenant may have a quarter of the time, and so a quarter of a second at once.
+  /// Each of those two limiters allows a quarter of the broker's time, and so a burst of a quarter of a second.
   static Duration price_of_work(Work work) { return 4ns * Duration::rep(work); }
 };
 
@@ -56,7 +57,8 @@ inline const std::string& tenant_of(const Account* account) {
   return account ? account->name : kEverybody;
 }
 
-/// Empty in a cluster without security. No account is ever removed, so pointers to them stay good.
+/// Every tenant's account, by name. Tenancy owns it, and it is empty in a cluster without security. No account is ever
+/// removed, so pointers to them stay valid.
 struct Accounts : std::map<std::string, Account, std::less<>> {
   Account* named(std::string_view tenant) {
     const auto found = find(tenant);
@@ -77,14 +79,14 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
     return account ? account->pending_bytes + account->queued_event_bytes : pending_bytes + queued_event_bytes;
   }
 
-  /// A log has just come to this broker, and what it holds may still be counted where it was. Until then the two
-  /// counts are kept apart, since it is better to allow too much than to refuse wrongly.
+  /// When a log moves to this broker, its former primary may go on counting its sessions and publishers until this
+  /// time. Meanwhile usage elsewhere is ignored, because it is better to allow too much than to refuse wrongly.
   Instant double_counted_until;
   /// More than one tenant is connected to the cluster, with sessions or publishers. A tenant that is alone can delay
   /// nobody else, so it is not held to a share of a broker's time.
   bool has_several_in_use = false;
   bool has_unreported_usage = false;  ///< Some quota or usage has changed since the other brokers were last told.
-  std::uint64_t pending_bytes = 0, queued_event_bytes = 0;
+  std::uint64_t pending_bytes = 0, queued_event_bytes = 0;  ///< Used in a cluster without security.
 };
 
 }  // namespace weir

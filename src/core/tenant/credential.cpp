@@ -21,8 +21,8 @@ constexpr std::size_t kMostNameLetters = 32, kSecretLetters = 32, kPseudonymLett
 
 const unsigned char* bytes_of(std::string_view text) { return reinterpret_cast<const unsigned char*>(text.data()); }
 
-/// Six bits of each byte.
-std::string spell(std::span<const unsigned char> bytes) {
+/// Returns one letter for each byte, chosen by its low six bits.
+std::string to_letters(std::span<const unsigned char> bytes) {
   std::string text;
   for (const unsigned char byte : bytes) text += kAlphabet[byte % kAlphabet.size()];
   return text;
@@ -37,7 +37,7 @@ bool is_tenant_name(std::string_view name) {
 std::string new_credential(std::string_view tenant) {
   std::array<unsigned char, kSecretLetters> secret;
   WEIR_CHECK(RAND_priv_bytes(secret.data(), secret.size()) == 1);
-  return fmt::format("{}.{}", tenant, spell(secret));
+  return fmt::format("{}.{}", tenant, to_letters(secret));
 }
 
 std::string_view tenant_of(std::string_view credential) {
@@ -63,7 +63,7 @@ bool matches(std::string_view credential, std::string_view hash) {
 std::string pseudonym(std::string_view key, std::string_view name) {
   Digest digest;
   WEIR_CHECK(HMAC(EVP_sha256(), key.data(), key.size(), bytes_of(name), name.size(), digest.data(), nullptr));
-  return kPseudonymMark + spell(std::span(digest).first(kPseudonymLetters));
+  return kPseudonymMark + to_letters(std::span(digest).first(kPseudonymLetters));
 }
 
 }  // namespace weir

@@ -8,25 +8,25 @@
 
 namespace weir {
 
-/// 1 to 32 letters, digits, '-' and '_'.
+/// A tenant's name is 1 to 32 letters, digits, '-' and '_'.
 bool is_tenant_name(std::string_view name);
 
-/// Draws on the system's randomness, so it is not for protocol code.
+/// It uses the system's random numbers, so code that the simulator runs must not call it.
 std::string new_credential(std::string_view tenant);
 
-/// Empty if that is no credential.
+/// Returns the tenant's name, or an empty view if the text is not a well-formed credential.
 std::string_view tenant_of(std::string_view credential);
 
 /// SHA-256, in hexadecimal.
 std::string hash_of(std::string_view credential);
 bool is_hash(std::string_view text);
 
-/// Takes as long however nearly it matches.
+/// The comparison takes constant time.
 bool matches(std::string_view credential, std::string_view hash);
 
 inline constexpr char kPseudonymMark = '~';
 
-/// Stands for `name`, and tells nothing of it to those without the `key`.
+/// Returns a keyed hash that replaces `name`, and reveals nothing about it to anyone without the `key`.
 std::string pseudonym(std::string_view key, std::string_view name);
 
 }  // namespace weir

@@ -5,7 +5,7 @@
 namespace weir {
 namespace {
 
-/// Operations in a second. Zero is no limit.
+/// Returns how many operations the tenant may make in a second. Zero means no limit.
 std::uint64_t quota_of(const Account* account) { return account ? account->tenant.quotas.lookups_per_second : 0; }
 
 }  // namespace
@@ -25,7 +25,9 @@ DirectoryLimiter::Queue& DirectoryLimiter::queue_of(Account* account) {
 }
 
 void DirectoryLimiter::join_rotation(Queue& queue) {
-  if (!std::exchange(queue.is_in_rotation, true)) rotation_.push_back(&queue);
+  if (queue.is_in_rotation) return;
+  queue.is_in_rotation = true;
+  rotation_.push_back(&queue);
 }
 
 void DirectoryLimiter::submit(Account* account, Operation operation) {
@@ -62,20 +64,20 @@ bool DirectoryLimiter::has_slot(const Queue& queue) const {
   return in_flight_ < kMostInFlight && (quota_of(queue.account) == 0 || queue.in_flight < kMostInFlightForATenant);
 }
 
-Instant DirectoryLimiter::allowed_at(const Queue& queue) const {
+Instant DirectoryLimiter::next_request_at(const Queue& queue) const {
   return quota_of(queue.account) == 0 ? now_ : queue.account->lookups.allowed_at(kBurst);
 }
 
-void DirectoryLimiter::charge(Account* account, RateLimiter Account::*meter) {
+void DirectoryLimiter::charge(Account* account, RateLimiter Account::*limiter) {
   if (quota_of(account) == 0) return;
-  (account->*meter).charge_and_report(RateLimiter::price_of(1, quota_of(account)), now_);
+  (account->*limiter).charge_and_report(RateLimiter::price_of(1, quota_of(account)), now_);
   accounts_.has_unreported_usage = true;
 }
 
-void DirectoryLimiter::drop_hopeless(Queue& queue, bool directory_has_failed) {
+void DirectoryLimiter::fail_abandoned_and_overdue(Queue& queue, bool directory_has_failed) {
   while (!queue.requests.empty()) {
     Waiting& first = queue.requests.front();
-    const bool is_overdue = directory_has_failed && now_ - first.since >= kPatience;
+    const bool is_overdue = directory_has_failed && now_ - first.since >= kQueueTimeout;
     if (!is_overdue && first.operation.is_wanted()) return;
     const Directory::Done done = std::move(first.operation.done);
     queue.requests.pop_front();
@@ -91,7 +93,7 @@ bool DirectoryLimiter::send_next(Queue& queue) {
     queue.erasures.pop_front();
     return true;
   }
-  if (queue.requests.empty() || allowed_at(queue) > now_) return false;
+  if (queue.requests.empty() || next_request_at(queue) > now_) return false;
   charge(queue.account, &Account::lookups);
   send(queue, std::move(queue.requests.front().operation));
   queue.requests.pop_front();
@@ -117,13 +119,15 @@ void DirectoryLimiter::send(Queue& queue, Operation operation) {
 }
 
 Instant DirectoryLimiter::work() {
-  if (std::exchange(directory_has_failed_, false))
-    for (auto& [account, queue] : queues_) drop_hopeless(queue, /*directory_has_failed=*/true);
+  if (directory_has_failed_) {
+    directory_has_failed_ = false;
+    for (auto& [account, queue] : queues_) fail_abandoned_and_overdue(queue, /*directory_has_failed=*/true);
+  }
 
-  // Each tenant sends one in its turn, until a whole round has sent nothing.
+  // Send one operation for each tenant in rotation, until a whole round has sent nothing.
   for (std::size_t idle = 0; idle < rotation_.size() && in_flight_ < kMostInFlight;) {
     Queue& queue = *rotation_.front();
-    drop_hopeless(queue, /*directory_has_failed=*/false);
+    fail_abandoned_and_overdue(queue, /*directory_has_failed=*/false);
     const bool has_sent = send_next(queue);
     rotation_.pop_front();
     queue.is_in_rotation = false;
@@ -135,7 +139,7 @@ Instant DirectoryLimiter::work() {
 
   Instant due = kNever;
   for (const Queue* queue : rotation_)
-    if (has_slot(*queue)) due = std::min(due, allowed_at(*queue));
+    if (has_slot(*queue)) due = std::min(due, next_request_at(*queue));
   return due;
 }
 

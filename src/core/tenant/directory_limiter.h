@@ -7,12 +7,11 @@
 
 namespace weir {
 
-/// Stands between clients and the directory (etcd), which failover needs and which all tenants share. Every operation
-/// that a client can cause is either sent through here, or asks here first. The FrontEnd owns it.
+/// Limits the load that clients put on the directory (etcd), which all tenants share and which failover needs. Every
+/// operation that a client can cause is either sent through here, or asks here first. The FrontEnd owns it.
 ///
-/// - A tenant's operations are sent no faster than its quota allows. The rest wait, so a tenant that is in a hurry is
-/// slowed.
-/// - Tenants take turns, so one tenant's backlog does not delay another's first operation.
+/// - A tenant's operations are sent no faster than its quota allows. The rest wait in its queue.
+/// - Tenants are served round-robin, so one tenant's backlog does not delay another's first operation.
 /// - Only a few are in flight at once, so the queue inside etcd stays short for the brokers' own operations.
 ///
 /// Wherever it takes an account, null stands for all the clients of a cluster without security, who have no quota.
@@ -27,9 +26,9 @@ class DirectoryLimiter {
   /// A tenant that has more waiting than its quota allows in this time is refused.
   static constexpr Duration kLongestBacklog = 60s;
   /// Once the directory has failed to answer, operations that have waited this long fail too, without being sent.
-  static constexpr Duration kPatience = 5s;
-  /// Reads for credentials that this broker does not know. Anybody can put any tenant's name into one, so no tenant
-  /// pays.
+  static constexpr Duration kQueueTimeout = 5s;
+  /// Reads for credentials that this broker does not know. No tenant is charged for them, because anybody can put any
+  /// tenant's name into a credential.
   static constexpr std::uint64_t kCredentialChecksPerSecond = 10;
 
   struct Operation {
@@ -54,8 +53,7 @@ class DirectoryLimiter {
   /// operations, so that a tenant cannot write keys faster than they are deleted.
   void erase(Account* account, std::string key, Directory::Revision revision);
 
-  /// These two are for reads that others make, and that can be left out. If they return true, they have charged for
-  /// one.
+  /// These two are for optional reads that the caller makes itself. If they return true, they have charged for one.
   bool allow_placement_read(Account* account);
   bool allow_credential_check();
 
@@ -82,9 +80,9 @@ class DirectoryLimiter {
   void join_rotation(Queue& queue);
   bool has_slot(const Queue& queue) const;
   /// When the tenant's quota allows its next request.
-  Instant allowed_at(const Queue& queue) const;
-  void charge(Account* account, RateLimiter Account::*meter);
-  void drop_hopeless(Queue& queue, bool directory_has_failed);
+  Instant next_request_at(const Queue& queue) const;
+  void charge(Account* account, RateLimiter Account::*limiter);
+  void fail_abandoned_and_overdue(Queue& queue, bool directory_has_failed);
   bool send_next(Queue& queue);
   void send(Queue& queue, Operation operation);
 

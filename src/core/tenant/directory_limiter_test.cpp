@@ -30,10 +30,14 @@ struct RecordingDirectory : Directory {
 class DirectoryLimiterTest : public testing::Test {
  protected:
   Account* tenant(const std::string& name, std::uint64_t per_second) {
-    return &(accounts[name] = {.name = name, .tenant{.quotas{.lookups_per_second = per_second}}});
+    accounts[name] = {.name = name, .tenant{.quotas{.lookups_per_second = per_second}}};
+    return &accounts[name];
   }
   void ask(Account* account, int count, const std::string& key = "key") {
-    const auto done = [this](const Directory::Answer& answer) { ++(answer.reached ? answered : failed); };
+    const auto done = [this](const Directory::Answer& answer) {
+      answered += answer.reached;
+      failed += !answer.reached;
+    };
     while (count-- > 0) limiter.submit(account, {.key = key, .is_wanted = [this] { return is_wanted; }, .done = done});
   }
   /// Answers all that can be sent without time passing, and returns when more can be.
@@ -113,14 +117,14 @@ TEST_F(DirectoryLimiterTest, WhatNobodyWantsAnyMoreIsNeitherSentNorCharged) {
 TEST_F(DirectoryLimiterTest, WhenTheDirectoryFailsThoseThatHaveWaitedLongFailTooButDeletionsStay) {
   ask(nullptr, 2 * DirectoryLimiter::kMostInFlight);
   limiter.erase(nullptr, "old", 7);
-  now += DirectoryLimiter::kPatience;
+  now += DirectoryLimiter::kQueueTimeout;
   directory.answer_one(/*reached=*/false);
   limiter.work();
   EXPECT_EQ(failed, 1 + DirectoryLimiter::kMostInFlight);
   EXPECT_EQ(directory.keys.back(), "old");
 }
 
-TEST_F(DirectoryLimiterTest, ReadsForRedirectsAndStrangersHaveAllowancesOfTheirOwn) {
+TEST_F(DirectoryLimiterTest, ReadsForRedirectsAndUnknownCredentialsHaveAllowancesOfTheirOwn) {
   Account* const acme = tenant("acme", 10);
   ask(acme, 500);
   drain();

@@ -37,7 +37,7 @@ void LoadShedder::on_reading(Reading reading, const Weights& weights, Instant no
     return entry.second.stage == Stage::refused ? has_room : now >= entry.second.until;
   });
   if (!reading.is_near_limit()) return;
-  // The next tenant must not pay for memory that the last one is still giving back.
+  // Do not shed another tenant for memory that is still being freed for the last one.
   if (now < settled_at_ && reading.used <= used_at_last_unloading_ + reading.limit / 20) return;
 
   const Weights::value_type* heaviest = nullptr;
@@ -53,7 +53,7 @@ void LoadShedder::on_reading(Reading reading, const Weights& weights, Instant no
     used_at_last_unloading_ = reading.used;
     settled_at_ = now + settle_;
   } else if (shed_.try_emplace(heaviest->first).second) {
-    news_.push_back(heaviest->first);
+    newly_shed_.push_back(heaviest->first);
   }
 }
 
@@ -67,7 +67,7 @@ void LoadShedder::unload(const std::string& tenant, Cause cause, Instant now) {
   history.pause = std::min(std::max({2 * history.pause, settle_, kShortestPause}), kLongestPause);
   history.returned = now + history.pause;
   shed_[tenant] = {Stage::unloaded, cause, history.returned};
-  news_.push_back(tenant);
+  newly_shed_.push_back(tenant);
 }
 
 }  // namespace weir

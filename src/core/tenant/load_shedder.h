@@ -11,15 +11,15 @@
 namespace weir {
 
 /// Decides which tenants one broker stops serving, so that it keeps within its memory limit and has time for the
-/// others. The broker's Context owns it. It only decides: the door and the edge act on it. Without security all clients
-/// count as the tenant whose name is empty.
+/// others. Tenancy owns it. It only decides: the front end and the edge act on its decisions. Without security all
+/// clients count as the tenant whose name is empty.
 ///
 /// Near the limit, the heaviest tenant is refused anything new. Beyond the limit it is unloaded: its sessions are
 /// disconnected, and kept out for a pause that doubles each time. No tenant is shed while a heavier one is served in
 /// full, and nothing that is stored is ever touched, so a tenant that comes back has lost nothing.
 ///
 /// Memory may also be held for tenants at other brokers, or for one that has just left. So nobody is shed unless the
-/// tenants that are still served hold a good part of the limit between them.
+/// tenants that are still served hold a given share of the limit between them.
 class LoadShedder {
  public:
   static constexpr double kLeastShare = 0.25;
@@ -32,7 +32,7 @@ class LoadShedder {
     Cause cause = Cause::memory;
     Instant until;  ///< When a tenant that is unloaded may come back.
 
-    /// For the tenant itself. It says nothing of any other.
+    /// Returns a message for the tenant itself, which reveals nothing about other tenants.
     std::string reason() const;
   };
   using Weights = std::map<std::string, std::uint64_t>;
@@ -46,7 +46,7 @@ class LoadShedder {
   };
 
   /// Freed memory takes about `failback_delay` to show in the readings. That is also the first pause. `least_share` is
-  /// that part of the limit.
+  /// the fraction of the limit that the tenants must hold between them before any is shed.
   LoadShedder(Duration settle, double least_share) : settle_(settle), least_share_(least_share) {}
 
   /// `weights` has roughly how many bytes each tenant holds here. It may be empty unless the reading is near the limit.
@@ -60,7 +60,7 @@ class LoadShedder {
   const std::map<std::string, Shed, std::less<>>& shed() const { return shed_; }
   Reading reading() const { return reading_; }
   /// The tenants that have been refused or unloaded since the last call.
-  std::vector<std::string> take_news() { return std::exchange(news_, {}); }
+  std::vector<std::string> take_newly_shed() { return std::exchange(newly_shed_, {}); }
 
  private:
   struct History {
@@ -75,7 +75,7 @@ class LoadShedder {
   Reading reading_;
   std::map<std::string, Shed, std::less<>> shed_;
   std::map<std::string, History> histories_;
-  std::vector<std::string> news_;
+  std::vector<std::string> newly_shed_;
   std::uint64_t used_at_last_unloading_ = 0;
   Instant settled_at_;
 };

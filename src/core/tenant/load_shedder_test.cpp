@@ -10,7 +10,8 @@ using Names = std::vector<std::string>;
 
 struct Shedding : testing::Test {
   void read(std::uint64_t used, const LoadShedder::Weights& weights = {{"heavy", 500}, {"light", 100}}) {
-    shedder.on_reading({used, 1000}, weights, now += 100ms);
+    now += 100ms;
+    shedder.on_reading({used, 1000}, weights, now);
   }
 
   LoadShedder shedder{3s, 0.1};
@@ -23,7 +24,7 @@ TEST_F(Shedding, RefusesOnlyTheHeaviestNearTheLimitAndUntilThereIsRoom) {
   read(860);
   read(990);
   read(840);
-  EXPECT_EQ(shedder.take_news(), Names{"heavy"});
+  EXPECT_EQ(shedder.take_newly_shed(), Names{"heavy"});
   EXPECT_EQ(shedder.find("heavy")->stage, Stage::refused);
   read(790);
   EXPECT_TRUE(shedder.shed().empty());
@@ -31,10 +32,10 @@ TEST_F(Shedding, RefusesOnlyTheHeaviestNearTheLimitAndUntilThereIsRoom) {
 
 TEST_F(Shedding, WaitsForMemoryToComeBackBeforeItUnloadsAnother) {
   for (int reading = 0; reading < 20; ++reading) read(1010);
-  EXPECT_EQ(shedder.take_news(), Names{"heavy"});
+  EXPECT_EQ(shedder.take_newly_shed(), Names{"heavy"});
   EXPECT_EQ(shedder.find("heavy")->stage, Stage::unloaded);
   read(1100);
-  EXPECT_EQ(shedder.take_news(), Names{"light"});
+  EXPECT_EQ(shedder.take_newly_shed(), Names{"light"});
 }
 
 TEST_F(Shedding, ShedsNobodyWhoHoldsNothing) {
@@ -44,16 +45,16 @@ TEST_F(Shedding, ShedsNobodyWhoHoldsNothing) {
 
 TEST_F(Shedding, SparesLightTenantsWhileAnotherTenantsMemoryLingers) {
   read(1100, {{"heavy", 900}, {"light", 10}, {"lighter", 5}});
-  EXPECT_EQ(shedder.take_news(), Names{"heavy"});
+  EXPECT_EQ(shedder.take_newly_shed(), Names{"heavy"});
   for (int reading = 0; reading < 1000; ++reading) read(900 + reading, {{"light", 10}, {"lighter", 5}});
-  EXPECT_EQ(shedder.take_news(), Names{});
+  EXPECT_EQ(shedder.take_newly_shed(), Names{});
 }
 
 TEST_F(Shedding, ShedsTheHeaviestOfManyLightTenantsThatFillTheBroker) {
   LoadShedder::Weights weights{{"heaviest", 6}};
   for (int tenant = 0; tenant < 200; ++tenant) weights[std::to_string(tenant)] = 5;
   read(1010, weights);
-  EXPECT_EQ(shedder.take_news(), Names{"heaviest"});
+  EXPECT_EQ(shedder.take_newly_shed(), Names{"heaviest"});
 }
 
 TEST_F(Shedding, ThePauseDoublesUntilTheTenantHasBehavedForAWhile) {

@@ -7,7 +7,7 @@
 
 namespace weir {
 
-/// Some bytes of a broker's memory, counted in a total for as long as this lives.
+/// Adds some bytes to a total, and subtracts them again when it is destroyed. The total must outlive it.
 class MemoryReservation {
  public:
   MemoryReservation() = default;

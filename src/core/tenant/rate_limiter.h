@@ -8,27 +8,32 @@
 
 namespace weir {
 
-/// Keeps a tenant to a rate. Whatever it does has a price in time, and it may be a little in debt.
+/// Limits a rate, as a token bucket does. Each action is charged a price in time: at 100 a second, one costs 10 ms. The
+/// charges may run ahead of the clock by a burst. It never refuses a charge, so its owner must check allowed_at().
 class RateLimiter {
  public:
-  static constexpr Duration kCredit = 1s;
+  static constexpr Duration kDefaultBurst = 1s;
   /// With a rate of one byte a second, a few thousand large frames would otherwise overflow the clock.
   static constexpr Duration kMostDebt = 10'000h;
 
-  /// A rate of zero is no limit.
+  /// A rate of zero means no limit, so the price is then zero.
   static Duration price_of(std::uint64_t amount, std::uint64_t per_second) {
     return per_second ? Duration(1s) * Duration::rep(amount) / Duration::rep(per_second) : 0s;
   }
 
-  /// From then on the tenant is within its credit.
-  Instant allowed_at(Duration credit = kCredit) const { return paid_until_ - credit; }
+  /// Returns the time from which the charges are no more than `burst` ahead of the clock.
+  Instant allowed_at(Duration burst = kDefaultBurst) const { return paid_until_ - burst; }
 
-  void charge_and_report(Duration price, Instant now) { charge(price, now), unreported_ += price; }
-  /// For what was spent at other brokers.
+  /// For a limit that holds across the cluster. The UsageAggregator passes the charge on to the other brokers.
+  void charge_and_report(Duration price, Instant now) {
+    charge(price, now);
+    unreported_ += price;
+  }
+  /// For a limit of this broker alone, or for a charge that another broker has reported.
   void charge(Duration price, Instant now) {
     paid_until_ = std::min(std::max(paid_until_, now) + price, now + kMostDebt);
   }
-  /// What has been spent here since the last call.
+  /// Returns the sum of the calls of charge_and_report() since the last call.
   std::uint64_t take_unreported_ns() { return std::exchange(unreported_, {}) / 1ns; }
 
  private:
@@ -36,7 +41,7 @@ class RateLimiter {
   Duration unreported_{};
 };
 
-/// What a tenant has spent on each of its meters.
+/// What a tenant has been charged by each of the rate limiters that hold across the cluster.
 struct Spending {
   std::uint64_t changes_ns = 0, publishing_ns = 0, lookups_ns = 0, placement_reads_ns = 0;
 

@@ -8,7 +8,7 @@
 
 namespace weir {
 
-/// Exists from the start, with every right and the credential that `weir plan` made.
+/// This tenant exists from the start, with every right and the credential that `weir plan` made.
 inline constexpr std::string_view kOperator = "operator";
 
 struct Rights {
@@ -19,12 +19,12 @@ struct Rights {
   bool operator==(const Rights&) const = default;
 };
 
-/// Each holds across the cluster. Zero is no limit.
+/// A tenant's limits. Each applies to the whole cluster, and zero means no limit.
 struct Quotas {
   Usage most;
   std::uint64_t changes_per_second = 0;
   std::uint64_t lag_seconds = 0;  ///< How long a session may be away or behind.
-  /// In a second.
+  /// How much it may publish in a second.
   struct Publishing {
     std::uint64_t events = 0, bytes = 0;
     bool operator==(const Publishing&) const = default;
@@ -35,7 +35,7 @@ struct Quotas {
   bool limits_publishing() const { return publishing != Publishing{}; }
 };
 
-/// For a new tenant: far more than an honest one needs, and far less than a broker has.
+/// A new tenant's quotas. They are far more than a typical tenant needs, and far less than a broker can serve.
 inline constexpr Quotas kDefaultQuotas{.most = {.connections = 1000,
                                                 .sessions = 1000,
                                                 .filter_bytes = 1'000'000'000,
@@ -49,7 +49,7 @@ struct Tenant {
   std::string pseudonym_key;        ///< Never changes, since event IDs depend on it.
   Rights rights;
   Quotas quotas;
-  std::string entitlement;                ///< A selector. Empty: everything.
+  std::string entitlement;                ///< A selector. If it is empty, the tenant may see every event.
   std::uint64_t entitlement_version = 0;  ///< Rises whenever that changes.
 };
 

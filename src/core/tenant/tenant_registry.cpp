@@ -8,11 +8,11 @@ namespace weir {
 namespace {
 
 const std::string kPrefix = "tenants/";
-/// Anyone can offer a wrong credential, so this bounds the work that strangers can give the directory.
+/// Anyone can offer a wrong credential, so this bounds the work that unauthenticated clients can give the directory.
 constexpr std::size_t kMostChecks = 16;
 
 const Error kUnreachable{Code::unavailable, "etcd did not answer"};
-/// The same for a tenant that does not exist, so that it tells nothing of which do.
+/// A tenant that does not exist gets the same error, so that nobody can find out which tenants do.
 const Error kUnknown{Code::unauthenticated, "the credential is wrong, or has been revoked"};
 
 }  // namespace
@@ -26,17 +26,19 @@ TenantRegistry::TenantRegistry(Directory& directory, Accounts& accounts, std::st
       may_check_(std::move(may_check)) {
   WEIR_CHECK(!operator_hash_.empty());
   directory_.watch(kPrefix, [this](const std::string& key, const Directory::Value& value) {
-    adopt(key.substr(kPrefix.size()), value);
+    apply_record(key.substr(kPrefix.size()), value);
   });
-  refresh(std::string(kOperator), [](bool) {});  // Now, since the operator is needed most when the directory is down.
+  // Read the operator's record at once, because operators need access most when the directory is down.
+  refresh(std::string(kOperator), [](bool) {});
 }
 
-void TenantRegistry::adopt(const std::string& name, const Directory::Value& value) {
+void TenantRegistry::apply_record(const std::string& name, const Directory::Value& value) {
   Account* known = accounts_.named(name);
   if (known ? value.revision <= known->revision : value.revision == 0 && name != kOperator) return;
-  // That the operator has no record is worth keeping too: it lets the operator in while etcd is being rebuilt.
+  // The absence of a record for the operator is stored too, because it admits the operator while etcd is being rebuilt.
   directory_.remember(kPrefix + name, value);
-  // A change may cut off the very caller who made it, and the watch may tell of it before the write's own answer does.
+  // A change may disconnect the client that made it, and the watch may report it before the write is answered. So that
+  // client is answered first.
   for (Write& write : writes_)
     if (write.done && write.bytes == value.bytes) std::exchange(write.done, nullptr)({});
   // A record that cannot be understood lets nobody in.
@@ -51,7 +53,7 @@ void TenantRegistry::adopt(const std::string& name, const Directory::Value& valu
   account.revision = value.revision;
   if (entitlement) account.entitlement = std::move(*entitlement);
   const Tenant before = std::exchange(account.tenant, std::move(tenant));
-  // A debt that was run up at a low rate could outlast any rise.
+  // Reset a limiter whose quota has changed, or charges made at a low rate would go on applying after it was raised.
   if (account.tenant.quotas.publishing != before.quotas.publishing) account.publishing = {};
   if (account.tenant.quotas.lookups_per_second != before.quotas.lookups_per_second)
     account.lookups = account.placement_reads = {};
@@ -64,45 +66,46 @@ Account* TenantRegistry::recognise(std::string_view credential) {
   return account && std::ranges::any_of(account->tenant.hashes, is_match) ? account : nullptr;
 }
 
-void TenantRegistry::check(std::string credential, Verdict verdict) {
-  if (Account* account = recognise(credential)) return verdict(account);
-  if (credential.empty()) return verdict(Error{Code::unauthenticated, "this cluster needs a credential"});
+void TenantRegistry::check(std::string credential, OnChecked done) {
+  if (Account* account = recognise(credential)) return done(account);
+  if (credential.empty()) return done(Error{Code::unauthenticated, "this cluster needs a credential"});
   const std::string tenant(tenant_of(credential));
-  if (tenant.empty()) return verdict(kUnknown);
+  if (tenant.empty()) return done(kUnknown);
   if (checks_ == kMostChecks || !may_check_())
-    return verdict(Error{Code::unavailable, "too many credentials are being checked"});
+    return done(Error{Code::unavailable, "too many credentials are being checked"});
   ++checks_;
-  refresh(tenant, [this, credential = std::move(credential), verdict = std::move(verdict)](bool reached) {
+  refresh(tenant, [this, credential = std::move(credential), done = std::move(done)](bool reached) {
     WEIR_CHECK(checks_ > 0 && checks_ <= kMostChecks);
     --checks_;
-    if (Account* account = recognise(credential)) return verdict(account);
-    verdict(reached ? kUnknown : kUnreachable);
+    if (Account* account = recognise(credential)) return done(account);
+    done(reached ? kUnknown : kUnreachable);
   });
 }
 
 void TenantRegistry::refresh(const std::string& tenant, std::function<void(bool)> done) {
   directory_.get(kPrefix + tenant, [this, tenant, done = std::move(done)](const Directory::Answer& answer) {
-    if (answer.reached) adopt(tenant, answer.value);
+    if (answer.reached) apply_record(tenant, answer.value);
     done(answer.reached);
   });
 }
 
-void TenantRegistry::amend(const std::string& name, Amendment amendment, std::function<void(Error)> done) {
+void TenantRegistry::update(const std::string& name, Edit edit, std::function<void(Error)> done) {
   refresh(name, [=, this](bool reached) {
     if (!reached) return done(kUnreachable);
     const Account* account = accounts_.named(name);
     Tenant tenant = account ? account->tenant : Tenant{};
-    if (Error error = amendment(tenant); error.code != Code::ok) return done(error);
+    if (Error error = edit(tenant); error.code != Code::ok) return done(error);
     if (const auto parsed = Bound::parse(tenant.entitlement); !parsed) return done(parsed.error());
     tenant.entitlement_version += account && tenant.entitlement != account->tenant.entitlement;
     const auto write = writes_.insert(writes_.end(), {encoded(tenant), done});
     const auto on_answer = [=, this](const Directory::Answer& answer) {
-      if (answer.reached) adopt(name, answer.value);
-      const bool is_owed = write->done != nullptr;
+      if (answer.reached) apply_record(name, answer.value);
+      const bool is_unanswered = write->done != nullptr;
       writes_.erase(write);
-      if (!is_owed) return;
+      if (!is_unanswered) return;
       if (!answer.reached) return done(kUnreachable);
-      answer.swapped ? done({}) : amend(name, amendment, done);
+      if (answer.swapped) return done({});
+      update(name, edit, done);
     };
     directory_.swap(kPrefix + name, account ? account->revision : 0, write->bytes, on_answer);
   });

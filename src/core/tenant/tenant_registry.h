@@ -7,30 +7,33 @@
 
 namespace weir {
 
-/// Keeps a broker's accounts in step with the directory, and checks credentials against them.
+/// Keeps a broker's accounts in step with the directory, and checks credentials against them. The Authenticator owns
+/// it, in a secure cluster only. An account is only ever replaced by a newer revision of its record.
 class TenantRegistry {
  public:
-  /// Hears of every change to a tenant that was known.
+  /// Called for every change to a tenant that this broker already knew.
   using OnChanged = std::function<void(Account& account, const Tenant& before)>;
   /// Whether the directory may be read, just now, for a credential that is not known here.
   using MayCheck = std::function<bool()>;
-  using Verdict = std::function<void(Result<Account*>)>;
+  using OnChecked = std::function<void(Result<Account*>)>;
   /// Changes a tenant's record, or says why not. A tenant that does not exist yet has no pseudonym key.
-  using Amendment = std::function<Error(Tenant&)>;
+  using Edit = std::function<Error(Tenant&)>;
 
-  /// `operator_hash` stands until the directory has a record of the operator.
+  /// `operator_hash` is used until the directory has a record of the operator.
   TenantRegistry(
       Directory& directory, Accounts& accounts, std::string operator_hash, OnChanged on_changed,
       MayCheck may_check = [] { return true; });
 
   /// Null if the credential is not known here, which may only mean that this broker is behind.
   Account* recognise(std::string_view credential);
-  /// Refuses a credential as Code::unauthenticated only on the directory's word. It may answer at once.
-  void check(std::string credential, Verdict verdict);
+  /// Checks a credential, asking the directory if it is well formed but not known here. If the directory cannot be
+  /// asked, the error is Code::unavailable. `done` may be called before this returns.
+  void check(std::string credential, OnChecked done);
 
   /// Reads one tenant's record afresh.
   void refresh(const std::string& tenant, std::function<void(bool reached)> done);
-  void amend(const std::string& tenant, Amendment amendment, std::function<void(Error)> done);
+  /// Applies `edit` to the tenant's latest record and writes the result. It starts again if another write comes first.
+  void update(const std::string& tenant, Edit edit, std::function<void(Error)> done);
 
  private:
   /// A record on its way to the directory.
@@ -39,7 +42,7 @@ class TenantRegistry {
     std::function<void(Error)> done;  ///< Null once it has been called.
   };
 
-  void adopt(const std::string& name, const Directory::Value& value);
+  void apply_record(const std::string& name, const Directory::Value& value);
 
   Directory& directory_;
   Accounts& accounts_;

@@ -12,7 +12,7 @@ namespace {
 
 using testing::ElementsAre;
 
-/// Answers only when told to, and its watch speaks only when told to.
+/// Answers only when told to, and its watch reports only what the test passes to `tell`.
 struct SlowDirectory : Directory {
   void get(std::string key, Done done) override {
     answers.push_back([=, this] { done({reachable, false, values[key]}); });
@@ -50,9 +50,9 @@ class TenantRegistryTest : public testing::Test {
   const std::string operator_ = new_credential(kOperator), acme_ = new_credential("acme");
   SlowDirectory directory_;
   Accounts accounts_;
-  std::vector<std::string> news_;
+  std::vector<std::string> calls_;
   TenantRegistry tenants_{directory_, accounts_, hash_of(operator_),
-                          [&](Account&, const Tenant&) { news_.push_back("changed"); }};
+                          [&](Account&, const Tenant&) { calls_.push_back("changed"); }};
 };
 
 TEST_F(TenantRegistryTest, ANewCredentialWorksBeforeTheWatchTellsOfIt) {
@@ -76,19 +76,23 @@ TEST_F(TenantRegistryTest, ALateReportDoesNotUndoARevocation) {
   EXPECT_EQ(tenants_.recognise(acme_), nullptr);
 }
 
-TEST_F(TenantRegistryTest, WhoeverMakesAChangeHearsOfItBeforeItCanCutThemOff) {
+TEST_F(TenantRegistryTest, AnswersAnUpdateBeforeItCanDisconnectTheCaller) {
   store({{hash_of(acme_)}});
-  tenants_.amend(
-      "acme", [](Tenant& tenant) { return tenant.hashes.clear(), Error{}; },
-      [&](const Error& error) { news_.emplace_back(name_of(error.code)); });
+  tenants_.update(
+      "acme",
+      [](Tenant& tenant) {
+        tenant.hashes.clear();
+        return Error{};
+      },
+      [&](const Error& error) { calls_.emplace_back(name_of(error.code)); });
   directory_.answer(1);
   directory_.tell("tenants/acme", directory_.values["tenants/acme"]);
   directory_.answer();
-  EXPECT_THAT(news_, ElementsAre("ok", "changed"));
+  EXPECT_THAT(calls_, ElementsAre("ok", "changed"));
 }
 
-TEST_F(TenantRegistryTest, StrangersCanGiveTheDirectoryOnlySoMuchWork) {
-  for (int stranger = 0; stranger < 1000; ++stranger) tenants_.check(new_credential("acme"), [](auto) {});
+TEST_F(TenantRegistryTest, UnknownCredentialsCanGiveTheDirectoryOnlySoMuchWork) {
+  for (int attempt = 0; attempt < 1000; ++attempt) tenants_.check(new_credential("acme"), [](auto) {});
   EXPECT_LT(directory_.answers.size(), 100u);
   EXPECT_EQ(check(operator_), Code::ok);
 }

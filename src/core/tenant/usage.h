@@ -14,7 +14,7 @@ struct Usage {
   bool operator==(const Usage&) const = default;
 };
 
-/// One of those things.
+/// Describes one field of Usage.
 struct Resource {
   std::uint64_t Usage::*amount;
   std::string_view key;   ///< In JSON.

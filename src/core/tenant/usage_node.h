@@ -18,20 +18,21 @@ struct Reading {
   Spending spent;  ///< Since the last reading.
 };
 
-/// A node in a tree that adds up usage. It tells each side what all the others come to, so nobody's own usage comes
-/// back to it, and it speaks only of what has changed.
+/// A node of the tree that adds up tenants' usage. The UsageAggregator owns it. A side is the node's parent, one of its
+/// children, or the broker's own accounts. Each side is sent the sum of all the other sides, so its own usage never
+/// comes back to it. Only changes are sent.
 class UsageNode {
  public:
   using SideId = std::uint64_t;
 
-  /// Starts that side afresh.
+  /// Adds a side, forgetting whatever it had reported before. It is sent every total with the next updates.
   void join(SideId side);
-  /// What it reported no longer counts.
+  /// Removes a side, and subtracts the usage that it had reported.
   void leave(SideId side);
-  void hear(SideId side, const std::vector<Reading>& readings);
+  void receive(SideId side, const std::vector<Reading>& readings);
 
-  bool has_news() const { return has_newcomer_ || !changed_.empty(); }
-  void tell(const std::function<void(SideId, std::vector<Reading>)>& send);
+  bool has_updates() const { return has_new_side_ || !changed_.empty(); }
+  void send_updates(const std::function<void(SideId, std::vector<Reading>)>& send);
 
  private:
   struct Sum {
@@ -39,17 +40,17 @@ class UsageNode {
     Spending spent;  ///< Not passed on yet.
   };
   struct Side {
-    std::map<std::string, Sum> heard;
-    std::map<std::string, Usage> told;
+    std::map<std::string, Sum> received;
+    std::map<std::string, Usage> sent;
     bool is_new = true;
   };
 
-  void add_news(std::vector<Reading>& news, Side& side, const std::string& tenant);
+  void add_update(std::vector<Reading>& updates, Side& side, const std::string& tenant);
 
   std::map<SideId, Side> sides_;
   std::map<std::string, Sum> totals_;
   std::set<std::string> changed_;
-  bool has_newcomer_ = false;
+  bool has_new_side_ = false;
 };
 
 }  // namespace weir

@@ -5,55 +5,62 @@
 namespace weir {
 namespace {
 
-/// For each side that was told something: the sessions, and the changes.
-using Told = std::map<UsageNode::SideId, std::pair<std::uint64_t, std::uint64_t>>;
+/// For each side that was sent something: the sessions, and the changes.
+using Sent = std::map<UsageNode::SideId, std::pair<std::uint64_t, std::uint64_t>>;
 
 class AUsageNode : public testing::Test {
  protected:
   AUsageNode() {
     for (const UsageNode::SideId side : {1, 2, 3}) usage_node_.join(side);
   }
-  void hear(UsageNode::SideId side, std::uint64_t sessions, std::uint64_t changes_ns = 0) {
-    usage_node_.hear(side, {{"acme", {.sessions = sessions}, {changes_ns, 2 * changes_ns}}});
+  void receive(UsageNode::SideId side, std::uint64_t sessions, std::uint64_t changes_ns = 0) {
+    usage_node_.receive(side, {{"acme", {.sessions = sessions}, {changes_ns, 2 * changes_ns}}});
   }
-  Told tell() {
-    Told told;
-    usage_node_.tell([&](UsageNode::SideId side, const std::vector<Reading>& news) {
-      told[side] = {news.at(0).usage.sessions, news.at(0).spent.changes_ns};
-      EXPECT_EQ(news.at(0).spent.publishing_ns, 2 * told[side].second);
+  Sent send_updates() {
+    Sent sent;
+    usage_node_.send_updates([&](UsageNode::SideId side, const std::vector<Reading>& updates) {
+      sent[side] = {updates.at(0).usage.sessions, updates.at(0).spent.changes_ns};
+      EXPECT_EQ(updates.at(0).spent.publishing_ns, 2 * sent[side].second);
     });
-    return told;
+    return sent;
   }
 
   UsageNode usage_node_;
 };
 
-TEST_F(AUsageNode, TellsEachSideWhatTheOthersComeTo) {
-  hear(1, 10), hear(2, 5), hear(2, 3);
-  EXPECT_EQ(tell(), (Told{{1, {3, 0}}, {2, {10, 0}}, {3, {13, 0}}}));
+TEST_F(AUsageNode, SendsEachSideTheSumOfTheOthers) {
+  receive(1, 10);
+  receive(2, 5);
+  receive(2, 3);
+  EXPECT_EQ(send_updates(), (Sent{{1, {3, 0}}, {2, {10, 0}}, {3, {13, 0}}}));
 }
 
-TEST_F(AUsageNode, SaysNothingWhenNothingHasChanged) {
-  hear(1, 10), tell();
-  EXPECT_FALSE(usage_node_.has_news());
-  hear(1, 10);
-  EXPECT_EQ(tell(), Told{});
+TEST_F(AUsageNode, SendsNothingWhenNothingHasChanged) {
+  receive(1, 10);
+  send_updates();
+  EXPECT_FALSE(usage_node_.has_updates());
+  receive(1, 10);
+  EXPECT_EQ(send_updates(), Sent{});
 }
 
 TEST_F(AUsageNode, PassesChangesOnOnceAndNeverBack) {
-  hear(1, 0, 7), hear(1, 0, 1), hear(2, 0, 100);
-  EXPECT_EQ(tell(), (Told{{1, {0, 100}}, {2, {0, 8}}, {3, {0, 108}}}));
-  hear(1, 0, 2);
-  EXPECT_EQ(tell(), (Told{{2, {0, 2}}, {3, {0, 2}}}));
+  receive(1, 0, 7);
+  receive(1, 0, 1);
+  receive(2, 0, 100);
+  EXPECT_EQ(send_updates(), (Sent{{1, {0, 100}}, {2, {0, 8}}, {3, {0, 108}}}));
+  receive(1, 0, 2);
+  EXPECT_EQ(send_updates(), (Sent{{2, {0, 2}}, {3, {0, 2}}}));
 }
 
-TEST_F(AUsageNode, ForgetsASideThatLeavesAndBriefsOneThatJoins) {
-  hear(1, 10), hear(2, 5), tell();
+TEST_F(AUsageNode, ForgetsASideThatLeavesAndSendsAllToOneThatJoins) {
+  receive(1, 10);
+  receive(2, 5);
+  send_updates();
   usage_node_.leave(1);
-  hear(1, 99);
-  EXPECT_EQ(tell(), (Told{{2, {0, 0}}, {3, {5, 0}}}));
+  receive(1, 99);
+  EXPECT_EQ(send_updates(), (Sent{{2, {0, 0}}, {3, {5, 0}}}));
   usage_node_.join(4);
-  EXPECT_EQ(tell(), (Told{{4, {5, 0}}}));
+  EXPECT_EQ(send_updates(), (Sent{{4, {5, 0}}}));
 }
 
 }  // namespace

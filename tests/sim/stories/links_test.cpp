@@ -124,7 +124,7 @@ TEST_F(Links, ASessionCatchesUpFromAPrimaryThatItsEdgeCannotReach) {
   EXPECT_GT(count("replay_filtered"), 0) << "the range should have been long enough to ask the primary for";
 }
 
-TEST_F(Links, ADetourOutlivesItsForwarderAndIsGivenUpWhenTheLinkIsSteady) {
+TEST_F(Links, AProxiedLinkOutlivesItsProxyAndIsGivenUpWhenTheLinkIsSteady) {
   begin();
   start_clients();
   break_link(primary(), relay());
@@ -170,7 +170,7 @@ class ClientLink : public Links, public testing::WithParamInterface<Break> {
   }
 };
 
-TEST_P(ClientLink, CostsAFewSecondsOutlivesItsForwarderAndIsLeftWhenItIsBack) {
+TEST_P(ClientLink, CostsAFewSecondsOutlivesItsProxyAndIsLeftWhenItIsBack) {
   begin();
   feeds = {&publisher()};
   desks = {&subscriber()};

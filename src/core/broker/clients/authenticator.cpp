@@ -5,7 +5,7 @@
 namespace weir {
 
 Authenticator::Authenticator(Context& context, Network& network, Directory& directory, DirectoryLimiter& limiter,
-                             ClientConnections& connections, IsDown is_down)
+                             ConnectionTable& connections, IsDown is_down)
     : context_(context), network_(network), connections_(connections), is_down_(std::move(is_down)) {
   if (!context.tenants.is_secure()) return;
   registry_.emplace(directory, context.tenants.accounts, context.tenants.operator_hash,
@@ -54,7 +54,7 @@ void Authenticator::check_tenant(ConnectionId connection, Account& account, Byte
   admit(connection, {&account, hash_of(credential)}, credential, proxy_target);
 }
 
-void Authenticator::admit(ConnectionId connection, ClientConnections::Identity identity, Bytes credential,
+void Authenticator::admit(ConnectionId connection, ConnectionTable::Identity identity, Bytes credential,
                           BrokerId proxy_target) {
   if (proxy_target == kNoBroker) return connections_.welcome(connection, std::move(identity));
   if (proxy_target == context_.cluster.self)

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/broker/clients/connections.h"
+#include "core/broker/clients/connection_table.h"
 #include "core/tenant/directory_limiter.h"
 #include "core/tenant/tenant_registry.h"
 #include "protocol/client_messages.h"
@@ -17,7 +17,7 @@ class Authenticator {
   using IsDown = std::function<bool(BrokerId)>;
 
   Authenticator(Context& context, Network& network, Directory& directory, DirectoryLimiter& limiter,
-                ClientConnections& connections, IsDown is_down);
+                ConnectionTable& connections, IsDown is_down);
 
   /// Both of these may have to ask the directory about the credential. The connection is not read meanwhile.
   void on(ConnectionId connection, const wire::Hello& hello) { authenticate(connection, hello, kNoBroker); }
@@ -30,12 +30,12 @@ class Authenticator {
   // In these three, `proxy_target` is kNoBroker for a client that wants this broker itself.
   void authenticate(ConnectionId connection, const wire::Hello& hello, BrokerId proxy_target);
   void check_tenant(ConnectionId connection, Account& account, Bytes credential, BrokerId proxy_target);
-  void admit(ConnectionId connection, ClientConnections::Identity identity, Bytes credential, BrokerId proxy_target);
+  void admit(ConnectionId connection, ConnectionTable::Identity identity, Bytes credential, BrokerId proxy_target);
   void on_tenant_changed(const Account& account, const Tenant& before);
 
   Context& context_;
   Network& network_;
-  ClientConnections& connections_;
+  ConnectionTable& connections_;
   const IsDown is_down_;
   std::optional<TenantRegistry> registry_;
 };

@@ -5,12 +5,12 @@
 
 namespace weir {
 
-ClientProxy::ClientProxy(Context& context, Network& network, Forwarder::OnClosed on_closed)
+ClientProxy::ClientProxy(Context& context, Network& network, FrameProxy::OnClosed on_closed)
     : context_(context),
       network_(network),
       on_closed_(std::move(on_closed)),
-      forwarder_(context.settings, context.clock, network, Forwarder::Callers::clients,
-                 std::bind_front(&ClientProxy::forget, this)) {}
+      frame_proxy_(context.settings, context.clock, network, FrameProxy::Callers::clients,
+                   std::bind_front(&ClientProxy::forget, this)) {}
 
 BrokerId ClientProxy::broker_at(std::string_view address) const {
   for (std::uint32_t id = 0; id < context_.cluster.membership.members.size(); ++id) {
@@ -33,16 +33,17 @@ Error ClientProxy::open(ConnectionId caller, BrokerId target, Bytes credential, 
   WEIR_CHECK(context_.cluster.membership.has(target) && target != context_.cluster.self);
   TenantUse& tenant = tenants_[account];
   if (!has_room(account, tenant))
-    return {Code::unavailable, "it forwards as many of the tenant's connections as it may"};
+    return {Code::unavailable, "it proxies as many of the tenant's connections as it may"};
   if (tenant.opening.allowed_at() > context_.clock.now)
-    return {Code::unavailable, "the tenant asks too often for connections to be forwarded"};
+    return {Code::unavailable, "the tenant asks too often for connections to be proxied"};
   tenant.opening.charge(RateLimiter::price_of(1, kOpensPerSecond), context_.clock.now);
   ++tenant.connections;
   callers_.emplace(caller, Caller{&tenant, target});
 
   Buffer hello;
   wire::write(hello, wire::Hello{.credential = credential});
-  forwarder_.open(caller, context_.cluster.membership[target].client_address, hello.view().substr(wire::kLengthBytes));
+  frame_proxy_.open(caller, context_.cluster.membership[target].client_address,
+                    hello.view().substr(wire::kLengthBytes));
   return {};
 }
 
@@ -55,7 +56,7 @@ void ClientProxy::forget(ConnectionId caller) {
 
 std::size_t ClientProxy::onward_bytes(ConnectionId caller) const {
   if (!owns(caller)) return 0;
-  const ConnectionId onward = forwarder_.other_side(caller);
+  const ConnectionId onward = frame_proxy_.other_side(caller);
   return network_.backlog(onward) + network_.partial_bytes(onward);
 }
 

@@ -1,40 +1,40 @@
 #pragma once
 
 #include "core/cluster/context.h"
-#include "core/cluster/forwarder.h"
+#include "core/cluster/frame_proxy.h"
 #include "core/tenant/account.h"
 
 namespace weir {
 
-/// Passes clients' connections on to brokers that they cannot reach (wire::Forward). The broker at the far end checks
+/// Acts as a proxy between clients and brokers that they cannot reach (wire::Forward). The broker at the far end checks
 /// the client's credential for itself and applies every quota, so a client gains nothing but a path.
 ///
-/// The front end owns it, and has checked the credential before it calls open(). It dials only brokers of the
-/// membership. It bounds how many connections each tenant has here, and how fast it opens them, since each costs a TLS
-/// handshake.
+/// The ConnectionTable owns it, and the credential has been checked before open() is called. It dials only brokers of
+/// the membership. It bounds how many connections each tenant has here, and how fast it opens them, since each costs a
+/// TLS handshake.
 class ClientProxy {
  public:
   static constexpr std::size_t kMostConnections = 4096;
   static constexpr std::uint64_t kOpensPerSecond = 200;  ///< For each tenant.
 
   /// `on_closed` is told of every caller that open() took on, once its connection has been closed.
-  ClientProxy(Context& context, Network& network, Forwarder::OnClosed on_closed);
+  ClientProxy(Context& context, Network& network, FrameProxy::OnClosed on_closed);
 
   /// The broker in service, other than this one, that has that client address. Otherwise kNoBroker.
   BrokerId broker_at(std::string_view address) const;
-  /// Says why not, or else takes on the connection. Without security there is no `account`.
+  /// Starts to proxy the connection, or returns why it cannot. Without security there is no `account`.
   Error open(ConnectionId caller, BrokerId target, Bytes credential, const Account* account);
 
   /// These take a caller's connection, or the one that was dialled for it.
-  bool owns(ConnectionId connection) const { return forwarder_.owns(connection); }
-  void on_frame(ConnectionId connection, Bytes frame) { forwarder_.on_frame(connection, frame); }
-  void close(ConnectionId connection) { forwarder_.on_closed(connection); }
+  bool owns(ConnectionId connection) const { return frame_proxy_.owns(connection); }
+  void on_frame(ConnectionId connection, Bytes frame) { frame_proxy_.on_frame(connection, frame); }
+  void close(ConnectionId connection) { frame_proxy_.on_closed(connection); }
 
-  void work() { forwarder_.work(); }
+  void work() { frame_proxy_.work(); }
   std::size_t connections() const { return callers_.size(); }
   /// What is buffered on the connection that was dialled for this caller.
   std::size_t onward_bytes(ConnectionId caller) const;
-  /// How many connections are being passed on to each broker.
+  /// How many connections are being proxied to each broker.
   std::map<BrokerId, std::size_t> by_target() const;
 
  private:
@@ -52,8 +52,8 @@ class ClientProxy {
 
   Context& context_;
   Network& network_;
-  const Forwarder::OnClosed on_closed_;
-  Forwarder forwarder_;
+  const FrameProxy::OnClosed on_closed_;
+  FrameProxy frame_proxy_;
   std::map<const Account*, TenantUse> tenants_;
   std::map<ConnectionId, Caller> callers_;
 };

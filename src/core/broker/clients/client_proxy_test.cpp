@@ -21,7 +21,8 @@ class Proxying : public testing::Test, protected Network {
   ConnectionId dial(std::string_view) override { return {}; }
   ConnectionId dial_for_client(std::string_view address) override {
     dialled = address;
-    return onward = ConnectionId{++last_id};
+    onward = ConnectionId{++last_id};
+    return onward;
   }
   Buffer& output(ConnectionId connection) override { return unsent[connection]; }
   std::size_t backlog(ConnectionId connection) const override { return unsent.at(connection).size(); }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/broker/clients/connections.h"
+#include "core/broker/clients/connection_table.h"
 
 namespace weir {
 
@@ -9,7 +9,7 @@ namespace weir {
 class ConnectionLimits {
  public:
   ConnectionLimits(const Settings& settings, const TurnClock& clock, const Network& network,
-                   ClientConnections& connections)
+                   ConnectionTable& connections)
       : settings_(settings), clock_(clock), network_(network), connections_(connections) {}
 
   /// Call it at each housekeeping.
@@ -22,7 +22,7 @@ class ConnectionLimits {
   const Settings& settings_;
   const TurnClock& clock_;
   const Network& network_;
-  ClientConnections& connections_;
+  ConnectionTable& connections_;
   Instant next_search_for_dead_;
 };
 

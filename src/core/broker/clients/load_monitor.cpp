@@ -5,7 +5,7 @@ namespace weir {
 void LoadMonitor::work() {
   if (is_reading_due()) read_memory();
   LoadShedder& shedder = context_.tenants.shedder;
-  for (const std::string& tenant : shedder.take_news()) {
+  for (const std::string& tenant : shedder.take_newly_shed()) {
     const LoadShedder::Shed* shed = shedder.find(tenant);
     if (!shed) continue;
     const bool is_unloaded = shed->stage == LoadShedder::Stage::unloaded;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/broker/clients/connections.h"
+#include "core/broker/clients/connection_table.h"
 
 namespace weir {
 
@@ -21,7 +21,7 @@ class LoadMonitor {
     virtual bool has_sessions(ConnectionId connection) const = 0;
   };
 
-  LoadMonitor(Context& context, ClientConnections& connections, const Load& load)
+  LoadMonitor(Context& context, ConnectionTable& connections, const Load& load)
       : context_(context), connections_(connections), load_(load) {}
 
   /// Call it in every turn.
@@ -34,7 +34,7 @@ class LoadMonitor {
   void close_connections_of(const std::string& tenant, const LoadShedder::Shed& shed);
 
   Context& context_;
-  ClientConnections& connections_;
+  ConnectionTable& connections_;
   const Load& load_;
   std::uint64_t bytes_loaded_at_reading_ = 0;
 };

@@ -13,7 +13,7 @@ class NameLimitsTest : public front_end_test::Fixture {
 };
 
 TEST_F(NameLimitsTest, AppliesTheBrokersSettingsEvenWithoutAnAccount) {
-  context.settings.most_sessions = context.settings.most_publishers = 2;
+  context.settings.max_sessions = context.settings.max_publishers = 2;
   logs.names = {{kStream, {"p"}}, {kOwnGroup, {"s"}}};
   EXPECT_EQ(limits.check_new_name(nullptr, kPublisher, kStream).code, Code::ok);
   EXPECT_EQ(limits.check_new_name(nullptr, kSubscriber, kOwnGroup).code, Code::ok);

@@ -39,7 +39,7 @@ wire::Open NameResolver::Request::open() const {
 std::size_t NameResolver::Request::bytes() const { return 1024 + 2 * advertisement.size(); }
 
 NameResolver::NameResolver(Context& context, Network& network, Placements& placements, DirectoryLimiter& directory,
-                           ClientConnections& connections, NameLimits& limits, Logs& logs)
+                           ConnectionTable& connections, NameLimits& limits, Logs& logs)
     : context_(context),
       network_(network),
       placements_(placements),

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/broker/clients/connections.h"
+#include "core/broker/clients/connection_table.h"
 #include "core/broker/clients/name_limits.h"
 #include "core/cluster/placements.h"
 #include "core/tenant/directory_limiter.h"
@@ -41,7 +41,7 @@ class NameResolver {
   };
 
   NameResolver(Context& context, Network& network, Placements& placements, DirectoryLimiter& directory,
-               ClientConnections& connections, NameLimits& limits, Logs& logs);
+               ConnectionTable& connections, NameLimits& limits, Logs& logs);
 
   /// The connection must have been admitted.
   void open(ConnectionId connection, const wire::Open& open);
@@ -93,7 +93,7 @@ class NameResolver {
   Network& network_;
   Placements& placements_;
   DirectoryLimiter& directory_;
-  ClientConnections& connections_;
+  ConnectionTable& connections_;
   NameLimits& limits_;
   Logs& logs_;
   boost::unordered_flat_map<ConnectionId, Channels> channels_;  ///< For each open connection that has sent an Open.

@@ -17,14 +17,14 @@ namespace weir {
 ///
 /// Peers owns one, and so does ClientProxy. Connections come and go in pairs: when one closes, so does the other. Its
 /// memory is bounded, because it stops reading from one side while the other has a backlog.
-class Forwarder {
+class FrameProxy {
  public:
   enum class Callers { peers, clients };
-  /// Tells the owner of a pair that has been closed, for whatever reason.
+  /// Called when a pair has been closed, for whatever reason.
   using OnClosed = std::function<void(ConnectionId caller)>;
 
-  Forwarder(const Settings& settings, TurnClock& clock, Network& network, Callers callers = Callers::peers,
-            OnClosed on_closed = {})
+  FrameProxy(const Settings& settings, TurnClock& clock, Network& network, Callers callers = Callers::peers,
+             OnClosed on_closed = {})
       : settings_(settings), clock_(clock), network_(network), callers_(callers), on_closed_(std::move(on_closed)) {}
 
   /// Takes on `caller`, dials `address`, and sends `first_frame` there.
@@ -41,7 +41,7 @@ class Forwarder {
  private:
   struct Side {
     ConnectionId other;
-    Instant heard_at;
+    Instant received_at;
     bool is_caller = false;
   };
 
@@ -58,8 +58,8 @@ class Forwarder {
   Instant next_idle_check_;
 };
 
-/// The brokers that this one may ask to forward to `peer`, best first. They are in turn near this broker and near the
-/// peer, so that the path gets hardly longer, and so that it does not matter at which end the fault lies.
-std::vector<BrokerId> possible_forwarders(const ClusterView& cluster, BrokerId peer);
+/// The brokers that this one may use as a proxy to reach `peer`, best first. The list alternates between neighbours of
+/// the two, so that the path is hardly longer, and a working one is found whichever end the fault is at.
+std::vector<BrokerId> proxy_candidates(const ClusterView& cluster, BrokerId peer);
 
 }  // namespace weir

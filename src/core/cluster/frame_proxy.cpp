@@ -1,4 +1,4 @@
-#include "core/cluster/forwarder.h"
+#include "core/cluster/frame_proxy.h"
 
 #include "base/check.h"
 #include "protocol/frame.h"
@@ -6,15 +6,15 @@
 namespace weir {
 namespace {
 
-/// The two ends hang up long before this. It matters only when both have vanished without a word, or when a client has
-/// stopped reading. That client connects again once it reads, and loses nothing.
+/// The two ends time out long before this. It matters only when both have died without closing their connections, or
+/// when a client has stopped reading. That client connects again once it reads, and loses nothing.
 constexpr Duration kMostIdleTime = 12 * kLongestRoundTrip, kBetweenIdleChecks = 1s;
 constexpr std::uint64_t kMostClientBacklogBytes = 256 << 10;
-constexpr std::size_t kMostForwarders = 24;
+constexpr std::size_t kMostCandidates = 24;
 
 }  // namespace
 
-void Forwarder::open(ConnectionId caller, std::string_view address, Bytes first_frame) {
+void FrameProxy::open(ConnectionId caller, std::string_view address, Bytes first_frame) {
   const ConnectionId onward = callers_ == Callers::peers ? network_.dial(address) : network_.dial_for_client(address);
   WEIR_CHECK(!owns(caller) && !owns(onward));
   sides_[caller] = {onward, clock_.now, /*is_caller=*/true};
@@ -22,14 +22,14 @@ void Forwarder::open(ConnectionId caller, std::string_view address, Bytes first_
   on_frame(caller, first_frame);
 }
 
-bool Forwarder::is_backed_up(ConnectionId connection) const {
+bool FrameProxy::is_backed_up(ConnectionId connection) const {
   const std::uint64_t most = settings_.link_backlog_bytes / 4;
   return network_.backlog(connection) > (callers_ == Callers::peers ? most : std::min(most, kMostClientBacklogBytes));
 }
 
-void Forwarder::on_frame(ConnectionId connection, Bytes frame) {
+void FrameProxy::on_frame(ConnectionId connection, Bytes frame) {
   Side& side = sides_.at(connection);
-  side.heard_at = clock_.now;
+  side.received_at = clock_.now;
   Buffer& output = network_.output(side.other);
   output.append_fixed(static_cast<std::uint32_t>(frame.size()));
   output.append(frame);
@@ -38,7 +38,7 @@ void Forwarder::on_frame(ConnectionId connection, Bytes frame) {
   network_.pause_input(connection, true);
 }
 
-void Forwarder::on_closed(ConnectionId connection) {
+void FrameProxy::on_closed(ConnectionId connection) {
   const Side side = sides_.at(connection);
   for (const ConnectionId each : {connection, side.other}) {
     network_.close(each);
@@ -49,7 +49,7 @@ void Forwarder::on_closed(ConnectionId connection) {
   if (on_closed_) on_closed_(side.is_caller ? connection : side.other);
 }
 
-void Forwarder::work() {
+void FrameProxy::work() {
   if (sides_.empty()) return;
   std::erase_if(paused_, [this](ConnectionId connection) {
     if (is_backed_up(other_side(connection))) return false;
@@ -61,22 +61,22 @@ void Forwarder::work() {
   if (clock_.now >= next_idle_check_) close_idle_pairs();
 }
 
-void Forwarder::close_idle_pairs() {
+void FrameProxy::close_idle_pairs() {
   next_idle_check_ = clock_.now + kBetweenIdleChecks;
   std::vector<ConnectionId> idle;
   for (const auto& [connection, side] : sides_) {
-    const Instant heard_at = std::max(side.heard_at, sides_.at(side.other).heard_at);
-    if (side.is_caller && clock_.now - heard_at > kMostIdleTime + settings_.heartbeat_timeout)
+    const Instant received_at = std::max(side.received_at, sides_.at(side.other).received_at);
+    if (side.is_caller && clock_.now - received_at > kMostIdleTime + settings_.heartbeat_timeout)
       idle.push_back(connection);
   }
   for (const ConnectionId connection : idle) on_closed(connection);
 }
 
-std::vector<BrokerId> possible_forwarders(const ClusterView& cluster, BrokerId peer) {
+std::vector<BrokerId> proxy_candidates(const ClusterView& cluster, BrokerId peer) {
   std::vector<BrokerId> list;
   const auto add = [&](BrokerId broker) {
     const bool is_third = broker != cluster.self && broker != peer && !cluster.membership[broker].retired;
-    if (is_third && list.size() < kMostForwarders && !std::ranges::count(list, broker)) list.push_back(broker);
+    if (is_third && list.size() < kMostCandidates && !std::ranges::count(list, broker)) list.push_back(broker);
   };
   const std::vector<BrokerId> ours = cluster.layout.neighbours(cluster.self), theirs = cluster.layout.neighbours(peer);
   for (std::size_t rank = 0; rank < std::max(ours.size(), theirs.size()); ++rank) {

@@ -1,4 +1,4 @@
-#include "core/cluster/forwarder.h"
+#include "core/cluster/frame_proxy.h"
 
 #include <gmock/gmock.h>
 
@@ -11,11 +11,11 @@ using testing::ElementsAre;
 
 constexpr ConnectionId kCaller{1}, kOnward{2};
 
-class Forwarding : public testing::Test, protected Network {
+class FrameProxyTest : public testing::Test, protected Network {
  protected:
-  Forwarding() {
+  FrameProxyTest() {
     settings.link_backlog_bytes = 400;
-    forwarder.open(kCaller, "far:1", "hi");
+    proxy.open(kCaller, "far:1", "hi");
   }
 
   ConnectionId dial(std::string_view) override { return kOnward; }
@@ -29,43 +29,43 @@ class Forwarding : public testing::Test, protected Network {
   std::set<ConnectionId> closed;
   Settings settings;
   TurnClock clock;
-  Forwarder forwarder{settings, clock, *this};
+  FrameProxy proxy{settings, clock, *this};
 };
 
-TEST_F(Forwarding, CopiesFramesBothWays) {
-  forwarder.on_frame(kOnward, "yes");
+TEST_F(FrameProxyTest, CopiesFramesBothWays) {
+  proxy.on_frame(kOnward, "yes");
   EXPECT_EQ(unsent[kOnward].view(), Bytes("\2\0\0\0hi", 6));
   EXPECT_EQ(unsent[kCaller].view(), Bytes("\3\0\0\0yes", 7));
 }
 
-TEST_F(Forwarding, StopsReadingOneSideUntilTheOtherHasDrained) {
-  forwarder.on_frame(kCaller, std::string(200, 'x'));
-  forwarder.work();
+TEST_F(FrameProxyTest, StopsReadingOneSideUntilTheOtherHasDrained) {
+  proxy.on_frame(kCaller, std::string(200, 'x'));
+  proxy.work();
   EXPECT_TRUE(paused[kCaller]);
   EXPECT_FALSE(paused[kOnward]);
   unsent[kOnward].clear();
-  forwarder.work();
+  proxy.work();
   EXPECT_FALSE(paused[kCaller]);
 }
 
-TEST_F(Forwarding, ClosesBothSidesWhenOneCloses) {
-  forwarder.on_closed(kOnward);
+TEST_F(FrameProxyTest, ClosesBothSidesWhenOneCloses) {
+  proxy.on_closed(kOnward);
   EXPECT_THAT(closed, ElementsAre(kCaller, kOnward));
-  EXPECT_EQ(forwarder.connections(), 0u);
+  EXPECT_EQ(proxy.connections(), 0u);
 }
 
-TEST_F(Forwarding, ClosesBothSidesWhenNeitherHasSpokenForLong) {
+TEST_F(FrameProxyTest, ClosesBothSidesWhenNeitherHasSpokenForLong) {
   clock.now += 10s;
-  forwarder.on_frame(kOnward, "still here");
+  proxy.on_frame(kOnward, "still here");
   clock.now += 10s;
-  forwarder.work();
+  proxy.work();
   EXPECT_THAT(closed, ElementsAre());
   clock.now += 10s;
-  forwarder.work();
+  proxy.work();
   EXPECT_THAT(closed, ElementsAre(kCaller, kOnward));
 }
 
-TEST(PossibleForwarders, AreNearEachEndInTurnAndThenAnyThatHasNotRetired) {
+TEST(ProxyCandidates, AreNearEachEndInTurnAndThenAnyThatHasNotRetired) {
   ClusterView cluster;
   cluster.self = BrokerId{0};
   cluster.membership.shape = {.sites = 2, .streams = 2};
@@ -73,7 +73,7 @@ TEST(PossibleForwarders, AreNearEachEndInTurnAndThenAnyThatHasNotRetired) {
   cluster.membership.members[1].draining = true;
   cluster.membership.members[5].retired = true;
   cluster.layout = Layout(cluster.membership, 40);
-  EXPECT_THAT(possible_forwarders(cluster, BrokerId{3}), ElementsAre(BrokerId{2}, BrokerId{4}, BrokerId{1}));
+  EXPECT_THAT(proxy_candidates(cluster, BrokerId{3}), ElementsAre(BrokerId{2}, BrokerId{4}, BrokerId{1}));
 }
 
 }  // namespace

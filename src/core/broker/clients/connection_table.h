@@ -11,7 +11,7 @@ namespace weir {
 ///
 /// The FrontEnd owns it, and its other parts close connections only through it. A connection is accepted, then
 /// admitted by welcome() or start_proxying(), and then closed. In a secure cluster every admitted one has an account.
-class ClientConnections {
+class ConnectionTable {
  public:
   /// Who a client has shown itself to be. It is empty in a cluster without security.
   struct Identity {
@@ -29,7 +29,7 @@ class ClientConnections {
   /// Called when a connection that was not proxied has closed, whichever side closed it.
   using OnClosed = std::function<void(ConnectionId)>;
 
-  ClientConnections(Context& context, Network& network, OnClosed on_closed);
+  ConnectionTable(Context& context, Network& network, OnClosed on_closed);
 
   void on_accepted(ConnectionId connection) { clients_[connection] = {}; }
   void on_closed(ConnectionId connection);

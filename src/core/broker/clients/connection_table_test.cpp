@@ -1,4 +1,4 @@
-#include "core/broker/clients/connections.h"
+#include "core/broker/clients/connection_table.h"
 
 #include "tests/support/front_end_fixture.h"
 
@@ -7,14 +7,14 @@ namespace {
 
 using testing::ElementsAre;
 
-class ClientConnectionsTest : public front_end_test::Fixture {
+class ConnectionTableTest : public front_end_test::Fixture {
  protected:
   void send_heartbeats() {
     connections.send_heartbeats([](ConnectionId) { return false; });
   }
 };
 
-TEST_F(ClientConnectionsTest, CountsAConnectionFromItsWelcomeUntilItCloses) {
+TEST_F(ConnectionTableTest, CountsAConnectionFromItsWelcomeUntilItCloses) {
   const ConnectionId connection = connect(acme);
   EXPECT_EQ(acme.here.connections, 1u);
   connections.close(connection, {Code::unavailable, "go away"});
@@ -25,7 +25,7 @@ TEST_F(ClientConnectionsTest, CountsAConnectionFromItsWelcomeUntilItCloses) {
   EXPECT_EQ(connections.find(connection), nullptr);
 }
 
-TEST_F(ClientConnectionsTest, DoesNotCountAProxiedConnectionAndForgetsItWhenTheFarEndCloses) {
+TEST_F(ConnectionTableTest, DoesNotCountAProxiedConnectionAndForgetsItWhenTheFarEndCloses) {
   const ConnectionId connection = connect_through_proxy(acme), onward{network.last_id};
   EXPECT_EQ(acme.here.connections, 0u);
   connections.on_closed(onward);
@@ -33,7 +33,7 @@ TEST_F(ClientConnectionsTest, DoesNotCountAProxiedConnectionAndForgetsItWhenTheF
   EXPECT_EQ(acme.here.connections, 0u);
 }
 
-TEST_F(ClientConnectionsTest, SendsHeartbeatsOnlyToWelcomedClientsThatHaveHeardNothingElse) {
+TEST_F(ConnectionTableTest, SendsHeartbeatsOnlyToWelcomedClientsThatHaveHeardNothingElse) {
   const ConnectionId idle = connect(acme), busy = connect(acme), unknown = accept();
   const ConnectionId proxied = connect_through_proxy(acme);
   connections.send_heartbeats([&](ConnectionId connection) { return connection == busy; });
@@ -41,20 +41,20 @@ TEST_F(ClientConnectionsTest, SendsHeartbeatsOnlyToWelcomedClientsThatHaveHeardN
   for (const ConnectionId connection : {busy, unknown, proxied}) EXPECT_EQ(sent(connection), "");
 }
 
-TEST_F(ClientConnectionsTest, LeavesOutEveryOtherHeartbeatIfTheTimeOutAllowsThat) {
+TEST_F(ConnectionTableTest, LeavesOutEveryOtherHeartbeatIfTheTimeOutAllowsThat) {
   const ConnectionId connection = connect(acme);
   for (const char* expected : {"heartbeat", "", "heartbeat", ""}) {
     send_heartbeats();
     EXPECT_EQ(sent(connection), expected);
   }
-  context.settings.silence = 3 * context.settings.heartbeat;
+  context.settings.heartbeat_timeout = 3 * context.settings.heartbeat;
   for (int round = 0; round < 2; ++round) {
     send_heartbeats();
     EXPECT_EQ(sent(connection), "heartbeat");
   }
 }
 
-TEST_F(ClientConnectionsTest, WelcomesClientsAgainOnlyWhenTheNeighboursChange) {
+TEST_F(ConnectionTableTest, WelcomesClientsAgainOnlyWhenTheNeighboursChange) {
   const ConnectionId connection = connect(acme), proxied = connect_through_proxy(acme);
   ++context.cluster.membership_revision;
   connections.announce_new_neighbours();

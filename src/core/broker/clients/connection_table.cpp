@@ -1,18 +1,18 @@
-#include "core/broker/clients/connections.h"
+#include "core/broker/clients/connection_table.h"
 
 #include "base/check.h"
 #include "protocol/client_messages.h"
 
 namespace weir {
 
-ClientConnections::ClientConnections(Context& context, Network& network, OnClosed on_closed)
+ConnectionTable::ConnectionTable(Context& context, Network& network, OnClosed on_closed)
     : context_(context),
       network_(network),
       on_closed_(std::move(on_closed)),
       proxy_(context, network, [this](ConnectionId caller) { clients_.erase(caller); }),
       neighbours_(context.cluster.layout.neighbours(context.cluster.self)) {}
 
-ClientConnections::Client& ClientConnections::admit(ConnectionId connection, Identity identity) {
+ConnectionTable::Client& ConnectionTable::admit(ConnectionId connection, Identity identity) {
   // A client without an account may do anything, so a secure cluster must never admit one.
   WEIR_CHECK(context_.tenants.is_secure() == (identity.account != nullptr));
   Client& client = clients_.at(connection);
@@ -22,7 +22,7 @@ ClientConnections::Client& ClientConnections::admit(ConnectionId connection, Ide
   return client;
 }
 
-void ClientConnections::welcome(ConnectionId connection, Identity identity) {
+void ConnectionTable::welcome(ConnectionId connection, Identity identity) {
   const Client& client = admit(connection, std::move(identity));
   if (Account* account = client.identity.account) {
     ++account->here.connections;
@@ -32,13 +32,13 @@ void ClientConnections::welcome(ConnectionId connection, Identity identity) {
 }
 
 /// A proxied connection is not counted here, because the broker at its far end counts it.
-void ClientConnections::start_proxying(ConnectionId connection, Identity identity, BrokerId target, Bytes credential) {
+void ConnectionTable::start_proxying(ConnectionId connection, Identity identity, BrokerId target, Bytes credential) {
   const Error error = proxy_.open(connection, target, credential, identity.account);
   if (error.code != Code::ok) return reject(connection, error);
   admit(connection, std::move(identity)).is_proxied = true;
 }
 
-void ClientConnections::send_welcome(ConnectionId connection) {
+void ConnectionTable::send_welcome(ConnectionId connection) {
   const ClusterView& cluster = context_.cluster;
   const Member& self = cluster.membership[cluster.self];
   wire::Welcome welcome{self.name, self.site, static_cast<std::uint32_t>(context_.settings.heartbeat_timeout / 1ms)};
@@ -47,7 +47,7 @@ void ClientConnections::send_welcome(ConnectionId connection) {
   wire::write(network_.output(connection), welcome);
 }
 
-void ClientConnections::on_closed(ConnectionId connection) {
+void ConnectionTable::on_closed(ConnectionId connection) {
   if (proxy_.owns(connection)) return proxy_.close(connection);
   if (const Client* client = find(connection); client && client->identity.account) {
     Account& account = *client->identity.account;
@@ -59,23 +59,23 @@ void ClientConnections::on_closed(ConnectionId connection) {
   on_closed_(connection);
 }
 
-void ClientConnections::close(ConnectionId connection, const Error& why) {
+void ConnectionTable::close(ConnectionId connection, const Error& why) {
   wire::write(network_.output(connection), wire::Ended{0, why.code, why.message});
   on_closed(connection);
   network_.close(connection);
 }
 
-void ClientConnections::reject(ConnectionId connection, const Error& why) {
+void ConnectionTable::reject(ConnectionId connection, const Error& why) {
   context_.telemetry.notice("client_refused", why.message);
   close(connection, why);
 }
 
-void ClientConnections::close_for_protocol_error(ConnectionId connection, std::string_view why) {
+void ConnectionTable::close_for_protocol_error(ConnectionId connection, std::string_view why) {
   context_.telemetry.notice("client_dropped", why);
   close(connection, {Code::protocol_error, std::string(why)});
 }
 
-void ClientConnections::announce_new_neighbours() {
+void ConnectionTable::announce_new_neighbours() {
   const ClusterView& cluster = context_.cluster;
   if (neighbours_revision_ == cluster.membership_revision) return;
   neighbours_revision_ = cluster.membership_revision;
@@ -86,7 +86,7 @@ void ClientConnections::announce_new_neighbours() {
     if (client.is_admitted && !client.is_proxied) send_welcome(connection);
 }
 
-void ClientConnections::send_heartbeats(const std::function<bool(ConnectionId)>& was_recently_written) {
+void ConnectionTable::send_heartbeats(const std::function<bool(ConnectionId)>& was_recently_written) {
   for (auto& [connection, client] : clients_) {
     if (client.skips_heartbeat) {
       client.skips_heartbeat = false;
@@ -98,7 +98,7 @@ void ClientConnections::send_heartbeats(const std::function<bool(ConnectionId)>&
   }
 }
 
-std::size_t ClientConnections::buffered_bytes(ConnectionId connection) const {
+std::size_t ConnectionTable::buffered_bytes(ConnectionId connection) const {
   return network_.backlog(connection) + network_.partial_bytes(connection) + proxy_.onward_bytes(connection);
 }
 
