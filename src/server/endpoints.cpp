@@ -14,7 +14,7 @@ using Response = http::Server::Response;
 constexpr std::string_view kReport = R"({"op":"report"})";
 /// Also begins a health check, but does not wait for it. If it stalls, later reports say so.
 constexpr std::string_view kCheckedReport = R"({"op":"report","check_ms":0})";
-constexpr Duration kReadinessLasts = 200ms;
+constexpr Duration kReadinessCacheTime = 200ms;
 
 json::object object_in(std::string_view text) {
   json::error_code failure;
@@ -34,12 +34,12 @@ void Endpoints::answer(std::shared_ptr<const http::Server::Request> request, htt
   });
 }
 
-/// Anyone may ask, and a report takes the event loop a while to make, so one answer serves for a moment.
+/// The answer is cached briefly, because the endpoint needs no credential and a report costs the event loop some time.
 void Endpoints::answer_readiness(http::Server::Respond respond) {
   const auto answer = [this, respond] { respond(is_ready_ ? Response{200, "ready\n"} : Response{503, "not ready\n"}); };
   const Instant now = Instant::clock::now();
   if (now < readiness_known_until_) return answer();
-  readiness_known_until_ = now + kReadinessLasts;
+  readiness_known_until_ = now + kReadinessCacheTime;
   ask_(kReport, [this, answer](std::string report) {
     is_ready_ = object_in(report)["ready"] == true;
     answer();
@@ -82,20 +82,23 @@ void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acc
                    {"bytes_read", counters.bytes_read},
                    {"bytes_written", counters.bytes_written},
                    {"accepted", counters.accepted},
-                   {"refused", counters.turned_away},
+                   {"refused", counters.refused},
                    {"accept_failures", acceptor.accept_failures.load()},
-                   {"pending_connections", acceptor.waiting.load()},
+                   {"pending_connections", acceptor.pending.load()},
                    {"pending_connections_evicted", acceptor.evicted.load()},
                    {"tls_failures", counters.tls_failures + acceptor.tls_failures},
-                   {"dropped_for_bad_input", counters.dropped_for_garbage + acceptor.dropped_for_garbage},
-                   {"dropped_for_timeout", acceptor.dropped_for_silence.load()}};
-  report["stomp"] =
-      json::object{{"connections", stomp.connections.load()},     {"accepted", stomp.accepted.load()},
-                   {"refused", stomp.turned_away.load()},         {"events_taken", stomp.events_taken.load()},
-                   {"messages_sent", stomp.messages_sent.load()}, {"errors_sent", stomp.errors_sent.load()},
-                   {"held_bytes", stomp.held_bytes.load()},       {"dropped_for_memory", stomp.cut_for_memory.load()}};
+                   {"dropped_for_bad_input", counters.dropped_for_bad_input + acceptor.dropped_for_bad_input},
+                   {"dropped_for_timeout", acceptor.dropped_for_timeout.load()}};
+  report["stomp"] = json::object{{"connections", stomp.connections.load()},
+                                 {"accepted", stomp.accepted.load()},
+                                 {"refused", stomp.refused.load()},
+                                 {"events_taken", stomp.events_taken.load()},
+                                 {"messages_sent", stomp.messages_sent.load()},
+                                 {"errors_sent", stomp.errors_sent.load()},
+                                 {"held_bytes", stomp.held_bytes.load()},
+                                 {"dropped_for_memory", stomp.dropped_for_memory.load()}};
   if (json::value* problems = report.if_contains("problems")) {
-    for (const std::string& problem : stomp.stalls.problems(Instant::clock::now()))
+    for (const std::string& problem : stomp.unreachable_brokers.problems(Instant::clock::now()))
       problems->as_array().emplace_back(problem);
   }
 }

@@ -9,20 +9,20 @@
 
 namespace weir::server {
 
-/// What operators and their monitors ask over HTTP. Everything is answered from within a turn, so an answer also shows
-/// that the event loop is alive.
+/// The HTTP endpoints for operators and monitoring. The broker process owns it. Requests are handled within a turn, so
+/// a reply also shows that the event loop is alive.
 class Endpoints {
  public:
   /// Broker::ask.
   using Ask = std::function<void(std::string_view json, std::function<void(std::string json)> reply)>;
 
   /// Broker::authenticate.
-  using Authenticate = std::function<void(std::string credential, std::function<void(Result<Rights>)> verdict)>;
+  using Authenticate = std::function<void(std::string credential, std::function<void(Result<Rights>)> done)>;
 
   Endpoints(Ask ask, Authenticate authenticate, ClientOptions own_broker)
       : ask_(std::move(ask)), authenticate_(std::move(authenticate)), console_(std::move(own_broker)) {}
 
-  /// Call it on the loop's thread. All but /healthz and /readyz takes the right to administer.
+  /// This must be called on the loop's thread. Every path but /healthz and /readyz needs the right to administer.
   void answer(std::shared_ptr<const http::Server::Request> request, http::Server::Respond respond);
 
  private:
@@ -36,7 +36,7 @@ class Endpoints {
   Instant readiness_known_until_;
 };
 
-/// Adds what the process, its event loop and its gateway have done to a broker's report.
+/// Adds the metrics of the process, its event loop, its acceptor and its gateway to a broker's report.
 void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acceptor, const gateway::Metrics& stomp,
                          boost::json::object& report);
 

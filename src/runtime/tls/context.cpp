@@ -10,11 +10,11 @@ namespace weir::tls {
 namespace {
 
 Error unusable(const std::filesystem::path& file) {
-  return {Code::invalid_config, "cannot use " + file.string() + ": " + take_complaint()};
+  return {Code::invalid_config, "cannot use " + file.string() + ": " + take_error()};
 }
 
 void choose_protocols(SSL_CTX* native) {
-  SSL_CTX_set_min_proto_version(native, TLS1_2_VERSION);  // As far as etcd 3.4 goes. Weir's own ends agree on 1.3.
+  SSL_CTX_set_min_proto_version(native, TLS1_2_VERSION);  // etcd 3.4 has nothing newer. Weir's own connections use 1.3.
   SSL_CTX_set_cipher_list(native, "ECDHE+AESGCM:ECDHE+CHACHA20");
   SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256:TLS_AES_256_GCM_SHA384");
   // Connections last for hours, so resumption would save nothing.
@@ -26,7 +26,7 @@ void choose_protocols(SSL_CTX* native) {
 
 }  // namespace
 
-std::string take_complaint() {
+std::string take_error() {
   const unsigned long first = ERR_get_error();
   ERR_clear_error();
   if (ERR_SYSTEM_ERROR(first)) return std::generic_category().message(ERR_GET_REASON(first));
@@ -40,7 +40,7 @@ Result<Context> Context::load(Side side, const Files& files) {
   context.side_ = side;
   context.native_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* native = context.native_.get();
-  if (!native) return Error{Code::invalid_config, "cannot start OpenSSL: " + take_complaint()};
+  if (!native) return Error{Code::invalid_config, "cannot start OpenSSL: " + take_error()};
   choose_protocols(native);
   if (side != Side::server) {
     if (SSL_CTX_load_verify_file(native, files.authority.c_str()) != 1) return unusable(files.authority);
@@ -55,7 +55,10 @@ Result<Context> Context::load(Side side, const Files& files) {
 SSL* Context::begin(const std::string& host) const {
   SSL* ssl = SSL_new(native_.get());
   WEIR_CHECK(ssl);
-  if (side_ != Side::client) return SSL_set_accept_state(ssl), ssl;
+  if (side_ != Side::client) {
+    SSL_set_accept_state(ssl);
+    return ssl;
+  }
   SSL_set_connect_state(ssl);
   if (X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(ssl), host.c_str()) == 1) return ssl;
   // OpenSSL takes an empty name to mean that any will do, and a leading dot to mean any in that domain.
