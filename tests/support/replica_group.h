@@ -49,7 +49,7 @@ class ReplicaGroup {
       auto found = std::make_unique<LocalLog>(journal_, kLog);
       journal_.load([&](const Record& record, Location location) { found->restore(record, location); });
       found->end_restoring();
-      replica.emplace(host_, kLog, std::move(found), group.make_machine_(),
+      replica.emplace(services_, kLog, std::move(found), group.make_machine_(),
                       [this](bool is_leading) { leadership.push_back(is_leading); });
       note_state();
     }
@@ -61,7 +61,7 @@ class ReplicaGroup {
     MemoryDisk& disk() { return disk_; }
     std::function<void()> work = [] {};  ///< Called in each turn, after the replica has worked.
 
-    const std::string& text() const { return static_cast<const Text&>(replica->machine()).text; }
+    const std::string& text() const { return static_cast<const Text&>(replica->state_machine()).text; }
 
     std::vector<std::string_view> states;  ///< Every state that the replica has been seen in, in order.
     std::vector<bool> leadership;          ///< What `on_leading` has been called with.
@@ -164,7 +164,7 @@ class ReplicaGroup {
     Journal journal_;
     Peers peers_{context_, *this};
     Placements placements_{context_.clock, context_.cluster, *this};
-    Host host_{context_, peers_, placements_, journal_};
+    LogServices services_{context_, peers_, placements_, journal_};
 
    public:
     std::optional<Replica> replica;  ///< It is last because it refers to the members above.

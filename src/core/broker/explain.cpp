@@ -35,7 +35,7 @@ bool advertises(const PublisherTable& publisher_table, EventView event) {
 }
 
 const PublisherTable& publisher_table_of(Roles& roles, LogId stream) {
-  return static_cast<const PublisherTable&>(roles.logs.replica(stream)->machine());
+  return static_cast<const PublisherTable&>(roles.logs.replica(stream)->state_machine());
 }
 
 /// Finds the entry in one slice of the summary that accepts the event, or else the one that comes nearest.

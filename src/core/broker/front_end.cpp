@@ -4,7 +4,7 @@
 
 namespace weir {
 
-FrontEnd::FrontEnd(Host& host, Network& network, Directory& directory, Logs& logs, Edge& edge, Ask ask)
+FrontEnd::FrontEnd(LogServices& host, Network& network, Directory& directory, Logs& logs, Edge& edge, Ask ask)
     : clock_(host.context.clock),
       network_(network),
       logs_(logs),
