@@ -79,7 +79,7 @@ TEST_F(NameResolverTest, WritesABindingAgainBeforeUsingItSoThatALateDeletionFail
 
 TEST_F(NameResolverTest, TellsTheLogWhenABindingIsOlderThanItsRestart) {
   bind("acme/s", kOwnGroup);
-  placements.learn(kOwnGroup, {.revision = 1, .era = 1});
+  placements.learn(kOwnGroup, {.revision = 1, .reset_count = 1});
   open(client, {.name = "s"});
   directory.answer();
   EXPECT_TRUE(logs.opened.at(0).binding.predates_loss);
