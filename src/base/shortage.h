@@ -9,6 +9,7 @@ namespace weir {
 /// Says how far a stream must be trimmed because a broker that holds it is running out of space. Every field is zero
 /// while there is ample room.
 struct Shortage {
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   Offset trim_soon = 0;            ///< Keeping the entries up to here takes more than half of what the broker may keep.
   Offset trim_now = 0;             ///< Keeping those up to here takes more than all of it.
   std::uint32_t used_percent = 0;  ///< Of what the broker may keep.

@@ -28,10 +28,10 @@ void Roles::on_peer_frame(Link from, Bytes frame) {
       wire::dispatch<Fence, Entries, SummarySynced, More, LowWatermarks, Sublanes, Pause, Detach>(frame, to_parent) ||
       replication::dispatch(frame, to_replica) ||
       wire::dispatch<Attach, RelayReplay>(frame, [&](const auto& message) { attach(from, message); }) ||
-      wire::dispatch<UsageAggregator::Message>(frame,
-                                               [&](const auto& message) { usage_aggregator.receive(from, message); }) ||
+      wire::dispatch<UsageAggregator::Statement>(
+          frame, [&](const auto& message) { usage_aggregator.receive(from, message); }) ||
       directory.on_peer_frame(from, frame);
-  if (!understood) host.peers.disconnect(from, "it sent a malformed frame");
+  if (!understood) host.peers.disconnect(from, "it sent a frame that is malformed or of an unknown type");
 }
 
 void Roles::attach(Link from, const flow::Attach& attach) {

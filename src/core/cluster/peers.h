@@ -8,6 +8,7 @@
 #include "core/cluster/disk_health.h"
 #include "core/cluster/frame_proxy.h"
 #include "core/cluster/known_write.h"
+#include "core/cluster/link_messages.h"
 #include "core/cluster/round_trip.h"
 #include "ports/network.h"
 #include "protocol/frame.h"
@@ -60,6 +61,10 @@ class Peers {
   }
   /// The shortest that has lately been measured on the link.
   Duration round_trip(Link link) const;
+  /// The version of the peer protocol that was agreed on a live link. Nothing newer may be sent on it.
+  wire::Version version_of(Link link) const;
+  /// A sentence for each peer that has lately been refused because it has no version in common with this broker.
+  std::vector<std::string> incompatible_peers() const;
   std::size_t count() const;
   /// Different for every start of a process.
   std::uint64_t incarnation() const { return incarnation_; }
@@ -142,9 +147,10 @@ class Peers {
     ConnectionId established{};
     ConnectionId dialling{};  ///< The last that we dialled, until it is overdue. It is among `handshakes`.
     std::vector<Handshake> handshakes;
-    std::uint64_t links_made = 0;          ///< So far, by this process.
-    std::uint64_t links_made_by_peer = 0;  ///< Before the one that is established.
-    BrokerId via = kNoBroker;              ///< The proxy of the one that is established, if it has one.
+    std::uint64_t links_made = 0;                        ///< So far, by this process.
+    std::uint64_t links_made_by_peer = 0;                ///< Before the one that is established.
+    BrokerId via = kNoBroker;                            ///< The proxy of the one that is established, if it has one.
+    wire::Version version = wire::kPeerVersions.newest;  ///< Agreed for the one that is established.
     RoundTrip round_trip;
     Instant failing_since = kNever;  ///< Its first failure since it was last steady.
     std::uint64_t incarnation = 0;
@@ -165,7 +171,12 @@ class Peers {
     BrokerId peer = kNoBroker;  ///< kNoBroker until a caller has said who it is.
     bool is_proxied = false;
   };
-  struct Greeting;
+  /// The last refusal of a peer for its versions.
+  struct Incompatible {
+    wire::VersionRange versions;
+    Instant refused_at, next_notice;
+  };
+  using Greeting = link_messages::Greeting;
 
   Slot& slot(BrokerId peer);
   Slot& slot(Path path);
@@ -173,10 +184,11 @@ class Peers {
   BrokerId next_proxy(BrokerId peer);
   void dial(Path path);
   void greet(ConnectionId connection, Path path, BrokerId via);
-  void on_greeting(ConnectionId connection, const Greeting& greeting);
-  void start_proxying(ConnectionId connection, Greeting greeting);
+  void on_greeting(ConnectionId connection, const Greeting& greeting, Bytes frame);
+  void start_proxying(ConnectionId connection, Greeting greeting, Bytes frame);
   void establish(ConnectionId connection, Path path, const Greeting& greeting);
   void refuse_other_cluster(ConnectionId connection, const Greeting& greeting);
+  void refuse_incompatible(ConnectionId connection, const Greeting& greeting);
   Buffer& output(Slot& slot);
   void note_heard(Slot& slot);
   void note_spare_bytes(Slot& slot, std::uint64_t bytes);
@@ -201,6 +213,7 @@ class Peers {
   bool is_busy_ = true;
   Instant redial_on_close_until_;  ///< Peers may have timed us out during a stall.
   Instant next_other_cluster_notice_;
+  std::map<BrokerId, Incompatible> incompatible_;
   KnownWrite known_write_;
   Store::Revision confirmed_ = 0;
   std::uint64_t known_write_changes_ = 0;

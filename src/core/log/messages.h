@@ -19,6 +19,7 @@ using ReplicationId = std::uint64_t;
 
 struct Invite {
   static constexpr auto kType = PeerType::invite;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
   LogId log;
   ReplicationId replication_id;
   /// The `replication_id` that a placement proposed for this pairing carries. It is this pairing's own id, unless this
@@ -30,6 +31,7 @@ struct Invite {
 
 struct Accept {
   static constexpr auto kType = PeerType::accept;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   LogId log;
   ReplicationId replication_id;
   Offset head;
@@ -38,6 +40,7 @@ struct Accept {
 
 struct SnapshotPart {
   static constexpr auto kType = PeerType::snapshot_part;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
   LogId log;
   ReplicationId replication_id;
   Bytes bytes;
@@ -48,6 +51,7 @@ struct SnapshotPart {
 /// The follower has read so many slices, and has room for more.
 struct SnapshotAck {
   static constexpr auto kType = PeerType::snapshot_ack;
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   LogId log;
   ReplicationId replication_id;
   std::uint64_t slices;
@@ -56,6 +60,7 @@ struct SnapshotAck {
 /// The follower is in sync once it holds the entries (saved, head]: those that may be on no other disk.
 struct Begin {
   static constexpr auto kType = PeerType::begin;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
   LogId log;
   ReplicationId replication_id;
   bool from_snapshot;
@@ -64,6 +69,7 @@ struct Begin {
 
 struct Append {
   static constexpr auto kType = PeerType::append;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
   LogId log;
   ReplicationId replication_id;
   Offset previous, offset, saved;
@@ -73,6 +79,7 @@ struct Append {
 /// Asks the follower to confirm that it still follows the sender, and tells it what has been saved and trimmed.
 struct Probe {
   static constexpr auto kType = PeerType::probe;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
   LogId log;
   ReplicationId replication_id;
   std::uint64_t round;
@@ -89,6 +96,7 @@ enum class Intent : std::uint8_t {
 /// Sent only by a follower that is in sync.
 struct Progress {
   static constexpr auto kType = PeerType::progress;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9};
   LogId log;
   ReplicationId replication_id;
   Offset head, flushed;
@@ -103,6 +111,7 @@ struct Progress {
 /// Ends a pairing, or declines one.
 struct Unpair {
   static constexpr auto kType = PeerType::unpair;
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   LogId log;
   ReplicationId replication_id;
   Placement placement;
@@ -111,6 +120,7 @@ struct Unpair {
 /// Gives the latest placement that the sender knows of. A receiver that knows of a later one replies with that.
 struct PlacementUpdate {
   static constexpr auto kType = PeerType::placement_update;
+  static constexpr int kFieldNumbers[] = {1, 2};
   LogId log;
   Placement placement;
 };
@@ -119,6 +129,7 @@ struct PlacementUpdate {
 /// primary.
 struct CopyReport {
   static constexpr auto kType = PeerType::copy_report;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
   LogId log;
   Placement placement;
   Offset head, saved;
@@ -128,6 +139,7 @@ struct CopyReport {
 /// Tells a former holder that the log has two complete copies elsewhere, so that it may discard its own.
 struct DiscardCopy {
   static constexpr auto kType = PeerType::discard_copy;
+  static constexpr int kFieldNumbers[] = {1, 2};
   LogId log;
   Placement placement;
 };
@@ -135,13 +147,16 @@ struct DiscardCopy {
 /// Asks any holder for the entry at `offset` and those before it, back to `trimmed`.
 struct Fetch {
   static constexpr auto kType = PeerType::fetch;
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   LogId log;
   Offset offset, trimmed;
 };
 
 struct Fetched {
   static constexpr auto kType = PeerType::fetched;
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   struct Entry {
+    static constexpr int kFieldNumbers[] = {1, 2, 3};
     Offset previous, offset;
     std::string body;
   };

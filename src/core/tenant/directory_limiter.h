@@ -53,6 +53,9 @@ class DirectoryLimiter {
   /// operations, so that a tenant cannot write keys faster than they are deleted.
   void erase(Account* account, std::string key, Directory::Revision revision);
 
+  /// See Directory::set_unreadable().
+  void set_unreadable(const std::string& key, bool is_unreadable) { directory_.set_unreadable(key, is_unreadable); }
+
   /// These two are for optional reads that the caller makes itself. If they return true, they have charged for one.
   bool allow_placement_read(Account* account);
   bool allow_credential_check();

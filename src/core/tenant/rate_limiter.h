@@ -43,6 +43,7 @@ class RateLimiter {
 
 /// What a tenant has been charged by each of the rate limiters that hold across the cluster.
 struct Spending {
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   std::uint64_t changes_ns = 0, publishing_ns = 0, lookups_ns = 0, placement_reads_ns = 0;
 
   void operator+=(const Spending& other) {

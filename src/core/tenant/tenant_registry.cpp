@@ -1,8 +1,8 @@
 #include "core/tenant/tenant_registry.h"
 
 #include "base/check.h"
-#include "base/codec.h"
 #include "core/tenant/credential.h"
+#include "protocol/directory_value.h"
 
 namespace weir {
 namespace {
@@ -42,8 +42,9 @@ void TenantRegistry::apply_record(const std::string& name, const Directory::Valu
   for (Write& write : writes_)
     if (write.done && write.bytes == value.bytes) std::exchange(write.done, nullptr)({});
   // A record that cannot be understood lets nobody in.
-  Tenant tenant = value.revision ? decoded<Tenant>(value.bytes).value_or(Tenant{})
-                                 : Tenant{{operator_hash_}, operator_hash_, {true, true, true, true}};
+  Tenant tenant = value.revision
+                      ? read_directory_value<Tenant>(directory_, kPrefix + name, value.bytes).value_or(Tenant{})
+                      : Tenant{{operator_hash_}, operator_hash_, {true, true, true, true}};
   auto entitlement = Bound::parse(tenant.entitlement);
   if (!entitlement) tenant.hashes.clear();
 
@@ -51,6 +52,7 @@ void TenantRegistry::apply_record(const std::string& name, const Directory::Valu
   accounts_.has_unreported_usage = true;
   account.name = name;
   account.revision = value.revision;
+  account.record = value.bytes;
   if (entitlement) account.entitlement = std::move(*entitlement);
   const Tenant before = std::exchange(account.tenant, std::move(tenant));
   // Reset a limiter whose quota has changed, or charges made at a low rate would go on applying after it was raised.
@@ -93,11 +95,14 @@ void TenantRegistry::update(const std::string& name, Edit edit, std::function<vo
   refresh(name, [=, this](bool reached) {
     if (!reached) return done(kUnreachable);
     const Account* account = accounts_.named(name);
+    const Bytes record = account ? Bytes(account->record) : Bytes{};
+    if (!record.empty() && !decode_directory_value<Tenant>(record))
+      return done({Code::unavailable, "this broker cannot read the tenant's record, so it will not replace it"});
     Tenant tenant = account ? account->tenant : Tenant{};
     if (Error error = edit(tenant); error.code != Code::ok) return done(error);
     if (const auto parsed = Bound::parse(tenant.entitlement); !parsed) return done(parsed.error());
     tenant.entitlement_version += account && tenant.entitlement != account->tenant.entitlement;
-    const auto write = writes_.insert(writes_.end(), {encoded(tenant), done});
+    const auto write = writes_.insert(writes_.end(), {encode_directory_value(tenant, record), done});
     const auto on_answer = [=, this](const Directory::Answer& answer) {
       if (answer.reached) apply_record(name, answer.value);
       const bool is_unanswered = write->done != nullptr;

@@ -4,8 +4,8 @@
 
 #include <deque>
 
-#include "base/codec.h"
 #include "core/tenant/credential.h"
+#include "protocol/directory_value.h"
 
 namespace weir {
 namespace {
@@ -39,7 +39,9 @@ class TenantRegistryTest : public testing::Test {
  protected:
   TenantRegistryTest() { directory_.answer(); }
 
-  void store(const Tenant& tenant) { directory_.values["tenants/acme"] = {encoded(tenant), ++directory_.revision}; }
+  void store(const Tenant& tenant) {
+    directory_.values["tenants/acme"] = {encode_directory_value(tenant), ++directory_.revision};
+  }
   Code check(const std::string& credential) {
     Code code = Code::io_error;
     tenants_.check(credential, [&](Result<Account*> account) { code = account ? Code::ok : account.error().code; });
@@ -59,6 +61,30 @@ TEST_F(TenantRegistryTest, ANewCredentialWorksBeforeTheWatchTellsOfIt) {
   EXPECT_EQ(check(acme_), Code::unauthenticated);
   store({{hash_of(acme_)}});
   EXPECT_EQ(check(acme_), Code::ok);
+}
+
+TEST_F(TenantRegistryTest, AnAmendmentKeepsUnknownFieldsAndNeverReplacesAnUnreadableRecord) {
+  const auto update = [this] {
+    Code code = Code::io_error;
+    const auto edit = [](Tenant& tenant) {
+      tenant.rights.publish = true;
+      return Error{};
+    };
+    tenants_.update("acme", edit, [&](Error error) { code = error.code; });
+    directory_.answer();
+    return code;
+  };
+  const std::string field_15 = "\x78\x01";
+  store({{hash_of(acme_)}});
+  Directory::Value& stored = directory_.values["tenants/acme"];
+  stored.bytes += field_15;
+  EXPECT_EQ(update(), Code::ok);
+  EXPECT_TRUE(decode_directory_value<Tenant>(stored.bytes)->rights.publish);
+  EXPECT_TRUE(stored.bytes.ends_with(field_15));
+
+  stored = {"of another format", ++directory_.revision};
+  EXPECT_EQ(update(), Code::unavailable);
+  EXPECT_EQ(stored.bytes, "of another format");
 }
 
 TEST_F(TenantRegistryTest, WithoutTheDirectoryKnownCredentialsWorkAndOthersAreNotJudged) {

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "core/broker/clients/name_binding.h"
+#include "protocol/directory_value.h"
 
 namespace weir {
 namespace {
@@ -148,7 +149,7 @@ void NameResolver::ask_directory(Request request) {
   if (!only_reads) {
     WEIR_CHECK(is_log_for(role, choice));
     operation.expected = 0;
-    operation.bytes = encoded(NameBinding{choice, placements_.of(choice).reset_count});
+    operation.bytes = encode_directory_value(NameBinding{choice, placements_.of(choice).reset_count});
   }
   operation.done = [=, this, &pending_bytes, request = std::move(request)](const Directory::Answer& answer) {
     WEIR_CHECK(pending_bytes >= request.bytes() && (!is_counted || account->publishers_bound > 0));
@@ -172,7 +173,8 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
   const bool is_unbound = answer.reached && answer.value.bytes.empty();
   if (is_unbound && request.over_limit.code != Code::ok) return refuse(key, request.over_limit);
   if (is_unbound && open.erase) return refuse(key, {Code::session_deleted, "the session was deleted"});
-  const auto stored = answer.reached ? decoded<NameBinding>(answer.value.bytes) : std::nullopt;
+  if (!answer.reached) return redirect(key, kNoLog);
+  const auto stored = read_directory_value<NameBinding>(directory_, key_of(open.role, open.name), answer.value.bytes);
   if (!stored || !is_log_for(open.role, stored->log)) return redirect(key, kNoLog);
   const LogId log = stored->log;
   const Binding binding{answer.value.revision, stored->reset_count < placements_.of(log).reset_count};
