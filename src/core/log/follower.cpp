@@ -13,7 +13,7 @@ Follower::Follower(ReplicaStorage& storage, Link link, const Invite& invite, boo
 }
 
 void Follower::on(const SnapshotPart& part) {
-  if (begin_ || part.slices == 0) return storage_.services().peers.cut(link_, "it sent a snapshot out of turn");
+  if (begin_ || part.slices == 0) return storage_.services().peers.disconnect(link_, "it sent a snapshot out of turn");
   partial_ += part.bytes;
   if (!part.is_whole) return;
   storage_.receive_snapshot(std::exchange(partial_, {}));
@@ -45,14 +45,14 @@ void Follower::on(const Begin& begin) {
 void Follower::on(const Append& append) {
   if (!begin_ || append.previous != storage_.local_log().head() || append.offset <= append.previous ||
       append.saved > append.offset || !is_plausible(append.offset))
-    return storage_.services().peers.cut(link_, "it sent an entry out of turn");
+    return storage_.services().peers.disconnect(link_, "it sent an entry out of turn");
   storage_.local_log().note_saved(append.saved);
   storage_.append(append.offset, append.body);
 }
 
 void Follower::on(const Probe& probe) {
   if (!begin_ || probe.trimmed > probe.saved || probe.saved > storage_.local_log().head())
-    return storage_.services().peers.cut(link_, "it sent a probe out of turn");
+    return storage_.services().peers.disconnect(link_, "it sent a probe out of turn");
   round_ = probe.round;
   storage_.local_log().trim(probe.trimmed);
   storage_.local_log().note_saved(probe.saved);
