@@ -51,14 +51,14 @@ void drain(const json::object& request, MembershipWatcher& membership_watcher, R
 }
 
 void recover(const json::object& request, Roles& roles, Reply reply) {
-  const Membership& membership = roles.host.context.cluster.membership;
+  const Membership& membership = roles.services.context.cluster.membership;
   std::uint32_t log = 0;
   while (log < membership.log_count() && membership.name_of(LogId{log}) != text(request, "log")) ++log;
   if (log == membership.log_count())
     return reply(outcome({Code::invalid_request, "there is no log named " + text(request, "log")}));
   // The operator's command applies to one placement only, so read the current one first. This broker may not have it.
   const bool empty = request.contains("empty") && request.at("empty") == true;
-  roles.host.placements.read(LogId{log}, [=, &roles](bool reached) {
+  roles.services.placements.read(LogId{log}, [=, &roles](bool reached) {
     reply(outcome(reached ? roles.logs.replica(LogId{log})->force(empty)
                           : Error{Code::unavailable, "etcd did not answer"}));
   });
@@ -68,7 +68,7 @@ void tenants(const json::object& request, Roles& roles, Reply reply) {
   if (!roles.front_end.tenants())
     return reply(outcome({Code::invalid_request, "a cluster without security has no tenants"}));
   administer_tenants(
-      request, *roles.front_end.tenants(), roles.host.context.tenants.accounts,
+      request, *roles.front_end.tenants(), roles.services.context.tenants.accounts,
       [reply](Result<json::object> answer) { reply(answer ? json::serialize(*answer) : outcome(answer.error())); });
 }
 
@@ -90,7 +90,7 @@ std::string rebuild(const json::object& request, Roles& roles) {
         if (name.is_string()) without.emplace(name.get_string());
     is_refused = !directory.order_rebuild(std::move(without));
   }
-  json::object state = describe(roles.host.context.cluster);
+  json::object state = describe(roles.services.context.cluster);
   state["generation"] = directory.generation();
   state["rebuilding"] = directory.rebuild() != nullptr;
   state["trouble"] = is_refused ? "this broker has not saved the membership yet, so ask another" : directory.trouble();
@@ -105,7 +105,7 @@ Result<json::object> explain(const json::object& request, Roles& roles) {
   if (Error error = validate_event(bytes); error.code != Code::ok) return error;
   const EventView event(bytes);
   if (!request.contains("stream")) return locate(roles, event, session, text(request, "publisher"));
-  if (number(request, "stream") >= roles.host.context.cluster.membership.shape.streams)
+  if (number(request, "stream") >= roles.services.context.cluster.membership.shape.streams)
     return Error{Code::invalid_request, "there is no such stream"};
   const ExplainQuery query{event, flow::Stream(number(request, "stream")),
                            Summary::EntryId(number(request, "first_entry"))};
@@ -158,10 +158,10 @@ void answer_operator(std::string_view question, directory::Guard& directory, Mem
   if (op == "recover") return recover(request, *roles, std::move(reply));
   if (op != "membership") return reply(outcome({Code::invalid_request, "unknown op: " + op}));
   if (request.contains("cached") && request.at("cached") == true)
-    return reply(json::serialize(describe(roles->host.context.cluster)));
+    return reply(json::serialize(describe(roles->services.context.cluster)));
   if (!directory.trouble().empty()) return reply(unavailable({}));
   membership_watcher.refresh([roles, unavailable, reply = std::move(reply)](bool reached) {
-    reply(reached ? json::serialize(describe(roles->host.context.cluster)) : unavailable("etcd did not answer"));
+    reply(reached ? json::serialize(describe(roles->services.context.cluster)) : unavailable("etcd did not answer"));
   });
 }
 

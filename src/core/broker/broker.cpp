@@ -46,7 +46,7 @@ struct Broker::Parts {
   directory::Guard directory;
   MembershipWatcher membership_watcher;
   Placements placements;
-  LogServices host{context, peers, placements, journal};
+  LogServices services{context, peers, placements, journal};
   AddToReport add_to_report;
   InspectDirectory inspect_directory;
 
@@ -89,7 +89,7 @@ Instant Broker::end_turn() {
   if (parts.directory.must_restart()) return kNever;
   if (!parts.roles && parts.membership_watcher.enrolled()) {
     parts.roles.emplace(
-        parts.host, parts.network, parts.directory, parts.membership_watcher, std::move(parts.found),
+        parts.services, parts.network, parts.directory, parts.membership_watcher, std::move(parts.found),
         [this](std::string_view json, auto reply) { ask(json, std::move(reply)); }, parts.inspect_directory);
   }
   context.clock.housekeeping = context.clock.now >= parts.next_housekeeping;

@@ -110,7 +110,7 @@ const Child* find_child(Downstream& downstream, BrokerId broker, flow::Id flow) 
 }  // namespace
 
 json::object locate(Roles& roles, EventView event, std::string_view session, std::string_view publisher) {
-  const std::string known_as = known_name(roles.host.context.tenants.accounts, publisher);
+  const std::string known_as = known_name(roles.services.context.tenants.accounts, publisher);
   json::array streams;
   for (const auto& [log, stream] : roles.logs.streams()) {
     streams.push_back({{"stream", raw(log)},
@@ -128,7 +128,7 @@ Result<json::object> explain_at_edge(Roles& roles, const ExplainQuery& query, st
   json::object hop{{"role", "edge"},
                    {"state", record->ended == Code::ok ? state_of(attached) : name_of(record->ended)},
                    {"subscriptions", record->selectors.size()}};
-  const Account* account = roles.host.context.tenants.accounts.owner_of(session);
+  const Account* account = roles.services.context.tenants.accounts.owner_of(session);
   std::vector<wire::SubscriptionId> accepting = read_selectors(hop, *record, account, event);
   if (attached && attached->is_active() && attached->state > Session::State::joining)
     accepting = roles.edge.dispatcher().accepting(*attached, event.bytes());
@@ -140,14 +140,14 @@ Result<json::object> explain_at_edge(Roles& roles, const ExplainQuery& query, st
   hop["passes"] = !accepting.empty();
   hop["accepting"] = accepting.size();
   hop["matches"] = std::move(matches);
-  add_upstream(hop, roles.host.context.cluster, roles.edge.upstream(), query);
+  add_upstream(hop, roles.services.context.cluster, roles.edge.upstream(), query);
   return hop;
 }
 
 Result<json::object> explain_at_parent(Roles& roles, const ExplainQuery& query, std::string_view child_name,
                                        flow::Id flow) {
   const EventView event = query.event;
-  const ClusterView& cluster = roles.host.context.cluster;
+  const ClusterView& cluster = roles.services.context.cluster;
   const BrokerId broker = cluster.membership.find(child_name);
   for (auto& [tier, relay] : roles.relays) {
     const Child* child = find_child(relay.downstream(), broker, flow);

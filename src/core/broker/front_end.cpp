@@ -4,21 +4,21 @@
 
 namespace weir {
 
-FrontEnd::FrontEnd(LogServices& host, Network& network, Directory& directory, Logs& logs, Edge& edge, Ask ask)
-    : clock_(host.context.clock),
+FrontEnd::FrontEnd(LogServices& services, Network& network, Directory& directory, Logs& logs, Edge& edge, Ask ask)
+    : clock_(services.context.clock),
       network_(network),
       logs_(logs),
       edge_(edge),
       ask_(std::move(ask)),
-      limiter_(directory, host.context.tenants.accounts, clock_.now),
-      led_logs_(host.context.tenants, host.journal, logs, edge),
-      connections_(host.context, network, std::bind_front(&FrontEnd::close_channels, this)),
-      authenticator_(host.context, network, directory, limiter_, connections_,
-                     std::bind_front(&Peers::is_down, &host.peers)),
-      connection_limits_(host.context.settings, clock_, network, connections_),
-      name_limits_(host.context, led_logs_),
-      resolver_(host.context, network, host.placements, limiter_, connections_, name_limits_, led_logs_),
-      load_monitor_(host.context, connections_, led_logs_) {}
+      limiter_(directory, services.context.tenants.accounts, clock_.now),
+      led_logs_(services.context.tenants, services.journal, logs, edge),
+      connections_(services.context, network, std::bind_front(&FrontEnd::close_channels, this)),
+      authenticator_(services.context, network, directory, limiter_, connections_,
+                     std::bind_front(&Peers::is_down, &services.peers)),
+      connection_limits_(services.context.settings, clock_, network, connections_),
+      name_limits_(services.context, led_logs_),
+      resolver_(services.context, network, services.placements, limiter_, connections_, name_limits_, led_logs_),
+      load_monitor_(services.context, connections_, led_logs_) {}
 
 void FrontEnd::on_frame(ConnectionId connection, Bytes frame) {
   if (connections_.proxy().owns(connection)) return connections_.proxy().on_frame(connection, frame);

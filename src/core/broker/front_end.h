@@ -14,7 +14,7 @@ class FrontEnd {
   /// Answers an operator's request. It must call `reply` exactly once.
   using Ask = std::function<void(std::string_view json, std::function<void(std::string)> reply)>;
 
-  FrontEnd(LogServices& host, Network& network, Directory& directory, Logs& logs, Edge& edge, Ask ask);
+  FrontEnd(LogServices& services, Network& network, Directory& directory, Logs& logs, Edge& edge, Ask ask);
 
   void on_accepted(ConnectionId connection) { connections_.on_accepted(connection); }
   void on_frame(ConnectionId connection, Bytes frame);

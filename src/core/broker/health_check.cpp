@@ -33,10 +33,10 @@ std::string list_of(const std::vector<std::string>& names) {
 
 }  // namespace
 
-HealthCheck::HealthCheck(LogServices& host, Logs& logs, Edge& edge, const Relays& relays, Directory& directory,
+HealthCheck::HealthCheck(LogServices& services, Logs& logs, Edge& edge, const Relays& relays, Directory& directory,
                          MembershipWatcher& membership_watcher, InspectDirectory inspect)
-    : host_(host),
-      context_(host.context),
+    : services_(services),
+      context_(services.context),
       logs_(logs),
       edge_(edge),
       relays_(relays),
@@ -106,8 +106,8 @@ bool HealthCheck::begin(HealthProbe& probe) {
 }
 
 void HealthCheck::probe_disk() {
-  if (disk_.is_running() && host_.journal.flushed() >= disk_mark_) disk_.finish();
-  if (begin(disk_)) disk_mark_ = host_.journal.write_probe();
+  if (disk_.is_running() && services_.journal.flushed() >= disk_mark_) disk_.finish();
+  if (begin(disk_)) disk_mark_ = services_.journal.write_probe();
 }
 
 void HealthCheck::probe_logs() {
@@ -204,9 +204,9 @@ void HealthCheck::probe_links() {
   std::vector<BrokerId> down;
   for (const BrokerId candidate : candidates) {
     if (linked + dialling == kLinksNeeded) break;
-    if (host_.peers.reach(candidate)) {
+    if (services_.peers.reach(candidate)) {
       ++linked;
-    } else if (host_.peers.is_down(candidate)) {
+    } else if (services_.peers.is_down(candidate)) {
       down.push_back(candidate);
     } else {
       ++dialling;
@@ -266,7 +266,7 @@ void HealthCheck::add_late_streams(Findings& findings) const {
     const std::string kind = is_direct ? "primary" : "relay";
     if (const Link link = upstream.uplinks().source_of(stream))
       return fmt::format("nothing new arrives from the {} {}", kind, context_.cluster.name_of(link.peer));
-    const std::string primary = context_.cluster.name_of(host_.placements.of(LogId{stream}).primary);
+    const std::string primary = context_.cluster.name_of(services_.placements.of(LogId{stream}).primary);
     if (!is_direct || primary.empty()) return "it has no link to a " + kind;
     return "it has no link to the primary " + primary;
   };
@@ -294,7 +294,7 @@ void HealthCheck::add_late_replays(Findings& findings) const {
     const std::string cause = replay->is_attached()
                                   ? "nothing arrives from " + context_.cluster.name_of(replay->link().peer)
                                   : "it has no link to a relay or to the primary " +
-                                        context_.cluster.name_of(host_.placements.of(stream).primary);
+                                        context_.cluster.name_of(services_.placements.of(stream).primary);
     std::vector<std::string>& names = late[cause];
     const std::string name = context_.cluster.membership.name_of(stream);
     if (std::ranges::count(names, name) == 0) names.push_back(name);

@@ -27,7 +27,7 @@ class HealthCheck {
   using Relays = std::map<std::uint32_t, Relay>;
 
   /// `inspect` is null where etcd has no members to test, as in the simulator.
-  HealthCheck(LogServices& host, Logs& logs, Edge& edge, const Relays& relays, Directory& directory,
+  HealthCheck(LogServices& services, Logs& logs, Edge& edge, const Relays& relays, Directory& directory,
               MembershipWatcher& membership_watcher, InspectDirectory inspect);
 
   /// Asks for a check that begins after this call.
@@ -72,7 +72,7 @@ class HealthCheck {
   void add_late_replays(Findings& findings) const;
   void add_etcd_members(Number check, Findings& findings) const;
 
-  LogServices& host_;
+  LogServices& services_;
   Context& context_;
   Logs& logs_;
   Edge& edge_;

@@ -4,11 +4,15 @@
 
 namespace weir {
 
-Logs::Logs(LogServices& host, Network& network, MembershipWatcher& membership_watcher, Edge& edge, Found found)
-    : host_(host), network_(network), membership_watcher_(membership_watcher), edge_(edge), found_(std::move(found)) {}
+Logs::Logs(LogServices& services, Network& network, MembershipWatcher& membership_watcher, Edge& edge, Found found)
+    : services_(services),
+      network_(network),
+      membership_watcher_(membership_watcher),
+      edge_(edge),
+      found_(std::move(found)) {}
 
 Replica* Logs::replica(LogId log) {
-  const Membership& membership = host_.context.cluster.membership;
+  const Membership& membership = services_.context.cluster.membership;
   if (raw(log) >= membership.log_count()) return nullptr;
   std::unique_ptr<Replica>& replica = replicas_[log];
   if (replica) return replica.get();
@@ -18,7 +22,7 @@ Replica* Logs::replica(LogId log) {
   else
     machine = std::make_unique<SessionTable>();
   auto local_log = found_.extract(log);
-  replica = std::make_unique<Replica>(host_, log, local_log ? std::move(local_log.mapped()) : nullptr,
+  replica = std::make_unique<Replica>(services_, log, local_log ? std::move(local_log.mapped()) : nullptr,
                                       std::move(machine), [this, log](bool leading) { on_leading(log, leading); });
   return replica.get();
 }
@@ -26,7 +30,7 @@ Replica* Logs::replica(LogId log) {
 /// Creates replicas for the logs that are on our disk, and for those that we may have to start. If any other log comes
 /// to involve this broker, its holders send a message, which creates its replica.
 void Logs::create_own_replicas() {
-  const Context& context = host_.context;
+  const Context& context = services_.context;
   for (; logs_considered_ < context.cluster.membership.log_count(); ++logs_considered_) {
     const LogId log{logs_considered_};
     std::vector<BrokerId> founders = context.cluster.layout.holders(log);
@@ -39,13 +43,13 @@ void Logs::create_own_replicas() {
 /// knows a newer one replies with that.
 void Logs::ask_holders(LogId log) {
   constexpr std::size_t kAsked = 3;
-  if (raw(log) >= host_.context.cluster.membership.log_count()) return;
+  if (raw(log) >= services_.context.cluster.membership.log_count()) return;
   std::size_t asked = 0;
-  for (const BrokerId holder : host_.context.cluster.layout.holders(log)) {
-    if (holder == host_.context.cluster.self) continue;
-    if (const Link link = host_.peers.reach(holder))
-      host_.peers.send(link, replication::PlacementUpdate{log, host_.placements.of(log)});
-    if (!host_.peers.is_down(holder) && ++asked == kAsked) return;
+  for (const BrokerId holder : services_.context.cluster.layout.holders(log)) {
+    if (holder == services_.context.cluster.self) continue;
+    if (const Link link = services_.peers.reach(holder))
+      services_.peers.send(link, replication::PlacementUpdate{log, services_.placements.of(log)});
+    if (!services_.peers.is_down(holder) && ++asked == kAsked) return;
   }
 }
 
@@ -53,14 +57,14 @@ void Logs::on_leading(LogId log, bool leading) {
   Replica& replica = *replicas_.at(log);
   WEIR_CHECK(leading != (streams_.contains(log) || edge_.groups().contains(log)));
   if (leading)
-    host_.context.tenants.accounts.double_counted_until =
-        host_.context.clock.now + 2 * host_.context.settings.heartbeat_timeout;
-  if (!host_.context.cluster.membership.is_stream(log)) {
+    services_.context.tenants.accounts.double_counted_until =
+        services_.context.clock.now + 2 * services_.context.settings.heartbeat_timeout;
+  if (!services_.context.cluster.membership.is_stream(log)) {
     if (leading) return edge_.lead(replica);
     return edge_.stop_leading(log);
   }
   if (leading)
-    streams_.try_emplace(log, host_, network_, membership_watcher_, replica);
+    streams_.try_emplace(log, services_, network_, membership_watcher_, replica);
   else
     streams_.erase(log);
 }
@@ -70,8 +74,8 @@ void Logs::work() {
   for (auto& [log, stream] : streams_) stream.stream_writer.work();
   for (const auto& [log, replica] : replicas_) replica->work();
   for (auto& [log, stream] : streams_) stream.stream_sender.work();
-  if (!host_.context.clock.housekeeping) return;
-  for (const LogId log : host_.placements.take_unanswered()) ask_holders(log);
+  if (!services_.context.clock.housekeeping) return;
+  for (const LogId log : services_.placements.take_unanswered()) ask_holders(log);
   std::erase_if(replicas_, [this](const auto& held) {
     if (!held.second->is_finished()) return false;
     WEIR_CHECK(!streams_.contains(held.first) && !edge_.groups().contains(held.first));  // They refer to the replica.

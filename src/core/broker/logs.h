@@ -11,16 +11,16 @@ namespace weir {
 class Logs {
  public:
   struct Stream {
-    Stream(LogServices& host, Network& network, MembershipWatcher& membership_watcher, Replica& replica)
-        : stream_writer(host.context, network, replica),
-          stream_sender(host.context, host.peers, membership_watcher, replica) {}
+    Stream(LogServices& services, Network& network, MembershipWatcher& membership_watcher, Replica& replica)
+        : stream_writer(services.context, network, replica),
+          stream_sender(services.context, services.peers, membership_watcher, replica) {}
     StreamWriter stream_writer;
     StreamSender stream_sender;
   };
   using Found = std::map<LogId, std::unique_ptr<LocalLog>>;
 
   /// `found` is what the disk held.
-  Logs(LogServices& host, Network& network, MembershipWatcher& membership_watcher, Edge& edge, Found found);
+  Logs(LogServices& services, Network& network, MembershipWatcher& membership_watcher, Edge& edge, Found found);
 
   /// Creates the log's Replica if there is none yet. Returns null if the cluster has no such log.
   Replica* replica(LogId log);
@@ -36,7 +36,7 @@ class Logs {
   void ask_holders(LogId log);
   void on_leading(LogId log, bool leading);
 
-  LogServices& host_;
+  LogServices& services_;
   Network& network_;
   MembershipWatcher& membership_watcher_;
   Edge& edge_;

@@ -12,7 +12,7 @@ namespace {
 namespace json = boost::json;
 
 json::array logs_of(Roles& roles) {
-  const Context& context = roles.host.context;
+  const Context& context = roles.services.context;
   json::array logs;
   for (const auto& [log, replica] : roles.logs.replicas()) {
     if (replica->is_finished()) continue;
@@ -35,7 +35,7 @@ json::array logs_of(Roles& roles) {
 }
 
 json::array links_of(Roles& roles) {
-  const Context& context = roles.host.context;
+  const Context& context = roles.services.context;
   json::array links;
   const auto add = [&](Downstream& downstream, std::string_view role, auto lane_of) {
     for (const auto& child : downstream.children()) {
@@ -92,12 +92,12 @@ std::set<std::string> quarantined_at(Roles& roles) {
     for (const auto& [number, record] : group.session_table().sessions())
       if (record.is_reported && record.ended == Code::ok) names.insert(record.name);
   for (const auto& [name, end] : roles.edge.quarantine().sessions())
-    if (roles.host.context.clock.now < end) names.insert(name);
+    if (roles.services.context.clock.now < end) names.insert(name);
   return names;
 }
 
 json::object gauges_of(Roles& roles) {
-  const LoadShedder& shedder = roles.host.context.tenants.shedder;
+  const LoadShedder& shedder = roles.services.context.tenants.shedder;
   std::size_t sessions = 0, publishers = 0, awaiting_room = 0, entries = roles.edge.upstream().summary().entries();
   for (const auto& [log, group] : roles.edge.groups()) sessions += group.session_table().sessions().size();
   for (const auto& [log, stream] : roles.logs.streams()) {
@@ -118,22 +118,22 @@ json::object gauges_of(Roles& roles) {
           {"client_backlog_bytes", roles.edge.backlog_bytes()},
           {"catch_up_buffer_bytes", roles.edge.catch_up_buffer_bytes()},
           {"memory_used_bytes", shedder.reading().used},
-          {"memory_limit_bytes", roles.host.context.settings.memory_limit},
+          {"memory_limit_bytes", roles.services.context.settings.memory_limit},
           {"tenants_shed", shedder.shed().size()},
           {"sessions_quarantined", quarantined_at(roles).size()},
           {"etcd_generation", roles.directory.generation()},
           {"etcd_rebuilding", roles.directory.rebuild() ? 1 : 0},
           {"directory_copy_bytes", roles.directory.local_copy().snapshot_bytes()},
-          {"peer_links", roles.host.peers.count()},
-          {"proxied_links", roles.host.peers.proxied_links()},
-          {"journal_segments", roles.host.journal.segment_count()},
-          {"disk_slow", roles.host.journal.disk_health().is_slow() ? 1 : 0},
-          {"disk_recovering", roles.host.journal.disk_health().state == DiskHealth::State::recovering ? 1 : 0},
-          {"disk_latency_ms", roles.host.journal.disk_health().latency_ms},
-          {"disk_unflushed_bytes", roles.host.journal.unflushed_bytes()},
-          {"retention_used_percent", roles.host.journal.space().used_percent},
+          {"peer_links", roles.services.peers.count()},
+          {"proxied_links", roles.services.peers.proxied_links()},
+          {"journal_segments", roles.services.journal.segment_count()},
+          {"disk_slow", roles.services.journal.disk_health().is_slow() ? 1 : 0},
+          {"disk_recovering", roles.services.journal.disk_health().state == DiskHealth::State::recovering ? 1 : 0},
+          {"disk_latency_ms", roles.services.journal.disk_health().latency_ms},
+          {"disk_unflushed_bytes", roles.services.journal.unflushed_bytes()},
+          {"retention_used_percent", roles.services.journal.space().used_percent},
           {"sessions_at_risk", roles.edge.retention().sessions_at_risk()},
-          {"disk_nearly_full", roles.host.journal.is_nearly_full() ? 1 : 0}};
+          {"disk_nearly_full", roles.services.journal.is_nearly_full() ? 1 : 0}};
 }
 
 json::array slowest_of(const Edge& edge) {
@@ -183,7 +183,7 @@ json::array recent_notices_of(const Context& context) {
 
 /// A tenant that is unloaded gets no deliveries, which is a problem even if it has only itself to blame.
 void add_shedding(Findings& findings, Roles& roles) {
-  const LoadShedder& shedder = roles.host.context.tenants.shedder;
+  const LoadShedder& shedder = roles.services.context.tenants.shedder;
   const LoadShedder::Reading reading = shedder.reading();
   if (reading.is_near_limit())
     findings.warnings.push_back("it uses " + std::to_string(reading.used >> 20) + " MiB of its memory_limit of " +
@@ -205,8 +205,8 @@ void add_shedding(Findings& findings, Roles& roles) {
 /// The peers that this broker wants and cannot reach. It cannot tell whether they are dead, so `weir status` names a
 /// broken link only if the peer has answered it too.
 json::array unreachable_of(Roles& roles) {
-  const Context& context = roles.host.context;
-  const Peers& peers = roles.host.peers;
+  const Context& context = roles.services.context;
+  const Peers& peers = roles.services.peers;
   const bool holds_a_log = std::ranges::any_of(
       roles.logs.replicas(), [&](const auto& held) { return held.second->placement().names(context.cluster.self); });
   json::array list;
@@ -226,11 +226,11 @@ json::array unreachable_of(Roles& roles) {
 }
 
 void add_refusing_streams(Roles& roles, Findings& findings) {
-  const Context& context = roles.host.context;
+  const Context& context = roles.services.context;
   for (const auto& [log, replica] : roles.logs.replicas()) {
     if (!context.cluster.membership.is_stream(log) || !replica->is_leading() || !replica->is_disk_nearly_full())
       continue;
-    const BrokerId full = roles.host.journal.is_nearly_full() ? context.cluster.self : replica->placement().backup;
+    const BrokerId full = roles.services.journal.is_nearly_full() ? context.cluster.self : replica->placement().backup;
     findings.problems.push_back(fmt::format("{} refuses publishes, because the disk of {} is nearly full",
                                             context.cluster.membership.name_of(log), context.cluster.name_of(full)));
   }
@@ -239,7 +239,7 @@ void add_refusing_streams(Roles& roles, Findings& findings) {
 /// Copies that share a machine are a risk where that could be otherwise. Where it could not, the operator has chosen
 /// so, and one broker gives a warning for all.
 void note_shared_machines(Roles& roles, Findings& findings) {
-  const Context& context = roles.host.context;
+  const Context& context = roles.services.context;
   const std::string& machine = context.cluster.membership[context.cluster.self].machine;
   if (!context.cluster.layout.can_keep_copies_apart()) {
     const auto first = std::ranges::find(context.cluster.membership.members, false, &Member::draining);
@@ -266,18 +266,19 @@ void note_logs_without_room(Roles& roles, Findings& findings) {
     if (const auto bytes = replica->bytes_of_blocked_move())
       findings.warnings.push_back(
           fmt::format("a copy of {} ought to move, but no broker has room for it: it needs {} KiB",
-                      roles.host.context.cluster.membership.name_of(log), *bytes / 1024 + 1));
+                      roles.services.context.cluster.membership.name_of(log), *bytes / 1024 + 1));
 }
 
 Findings findings_of(Roles& roles) {
   Findings findings;
   note_shared_machines(roles, findings);
   note_logs_without_room(roles, findings);
-  for (std::string& refusal : roles.host.peers.incompatible_peers()) findings.problems.push_back(std::move(refusal));
-  if (roles.host.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
+  for (std::string& refusal : roles.services.peers.incompatible_peers())
+    findings.problems.push_back(std::move(refusal));
+  if (roles.services.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
   // A disk counts as slow for some seconds after it has become quick again, and nothing waits for it then.
-  const DiskHealth disk = roles.host.journal.disk_health();
-  if (disk.is_slow() && disk.latency() >= roles.host.context.settings.slow_disk)
+  const DiskHealth disk = roles.services.journal.disk_health();
+  if (disk.is_slow() && disk.latency() >= roles.services.context.settings.slow_disk)
     findings.problems.push_back("its disk hangs or is very slow: the latest read or flush waited " +
                                 std::to_string(disk.latency_ms) + " ms");
   else if (!disk.is_healthy())
@@ -285,12 +286,12 @@ Findings findings_of(Roles& roles) {
   if (std::string trouble = roles.directory.trouble(); !trouble.empty())
     findings.problems.push_back(std::move(trouble));
   if (std::string risk = roles.directory.risk(); !risk.empty()) findings.risks.push_back(std::move(risk));
-  if (const std::uint64_t percent = roles.host.journal.index_percent(); percent >= 50)
+  if (const std::uint64_t percent = roles.services.journal.index_percent(); percent >= 50)
     findings.warnings.push_back("the index of the events that it keeps has used " + std::to_string(percent) +
                                 "% of its room in memory; more disk will not help, but raising log_index_bytes will");
   for (const auto& [target, count] : roles.front_end.proxy().by_target())
     findings.warnings.push_back(fmt::format("it proxies connections for clients that cannot reach {}: {} in all",
-                                            roles.host.context.cluster.name_of(target), count));
+                                            roles.services.context.cluster.name_of(target), count));
   roles.edge.retention().add_to(findings);
   add_shedding(findings, roles);
   return findings;
@@ -312,7 +313,7 @@ json::object empty_report() {
 }
 
 json::object report_of(Roles& roles, HealthCheck::Number check) {
-  const Context& context = roles.host.context;
+  const Context& context = roles.services.context;
   const Member& self = context.cluster.membership[context.cluster.self];
   const bool logs_are_settled = std::ranges::all_of(roles.logs.replicas(), [](const auto& held) {
     const Replica::Status status = held.second->status();
@@ -325,7 +326,7 @@ json::object report_of(Roles& roles, HealthCheck::Number check) {
           {"site", self.site},
           {"ready", logs_are_settled && roles.edge.upstream().is_attached()},
           {"draining", self.draining},
-          {"incarnation", std::to_string(roles.host.peers.incarnation())},
+          {"incarnation", std::to_string(roles.services.peers.incarnation())},
           {"check_unfinished", !roles.health_check.has_finished(check)},
           {"membership_revision", context.cluster.membership_revision},
           {"uptime_ms", (context.clock.now - context.clock.started) / 1ms},

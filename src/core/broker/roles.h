@@ -11,13 +11,13 @@ namespace weir {
 /// Everything that a broker does once it knows the membership, and the routing of peers' messages to it. The Broker
 /// owns it. Reports and operators' commands read its members directly.
 struct Roles {
-  Roles(LogServices& host, Network& network, directory::Guard& directory, MembershipWatcher& membership_watcher,
+  Roles(LogServices& services, Network& network, directory::Guard& directory, MembershipWatcher& membership_watcher,
         Logs::Found found, FrontEnd::Ask ask, InspectDirectory inspect_directory);
 
   void on_peer_frame(Link from, Bytes frame);
   void work();
 
-  LogServices& host;
+  LogServices& services;
   directory::Guard& directory;
   FlowTable flows;
   std::map<std::uint32_t, Relay> relays;  ///< By tier.
@@ -25,7 +25,7 @@ struct Roles {
   Logs logs;
   FrontEnd front_end;
   HealthCheck health_check;
-  UsageAggregator usage_aggregator{host.context, host.peers, host.placements};
+  UsageAggregator usage_aggregator{services.context, services.peers, services.placements};
 
  private:
   void attach(Link from, const flow::Attach& attach);
