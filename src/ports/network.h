@@ -14,8 +14,8 @@ inline constexpr Duration kLongestRoundTrip = 1s;
 /// How long a healthy connection may be quiet, if `heartbeat_timeout` is the limit on a short path. TCP may deliver
 /// nothing for a round trip while its window grows, and for two when it has lost a packet. Half of `heartbeat_timeout`
 /// is left for that anyway.
-inline Duration allowed_silence(Duration silence, Duration round_trip) {
-  return std::max(silence, silence / 2 + 2 * round_trip);
+inline Duration allowed_silence(Duration heartbeat_timeout, Duration round_trip) {
+  return std::max(heartbeat_timeout, heartbeat_timeout / 2 + 2 * round_trip);
 }
 
 /// Whether a connection carries the traffic of another broker or of a client.

@@ -6,8 +6,8 @@
 
 namespace weir {
 
-/// Keeps the ClusterView in step with the directory's membership, and adds this broker to that. The Broker owns it. The
-/// membership is one key, so that a thousand brokers starting together cost one write and one watch each.
+/// Keeps the ClusterView up to date with the directory's membership, and adds this broker to that. The Broker owns it.
+/// The membership is one key, so that a thousand brokers starting together cost one write and one watch each.
 class MembershipWatcher {
  public:
   /// `founders` becomes the membership if the directory has none yet.

@@ -235,8 +235,8 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   note_heard(state);
   if (context_.cluster.membership[peer].site != context_.cluster.membership[context_.cluster.self].site)
     context_.telemetry.counters.bytes_between_sites += wire::kLengthBytes + frame.size();
-  if (wire::dispatch<NewKnownWrite>(frame,
-                                    [this](const NewKnownWrite& news) { on_known_write(news.write, news.confirmed); }))
+  if (wire::dispatch<NewKnownWrite>(
+          frame, [this](const NewKnownWrite& known) { on_known_write(known.write, known.confirmed); }))
     return {};
   const bool was_heartbeat = wire::dispatch<Heartbeat>(frame, [&](const Heartbeat& heartbeat) {
     state.round_trip.on_received(heartbeat.stamps, context_.clock.now);

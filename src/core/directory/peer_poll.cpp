@@ -13,7 +13,7 @@ void PeerPoll::begin(Purpose purpose) {
 void PeerPoll::ask(const Witnesses& witnesses) {
   for (const BrokerId broker : witnesses.all()) {
     if (has_replied(broker)) continue;
-    // Usually enough reply without the few that cannot be reached, so detours are a last resort.
+    // Usually enough reply without the few that cannot be reached, so proxied links are a last resort.
     const bool is_late = clock_.due(began_ + settings_.heartbeat);
     const Link link = is_late ? peers_.reach_by_any_path(broker) : peers_.reach(broker);
     if (!link || asked_[broker].link == link) continue;

@@ -26,8 +26,8 @@ bool WitnessKeeper::has_slow_disk(BrokerId broker) const {
   return disk.is_slow() && disk.latency() >= context_.settings.slow_disk;
 }
 
-/// Whether that broker can be reached and its disk works. A detour counts, but one is tried only after a heartbeat
-/// without a direct link, by when the witness has usually been replaced.
+/// Whether that broker can be reached and its disk works. A proxied link counts, but one is tried only after a
+/// heartbeat without a direct link, by when the witness has usually been replaced.
 bool WitnessKeeper::is_fit(BrokerId broker) {
   if (peers_.reach(broker)) {
     unlinked_since_.erase(broker);

@@ -51,7 +51,7 @@ void LoadShedder::on_reading(Reading reading, const Weights& weights, Instant no
   if (reading.is_over_limit()) {
     unload(heaviest->first, Cause::memory, now);
     used_at_last_unloading_ = reading.used;
-    settled_at_ = now + settle_;
+    settled_at_ = now + failback_delay_;
   } else if (shed_.try_emplace(heaviest->first).second) {
     newly_shed_.push_back(heaviest->first);
   }
@@ -64,7 +64,7 @@ void LoadShedder::on_matching_overload(const std::string& tenant, Instant now) {
 void LoadShedder::unload(const std::string& tenant, Cause cause, Instant now) {
   History& history = histories_[tenant];
   if (now > history.returned + kForgottenAfter) history.pause = {};
-  history.pause = std::min(std::max({2 * history.pause, settle_, kShortestPause}), kLongestPause);
+  history.pause = std::min(std::max({2 * history.pause, failback_delay_, kShortestPause}), kLongestPause);
   history.returned = now + history.pause;
   shed_[tenant] = {Stage::unloaded, cause, history.returned};
   newly_shed_.push_back(tenant);

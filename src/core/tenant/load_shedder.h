@@ -47,7 +47,8 @@ class LoadShedder {
 
   /// Freed memory takes about `failback_delay` to show in the readings. That is also the first pause. `least_share` is
   /// the fraction of the limit that the tenants must hold between them before any is shed.
-  LoadShedder(Duration settle, double least_share) : settle_(settle), least_share_(least_share) {}
+  LoadShedder(Duration failback_delay, double least_share)
+      : failback_delay_(failback_delay), least_share_(least_share) {}
 
   /// `weights` has roughly how many bytes each tenant holds here. It may be empty unless the reading is near the limit.
   void on_reading(Reading reading, const Weights& weights, Instant now);
@@ -70,7 +71,7 @@ class LoadShedder {
 
   void unload(const std::string& tenant, Cause cause, Instant now);
 
-  const Duration settle_;
+  const Duration failback_delay_;
   const double least_share_;
   Reading reading_;
   std::map<std::string, Shed, std::less<>> shed_;

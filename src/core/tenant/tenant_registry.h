@@ -7,8 +7,8 @@
 
 namespace weir {
 
-/// Keeps a broker's accounts in step with the directory, and checks credentials against them. The Authenticator owns
-/// it, in a secure cluster only. An account is only ever replaced by a newer revision of its record.
+/// Keeps a broker's accounts up to date with the directory, and checks credentials against them. The Authenticator
+/// owns it, in a secure cluster only. An account is only ever replaced by a newer revision of its record.
 class TenantRegistry {
  public:
   /// Called for every change to a tenant that this broker already knew.
