@@ -21,10 +21,10 @@ class AuthenticatorTest : public front_end_test::Fixture {
   }
   ConnectionId ask_for_proxy(const std::string& offered, Bytes address) {
     const ConnectionId connection = accept();
-    authenticator.on(connection, wire::Forward{.hello = {.credential = offered}, .address = address});
+    authenticator.on(connection, wire::Forward{.credential = offered, .address = address});
     return connection;
   }
-  void store(const Tenant& tenant) { directory.put("tenants/acme", encoded(tenant)); }
+  void store(const Tenant& tenant) { directory.put("tenants/acme", encode_directory_value(tenant)); }
   void store_and_notify(const Tenant& tenant) {
     store(tenant);
     directory.watcher("tenants/acme", directory.values["tenants/acme"]);

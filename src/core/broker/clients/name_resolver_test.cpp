@@ -19,7 +19,9 @@ class NameResolverTest : public front_end_test::Fixture {
     return {connection, last_channel};
   }
   const Directory::Value& binding_of(const std::string& session) { return directory.values["sessions/" + session]; }
-  void bind(const std::string& session, LogId log) { directory.put("sessions/" + session, encoded(NameBinding{log})); }
+  void bind(const std::string& session, LogId log) {
+    directory.put("sessions/" + session, encode_directory_value(NameBinding{log}));
+  }
 
   const ConnectionId client = connect(acme);
   wire::Channel last_channel = 0;
@@ -40,7 +42,7 @@ TEST_F(NameResolverTest, BindsANewNameUnderItsTenantBeforeOpeningIt) {
   EXPECT_TRUE(logs.opened.empty());
   directory.answer();
   EXPECT_EQ(logs.opened.at(0).name, "acme/s");
-  EXPECT_EQ(logs.opened.at(0).log, decoded<NameBinding>(binding_of("acme/s").bytes).value().log);
+  EXPECT_EQ(logs.opened.at(0).log, decode_directory_value<NameBinding>(binding_of("acme/s").bytes).value().log);
   EXPECT_EQ(acme.here.sessions, 1u);
   EXPECT_EQ(acme.pending_bytes, 0u);
 }
