@@ -49,8 +49,9 @@ Filter::Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled) {
 }
 
 Result<Filter> Filter::parse(Bytes selector) {
-  thread_local Buffer term, remainder;  // Never large, since a plain selector is not.
-  term.clear(), remainder.clear();
+  thread_local Buffer term, remainder;  // These stay small, because plain selectors are limited in size.
+  term.clear();
+  remainder.clear();
   if (encode_if_plain(selector, term, remainder)) return Filter(term.view(), remainder.view());
   Buffer program;
   if (Error error = parse_selector(selector, program); error.code != Code::ok) return error;
