@@ -8,6 +8,7 @@
 #include "core/broker/clients/load_monitor.h"
 #include "core/broker/clients/name_resolver.h"
 #include "core/tenant/credential.h"
+#include "protocol/directory_value.h"
 
 namespace weir::front_end_test {
 
