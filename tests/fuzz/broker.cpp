@@ -66,9 +66,10 @@ void fuzz(Bytes input) {
     const char type = frame[0];
     const int earlier = seen[type]++;
     for (const Edit& edit : edits)
-      if (edit.type == type && edit.skipped == earlier)
-        frame.replace(edit.byte_offset % frame.size(), edit.removed, edit.inserted),
-            frame.resize(std::max(frame.size(), 1ul));
+      if (edit.type == type && edit.skipped == earlier) {
+        frame.replace(edit.byte_offset % frame.size(), edit.removed, edit.inserted);
+        frame.resize(std::max(frame.size(), 1ul));
+      }
   };
   play(cluster);
 }

@@ -129,7 +129,8 @@ Violations check_order(const History& history) {
   const auto advance = [](Newest& newest, const Publication& event) -> const Publication* {
     const Publication*& known = newest[event.publisher];
     if (known && publish_order(*known) > publish_order(event)) return known;
-    return known = &event, nullptr;
+    known = &event;
+    return nullptr;
   };
   for (const SessionLife& session : history.sessions) {
     Newest of_session;

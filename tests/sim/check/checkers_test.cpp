@@ -23,7 +23,10 @@ class Checkers : public testing::Test {
   void start_publisher() { history.publishers["feed"].push_back({history.now(), history.now()}); }
   void start_subscriber() { history.sessions[0].incarnations.push_back({{history.now(), history.now()}}); }
   SessionIncarnation& subscriber() { return history.sessions[0].incarnations.back(); }
-  void restart_subscriber() { subscriber().left = history.now(), start_subscriber(); }
+  void restart_subscriber() {
+    subscriber().left = history.now();
+    start_subscriber();
+  }
 
   Publication& send(std::string topic) {
     const std::uint64_t serial = history.events.size();
@@ -35,7 +38,9 @@ class Checkers : public testing::Test {
   }
   template <class T>
   T& answer(T& request, Code code = Code::ok) {
-    return request.answered = history.now(), request.code = code, request;
+    request.answered = history.now();
+    request.code = code;
+    return request;
   }
   Publication& publish(std::string topic) { return answer(send(std::move(topic))); }
   void subscribe(std::string topic) { answer(send(ChangeOp::subscribe, topic_is(std::move(topic)))); }

@@ -216,7 +216,10 @@ class SessionChecker {
   }
 
   bool complain(LogicalTime at, std::string promise, std::string detail) {
-    if (at > furthest_) furthest_ = at, complaint_ = {std::move(promise), session_.name + ": " + detail};
+    if (at > furthest_) {
+      furthest_ = at;
+      complaint_ = {std::move(promise), session_.name + ": " + detail};
+    }
     return false;
   }
 

@@ -19,7 +19,10 @@ Publisher& App::publisher(std::string name, std::optional<Predicate> advertiseme
 
 void App::pause_reading(bool paused) {
   is_reading_ = !paused;
-  if (alive()) core_->pause_reading(paused), wake();
+  if (alive()) {
+    core_->pause_reading(paused);
+    wake();
+  }
 }
 
 void App::set_confirming(bool confirms) {
@@ -32,7 +35,10 @@ void App::on_checkpoint(Checkpoint checkpoint) {
     withheld_ = std::max(withheld_.value_or(checkpoint), checkpoint);
     return;
   }
-  const auto confirm = [this, checkpoint] { core_->confirm(confirmed_ = std::max(confirmed_, checkpoint)); };
+  const auto confirm = [this, checkpoint] {
+    confirmed_ = std::max(confirmed_, checkpoint);
+    core_->confirm(confirmed_);
+  };
   if (confirm_delay_ == 0ns) return confirm();
   world().after(world().random().between(confirm_delay_ / 2, confirm_delay_), [this, confirm] { post(confirm); });
 }

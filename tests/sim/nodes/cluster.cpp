@@ -163,13 +163,21 @@ ClusterReport Cluster::report() {
 }
 
 void Cluster::cut(const std::vector<Host*>& one, const std::vector<Host*>& other) {
-  for (Host* a : one)
-    for (Host* b : other) network_.cut(*a, *b), network_.cut(*b, *a);
+  for (Host* a : one) {
+    for (Host* b : other) {
+      network_.cut(*a, *b);
+      network_.cut(*b, *a);
+    }
+  }
 }
 
 void Cluster::heal(const std::vector<Host*>& one, const std::vector<Host*>& other) {
-  for (Host* a : one)
-    for (Host* b : other) network_.heal(*a, *b), network_.heal(*b, *a);
+  for (Host* a : one) {
+    for (Host* b : other) {
+      network_.heal(*a, *b);
+      network_.heal(*b, *a);
+    }
+  }
 }
 
 std::vector<Host*> Cluster::hosts_other_than(const Host& host) {

@@ -80,8 +80,14 @@ BatchResult run_batch(const BatchOptions& options,
     const Job job = jobs.extract(wait(&status)).mapped();
     const Report report = collect(job, status);
     ++result.seeds;
-    for (const auto& [name, times] : report.counts) result.counts[name].times += times, ++result.counts[name].seeds;
-    if (!report.violations.empty()) on_failure(job.seed, result.failures[job.seed] = report.violations[0]);
+    for (const auto& [name, times] : report.counts) {
+      result.counts[name].times += times;
+      ++result.counts[name].seeds;
+    }
+    if (!report.violations.empty()) {
+      result.failures[job.seed] = report.violations[0];
+      on_failure(job.seed, report.violations[0]);
+    }
   }
 }
 

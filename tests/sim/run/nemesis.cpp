@@ -53,9 +53,12 @@ void Nemesis::split_brain() {
     (host.name == primary->broker || (!knows_better && random_.percent(50)) ? misled : others).push_back(&host);
   }
   // Clients may reach both sides, so that each session can find its edge and each publisher the new primary.
-  if (random_.percent(70))
-    for (const Workload::ClientHost& client_host : workload_.client_hosts())
-      std::erase(misled, client_host.host), std::erase(others, client_host.host);
+  if (random_.percent(70)) {
+    for (const Workload::ClientHost& client_host : workload_.client_hosts()) {
+      std::erase(misled, client_host.host);
+      std::erase(others, client_host.host);
+    }
+  }
   world_.note("nemesis", "keeps {} and {} others from {}", primary->broker, misled.size() - 1, primary->partner);
   cluster_.cut(misled, others);
   const Duration silence = cluster_.plan().settings.heartbeat_timeout;
@@ -162,7 +165,10 @@ void Nemesis::inject(const Kind& kind) {
   world_.count(fmt::format("fault.{}", kind.name));
   world_.note("nemesis", "FAULT {}", kind.name);
   if (Undo undo = (this->*kind.inject)())
-    undo_later([this, undo, name = kind.name] { world_.note("nemesis", "ENDS {}", name), undo(); });
+    undo_later([this, undo, name = kind.name] {
+      world_.note("nemesis", "ENDS {}", name);
+      undo();
+    });
 }
 
 void Nemesis::undo_later(Undo undo) {
@@ -206,7 +212,10 @@ Nemesis::Undo Nemesis::crash_broker() {
 /// So quickly that the rest of the cluster is still as it left it.
 Nemesis::Undo Nemesis::restart_broker() {
   Machine& machine = victim();
-  if (machine.up()) machine.crash(), machine.start();
+  if (machine.up()) {
+    machine.crash();
+    machine.start();
+  }
   return {};
 }
 
@@ -369,7 +378,8 @@ Nemesis::Undo Nemesis::all_disks_stall() {
 
 Nemesis::Undo Nemesis::full_disk() {
   Drive& drive = victim().drive();
-  drive.set_full(cluster_.history().disk_was_full = true);
+  cluster_.history().disk_was_full = true;
+  drive.set_full(true);
   return [&drive] { drive.set_full(false); };
 }
 
@@ -412,7 +422,10 @@ Nemesis::Undo Nemesis::etcd_late_swaps() {
 Nemesis::Undo Nemesis::etcd_slow() {
   cluster_.etcd().host().lag = random_.scaled(1ms, 500ms);
   cluster_.etcd().set_watch_lag(random_.scaled(10ms, 2s));
-  return [this] { cluster_.etcd().host().lag = {}, cluster_.etcd().set_watch_lag({}); };
+  return [this] {
+    cluster_.etcd().host().lag = {};
+    cluster_.etcd().set_watch_lag({});
+  };
 }
 
 /// An operator may ask for this at any time, though nothing is wrong with etcd.

@@ -27,7 +27,10 @@ class Run {
     cluster_.history().disk_was_full = has_little_room(cluster_.plan());
     workload_.set_running(true);
     // Some clusters are struck while they are still forming.
-    if (random_.percent(10)) nemesis_.fault_burst(true), nemesis_.heal();
+    if (random_.percent(10)) {
+      nemesis_.fault_burst(true);
+      nemesis_.heal();
+    }
     for (auto rounds = random_.between(1, 5); rounds > 0 && recover(); --rounds) {
       world_.run_for(random_.scaled(10ms, 500ms));
       if (!recover()) break;
@@ -69,15 +72,46 @@ class Run {
     if (random_.percent(6)) return long_path();
     if (!cluster_.plan().brokers_on_host.empty() && random_.percent(30) && lose_host()) return;
     const auto draw = random_.below(100);
-    if (draw < 20) return begin("damaged_disk"), damage_disk();
-    if (draw < 30 && spare_broker) return begin("dead_for_good"), kill_for_good();
-    if (draw < 38 && spare_broker) return begin("outage"), outage();
-    if (draw < 43 && spare_broker) return begin("retire"), retire();
-    if (draw < 48) return begin("etcd_outage"), etcd_outage();
-    if (draw < 53 && spare_broker) return begin("split_brain"), nemesis_.split_brain();
-    if (draw >= 92 && spare_broker) return begin("stalled_move"), stalled_move();
+    if (draw < 20) {
+      begin("damaged_disk");
+      damage_disk();
+      return;
+    }
+    if (draw < 30 && spare_broker) {
+      begin("dead_for_good");
+      kill_for_good();
+      return;
+    }
+    if (draw < 38 && spare_broker) {
+      begin("outage");
+      outage();
+      return;
+    }
+    if (draw < 43 && spare_broker) {
+      begin("retire");
+      retire();
+      return;
+    }
+    if (draw < 48) {
+      begin("etcd_outage");
+      etcd_outage();
+      return;
+    }
+    if (draw < 53 && spare_broker) {
+      begin("split_brain");
+      nemesis_.split_brain();
+      return;
+    }
+    if (draw >= 92 && spare_broker) {
+      begin("stalled_move");
+      stalled_move();
+      return;
+    }
     if (draw >= 84 && spare_broker) return failing_disk();
-    if (draw < 60) begin("join"), cluster_.join(random_.below(cluster_.plan().shape.sites));
+    if (draw < 60) {
+      begin("join");
+      cluster_.join(random_.below(cluster_.plan().shape.sites));
+    }
     nemesis_.fault_burst(true);
   }
 
@@ -186,7 +220,10 @@ class Run {
     Machine& machine = any_machine();
     machine.crash(any_crash());
     machine.gone = true;
-    random_.percent(50) ? nemesis_.fault_burst(false) : world_.run_for(heartbeat_timeout_);
+    if (random_.percent(50))
+      nemesis_.fault_burst(false);
+    else
+      world_.run_for(heartbeat_timeout_);
   }
 
   /// A host loses its power and the disks of all its brokers, and returns empty or never. Does nothing, and returns
@@ -254,9 +291,15 @@ class Run {
     const std::vector<Host*> others = cluster_.hosts_other_than(machine.host());
     const bool paused = random_.percent(50);
     world_.note(machine.name(), "{}", paused ? "IS PAUSED" : "IS CUT OFF");
-    paused ? machine.process().pause() : cluster_.cut({&machine.host()}, others);
+    if (paused)
+      machine.process().pause();
+    else
+      cluster_.cut({&machine.host()}, others);
     expect_progress("with one broker silent");
-    paused ? machine.process().resume() : cluster_.heal({&machine.host()}, others);
+    if (paused)
+      machine.process().resume();
+    else
+      cluster_.heal({&machine.host()}, others);
     world_.run_for(random_.scaled(1ms, heartbeat_timeout_));
   }
 
@@ -467,8 +510,10 @@ class Run {
     const auto emptied = [&] {
       // A storm's late order to end a brief drain may undo ours. Nothing else earns the cluster a second telling.
       const ClusterReport report = cluster_.report();
-      if (ended < nemesis_.drains_ended(machine.name()) && !report.draining.contains(machine.name()))
-        ++ended, set_state(machine, "draining");
+      if (ended < nemesis_.drains_ended(machine.name()) && !report.draining.contains(machine.name())) {
+        ++ended;
+        set_state(machine, "draining");
+      }
       return report.why_not_drained(machine.name());
     };
     if (!await("drain", emptied) || !set_state(machine, "retired")) return;
@@ -535,7 +580,10 @@ class Run {
     stuck_.reset();  // The checkers say it better.
     if (!has_settled && !only_resent_events_await_room()) return;
 
-    await("progress", [this] { return workload_.revive(), workload_.unsubscribe_all() ? "subscriptions remain" : ""; });
+    await("progress", [this] {
+      workload_.revive();
+      return workload_.unsubscribe_all() ? "subscriptions remain" : "";
+    });
     if (!has_settled) await("progress", settled);
     await("summaries_drain", [this] {
       const std::uint64_t entries = cluster_.report().totals.at("summary_entries");
@@ -608,7 +656,10 @@ class Run {
     for (Duration step = heartbeat_timeout_ / 4;; step += step / 8) {
       std::string why = obstacle();
       if (why.empty()) return true;
-      if (world_.now() > deadline) return stuck_ = {std::string(promise), std::move(why)}, false;
+      if (world_.now() > deadline) {
+        stuck_ = {std::string(promise), std::move(why)};
+        return false;
+      }
       world_.run_for(step);
     }
   }

@@ -135,7 +135,12 @@ bool Workload::all_subscribers_present() const {
 void Workload::reopen_one() {
   Actor* actor = random_.pick(publishers_).publisher;
   if (random_.percent(60)) actor = random_.pick(sessions_).subscriber;
-  if (actor && actor->active()) random_.percent(50) ? actor->close() : actor->drop();
+  if (actor && actor->active()) {
+    if (random_.percent(50))
+      actor->close();
+    else
+      actor->drop();
+  }
 }
 
 void Workload::usurp_one() {
@@ -251,12 +256,14 @@ void Workload::change_some() {
       session->subscriber->send(
           {{}, known == session->believed.end() ? ChangeOp::subscribe : ChangeOp::modify, id, {}, true});
     } else if (known == session->believed.end() || random_.percent(5)) {
-      change(*session, ChangeOp::subscribe, id, session->believed[id] = draw_filter(random_));
+      session->believed[id] = draw_filter(random_);
+      change(*session, ChangeOp::subscribe, id, session->believed[id]);
     } else if (random_.percent(20)) {
       if (random_.percent(90)) session->believed.erase(known);
       change(*session, ChangeOp::unsubscribe, id);
     } else {
-      change(*session, ChangeOp::modify, id, known->second = draw_successor(random_, known->second));
+      known->second = draw_successor(random_, known->second);
+      change(*session, ChangeOp::modify, id, known->second);
     }
   } while (random_.percent(30) && session->subscriber->unanswered() < kMaxUnansweredChanges);
 }
@@ -273,7 +280,12 @@ std::pair<Predicate, EventContent> Workload::private_pair() {
 
 void Workload::race() {
   Session *one = free_session(), *other = free_session();
-  if (one && other) random_.percent(70) ? switch_race(*one) : uncover_race(*one, *other);
+  if (one && other) {
+    if (random_.percent(70))
+      switch_race(*one);
+    else
+      uncover_race(*one, *other);
+  }
 }
 
 /// Publishes on the heels of each change's acknowledgement, and changes on the heels of each event's.

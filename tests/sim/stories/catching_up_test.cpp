@@ -259,7 +259,8 @@ TEST_F(CatchingUp, AJoinBatchIsWaitedForHoweverSlowlyItsSessionsArrive) {
   Publisher& pub = publisher();
   Subscriber &first = subscriber_at("b5", "red"), &last = subscriber("last", "b5");
   acknowledged(last.subscribe(0, topic_is("red")));
-  first.app().kill(), last.app().kill();
+  first.app().kill();
+  last.app().kill();
   const Serials owed = publish_bulk(pub, "red", 10);
 
   // The first one's marker is nearly home when the sites are cut apart, and the last one's fence has hardly left.
@@ -313,11 +314,14 @@ TEST_F(CatchingUp, ARelaySendsOnlyWhatIsWantedAndMatchesAgainForALatecomer) {
   begin();
   Publisher& pub = publisher();
   Subscriber &early = subscriber_at("b4", "red", kManyFilters), &late = subscriber_at("b5", "blue", kManyFilters);
-  early.app().kill(), late.app().kill();
+  early.app().kill();
+  late.app().kill();
   pass(10s);  // For the summaries to drain.
   Serials red, blue;
-  for (int i = 0; i < 100; ++i)
-    red.push_back(publish_bulk(pub, "red", 1)[0]), blue.push_back(publish_bulk(pub, "blue", 1)[0]);
+  for (int i = 0; i < 100; ++i) {
+    red.push_back(publish_bulk(pub, "red", 1)[0]);
+    blue.push_back(publish_bulk(pub, "blue", 1)[0]);
+  }
 
   until_it_has(return_of(early), red);
   const std::uint64_t crossed = count("bytes_between_sites");

@@ -13,7 +13,10 @@ class Identity : public Story {
 
   void start_empty(const std::vector<Machine*>& machines) {
     for (Machine* machine : machines) machine->crash();
-    for (Machine* machine : machines) machine->drive().damage(Damage::emptied), machine->start();
+    for (Machine* machine : machines) {
+      machine->drive().damage(Damage::emptied);
+      machine->start();
+    }
   }
 
   std::map<std::string, std::map<std::string, int>> said;  ///< By broker, then by kind.

@@ -56,7 +56,10 @@ TEST_F(Operation, APowerCutEverywhereLosesNothingAcknowledged) {
   for (int cuts = 0; cuts < 5; ++cuts) {
     pass(333ms);
     for (Machine* machine : cluster->machines()) machine->crash(Crash::power_cut);
-    for (Machine* machine : cluster->machines()) pass(200ms), machine->start();
+    for (Machine* machine : cluster->machines()) {
+      pass(200ms);
+      machine->start();
+    }
     until_replicated();
   }
 }
@@ -200,7 +203,10 @@ TEST_F(Operation, WhenBothCopiesOfAStreamAreGoneSessionsAreToldAndTheOperatorHas
   pub.app().kill();
 
   for (Machine* machine : {&primary(), &backup()}) machine->crash();
-  for (Machine* machine : {&primary(), &backup()}) machine->drive().damage(Damage::emptied), machine->start();
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().damage(Damage::emptied);
+    machine->start();
+  }
   pass(20s);
   ASSERT_NE(cluster->report().why_not_replicated(), "") << "it went on as if nothing were lost";
 
@@ -224,7 +230,10 @@ TEST_F(Operation, WhenBothCopiesOfASessionAreGoneItIsTold) {
 
   const std::array holders{&edge(), &holder("sessions-b5-0", "backup")};
   for (Machine* machine : holders) machine->crash();
-  for (Machine* machine : holders) machine->drive().damage(Damage::emptied), machine->start();
+  for (Machine* machine : holders) {
+    machine->drive().damage(Damage::emptied);
+    machine->start();
+  }
   pass(20s);
   recover_stuck_logs(/*empty=*/true);
 
@@ -295,7 +304,10 @@ TEST_F(Operation, AClientOutlivesAllTheBrokersThatThereWereWhenItConnected) {
 
   for (int newcomers = 0; newcomers < 3; ++newcomers) cluster->join(0);
   pass(5s);
-  for (const char* founder : {"a2", "a1"}) kill_for_good(broker(founder)), pass(5s);
+  for (const char* founder : {"a2", "a1"}) {
+    kill_for_good(broker(founder));
+    pass(5s);
+  }
   until_received(sub, acknowledged(pub.publish({"red"})));
 }
 

@@ -54,7 +54,10 @@ TEST_F(Session, FarBehindIsReplayedApartFromOneThatMissedLittle) {
   acknowledged(near.subscribe(1, topic_is("blue")));
   far.app().kill();
   std::vector<std::uint64_t> owed;
-  for (int i = 0; i < 2500; ++i) owed.push_back(publish_bulk(pub, "red", 1)[0]), publish_bulk(pub, "green", 1);
+  for (int i = 0; i < 2500; ++i) {
+    owed.push_back(publish_bulk(pub, "red", 1)[0]);
+    publish_bulk(pub, "green", 1);
+  }
   near.app().kill();
   const Publication& blue = acknowledged(pub.publish({"blue"}));
 

@@ -45,7 +45,8 @@ class Story : public testing::Test {
   void until_replicated();
   template <class T>
   const T& answered(const T& request) {
-    return until([&] { return request.answered != kNotYet; }, "an answer"), request;
+    until([&] { return request.answered != kNotYet; }, "an answer");
+    return request;
   }
   template <class T>
   const T& acknowledged(const T& request) {
@@ -67,7 +68,10 @@ class Story : public testing::Test {
   void hold(Host& from, Host& to) { cluster->network().cut(from, to); }
   void release_all() { cluster->network().heal_all(); }
   void isolate(Machine& machine) { cluster->cut({&machine.host()}, cluster->hosts_other_than(machine.host())); }
-  void kill_for_good(Machine& machine) { machine.crash(), machine.gone = true; }
+  void kill_for_good(Machine& machine) {
+    machine.crash();
+    machine.gone = true;
+  }
   /// Breaks their connections, as a middlebox might.
   void reset_link(Machine& one, Machine& other);
   /// A power cut that spares none of its unflushed writes. The disk is as fast as ever afterwards.

@@ -103,8 +103,12 @@ TEST_F(Trap, ARestartedBackupDoesNotGiveADeposedPrimaryItsPlaceBack) {
   acknowledged(pub.publish({"red"}));
   backup().crash();
   const std::vector<Host*> stale{&backup().host(), &misled.app().host()};
-  for (Machine* machine : cluster->machines())
-    machine == &primary() ? cluster->heal(stale, {&machine->host()}) : cluster->cut(stale, {&machine->host()});
+  for (Machine* machine : cluster->machines()) {
+    if (machine == &primary())
+      cluster->heal(stale, {&machine->host()});
+    else
+      cluster->cut(stale, {&machine->host()});
+  }
   // It has time to read the membership, but not the placement.
   cluster->etcd().set_watch_lag(10s);
   backup().start();
@@ -205,7 +209,10 @@ TEST_F(Trap, AnEventPublishedAgainAfterAPowerCutDoesNotComeAfterLaterOnes) {
   Subscriber& sub = subscriber();
   acknowledged(sub.subscribe(1, topic_is("red")));
 
-  for (Machine* machine : {&primary(), &backup()}) machine->drive().back_up(), machine->drive().set_slow(1h);
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().back_up();
+    machine->drive().set_slow(1h);
+  }
   pub.publish({"blue"});
   const Publication& red = pub.publish({"red"});
   pass(100ms);
@@ -248,7 +255,10 @@ TEST_F(Trap, OffsetsDeliveredBeforeAPowerCutAreNotUsedAgain) {
   acknowledged(sub.subscribe(1, topic_is("red")));
 
   // These are delivered, never saved, and die with their publisher.
-  for (Machine* machine : {&primary(), &backup()}) machine->drive().back_up(), machine->drive().set_slow(1h);
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().back_up();
+    machine->drive().set_slow(1h);
+  }
   for (int i = 0; i < 5; ++i) until_received(sub, pub.publish({"red"}));
   EXPECT_EQ(pub.unanswered(), 5);
   pub.app().kill();
@@ -269,7 +279,8 @@ TEST_F(Trap, OffsetsDeliveredFromOneDiskAreNotUsedAgainWhenThatDiskIsLost) {
   Subscriber& sub = subscriber();
   acknowledged(sub.subscribe(1, topic_is("red")));
 
-  primary().drive().back_up(), primary().drive().set_slow(1h);
+  primary().drive().back_up();
+  primary().drive().set_slow(1h);
   for (int i = 0; i < 5; ++i) until_received(sub, pub.publish({"red"}));
   EXPECT_EQ(pub.unanswered(), 5);
   pub.app().kill();

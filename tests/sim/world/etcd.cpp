@@ -114,7 +114,11 @@ void Etcd::schedule(Watch& watch, Duration at_least) {
 
 void Etcd::tell(Watch& watch) {
   World& world = network_.world();
-  if (!reachable(*watch.process)) return watch.scheduled = false, schedule(watch, 100ms);
+  if (!reachable(*watch.process)) {
+    watch.scheduled = false;
+    schedule(watch, 100ms);
+    return;
+  }
   if (world.random().percent(2)) watch.told = 0;  // As after a broken stream: it starts again with all the keys.
   std::vector<std::pair<std::string, Store::Value>> news;
   for (auto key = contents_.keys.lower_bound(watch.prefix);

@@ -25,11 +25,21 @@ class Process : public Network {
   void kill();
   /// As SIGSTOP and SIGCONT: its host goes on taking connections and bytes.
   void pause() { paused_ = true; }
-  void resume() { paused_ = false, wake(); }
-  void jump_clock(Duration forward) { clock_base_ += forward, wake(); }
+  void resume() {
+    paused_ = false;
+    wake();
+  }
+  void jump_clock(Duration forward) {
+    clock_base_ += forward;
+    wake();
+  }
   void set_clock_rate(int percent);
   /// After each frame it reads nothing for this long a byte. Meanwhile partial_bytes() grows, as on a slow link.
-  void set_reading_time(Duration per_byte) { reading_time_ = per_byte, next_read_ = {}, wake(); }
+  void set_reading_time(Duration per_byte) {
+    reading_time_ = per_byte;
+    next_read_ = {};
+    wake();
+  }
   bool reads_slowly() const { return reading_time_ > Duration{}; }
 
   // ---- For the fabric and the other ports ----

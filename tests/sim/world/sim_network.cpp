@@ -39,7 +39,10 @@ void SimNetwork::set_power(Host& host, bool on) {
 void SimNetwork::retransmit() {
   std::erase_if(stuck_, [this](Socket* socket) {
     if (!passes(*socket->peer->host, *socket->host)) return false;
-    world_.after(world_.random().scaled(1ms, 300ms), [this, socket] { socket->stuck = false, arrive(*socket); });
+    world_.after(world_.random().scaled(1ms, 300ms), [this, socket] {
+      socket->stuck = false;
+      arrive(*socket);
+    });
     return true;
   });
 }
@@ -70,7 +73,8 @@ Socket& SimNetwork::dial(Process& caller, std::string_view address) {
   near.host = &caller.host();
   far.host = listener == listeners_.end() ? near.host : listener->second.host;
   near.address = far.address = address;
-  near.peer = &far, far.peer = &near;
+  near.peer = &far;
+  far.peer = &near;
   near.handshakes_left = conditions_.handshakes;
   send(near, Packet::open);
   world_.after(conditions_.dial_timeout + 2 * distance(*near.host, *far.host), [&near] {
