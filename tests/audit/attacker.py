@@ -1,7 +1,7 @@
 """attacker.py ATTACK WEIR SEED ADDRESS...: one tenant does its worst, until this program's input is closed.
 
 It has only the credential in WEIR_CREDENTIAL. Whenever a connection fails it comes back through any broker. Twice a
-second it prints a counts of what it has done and been told, so that the audit knows when the attack has taken hold."""
+second it prints counts of what it has done and been told, so that the audit knows when the attack has taken hold."""
 
 import collections
 import itertools

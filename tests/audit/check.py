@@ -1,4 +1,4 @@
-"""Judges a history against docs/promises.md. It knows nothing but the record."""
+"""Checks a history against docs/promises.md. It uses nothing but the record."""
 
 import bisect
 import collections
@@ -24,7 +24,7 @@ class Event:
 
 @dataclass
 class Version:
-    """One that a subscription may have had, between the times that bound it most widely."""
+    """A filter that a subscription may have had, with the widest bounds on when it had it."""
     selector: str | None
     since: float
     until: float = math.inf

@@ -1,5 +1,5 @@
-"""Judges what a record says about `weir status`, hosts, revocations, full disks, STOMP's headers and a hostile tenant, and
-forges the record to show that each of those checks can fail."""
+"""Checks what a record says about `weir status`, hosts, revocations, full disks, STOMP's headers and a hostile tenant.
+It also forges the record, to show that each of those checks can fail."""
 
 import bisect
 import collections
@@ -17,7 +17,8 @@ MOVING = 10  # "Within seconds", for logs to leave a disk that hangs or crawls.
 # Resident memory, as a multiple of `memory_limit`. docs/security.md puts the gateway's quarter and the index's sixth on
 # top of the limit. The rest is for the program itself, and for what is taken between two looks at the limit.
 MEMORY_SLACK = 2
-LEAST_USE = 0.35  # Of a disk, before anything gives way: half of what the reserve leaves, less a segment or two.
+# The share of a disk that is used before anything gives way: half of what the reserve leaves, less a segment or two.
+LEAST_USE = 0.35
 
 
 def faults(history):

@@ -31,7 +31,7 @@ class Name:
 
 
 class Client:
-    """One process."""
+    """One process of `weir pub` or `weir sub`."""
 
     def __init__(self, cluster, name, via, seed, arguments, only=False):
         self.cluster, self.record, self.name, self.rng = cluster, cluster.record, name, random.Random(seed)
@@ -96,7 +96,7 @@ class Client:
         wait_until(lambda: not self.reader.is_alive(), f"{self.actor} to be told that it has ended")
 
     def await_answer(self):
-        """To a request that has not been sent yet."""
+        """Returns a function that is true once a request sent after this call has its answer, or the client ends."""
         sent = self.sent
         return lambda: self.answered > sent or self.fatal
 

@@ -262,14 +262,14 @@ class Cluster:
         return self.await_status(lambda status: status["exit"] == 0, "weir status to exit 0")
 
     def await_calm(self):
-        """Until no role has moved for longer than the setting `failback_delay`."""
+        """Waits until no role has moved for longer than the setting `failback_delay`."""
         places = None
         while places != (places := holders(status := self.await_health())):
             time.sleep(3.5)
         return status
 
     def await_two_copies(self):
-        """As good as it gets while a dead broker is still on the membership."""
+        """Waits for the best state that is possible while a dead broker is still a member."""
         return self.await_status(lambda status: 0 < status["logs"] == status["logs_in_sync"], "two copies of every log")
 
     def etcd_contents(self, member):

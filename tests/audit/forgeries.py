@@ -12,7 +12,7 @@ def places(process, kind):
 
 
 def standing_event(process):
-    """The place of a late one that subscription 0 was owed."""
+    """Returns the index of a late event that subscription 0 was owed."""
     return [place for place in places(process, "event") if 0 in process.got[place].message["subscriptions"]][-50]
 
 
@@ -91,7 +91,8 @@ def note_a_refused_folder(part, **forged):
 
 
 def note_a_quota(part, share):
-    """With no slack, and a rate that is `share` of the least that the first publisher's tenant kept within."""
+    """Notes a quota with no slack, and a rate that is `share` of the least that the first publisher's tenant kept
+    within."""
     tenant = next(iter(part.publishers))[0]
     processes = [lineage[0] for (its_tenant, _, _), lineage in part.publishers.items() if its_tenant == tenant]
     began = min(line.at for process in processes for line in process.sent)
@@ -143,7 +144,7 @@ def undetected_forgeries(history):
     for forge, promise in {None: None, **FORGERIES, **FORGED_NOTES}.items():
         part = opening(history, history.notes["scenario"][0].at)
         session = next(lineage for (_, name, _), lineage in part.sessions.items() if name.endswith("recorder"))
-        # Notes that are just within the rules, which must convict nobody.
+        # Notes that are just within the rules, which must not be reported.
         note_a_refused_folder(part)
         note_a_quota(part, 1.1)
         if forge in FORGED_NOTES:

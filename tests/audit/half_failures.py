@@ -38,7 +38,8 @@ class NewClients:
             client.stop()
 
     def come_back(self):
-        """Through another site, where a name that was taken for a new one would be given another log."""
+        """Opens the names again through another site, where a name that was taken for a new one would be given another
+        log."""
         elsewhere = [name for name in self.cluster.brokers() if self.cluster.site_of(name) != self.cluster.site_of(self.home)]
         self.clients = [self.workload.add(type(client), client.name, self.rng.choice(elsewhere)) for client in self.clients]
         if self.revoked:
@@ -64,7 +65,8 @@ class NewClients:
 
 
 def take_status_at_its_word(cluster, workload, rng, among=None):
-    """As soon as it exits 0, a broker or an etcd member is lost with its disk. Old and new clients must go on without it."""
+    """As soon as status exits 0, a broker or an etcd member is lost with its disk. Old and new clients must go on
+    without it."""
     cluster.await_health()
     cluster.kill(victim := rng.choice(among or all_but(cluster)))
     cluster.replace_disk(victim)
@@ -104,7 +106,7 @@ def etcd_goes_back(cluster, workload, rng, loss, companion):
                          f"{moved} to be back")
     new_clients = NewClients(cluster, workload, rng)
 
-    # The broker that knows most about the new_clients is as likely a victim as one that leads a stream.
+    # The broker that knows most about the new clients is as likely a victim as one that leads a stream.
     victim = rng.choice([victim, new_clients.home])
     if companion == "lost_disk":
         cluster.await_two_copies()
@@ -202,7 +204,7 @@ def outvoted_member_returns(cluster, workload, rng, down):
 
 
 def rebuild_command(cluster, workload, rng, variant):
-    """On a sound etcd, or on a wiped one while a stream's primary stays dead. That broker is taken back later."""
+    """Rebuilds a sound etcd, or a wiped one while a stream's primary stays dead. That broker is taken back later."""
     _, dead, _ = any_stream(cluster, rng)
     new_clients = NewClients(cluster, workload, rng)
     if variant == "on_demand":
@@ -227,7 +229,8 @@ def rebuild_command(cluster, workload, rng, variant):
 
 
 def long_etcd_outage(cluster, workload, rng, variant):
-    """For well over `session_limit`, and nobody may be ended. With a stream's holder dead, all changes wait."""
+    """etcd is down for well over `session_limit`, and no session may be ended. With a stream's holder dead, all changes
+    wait."""
     _, *pair = any_stream(cluster, rng)
     cluster.await_calm()
     members = rng.sample(cluster.etcd, rng.choice([2, 3]))
@@ -252,7 +255,7 @@ def long_etcd_outage(cluster, workload, rng, variant):
 # ---- Disks, links and hosts ----
 
 def failing_disk(cluster, workload, rng, role, delay_ms):
-    """It lasts longer than `session_limit`. Its logs must move, so that the broker may then die."""
+    """A disk fails for longer than `session_limit`. Its logs must move, so that the broker may then die."""
     _, primary, backup = any_stream(cluster, rng)
     victim = primary if role == "primary" else backup
     began = time.monotonic()
@@ -319,7 +322,8 @@ def broken_link(cluster, workload, rng, kind, one_way):
 
 
 def host_is_lost(cluster, workload, rng, machine):
-    """With all its brokers, its etcd member and their disks, just after a failover has placed logs anew."""
+    """A host is lost with all its brokers, its etcd member and their disks, just after a failover has placed logs
+    anew."""
     cluster.kill(first := rng.choice(cluster.brokers()))
     cluster.await_two_copies()
     cluster.start(first)

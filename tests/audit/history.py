@@ -1,4 +1,4 @@
-"""A record, sorted by who said what."""
+"""The record of a run, grouped by client and process."""
 
 import collections
 import math
@@ -77,7 +77,8 @@ def is_passing(code, frames):
 
 
 def translate_stomp(connections):
-    """Into the lines of `weir sub`. Only the first SUBSCRIBE changes anything: the rest resume it."""
+    """Translates a STOMP client's frames into the lines of `weir sub`. Only the first SUBSCRIBE changes anything: the
+    rest resume it."""
     has_subscribed = False
     for connection in connections:
         frames, connection.got = connection.got, []

@@ -14,13 +14,13 @@ from record import wait_until
 from revocation import Revocation
 from scenarios import linger
 
-# Each attack in attacker.py, and how its counts shows that it has taken hold.
+# Each attack in attacker.py, and how its counts show that it has taken hold.
 ATTACKS = {"hoard_filters": ("quota_exceeded", 1), "dear_filters": ("quota_exceeded", 1), "never_read": ("changes answered", 8000),
            "flood_names": ("names answered", 4000), "flood_handshakes": ("calls", 2000)}
 
 
 class Attack:
-    """A new tenant's, aimed at `target` first."""
+    """An attack by a new tenant, aimed at `target` first."""
 
     def __init__(self, cluster, rng, attack, target):
         self.cluster, self.attack, self.tenant, self.counts, self.peak_bytes = cluster, attack, f"hostile{next(tenant_numbers)}", {}, 0
@@ -91,7 +91,8 @@ def under_attack(cluster, workload, rng, attack):
 
 
 def revocation_misses_a_broker(cluster, workload, rng):
-    """It cannot reach etcd, so the command must name it. Once it can again, it must refuse the credential too."""
+    """A broker cannot reach etcd during a revocation, so the command must name it. Once it can again, it must refuse
+    the credential too."""
     cluster.await_calm()
     cluster.cut([broker := rng.choice(cluster.brokers())], cluster.etcd)
     Revocation(cluster, f"dismissed{next(tenant_numbers)}", cut_off=[broker])

@@ -10,8 +10,8 @@ from record import PATIENCE, Stuck, wait_until
 
 
 class Revocation:
-    """Of the credential of a new tenant, which has a connection open at a healthy broker. The command must name the
-    brokers that are dead or `cut_off` from etcd. It may name one whose disk is failing, and no other."""
+    """The revocation of the credential of a new tenant, which has a connection open at a healthy broker. The command
+    must name the brokers that are dead or `cut_off` from etcd. It may name one whose disk is failing, and no other."""
 
     def __init__(self, cluster, tenant, cut_off=()):
         self.cluster, self.tenant, began = cluster, tenant, time.monotonic()

@@ -17,7 +17,7 @@ def linger(rng, least, most):
 
 
 def known_as(cluster, name):
-    """To the operator."""
+    """Returns the name by which the operator knows it."""
     return f"{name.tenant}/{name.name}" if cluster.secure else name.name
 
 
@@ -26,7 +26,7 @@ def falls_of(cluster, client):
 
 
 def any_stream(cluster, rng):
-    """Its name, primary and backup."""
+    """Returns a stream's name, primary and backup."""
     streams = {log: pair for log, pair in holders(cluster.await_health()).items() if log.startswith("stream")}
     log = rng.choice(sorted(streams))
     return log, *streams[log]
@@ -94,7 +94,7 @@ def old_disk_first(cluster, workload, rng):
 def etcd_without_quorum(cluster, workload, rng):
     """Everyone must carry on. Then a broker restarts as well, which may wait for etcd."""
     members = rng.sample(cluster.etcd, 2)
-    cluster.await_calm()  # A role on its way home might stop half way, and failover is allowed to wait.
+    cluster.await_calm()  # A role that is failing back might stop half way, and failover is allowed to wait.
     cluster.kill(*members)
     linger(rng, 2, 3)
     workload.await_progress()
@@ -159,7 +159,8 @@ def clients_restart(cluster, workload, rng):
 
 
 def second_processes(cluster, workload, rng):
-    """They take names whose first processes are busy or paused, and a broker dies before the paused ones wake."""
+    """New processes take names whose first processes are busy or paused, and a broker dies before the paused ones
+    wake."""
     busy, paused = zip(rng.sample(workload.live(Publisher), 2), rng.sample(workload.live(Subscriber), 2))
     for client in paused:
         client.send(signal.SIGSTOP)
@@ -257,7 +258,8 @@ def join_and_retire(cluster, workload, rng):
 
 
 def rolling_restart(cluster, workload, rng):
-    """As for an upgrade, with some drained first. It shortens the session limit, for what follows."""
+    """Restarts every broker as for an upgrade, with some drained first. It shortens the session limit, for what
+    follows."""
     cluster.options = ["--set", "session_limit=10s"]
     for index, broker in enumerate(rng.sample(cluster.brokers(), 9)):
         if is_drained := index % 4 == 0:
@@ -297,7 +299,7 @@ def publishing_quota_through_faults(cluster, workload, rng):
     feeds = [workload.add(Publisher, Name("trickle", f"feed{site}", credential), rng.choice(cluster.brokers(site)))
              for site in rng.sample(range(3), 2)]
     workload.await_progress(feeds)
-    # By docs/security.md: a second's worth at each broker, and a frame on each connection. Each feed has three of both.
+    # By docs/security.md: a second's worth at each broker, and a frame on each connection. Each publisher has three of both.
     workload.record.note("publishing_quota", tenant="trickle", per_second=rate, slack=2 * 3 * (rate + events_in_a_frame))
     for feed in feeds:
         feed.busy, feed.extra = False, 3000

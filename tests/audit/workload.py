@@ -33,7 +33,7 @@ class Workload:
         return self.everyone[-1]
 
     def again(self, client):
-        """Another process under the same name."""
+        """Starts another process under the same name."""
         return self.add(type(client), client.name)
 
     def live(self, kind=object):
@@ -52,7 +52,7 @@ class Workload:
         self.await_progress()
 
     def await_progress(self, clients=None):
-        """Until each client has the answer to a request that it has yet to send."""
+        """Waits until each client has the answer to a request that it has yet to send."""
         for client, is_answered in [(client, client.await_answer()) for client in clients or self.live()]:
             wait_until(is_answered, f"an answer for {client.actor}")
 

@@ -55,7 +55,7 @@ class OneBrokenLink(SecureTest):
                 self.await_finding("warnings", primary, relay)
                 self.await_health()
                 wait_until(lambda: not any(copy["entries_kept"] for copy in self.copies_of("stream-0").values()), "trimming")
-            wait_until(lambda: self.reports()[relay]["gauges"]["proxied_links"] == 0, "the detour to be given up")
+            wait_until(lambda: self.reports()[relay]["gauges"]["proxied_links"] == 0, "the direct link to be used again")
             # Two sites have only one etcd member, which is always warned of.
             self.assertEqual([line for line in self.status()["warnings"] if "fewer than three etcd" not in line], [])
 

@@ -17,7 +17,7 @@ FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--n
 
 class Browser:
     def __init__(self, test, width=1600, height=1000, scale=1):
-        """It lasts as long as `test`, a WeirTest."""
+        """A browser that lasts as long as `test`, a WeirTest."""
         self.address = f"http://127.0.0.1:{test.port + 18}"
         test.spawn("chromedriver", f"--port={test.port + 18}")
         wait_until(self._is_ready, "chromedriver")
@@ -72,7 +72,7 @@ class Browser:
         self._send(self._element(selector) + "/value", {"text": text + ENTER})
 
     def errors(self):
-        """Since the last call: exceptions, failed requests, and anything refused for coming from outside."""
+        """Returns the exceptions, failed requests and refused outside resources since the last call."""
         return [entry["message"] for entry in self._send("/se/log", {"type": "browser"})]
 
     def screenshot(self, path):

@@ -81,7 +81,7 @@ class ClientLink(SecureTest):
         return Stomp(self.dial(self.brokers[broker]["stomp"]), is_websocket, headers)
 
     def report(self, broker):
-        """Over HTTP, which the broken links of these tests leave alone."""
+        """Asks over HTTP, which the broken links of these tests leave alone."""
         return self.http(broker, "/status")
 
     def http(self, broker, path, **body):
@@ -160,7 +160,7 @@ class ClientLink(SecureTest):
             latecomer.send("SUBSCRIBE", DURABLE)
             self.assertEqual([latecomer.expect("MESSAGE")["n"] for _ in range(sent)], [str(n) for n in range(sent)])
             send_some()
-        wait_until(is_direct_again, "the detours to be given up")
+        wait_until(is_direct_again, "the direct link to be used again")
         expect_all()
         publisher.request("SEND", {"destination": "/topic/n", "n": "last"})
         self.assertEqual(subscriber.expect("MESSAGE")["n"], "last")

@@ -138,7 +138,8 @@ class EtcdTest(WeirTest):
         self.write("etcd-1", "first")
 
     def assert_is_back(self, name):
-        """It is etcd itself by now, has every key, and makes a majority with one other member."""
+        """Checks that the member's process is etcd itself by now, has every key, and makes a majority with one other
+        member."""
         self.await_serving(name)
         self.assertEqual(Path(f"/proc/{self.processes[name].pid}/comm").read_text(), "etcd\n")
         other = next(member for member in ALL if member != name)

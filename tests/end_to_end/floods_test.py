@@ -29,7 +29,7 @@ def client_hello():
 
 
 def processor_ticks(pid):
-    """By thread. The event loop is the one that has the name of the program."""
+    """Returns the processor time of each thread. The event loop is the one that has the name of the program."""
     ticks = {}
     for task in Path(f"/proc/{pid}/task").iterdir():
         name, _, rest = (task / "stat").read_text().partition("(")[2].rpartition(") ")

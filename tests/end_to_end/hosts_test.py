@@ -32,7 +32,7 @@ class HostsTest(SecureTest):
 
 class Placement(HostsTest):
     def pairs(self, via):
-        """For each log that is settled, the hosts of its two copies."""
+        """For each log that is in sync, the hosts of its two copies."""
         return {log["log"]: {broker["client"].split(":")[0], self.brokers[log["partner"]]["host"]}
                 for broker in self.status(via)[1]["brokers"] for log in (broker["report"] or {}).get("logs", [])
                 if log["role"] == "primary" and log["in_sync"]}

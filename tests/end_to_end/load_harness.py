@@ -1,4 +1,4 @@
-"""What the tests of dear filters and of shedding share."""
+"""What the tests of costly filters and of shedding share."""
 
 import json
 import re

@@ -13,7 +13,7 @@ BATCH = [{"n": 1, "$payload": "x" * 10_000}] * 5
 
 class RetentionTest(raw.RawClient):
     def metric(self, name):
-        """Its highest value, on any broker."""
+        """Returns the metric's highest value on any broker."""
         texts = [http_get(broker["http"], "/metrics")[1] for broker in self.brokers.values()]
         return max((float(value) for text in texts for value in re.findall(rf"^{re.escape(name)} (\S+)$", text, re.M)),
                    default=0)

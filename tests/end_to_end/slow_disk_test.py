@@ -26,7 +26,7 @@ class SlowDisk(WeirTest):
         wait_until(lambda: self.roles_of("a1").get("stream-0") == "primary", "a1 to lead the stream")
 
     def slow_down(self, name, kind, milliseconds):
-        """Returns a function that mends the disk."""
+        """Returns a function that ends the disk's fault."""
         control = self.folder / f"{self.brokers[name]['pid']}.{kind}"
         with open(control, "w") as file:
             file.truncate(milliseconds)

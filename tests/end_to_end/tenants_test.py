@@ -45,7 +45,7 @@ class Tenants(SecureTest):
         self.await_health()
 
     def etcd_revision(self):
-        """It rises with every write."""
+        """Returns etcd's revision, which rises with every write."""
         _, body = self.https(self.etcd[0]["client"], "/v3/kv/range", identity=self.plan / "tls" / "a1", body=b'{"key": "eA=="}')
         return int(json.loads(body)["header"]["revision"])
 

@@ -1,6 +1,6 @@
-// Corrupts the frames that brokers get from clients and from each other, in a simulated cluster that is at work.
-// Starting from real frames is what gets past the tickets and flow numbers that would turn made-up ones away.
-// A lying peer can make a broker wrong, so only crashes count.
+// Corrupts the frames that brokers get from clients and from each other, in a simulated cluster that is at work. It
+// starts from real frames, because made-up ones would be rejected for their replication ids and flow numbers. A lying
+// peer can make a broker wrong, so only crashes count.
 
 #include "fuzz.h"
 #include "tests/sim/nodes/cluster.h"
@@ -26,7 +26,7 @@ std::vector<Edit> read_edits(Bytes input) {
   return edits;
 }
 
-/// Makes every kind of frame flow: a replay, a takeover, a backfill, and a copy that is let go.
+/// Makes every kind of frame flow: a replay, a takeover, a backfill, and a copy that is released.
 void play(Cluster& cluster) {
   World& world = cluster.world();
   Machine &first = cluster.machine("a1"), &second = cluster.machine("a2");

@@ -1,5 +1,5 @@
-// The decoder reads a stream the same however it is cut, and reads back what the encoder writes. Headers survive being
-// an event. And a whole connection, bare or in a WebSocket, takes any bytes and always comes to an end.
+// The decoder reads a stream the same however it is split, and reads back what the encoder writes. Headers survive
+// being an event. And a whole connection, bare or in a WebSocket, takes any bytes and always comes to an end.
 
 #include "fuzz.h"
 #include "gateway/stomp/attributes.h"

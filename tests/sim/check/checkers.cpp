@@ -18,7 +18,8 @@ void for_each_receipt(const History& history, Visitor visit) {
 /// A restarted publisher's events follow all of its predecessor's.
 auto publish_order(const Publication& event) { return std::pair(event.incarnation, event.serial); }
 
-/// A process that never heard back may still have a request for the name in the network.
+/// Whether another process may have taken the name. An earlier one that never had an answer counts, since its request
+/// may still be in the network.
 template <class Incarnations>
 bool has_rival(const Incarnations& incarnations, std::size_t index) {
   return index + 1 < incarnations.size() || std::any_of(incarnations.begin(), incarnations.begin() + index,
@@ -40,9 +41,9 @@ void check_endings(const std::string& name, const Incarnations& incarnations, st
   }
 }
 
-/// The limit that docs/promises.md owns up to. An event that is delivered but not yet saved is lost if both its holders
-/// crash and every disk that had it is damaged too, and its publisher then sends it again. Returns the last moment at
-/// which it was sent again after such faults, or zero if it never was.
+/// This is the exception that docs/promises.md states. An event that is delivered but not yet saved is lost if both its
+/// holders crash and every disk that had it is damaged too, and its publisher then sends it again. Returns the last
+/// logical time at which it was sent again after such faults, or zero if it never was.
 LogicalTime resent_after_loss(const Publication& event, const History& history) {
   if (event.resent.empty()) return 0;
   const LogicalTime resent = event.resent.back();
@@ -136,7 +137,7 @@ Violations check_order(const History& history) {
     Newest of_session;
     std::map<std::uint64_t, LogicalTime> seen;  // When each event first arrived, by serial.
     for (std::size_t i = 0; i < session.incarnations.size(); ++i) {
-      // A process that lingers beside its successor has a stream of its own.
+      // A process that outlives the start of its successor is checked for its own order only.
       const LogicalTime succeeded = i + 1 < session.incarnations.size() ? session.incarnations[i + 1].started : kNotYet;
       Newest of_process;
       for (const Receipt& receipt : session.incarnations[i].receipts) {

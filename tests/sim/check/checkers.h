@@ -21,16 +21,16 @@ Violations check_once(const History& history);
 /// "order": each session gets each publisher's events in the order published, across restarts of either.
 Violations check_order(const History& history);
 
-/// `exhaustive` is the slow and obvious way, against which the other is tested.
+/// How to search for an explanation of a history. `exhaustive` is slow and obvious, and `pruned` is tested against it.
 enum class Search { pruned, exhaustive };
 
 /// "exact": a delivery lists just the subscriptions that accept it then, and a change is refused only with cause.
-/// "no_loss": what is owed arrives, and before the acknowledgement of the change that ends the debt.
-/// They are judged together because both depend on what became of the changes that died unanswered with a process.
-/// Unless `finished`, a debt that no acknowledgement has called in may still be on its way.
+/// "no_loss": what is owed arrives, and before the acknowledgement of the change that stops matching it. They are
+/// judged together because both depend on what became of the changes that died unanswered with a process. Unless
+/// `finished`, an owed event may still be on its way if no later change has been acknowledged.
 Violations check_exact_and_no_loss(const History& history, bool finished, Search search = Search::pruned);
 
-/// "answers": they come in turn, bad events are refused and good ones are not, and nothing ends without cause.
+/// "answers": answers come in order, bad events are refused and good ones are not, and nothing ends without cause.
 Violations check_answers(const History& history);
 
 /// "own_fault": a session expires only if its own application has been at fault for long enough.
@@ -44,7 +44,7 @@ Violations check_answered(const History& history, LogicalTime sent_by = kNotYet)
 /// The same for changes alone.
 Violations check_changes_answered(const History& history, LogicalTime sent_by);
 
-/// All of them. Progress counts only if `finished`.
+/// Runs every checker. Progress counts only if `finished`.
 Violations check_all(const History& history, bool finished);
 
 /// How many deliveries check_exact_and_no_loss() insisted on: a run that owed nothing proves nothing.

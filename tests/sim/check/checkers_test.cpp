@@ -58,7 +58,7 @@ class Checkers : public testing::Test {
     history.disks_lost = {{"a1", history.now()}};
     for (const Publication& event : history.events) history.disks_lost[0].events_held.insert(event.serial);
   }
-  /// The moment after it is left free, for a test to put something there.
+  /// The logical time after it is left free, for a test to put something there.
   void resend(Publication& event) {
     event.resent.push_back(history.now());
     history.now();

@@ -1,11 +1,11 @@
-// Which filters were in force when, and so what a session may get and what it is owed.
+// Works out which filters were in force when, and so which events a session may get and which it is owed.
 //
 // When a process dies, some first few of its unanswered changes have taken effect, and nobody is told how many. So the
-// judge tries each possibility, and convicts only if none explains all that the session went on to see.
+// checker tries each possibility, and reports a violation only if none explains all that the session went on to see.
 //
 // The possibilities multiply with each process that dies. But every complaint is about one subscription, and rests only
-// on what became of that one's changes. So the judge skips each possibility that differs from a refuted one in nothing
-// that the refutation rests on. This is known as conflict-directed backjumping.
+// on what became of that one's changes. So the checker skips each possibility that differs from a refuted one in
+// nothing that the refutation rests on. This is known as conflict-directed backjumping.
 
 #include <fmt/format.h>
 
@@ -24,7 +24,8 @@ struct Version {
   std::size_t incarnation;
 };
 
-/// What a refutation rests on: for some subscriptions, the fate of their unanswered changes from a given tenure on.
+/// What a refutation rests on: for some subscriptions, the fate of their unanswered changes from a given incarnation
+/// on.
 struct Grounds {
   std::map<SubscriptionId, std::size_t> first_incarnation;
 
@@ -41,6 +42,7 @@ struct Grounds {
   }
 };
 
+/// One possible account of which changes took effect.
 struct Explanation {
   std::map<SubscriptionId, std::vector<Version>> versions;
 
@@ -55,8 +57,8 @@ struct Explanation {
     return live(change.id) ? Code::ok : Code::unknown_subscription;
   }
 
-  /// Of a complaint about the version `last` of a subscription, or by default its latest. An acknowledged version is in
-  /// every explanation, so nothing before it matters.
+  /// The grounds of a complaint about the version `last` of a subscription, or by default its latest. An acknowledged
+  /// version is in every explanation, so nothing before it matters.
   Grounds grounds(SubscriptionId id, std::size_t last = std::numeric_limits<std::size_t>::max()) const {
     std::size_t incarnation = 0;
     if (const auto found = versions.find(id); found != versions.end())
@@ -73,6 +75,7 @@ struct Explanation {
   }
 };
 
+/// Searches for an Explanation that fits everything that one session saw.
 class SessionChecker {
  public:
   SessionChecker(const History& history, const SessionLife& session, bool finished, Search search = Search::pruned)
@@ -112,7 +115,7 @@ class SessionChecker {
     return false;
   }
 
-  /// Tries the explanations in which at least one of the tenure's changes, from `first` on, took effect. `latest`
+  /// Tries the explanations in which at least one of the incarnation's changes, from `first` on, took effect. `latest`
   /// refutes `explanation` as it stands. The grounds of every refutation that it relies on are added to `all`.
   bool explain_unanswered(std::size_t index, std::size_t first, const Explanation& explanation, Grounds latest,
                           Grounds& all) {

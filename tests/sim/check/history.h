@@ -13,19 +13,20 @@
 
 namespace weir::sim {
 
-/// A place in the one true order of everything that any application did. No two things share one.
+/// A place in the total order of everything that any application did. No two actions have the same one.
 using LogicalTime = std::uint64_t;
 inline constexpr LogicalTime kNotYet = std::numeric_limits<LogicalTime>::max();
 
-/// One process's use of a publisher's or a session's name.
+/// One process's use of a publisher's or a session's name. A name has a new incarnation each time that it is opened.
 struct Incarnation {
   LogicalTime started = 0;
   LogicalTime opened = kNotYet;  ///< When it first heard that a broker had given it the name.
-  LogicalTime left = kNotYet;    ///< Killed, or told that it had ended.
+  LogicalTime left = kNotYet;    ///< When it was killed or dropped, or was told that it had ended.
   std::optional<Code> ending;
   bool asked_to_close = false;
 };
 
+/// A publish or a change, and its answer.
 struct Request {
   LogicalTime sent = 0, answered = kNotYet;
   Code code = Code::ok;
@@ -41,8 +42,8 @@ struct Publication : Request {
   EventContent content;
   Code deserves = Code::ok;  ///< The refusal that it must get, if any.
   std::uint64_t number = 0;  ///< From its acknowledgement.
-  /// The last moment before each time that it reached a broker again. A publisher sends an event again only when its
-  /// stream's primary has said that the log lacks it.
+  /// The last logical time before each time that it reached a broker again. A publisher sends an event again only when
+  /// its stream's primary has said that the log lacks it.
   std::vector<LogicalTime> resent;
 
   std::string describe() const;
@@ -57,6 +58,7 @@ struct Change : Request {
   std::string describe() const;
 };
 
+/// One delivery of an event to a subscriber.
 struct Receipt {
   LogicalTime at = 0;
   std::string publisher;
@@ -75,7 +77,8 @@ struct SessionIncarnation : Incarnation {
 struct SessionLife {
   std::string name;
   std::deque<SessionIncarnation> incarnations;
-  /// The story excuses this session ending so. Once it has, it is owed only what an acknowledgement vouched for.
+  /// An ending that the test allows. Once the session has ended so, it is owed only the events that were due before one
+  /// of its changes was acknowledged.
   std::optional<Code> may_end_with;
   bool over = false;
   /// For how long in all its application was missing, inattentive or out of the brokers' reach.
@@ -85,10 +88,11 @@ struct SessionLife {
 /// Something that happened to a broker.
 struct Fault {
   std::string broker;
-  LogicalTime after = 0;                ///< The last moment before it.
+  LogicalTime after = 0;                ///< The last logical time before it.
   std::set<std::uint64_t> events_held;  ///< For a disk: the serials of the unanswered events that were on it.
 };
 
+/// The record of one run. The Cluster owns it, applications append to it, and the checkers read it.
 struct History {
   std::deque<Publication> events;
   std::map<std::string, std::deque<Incarnation>> publishers;
@@ -99,7 +103,7 @@ struct History {
   /// For each time that a broker was short of memory: when that began, and when the broker had seen it end.
   std::vector<std::pair<LogicalTime, LogicalTime>> memory_shortages;
   Duration least_fault_for_expiry{};  ///< No session with less `time_at_fault` may expire.
-  /// Complaints about answers, which are judged as they come.
+  /// Answers that came out of order, which are noticed as they arrive.
   std::vector<std::string> answers_out_of_turn;
   LogicalTime latest = 0;
 

@@ -9,14 +9,14 @@
 
 namespace weir::sim {
 
-/// What a simulated event says.
+/// The attributes of a simulated event.
 struct EventContent {
   std::string topic;
   double level = 0;                 ///< Sent as an integer when it is one.
   std::optional<std::int64_t> key;  ///< Absent from most, so that filters meet unknowns.
   std::size_t payload_bytes = 0;
 
-  /// `serial` tells the event from all others.
+  /// Builds the real event. `serial` distinguishes it from all others.
   Event encode(std::uint64_t serial) const;
   std::string describe() const;
 };
@@ -35,7 +35,7 @@ struct Clause {
   std::string selector() const;
 };
 
-/// A filter that can both judge a Fact and write itself as a selector. With no clauses it accepts nothing.
+/// A filter that can both evaluate an EventContent and write itself as a selector. With no clauses it accepts nothing.
 struct Predicate {
   std::vector<Clause> any_of;
 

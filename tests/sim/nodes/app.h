@@ -8,10 +8,11 @@ namespace weir::sim {
 
 class App;
 
-/// Runs inside the callback that brings an answer, so that the next request is on its very heels.
+/// An action that runs inside the callback that brings an answer, so that the next request follows it with no delay.
 using Then = std::function<void()>;
 
-/// What a publisher and a subscriber share: a channel of the production client, and a place in the history.
+/// The base of Publisher and Subscriber. It has one channel of the production client, and records in the History all
+/// that it asks and is told. Its App owns it.
 class Actor {
  public:
   Actor(const Actor&) = delete;
@@ -28,7 +29,7 @@ class Actor {
   std::size_t unanswered() const { return thens_.size(); }
 
   void close();
-  /// Leaves without a word, while the process goes on.
+  /// Releases the channel without closing it, while the process goes on.
   void drop();
 
  protected:
@@ -41,9 +42,9 @@ class Actor {
     options.on_status = [this](const ConnectionStatus& status) { on_status(status); };
     options.on_ended = [this](const Ending& ending) { on_ended(ending); };
   }
-  /// Returns the request's tag.
+  /// Records that the request is being sent, and returns its tag.
   Tag expect(Request& request, Then then);
-  /// Returns what was to follow the answer.
+  /// Records the answer, and returns the action that was to follow it.
   Then record_answer(Tag tag, Request& request, Code code);
 
   App& app_;
@@ -60,6 +61,7 @@ class Actor {
   Tag answered_ = 0;
 };
 
+/// One incarnation of a publisher.
 class Publisher final : public Actor {
  public:
   Publisher(App& app, std::string name, std::optional<Predicate> advertisement);
@@ -75,6 +77,7 @@ class Publisher final : public Actor {
   std::vector<Publication*> sent_;
 };
 
+/// One incarnation of a session's subscriber.
 class Subscriber final : public Actor {
  public:
   Subscriber(App& app, SessionLife& life);
@@ -98,7 +101,7 @@ class Subscriber final : public Actor {
   SessionIncarnation& record_;
 };
 
-/// One run of an application that uses the production client.
+/// One run of an application that uses the production client. The Cluster owns it.
 class App final : public Process {
  public:
   App(SimNetwork& network, Host& host, History& history, std::vector<std::string> servers);
@@ -106,14 +109,14 @@ class App final : public Process {
   History& history() { return history_; }
   client::Core& core() { return *core_; }
 
-  /// They last until the run ends.
+  /// These open a publisher or a session. The object that is returned lasts until the run ends.
   Publisher& publisher(std::string name, std::optional<Predicate> advertisement = {});
   Subscriber& subscriber(SessionLife& life) { return subscribers_.emplace_back(*this, life); }
 
-  /// It takes up to this long to finish with what it was given, and so to confirm a checkpoint.
+  /// Makes the application take up to this long to process what it was given, and so to confirm a checkpoint.
   void set_confirm_delay(Duration delay) { confirm_delay_ = delay; }
   void pause_reading(bool paused);
-  /// While it does not, it goes on reading, but confirms no checkpoint.
+  /// While this is false, the application goes on reading but confirms no checkpoint.
   void set_confirming(bool confirms);
   /// Whether it is running, and reads and confirms as fast as it can.
   bool is_attentive() const { return running() && is_reading_ && !reads_slowly() && confirms_; }

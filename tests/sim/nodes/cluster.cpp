@@ -20,7 +20,7 @@ void note_resent_events(History& history, Bytes frame) {
   });
 }
 
-/// Call it just before the damage is done.
+/// Records which unanswered events the disk holds. It must be called just before the disk is damaged.
 void note_lost_disk(History& history, Machine& machine) {
   history.disks_lost.push_back({machine.name(), history.latest});
   for (const Publication& event : history.events)

@@ -18,7 +18,8 @@ struct ClusterPlan {
   std::vector<std::vector<std::uint32_t>> brokers_on_host;
 };
 
-/// Brokers named a1, a2, b1... by site, with their directory, and the applications that use them. All start at once.
+/// A simulated cluster. It owns the network, etcd, the brokers' machines, the applications and their history. Brokers
+/// are named by site (a1, a2, b1 and so on), and the constructor starts them all.
 class Cluster {
  public:
   Cluster(World& world, ClusterPlan plan);
@@ -29,13 +30,13 @@ class Cluster {
   Etcd& etcd() { return etcd_; }
   History& history() { return history_; }
 
-  /// Those that are not gone.
+  /// The machines that are not gone.
   std::vector<Machine*> machines();
-  /// The names of the others.
+  /// The names of the machines that are gone.
   std::vector<std::string> dead_for_good() const;
   bool has_lost_a_broker() const { return std::ranges::any_of(machines_, &Machine::gone); }
   Machine& machine(std::string_view name);
-  /// Those that are not gone and share a host with `machine`, itself included.
+  /// The machines that are not gone and share a host with `machine`, itself included.
   std::vector<Machine*> on_host_of(const Machine& machine);
   /// Starts a broker that the membership does not have yet.
   Machine& join(std::uint32_t site);
@@ -44,21 +45,21 @@ class Cluster {
   App& start_app(Host& host, Machine& first);
   SessionLife& new_session(std::string name) { return history_.sessions.emplace_back(SessionLife{std::move(name)}); }
 
-  /// Empty if the witnesses that etcd names are none of them gone, and can bear as much as any of these brokers could.
+  /// Empty if no witness that etcd names is gone, and no other choice of witnesses would tolerate more failures.
   std::string why_witnesses_are_unsettled();
 
   // ---- These let time pass ----
 
-  /// Empty if the broker does not answer.
+  /// Sends the broker an admin request. Returns its reply, or nothing if it does not answer.
   std::string ask(Machine& machine, std::string json);
   ClusterReport report();
 
-  /// Cuts, or mends, both ways between each of one side and each of the other.
+  /// These cut, or heal, both directions between each host of one side and each host of the other.
   void cut(const std::vector<Host*>& one, const std::vector<Host*>& other);
   void heal(const std::vector<Host*>& one, const std::vector<Host*>& other);
   std::vector<Host*> hosts_other_than(const Host& host);
 
-  /// Hears each broker's notices, inside its turn.
+  /// Is called with each notice of each broker, inside that broker's turn.
   std::function<void(Machine& machine, std::string_view what)> on_notice;
 
  private:

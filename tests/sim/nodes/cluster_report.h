@@ -7,8 +7,9 @@
 
 namespace weir::sim {
 
-/// What the brokers say of themselves, put together.
+/// The reports of all brokers at one time, put together. Cluster::report() makes one.
 struct ClusterReport {
+  /// One broker's copy of one log.
   struct Copy {
     std::string broker, role, partner;
     std::uint64_t epoch = 0;
@@ -24,8 +25,9 @@ struct ClusterReport {
   std::set<std::string> learners;  ///< Brokers that some other is preparing to hold a log.
   std::set<std::uint64_t> membership_revisions;
   std::vector<std::string> warnings;
-  std::map<std::string, std::string> host_of;   ///< Of each broker that is not gone. The simulator's word, not theirs.
-  std::map<std::string, std::uint64_t> totals;  ///< Of each counter and gauge.
+  /// The host of each broker that is not gone. This comes from the simulator, not from the reports.
+  std::map<std::string, std::string> host_of;
+  std::map<std::string, std::uint64_t> totals;  ///< The sum of each counter and gauge.
   std::size_t expected_logs = 0;
   std::uint64_t largest_directory_copy = 0;  ///< In bytes. The journal compacts it as it does a log.
   /// The brokers that are waiting for etcd to be rebuilt, each with the generation that it has left.
@@ -46,7 +48,8 @@ struct ClusterReport {
 
   /// Empty once `weir drain` would say that the broker may be stopped.
   std::string why_not_drained(const std::string& broker) const;
-  /// Empty if every broker is ready and every log has two complete copies, so that any one broker may be lost.
+  /// Empty if the cluster is fully replicated: every broker is ready and every log has two complete copies, so that any
+  /// one broker may be lost.
   std::string why_not_replicated() const;
   /// Whether the brokers that may take roles are on two hosts or more, so that copies can be kept apart.
   bool has_several_hosts() const;

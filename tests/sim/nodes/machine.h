@@ -8,17 +8,17 @@
 
 namespace weir::sim {
 
-/// One run of the production broker.
+/// One run of the production broker. Its Machine owns it.
 class BrokerProcess final : public Process {
  public:
   BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options);
 
-  /// Sees each frame from a client just before the broker does.
+  /// Is called with each frame from a client, just before the broker gets it.
   std::function<void(Bytes frame)> on_client_frame;
 
   bool is_always_strained = false;
 
-  /// `reply` is never called if the process dies first.
+  /// Sends an admin request. `reply` is never called if the process dies first.
   void ask(std::string json, std::function<void(std::string)> reply);
 
  private:
@@ -41,10 +41,11 @@ class BrokerProcess final : public Process {
 
 enum class Crash {
   killed,     ///< SIGKILL: its peers hear at once, and the kernel still has what it wrote.
-  power_cut,  ///< Silence, and writes that were not flushed are at risk.
+  power_cut,  ///< Its peers hear nothing, and writes that were not flushed may be lost.
 };
 
-/// A broker's host and disk, and the processes that come and go on it.
+/// One broker's network address and disk, and the processes that it has run. The Cluster owns it. At most one of the
+/// processes is alive.
 class Machine {
  public:
   Machine(SimNetwork& network, Etcd& etcd, BrokerOptions options, Duration flush_time);
@@ -53,18 +54,18 @@ class Machine {
   const Member& member() const { return options_.self; }
   Host& host() { return host_; }
   Drive& drive() { return drive_; }
-  /// The latest, which may be dead.
+  /// The latest process, which may be dead.
   BrokerProcess& process() { return *processes_.back(); }
   bool up() const { return !processes_.empty() && processes_.back()->alive(); }
 
-  /// Each does nothing if the machine is already so.
+  /// start() does nothing if the machine is up, and crash() does nothing if it is down.
   void start();
   void crash(Crash how = Crash::killed);
 
   std::function<void()> on_crash;
   std::function<void(Bytes frame)> on_client_frame;
   std::vector<std::function<void()>> on_next_memory_reading;
-  std::uint64_t memory_in_use = 0;  ///< What its processes read, whatever they hold.
+  std::uint64_t memory_in_use = 0;  ///< The memory use that its processes are told of.
   bool gone = false;                ///< Dead for good, or retired: nobody should wait for it.
 
  private:

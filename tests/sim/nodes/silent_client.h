@@ -18,7 +18,7 @@ class SilentClient {
   Publisher& publisher() { return publisher_; }
   /// Whether every one of its sessions has been told that it expired.
   bool has_expired() const;
-  /// It confirms again, and deletes whichever of its sessions are left.
+  /// Makes the client confirm again, and deletes whichever of its sessions are left.
   void leave();
 
  private:

@@ -5,7 +5,7 @@
 namespace weir::sim {
 namespace {
 
-/// Returns the replies of those who gave one in time, by name.
+/// Asks every broker that is up, and returns the replies that came in time, by the broker's name.
 std::map<std::string, std::string> ask_all(Cluster& cluster, const std::string& question, Duration limit) {
   const auto replies = std::make_shared<std::map<std::string, std::string>>();
   std::size_t asked = 0;

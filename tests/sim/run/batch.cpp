@@ -24,7 +24,7 @@ struct Report {
   std::vector<Count> counts;
 };
 
-/// A seed's process leaves its report, or its last words, in files that live in memory.
+/// The process that runs one seed. It leaves its report, or its error output, in files that live in memory.
 struct Job {
   std::uint64_t seed;
   int report = memfd_create("report", 0), errors = memfd_create("errors", 0);

@@ -9,7 +9,8 @@ namespace weir::sim {
 
 EventContent draw_content(Random& random);
 Predicate draw_filter(Random& random);
-/// Most often the same filter with a bound nudged, which a summary with slack absorbs.
+/// Draws the filter for a modify. Most often it is the same filter with a bound moved slightly, which a summary with
+/// slack absorbs.
 Predicate draw_successor(Random& random, Predicate filter);
 Predicate draw_advertisement(Random& random);
 

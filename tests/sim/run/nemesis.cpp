@@ -34,10 +34,10 @@ void Nemesis::fault_burst(bool crashes) {
   is_in_burst_ = true;
   crashes_ = crashes;
   timed_faults_ = random_.one_of({0, 1, 3});
-  const Duration silence = cluster_.plan().settings.heartbeat_timeout;
-  for (auto strikes = random_.scaled(1, 20); strikes > 0; --strikes) {
+  const Duration timeout = cluster_.plan().settings.heartbeat_timeout;
+  for (auto faults = random_.scaled(1, 20); faults > 0; --faults) {
     inject(random_.pick(kinds_));
-    world_.run_for(random_.scaled(silence / 30, 2 * silence));
+    world_.run_for(random_.scaled(timeout / 30, 2 * timeout));
   }
   is_in_burst_ = false;
 }
@@ -61,20 +61,20 @@ void Nemesis::split_brain() {
   }
   world_.note("nemesis", "keeps {} and {} others from {}", primary->broker, misled.size() - 1, primary->partner);
   cluster_.cut(misled, others);
-  const Duration silence = cluster_.plan().settings.heartbeat_timeout;
-  Machine& usurper = cluster_.machine(primary->partner);
+  const Duration timeout = cluster_.plan().settings.heartbeat_timeout;
+  Machine& backup = cluster_.machine(primary->partner);
   const bool restarts = random_.percent(50) && !cluster_.plan().settings.acknowledge_before_flush;
-  if (restarts && random_.percent(50)) cluster_.etcd().hold_swaps(usurper.host());
-  world_.run_for(silence * random_.between(3, 8));
+  if (restarts && random_.percent(50)) cluster_.etcd().hold_swaps(backup.host());
+  world_.run_for(timeout * random_.between(3, 8));
   if (restarts) {
     // The backup forgets that it took over, or tried to, and the old primary finds it again before anyone else.
-    const std::vector<Host*> host{&usurper.host()};
+    const std::vector<Host*> host{&backup.host()};
     cluster_.etcd().stop_holding_swaps();
-    cluster_.etcd().host().lag = random_.scaled(1ms, silence);
-    usurper.crash();
+    cluster_.etcd().host().lag = random_.scaled(1ms, timeout);
+    backup.crash();
     cluster_.heal(misled, host);
-    usurper.start();
-    world_.run_for(random_.scaled(silence / 2, 3 * silence));
+    backup.start();
+    world_.run_for(random_.scaled(timeout / 2, 3 * timeout));
     cluster_.etcd().host().lag = {};
     cluster_.etcd().let_swaps_through();
   }
@@ -112,8 +112,8 @@ void Nemesis::break_one_link() {
   const auto [one, other] = random_.pick(pairs);
   if (random_.percent(70)) {
     undos_.push_back(cut({one}, {other}));
-    // Real TCP soon stops sending to a client whose acknowledgements are lost, and the fabric does not. That silence is
-    // how a client notices. Brokers need no such help, because each of them listens for the other.
+    // Real TCP soon stops sending to a client whose acknowledgements are lost, and the simulated network does not. That
+    // silence is how a client notices. Brokers need no such help, because each of them listens for the other.
     if (std::ranges::count(workload_.client_hosts(), one, &Workload::ClientHost::host)) {
       network.cut(*other, *one);
       undos_.push_back([&network, broker = other, client = one] { network.heal(*broker, *client); });
@@ -160,7 +160,7 @@ void Nemesis::heal() {
 }
 
 void Nemesis::inject(const Kind& kind) {
-  // Whoever chooses to acknowledge before flushing has given up safety when both copies crash together.
+  // With `acknowledge_before_flush`, a crash of both copies may lose events, so no broker is crashed.
   if (kind.crashes && (!crashes_ || cluster_.plan().settings.acknowledge_before_flush)) return;
   world_.count(fmt::format("fault.{}", kind.name));
   world_.note("nemesis", "FAULT {}", kind.name);
@@ -172,8 +172,8 @@ void Nemesis::inject(const Kind& kind) {
 }
 
 void Nemesis::undo_later(Undo undo) {
-  const Duration silence = cluster_.plan().settings.heartbeat_timeout;
-  undo_after(random_.percent(60) ? random_.scaled(silence, 8 * silence) : random_.scaled(1ms, silence),
+  const Duration timeout = cluster_.plan().settings.heartbeat_timeout;
+  undo_after(random_.percent(60) ? random_.scaled(timeout, 8 * timeout) : random_.scaled(1ms, timeout),
              std::move(undo));
 }
 
@@ -183,7 +183,8 @@ void Nemesis::undo_after(Duration lasts, Undo undo) {
   });
 }
 
-/// A broker has just begun something rare, and the next few milliseconds are where the bugs are.
+/// Sometimes injects a fault into a broker that has just given a notice. It has begun something rare, and bugs are
+/// likeliest in the next few milliseconds.
 void Nemesis::inject_soon(Machine& machine) {
   if (!is_in_burst_ || timed_faults_ == 0 || !random_.percent(10)) return;
   --timed_faults_;
@@ -209,7 +210,7 @@ Nemesis::Undo Nemesis::crash_broker() {
   return [&machine] { machine.start(); };
 }
 
-/// So quickly that the rest of the cluster is still as it left it.
+/// Restarts a broker at once, before the rest of the cluster has reacted.
 Nemesis::Undo Nemesis::restart_broker() {
   Machine& machine = victim();
   if (machine.up()) {
@@ -257,7 +258,7 @@ Nemesis::Undo Nemesis::drain_briefly() {
 
 // ---- The network ----
 
-/// Both ways, or either one.
+/// Cuts the links between the two sets of hosts, in both directions or in one.
 Nemesis::Undo Nemesis::cut(std::vector<Host*> one, std::vector<Host*> other) {
   const bool outward = random_.percent(75), inward = !outward || random_.percent(67);
   world_.note("nemesis", "cuts {}... {}-{} {}...", one[0]->name, inward ? "<" : "", outward ? ">" : "", other[0]->name);
@@ -306,10 +307,10 @@ Nemesis::Undo Nemesis::cut_anyhow() {
 
 /// Many stalls, each too short to be taken for a failure, so that messages on different links overtake each other.
 Nemesis::Undo Nemesis::stall_links() {
-  const Duration silence = cluster_.plan().settings.heartbeat_timeout;
+  const Duration timeout = cluster_.plan().settings.heartbeat_timeout;
   for (auto stalls = random_.scaled(2, 60); stalls > 0; --stalls) {
     const Host &from = random_.pick(cluster_.network().hosts()), &to = random_.pick(cluster_.network().hosts());
-    world_.after(random_.between(0ns, 2 * silence), [&, this, lasts = random_.scaled(1ms, silence / 4)] {
+    world_.after(random_.between(0ns, 2 * timeout), [&, this, lasts = random_.scaled(1ms, timeout / 4)] {
       if (!is_in_burst_ || &from == &to) return;
       cluster_.network().cut(from, to);
       undo_after(lasts, [&, this] { cluster_.network().heal(from, to); });
@@ -345,7 +346,7 @@ Nemesis::Undo Nemesis::slow_disk() {
   return [&drive] { drive.set_slow({}); };
 }
 
-/// Its writes, its reads, or both.
+/// Hangs a disk's writes, its reads, or both.
 Nemesis::Undo Nemesis::hung_disk() {
   Drive& drive = victim().drive();
   const bool writes = random_.percent(80);
@@ -367,7 +368,7 @@ Nemesis::Undo Nemesis::crawling_disk() {
   return [&drive] { drive.set_crawling({}); };
 }
 
-/// As when they are all on shared storage.
+/// Hangs the writes of every disk, as a failure of shared storage would.
 Nemesis::Undo Nemesis::all_disks_stall() {
   const std::vector<Machine*> machines = cluster_.machines();
   for (Machine* machine : machines) machine->drive().hang_writes(true);
@@ -396,7 +397,7 @@ Nemesis::Undo Nemesis::short_of_memory() {
   };
 }
 
-/// Harmless until a later round restores it.
+/// Backs up every disk. This does no harm until a later round rolls one back.
 Nemesis::Undo Nemesis::back_up_disk() {
   for (Machine* machine : cluster_.machines()) machine->drive().back_up();
   return {};
@@ -431,7 +432,7 @@ Nemesis::Undo Nemesis::etcd_slow() {
 /// An operator may ask for this at any time, though nothing is wrong with etcd.
 Nemesis::Undo Nemesis::rebuild_etcd() {
   BrokerProcess& process = victim().process();
-  // If a paused broker answers only after the storm, the order would fall into the next round.
+  // If a paused broker answers only after the burst, the order would fall into the next round.
   const auto is_over = std::make_shared<bool>(false);
   process.ask(R"({"op":"rebuild"})", [&process, is_over](std::string reply) {
     if (*is_over) return;

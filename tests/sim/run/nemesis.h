@@ -4,15 +4,16 @@
 
 namespace weir::sim {
 
-/// Faults that lose no saved data, which may therefore overlap in any number. Each passes after a while.
-/// A run draws only some of the kinds, since a fault that is always on hides the bugs that need it off.
+/// Injects random faults into a cluster. None of them loses saved data, so any number may overlap, and each ends after
+/// a while. A run uses only some of the kinds, since a fault that is always on hides the bugs that need it off.
 class Nemesis {
  public:
   Nemesis(Cluster& cluster, Workload& workload);
 
-  /// Strikes a few times, and lets time pass between. Without `crashes`, no broker's process dies.
+  /// Injects up to twenty faults, and lets time pass between them. Without `crashes`, no broker's process dies.
   void fault_burst(bool crashes);
-  /// Keeps a stream's primary, and some who trust it, apart from its backup and the directory, for a good while.
+  /// Partitions a stream's primary, and some other hosts, from its backup and from etcd, for several heartbeat
+  /// timeouts.
   void split_brain();
   void reset_links_between_brokers();
   /// Breaks one link until `heal`: between two brokers, most often one that is in use, or from a client to its broker.
@@ -80,7 +81,7 @@ class Nemesis {
   Workload& workload_;
   World& world_;
   Random random_;
-  std::vector<Kind> kinds_;  ///< Each as often as its weight.
+  std::vector<Kind> kinds_;  ///< Each kind appears as often as its weight.
   std::deque<Undo> undos_;
   std::map<std::string, int> drains_ended_;
   bool is_in_burst_ = false, crashes_ = false;

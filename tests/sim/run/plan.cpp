@@ -12,7 +12,7 @@ std::vector<std::uint32_t> draw_sites(Random& random) {
   return sites;
 }
 
-/// Hosts of one size, or of several.
+/// Draws how many brokers share each host. The hosts may be of one size or of several.
 std::vector<std::uint32_t> draw_hosts(Random& random) {
   std::vector<std::uint32_t> sizes(random.between(1, 3));
   for (std::uint32_t& brokers : sizes) brokers = random.between(1, 4);
@@ -72,7 +72,7 @@ ClusterPlan draw_plan(Random& random) {
   plan.network.jitter = random.scaled(10us, 5ms);
   plan.network.window_bytes = random.scaled(2 << 10, 256 << 10);
   plan.flush_time = random.scaled(200us, 10ms);
-  // Taken from a draw that is made anyway, so that the other seeds keep their stories.
+  // This reuses a draw that is made anyway, so that the runs of other seeds do not change.
   if (plan.flush_time / 1us % 8 == 0) plan.settings.flushes_before_delivery = 2;
   plan.network.handshakes = random.one_of({0, 1});
   plan.network.dial_timeout = random.one_of({1s, 120s});

@@ -4,7 +4,7 @@
 
 namespace weir::sim {
 
-/// A cluster of any shape, with its limits shrunk until what is rare in production is common.
+/// Draws a cluster of any shape, with limits so small that what is rare in production is common.
 ClusterPlan draw_plan(Random& random);
 
 /// Whether the brokers may become full without any fault of their disks.

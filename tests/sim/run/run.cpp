@@ -11,8 +11,9 @@ namespace {
 /// How long anything that is promised to happen may take. Far above any time-out, so that only being stuck exceeds it.
 constexpr Duration kPatience = 30s;
 
-/// Each round begins with the cluster whole. That is what keeps a run within the promise: a round may cost one broker
-/// its disk or its life, and none of the faults that it adds to that loses saved data.
+/// The run of one seed: a cluster, its workload, and a few rounds of faults. Each round begins with the cluster fully
+/// replicated. That keeps a run within what is promised: a round may destroy one broker or its disk, and none of the
+/// faults that it adds loses saved data.
 class Run {
  public:
   Run(World& world, ClusterPlan plan)
@@ -26,7 +27,7 @@ class Run {
   Violations play() {
     cluster_.history().disk_was_full = has_little_room(cluster_.plan());
     workload_.set_running(true);
-    // Some clusters are struck while they are still forming.
+    // Some clusters get faults while they are still forming.
     if (random_.percent(10)) {
       nemesis_.fault_burst(true);
       nemesis_.heal();
@@ -39,7 +40,7 @@ class Run {
       if (random_.percent(cluster_.plan().settings.session_limit != kNoTimeLimit ? 25 : 1) && !play_silent_client())
         break;
       play_round();
-      // Half of the runs end in silence, where no later event can reveal a gap that a broker has missed.
+      // Half of the runs end with no traffic, so that no later event can reveal a gap that a broker has missed.
       if (rounds == 1 && random_.percent(50)) workload_.set_running(false);
       nemesis_.heal();
     }
@@ -115,15 +116,16 @@ class Run {
     nemesis_.fault_burst(true);
   }
 
-  /// The round that follows finds a subscriber anywhere on its way behind and back.
+  /// Overloads one application. The next round then finds its sessions at any stage of falling behind or catching up.
   bool overload() {
-    begin("swamped");
+    begin("overloaded");
     workload_.overload_one();
     world_.run_for(random_.scaled(100ms, 4s));
     return recover();
   }
 
-  /// Something half fails, and stays so. Status may call the cluster healthy only if clients are answered all the same.
+  /// Hangs a disk or cuts a link in one direction, and leaves it so. Status may call the cluster healthy only if
+  /// clients are answered all the same.
   bool test_status() {
     begin("status");
     Machine &one = any_machine(), &other = any_machine();
@@ -152,21 +154,22 @@ class Run {
     return recover();
   }
 
-  /// With no fault left, the very first look must find nothing stalled. A log may still be on the move.
+  /// With no fault left, the first status check must find nothing stalled. A log may still be moving.
   void expect_no_false_alarm() {
     using About = admin::Problem::About;
-    // A write that began to crawl before its disk was mended crawls to its end, and an alarm about that is true.
-    // The drives are asked too, since a broker may not have judged such a write slow yet.
+    // A write that began to crawl before its disk's fault ended crawls to its end, and an alarm about that is true. The
+    // drives are asked too, since a broker may not have judged such a write slow yet.
     await("status", [this] {
       const auto is_crawling = [](Machine* machine) { return machine->drive().has_slowed_flush(); };
       const bool is_slow = std::ranges::any_of(cluster_.machines(), is_crawling);
-      return is_slow || cluster_.report().totals["disk_slow"] ? "a mended disk is still slow" : "";
+      return is_slow || cluster_.report().totals["disk_slow"] ? "a disk is still slow after its fault ended" : "";
     });
-    // So is one about witnesses, until a broker that was left out for its disk is one again and the others have heard.
+    // An alarm about witnesses is true too, until a broker that was left out for its disk is a witness again and the
+    // others have heard.
     if (!cluster_.why_witnesses_are_unsettled().empty() &&
         await("status", [this] { return cluster_.why_witnesses_are_unsettled(); }))
       world_.run_for(heartbeat_timeout_);
-    // So is one about a broker that has only just been trimmed, until it has freed the room and the others have heard.
+    // An alarm about a full broker is true too, until it has freed the room after trimming and the others have heard.
     const auto still_full = [this] {
       return cluster_.report().totals["disk_nearly_full"] ? "a broker stays full" : "";
     };
@@ -215,7 +218,8 @@ class Run {
     restart();
   }
 
-  /// Its partners must stay up until they have new ones: a second crash before then needs an operator.
+  /// Kills one broker for ever. Its partners must stay up until they have new ones, since a second crash before then
+  /// needs an operator.
   void kill_for_good() {
     Machine& machine = any_machine();
     machine.crash(any_crash());
@@ -251,9 +255,9 @@ class Run {
     return true;
   }
 
-  /// Waits until the cluster is whole and any one host may be lost. Returns false if there is only one host, or if
-  /// stored filters have left no room to part the copies. There are none at the end of a run, which also waits for
-  /// this.
+  /// Waits until the cluster is fully replicated and any one host may be lost. Returns false if there is only one host,
+  /// or if stored filters have left no room to separate the copies. The end of a run, when no filters are left, also
+  /// waits for this.
   bool await_copies_apart() {
     const Duration excuses_from = world_.now() + kPatience;
     bool has_several_hosts = false, lacks_room = false;
@@ -368,8 +372,8 @@ class Run {
     cluster_.etcd().set_down(false);
   }
 
-  /// etcd loses its latest writes, or all of them, in the middle of a storm. Some brokers may have missed those writes,
-  /// and they come back at the same moment.
+  /// etcd loses its latest writes, or all of them, in the middle of a burst of faults. Some brokers may have missed
+  /// those writes, and they come back at the same moment.
   void etcd_goes_back() {
     Etcd& etcd = cluster_.etcd();
     std::vector<Host*> absent;
@@ -449,7 +453,8 @@ class Run {
     await_use_of_etcd();
   }
 
-  /// The cluster looks whole until a broker next asks etcd something, so this does, as weir status would.
+  /// Makes every broker use etcd, as `weir status` would. Until a broker next does so, it cannot know that etcd has
+  /// gone back.
   void await_use_of_etcd() {
     await("recovery", [this] {
       give_up_dead_brokers(cluster_.report());
@@ -476,7 +481,8 @@ class Run {
 
   /// Logs begin to move, and etcd goes while one broker's swaps are on their way. That broker may not live to hear.
   void stalled_move() {
-    // A silence left over from the last round may yet start a failover, which is not promised to finish without etcd.
+    // A heartbeat timeout left over from the last round may yet start a failover, which is not promised to finish
+    // without etcd.
     world_.run_for(2 * heartbeat_timeout_);
     if (!recover()) return;
     Machine &leaving = any_machine(), &proposer = any_machine();
@@ -504,11 +510,11 @@ class Run {
   void retire() {
     Machine& machine = any_machine();
     int ended = nemesis_.drains_ended(machine.name());
-    // An earlier storm may have left others draining, and its roles need somewhere to go.
+    // An earlier burst of faults may have left others draining, and its roles need somewhere to go.
     for (Machine* each : cluster_.machines())
       if (!set_state(*each, each == &machine ? "draining" : "active")) return;
     const auto emptied = [&] {
-      // A storm's late order to end a brief drain may undo ours. Nothing else earns the cluster a second telling.
+      // The nemesis's order to end a brief drain may arrive late and undo ours. Only then is our order repeated.
       const ClusterReport report = cluster_.report();
       if (ended < nemesis_.drains_ended(machine.name()) && !report.draining.contains(machine.name())) {
         ++ended;
@@ -567,7 +573,8 @@ class Run {
     });
   }
 
-  /// With nothing failing and nothing sent, all debts are paid, and then the cluster lets go of everything.
+  /// Stops the workload. Every owed event must then arrive, and once the subscriptions are removed the summaries must
+  /// drain and the logs be trimmed.
   void finish(bool has_broken_link) {
     workload_.set_running(false);
     world_.note("nemesis", "FINISHES");
@@ -577,7 +584,7 @@ class Run {
       return found.empty() ? "" : found[0].detail;
     };
     const bool has_settled = await("progress", settled);
-    stuck_.reset();  // The checkers say it better.
+    stuck_.reset();  // The checkers will report the same with more detail.
     if (!has_settled && !only_resent_events_await_room()) return;
 
     await("progress", [this] {
@@ -641,7 +648,7 @@ class Run {
         if (copy.entries_kept) return fmt::format("{} keeps {} entries of {}", copy.broker, copy.entries_kept, log);
         largest_snapshot = std::max(largest_snapshot, copy.snapshot_bytes);
       }
-    // A log writes a new snapshot only to free 64 times as much, and segments go whole.
+    // A log writes a new snapshot only to free 64 times as much, and only whole segments are freed.
     const std::uint64_t allowed = 64 * largest_snapshot / cluster_.plan().settings.segment_bytes + 2;
     for (Machine* machine : cluster_.machines())
       if (const std::size_t kept = machine->drive().segment_count(); kept > allowed)
@@ -649,7 +656,7 @@ class Run {
     return {};
   }
 
-  /// Waits until `obstacle` names none. Returns false if it, or anything before it, never came to that.
+  /// Waits until `obstacle` returns an empty string. Returns false if this wait, or an earlier one, timed out.
   bool await(std::string_view promise, const std::function<std::string()>& obstacle) {
     if (stuck_) return false;
     const Duration deadline = world_.now() + kPatience;

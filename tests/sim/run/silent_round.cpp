@@ -51,7 +51,7 @@ class SilentRound {
     return world_.run_until([&] { return event.answered != kNotYet; }, kPatience, 5ms) ? &event : nullptr;
   }
 
-  /// Until every stream is trimmed as far as it had been written at the time of `before`.
+  /// Waits until every stream is trimmed as far as it had been written at the time of `before`.
   std::optional<Violation> await_trimming(const ClusterReport& before) {
     std::string held;
     const auto is_trimmed = [&] {
@@ -67,7 +67,7 @@ class SilentRound {
     return Violation{"logs_trimmed", "a client that never confirms keeps " + held + " from being trimmed"};
   }
 
-  /// Enough for the segments that snapshots keep alive, whatever the sessions do, several times over.
+  /// Returns several times the room of the segments that snapshots keep alive whatever the sessions do.
   std::uint64_t room_for(const ClusterReport& report) const {
     std::uint64_t largest_snapshot = 0;
     for (const auto& [log, copies] : report.logs)

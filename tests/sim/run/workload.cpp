@@ -40,7 +40,7 @@ void Workload::repeat(Duration mean_gap, void (Workload::*action)()) {
   });
 }
 
-// ---- Who is there ----
+// ---- Starting and replacing clients ----
 
 void Workload::add_session() {
   SessionLife& life = cluster_.new_session(fmt::format("desk{}", sessions_.size() + 1));
@@ -186,7 +186,7 @@ bool Workload::unsubscribe_all() {
   return any;
 }
 
-// ---- What they send ----
+// ---- Publishes and changes ----
 
 void Workload::publish(EventContent content, Then then) {
   Publisher* publisher = random_.pick(publishers_).publisher;
@@ -215,7 +215,8 @@ void Workload::change(Session& session, ChangeOp op, SubscriptionId id, Predicat
   session.subscriber->send({{}, op, id, std::move(filter)}, std::move(then));
 }
 
-/// So many filters at once that the broker must take them, and after a failover install them, over several turns.
+/// Subscribes to so many filters at once that the broker must take them, and after a failover install them, over
+/// several turns.
 void Workload::subscribe_in_bulk(Session& session) {
   if (!session.subscriber || !session.subscriber->active()) return;
   bulk_filters_ = random_.scaled(200, 2000);
@@ -229,7 +230,8 @@ void Workload::overload_one() {
   for (Session& session : sessions_)
     if (session.client_host == &client_host) change(session, ChangeOp::subscribe, kFloodId, topic_is("flood"));
 
-  // Many times what the way to it can hold, for many times as long as a change waits for its session to be live again.
+  // The events are many times what the connection can buffer, and last many times as long as a change waits for its
+  // session to catch up.
   const Settings& settings = cluster_.plan().settings;
   const std::int64_t buffered = cluster_.plan().network.window_bytes + settings.client_backlog_bytes;
   const std::int64_t payload = std::min(buffered, kMostBuffered) * random_.between(4, 12) / kEvents;
@@ -288,7 +290,7 @@ void Workload::race() {
   }
 }
 
-/// Publishes on the heels of each change's acknowledgement, and changes on the heels of each event's.
+/// Publishes as soon as each change is acknowledged, and changes the filter as soon as each event is.
 void Workload::switch_race(Session& session) {
   const SubscriptionId id = next_private_;
   const auto first = private_pair(), second = private_pair();

@@ -6,7 +6,8 @@
 
 namespace weir::sim {
 
-/// A few applications that publish, subscribe, change their minds and race each other, for as long as it is running.
+/// The clients of a seed's run: a few applications that publish, change their subscriptions and race each other for as
+/// long as the workload is running.
 class Workload {
  public:
   /// A client's host, and the application now running on it.
@@ -35,22 +36,24 @@ class Workload {
   void usurp_one();
   /// One session is deleted, and a new one begun.
   void erase_one();
-  /// For a while, one application is sent more than it can read. Its sessions fall behind, and stay so.
+  /// For a while, one application is sent more than it can read, so that its sessions fall behind.
   void overload_one();
   /// Asks to remove every subscription that may exist. Returns false once none can.
   bool unsubscribe_all();
 
  private:
+  /// A publisher's name, and its current incarnation.
   struct PublisherSlot {
     std::string name;
     ClientHost* client_host;
     Publisher* publisher = nullptr;
   };
+  /// A session, and its current subscriber.
   struct Session {
     SessionLife* life;
     ClientHost* client_host;
     Subscriber* subscriber = nullptr;
-    std::map<SubscriptionId, Predicate> believed;  ///< As it will be if all that was sent succeeds.
+    std::map<SubscriptionId, Predicate> believed;  ///< Its subscriptions, if every change that was sent succeeds.
     std::set<SubscriptionId> maybe_live;
     bool erasing = false;
     bool is_at_fault = false;

@@ -1,5 +1,5 @@
-// Who serves those that are behind, and how much work that takes. journal/catching-up.md says why each of these
-// matters.
+// Tests which broker serves sessions that are behind, and how much work that takes. journal/catching-up.md says why
+// each case matters.
 
 #include "tests/sim/stories/story.h"
 
@@ -49,7 +49,8 @@ class CatchingUp : public Story {
     until_it_has(slow, owed);
   }
 
-  /// It reads a little at a time, and more than that is published meanwhile. Then `between` is called.
+  /// Lets `slow` read a little at a time while more than that is published, until `is_done`. `between` is called after
+  /// each step.
   void outpace(
       Subscriber& slow, Publisher& pub, const std::function<bool()>& is_done, const Then& between = [] {}) {
     for (int round = 0; round < 40 && !is_done(); ++round) {
@@ -80,7 +81,8 @@ class CatchingUp : public Story {
     cut_between_sites();
     const Serials owed = publish_bulk(pub, "red", 3000);
     for (const char* name : slow_edges) broker(name).host().lag = 40ms;
-    // The direct link comes back first. By a detour through a slow edge, events would come no faster than they leave.
+    // The direct link comes back first. If they were proxied through a slow edge, events would come no faster than they
+    // leave.
     const std::uint64_t links_back = count("peer_up");
     cluster->heal({&primary().host()}, {&relay().host()});
     until([&] { return count("peer_up") > links_back; }, "the relay's link to the primary");
@@ -122,7 +124,7 @@ TEST_F(CatchingUp, AResumedReaderThatCanNeverCatchUpCanStillCloseCleanly) {
   begin();
   Publisher &first = publisher(), &second = publisher("other-feed", "b1");
   Subscriber& slow = subscriber_at("b5", "red");
-  slow.app().set_confirm_delay(1h);  // So that its logged cursor is far short of what it has had.
+  slow.app().set_confirm_delay(1h);  // Its stored offsets then lag far behind what it has had.
   until_it_has(slow, publish_bulk(second, "red", 300));
   slow.app().pause_reading(true);
   publish_bulk(first, "red", 500);
@@ -263,7 +265,8 @@ TEST_F(CatchingUp, AJoinBatchIsWaitedForHoweverSlowlyItsSessionsArrive) {
   last.app().kill();
   const Serials owed = publish_bulk(pub, "red", 10);
 
-  // The first one's marker is nearly home when the sites are cut apart, and the last one's fence has hardly left.
+  // When the sites are cut apart, the first session's fence has nearly passed, and the last one's has only just been
+  // sent.
   hold(relay().host(), edge().host());
   Subscriber& first_again = successor(first);
   pass(50ms);
@@ -280,8 +283,8 @@ TEST_F(CatchingUp, AJoinBatchIsWaitedForHoweverSlowlyItsSessionsArrive) {
   EXPECT_EQ(count("catch_up_started"), 1);
 }
 
-/// They share only while the primary's processor is what holds them up. So they are near it, and want little of a range
-/// that it has in memory.
+/// Replays share their reading only while the primary's processor is the bottleneck. So these sessions are near the
+/// primary, and want little of a range that it has in memory.
 TEST_F(CatchingUp, ReplaysFromAPrimaryConvergeAndShareTheReading) {
   constexpr int kUnwanted = 10'000;
   plan.settings.cache_bytes = 16 << 20;
@@ -290,7 +293,7 @@ TEST_F(CatchingUp, ReplaysFromAPrimaryConvergeAndShareTheReading) {
   std::vector<Subscriber*> away, back;
   constexpr std::array kHomes{"a2", "a3", "a4"};
   for (const char* home : kHomes) away.push_back(&subscriber_at(home, "red"));
-  // Each has a different place to start from.
+  // Each session starts from a different offset.
   for (Subscriber* sub : away) {
     publish_bulk(pub, "blue", 20);
     pass(2 * plan.settings.checkpoint);
@@ -316,7 +319,7 @@ TEST_F(CatchingUp, ARelaySendsOnlyWhatIsWantedAndMatchesAgainForALatecomer) {
   Subscriber &early = subscriber_at("b4", "red", kManyFilters), &late = subscriber_at("b5", "blue", kManyFilters);
   early.app().kill();
   late.app().kill();
-  pass(10s);  // For the summaries to drain.
+  pass(10s);  // Let the summaries drain.
   Serials red, blue;
   for (int i = 0; i < 100; ++i) {
     red.push_back(publish_bulk(pub, "red", 1)[0]);

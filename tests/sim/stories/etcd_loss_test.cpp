@@ -37,7 +37,7 @@ class EtcdLoss : public Story {
     until_received(resumed, acknowledged(publisher("feed", "b1").publish({"blue"})));
   }
 
-  /// How many rebuilds every broker has seen the end of.
+  /// Returns how many rebuilds every broker has completed.
   std::uint64_t generations() { return cluster->report().totals["etcd_generation"] / cluster->machines().size(); }
   void until_rebuilt() {
     until([&] { return generations() > 0; }, "a rebuild");
@@ -387,7 +387,7 @@ TEST_F(EtcdLoss, ABrokerWhoseOnlyPeerIsDeadLearnsOfOneThatJoins) {
   acknowledged(publisher("feed", "a2").publish({"red"}));
 }
 
-/// For all that the survivor can tell, the other went on with a broker that joined, and etcd has forgotten that.
+/// The survivor cannot rule out that the other broker went on with one that joined, and that etcd has forgotten this.
 TEST_F(EtcdLoss, ABrokerThatLosesItsOnlyPeerAndEtcdAtOnceAsksForAnOperatorsDecision) {
   plan.brokers_in_site = {2};
   plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
@@ -442,7 +442,8 @@ TEST_F(EtcdLoss, TheSiteWithMostOfTheBrokersMayBeLostJustAsEtcdIsInterrupted) {
   acknowledged(publisher("feed", "b3").publish({"red"}));
 }
 
-/// Found by the simulator. A new set that could never confirm stayed in the root, so no failover could finish.
+/// Found by the simulator. A new set of witnesses that could never confirm stayed in the root, so no failover could
+/// finish.
 TEST_F(EtcdLoss, NewWitnessesThatDieBeforeTheyTakeOverAreDroppedAgain) {
   plan.brokers_in_site = {8};
   plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};

@@ -1,4 +1,4 @@
-// Who takes up the work of a broker that is lost, and how soon links return. journal/failover.md has the reasons.
+// Tests which brokers take over from one that is lost, and how soon links return. journal/failover.md has the reasons.
 
 #include "tests/sim/stories/story.h"
 
@@ -23,7 +23,7 @@ class Failover : public Story {
     return sub;
   }
 
-  /// One in ten is red. Returns the last of those.
+  /// Publishes an event every millisecond, of which one in ten is red. Returns the last red one.
   const Publication& publish_for(Duration time, Publisher& pub) {
     for (int i = 0; i < time / 1ms; ++i, pass(1ms)) pub.publish({i % 10 ? "blue" : "red"});
     return pub.publish({"red"});
@@ -70,13 +70,14 @@ TEST_F(Failover, ALinkReturnsWithinASecondOrSoHoweverLongTheCut) {
   Subscriber& sub = subscriber();
   acknowledged(sub.subscribe(0, topic_is("red")));
   for (const Duration length : {60'000ms, 60'250ms, 60'500ms, 60'750ms}) {
-    // All links between the sites, or a third broker would forward the event meanwhile.
+    // Hold all links between the sites, or a third broker would proxy the event meanwhile.
     for (const char* from : {"a1", "a2", "a3", "a4"})
       for (const char* to : {"b1", "b2", "b3", "b4", "b5"}) hold(broker(from).host(), broker(to).host());
     const Publication& red = acknowledged(pub.publish({"red"}));
     pass(length);
     const std::size_t had = sub.received().size();
-    cluster->network().heal(primary().host(), relay().host());  // Only this one, so that no detour can stand in for it.
+    // Heal only this link, so that the event cannot come through a proxy.
+    cluster->network().heal(primary().host(), relay().host());
     pass(1200ms);
     EXPECT_EQ(sub.received().size(), had + 1);
     release_all();

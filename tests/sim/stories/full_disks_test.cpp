@@ -120,7 +120,7 @@ TEST_F(FullDisk, IsLeftForABrokerWhereTheLogOnlyJustFitsAndStatusSaysIfThereIsNo
   acknowledged(absent.subscribe(1, topic_is("red")));
   absent.app().kill();
   publish_bulk(pub, "red", 200);
-  pass(70s);  // So that it no longer counts as traffic.
+  pass(70s);  // Wait until it no longer counts as traffic.
   const auto leave_others = [this](std::uint64_t bytes) {
     for (Machine* machine : cluster->machines())
       if (machine != &primary() && machine != &backup())
@@ -238,7 +238,7 @@ TEST_F(FullDisk, TakesOnlySoManyEventsThatAreSentAgainAndKeepsTheRestWaiting) {
   acknowledged(sub.subscribe(1, topic_is("red")));
   fill_all_but(nullptr);
 
-  // For all that the next primary knows, these were delivered, and so it may not refuse them.
+  // The next primary cannot rule out that these events were delivered, so it may not refuse them.
   hold(pub.app().host(), primary().host());
   const Publication* last = nullptr;
   for (int i = 0; i < 500; ++i) last = &pub.publish({.topic = "red", .payload_bytes = 1000});

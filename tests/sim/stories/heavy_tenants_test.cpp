@@ -1,4 +1,4 @@
-// Whom a broker sheds when it is short of time or memory, and whom it must leave alone.
+// Tests which tenant a broker sheds when it is short of time or memory, and that it leaves the others alone.
 
 #include <gmock/gmock.h>
 
@@ -120,7 +120,7 @@ TEST_F(AHeavyTenant, CannotSaveUpLargeChangesAndHaveThemIndexedAheadOfAnothers) 
   for (RawChannel& sub : subs) sub.subscribe("TRUE");
   secure.until([&] { return answered(1) == 30; }, "the first answers");
 
-  // Each session's next window waits for an event to be confirmed, and a large change waits behind that.
+  // Each session's next change batch waits for an event to be confirmed, and a large change waits behind that.
   connection.withhold_confirmations();
   publish("rival", "s", 1, 1);
   for (RawChannel& sub : subs) sub.subscribe("n = 1");
@@ -149,7 +149,8 @@ TEST_F(AHeavyTenant, CanStillConnectAndPublishWhileItIsRefusedNewFilters) {
   EXPECT_TRUE(open("acme", Role::subscriber, "desk").connection);
 }
 
-/// If they stayed, unloading the tenant would free nothing, and the next tenant would be unloaded in its place.
+/// If the connections stayed, unloading the tenant would free nothing, and the next tenant would be unloaded in its
+/// place.
 TEST_F(AHeavyTenant, LosesConnectionsThatEachHoldLittleButTogetherHoldMuch) {
   const RawConnection* idle = &secure.connect("acme");
   std::vector<RawConnection*> hoarders;

@@ -19,7 +19,7 @@ class SharedHosts : public Story {
     keep_busy(publisher("feed", "a1"), subscriber("desk", "a1"));
   }
 
-  /// Looks every few milliseconds, so that it sees the steps of a move too.
+  /// Checks every few milliseconds, so that it sees the steps of a move too.
   void expect_apart_for(Duration time) {
     for (const Duration end = world.now() + time; world.now() < end; pass(10ms))
       ASSERT_EQ(cluster->report().why_not_apart(), "");

@@ -44,7 +44,7 @@ TEST_F(LargeSnapshot, GoesNoFasterThanTheLearnersDisk) {
 
 TEST_F(LargeSnapshot, GoesElsewhereIfTheBackupComesBackWithAnEmptyDiskThatHangs) {
   begin_with_many_sessions();
-  // With these the backup is up again before a stand-in has had the whole snapshot.
+  // With these slow disks, the backup is up again before a learner has had the whole snapshot.
   for (const char* name : {"b2", "b3", "b4"}) broker(name).drive().set_crawling(50ms);
   Machine& old_backup = broker("b1");
   old_backup.crash();

@@ -179,7 +179,7 @@ TEST_P(ClientLink, CostsAFewSecondsOutlivesItsProxyAndIsLeftWhenItIsBack) {
   break_link(subs[0]->app().host(), edge());
   EXPECT_LT(time_to_serve_everyone(), 3s);
   pass(20s);
-  EXPECT_LT(time_to_serve_everyone(), 400ms);  // The subscriber's forwarder is in the other site.
+  EXPECT_LT(time_to_serve_everyone(), 400ms);  // The subscriber's proxy is in the other site.
   EXPECT_EQ(count("proxied_clients"), 2);
 
   ASSERT_THAT(cluster->ask(replacement(), R"({"op":"report"})"), testing::HasSubstr("clients that cannot reach a1"));
@@ -215,7 +215,7 @@ TEST_F(Links, TwoHoldersDoNotKeepTakingAFarLearnerFromEachOther) {
   plan.network.window_bytes = 2048;
   begin();
   start_clients();
-  // So that the snapshot of their group takes many round trips.
+  // These make the snapshot of their group take many round trips.
   for (int id = 2; id < 1000; ++id) subs[0]->subscribe(id, topic_is(fmt::format("topic{}", id)));
   acknowledged(subs[0]->subscribe(1000, topic_is("blue")));
   break_link(primary(), backup());
@@ -236,8 +236,8 @@ class LongPath : public Links, public testing::WithParamInterface<std::tuple<int
   const Duration round_trip = std::get<0>(GetParam()) * 1ms;
 };
 
-/// Found by the simulator, whose slow reader showed no sign of arriving bytes while it paused. It left its broker as
-/// silent, and was sent the same frames again.
+/// Found by the simulator, whose slow reader showed no sign of arriving bytes while it paused. The client took its
+/// broker for dead, and was sent the same frames again.
 TEST_F(Links, ASlowOneKeepsItsClientThoughEachFrameTakesLongerThanTheHeartbeatTimeout) {
   plan.network.window_bytes = 2 << 10;
   begin();

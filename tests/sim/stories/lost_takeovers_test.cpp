@@ -1,4 +1,4 @@
-// The cluster is split in two. One side writes to etcd, etcd loses those writes, and the other side takes its turn.
+// The cluster is split in two. One side writes to etcd, etcd loses those writes, and then the other side writes.
 // Nothing that either side acknowledged may be lost.
 
 #include "core/tenant/credential.h"

@@ -1,4 +1,4 @@
-// A log changes hands, and something else goes wrong just then.
+// A log moves to another broker, and something else goes wrong just then.
 
 #include "tests/sim/stories/story.h"
 
@@ -7,7 +7,7 @@ namespace {
 
 class Move : public Story {
  protected:
-  /// Acknowledges events that only the stream's log can give to a subscriber, which is away.
+  /// Publishes events while the subscriber is away, so that it can get them only from the stream's log.
   void owe(int events) {
     begin();
     pub = &publisher();
@@ -23,7 +23,7 @@ class Move : public Story {
     EXPECT_EQ(again.received(), owed);
   }
 
-  /// The primary proposes the stand-in in place of its backup, and etcd goes with the swap still on its way.
+  /// The primary proposes a replacement for its backup, and etcd goes down with the swap still on its way.
   void lose_etcd_in_mid_move() {
     cluster->etcd().hold_swaps(primary().host());
     drain(backup());
@@ -57,7 +57,7 @@ TEST_F(Move, GoesOnWithoutEtcdThoughTheLinkToTheNewHolderBreaks) {
   reset_link(primary(), replacement());
   owed.push_back(acknowledged(pub->publish({"red"})).serial);
 
-  // The swap names the pairing that broke, and must make the stand-in a true backup all the same.
+  // The swap names the pairing that broke, and must make the replacement a true backup all the same.
   kill_for_good(primary());
   land_the_swap();
   expect_owed_events();
@@ -76,7 +76,7 @@ TEST_F(Move, GoesOnWithoutEtcdThoughTheOldBackupMakesTheNewHolderItsLearner) {
 TEST_F(Move, NeedsNoOperatorWhenItsPrimaryDiesAndTheSwapLandsLate) {
   owe(5);
   lose_etcd_in_mid_move();
-  // The stand-in gets further than the backup, which then learners it and so sets it back.
+  // The replacement gets further than the backup, which then makes it its learner and so sets it back.
   hold(primary().host(), backup().host());
   const Publication& unsure = pub->publish({"blue"});
   pass(10ms);
@@ -104,7 +104,7 @@ TEST_F(Move, DoesNotGiveUpABackupForALearnerThatDiedWhileEtcdWasAway) {
 
 TEST_F(Move, IsGivenUpWhenItsDestinationIsDrained) {
   owe(5);
-  // The stream sets out for the stand-in, whose disk is too slow for the move to finish.
+  // The stream begins to move to the replacement, whose disk is too slow for the move to finish.
   replacement().drive().set_crawling(plan.settings.slow_disk * 3 / 4);
   drain(backup());
   until([&] { return cluster->report().learners.contains(replacement().name()); }, "the move to begin");
@@ -209,7 +209,7 @@ TEST_F(Move, IsNotMadeByABackupWhoseOlderEntriesAreOnlyInMemory) {
   primary().drive().damage(Damage::emptied);
   drain(backup());
 
-  // The stand-in has the head on disk. It gets the rest from the old backup, whom a new placement would not name.
+  // The replacement has the head on disk. It gets the rest from the old backup, whom a new placement would not name.
   for (Machine* machine : {&replacement(), &broker("a4")}) machine->drive().set_slow(1h);
   backup().start();
   pass(5s);
@@ -227,7 +227,7 @@ TEST_F(Move, DoesNotTrustACopyThatADeposedPrimaryHasReleased) {
   until_backup(replacement(), /*complete=*/true);
   pass(1s);
 
-  // The log goes back to its old backup. The word that the stand-in may give up its copy is held on the way.
+  // The log goes back to its old backup. The message that the replacement may give up its copy is held on the way.
   hold(replacement().host(), primary().host());
   backup().start();
   until([&] { return cluster->report().find(kStream, "primary")->partner == backup().name(); });
@@ -236,7 +236,7 @@ TEST_F(Move, DoesNotTrustACopyThatADeposedPrimaryHasReleased) {
   cluster->network().heal(replacement().host(), primary().host());
   pass(300ms);
 
-  // The backup takes over with that same stand-in, which hears the old word before it hears of the swap.
+  // The backup takes over with that same replacement, which hears the old message before it hears of the swap.
   cluster->etcd().hold_swaps(backup().host());
   primary().process().pause();
   reset_link(primary(), backup());

@@ -28,7 +28,7 @@ Event rumour(std::int64_t about) {
 /// Called before each of the spy's steps, with the number of that step.
 using Rival = std::function<void(SecureCluster& secure, int step)>;
 
-/// Each frame as its type and its bytes in hexadecimal.
+/// Runs the script, and returns each frame that the spy got as its type and its bytes in hexadecimal.
 std::string spy_on(const Rival& rival) {
   SecureCluster secure({}, /*streams=*/2);
   for (const char* tenant : {"house", "spy", "rival"}) secure.add_tenant(tenant);
@@ -107,7 +107,7 @@ TEST(ASpyCannotSee, ARivalUsingTheSameNames) {
   });
 }
 
-/// Once the spy has opened all that it will, so that only deliveries and checkpoints can differ.
+/// By this step the spy has opened all its names, so only deliveries and checkpoints can differ.
 constexpr int kFirstPublishingStep = 9;
 
 TEST(ASpyCannotSee, WhichOfItsOwnEventsARivalGetsToo) {

@@ -45,7 +45,7 @@ TEST_P(AnyRole, ReturnsWithAnyDamageToItsDiskAndCatchesUp) {
     pass(plan.settings.failback_delay * 2);
     until_replicated();
   }
-  // Only what it caught up on can now pay the absent session's debts.
+  // The absent session's events can now come only from the copy that caught up.
   kill_for_good(&victim == &primary() ? backup() : primary());
   successor(absent);
 }
@@ -287,7 +287,7 @@ TEST_P(AnyRole, IsDrainedAndRetiredWhileTrafficRuns) {
   ASSERT_TRUE(world.run_until([&] { return cluster->report().roles_of(GetParam()) == 0; }, 30s, 100ms));
   command(broker("b2"), fmt::format(R"({{"op":"drain","broker":"{}","state":"retired"}})", GetParam()));
 
-  // It takes nothing with it.
+  // Losing the drained broker now loses no copy of any log.
   kill_for_good(broker(GetParam()));
   EXPECT_EQ(cluster->report().why_not_replicated(), "");
   pass(1s);

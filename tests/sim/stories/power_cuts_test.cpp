@@ -36,8 +36,8 @@ TEST_F(PowerCut, LeavesNoHoleInACopyThatWasBeingCompacted) {
   }
 }
 
-/// Found by the simulator. Both holders lost the record of their latest epoch, and so did etcd. One still had a
-/// scrap of that epoch on its disk, and took every invitation for that of a deposed primary.
+/// Found by the simulator. Both holders lost the record of their latest epoch, and so did etcd. One still had a part of
+/// that epoch on its disk, and took every invitation for that of a deposed primary.
 TEST_F(PowerCut, MayLeaveEntriesOfAnEpochThatNobodyRemembers) {
   begin();
   Publisher& pub = publisher();
@@ -46,7 +46,8 @@ TEST_F(PowerCut, MayLeaveEntriesOfAnEpochThatNobodyRemembers) {
   primary().crash(Crash::power_cut);
   backup().crash(Crash::power_cut);
 
-  // Chance seldom leaves just this, so it is written by hand: a later snapshot without the entry below it.
+  // A random power cut seldom leaves exactly this, so it is written by hand: a later snapshot without the entry below
+  // it.
   Context context{.settings = plan.settings};
   context.settings.flush_tick = {};
   Drive& drive = backup().drive();

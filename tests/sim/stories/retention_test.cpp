@@ -1,4 +1,4 @@
-// When a session is ended for being away or behind, and when it is not.
+// Tests when a session is ended for being away or behind, and when it is not.
 
 #include "core/log/space_budget.h"
 #include "tests/sim/nodes/silent_client.h"
@@ -46,7 +46,7 @@ class Retention : public Story {
     }
     return false;
   }
-  /// The checkers then see to it that nothing was missed.
+  /// Expects the session to be alive, and has a change acknowledged. The checkers then verify that it missed nothing.
   void expect_not_ended(Subscriber& sub) {
     ASSERT_TRUE(sub.active()) << sub.name();
     acknowledged(sub.unsubscribe(1));
@@ -125,7 +125,7 @@ TEST_F(Retention, SparesASessionWhoseGroupCannotSave) {
   Publisher& pub = publisher();
   Subscriber& sub = reader("desk", "b4");
 
-  cluster->etcd().set_down(true);  // So that the log cannot move to a better disk.
+  cluster->etcd().set_down(true);  // The log then cannot move to a better disk.
   edge().drive().set_slow(80s);
   const Change& change = sub.modify(1, everything());
   fill(pub, 40);
@@ -166,8 +166,8 @@ TEST_F(Retention, SparesAnAbsentSessionWhileItsNameCannotBeLookedUp) {
 TEST_F(Retention, SparesASessionWhoseConfirmationsWaitBehindItsOwnPublishes) {
   plan.settings.session_limit = 5s;
   plan.settings.unsaved_bytes = 4 << 10;
-  plan.settings.pending_bytes = 7 << 10;  // So that a few waiting events stop a connection from being read.
-  plan.shape.groups_per_broker = 2;       // So that one of a1's groups has a backup other than the stream's.
+  plan.settings.pending_bytes = 7 << 10;  // A few waiting events then stop a connection from being read.
+  plan.shape.groups_per_broker = 2;       // One of a1's groups then has a backup other than the stream's.
   begin();
   Publisher& far_pub = publisher("far-feed", "b1");
   std::vector<Subscriber*> subs{&reader("desk1", "a1"), &reader("desk2", "a1")};
@@ -226,7 +226,7 @@ TEST_F(Retention, EndsASessionThatKeepsComingBackAndNeverConfirms) {
 TEST_F(Retention, EndsASessionThatNeverConfirmsWhileItsConnectionFloodsAHealthyStream) {
   plan.settings.session_limit = 5s;
   plan.settings.unsaved_bytes = 4 << 10;
-  plan.settings.pending_bytes = 7 << 10;  // So that a few waiting events stop a connection from being read.
+  plan.settings.pending_bytes = 7 << 10;  // A few waiting events then stop a connection from being read.
   plan.flush_time = 100ms;
   begin();
   Subscriber& sub = reader("desk", "a1");
@@ -239,7 +239,7 @@ TEST_F(Retention, EndsASessionThatNeverConfirmsWhileItsConnectionFloodsAHealthyS
     pass(30ms);
   }
   EXPECT_EQ(sub.ending(), Code::session_expired);
-  pass(3min);  // For the rest of the flood to be answered.
+  pass(3min);  // Let the rest of the flood be answered.
 }
 
 class NeverConfirming : public Retention, public testing::WithParamInterface<Stall> {};
@@ -337,14 +337,14 @@ class FetchedHistory : public Retention {
     ASSERT_EQ(holder(kStream, "backup").name(), replacement().name());
     ASSERT_EQ(expired(), 0);
   }
-  /// So that the margin, which is a minute's growth, stays small.
+  /// Fills slowly, so that the margin, which is a minute's growth, stays small.
   void fill_slowly(int percent) {
     for (; percent > 0; --percent) {
       fill(*pub, 1);
       pass(4s);
     }
   }
-  /// Returns within a fifth of a second of that.
+  /// Returns within a fifth of a second of the expiry.
   void fill_until_one_more_expires() {
     const std::uint64_t before = expired();
     for (int event = 0; event < 2500 && expired() == before; ++event) {
@@ -422,7 +422,7 @@ TEST_F(Retention, KeepsUpWithManySessionsThatLeftOneAfterAnother) {
   App& tenant = app_near("b5");
   for (int number = 0; number < 400; ++number) {
     SessionLife& life = cluster->new_session(fmt::format("desk{}", number));
-    life.over = true;  // None comes back for what it is owed.
+    life.over = true;  // None of these sessions returns for the events that it is owed.
     Subscriber& sub = tenant.subscriber(life);
     acknowledged(sub.subscribe(1, topic_is("blue")));
     sub.drop();
@@ -505,7 +505,7 @@ TEST_F(Retention, EndsNobodyForRoomWhileNamesCannotBeLookedUp) {
   EXPECT_THAT(cluster->report().warnings, Contains(HasSubstr("absent")));
 
   cluster->etcd().set_down(false);
-  pass(5s);  // A client that has been turned away for long does not try again at once.
+  pass(5s);  // A client that has been refused for long does not try again at once.
   expect_not_ended(successor(absent));
 }
 

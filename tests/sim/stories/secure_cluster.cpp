@@ -63,13 +63,13 @@ SecureCluster::SecureCluster(Settings settings, std::uint32_t streams) {
                                        .settings = std::move(settings),
                                        .operator_hash = hash_of(credential_of(kOperator))});
   if (!world_.run_until([&] { return cluster_->report().why_not_replicated().empty(); }, 30s, 100ms))
-    throw std::runtime_error("the cluster did not become whole");
+    throw std::runtime_error("the cluster did not become fully replicated");
 }
 
 void SecureCluster::command(const std::string& json) {
   const std::string reply = cluster_->ask(cluster_->machine("a1"), json);
   if (reply != "{}") throw std::runtime_error(json + " was answered with " + reply);
-  world_.run_for(100ms);  // For the other brokers to hear of it.
+  world_.run_for(100ms);  // Let the other brokers hear of it.
 }
 
 void SecureCluster::add_tenant(const std::string& tenant, const std::string& terms) {

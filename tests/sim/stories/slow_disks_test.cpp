@@ -16,7 +16,7 @@ class SlowDisk : public Story {
   void hang_all(bool hung) {
     for (Machine* machine : cluster->machines()) machine->drive().hang_writes(hung);
   }
-  /// Of those whose names start with `prefix`. Spare copies do not count.
+  /// Counts the machine's logs whose names start with `prefix`. Spare copies do not count.
   std::size_t logs_held_by(const Machine& machine, std::string_view prefix = "") {
     std::size_t count = 0;
     for (const auto& [log, copies] : cluster->report().logs)
@@ -24,7 +24,7 @@ class SlowDisk : public Story {
         count += log.starts_with(prefix) && copy.broker == machine.name() && copy.role != "spare";
     return count;
   }
-  /// It rises by one with every change of any log's holders.
+  /// Returns a number that rises by one with every change of any log's holders.
   std::uint64_t moves() {
     const ClusterReport report = cluster->report();
     std::uint64_t sum = 0;

@@ -17,7 +17,7 @@ using testing::IsEmpty;
 
 class Status : public Story {
  protected:
-  /// By default the look is over before any broker could be given up, so it shows what the health check itself found.
+  /// By default this returns before any broker could time out, so it shows what the health check itself found.
   std::vector<std::string> problems(Duration patience = 300ms) {
     std::vector<std::string> texts;
     for (const admin::Problem& problem : status_of(*cluster, patience).problems) texts.push_back(problem.text);
@@ -34,7 +34,7 @@ class Status : public Story {
     ASSERT_THAT(problems(), IsEmpty());
   }
 
-  /// As /metrics asks: it begins a check, and does not wait for it.
+  /// Asks as /metrics does, which begins a health check and does not wait for it.
   std::size_t problems_scraped_from(Machine& machine) {
     return admin::list(boost::json::parse(cluster->ask(machine, R"({"op":"report","check_ms":0})")), "problems").size();
   }
@@ -108,7 +108,7 @@ TEST_F(Status, NamesAnEdgeThatPutsOffChangesWhileAllElseFlows) {
   plan.settings.events_first = 80s;
   begin_healthy();
   Subscriber& sub = subscriber();
-  pass(30s);  // It earns the right to put changes off for half as long.
+  pass(30s);  // After this idle time the edge may put changes off for half as long.
   edge().process().is_always_strained = true;
   const Change& change = sub.subscribe(1, everything());
   EXPECT_THAT(problems(3s), Contains("b5: changes of filter are waiting in its queues"));

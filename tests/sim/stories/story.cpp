@@ -66,7 +66,7 @@ void Story::until(const std::function<bool()>& happens, std::string_view what) {
 void Story::until_replicated() {
   std::string why;
   if (!world.run_until([&] { return (why = cluster->report().why_not_replicated()).empty(); }, kPatience, 100ms))
-    throw std::runtime_error("the cluster is not whole: " + why);
+    throw std::runtime_error("the cluster is not fully replicated: " + why);
 }
 
 void Story::until_received(Subscriber& subscriber, const Publication& event) {

@@ -7,9 +7,10 @@
 
 namespace weir::sim {
 
-/// A scripted run on nine brokers in two sites, laid out so that each role that a story touches has its own broker:
+/// The fixture of a story, which is a scripted run. It has nine brokers in two sites, laid out so that each role that a
+/// story touches has its own broker:
 ///
-///     feed -> a1 (primary; a2 is its backup) ==> b3 (relay) -> b5 (edge; b1 is its backup) -> desk
+///     publisher -> a1 (primary; a2 is its backup) ==> b3 (relay) -> b5 (edge; b1 is its backup) -> subscriber
 ///
 /// When a story ends, all faults must have been undone or survived, and every checker judges what the clients saw.
 /// WEIR_TRACE=1 in the environment prints it as it goes.
@@ -18,24 +19,25 @@ class Story : public testing::Test {
   static constexpr const char* kStream = "stream-0";
 
   Story();
-  /// Starts the cluster with `plan`, and waits until it is whole.
+  /// Starts the cluster with `plan`, and waits until it is fully replicated.
   void begin();
   void TearDown() override;
 
   Machine& broker(std::string_view name) { return cluster->machine(name); }
   Machine& primary() { return broker("a1"); }
   Machine& backup() { return broker("a2"); }
+  /// The broker that is first in line to replace a holder of the stream.
   Machine& replacement() { return broker("a3"); }
   Machine& relay() { return broker("b3"); }
   Machine& edge() { return broker("b5"); }
-  /// Who has the role now.
+  /// The broker that has the role now.
   Machine& holder(const std::string& log, std::string_view role);
 
-  /// Each is a new process on a host of its own, which has opened its name by the time this returns.
+  /// Each of these starts a new process on a host of its own, and returns once that has opened its name.
   Publisher& publisher(std::string name = "feed", std::string_view near = "a3",
                        std::optional<Predicate> advertises = {});
   Subscriber& subscriber(std::string name = "desk", std::string_view near = "b5");
-  /// Another process under the same name.
+  /// Starts another process that opens the same session.
   Subscriber& successor(Subscriber& earlier);
   App& app_near(std::string_view name);
 
@@ -74,7 +76,7 @@ class Story : public testing::Test {
   }
   /// Breaks their connections, as a middlebox might.
   void reset_link(Machine& one, Machine& other);
-  /// A power cut that spares none of its unflushed writes. The disk is as fast as ever afterwards.
+  /// Cuts the machine's power so that all its unflushed writes are lost. Afterwards its disk is no longer slow.
   void lose_unflushed(Machine& machine);
   void drain(Machine& machine);
   void command(Machine& machine, const std::string& json);

@@ -36,7 +36,8 @@ TEST_F(Trap, AChangeDoesNotJoinAFenceThatIsAlreadyInFlight) {
   Subscriber &sub = subscriber(), &neighbour = subscriber("neighbour", "b4");
   acknowledged(sub.subscribe(1, topic_is("red")));
 
-  // The neighbour's marker is cut before the event, and is still on its way when the desk's fence reaches the relay.
+  // The neighbour's fence is answered before the event is published, and the answer is still on its way when the
+  // subscriber's fence reaches the relay.
   hold(primary().host(), relay().host());
   neighbour.subscribe(1, topic_is("blue"));
   pass(50ms);
@@ -130,7 +131,7 @@ TEST_F(Trap, ATakeoverMayTakeEffectAfterTheBrokerThatAskedForItHasRestarted) {
   acknowledged(sub.subscribe(1, topic_is("red")));
   sub.app().kill();
 
-  // The backup proposes itself and a stand-in, and dies with that swap still on its way.
+  // The backup proposes itself and a replacement, and dies with that swap still on its way.
   cluster->etcd().hold_swaps(backup().host());
   primary().process().pause();
   pass(1200ms);
@@ -141,7 +142,7 @@ TEST_F(Trap, ATakeoverMayTakeEffectAfterTheBrokerThatAskedForItHasRestarted) {
   pass(10ms);
   primary().process().resume();
 
-  // The stand-in has not got this, so the swap must no longer be able to make it the only trusted holder.
+  // The replacement lacks this event, so the swap must no longer be able to make it the only trusted holder.
   const Publication& red = acknowledged(pub.publish({"red"}));
   cluster->etcd().let_swaps_through();
   until_received(successor(sub), red);

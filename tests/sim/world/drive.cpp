@@ -86,7 +86,7 @@ std::string Drive::read(std::uint64_t segment, std::uint64_t byte_offset, std::s
   return file->second.substr(byte_offset, length);
 }
 
-// Hashed, not drawn, so that asking does not disturb the rest of a seed's story.
+// The choice is a hash and not a random draw, so that this call does not change the rest of the run.
 bool Drive::fetch(std::uint64_t segment, std::uint64_t byte_offset, std::size_t) {
   has_hung_read_ = reads_hang_;
   if (reads_hang_) return false;

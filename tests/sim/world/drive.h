@@ -10,14 +10,16 @@ namespace weir::sim {
 
 enum class Damage { emptied, rolled_back, truncated, bits_flipped, segment_missing };
 
-/// A broker's disk, which outlives its processes. It does the worst that ports/disk.h allows.
+/// A broker's simulated disk. Its Machine owns it, so it outlives the broker's processes. It behaves as badly as
+/// ports/disk.h allows.
 class Drive : public Disk {
  public:
   Drive(World& world, Duration flush_time) : world_(world), flush_time_(flush_time) {}
 
-  /// A process starts, and is to be told of finished flushes.
+  /// Attaches a process that is starting. `flushed` is called whenever one of its flushes ends.
   void mount(std::function<void(std::uint64_t token)> flushed);
-  /// It dies, with some of its writes made. Without power, any of those that were not flushed may be undone or torn.
+  /// Detaches a process that has died, with some of its writes made. If power was lost, any write that was not flushed
+  /// may be undone or torn.
   void unmount(bool power_lost);
 
   // ---- Faults ----
@@ -28,7 +30,7 @@ class Drive : public Disk {
     crawl_for_each_flush_ = for_each_flush;
     crawl_for_each_kib_ = for_each_kib;
   }
-  /// Whether a flush that one of those two faults drew out has yet to end, as it may after the fault itself has.
+  /// Whether a flush that set_slow() or set_crawling() delayed has yet to end. It may outlast the fault itself.
   bool has_slowed_flush() const { return world_.now() < slowed_until_; }
   /// While writes hang no flush ends. Those that were held back end when the fault does.
   void hang_writes(bool hung);
@@ -41,7 +43,7 @@ class Drive : public Disk {
   void make_roomy() { capacity_.reset(); }
   /// Takes the copy that Damage::rolled_back restores.
   void back_up() { backup_ = files_; }
-  /// Only while unmounted.
+  /// Damages the files. No process may have the disk mounted.
   void damage(Damage damage);
   std::function<void()> on_damage;
 
@@ -87,7 +89,7 @@ class Drive : public Disk {
   Duration flush_time_, extra_flush_time_{}, busy_until_{}, slowed_until_{};
   Duration crawl_for_each_flush_{}, crawl_for_each_kib_{};
   bool writes_hang_ = false, reads_hang_ = false, has_hung_read_ = false;
-  std::optional<Flush> hung_flush_;  ///< The latest.
+  std::optional<Flush> hung_flush_;  ///< The latest flush that is being held back.
   std::uint64_t blocking_reads_ = 0;
   std::uint64_t free_bytes_ = kPlenty;
   std::optional<std::uint64_t> capacity_;

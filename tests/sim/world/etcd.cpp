@@ -119,7 +119,7 @@ void Etcd::tell(Watch& watch) {
     schedule(watch, 100ms);
     return;
   }
-  if (world.random().percent(2)) watch.told = 0;  // As after a broken stream: it starts again with all the keys.
+  if (world.random().percent(2)) watch.told = 0;  // A watch whose connection broke starts again with all the keys.
   std::vector<std::pair<std::string, Store::Value>> news;
   for (auto key = contents_.keys.lower_bound(watch.prefix);
        key != contents_.keys.end() && key->first.starts_with(watch.prefix); ++key)

@@ -5,8 +5,8 @@
 
 namespace weir::sim {
 
-/// etcd: a map on a host of its own, which can be cut off or slowed like any other. It is linearizable until it is made
-/// to go back in time.
+/// A simulated etcd: a map on a host of its own, which can be cut off or slowed like any other. The Cluster owns it. It
+/// is linearizable until restore() or lose_data() makes it go back in time.
 class Etcd {
  public:
   explicit Etcd(SimNetwork& network) : network_(network), host_(network.add_host("etcd", 0)) {}
@@ -21,12 +21,13 @@ class Etcd {
 
   // ---- Faults ----
 
-  /// Its clients count an interruption when it is back.
+  /// When etcd is up again, each of its clients counts one interruption.
   void set_down(bool down);
   bool is_down() const { return down_; }
-  /// So many operations in a hundred time out. Such a swap may have happened, may happen later, or may never.
+  /// Makes that percentage of operations time out. A swap that times out may have happened, may happen later, or may
+  /// never happen.
   void set_flaky(unsigned percent) { flaky_percent_ = percent; }
-  /// Swaps from that host time out, and wait somewhere on the way until they are let through.
+  /// Makes swaps from that host time out, and holds them in the network until let_swaps_through().
   void hold_swaps(const Host& from) { held_host_ = &from; }
   void stop_holding_swaps() { held_host_ = nullptr; }
   std::size_t held_swaps() const { return held_swaps_.size(); }
@@ -37,14 +38,14 @@ class Etcd {
   void lose_data() { go_back_to({}); }
   void set_watch_lag(Duration lag) { watch_lag_ = lag; }
 
-  /// What one process sees of it. It lasts until the run ends.
+  /// Returns a client for one process. The client lasts until the run ends.
   Store& connect(Process& process) { return clients_.emplace_back(*this, process); }
 
  private:
   struct Contents {
     std::map<std::string, Store::Value> keys;
     Store::Revision revision = 1;
-    std::map<std::uint64_t, Store::Revision> writers;  ///< The revision of each one's latest write.
+    std::map<std::uint64_t, Store::Revision> writers;  ///< The revision of each writer's latest write.
     Store::WriteId newest;
   };
 
@@ -61,7 +62,8 @@ class Etcd {
    private:
     Etcd& etcd_;
     Process& process_;
-    /// The last write of each. As in the real client, a writer's ID is used again only if etcd has its last write.
+    /// The last write of each idle writer. As in the real client, a writer's ID is used again only if etcd has its last
+    /// write.
     std::vector<WriteId> idle_writers_;
   };
 
@@ -86,7 +88,7 @@ class Etcd {
   SimNetwork& network_;
   Host& host_;
   Contents contents_, backup_;
-  std::uint64_t interruptions_ = 1;  ///< Those that every client counts.
+  std::uint64_t interruptions_ = 1;  ///< The interruptions that every client counts.
   std::map<const Process*, std::uint64_t> failures_;
   std::uint64_t writers_made_ = 0;
   std::deque<Client> clients_;

@@ -5,8 +5,8 @@
 
 namespace weir::sim {
 
-/// The simulator's shell around a core that works in turns: one run of one program, with its sockets and its clock.
-/// Scheduled actions point at it, so it is kept, dead, until the run ends.
+/// The simulator's runtime for one run of one program. It gives a core its turns, its sockets and its clock. Scheduled
+/// actions point at a Process, so its owner must keep it until the run ends, even once it is dead.
 class Process : public Network {
  public:
   Process(SimNetwork& network, Host& host);
@@ -21,9 +21,9 @@ class Process : public Network {
 
   // ---- Faults ----
 
-  /// Its host closes its sockets, unless that has lost power.
+  /// Ends the process. Its host closes its sockets, unless the host has lost power.
   void kill();
-  /// As SIGSTOP and SIGCONT: its host goes on taking connections and bytes.
+  /// These act like SIGSTOP and SIGCONT: the host goes on accepting connections and bytes.
   void pause() { paused_ = true; }
   void resume() {
     paused_ = false;
@@ -34,7 +34,8 @@ class Process : public Network {
     wake();
   }
   void set_clock_rate(int percent);
-  /// After each frame it reads nothing for this long a byte. Meanwhile partial_bytes() grows, as on a slow link.
+  /// After each frame the process reads nothing for this long for each of the frame's bytes. Meanwhile partial_bytes()
+  /// grows, as on a slow link.
   void set_reading_time(Duration per_byte) {
     reading_time_ = per_byte;
     next_read_ = {};
@@ -42,7 +43,7 @@ class Process : public Network {
   }
   bool reads_slowly() const { return reading_time_ > Duration{}; }
 
-  // ---- For the fabric and the other ports ----
+  // ---- For SimNetwork and the other ports ----
 
   /// Asks for a turn soon.
   void wake();

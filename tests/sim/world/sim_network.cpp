@@ -144,7 +144,7 @@ void SimNetwork::arrive(Socket& socket) {
     socket.inbound.pop_front();
     if (packet.kind == Packet::open) accept(socket);
     if (!socket.owner) {
-      close(socket);  // Nobody is there, and the host says so.
+      close(socket);  // No process has the socket, so the host resets the connection.
       continue;
     }
     if (packet.kind == Packet::handshake) shake_hands(socket);

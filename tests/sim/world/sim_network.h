@@ -15,7 +15,7 @@ class Process;
 struct Host {
   std::string name;
   std::uint32_t site = 0;
-  bool powered = true;  ///< Without power it answers nothing, not even with a reset.
+  bool powered = true;  ///< A host without power answers nothing, not even with a reset.
   Duration lag{};       ///< Up to this much is added to whatever it sends or is sent.
   /// How far it is from the rest, one way. Two hosts at the same distance are near each other.
   Duration distance{};
@@ -36,14 +36,15 @@ struct Socket {
   Socket* peer = nullptr;
 
   Buffer unsent;               ///< Written by the owner, and waiting for the peer's window.
-  std::deque<Packet> inbound;  ///< On their way here, or stuck behind a cut.
+  std::deque<Packet> inbound;  ///< Packets that are on their way here, or stuck behind a cut.
   Buffer received;
-  std::size_t window_used = 0;  ///< By inbound and received.
+  std::size_t window_used = 0;  ///< The bytes in `inbound` and `received`.
   int handshakes_left = 0;      ///< At the calling end: round trips still to make before data may be sent.
   bool connected = false, input_paused = false, peer_closed = false, close_sent = false, stuck = false;
 };
 
-/// The network between hosts: ordered byte streams with delay and flow control, which cuts stall but never reorder.
+/// The simulated network between hosts: ordered byte streams with delay and flow control. A cut link stalls a stream
+/// but never reorders it. The Cluster owns the network, which owns every host and socket.
 class SimNetwork {
  public:
   struct Conditions {
@@ -66,7 +67,7 @@ class SimNetwork {
 
   // ---- Faults ----
 
-  /// Stops what `from` sends to `to`, until mended as many times as cut.
+  /// Stops what `from` sends to `to`, until heal() has been called as many times as cut().
   void cut(const Host& from, const Host& to) { ++cuts_[{&from, &to}]; }
   void heal(const Host& from, const Host& to);
   /// Resets the connections between the two, and refuses every call that `from` makes to `to`, as a firewall might.
@@ -77,7 +78,7 @@ class SimNetwork {
   bool is_cut(const Host& from, const Host& to) const { return cuts_.contains({&from, &to}); }
   bool is_refused(const Host& from, const Host& to) const { return refusals_.contains({&from, &to}); }
   bool passes(const Host& from, const Host& to) const { return to.powered && !cuts_.contains({&from, &to}); }
-  /// Both ends hear of a close, and some of what was on its way is lost.
+  /// Breaks the connection. Both ends see it close, and some of what was on its way is lost.
   void reset(Socket& socket);
   std::vector<Socket*> open_sockets();
   /// If set, may alter each frame just before it is read. TCP does no such thing: this is for fuzzing.
@@ -92,7 +93,7 @@ class SimNetwork {
   void transmit(Socket& socket);
   void consume(Socket& socket, std::size_t bytes);
   void close(Socket& socket);
-  /// Its process died, perhaps part of the way through a write. The peer is not told.
+  /// Drops a socket whose process died, perhaps part of the way through a write. The peer is not told.
   void abandon(Socket& socket);
 
  private:

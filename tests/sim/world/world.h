@@ -15,7 +15,8 @@ namespace weir::sim {
 /// How much of a run is printed.
 enum class Trace { nothing, story, frames };
 
-/// Simulated time, and everything that is due to happen in it. A run is a function of its seed alone.
+/// Simulated time, the queue of actions that are due, and the source of random numbers. Whoever starts a run owns one.
+/// Nothing may use another clock or source of randomness, so that a run is a function of its seed alone.
 class World {
  public:
   explicit World(std::uint64_t seed, Trace trace = Trace::nothing) : random_(seed), trace_(trace) {}
@@ -36,7 +37,7 @@ class World {
     if (tracing()) print(who, fmt::format(format, std::forward<Arguments>(arguments)...));
   }
 
-  /// Tallies a fault or a rare path, since a run that reached none proves little.
+  /// Counts a fault or a rare path, since a run that reached none proves little.
   void count(std::string_view what, std::uint64_t times = 1) { counts_[std::string(what)] += times; }
   const std::map<std::string, std::uint64_t>& counts() const { return counts_; }
 

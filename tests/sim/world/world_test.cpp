@@ -1,4 +1,5 @@
-// The fakes must be as harsh as they claim, or the runs that pass on them mean little.
+// Checks that the simulated network, etcd and disks fail as badly as they claim to. Otherwise a run that passes on them
+// would mean little.
 
 #include <gmock/gmock.h>
 
