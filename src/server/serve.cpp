@@ -8,6 +8,7 @@
 
 #include "core/broker/broker.h"
 #include "gateway/service/gateway.h"
+#include "protocol/stored_records.h"
 #include "runtime/disk/file_disk.h"
 #include "runtime/disk/label.h"
 #include "runtime/etcd/etcd_store.h"
@@ -289,6 +290,15 @@ Result<ExitReason> run_broker(const Config& config, const net::TlsContexts& tls)
   return process.must_restart() && !was_signalled ? ExitReason::restart : ExitReason::stopped;
 }
 
+Result<ExitReason> run_broker_if_readable(const Config& config, const net::TlsContexts& tls) {
+  try {
+    return run_broker(config, tls);
+  } catch (const UnreadableRecord& error) {
+    running_loop = nullptr;
+    return Error{Code::invalid_config, fmt::format("in the data folder {}, {}", config.data.string(), error.what())};
+  }
+}
+
 }  // namespace
 
 std::optional<Error> serve(const Config& config) {
@@ -298,7 +308,7 @@ std::optional<Error> serve(const Config& config) {
   const auto tls = prepare_security(config);
   if (!tls) return tls.error();
   for (;;) {
-    const Result<ExitReason> reason = run_broker(config, *tls);
+    const Result<ExitReason> reason = run_broker_if_readable(config, *tls);
     if (!reason) return reason.error();
     if (*reason == ExitReason::stopped) return std::nullopt;
   }

@@ -1,7 +1,7 @@
 // etcd goes back in time. The brokers must notice before they act on it, and then rebuild it.
 
-#include "base/codec.h"
 #include "core/directory/keys.h"
+#include "protocol/directory_value.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -449,7 +449,7 @@ TEST_F(EtcdLoss, NewWitnessesThatDieBeforeTheyTakeOverAreDroppedAgain) {
   plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
   begin();
   const auto witnesses = [&] {
-    return decoded<directory::Root>(etcd().keys().at(directory::Root::kKey).bytes).value().witnesses;
+    return decode_directory_value<directory::Root>(etcd().keys().at(directory::Root::kKey).bytes).value().witnesses;
   };
   // The witnesses are a1 to a5, and a6 is about to take the place of a5.
   isolate(broker("a5"));

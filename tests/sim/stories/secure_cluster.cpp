@@ -16,7 +16,7 @@ RawConnection::RawConnection(SimNetwork& network, Host& host, std::string_view a
   if (forward_to.empty()) {
     send(hello);
   } else {
-    send(wire::Forward{hello, forward_to});
+    send(wire::Forward::of(hello, forward_to));
   }
 }
 

@@ -33,7 +33,8 @@ void ClientConnections::welcome(ConnectionId connection, Identity identity) {
 
 /// A proxied connection is not counted here, because the broker at its far end counts it.
 void ClientConnections::start_proxying(ConnectionId connection, Identity identity, BrokerId target, Bytes credential) {
-  const Error error = proxy_.open(connection, target, credential, identity.account);
+  const auto hello = wire::Hello::offering(clients_.at(connection).versions, credential);
+  const Error error = proxy_.open(connection, target, hello, identity.account);
   if (error.code != Code::ok) return reject(connection, error);
   admit(connection, std::move(identity)).is_proxied = true;
 }
@@ -44,6 +45,7 @@ void ClientConnections::send_welcome(ConnectionId connection) {
   wire::Welcome welcome{self.name, self.site, static_cast<std::uint32_t>(context_.settings.heartbeat_timeout / 1ms)};
   for (const BrokerId neighbour : cluster.layout.neighbours(cluster.self))
     welcome.neighbours.push_back(cluster.membership[neighbour].client_address);
+  welcome.version = wire::highest_common(wire::kClientVersions, clients_.at(connection).versions).value();
   wire::write(network_.output(connection), welcome);
 }
 

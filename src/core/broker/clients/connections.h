@@ -23,7 +23,8 @@ class ClientConnections {
     bool is_admitted = false;
     /// Its frames are copied to and from another broker. It has no channels here, and gets no frames of our own.
     bool is_proxied = false;
-    bool skips_heartbeat = false;  ///< At the next call of send_heartbeats().
+    bool skips_heartbeat = false;                         ///< At the next call of send_heartbeats().
+    wire::VersionRange versions = wire::kClientVersions;  ///< Those that its Hello offered.
   };
   using Table = boost::unordered_flat_map<ConnectionId, Client>;
   /// Called when a connection that was not proxied has closed, whichever side closed it.
@@ -32,6 +33,10 @@ class ClientConnections {
   ClientConnections(Context& context, Network& network, OnClosed on_closed);
 
   void on_accepted(ConnectionId connection) { clients_[connection] = {}; }
+  /// This broker must speak at least one of them.
+  void set_versions(ConnectionId connection, wire::VersionRange versions) {
+    clients_.at(connection).versions = versions;
+  }
   void on_closed(ConnectionId connection);
 
   /// Admits a client that this broker will serve itself.
