@@ -296,13 +296,13 @@ def publishing_quota_through_faults(cluster, workload, rng):
         return
     rate, events_in_a_frame = 300, (64 << 10) // 250
     credential = cluster.order("tenant", "add", "trickle", "--rights", "publish", "--max-events", str(rate))
-    feeds = [workload.add(Publisher, Name("trickle", f"feed{site}", credential), rng.choice(cluster.brokers(site)))
+    publishers = [workload.add(Publisher, Name("trickle", f"feed{site}", credential), rng.choice(cluster.brokers(site)))
              for site in rng.sample(range(3), 2)]
-    workload.await_progress(feeds)
+    workload.await_progress(publishers)
     # By docs/security.md: a second's worth at each broker, and a frame on each connection. Each publisher has three of both.
     workload.record.note("publishing_quota", tenant="trickle", per_second=rate, slack=2 * 3 * (rate + events_in_a_frame))
-    for feed in feeds:
-        feed.busy, feed.extra = False, 3000
+    for publisher in publishers:
+        publisher.busy, publisher.extra = False, 3000
     slowing = lambda status: [b["name"] for b in status["brokers"]
                               if b["up"] and b["report"]["counters"]["publishers_throttled"]]
     dead, paused = rng.sample(slowing(cluster.await_status(lambda now: len(slowing(now)) > 1, "both to be slowed")), 2)
@@ -313,10 +313,10 @@ def publishing_quota_through_faults(cluster, workload, rng):
     linger(rng, 1, 2)
     cluster.send(signal.SIGCONT, paused)
     cluster.start(dead)
-    workload.await_progress([client for client in workload.live() if client not in feeds])
-    for feed in feeds:
-        wait_until(lambda: feed.answered == feed.sent > 3000, f"the last answer for {feed.actor}")
-        feed.stop()
+    workload.await_progress([client for client in workload.live() if client not in publishers])
+    for publisher in publishers:
+        wait_until(lambda: publisher.answered == publisher.sent > 3000, f"the last answer for {publisher.actor}")
+        publisher.stop()
 
 
 def blackouts_among_many_filters(cluster, workload, rng):
