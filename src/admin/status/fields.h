@@ -6,7 +6,7 @@
 #include <boost/json/value.hpp>
 #include <string>
 
-#include "base/durations.h"
+#include "base/duration_histogram.h"
 
 namespace weir::admin {
 
@@ -47,12 +47,12 @@ inline const boost::json::object& table(const boost::json::value& object, std::s
 }
 
 /// Decodes one of the histograms under "timings" in a report.
-inline Durations histogram(const boost::json::value& report, std::string_view timing) {
+inline DurationHistogram histogram(const boost::json::value& report, std::string_view timing) {
   const boost::json::value& written = field(field(report, "timings"), timing);
-  Durations durations;
+  DurationHistogram durations;
   std::uint64_t bucket = number(written, "first");
   for (const boost::json::value& count : list(written, "counts")) {
-    if (bucket >= Durations::kBuckets) break;
+    if (bucket >= DurationHistogram::kBuckets) break;
     durations.buckets[bucket++] = number(count);
     durations.count += number(count);
   }

@@ -16,7 +16,7 @@ std::uint32_t reset_count_of(LogId log, const Membership& membership, const dire
 
 std::optional<directory::Entries> bindings_in(const Logs& logs, const Membership& membership,
                                               const directory::LocalCopy& known) {
-  if (!logs.has_taken_up_all()) return std::nullopt;
+  if (!logs.has_replicas_for_all_found()) return std::nullopt;
   directory::Entries bindings;
   for (const auto& [log, replica] : logs.replicas()) {
     const std::string binding = encode_directory_value(NameBinding{log, reset_count_of(log, membership, known)});

@@ -101,7 +101,7 @@ void Replica::keep_backup() {
     const ReplicationId proposal_token =
         proposal_ && proposal_->placement.names(link.peer) ? proposal_->placement.replication_id : 0;
     leading().backup = std::make_unique<Replicator>(storage_, link, placement_, false, proposal_token);
-  } else if (!learner_ && !proposal_ && !peers_.is_being_recalled(placement_.backup)) {
+  } else if (!learner_ && !proposal_ && !peers_.is_being_redialled(placement_.backup)) {
     placements_.refresh(id());  // The backup may have taken over from us.
     add_replacement_as_learner();
   }

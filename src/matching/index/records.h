@@ -13,13 +13,13 @@
 
 namespace weir::match {
 
-/// What the index knows about one handle, in half a cache line. Matching reads it only for doubtful entries.
+/// What the index stores for one handle, in half a cache line. Matching reads it only for candidate entries.
 class alignas(32) Record {
  public:
   Record() = default;
   Record(const Record&) = delete;
 
-  /// Where each row is, or zero if it was overwritten.
+  /// The leaf that holds each row, or zero if the row was overwritten.
   std::span<NodeId> leaves() { return has_many() ? std::span(many_ + kHead, many_[kSize]) : std::span(few_, count_); }
   void prefetch_leaves() const { prefetch_line(has_many() ? many_ : few_); }
 
@@ -28,45 +28,69 @@ class alignas(32) Record {
     const std::size_t lines = Pool::lines_for((kHead + rows) * sizeof(NodeId));
     const Pool::Line line = lines * Pool::kLineBytes <= Pool::kMaxBlockBytes ? pool.allocate(lines) : 0;
     NodeId* larger = line ? reinterpret_cast<NodeId*>(pool[line]) : new NodeId[lines * kWordsInALine];
-    larger[kSize] = leaves().size(), larger[kCapacity] = lines * kWordsInALine - kHead, larger[kLine] = line;
+    larger[kSize] = leaves().size();
+    larger[kCapacity] = lines * kWordsInALine - kHead;
+    larger[kLine] = line;
     std::ranges::copy(leaves(), larger + kHead);
     drop_leaves(pool);
-    many_ = larger, count_ = kMany;
+    many_ = larger;
+    count_ = kMany;
   }
   void drop_leaves(Pool& pool) {
-    if (has_many()) many_[kLine] ? pool.free(many_[kLine], (kHead + many_[kCapacity]) / kWordsInALine) : delete[] many_;
+    if (has_many()) {
+      if (many_[kLine])
+        pool.free(many_[kLine], (kHead + many_[kCapacity]) / kWordsInALine);
+      else
+        delete[] many_;
+    }
     count_ = 0;
   }
   /// Room must have been reserved.
-  void push(NodeId leaf) { (has_many() ? many_[kHead + many_[kSize]++] : few_[count_++]) = leaf; }
+  void push(NodeId leaf) {
+    if (has_many())
+      many_[kHead + many_[kSize]++] = leaf;
+    else
+      few_[count_++] = leaf;
+  }
   NodeId pop() { return has_many() ? many_[kHead + --many_[kSize]] : few_[--count_]; }
 
   void moved(Entry entry, NodeId from, NodeId to) {
     const std::span<NodeId> all = leaves();
-    const bool is_placed = entry.is_doubtful() && entry.place() < all.size() && all[entry.place()] == from;
-    (is_placed ? all[entry.place()] : *std::ranges::find(all, from)) = to;
+    const bool is_placed = entry.is_candidate() && entry.place() < all.size() && all[entry.place()] == from;
+    NodeId& listed = is_placed ? all[entry.place()] : *std::ranges::find(all, from);
+    listed = to;
   }
 
   /// Takes all that `other` has, once this record has dropped its own leaves.
   void take(Record& other) {
-    check = std::move(other.check), tag = other.tag, doubt = other.doubt;
-    other.has_many() ? void(many_ = other.many_) : void(std::ranges::copy(other.few_, few_));
+    check = std::move(other.check);
+    tag = other.tag;
+    recheck = other.recheck;
+    if (other.has_many())
+      many_ = other.many_;
+    else
+      std::ranges::copy(other.few_, few_);
     count_ = std::exchange(other.count_, 0);
   }
 
-  /// How much of the filter the rows leave unsaid.
-  enum class Doubt : std::uint8_t { none, remainder, all };
+  /// How much of the filter must be run on an event that one of the rows accepts.
+  enum class Recheck : std::uint8_t { none, remainder, all };
 
-  bool upholds(EventView event) const {
-    return doubt == Doubt::none || (doubt == Doubt::remainder ? check.confirms(event) : check.accepts(event));
+  bool passes_recheck(EventView event) const {
+    return recheck == Recheck::none || (recheck == Recheck::remainder ? check.confirms(event) : check.accepts(event));
   }
-  void prefetch_check() const { doubt == Doubt::remainder ? check.prefetch_remainder() : check.prefetch(); }
+  void prefetch_check() const {
+    if (recheck == Recheck::remainder)
+      check.prefetch_remainder();
+    else
+      check.prefetch();
+  }
 
-  Filter check;           ///< Has the last word, if there is any doubt.
+  Filter check;           ///< The filter to run, unless `recheck` is none.
   std::uint32_t tag = 0;  ///< In a free record, the next free handle.
-  Doubt doubt = Doubt::none;
+  Recheck recheck = Recheck::none;
   bool live = false;
-  bool settled = false;  ///< Already judged for the event being matched.
+  bool decided = false;  ///< It has already been decided for the event being matched.
 
  private:
   static constexpr std::uint8_t kMany = 255, kWordsInALine = Pool::kLineBytes / sizeof(NodeId);
@@ -84,7 +108,8 @@ class alignas(32) Record {
 
 static_assert(sizeof(Record) == 32);
 
-/// Records by handle, in chunks, so that growing never copies them.
+/// Allocates handles and holds their records, for the Index that owns it. Records are kept in chunks, so that growing
+/// never moves them.
 class Records {
  public:
   explicit Records(Pool& pool) : pool_(pool) {}
@@ -93,7 +118,7 @@ class Records {
     for (std::uint32_t handle = 0; handle < issued_; ++handle) (*this)[handle].drop_leaves(pool_);
     for (Record* chunk : chunks_) {
       std::destroy_n(chunk, kChunk);
-      pool_.free_apart(chunk, kChunkLines);
+      pool_.free_unpooled(chunk, kChunkLines);
     }
   }
 
@@ -110,7 +135,8 @@ class Records {
     const bool reused = live_++ < issued_;
     const std::uint32_t handle = reused ? first_free_ : issue();
     Record& record = (*this)[handle];
-    first_free_ = std::exchange(record.tag, tag);
+    first_free_ = record.tag;
+    record.tag = tag;
     record.live = true;
     prefetch(first_free_);
     return handle;
@@ -119,8 +145,10 @@ class Records {
   void release(std::uint32_t handle) {
     Record& record = (*this)[handle];
     record.drop_leaves(pool_);
-    std::construct_at((std::destroy_at(&record), &record));
-    record.tag = std::exchange(first_free_, handle);
+    std::destroy_at(&record);
+    std::construct_at(&record);
+    record.tag = first_free_;
+    first_free_ = handle;
     --live_;
   }
 
@@ -128,9 +156,9 @@ class Records {
   static constexpr std::size_t kChunk = 512, kChunkLines = Pool::lines_for(kChunk * sizeof(Record));
 
   std::uint32_t issue() {
-    WEIR_CHECK(issued_ < Entry::kDoubtful);
+    WEIR_CHECK(issued_ < Entry::kCandidate);
     if (issued_ % kChunk == 0) {
-      chunks_.push_back(static_cast<Record*>(pool_.allocate_apart(kChunkLines)));
+      chunks_.push_back(static_cast<Record*>(pool_.allocate_unpooled(kChunkLines)));
       std::uninitialized_default_construct_n(chunks_.back(), kChunk);
     }
     return issued_++;
