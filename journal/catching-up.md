@@ -73,7 +73,7 @@ reader is never. But it can have had nothing beyond where its new edge was once 
 changes already wait for, so a close now waits for the same. Both go through the edge's ordinary queue, and so share the turn's budget.
 
 Random runs had opened a window for a session that was behind in none of 1,200 seeds. With subscribers that are
-[swamped](../tests/sim/README.md#a-seed), 9,547 of 100,000 did, and 6,869 reached a landmark while the client may have been ahead.
+[swamped](../tests/sim/README.md#what-a-seed-does), 9,547 of 100,000 did, and 6,869 reached a landmark while the client may have been ahead.
 
 ## Options not built
 
