@@ -46,7 +46,10 @@ void replay(FileDisk& disk, std::string_view name) {
     const std::uint64_t segment = 1 + record / kRecordsPerSegment, offset = record % kRecordsPerSegment * kRecordBytes;
     const Instant began = now();
     const bool at_hand = disk.fetch(segment, offset, kRecordBytes);
-    if (at_hand) disk.read(segment, offset, kRecordBytes), ++record;
+    if (at_hand) {
+      disk.read(segment, offset, kRecordBytes);
+      ++record;
+    }
     calls.record(now() - began);
     if (!at_hand) std::this_thread::sleep_for(1ms);
   }
@@ -59,9 +62,15 @@ void replay(FileDisk& disk, std::string_view name) {
 
 int main(int argc, char** argv) {
   using namespace weir;
-  if (argc != 2) return fmt::print("usage: disk_loop_waits FOLDER\n"), 2;
+  if (argc != 2) {
+    fmt::print("usage: disk_loop_waits FOLDER\n");
+    return 2;
+  }
   auto folder = os::lock_folder(argv[1]);
-  if (!folder) return fmt::print("{}\n", folder.error().message), 1;
+  if (!folder) {
+    fmt::print("{}\n", folder.error().message);
+    return 1;
+  }
   const os::Descriptor bell(eventfd(0, 0));
   disk::FileDisk disk(std::move(*folder), {*bell, 16 << 20});
   disk::write(disk, *bell);

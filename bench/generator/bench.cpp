@@ -86,8 +86,10 @@ Child fork_shard(const Options& options, const Workload& workload, Team::Post& p
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   post = {};
   const auto outcome = join(options, &workload);
-  outcome ? fmt::print(result, "{}", to_file(*outcome))
-          : fmt::print(stderr, "shard {}: {}\n", options.shard, outcome.error().message);
+  if (outcome)
+    fmt::print(result, "{}", to_file(*outcome));
+  else
+    fmt::print(stderr, "shard {}: {}\n", options.shard, outcome.error().message);
   std::fflush(result);
   ::_exit(0);
 }
@@ -104,8 +106,10 @@ Result<Outcome> collect(const Child& child) {
 Result<Outcome> run_in_processes(Options options, const Workload& workload, int processes) {
   auto post = Team::Post::open("127.0.0.1", 0);
   if (!post) return post.error();
-  options.shard_count = processes, options.site = kAnySite;
-  options.reference_host = "127.0.0.1", options.reference_port = post->stream.port();
+  options.shard_count = processes;
+  options.site = kAnySite;
+  options.reference_host = "127.0.0.1";
+  options.reference_port = post->stream.port();
   std::vector<Child> children;
   for (options.shard = processes - 1; options.shard > 0; --options.shard) {
     Options quietly = options;

@@ -45,7 +45,8 @@ class Bench : public testing::Test {
   Result<Outcome> run_in_shards(Fault fault) {
     const StandIn broker(fault);
     Options options = small_run(broker);
-    options.shard_count = 3, options.reference_port = Team::Post::open("127.0.0.1", 0)->stream.port();
+    options.shard_count = 3;
+    options.reference_port = Team::Post::open("127.0.0.1", 0)->stream.port();
     std::vector<std::future<Result<Outcome>>> shards;
     for (; options.shard < options.shard_count; ++options.shard)
       shards.push_back(std::async(std::launch::async, run, options));

@@ -68,7 +68,8 @@ Result<std::vector<BrokerAddress>> brokers_known_to(const std::vector<std::strin
 
 double BrokerWatch::Rise::observe(double value, bool first_sample) {
   const double rise = first_sample ? 0 : last && value >= *last ? value - *last : value;
-  last = value, total += rise;
+  last = value;
+  total += rise;
   return rise;
 }
 
@@ -103,15 +104,16 @@ void BrokerWatch::take_report(Broker& broker, const std::string& text_of_report,
     const double rise = broker.counters[name].observe(number(counter.value()), first);
     if (name == "events_pulled" || name == "events_wanted" || name.ends_with("summary_updates")) moment[name] += rise;
   }
-  const json::value& shell = member(report, "runtime");
-  moment["allocated_mb"] += number(member(shell, "allocated_bytes")) / (1 << 20);
-  moment["loop_page_faults"] += broker.page_faults.observe(number(member(shell, "loop_page_faults")), first);
+  const json::value& runtime = member(report, "runtime");
+  moment["allocated_mb"] += number(member(runtime, "allocated_bytes")) / (1 << 20);
+  moment["loop_page_faults"] += broker.page_faults.observe(number(member(runtime, "loop_page_faults")), first);
   for (const json::value& fields : elements(member(report, "links"))) {
     Link& link = broker.links[fmt::format("{} ({}, lane {})", text(member(fields, "peer")),
                                           text(member(fields, "role")), text(member(fields, "lane")))];
     link.forwarded.observe(number(member(fields, "forwarded")), first);
     link.withheld.observe(number(member(fields, "withheld")), first);
-    moment["summary_entries"] += link.entries = number(member(fields, "entries"));
+    link.entries = number(member(fields, "entries"));
+    moment["summary_entries"] += link.entries;
   }
 }
 
@@ -125,7 +127,8 @@ void BrokerWatch::take_process(Broker& broker, Counters& moment) const {
   if (fields.size() <= 24) return;
   const double cpu_seconds = (std::stod(fields[14]) + std::stod(fields[15])) / ::sysconf(_SC_CLK_TCK);
   moment["cpu_seconds"] += broker.cpu_seconds.observe(cpu_seconds, series_.empty());
-  moment["rss_mb"] += broker.rss_mb = std::stod(fields[24]) * ::sysconf(_SC_PAGESIZE) / (1 << 20);
+  broker.rss_mb = std::stod(fields[24]) * ::sysconf(_SC_PAGESIZE) / (1 << 20);
+  moment["rss_mb"] += broker.rss_mb;
 }
 
 std::string BrokerWatch::figures() const {
@@ -138,7 +141,9 @@ std::string BrokerWatch::figures() const {
     for (const auto& [name, rise] : broker.counters) totals[name] += rise.total;
     Counters own;
     for (const auto& [name, link] : broker.links) {
-      own["forwarded"] += link.forwarded.total, own["withheld"] += link.withheld.total, own["entries"] += link.entries;
+      own["forwarded"] += link.forwarded.total;
+      own["withheld"] += link.withheld.total;
+      own["entries"] += link.entries;
       if (link.forwarded.total + link.withheld.total == 0) continue;
       each_link.push_back({{"from", broker.address.name},
                            {"to", name},
@@ -153,7 +158,8 @@ std::string BrokerWatch::figures() const {
                      {"withheld", own["withheld"]}};
     if (broker.cpu_seconds.last) {
       row["cores"] = cores.emplace_back(broker.cpu_seconds.total / seconds);
-      row["rss_mb"] = broker.rss_mb, rss_mb += broker.rss_mb;
+      row["rss_mb"] = broker.rss_mb;
+      rss_mb += broker.rss_mb;
     }
     each.push_back(std::move(row));
   }
@@ -173,7 +179,8 @@ std::string BrokerWatch::figures() const {
   if (!cores.empty()) {
     std::ranges::sort(cores);
     figures["cores"] = std::reduce(cores.begin(), cores.end());
-    figures["busiest_cores"] = cores.back(), figures["median_cores"] = cores[cores.size() / 2];
+    figures["busiest_cores"] = cores.back();
+    figures["median_cores"] = cores[cores.size() / 2];
     figures["rss_mb"] = rss_mb;
   }
   figures["counters"] = json::value_from(totals);

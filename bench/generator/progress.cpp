@@ -6,7 +6,8 @@ namespace weir::bench {
 
 void Progress::collect() {
   const Tally fresh = stage_.scoreboard.take();
-  total_.add(fresh), recent_.add(fresh);
+  total_.add(fresh);
+  recent_.add(fresh);
   if (fresh.subscriptions + fresh.events_acked + fresh.changes_acked + fresh.deliveries + fresh.refused)
     reset_patience();
 
@@ -16,7 +17,8 @@ void Progress::collect() {
   if (elapsed < kSecond || (!loading && now < 0)) return;
   say(loading ? fmt::format("Loading: {} subscriptions", total_.subscriptions)
               : progress_line(now, recent_, elapsed, total_.findings.total() + total_.refused));
-  recent_ = {}, last_line_ += elapsed;
+  recent_ = {};
+  last_line_ += elapsed;
 }
 
 void Progress::say(std::string_view line) {

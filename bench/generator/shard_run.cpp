@@ -70,7 +70,10 @@ ShardRun::ShardRun(const Options& options, const Workload& workload, Team& team,
 
 Result<Outcome> ShardRun::run() {
   crew_.emplace(stage_, placement_, figures_.threads);
-  if (const auto error = load()) return close(), *error;
+  if (const auto error = load()) {
+    close();
+    return *error;
+  }
   allow_new_huge_pages(false);
   play();
   hear_testimony();
@@ -98,8 +101,10 @@ void ShardRun::choose_audited() {
   for (const Seat& seat : placement_.subscribers) {
     figures_.sessions += seat.clients.size();
     for (const std::uint32_t s : seat.clients)
-      if (plans[s].always_checked || static_cast<double>(ranks[s]) < share * static_cast<double>(plans.size()))
-        ledgers.push_back((stage_.ledgers[s] = std::make_unique<Ledger>(stage_.session_name(s))).get());
+      if (plans[s].always_checked || static_cast<double>(ranks[s]) < share * static_cast<double>(plans.size())) {
+        stage_.ledgers[s] = std::make_unique<Ledger>(stage_.session_name(s));
+        ledgers.push_back(stage_.ledgers[s].get());
+      }
   }
   figures_.sessions_checked = ledgers.size();
   audit_.emplace(stage_.workload, ledgers);
@@ -150,7 +155,10 @@ void ShardRun::play() {
   outcome_.seconds = in_seconds(stage_.end);
   figures_.cores = (own_cpu_seconds() - cpu_before) / in_seconds(std::max(stage_.clock.now(), stage_.end.load()));
   next_sample_ = kEndOfTime;
-  if (brokers_) brokers_->sample(stage_.clock.now()), outcome_.brokers = brokers_->figures();
+  if (brokers_) {
+    brokers_->sample(stage_.clock.now());
+    outcome_.brokers = brokers_->figures();
+  }
 }
 
 void ShardRun::audit_live(std::stop_token stop) {
@@ -168,7 +176,7 @@ void ShardRun::audit_live(std::stop_token stop) {
 /// It is also the barrier that lets the last changes be sent: once it is passed, all events everywhere are answered.
 void ShardRun::hear_testimony() {
   const Team::ClockQuality quality = team_.settle_clock();
-  figures_.clock_error_ms = 1000 * in_seconds(quality.error),
+  figures_.clock_error_ms = 1000 * in_seconds(quality.error);
   figures_.clock_drift_ms = 1000 * in_seconds(quality.drift);
   const double copies = static_cast<double>(stage_.ack_logs.size()) * (team_.count() - 1);
   const Micros grain = 1 + static_cast<Micros>(stage_.end * copies * kBytesPerAckStep / kTestimonyBudgetBytes);
@@ -221,9 +229,14 @@ bool ShardRun::go_through(Phase phase) {
 bool ShardRun::attend() {
   const Micros now = stage_.clock.now();
   const int interrupts = *options_.interrupts;
-  if (interrupts > 0 && now < stage_.end) stage_.end = std::max<Micros>(now, 1), outcome_.interrupted = true;
-  if (now >= next_sample_ && now < stage_.end)
-    brokers_->sample(now), next_sample_ += from_seconds(options_.watch_seconds);
+  if (interrupts > 0 && now < stage_.end) {
+    stage_.end = std::max<Micros>(now, 1);
+    outcome_.interrupted = true;
+  }
+  if (now >= next_sample_ && now < stage_.end) {
+    brokers_->sample(now);
+    next_sample_ += from_seconds(options_.watch_seconds);
+  }
   progress_.collect();
   if (interrupts > (stage_.phase == Phase::loading ? 0 : 1)) return false;
   if (stage_.phase == Phase::running && now < stage_.end) progress_.reset_patience();

@@ -25,7 +25,10 @@ class StandIn {
   BrokerAddress address() const { return {"stand-in", "127.0.0.1:" + std::to_string(listener_.port())}; }
 
   /// Those that are never deleted are still here when the benchmark has ended.
-  std::size_t stop_and_count_sessions() { return thread_ = {}, sessions_.size(); }
+  std::size_t stop_and_count_sessions() {
+    thread_ = {};
+    return sessions_.size();
+  }
 
  private:
   /// The fault befalls this delivery to this subscription, which in the Tidewater load is a recorder's.
@@ -79,8 +82,10 @@ class StandIn {
 
   void on(Connection& from, const wire::Open& open) {
     const std::string& name = from.names[open.channel] = open.name;
-    if (open.erase)
-      return sessions_.erase(name), wire::write(from.out, wire::Ended{open.channel, Code::session_deleted});
+    if (open.erase) {
+      sessions_.erase(name);
+      return wire::write(from.out, wire::Ended{open.channel, Code::session_deleted});
+    }
     if (open.role == wire::Role::subscriber) sessions_[name] = {&from, open.channel};
     wire::write(from.out, wire::Opened{open.channel, LogId{0}});
   }
@@ -112,7 +117,10 @@ class StandIn {
     const Fault fault = eligible && ++chances_ == kFaultyDelivery ? fault_ : Fault::none;
     if (fault == Fault::unwanted) ids = {*session.victim};
     if (ids.empty() || fault == Fault::drop) return;
-    if (fault == Fault::reorder) return void(held_ = {publisher, std::string(event)});
+    if (fault == Fault::reorder) {
+      held_ = {publisher, std::string(event)};
+      return;
+    }
     if (fault == Fault::repeat) deliver(session, publisher, event, ids);
     if (fault == Fault::alter) deliver(session, publisher, std::string(event) + "!", ids);
     deliver(session, publisher, event, ids);
@@ -126,7 +134,9 @@ class StandIn {
     const wire::Publication publication{publisher, ++delivered_, event};
     const std::size_t start = wire::begin_frame(out, wire::ClientType::deliveries);
     wire::DeltaEncoder::write_alone(out, publication);
-    encode(out, session.channel), encode(out, ids), out.append_varint(0);
+    encode(out, session.channel);
+    encode(out, ids);
+    out.append_varint(0);
     wire::end_frame(out, start);
   }
 

@@ -168,7 +168,10 @@ class Holder {
   void apply(std::span<const Script::Change> changes) {
     // A broker has just looked the handles up and parsed the filters, so neither is the index's cache miss.
     std::vector<Index::Handle> soon;
-    for (const Script::Change& change : changes) soon.push_back(handles_[change.place]), change.filter.terms();
+    for (const Script::Change& change : changes) {
+      soon.push_back(handles_[change.place]);
+      change.filter.terms();
+    }
     prefetch(soon);
     for (const Script::Change& change : changes) watch_.time(totals_.change, [&] { apply(change); });
 
@@ -220,7 +223,8 @@ Totals run_index(const Options& options, const Script& script, Stopwatch& watch)
     if (change != due) holder.apply({due, change});
   }
   totals.bytes = (heap_bytes() - before) / options.copies - options.filters * sizeof(Index::Handle);
-  totals.load.ns /= options.copies, totals.load.least_ns /= options.copies;
+  totals.load.ns /= options.copies;
+  totals.load.least_ns /= options.copies;
   return totals;
 }
 

@@ -95,7 +95,8 @@ class Tidewater : public Workload {
     interest.pass = count == 1 ? dice_.logarithmic(1e-4, 0.3) : dice_.logarithmic(1e-5, count ? 1e-2 : 1e-3);
     if (count == 1) {
       const double offset = 0.01 * dice_.bell(), reach = dice_.real(0.0005, 0.0025);
-      interest.low = 1 + offset - reach, interest.high = 1 + offset + reach;
+      interest.low = 1 + offset - reach;
+      interest.high = 1 + offset + reach;
     }
     return interest;
   }

@@ -117,7 +117,8 @@ class Listener : public Connection {
       Trade trade;
       std::memcpy(&trade, &rest[end + 1], sizeof trade);
       filter(rest.substr(4, rest.find(' ', 4) - 4), trade, now, deliveries);
-      end += sizeof trade + 2, ++messages;
+      end += sizeof trade + 2;
+      ++messages;
     }
     input.erase(0, input.size() - rest.size());
     flush();
@@ -203,12 +204,16 @@ void run(const std::filesystem::path& trace, const char* deliveries_path, bool b
   for_each_line(changes, [&](Fields fields) {
     if (fields.number<Micros>() != -1) return;
     const int subscriber = fields.number<int>(), id = fields.number<int>();
-    const std::string_view selector = (fields.text(), fields.text());
+    fields.text();  // Skips the field before the selector.
+    const std::string_view selector = fields.text();
     listener_of.at(subscriber)
         ->add({subscriber, id, *Predicate::parse(selector, {"symbol", "price", "volume"})}, selector);
   });
   std::vector<Reader> readers(kReaders);
-  for (auto& [id, listener] : listeners) listener.subscribe(), readers[id % kReaders].add(listener);
+  for (auto& [id, listener] : listeners) {
+    listener.subscribe();
+    readers[id % kReaders].add(listener);
+  }
 
   const double started = std::chrono::system_clock::now().time_since_epoch() / 1.0s;
   const Clock::time_point start = Clock::now();
@@ -233,6 +238,9 @@ void run(const std::filesystem::path& trace, const char* deliveries_path, bool b
 }  // namespace weir::bench
 
 int main(int argc, char** argv) {
-  if (argc != 4) return std::fputs("usage: nats_load TRACE DELIVERIES subscriber|firm\n", stderr), 2;
+  if (argc != 4) {
+    std::fputs("usage: nats_load TRACE DELIVERIES subscriber|firm\n", stderr);
+    return 2;
+  }
   weir::bench::run(argv[1], argv[2], argv[3] == std::string_view("firm"));
 }

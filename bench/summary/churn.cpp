@@ -36,19 +36,27 @@ std::vector<std::uint64_t> find_wanted(const Workload& workload, std::size_t edg
 struct Level {
   void begin(std::span<Link> measured) {
     links = measured;
-    for (Link& link : links) earlier_updates += link.updates(), link.changing = link.narrowing = {};
+    for (Link& link : links) {
+      earlier_updates += link.updates();
+      link.changing = link.narrowing = {};
+    }
   }
 
   void offer(Link& link, Bytes event, bool is_wanted) {
     const bool is_pulled = link.pulls(event);
-    ++offered, wanted += is_wanted, pulled += is_pulled, missed += is_wanted && !is_pulled;
+    ++offered;
+    wanted += is_wanted;
+    pulled += is_pulled;
+    missed += is_wanted && !is_pulled;
   }
 
   std::string row(double changes, Duration length) const {
     double entries = 0, updates = -earlier_updates, changing = 0, calls = 0, narrowing = 0;
     for (Link& link : links) {
-      entries += link.summary().entries(), updates += link.updates();
-      changing += seconds(link.changing.total), calls += link.changing.calls;
+      entries += link.summary().entries();
+      updates += link.updates();
+      changing += seconds(link.changing.total);
+      calls += link.changing.calls;
       narrowing += seconds(link.narrowing.total);
     }
     return fmt::format("{:.0f}\t{:.4f}\t{:.4f}\t{:.2f}\t{:.4f}\t{}\t{:.0f}\t{:.4f}", entries / links.size(),
@@ -70,7 +78,8 @@ void measure_churn(const Workload& workload, const std::string& name, std::size_
     while (site.elapsed() < kWarmUp) site.turn();
     const std::size_t earlier_changes = site.changes_made();
     Level edges, relay;
-    edges.begin(site.edges), relay.begin({&site.relay, 1});
+    edges.begin(site.edges);
+    relay.begin({&site.relay, 1});
     for (std::size_t i = 0; i < wanted.size(); ++i) {
       const Workload::Sample& sample = workload.samples[i];
       if (sample.at < kWarmUp) continue;

@@ -109,7 +109,10 @@ std::optional<Workload> invent(const std::string& name, std::uint32_t subscripti
   std::vector<std::pair<long, double>> held(subscriptions);  // Seed and drift.
   const auto change = [&](Duration at, std::uint32_t id, bool afresh) {
     auto& [seed, drift] = held[id];
-    if (afresh) seed = seeds.below(1L << 50), drift = 0;
+    if (afresh) {
+      seed = seeds.below(1L << 50);
+      drift = 0;
+    }
     drift += 4 * dice.uniform() - 2;
     Dice own(seed);
     workload.changes.push_back({at, id, id, parsed(shape.selector(own, drift))});

@@ -20,10 +20,18 @@ void Link::put(Summary::EntryId id, const Term& term) {
   if (id >= received_.size()) received_.resize(id + 1);
   Received& entry = received_[id];
   const bool known = std::exchange(entry.present, true);
-  known ? index_.replace(entry.handle, term) : void(entry.handle = index_.add(term, id));
+  if (known)
+    index_.replace(entry.handle, term);
+  else
+    entry.handle = index_.add(term, id);
   if (!parent_) return;
   Summary& above = parent_->summary();
-  parent_->changing.time([&] { known ? above.replace(entry.member, term) : void(entry.member = above.add(term)); });
+  parent_->changing.time([&] {
+    if (known)
+      above.replace(entry.member, term);
+    else
+      entry.member = above.add(term);
+  });
 }
 
 void Link::drop(Summary::EntryId id) {

@@ -21,7 +21,9 @@ struct Stopwatch {
     const Instant start = std::chrono::steady_clock::now();
     call();
     const Duration taken = std::chrono::steady_clock::now() - start;
-    total += taken, longest = std::max(longest, taken), ++calls;
+    total += taken;
+    longest = std::max(longest, taken);
+    ++calls;
   }
 
   Duration total{}, longest{};

@@ -11,8 +11,10 @@ namespace {
 /// The share of some of the samples that a link pulls.
 double share_pulled(Link& link, const Workload& workload) {
   double pulled = 0, offered = 0;
-  for (std::size_t i = 0; i < workload.samples.size(); i += workload.samples.size() / 5000 + 1)
-    ++offered, pulled += link.pulls(workload.samples[i].event);
+  for (std::size_t i = 0; i < workload.samples.size(); i += workload.samples.size() / 5000 + 1) {
+    ++offered;
+    pulled += link.pulls(workload.samples[i].event);
+  }
   return pulled / offered;
 }
 

@@ -63,7 +63,8 @@ void Feeder::send_due(Micros now) {
     const Queued queued = publisher_.try_publish(script_.view().substr(sizeof(Written), bytes), due);
     if (queued == Queued::full) return;
     tally_.lateness.record(now - due);
-    script_.consume(sizeof(Written) + bytes), ++sent_;
+    script_.consume(sizeof(Written) + bytes);
+    ++sent_;
     if (queued == Queued::ended) {
       ended_ = true;
       tally_.findings.note(Wrong::failed, "{} would not take an event", publisher_.name());

@@ -10,11 +10,16 @@ Intake::Intake(const Stage& stage, Tally& tally) : stage_(stage), tally_(tally),
 }
 
 bool Intake::open(const Party& party, const Delivery& delivery) {
-  if (!same_bytes(delivery.publisher.substr(0, prefix_.size()), prefix_)) return ++tally_.foreign_deliveries, false;
+  if (!same_bytes(delivery.publisher.substr(0, prefix_.size()), prefix_)) {
+    ++tally_.foreign_deliveries;
+    return false;
+  }
   const Bytes bytes = delivery.event.bytes(), payload = delivery.event.payload();
   const Stamp stamp = payload.size() < sizeof(Stamp) ? Stamp{} : load<Stamp>(payload.data());
-  if (payload.size() < sizeof stamp || stamp.publisher >= publisher_sites_.size())
-    return tally_.findings.note(Wrong::altered, "event {}:{}", delivery.publisher, delivery.number), false;
+  if (payload.size() < sizeof stamp || stamp.publisher >= publisher_sites_.size()) {
+    tally_.findings.note(Wrong::altered, "event {}:{}", delivery.publisher, delivery.number);
+    return false;
+  }
   if (untimed_count_ == untimed_.size()) read_clock();
   untimed_[untimed_count_++] = {stamp.due(), 0, static_cast<std::uint16_t>(stamp.publisher), party.site, party.slow};
   const Bytes shape = delivery.event.shape();
@@ -36,13 +41,16 @@ void Intake::read_clock() {
     } else if (slow) {
       tally_.slow_delivery.record(now - due, deliveries);
     } else {
-      if (due < second_from || due >= second_from + kSecond)
-        of_second = &tally_.by_second[due / kSecond], second_from = due / kSecond * kSecond;
+      if (due < second_from || due >= second_from + kSecond) {
+        of_second = &tally_.by_second[due / kSecond];
+        second_from = due / kSecond * kSecond;
+      }
       of_second->record(now - due, deliveries);
       tally_.by_sites[publisher_sites_[publisher] * kSites + site].record(now - due, deliveries);
     }
   }
-  untimed_count_ = 0, open_.party = nullptr;
+  untimed_count_ = 0;
+  open_.party = nullptr;
 }
 
 }  // namespace weir::bench

@@ -32,7 +32,8 @@ TEST_F(Chores, AreSpreadThinnerWhileTheyKeepUp) {
 }
 
 TEST_F(Chores, DoNotWaitForEverOnTrafficThatStaysHigh) {
-  allowed(3'000, 400), allowed(3'000, 4'000);
+  allowed(3'000, 400);
+  allowed(3'000, 4'000);
   EXPECT_EQ(allowed(100, 4'000), 25 * kMillisecond);
 }
 

@@ -20,13 +20,16 @@ TEST(Placement, ShardsShareOutAllClientsEvenlyAndWithinTheirSites) {
     std::size_t publishers = 0, connections = 0;
     for (int shard = 0; shard < std::ssize(sites); ++shard) {
       const Placement placement = place(workload, brokers, connection_each, sites, shard);
-      publishers += placement.publishers.size(), connections += placement.subscribers.size();
+      publishers += placement.publishers.size();
+      connections += placement.subscribers.size();
       for (const Seat& seat : placement.subscribers)
         for (const std::uint32_t s : seat.clients) {
           ASSERT_EQ(workload.subscribers[s].site, sites[shard]);
           ASSERT_EQ(std::stoi(seat.servers[0]) % 3, sites[shard]);
           ASSERT_TRUE(seat.clients.size() == 1 || !workload.subscribers[s].slow);
-          ++seated[s], ++sessions[seat.servers[0]], busy_sessions[seat.servers[0]] += s % 5 == 0;
+          ++seated[s];
+          ++sessions[seat.servers[0]];
+          busy_sessions[seat.servers[0]] += s % 5 == 0;
         }
     }
     EXPECT_EQ(seated, std::vector<int>(9'000, 1));

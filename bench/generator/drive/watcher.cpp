@@ -15,7 +15,8 @@ Watcher::Watcher(Desk& desk, const Intake::Party& party, Client& client, std::ui
       number_(desk.examiner.add_session(
           {desk.stage.session_name(index), desk.stage.workload.publishers.size(), desk.stage.ledgers[index].get()})),
       source_(desk.stage.workload.subscribers[index].changes()) {
-  ++desk_.unopened, ++desk_.live;
+  ++desk_.unopened;
+  ++desk_.live;
   session_ = client.session({
       .name = name(),
       .window_changes = kNoLimit,
@@ -24,7 +25,10 @@ Watcher::Watcher(Desk& desk, const Intake::Party& party, Client& client, std::ui
       .on_answer = [this](const ChangeAnswer& answer) { on_answer(answer); },
       .on_status =
           [this](const ConnectionStatus& status) {
-            if (status.connected) desk_.tally.reconnections += opened_, mark_opened();
+            if (status.connected) {
+              desk_.tally.reconnections += opened_;
+              mark_opened();
+            }
           },
       .on_ended = [this](const Ending& ending) { on_ended(ending); },
   });
@@ -53,7 +57,8 @@ void Watcher::send(Change change, std::string_view selector, Micros now) {
   if (session_.try_change(change.op, change.id, selector, static_cast<Tag>(change.due)) != Queued::yes)
     return desk_.tally.findings.note(Wrong::failed, "{} would not take a change", name());
   party_.transcript.sent(number_, {change.id, std::move(change.filter), change.due, now});
-  ++unanswered_, ++desk_.unanswered;
+  ++unanswered_;
+  ++desk_.unanswered;
 }
 
 void Watcher::send_next(Micros now) {
@@ -71,7 +76,8 @@ void Watcher::on_answer(const ChangeAnswer& answer) {
   Tally& tally = desk_.tally;
   const Micros now = desk_.stage.clock.now(), due = static_cast<Micros>(answer.tag);
   party_.transcript.answered(number_, answer.code == Code::ok, now);
-  --unanswered_, --desk_.unanswered;
+  --unanswered_;
+  --desk_.unanswered;
   if (answer.code != Code::ok) {
     if (tally.refused++ == 0)
       tally.findings.examples.push_back(fmt::format("refused: a change by {}: {}", name(), answer.message));
@@ -86,7 +92,8 @@ void Watcher::on_answer(const ChangeAnswer& answer) {
 void Watcher::on_ended(const Ending& ending) {
   ended_ = true;
   mark_opened();
-  desk_.unanswered -= std::exchange(unanswered_, 0), --desk_.live;
+  desk_.unanswered -= std::exchange(unanswered_, 0);
+  --desk_.live;
   if (desk_.stage.phase < Phase::closing)
     desk_.tally.findings.note(Wrong::failed, "{} ended: {}: {}", name(), name_of(ending.error.code),
                               ending.error.message);

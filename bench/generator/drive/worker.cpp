@@ -53,10 +53,16 @@ void Worker::run(std::atomic<int>& finished) {
   for (Phase phase = Phase::loading; phase != Phase::over;) {
     const Micros now = stage_.clock.now();
     const bool newly_complete = work(phase, now) && finished <= static_cast<int>(phase);
-    if (newly_complete || local_time() >= next_hand_in) hand_in_tally(), next_hand_in = local_time() + kHandInEvery;
+    if (newly_complete || local_time() >= next_hand_in) {
+      hand_in_tally();
+      next_hand_in = local_time() + kHandInEvery;
+    }
     if (newly_complete) finished = static_cast<int>(phase) + 1;
     read_until(local_time() + (next_turn(phase, now) - stage_.clock.now()));
-    if (const Phase next = stage_.phase; next != phase) enter(phase = next);
+    if (const Phase next = stage_.phase; next != phase) {
+      phase = next;
+      enter(phase);
+    }
   }
   desk_.intake.read_clock();
   desk_.examiner.examine_all(tally_.findings);
@@ -146,7 +152,10 @@ void Worker::do_chores(std::uint64_t traffic) {
   const Micros now = local_time();
   Examiner& examiner = desk_.examiner;
   const bool overfull = examiner.backlog_bytes() > kMostUnexaminedBytes;
-  if (now >= next_round_ || overfull) examiner.begin_round(), next_round_ = now + kExamineEvery;
+  if (now >= next_round_ || overfull) {
+    examiner.begin_round();
+    next_round_ = now + kExamineEvery;
+  }
   while (examiner.backlog_bytes() > kMostUnexaminedBytes && examiner.examine_slice(tally_.findings)) continue;
   const Micros horizon = std::min<Micros>(stage_.clock.now() + kLookAhead, stage_.end);
   const bool piling_up =

@@ -34,8 +34,10 @@ struct Histogram {
   Micros percentile(double percent) const {
     const double rank = std::ceil(percent / 100 * static_cast<double>(count()));
     std::uint64_t seen = 0;
-    for (std::size_t bucket = 0; bucket < counts.size(); ++bucket)
-      if (static_cast<double>(seen += counts[bucket]) >= rank) return std::min(top_of(bucket), max);
+    for (std::size_t bucket = 0; bucket < counts.size(); ++bucket) {
+      seen += counts[bucket];
+      if (static_cast<double>(seen) >= rank) return std::min(top_of(bucket), max);
+    }
     return max;
   }
 

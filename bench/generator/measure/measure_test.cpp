@@ -10,7 +10,8 @@ namespace {
 TEST(Histogram, APercentileIsNeverLowAndAtMostABucketHigh) {
   for (Micros latency = 0; latency < 1000 * kSecond; latency += 1 + latency / 50) {
     Histogram histogram;
-    histogram.record(latency), histogram.record(2000 * kSecond);
+    histogram.record(latency);
+    histogram.record(2000 * kSecond);
     ASSERT_GE(histogram.percentile(50), latency);
     ASSERT_LE(histogram.percentile(50), latency + std::max<Micros>(32, latency / 32));
   }
@@ -18,8 +19,10 @@ TEST(Histogram, APercentileIsNeverLowAndAtMostABucketHigh) {
 
 Outcome shard(int index, Micros latency, int deliveries) {
   Outcome outcome{.run = "r", .shard_count = 2, .shards = {{.index = index, .connections = 3}}};
-  for (int i = 0; i < deliveries; ++i)
-    outcome.tally.by_sites[2].record(latency), outcome.tally.by_second[index].record(latency);
+  for (int i = 0; i < deliveries; ++i) {
+    outcome.tally.by_sites[2].record(latency);
+    outcome.tally.by_second[index].record(latency);
+  }
   return *from_file(to_file(outcome));
 }
 

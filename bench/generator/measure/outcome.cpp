@@ -41,7 +41,8 @@ Result<Outcome> merge(std::vector<Outcome> parts) {
   if (parts.empty()) return Error{Code::invalid_request, "there is nothing to merge"};
   std::ranges::sort(parts, {}, [](const Outcome& part) { return part.shards.front().index; });
   Outcome whole = parts.front();
-  whole.shards.clear(), whole.tally = {};
+  whole.shards.clear();
+  whole.tally = {};
   std::set<int> present;
   for (const Outcome& part : parts) {
     if (part.run != whole.run) return Error{Code::invalid_request, "the files are from different runs"};

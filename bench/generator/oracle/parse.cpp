@@ -28,7 +28,10 @@ class Parser {
   /// The text from the first mistake on, if there is one.
   std::optional<std::string_view> run() {
     skip_spaces();
-    rest_.empty() ? leaf(Op::constant, std::uint8_t(Truth::yes)) : disjunction(0);
+    if (rest_.empty())
+      leaf(Op::constant, std::uint8_t(Truth::yes));
+    else
+      disjunction(0);
     if (!rest_.empty()) fail();
     return mistake_;
   }
@@ -37,8 +40,10 @@ class Parser {
   void disjunction(int depth) {
     const std::size_t start = out_.size();
     int terms = 0;
-    do conjunction(depth), ++terms;
-    while (keyword("or"));
+    do {
+      conjunction(depth);
+      ++terms;
+    } while (keyword("or"));
     if (terms > 1) wrap(start, Op::any);
   }
 
@@ -47,9 +52,13 @@ class Parser {
     int terms = 0;
     do {
       const std::size_t term = out_.size();
-      factor(depth), ++terms;
+      factor(depth);
+      ++terms;
       // An AND within an AND, as every BETWEEN makes, needs no node of its own.
-      if (term < out_.size() && header_of(&out_[term]).op == Op::all) out_.erase(out_.begin() + term), ++terms;
+      if (term < out_.size() && header_of(&out_[term]).op == Op::all) {
+        out_.erase(out_.begin() + term);
+        ++terms;
+      }
     } while (keyword("and"));
     if (terms > 1) wrap(start, Op::all);
   }
@@ -57,18 +66,30 @@ class Parser {
   void factor(int depth) {
     const std::size_t start = out_.size();
     if (depth > kDeepest) return fail();
-    if (keyword("not")) return factor(depth + 1), wrap(start, Op::negation);
-    if (sign("(")) return disjunction(depth + 1), expect(sign(")"));
+    if (keyword("not")) {
+      factor(depth + 1);
+      return wrap(start, Op::negation);
+    }
+    if (sign("(")) {
+      disjunction(depth + 1);
+      return expect(sign(")"));
+    }
     if (const auto first = literal()) return reversed_comparison(*first);
     attribute();
     const bool is = keyword("is"), negated = keyword("not");
-    is ? null_test() : condition();
+    if (is)
+      null_test();
+    else
+      condition();
     if (negated) wrap(start, Op::negation);
   }
 
   void null_test() {
     expect(keyword("null"));
-    column_ ? leaf(Op::is_null, 0) : leaf(Op::constant, std::uint8_t(Truth::yes));
+    if (column_)
+      leaf(Op::is_null, 0);
+    else
+      leaf(Op::constant, std::uint8_t(Truth::yes));
   }
 
   void condition() {
@@ -109,7 +130,10 @@ class Parser {
     expect(sign("("));
     do {
       const Datum member = required_literal();
-      member.kind == Datum::Kind::text ? hashes.push_back(member.bits) : compare(kEqual, member);
+      if (member.kind == Datum::Kind::text)
+        hashes.push_back(member.bits);
+      else
+        compare(kEqual, member);
     } while (sign(","));
     expect(sign(")"));
     const bool only_texts = out_.size() == start;
@@ -148,14 +172,20 @@ class Parser {
     out_.insert(out_.begin() + start, std::bit_cast<Word>(Header{op, 0, 0, std::uint32_t(1 + out_.size() - start)}));
   }
 
-  void make_unknown(std::size_t start) { out_.resize(start), leaf(Op::constant, std::uint8_t(Truth::unknown)); }
+  void make_unknown(std::size_t start) {
+    out_.resize(start);
+    leaf(Op::constant, std::uint8_t(Truth::unknown));
+  }
 
   // ---- Input ----
 
   void attribute() {
     const std::size_t length = std::ranges::find_if_not(rest_, is_in_name) - rest_.begin();
     column_ = find_column(columns_, rest_.substr(0, length));
-    length ? advance(length) : fail();
+    if (length > 0)
+      advance(length);
+    else
+      fail();
   }
 
   std::uint8_t relation() {
@@ -184,8 +214,12 @@ class Parser {
   Datum quoted() {
     text_.clear();
     for (std::size_t i = 1; i < rest_.size(); text_ += rest_[i++])
-      if (rest_[i] == '\'' && (++i == rest_.size() || rest_[i] != '\'')) return advance(i), Datum::of_text(text_);
-    return fail(), Datum{};
+      if (rest_[i] == '\'' && (++i == rest_.size() || rest_[i] != '\'')) {
+        advance(i);
+        return Datum::of_text(text_);
+      }
+    fail();
+    return Datum{};
   }
 
   Datum number() {
@@ -193,11 +227,16 @@ class Parser {
     const char *begin = rest_.data(), *end = begin + rest_.size();
     std::int64_t integer = 0;
     const auto whole = std::from_chars(begin, end, integer);
-    if (whole.ec == std::errc{} && (whole.ptr == end || (*whole.ptr != '.' && (*whole.ptr | 32) != 'e')))
-      return advance(whole.ptr - begin), Datum::of_integer(integer);
+    if (whole.ec == std::errc{} && (whole.ptr == end || (*whole.ptr != '.' && (*whole.ptr | 32) != 'e'))) {
+      advance(whole.ptr - begin);
+      return Datum::of_integer(integer);
+    }
     double real = 0;
     const auto fractional = std::from_chars(begin, end, real);
-    fractional.ec == std::errc{} ? advance(fractional.ptr - begin) : fail();
+    if (fractional.ec == std::errc{})
+      advance(fractional.ptr - begin);
+    else
+      fail();
     return Datum::of_real(real);
   }
 
@@ -206,15 +245,25 @@ class Parser {
     if (rest_.size() < length || (rest_.size() > length && is_in_name(rest_[length]))) return false;
     for (std::size_t i = 0; i < length; ++i)
       if ((rest_[i] | 32) != lower_case[i]) return false;
-    return advance(length), true;
+    advance(length);
+    return true;
   }
 
-  bool sign(std::string_view text) { return rest_.starts_with(text) && (advance(text.size()), true); }
-  void advance(std::size_t length) { rest_.remove_prefix(length), skip_spaces(); }
+  bool sign(std::string_view text) {
+    if (!rest_.starts_with(text)) return false;
+    advance(text.size());
+    return true;
+  }
+  void advance(std::size_t length) {
+    rest_.remove_prefix(length);
+    skip_spaces();
+  }
   void skip_spaces() {
     while (!rest_.empty() && static_cast<unsigned char>(rest_.front()) <= ' ') rest_.remove_prefix(1);
   }
-  void expect(bool found) { found ? void() : fail(); }
+  void expect(bool found) {
+    if (!found) fail();
+  }
   void fail() {
     if (!mistake_) mistake_ = rest_;
     rest_ = "";

@@ -31,7 +31,10 @@ class OffsetEstimate {
   Micros offset() const { return best_->offset; }
 
   /// Starts the period that the next three speak of.
-  void begin_use() { worst_error_ = largest_step_ = 0, first_offset_ = offset(); }
+  void begin_use() {
+    worst_error_ = largest_step_ = 0;
+    first_offset_ = offset();
+  }
   Micros error_bound(Micros now) const { return std::max(worst_error_, error_at(now)); }
   Micros largest_step() const { return largest_step_; }
   Micros drift() const { return offset() - first_offset_; }

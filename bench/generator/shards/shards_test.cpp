@@ -25,7 +25,8 @@ TEST(OffsetEstimate, StaysWithinItsBoundOnALopsidedLinkWithADriftingClock) {
 
 TEST(OffsetEstimate, OwnsUpToAJump) {
   OffsetEstimate estimate;
-  estimate.observe(0, 50, 100), estimate.begin_use();
+  estimate.observe(0, 50, 100);
+  estimate.begin_use();
   estimate.observe(1'000, 31'200, 1'400);
   EXPECT_EQ(estimate.offset(), 30'000);
   EXPECT_GE(estimate.error_bound(1'400), 30'000);

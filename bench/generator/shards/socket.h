@@ -19,7 +19,10 @@ class Socket {
 
   Socket() = default;
   Socket(Socket&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
-  Socket& operator=(Socket&& other) noexcept { return std::swap(fd_, other.fd_), *this; }
+  Socket& operator=(Socket&& other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
   ~Socket();
 
   static Result<Socket> listen(Kind kind, const std::string& host, std::uint16_t port);

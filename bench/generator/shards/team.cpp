@@ -36,7 +36,10 @@ std::optional<Error> Team::lead(Post post, const KeepWaiting& keep_waiting) {
     if (!peer) return Error{Code::unavailable, fmt::format("only {} of {} shards came", present, count_)};
     const auto heard = peer->receive([limit = local_time() + 5 * kSecond] { return local_time() < limit; });
     for (int index = 1; index < count_; ++index)
-      if (!peers_[index] && heard == greeting(index, count_)) peers_[index] = std::move(*peer), ++present;
+      if (!peers_[index] && heard == greeting(index, count_)) {
+        peers_[index] = std::move(*peer);
+        ++present;
+      }
   }
   return std::nullopt;
 }
@@ -53,7 +56,10 @@ std::optional<Error> Team::join(const std::string& host, std::uint16_t port, con
   auto probes = Socket::connect(Socket::Kind::datagram, host, port);
   if (!probes) return probes.error();
   probes_ = std::move(*probes);
-  for (int i = 0; i < kFirstProbes; ++i) probe(), std::this_thread::sleep_for(2ms);
+  for (int i = 0; i < kFirstProbes; ++i) {
+    probe();
+    std::this_thread::sleep_for(2ms);
+  }
   if (!estimate_.known()) return Error{Code::unavailable, fmt::format("no UDP answer from {}:{}", host, port)};
   estimate_.begin_use();
   timekeeper_ = std::jthread([this](std::stop_token stop) {

@@ -25,8 +25,10 @@ struct Testimony {
 
     std::vector<AckStep> steps() const {
       std::vector<AckStep> steps = increments;
-      for (std::size_t i = 1; i < steps.size(); ++i)
-        steps[i].through += steps[i - 1].through, steps[i].at += steps[i - 1].at;
+      for (std::size_t i = 1; i < steps.size(); ++i) {
+        steps[i].through += steps[i - 1].through;
+        steps[i].at += steps[i - 1].at;
+      }
       return steps;
     }
   };

@@ -70,7 +70,8 @@ Window Audit::close_window() {
       window.latest = std::max(window.latest, acks.empty() ? due : event.acked);
     }
     values.insert(values.end(), its_values.begin(), its_values.end());
-    dues.clear(), its_values.clear();
+    dues.clear();
+    its_values.clear();
   }
   window.table = std::make_unique<EventTable>(columns_, rows, std::move(values));
   return window;

@@ -3,7 +3,8 @@
 namespace weir::bench {
 
 void Decoder::set_shape(Bytes shape) {
-  const auto [found, is_new] = layouts_.try_emplace(shape_ = shape);
+  shape_ = shape;
+  const auto [found, is_new] = layouts_.try_emplace(shape_);
   if (is_new) found->second = layout_of(shape);
   layout_ = &found->second;
 }

@@ -38,9 +38,14 @@ EventTable::Groups EventTable::groups_for(const Outline& outline) const {
     Groups groups;
     std::size_t rows = 0;
     for (const std::uint64_t hash : key.hashes)
-      if (const auto found = all.find(hash); found != all.end())
-        groups.push_back(found->second.get()), rows += found->second->rows.size();
-    if (rows < fewest) best = std::move(groups), fewest = rows;
+      if (const auto found = all.find(hash); found != all.end()) {
+        groups.push_back(found->second.get());
+        rows += found->second->rows.size();
+      }
+    if (rows < fewest) {
+      best = std::move(groups);
+      fewest = rows;
+    }
   }
   return best;
 }
@@ -48,7 +53,10 @@ EventTable::Groups EventTable::groups_for(const Outline& outline) const {
 /// Those within whichever range leaves the fewest.
 std::span<const std::uint32_t> EventTable::candidates(Group& group, const Outline& outline) const {
   std::span<const std::uint32_t> best = group.rows;
-  if (group.scans.load(std::memory_order_relaxed) < kScansBeforeSorting) return ++group.scans, best;
+  if (group.scans.load(std::memory_order_relaxed) < kScansBeforeSorting) {
+    ++group.scans;
+    return best;
+  }
   for (const Outline::Range& range : outline.ranges) {
     if (best.empty()) break;
     const Sorted& column = sorted(group, range.column);
@@ -82,7 +90,10 @@ const EventTable::Sorted& EventTable::sorted(Group& group, Column column) const 
       if (const Datum& value = row(index)[column]; value.is_number() && !std::isnan(value.rounded()))
         pairs.emplace_back(value.rounded(), index);
     std::ranges::sort(pairs, {}, &std::pair<double, std::uint32_t>::first);
-    for (const auto& [number, index] : pairs) sorted.numbers.push_back(number), sorted.rows.push_back(index);
+    for (const auto& [number, index] : pairs) {
+      sorted.numbers.push_back(number);
+      sorted.rows.push_back(index);
+    }
   });
   return sorted;
 }

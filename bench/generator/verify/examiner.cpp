@@ -72,11 +72,18 @@ void Examiner::examine_block(Findings& findings) {
     } else if (kind == Kind::event) {
       Event& decoded = events_[++event];
       decoded.sound = decoder_.decode(bytes, rest_, row(event), decoded.stamp);
+    } else if (kind == Kind::shape) {
+      decoder_.set_shape(bytes);
     } else {
-      kind == Kind::shape ? decoder_.set_shape(bytes) : void(rest_ = line.subject);
+      rest_ = line.subject;
     }
   }
-  next == end ? (++sheet_, word_ = 0) : word_ = next - sheet.words.get();
+  if (next == end) {
+    ++sheet_;
+    word_ = 0;
+  } else {
+    word_ = next - sheet.words.get();
+  }
 
   for (const Step& step : std::span(steps, last))
     if (step.kind == Kind::delivered) step.check->prefetch_filters(events_[step.event].stamp, step.operands());
@@ -90,7 +97,10 @@ void Examiner::examine_block(Findings& findings) {
       findings.note(Wrong::altered, "an event that came to {}", step.check->name());
     }
   }
-  if (event > 0) events_[0] = events_[event], std::ranges::copy(row(event), rows_.begin());
+  if (event > 0) {
+    events_[0] = events_[event];
+    std::ranges::copy(row(event), rows_.begin());
+  }
 }
 
 }  // namespace weir::bench

@@ -53,7 +53,8 @@ TEST_F(Examination, FindsEachFaultAmongManySheetsAndRounds) {
   for (int round = 0; round < 3; ++round) {
     for (int count = 1; count <= 5'000; ++count) {
       event(count % 1'000 ? 1 : 0, std::string(count % 777 ? count % 20 : 50'000, '-') + "end");
-      deliver(0), deliver(1);
+      deliver(0);
+      deliver(1);
     }
     deliver(1);
     EXPECT_EQ(verdict(), "1 duplicate;10 unwanted;");
@@ -61,9 +62,13 @@ TEST_F(Examination, FindsEachFaultAmongManySheetsAndRounds) {
 }
 
 TEST_F(Examination, JudgesByTheFilterInForceWhenTheDeliveryCame) {
-  event(1), deliver(0);
-  change(0, "x > 5"), change(1, "x > 5", /*accepted=*/false);
-  event(2), deliver(0), deliver(1);
+  event(1);
+  deliver(0);
+  change(0, "x > 5");
+  change(1, "x > 5", /*accepted=*/false);
+  event(2);
+  deliver(0);
+  deliver(1);
   change(0, "x > 0");
   EXPECT_EQ(verdict(), "1 unwanted;");
 }
@@ -76,7 +81,8 @@ TEST_F(Examination, NoticesAChangeToAnyByteOfAnEventsShapeValuesOrStamp) {
       bool has_stamp = true;
       event(1, note, [&](std::string& bytes) {
         bytes[at] ^= 1;
-        if (!(has_stamp = EventView(bytes).payload().size() >= sizeof(Stamp))) bytes[at] ^= 1;
+        has_stamp = EventView(bytes).payload().size() >= sizeof(Stamp);
+        if (!has_stamp) bytes[at] ^= 1;
       });
       deliver(0);
       EXPECT_EQ(verdict(), has_stamp ? "1 altered;" : "") << note << " at " << at;

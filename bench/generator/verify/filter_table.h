@@ -21,7 +21,8 @@ class FilterTable {
     if (4 * (used_ + 1) > 3 * slots_.size()) rebuild();
     Slot& slot = slots_[place(id)];
     used_ += !std::exchange(slot.used, true);
-    slot.id = id, slot.filter = std::move(filter);
+    slot.id = id;
+    slot.filter = std::move(filter);
   }
 
  private:
@@ -44,7 +45,8 @@ class FilterTable {
     std::vector<Slot> live = std::move(slots_);
     std::erase_if(live, [](const Slot& slot) { return !slot.filter; });
     slots_ = std::vector<Slot>(std::bit_ceil(live.size() * 7 / 4 + 4));
-    shift_ = 64 - std::countr_zero(slots_.size()), used_ = live.size();
+    shift_ = 64 - std::countr_zero(slots_.size());
+    used_ = live.size();
     for (Slot& slot : live) slots_[place(slot.id)] = std::move(slot);
   }
 

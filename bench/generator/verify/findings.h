@@ -45,7 +45,8 @@ struct Findings {
     for (std::size_t i = 0; i < counts.size() && i < other.counts.size(); ++i) counts[i] += other.counts[i];
     for (const std::string& example : other.examples)
       if (examples.size() < kMostExamples) examples.push_back(example);
-    owed += other.owed, races += other.races;
+    owed += other.owed;
+    races += other.races;
   }
 
   std::uint64_t total() const {

@@ -40,7 +40,10 @@ class Ledger {
 
   void record(Micros due, Delivery delivery) {
     const std::lock_guard lock(mutex_);
-    if (due / kAuditWindow != open_window_) open_ = &deliveries_[open_window_ = due / kAuditWindow];
+    if (due / kAuditWindow != open_window_) {
+      open_window_ = due / kAuditWindow;
+      open_ = &deliveries_[open_window_];
+    }
     open_->push_back(delivery);
   }
 

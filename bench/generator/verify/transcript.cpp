@@ -27,14 +27,17 @@ void Transcript::hand_over(std::deque<Sheet>& sheets, std::vector<Sent>& sent) {
   close_sheet();
   std::ranges::move(sheets_, std::back_inserter(sheets));
   std::ranges::move(sent_, std::back_inserter(sent));
-  sheets_.clear(), sent_.clear();
-  shape_.clear(), rest_ = kUnsaid;
+  sheets_.clear();
+  sent_.clear();
+  shape_.clear();
+  rest_ = kUnsaid;
 }
 
 void Transcript::turn_over(std::size_t least_words) {
   close_sheet();
   const Sheet& sheet = sheets_.emplace_back(ream_.take(least_words));
-  next_ = sheet.words.get(), end_ = next_ + sheet.capacity;
+  next_ = sheet.words.get();
+  end_ = next_ + sheet.capacity;
 }
 
 void Transcript::close_sheet() {

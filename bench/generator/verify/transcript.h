@@ -54,13 +54,22 @@ class Transcript {
 
   /// `values` is what follows the shape, up to the end of the stamp. Of the rest of the payload only the size is kept.
   void event(Bytes shape, Bytes values, std::size_t rest) {
-    if (!same_bytes(shape, shape_)) write(Line::Kind::shape, shape_ = shape);
-    if (rest != rest_) write(Line::Kind::rest, rest_ = rest, 0);
+    if (!same_bytes(shape, shape_)) {
+      shape_ = shape;
+      write(Line::Kind::shape, shape_);
+    }
+    if (rest != rest_) {
+      rest_ = rest;
+      write(Line::Kind::rest, rest, 0);
+    }
     write(Line::Kind::event, values);
   }
   void delivered(std::uint32_t session, std::span<const std::int64_t> subscriptions) {
     Word* const to = write(Line::Kind::delivered, session, subscriptions.size());
-    subscriptions.size() == 1 ? void(*to = subscriptions[0]) : void(std::ranges::copy(subscriptions, to));
+    if (subscriptions.size() == 1)
+      *to = subscriptions[0];
+    else
+      std::ranges::copy(subscriptions, to);
   }
   void sent(std::uint32_t session, SessionCheck::Pending change) { sent_.push_back({session, std::move(change)}); }
   void answered(std::uint32_t session, bool accepted, Micros now) {

@@ -15,7 +15,10 @@ class Counter : public EventSource {
  public:
   static constexpr Micros kStep = 100 * kMillisecond;
   Micros due() const override { return next_ * kStep; }
-  std::uint32_t take(std::span<Datum> row) override { return row[0] = Datum::of_integer(next_++), 0; }
+  std::uint32_t take(std::span<Datum> row) override {
+    row[0] = Datum::of_integer(next_++);
+    return 0;
+  }
 
  private:
   std::int64_t next_ = 1;
@@ -61,32 +64,40 @@ class Story : public testing::Test {
 
 TEST_F(Story, PassesAFaultlessStream) {
   change(1, "x IN (3, 4, 25)", -2, -1);
-  deliver(3), deliver(4), deliver(25);
+  deliver(3);
+  deliver(4);
+  deliver(25);
   EXPECT_THAT(verdict(), IsEmpty());
   EXPECT_EQ(findings_.owed, 3);
 }
 
 TEST_F(Story, CatchesADroppedEvent) {
   change(1, "x IN (3, 4, 29)", -2, -1);
-  deliver(3), deliver(4);
+  deliver(3);
+  deliver(4);
   EXPECT_THAT(verdict(), ElementsAre("missing"));
 }
 
 TEST_F(Story, CatchesARepeatedEvent) {
   change(1, "x IN (3, 4)", -2, -1);
-  deliver(3), deliver(4), deliver(4), deliver(3);
+  deliver(3);
+  deliver(4);
+  deliver(4);
+  deliver(3);
   EXPECT_THAT(verdict(), ElementsAre("duplicate", "duplicate"));
 }
 
 TEST_F(Story, CatchesAReorderedEvent) {
   change(1, "x IN (3, 4)", -2, -1);
-  deliver(4), deliver(3);
+  deliver(4);
+  deliver(3);
   EXPECT_THAT(verdict(), ElementsAre("out_of_order"));
 }
 
 TEST_F(Story, CatchesAnUnwantedEvent) {
   change(1, "x = 3", -2, -1);
-  deliver(3), deliver(4);
+  deliver(3);
+  deliver(4);
   EXPECT_THAT(verdict(), ElementsAre("unwanted"));
 }
 
@@ -98,8 +109,11 @@ TEST_F(Story, CatchesTheOldFilterYieldingAfterTheAcknowledgement) {
 }
 
 TEST_F(Story, CatchesAListOfSubscriptionsThatIsNotExact) {
-  change(1, "x IN (3, 4, 5)", -2, -1), change(2, "x IN (3, 4, 5)", -2, -1);
-  deliver(3, {2, 1}), deliver(4, {1}), deliver(5, {1, 1});
+  change(1, "x IN (3, 4, 5)", -2, -1);
+  change(2, "x IN (3, 4, 5)", -2, -1);
+  deliver(3, {2, 1});
+  deliver(4, {1});
+  deliver(5, {1, 1});
   EXPECT_THAT(verdict(), ElementsAre("unwanted", "unlisted"));
 }
 

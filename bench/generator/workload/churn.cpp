@@ -35,22 +35,29 @@ void Churn::take(PlannedChange& change) {
     return;
   }
   if (fill_ == end_ && when == habits_.remake_at) {
-    drop_ = fill_ = 0, end_ = habits_.filters, swap_at_ = std::exchange(habits_.remake_at, kEndOfTime);
+    drop_ = fill_ = 0;
+    end_ = habits_.filters;
+    swap_at_ = std::exchange(habits_.remake_at, kEndOfTime);
   } else if (fill_ == end_) {
     arrivals_.advance();
     const int slot = random_.below(ids_.size());
     if (!random_.chance(kReplacements)) {
-      change.op = PlannedChange::Op::modify, change.id = ids_[slot];
+      change.op = PlannedChange::Op::modify;
+      change.id = ids_[slot];
       return writer_(Random(seed_, 'f', change.id), when, change.selector);
     }
-    drop_ = fill_ = slot, end_ = slot + 1, swap_at_ = when;
+    drop_ = fill_ = slot;
+    end_ = slot + 1;
+    swap_at_ = when;
   }
   if (drop_ == end_) return subscribe(fill_++, when, change);
-  change.op = PlannedChange::Op::unsubscribe, change.id = ids_[drop_++];
+  change.op = PlannedChange::Op::unsubscribe;
+  change.id = ids_[drop_++];
 }
 
 void Churn::subscribe(int slot, Micros when, PlannedChange& change) {
-  change.op = PlannedChange::Op::subscribe, change.id = ids_[slot] = next_id_++;
+  change.op = PlannedChange::Op::subscribe;
+  change.id = ids_[slot] = next_id_++;
   writer_(Random(seed_, 'f', change.id), std::max<Micros>(when, 0), change.selector);
 }
 

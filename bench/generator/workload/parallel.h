@@ -11,7 +11,7 @@ template <class Work>
 void in_parallel(std::size_t count, unsigned threads, Work work) {
   std::atomic<std::size_t> next = 0;
   const auto drain = [&] {
-    for (std::size_t i; (i = next++) < count;) work(i);
+    for (std::size_t i = next++; i < count; i = next++) work(i);
   };
   std::vector<std::jthread> helpers;
   while (helpers.size() + 1 < std::min<std::size_t>(threads, count)) helpers.emplace_back(drain);

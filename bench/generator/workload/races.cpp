@@ -44,7 +44,8 @@ class Racer : public ChangeSource {
   void take(PlannedChange& change) override {
     using Op = PlannedChange::Op;
     if (subscribed_ && move_of(turn_) == kResubscribe) {
-      change = {Op::unsubscribe, id_++}, subscribed_ = false;
+      change = {Op::unsubscribe, id_++};
+      subscribed_ = false;
       return;
     }
     change = {subscribed_ ? Op::modify : Op::subscribe, id_, targets_->selector(racer_, turn_++)};

@@ -48,7 +48,10 @@ using Weighted = boost::random::discrete_distribution<int, double>;
 inline std::vector<double> zipf_shares(int count, double exponent, double offset) {
   std::vector<double> shares(count);
   double total = 0;
-  for (int rank = 0; rank < count; ++rank) total += shares[rank] = std::pow(rank + 1 + offset, -exponent);
+  for (int rank = 0; rank < count; ++rank) {
+    shares[rank] = std::pow(rank + 1 + offset, -exponent);
+    total += shares[rank];
+  }
   for (double& share : shares) share /= total;
   return shares;
 }

@@ -64,7 +64,10 @@ class Cursor {
 
  private:
   Fields read_next() {
-    if (rest_.empty()) return due_ = kEndOfTime, Fields("");
+    if (rest_.empty()) {
+      due_ = kEndOfTime;
+      return Fields("");
+    }
     Fields fields = script_->file.line_at(rest_.front());
     rest_ = rest_.subspan(1);
     if (rest_.size() > kLinesAhead) script_->file.prefetch_line(rest_[kLinesAhead]);
@@ -175,7 +178,9 @@ Result<EventFormat> read_header(const TableFile& file, ColumnNames& columns) {
       {"string", Datum::Kind::text}, {"int", Datum::Kind::integer}, {"float", Datum::Kind::real}};
   EventFormat format;
   Fields fields = file.header();
-  for (fields.text(), fields.text(); !fields.empty();) {
+  fields.text();  // Skips the time.
+  fields.text();  // Skips the client.
+  while (!fields.empty()) {
     const std::string_view column = fields.text();
     if ((format.has_payload = column == "payload:bytes")) break;
     const std::size_t colon = column.rfind(':');
@@ -220,7 +225,8 @@ Result<Workload> read_trace(const std::filesystem::path& folder) {
   if (!format) return format.error();
   const auto published = index(*events, workload.publishers.size(), 0,
                                [&, row = std::vector<Datum>(workload.columns.size())](Fields& fields) mutable {
-                                 return format->read(fields, row), fields.empty();
+                                 format->read(fields, row);
+                                 return fields.empty();
                                });
   if (!published) return published.error();
   const auto changed =

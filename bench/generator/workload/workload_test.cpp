@@ -42,7 +42,10 @@ TEST(Tidewater, EventsHaveTheRateTheBurstsAndTheSkew) {
   double events = 0, in_short_bursts = 0, in_site_0 = 0;
   std::map<std::string_view, double> by_symbol;
   for_each_event(*make_workload({.seed = 1, .seconds = 5, .scale = 0.04}), [&](const auto& plan, Micros due, Row row) {
-    ++events, in_short_bursts += due % 250'000 >= 245'000, in_site_0 += plan.site == 0, ++by_symbol[row[0].text()];
+    ++events;
+    in_short_bursts += due % 250'000 >= 245'000;
+    in_site_0 += plan.site == 0;
+    ++by_symbol[row[0].text()];
   });
   EXPECT_NEAR(events, 100'000, 1'500);
   EXPECT_NEAR(in_short_bursts / events, 0.10, 0.005);
@@ -53,8 +56,13 @@ TEST(Tidewater, EventsHaveTheRateTheBurstsAndTheSkew) {
 TEST(Tidewater, ChangesHaveTheRateAndTheMix) {
   double standing = 0, changes = 0, modifies = 0, in_short_bursts = 0;
   for_each_change(*make_workload({.seed = 2, .seconds = 5, .scale = 0.02}), [&](auto&, Micros due, const auto& change) {
-    if (due == kStanding) return void(++standing);
-    ++changes, modifies += change.op == Op::modify, in_short_bursts += due % 250'000 >= 245'000;
+    if (due == kStanding) {
+      ++standing;
+      return;
+    }
+    ++changes;
+    modifies += change.op == Op::modify;
+    in_short_bursts += due % 250'000 >= 245'000;
   });
   EXPECT_EQ(standing, 40'000 + 20);
   EXPECT_NEAR(changes, 15'000, 600);
@@ -79,7 +87,8 @@ TEST(Workloads, MakeOnlyValidChangesAndKeepToTheirAdvertisements) {
     recipes.push_back({.scenario = scenario});
   for (Recipe& recipe : recipes) {
     SCOPED_TRACE(recipe.shape + " " + recipe.scenario);
-    recipe.scale = 0.002, recipe.seconds = 5;
+    recipe.scale = 0.002;
+    recipe.seconds = 5;
     const Workload workload = *make_workload(recipe);
     std::set<std::pair<const SubscriberPlan*, std::int64_t>> live;
     for_each_change(workload, [&](const auto& plan, Micros, const PlannedChange& change) {
@@ -100,7 +109,10 @@ TEST(HotSymbol, TakesAThirdOfAnUnchangedFeed) {
   const Market market(recipe.seed, recipe.fanout);
   double events = 0, hot = 0;
   for_each_event(*make_workload(recipe), [&](auto&, Micros due, Row row) {
-    if (due >= 5 * kSecond) ++events, hot += row[0].text() == market.name(Market::kSymbols - 1);
+    if (due >= 5 * kSecond) {
+      ++events;
+      hot += row[0].text() == market.name(Market::kSymbols - 1);
+    }
   });
   EXPECT_NEAR(events, 50'000, 1'000);
   EXPECT_NEAR(hot / events, 0.333, 0.01);
