@@ -18,14 +18,14 @@ namespace {
 constexpr std::size_t kSpareFiles = 200;
 constexpr Micros kTimeToGather = 600 * kSecond;
 
-/// What each shard says first. All adopt shard 0's recipe and prefix.
-struct Introduction {
+/// The first message that each shard sends. All adopt shard 0's recipe and prefix.
+struct ShardHello {
   int site;
   Recipe recipe;
   std::string prefix;
 };
 
-/// Short, because a publisher's name travels with each of its events.
+/// The prefix is short, because a publisher's name travels with each of its events.
 std::string fresh_prefix() {
   constexpr std::string_view kLetters = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
   std::random_device random;
@@ -40,38 +40,38 @@ KeepWaiting while_gathering(const Options& options) {
 
 Result<Workload> playable_workload(const Recipe& recipe) {
   auto workload = make_workload(recipe);
-  if (workload && workload->publishers.size() > kMostPublishers)
-    return Error{Code::invalid_request, fmt::format("there are more than {} publishers", kMostPublishers)};
+  if (workload && workload->publishers.size() > kMaxPublishers)
+    return Error{Code::invalid_request, fmt::format("there are more than {} publishers", kMaxPublishers)};
   return workload;
 }
 
 /// `made` is null unless the workload is known before the shards have met.
-Result<Outcome> run_in_team(Options options, Team& team, const Workload* made) {
-  const int site = options.site.value_or(team.count() >= kSites ? team.index() % kSites : kAnySite);
-  const auto met = team.exchange(Introduction{site, options.recipe, fresh_prefix()}, while_gathering(options));
+Result<Outcome> run_in_group(Options options, ShardGroup& group, const Workload* made) {
+  const int site = options.site.value_or(group.count() >= kSites ? group.index() % kSites : kAnySite);
+  const auto met = group.exchange(ShardHello{site, options.recipe, fresh_prefix()}, while_gathering(options));
   if (!met) return met.error();
   std::vector<int> sites;
-  for (const Introduction& shard : *met) sites.push_back(shard.site);
+  for (const ShardHello& shard : *met) sites.push_back(shard.site);
 
   const std::string own_trace = std::exchange(options.recipe, met->front().recipe).trace;
   if (!own_trace.empty() && !options.recipe.trace.empty()) options.recipe.trace = own_trace;
-  if (made) return ShardRun(options, *made, team, sites, met->front().prefix).run();
+  if (made) return ShardRun(options, *made, group, sites, met->front().prefix).run();
   const auto workload = playable_workload(options.recipe);
   if (!workload) return workload.error();
-  return ShardRun(options, *workload, team, sites, met->front().prefix).run();
+  return ShardRun(options, *workload, group, sites, met->front().prefix).run();
 }
 
-Result<Outcome> lead(const Options& options, Team::Post post, const Workload* made) {
-  Team team(0, options.shard_count);
-  if (const auto error = team.lead(std::move(post), while_gathering(options))) return *error;
-  return run_in_team(options, team, made);
+Result<Outcome> lead(const Options& options, ShardGroup::Listeners listeners, const Workload* made) {
+  ShardGroup group(0, options.shard_count);
+  if (const auto error = group.lead(std::move(listeners), while_gathering(options))) return *error;
+  return run_in_group(options, group, made);
 }
 
 Result<Outcome> join(const Options& options, const Workload* made) {
-  Team team(options.shard, options.shard_count);
-  if (const auto error = team.join(options.reference_host, options.reference_port, while_gathering(options)))
+  ShardGroup group(options.shard, options.shard_count);
+  if (const auto error = group.join(options.reference_host, options.reference_port, while_gathering(options)))
     return *error;
-  return run_in_team(options, team, made);
+  return run_in_group(options, group, made);
 }
 
 struct Child {
@@ -79,12 +79,12 @@ struct Child {
   std::FILE* result;
 };
 
-Child fork_shard(const Options& options, const Workload& workload, Team::Post& post) {
+Child fork_shard(const Options& options, const Workload& workload, ShardGroup::Listeners& listeners) {
   std::FILE* const result = std::tmpfile();
   const pid_t pid = result ? ::fork() : -1;
   if (pid != 0) return {pid, result};
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  post = {};
+  listeners = {};
   const auto outcome = join(options, &workload);
   if (outcome)
     fmt::print(result, "{}", to_file(*outcome));
@@ -104,19 +104,19 @@ Result<Outcome> collect(const Child& child) {
 }
 
 Result<Outcome> run_in_processes(Options options, const Workload& workload, int processes) {
-  auto post = Team::Post::open("127.0.0.1", 0);
-  if (!post) return post.error();
+  auto listeners = ShardGroup::Listeners::open("127.0.0.1", 0);
+  if (!listeners) return listeners.error();
   options.shard_count = processes;
   options.site = kAnySite;
   options.reference_host = "127.0.0.1";
-  options.reference_port = post->stream.port();
+  options.reference_port = listeners->stream.port();
   std::vector<Child> children;
   for (options.shard = processes - 1; options.shard > 0; --options.shard) {
     Options quietly = options;
     quietly.quiet = true;
-    children.push_back(fork_shard(quietly, workload, *post));
+    children.push_back(fork_shard(quietly, workload, *listeners));
   }
-  auto own = lead(options, std::move(*post), &workload);
+  auto own = lead(options, std::move(*listeners), &workload);
   if (!own) *options.interrupts += 1;
   std::vector<Outcome> parts;
   for (const Child& child : children)
@@ -140,10 +140,11 @@ Result<Outcome> run(const Options& options) {
   const std::size_t files = std::max(raise_file_limit(), 2 * kSpareFiles);
   if (options.shard != 0) return join(options, nullptr);
   if (options.shard_count > 1) {
-    // The others know best how to reach us, so anything but a loopback address means all of this machine's.
+    // The other shards may reach this machine by any address, so listen on all unless the given one is a loopback
+    // address.
     const bool loopback = options.reference_host.starts_with("127.") || options.reference_host == "localhost";
-    auto post = Team::Post::open(loopback ? options.reference_host : "0.0.0.0", options.reference_port);
-    return post ? lead(options, std::move(*post), nullptr) : post.error();
+    auto listeners = ShardGroup::Listeners::open(loopback ? options.reference_host : "0.0.0.0", options.reference_port);
+    return listeners ? lead(options, std::move(*listeners), nullptr) : listeners.error();
   }
 
   const auto workload = playable_workload(options.recipe);
@@ -153,8 +154,8 @@ Result<Outcome> run(const Options& options) {
   const int processes =
       options.processes ? options.processes : 1 + static_cast<int>(needed / ((files - kSpareFiles) * 4 / 5));
   if (processes > 1) return run_in_processes(options, *workload, processes);
-  Team alone(0, 1);
-  return run_in_team(options, alone, &*workload);
+  ShardGroup alone(0, 1);
+  return run_in_group(options, alone, &*workload);
 }
 
 }  // namespace weir::bench

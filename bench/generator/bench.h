@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "bench/generator/drive/placement.h"
+#include "bench/generator/drive/assignment.h"
 #include "bench/generator/measure/outcome.h"
 #include "bench/generator/workload/recipe.h"
 
@@ -11,9 +11,10 @@ namespace weir::bench {
 struct Options {
   Recipe recipe;
   std::vector<BrokerAddress> brokers;
-  bool connection_each = false;  ///< Otherwise a firm's sessions share one.
+  bool connection_each = false;  ///< If false, a trading firm's sessions share one connection.
   bool advertise = false;
-  double check_share = -1;  ///< Of sessions to audit. If negative, all in a small run and 2% in a large one.
+  /// The share of sessions to audit. If negative, all in a small run and 2% in a large one.
+  double check_share = -1;
 
   int threads = 0;      ///< For each process. Zero follows the load.
   int processes = 0;    ///< On this machine. Zero means as many as the limit on open files calls for.
@@ -23,12 +24,13 @@ struct Options {
   bool quiet = false;
 
   int shard = 0, shard_count = 1;
-  std::optional<int> site;  ///< Of this shard. By default, its index modulo three.
+  std::optional<int> site;  ///< This shard's site. By default, its index modulo three.
   std::string reference_host = "127.0.0.1";
   std::uint16_t reference_port = 0;
   double start_unix = 0;  ///< By the reference's clock. The run starts later if some shard is not ready.
 
-  /// How often the user has asked to stop. Once ends the run early but checks it, and twice gives up.
+  /// How many times the user has asked to stop. The first ends the run early but still checks it, and the second
+  /// abandons it.
   std::atomic<int>* interrupts = nullptr;
 };
 

@@ -4,18 +4,18 @@
 
 #include <future>
 
-#include "bench/generator/shards/team.h"
-#include "bench/generator/stand_in.h"
+#include "bench/generator/fake_broker.h"
+#include "bench/generator/shards/shard_group.h"
 
 namespace weir::bench {
 namespace {
 
-using Fault = StandIn::Fault;
+using Fault = FakeBroker::Fault;
 using Counts = std::map<std::string, std::uint64_t>;
 
 class Bench : public testing::Test {
  protected:
-  Options small_run(const StandIn& broker) {
+  Options small_run(const FakeBroker& broker) {
     return {.recipe = {.seed = 5,
                        .seconds = 0.5,
                        .subscribers = 12,
@@ -39,14 +39,14 @@ class Bench : public testing::Test {
     return wrong;
   }
 
-  Counts wrong_with(Fault fault) { return wrong_in(run(small_run(StandIn(fault)))); }
+  Counts wrong_with(Fault fault) { return wrong_in(run(small_run(FakeBroker(fault)))); }
 
   /// Each of three shards has one site's publishers, and the first has all the subscribers.
   Result<Outcome> run_in_shards(Fault fault) {
-    const StandIn broker(fault);
+    const FakeBroker broker(fault);
     Options options = small_run(broker);
     options.shard_count = 3;
-    options.reference_port = Team::Post::open("127.0.0.1", 0)->stream.port();
+    options.reference_port = ShardGroup::Listeners::open("127.0.0.1", 0)->stream.port();
     std::vector<std::future<Result<Outcome>>> shards;
     for (; options.shard < options.shard_count; ++options.shard)
       shards.push_back(std::async(std::launch::async, run, options));
@@ -60,7 +60,7 @@ class Bench : public testing::Test {
 };
 
 TEST_F(Bench, FindsNothingWrongWithAFaultlessBrokerAndCleansUp) {
-  StandIn broker(Fault::none);
+  FakeBroker broker(Fault::none);
   const auto outcome = run(small_run(broker));
   ASSERT_EQ(wrong_in(outcome), Counts());
   EXPECT_EQ(outcome->tally.subscriptions, 61);
@@ -75,7 +75,7 @@ TEST_F(Bench, CatchesAReorderedEvent) { EXPECT_EQ(wrong_with(Fault::reorder), (C
 TEST_F(Bench, CatchesAnAlteredEvent) { EXPECT_EQ(wrong_with(Fault::alter), (Counts{{"altered", 1}})); }
 
 TEST_F(Bench, CatchesAnUnwantedEvent) {
-  const StandIn broker(Fault::unwanted);
+  const FakeBroker broker(Fault::unwanted);
   Options options = small_run(broker);
   options.recipe.recorders = 2;  // So that there is something which the victim does not want.
   EXPECT_EQ(wrong_in(run(options)), (Counts{{"unwanted", 1}}));

@@ -18,7 +18,7 @@ namespace {
 namespace json = boost::json;
 using namespace std::chrono_literals;
 
-constexpr std::size_t kMostLinksListed = 400;
+constexpr std::size_t kMaxLinksListed = 400;
 
 json::value parse(std::string_view text) {
   json::error_code unreadable;
@@ -185,7 +185,7 @@ std::string BrokerWatch::figures() const {
   }
   figures["counters"] = json::value_from(totals);
   figures["each"] = std::move(each);
-  if (each_link.size() <= kMostLinksListed) figures["links"] = std::move(each_link);
+  if (each_link.size() <= kMaxLinksListed) figures["links"] = std::move(each_link);
   if (series_.size() > 2) figures["series"] = json::value_from(series_);
   return plain_json(figures);
 }

@@ -2,17 +2,18 @@
 
 #include <map>
 
-#include "bench/generator/drive/placement.h"
+#include "bench/generator/drive/assignment.h"
 #include "weir/client.h"
 
 namespace weir::bench {
 
 /// Reads a cluster.json, as `weir up` and `weir plan` write it.
 Result<std::vector<BrokerAddress>> brokers_in_file(const std::string& path);
-/// Asks one of these for the membership.
+/// Asks one of the servers for the cluster's membership.
 Result<std::vector<BrokerAddress>> brokers_known_to(const std::vector<std::string>& servers);
 
-/// Follows what the brokers do and cost: from their own reports, and from /proc for those on this machine.
+/// Samples what the brokers do and cost, from their own reports, and from /proc for those on this machine. Shard 0's
+/// ShardRun owns it.
 class BrokerWatch {
  public:
   explicit BrokerWatch(std::vector<BrokerAddress> brokers);

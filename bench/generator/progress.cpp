@@ -5,14 +5,14 @@
 namespace weir::bench {
 
 void Progress::collect() {
-  const Tally fresh = stage_.scoreboard.take();
+  const Tally fresh = state_.tallies.take();
   total_.add(fresh);
   recent_.add(fresh);
   if (fresh.subscriptions + fresh.events_acked + fresh.changes_acked + fresh.deliveries + fresh.refused)
-    reset_patience();
+    reset_timeout();
 
-  const Micros now = stage_.clock.now(), elapsed = local_time() - last_line_;
-  const bool loading = stage_.phase == Phase::loading;
+  const Micros now = state_.clock.now(), elapsed = local_time() - last_line_;
+  const bool loading = state_.phase == Phase::loading;
   if (!loading && now < 0) last_line_ += elapsed;
   if (elapsed < kSecond || (!loading && now < 0)) return;
   say(loading ? fmt::format("Loading: {} subscriptions", total_.subscriptions)

@@ -1,23 +1,24 @@
 #pragma once
 
-#include "bench/generator/drive/stage.h"
+#include "bench/generator/drive/run_state.h"
 
 namespace weir::bench {
 
-/// Adds the threads' tallies to a total, notices when nothing moves, and shows a line each second on stderr.
+/// Adds the threads' tallies to a total, measures how long nothing has happened, and prints a line each second on
+/// stderr. A ShardRun owns it.
 class Progress {
  public:
-  Progress(Stage& stage, Tally& total, bool quiet) : stage_(stage), total_(total), quiet_(quiet) {}
+  Progress(RunState& state, Tally& total, bool quiet) : state_(state), total_(total), quiet_(quiet) {}
 
   void collect();
   void say(std::string_view line);
 
-  /// Since anything of ours was answered or delivered.
+  /// The time since anything of this shard's was answered or delivered.
   Micros silent_for() const { return local_time() - last_moved_; }
-  void reset_patience() { last_moved_ = local_time(); }
+  void reset_timeout() { last_moved_ = local_time(); }
 
  private:
-  Stage& stage_;
+  RunState& state_;
   Tally& total_;
   bool quiet_;
   Tally recent_;

@@ -9,8 +9,8 @@
 
 namespace weir::bench {
 
-/// Latencies, in buckets of 32 µs up to 2 ms and of at most 3% beyond. A percentile is the top of its bucket, so it
-/// never flatters.
+/// Latencies, in buckets of 32 µs up to 2 ms and of at most 3% beyond. A percentile is the top of its bucket, so it is
+/// never too low.
 struct Histogram {
   void record(Micros latency, std::uint64_t times = 1) {
     const std::size_t bucket = bucket_of(std::max<Micros>(latency, 0));

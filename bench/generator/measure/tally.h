@@ -18,7 +18,8 @@ struct Tally {
 
   std::vector<Histogram> by_sites = std::vector<Histogram>(kSites * kSites);  ///< Publisher's site first.
   std::map<std::int64_t, Histogram> by_second;                                ///< In which the event was due.
-  Histogram slow_delivery;  ///< To those who paused on purpose, who count in no other histogram.
+  /// Deliveries to sessions that paused on purpose, which count in no other histogram.
+  Histogram slow_delivery;
   Histogram publish_ack, change_ack;
   Histogram lateness;  ///< From due until handed to the client library: the generator's own part of every latency.
   Findings findings;
@@ -27,8 +28,8 @@ struct Tally {
   Histogram delivery() const;
 };
 
-/// Where threads bring their tallies.
-class Scoreboard {
+/// Collects the load threads' tallies for the main thread. It is thread-safe.
+class TallyCollector {
  public:
   void add(const Tally& tally) {
     const std::lock_guard lock(mutex_);

@@ -103,7 +103,7 @@ Truth combine(const Word* node, Row event) {
   }
 }
 
-/// The commonest terms of a conjunction, without the detour through three values.
+/// A fast path for the commonest tests in a conjunction, which skips three-valued logic.
 [[gnu::always_inline]] inline bool is_true(const Word* node, Row event) {
   const Header header = header_of(node);
   if (header.op < Op::is_null) return combine(node, event) == Truth::yes;

@@ -9,8 +9,9 @@
 
 namespace weir::bench {
 
-/// Conditions that an event must all meet, simple enough to look up. They point into their Predicate.
-struct Outline {
+/// Necessary conditions for a match, which are simple enough to look up in an EventTable. They point into their
+/// Predicate.
+struct Prefilter {
   struct Key {
     Column column;
     std::span<const std::uint64_t> hashes;
@@ -22,9 +23,10 @@ struct Outline {
   boost::container::small_vector<Key, 2> keys;
   boost::container::small_vector<Range, 3> ranges;
 };
-using Outlines = boost::container::small_vector<Outline, 1>;
+using Prefilters = boost::container::small_vector<Prefilter, 1>;
 
-/// A selector as the benchmark understands it, with no help from the broker's code. Immutable and cheap to copy.
+/// A parsed selector. It shares no code with the broker's filters, so that it can check them. It is immutable and cheap
+/// to copy.
 class Predicate {
  public:
   /// No predicate at all, as after an unsubscribe.
@@ -38,7 +40,7 @@ class Predicate {
   void prefetch() const { weir::prefetch(program_.get(), 80); }
 
   /// Every event that is accepted fits at least one of these.
-  Outlines outlines() const;
+  Prefilters prefilters() const;
 
  private:
   std::shared_ptr<const std::uint64_t[]> program_;

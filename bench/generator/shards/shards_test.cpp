@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "bench/generator/shards/team.h"
-#include "bench/generator/shards/testimony.h"
+#include "bench/generator/shards/ack_report.h"
+#include "bench/generator/shards/shard_group.h"
 #include "bench/generator/workload/random.h"
 
 namespace weir::bench {
@@ -23,7 +23,7 @@ TEST(OffsetEstimate, StaysWithinItsBoundOnALopsidedLinkWithADriftingClock) {
   EXPECT_NEAR(estimate.drift(), 590 * 40, 1'000);
 }
 
-TEST(OffsetEstimate, OwnsUpToAJump) {
+TEST(OffsetEstimate, CountsAJumpInItsErrorBound) {
   OffsetEstimate estimate;
   estimate.observe(0, 50, 100);
   estimate.begin_use();
@@ -32,26 +32,26 @@ TEST(OffsetEstimate, OwnsUpToAJump) {
   EXPECT_GE(estimate.error_bound(1'400), 30'000);
 }
 
-TEST(Testimony, CoarseningOnlyEverMakesAnAcknowledgementLater) {
+TEST(AckReport, CoarseningOnlyEverMakesAnAcknowledgementLater) {
   const AckStep steps[] = {{1, 100}, {4, 900}, {5, 1'100}, {9, 3'000}, {10, 3'001}};
-  const auto heard = decoded<Testimony>(encoded(Testimony{0, {Testimony::Publisher::of(7, steps, 1'000)}}));
+  const auto heard = decoded<AckReport>(encoded(AckReport{0, {AckReport::Publisher::of(7, steps, 1'000)}}));
   using testing::FieldsAre;
   EXPECT_THAT(heard->publishers[0].steps(),
               testing::ElementsAre(FieldsAre(4, 900), FieldsAre(5, 1'100), FieldsAre(10, 3'001)));
 }
 
-TEST(Team, EveryShardHearsAllAndLearnsWhenOneHasGone) {
+TEST(ShardGroup, EveryShardHearsAllAndLearnsWhenOneHasGone) {
   const KeepWaiting always = [] { return true; };
-  auto post = Team::Post::open("127.0.0.1", 0);
-  ASSERT_TRUE(post);
-  const std::uint16_t port = post->stream.port();
+  auto listeners = ShardGroup::Listeners::open("127.0.0.1", 0);
+  ASSERT_TRUE(listeners);
+  const std::uint16_t port = listeners->stream.port();
   const auto shard = [&](int index) {
-    Team team(index, 3);
-    ASSERT_FALSE(index == 0 ? team.lead(std::move(*post), always) : team.join("127.0.0.1", port, always));
-    EXPECT_THAT(*team.exchange(10 * index, always), testing::ElementsAre(0, 10, 20));
-    const Micros error = team.settle_clock().error, before = local_time(), reading = team.clock().reference_time();
+    ShardGroup group(index, 3);
+    ASSERT_FALSE(index == 0 ? group.lead(std::move(*listeners), always) : group.join("127.0.0.1", port, always));
+    EXPECT_THAT(*group.exchange(10 * index, always), testing::ElementsAre(0, 10, 20));
+    const Micros error = group.stop_clock_sync().error, before = local_time(), reading = group.clock().reference_time();
     EXPECT_TRUE(reading >= before - error && reading <= local_time() + error);
-    EXPECT_TRUE(index == 1 || !team.exchange(0, always));
+    EXPECT_TRUE(index == 1 || !group.exchange(0, always));
   };
   std::jthread one(shard, 1), two(shard, 2);
   shard(0);

@@ -9,10 +9,10 @@
 
 namespace weir::bench {
 
-/// Asked now and then during a wait. False ends it.
+/// Is called periodically during a wait, which ends if it returns false.
 using KeepWaiting = std::function<bool()>;
 
-/// The little that shards need of a socket: calls that block, but can be called off.
+/// Owns a socket between shards. Its calls block, but a KeepWaiting callback can cancel them.
 class Socket {
  public:
   enum class Kind { stream, datagram };

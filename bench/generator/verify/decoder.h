@@ -7,12 +7,12 @@
 
 namespace weir::bench {
 
-/// Reads delivered events back into rows, and holds them against their stamps.
+/// Decodes delivered events into rows, and verifies the checksums in their stamps. A TranscriptChecker owns it.
 class Decoder {
  public:
   explicit Decoder(const Workload& workload) : workload_(workload), publishers_(workload.publishers.size()) {}
 
-  /// That of the events to come.
+  /// Sets the shape of the events that decode() will be given next.
   void set_shape(Bytes shape);
 
   /// `values` is what follows the shape, up to the end of the stamp, and `rest` bytes of payload came after that.

@@ -19,21 +19,21 @@ EventTable::EventTable(std::size_t columns, std::size_t rows, std::vector<Datum>
 
 void EventTable::search(const Predicate& filter, std::vector<std::uint32_t>& rows) const {
   rows.clear();
-  const Outlines outlines = filter.outlines();
-  for (const Outline& outline : outlines)
-    for (Group* group : groups_for(outline))
-      for (const std::uint32_t index : candidates(*group, outline))
+  const Prefilters prefilters = filter.prefilters();
+  for (const Prefilter& prefilter : prefilters)
+    for (Group* group : groups_for(prefilter))
+      for (const std::uint32_t index : candidates(*group, prefilter))
         if (filter.accepts(row(index))) rows.push_back(index);
-  if (outlines.size() == 1) return;
+  if (prefilters.size() == 1) return;
   std::ranges::sort(rows);
   rows.erase(std::unique(rows.begin(), rows.end()), rows.end());
 }
 
 /// Those of whichever key leaves the fewest rows.
-EventTable::Groups EventTable::groups_for(const Outline& outline) const {
+EventTable::Groups EventTable::groups_for(const Prefilter& prefilter) const {
   Groups best{&everything_};
   std::size_t fewest = everything_.rows.size();
-  for (const Outline::Key& key : outline.keys) {
+  for (const Prefilter::Key& key : prefilter.keys) {
     const auto& all = grouping(key.column).groups;
     Groups groups;
     std::size_t rows = 0;
@@ -51,13 +51,13 @@ EventTable::Groups EventTable::groups_for(const Outline& outline) const {
 }
 
 /// Those within whichever range leaves the fewest.
-std::span<const std::uint32_t> EventTable::candidates(Group& group, const Outline& outline) const {
+std::span<const std::uint32_t> EventTable::candidates(Group& group, const Prefilter& prefilter) const {
   std::span<const std::uint32_t> best = group.rows;
   if (group.scans.load(std::memory_order_relaxed) < kScansBeforeSorting) {
     ++group.scans;
     return best;
   }
-  for (const Outline::Range& range : outline.ranges) {
+  for (const Prefilter::Range& range : prefilter.ranges) {
     if (best.empty()) break;
     const Sorted& column = sorted(group, range.column);
     const auto from = std::ranges::lower_bound(column.numbers, range.least);

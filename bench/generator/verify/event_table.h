@@ -43,10 +43,10 @@ class EventTable {
   };
   using Groups = boost::container::small_vector<Group*, 8>;
 
-  Groups groups_for(const Outline& outline) const;
+  Groups groups_for(const Prefilter& prefilter) const;
   const Grouping& grouping(Column column) const;
   const Sorted& sorted(Group& group, Column column) const;
-  std::span<const std::uint32_t> candidates(Group& group, const Outline& outline) const;
+  std::span<const std::uint32_t> candidates(Group& group, const Prefilter& prefilter) const;
 
   std::size_t columns_;
   std::vector<Datum> values_;

@@ -25,12 +25,12 @@ inline constexpr std::array kWrongNames{"missing",  "duplicate", "out_of_order",
 
 /// What verification found.
 struct Findings {
-  static constexpr std::size_t kExamplesOfEach = 4, kMostExamples = 24;
+  static constexpr std::size_t kExamplesOfEach = 4, kMaxExamples = 24;
 
   std::vector<std::uint64_t> counts = std::vector<std::uint64_t>(kWrongNames.size());
   std::vector<std::string> examples;
   std::uint64_t owed = 0;   ///< Deliveries that were proved to be owed, and so were looked for.
-  std::uint64_t races = 0;  ///< Of those, the ones within 5 ms of not being owed.
+  std::uint64_t races = 0;  ///< How many of those were within 5 ms of not being owed.
 
   std::uint64_t& operator[](Wrong kind) { return counts[static_cast<std::size_t>(kind)]; }
 
@@ -44,7 +44,7 @@ struct Findings {
   void add(const Findings& other) {
     for (std::size_t i = 0; i < counts.size() && i < other.counts.size(); ++i) counts[i] += other.counts[i];
     for (const std::string& example : other.examples)
-      if (examples.size() < kMostExamples) examples.push_back(example);
+      if (examples.size() < kMaxExamples) examples.push_back(example);
     owed += other.owed;
     races += other.races;
   }

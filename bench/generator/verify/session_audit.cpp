@@ -11,10 +11,10 @@ constexpr auto identity_of = [](const auto& event) { return std::uint64_t{event.
 
 }  // namespace
 
-void SessionAudit::judge(const Window& window, Findings& findings) {
-  auto [changes, deliveries, horizon] = ledger_->take(window.number);
+void SessionAudit::audit(const AuditWindow& window, Findings& findings) {
+  auto [changes, deliveries, horizon] = history_->take(window.number);
   horizon_ = horizon;
-  absorb(std::move(changes));
+  add_changes(std::move(changes));
   std::erase_if(versions_, [&](const Version& version) {
     return version.ended.acked < window.earliest && !window.events.empty();
   });
@@ -24,15 +24,15 @@ void SessionAudit::judge(const Window& window, Findings& findings) {
   auto delivery = deliveries.begin();
   for (auto first = matches.begin(), last = first; first != matches.end(); first = last) {
     while (last != matches.end() && last->row == first->row) ++last;
-    const Window::Event& event = window.events[first->row];
+    const AuditWindow::Event& event = window.events[first->row];
     while (delivery != deliveries.end() && identity_of(*delivery) < identity_of(event)) ++delivery;
     const bool came = delivery != deliveries.end() && identity_of(*delivery) == identity_of(event);
-    settle(event, {first, last}, came ? &*delivery : nullptr, findings);
+    check_event(event, {first, last}, came ? &*delivery : nullptr, findings);
   }
 }
 
-void SessionAudit::absorb(std::vector<Ledger::Change> changes) {
-  for (Ledger::Change& change : changes) {
+void SessionAudit::add_changes(std::vector<SessionHistory::Change> changes) {
+  for (SessionHistory::Change& change : changes) {
     const Moment moment{acks_++, change.sent, change.acked};
     if (const auto live = begun_.find(change.id); live != begun_.end()) {
       const auto ordinal = [](const Version& version) { return version.begun.ordinal; };
@@ -46,7 +46,7 @@ void SessionAudit::absorb(std::vector<Ledger::Change> changes) {
 }
 
 /// Ordered by event, then subscription, then version.
-std::vector<SessionAudit::Match> SessionAudit::find_matches(const Window& window) const {
+std::vector<SessionAudit::Match> SessionAudit::find_matches(const AuditWindow& window) const {
   std::vector<Match> matches;
   std::vector<std::uint32_t> rows;
   for (const Version& version : versions_) {
@@ -60,25 +60,26 @@ std::vector<SessionAudit::Match> SessionAudit::find_matches(const Window& window
   return matches;
 }
 
-SessionAudit::Debt SessionAudit::debt(const Window::Event& event, std::span<const Match> matches) {
-  Debt debt;
+SessionAudit::Obligation SessionAudit::obligation(const AuditWindow::Event& event, std::span<const Match> matches) {
+  Obligation obligation;
   const Version* previous = nullptr;
-  Micros accepted_since = kEndOfTime;  // By an unbroken run of versions.
+  Micros accepted_since = kEndOfTime;  // Since when consecutive versions have all accepted it.
   for (const auto& [row, version] : matches) {
     if (!previous || previous->ended.ordinal != version->begun.ordinal) accepted_since = version->begun.acked;
     previous = version;
     if (accepted_since >= event.sent || version->ended.sent <= event.acked) continue;
-    if (!debt.until || version->ended.ordinal < debt.until->ended.ordinal) debt.until = version;
-    debt.margin = std::max(debt.margin, std::min(event.sent - accepted_since, version->ended.sent - event.acked));
+    if (!obligation.until || version->ended.ordinal < obligation.until->ended.ordinal) obligation.until = version;
+    obligation.margin =
+        std::max(obligation.margin, std::min(event.sent - accepted_since, version->ended.sent - event.acked));
   }
-  return debt;
+  return obligation;
 }
 
-void SessionAudit::settle(const Window::Event& event, std::span<const Match> matches, const Ledger::Delivery* delivery,
-                          Findings& findings) const {
-  const auto convict = [&](Wrong kind, const Version& version) {
+void SessionAudit::check_event(const AuditWindow::Event& event, std::span<const Match> matches,
+                               const SessionHistory::Delivery* delivery, Findings& findings) const {
+  const auto report = [&](Wrong kind, const Version& version) {
     findings.note(kind, "{}, subscription {} (acked at {} us, next changed {}), event {} of publisher {} ({} to {} us)",
-                  ledger_->session(), version.id, version.begun.acked,
+                  history_->session(), version.id, version.begun.acked,
                   version.ended.sent == kEndOfTime ? "never" : fmt::format("at {} us", version.ended.sent),
                   event.sequence, event.publisher, event.sent, event.acked);
   };
@@ -88,15 +89,15 @@ void SessionAudit::settle(const Window::Event& event, std::span<const Match> mat
       return match.version->begun.ordinal < delivery->acks_before &&
              delivery->acks_before <= match.version->ended.ordinal;
     });
-    if (std::min<std::size_t>(in_force, UINT16_MAX) > delivery->listed) convict(Wrong::unlisted, *matches[0].version);
+    if (std::min<std::size_t>(in_force, UINT16_MAX) > delivery->listed) report(Wrong::unlisted, *matches[0].version);
   }
   if (event.acked >= horizon_) return;  // It may yet come, and a change that excuses it may be in flight.
-  const Debt owed = debt(event, matches);
+  const Obligation owed = obligation(event, matches);
   if (!owed.until) return;
   ++findings.owed;
   findings.races += owed.margin < kRaceMargin;
-  if (!delivery) return convict(Wrong::missing, *owed.until);
-  if (delivery->acks_before > owed.until->ended.ordinal) convict(Wrong::late, *owed.until);
+  if (!delivery) return report(Wrong::missing, *owed.until);
+  if (delivery->acks_before > owed.until->ended.ordinal) report(Wrong::late, *owed.until);
 }
 
 }  // namespace weir::bench

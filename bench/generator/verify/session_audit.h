@@ -2,13 +2,14 @@
 
 #include "bench/generator/verify/event_table.h"
 #include "bench/generator/verify/findings.h"
-#include "bench/generator/verify/ledger.h"
+#include "bench/generator/verify/session_history.h"
 
 namespace weir::bench {
 
 /// The events of one audit window, ordered by publisher and sequence.
-struct Window {
-  /// On the subscribers' clock, and widened by any doubt about clocks: it was not sent before, nor acknowledged after.
+struct AuditWindow {
+  /// The event was not sent before `sent`, nor acknowledged after `acked`. Both are on the subscribers' clock, and are
+  /// widened by the clock error.
   struct Event {
     std::uint16_t publisher;
     std::uint32_t sequence;
@@ -21,19 +22,19 @@ struct Window {
   Micros earliest = kEndOfTime, latest = -kEndOfTime;
 };
 
-/// Decides what one session was owed, and looks for it in the session's ledger.
+/// Decides what one session was owed, and looks for it in the session's history.
 ///
 /// An event is owed if some subscription accepts it in every version that may have been in force between the event's
 /// sending and its acknowledgement. It must come before the acknowledgement of the first change to that subscription
 /// that was sent after its own.
 class SessionAudit {
  public:
-  explicit SessionAudit(Ledger& ledger) : ledger_(&ledger) {}
+  explicit SessionAudit(SessionHistory& history) : history_(&history) {}
 
-  Ledger& ledger() { return *ledger_; }
+  SessionHistory& history() { return *history_; }
 
   /// Windows must come in order.
-  void judge(const Window& window, Findings& findings);
+  void audit(const AuditWindow& window, Findings& findings);
 
  private:
   struct Moment {
@@ -49,18 +50,18 @@ class SessionAudit {
     std::uint32_t row;
     const Version* version;
   };
-  struct Debt {
+  struct Obligation {
     const Version* until = nullptr;  ///< The version whose end is the deadline. Null if nothing is owed.
     Micros margin = 0;
   };
 
-  void absorb(std::vector<Ledger::Change> changes);
-  std::vector<Match> find_matches(const Window& window) const;
-  static Debt debt(const Window::Event& event, std::span<const Match> matches);
-  void settle(const Window::Event& event, std::span<const Match> matches, const Ledger::Delivery* delivery,
-              Findings& findings) const;
+  void add_changes(std::vector<SessionHistory::Change> changes);
+  std::vector<Match> find_matches(const AuditWindow& window) const;
+  static Obligation obligation(const AuditWindow::Event& event, std::span<const Match> matches);
+  void check_event(const AuditWindow::Event& event, std::span<const Match> matches,
+                   const SessionHistory::Delivery* delivery, Findings& findings) const;
 
-  Ledger* ledger_;
+  SessionHistory* history_;
   std::vector<Version> versions_;                                 ///< In the order they began.
   boost::unordered_flat_map<std::int64_t, std::uint32_t> begun_;  ///< The ordinal of each live id's latest version.
   std::uint32_t acks_ = 0;

@@ -21,7 +21,7 @@ void SessionCheck::answered(bool accepted, Micros now) {
   pending_.pop_front();
   if (!accepted) return;
   ++acks_;
-  if (ledger_) ledger_->record({change.id, change.filter, change.sent, now});
+  if (history_) history_->record({change.id, change.filter, change.sent, now});
   in_force_.set(change.id, std::move(change.filter));
 }
 
@@ -30,8 +30,8 @@ void SessionCheck::delivered(const Stamp& stamp, Row event, std::span<const std:
   const std::uint16_t publisher = stamp.publisher;
   std::uint32_t& latest = latest_[publisher];
   if (stamp.sequence <= latest) {
-    // Without a ledger, the repeat of any but the latest event cannot be told from one that was overtaken.
-    const bool seen = stamp.sequence == latest || (ledger_ && ledger_->holds(stamp.due(), publisher, stamp.sequence));
+    // Without a history, the repeat of any but the latest event cannot be told from one that was overtaken.
+    const bool seen = stamp.sequence == latest || (history_ && history_->holds(stamp.due(), publisher, stamp.sequence));
     findings.note(seen ? Wrong::duplicate : Wrong::out_of_order,
                   "{} got event {} of publisher {}, due at {} us, after {}", name_, stamp.sequence, publisher,
                   stamp.due(), latest);
@@ -42,9 +42,9 @@ void SessionCheck::delivered(const Stamp& stamp, Row event, std::span<const std:
     findings.note(Wrong::unwanted,
                   "{} got event {} of publisher {}, due at {} us, for subscriptions [{}] after {} acks", name_,
                   stamp.sequence, publisher, stamp.due(), fmt::join(subscriptions, ", "), acks_);
-  if (!ledger_) return;
+  if (!history_) return;
   const auto listed = static_cast<std::uint16_t>(std::min<std::size_t>(subscriptions.size(), UINT16_MAX));
-  ledger_->record(stamp.due(), {publisher, listed, stamp.sequence, acks_});
+  history_->record(stamp.due(), {publisher, listed, stamp.sequence, acks_});
 }
 
 inline bool SessionCheck::all_accept(std::span<const std::int64_t> subscriptions, Row event) const {

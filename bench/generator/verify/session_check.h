@@ -4,14 +4,14 @@
 
 #include "bench/generator/verify/filter_table.h"
 #include "bench/generator/verify/findings.h"
-#include "bench/generator/verify/ledger.h"
+#include "bench/generator/verify/session_history.h"
 #include "bench/generator/verify/stamp.h"
 
 namespace weir::bench {
 
-/// Follows one session's stream in the order that it arrived, and checks each delivery for order, repetition and the
-/// filters in force. What should have come and did not is the audit's question: a checked session keeps a ledger for
-/// it.
+/// Follows one session's deliveries and answers in the order of their arrival, and checks each delivery for order,
+/// duplication and the filters in force. Missing deliveries are found by the Audit, for which an audited session keeps
+/// a SessionHistory. A TranscriptChecker owns it.
 class SessionCheck {
  public:
   struct Pending {
@@ -20,12 +20,12 @@ class SessionCheck {
     Micros due, sent;
   };
 
-  /// `ledger` is null unless the session is to be audited.
-  SessionCheck(std::string name, std::size_t publishers, Ledger* ledger)
-      : latest_(std::make_unique<std::uint32_t[]>(publishers)), ledger_(ledger), name_(std::move(name)) {}
+  /// `history` is null unless the session is to be audited.
+  SessionCheck(std::string name, std::size_t publishers, SessionHistory* history)
+      : latest_(std::make_unique<std::uint32_t[]>(publishers)), history_(history), name_(std::move(name)) {}
 
   const std::string& name() const { return name_; }
-  bool audited() const { return ledger_ != nullptr; }
+  bool audited() const { return history_ != nullptr; }
 
   void sent(Pending change) { pending_.push_back(std::move(change)); }
   /// The oldest unanswered change has its answer, at this point in the stream.
@@ -47,7 +47,7 @@ class SessionCheck {
   // A delivery needs only the first four, which fit in a cache line.
   std::unique_ptr<std::uint32_t[]> latest_;  ///< By publisher.
   FilterTable in_force_;
-  Ledger* ledger_;
+  SessionHistory* history_;
   std::uint32_t acks_ = 0;
   std::deque<Pending> pending_;
   std::string name_;

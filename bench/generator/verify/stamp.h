@@ -6,7 +6,7 @@
 
 namespace weir::bench {
 
-/// The first bytes of every payload, so that a subscriber on any machine knows what it has been handed.
+/// The first bytes of every payload, from which a subscriber on any machine can identify, time and verify the event.
 struct Stamp {
   std::uint64_t due_us : 48;
   std::uint64_t publisher : 16;
@@ -26,6 +26,6 @@ struct Stamp {
 };
 static_assert(sizeof(Stamp) == 16);
 
-inline constexpr std::size_t kMostPublishers = 1 << 16;
+inline constexpr std::size_t kMaxPublishers = 1 << 16;
 
 }  // namespace weir::bench

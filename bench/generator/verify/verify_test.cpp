@@ -24,8 +24,8 @@ class Counter : public EventSource {
   std::int64_t next_ = 1;
 };
 
-/// Tells one session's story by hand. Events 1 to 29 are published, each acknowledged 10 ms after it is due.
-class Story : public testing::Test {
+/// Scripts one session by hand. Events 1 to 29 are published, each acknowledged 10 ms after it is due.
+class ScriptedSession : public testing::Test {
  protected:
   void change(std::int64_t id, const char* selector, Micros sent_ms, Micros acked_ms) {
     const Predicate filter = selector ? *Predicate::parse(selector, workload_.columns) : Predicate();
@@ -38,16 +38,16 @@ class Story : public testing::Test {
     check_.delivered(Stamp{static_cast<std::uint64_t>(x * Counter::kStep), 0, x}, row, subscriptions, findings_);
   }
 
-  void acknowledge_events(Micros doubt = 0) {
+  void acknowledge_events(Micros uncertainty = 0) {
     for (std::uint32_t x = 1; x < 30; ++x)
-      audit_.acknowledged(0, std::array{AckStep{x, x * Counter::kStep + 10 * kMillisecond}}, doubt);
+      audit_.acknowledged(0, std::array{AckStep{x, x * Counter::kStep + 10 * kMillisecond}}, uncertainty);
   }
 
   /// The name of each thing wrong.
-  std::vector<std::string> verdict(Micros doubt = 0) {
-    acknowledge_events(doubt);
+  std::vector<std::string> verdict(Micros uncertainty = 0) {
+    acknowledge_events(uncertainty);
     change(99, "x < 0", 5000, 5001);
-    audit_.judge_rest(workload_.length, 1, findings_);
+    audit_.audit_rest(workload_.length, 1, findings_);
     std::vector<std::string> names;
     for (std::size_t kind = 0; kind < kWrongNames.size(); ++kind)
       names.insert(names.end(), findings_.counts[kind], kWrongNames[kind]);
@@ -56,13 +56,13 @@ class Story : public testing::Test {
 
   Workload workload_{
       .columns = {"x"}, .publishers = {{0, [] { return std::make_unique<Counter>(); }}}, .length = 3 * kSecond};
-  Ledger ledger_{"s"};
-  SessionCheck check_{"s", 1, &ledger_};
-  Audit audit_{workload_, std::array{&ledger_}};
+  SessionHistory history_{"s"};
+  SessionCheck check_{"s", 1, &history_};
+  Audit audit_{workload_, std::array{&history_}};
   Findings findings_;
 };
 
-TEST_F(Story, PassesAFaultlessStream) {
+TEST_F(ScriptedSession, PassesAFaultlessStream) {
   change(1, "x IN (3, 4, 25)", -2, -1);
   deliver(3);
   deliver(4);
@@ -71,14 +71,14 @@ TEST_F(Story, PassesAFaultlessStream) {
   EXPECT_EQ(findings_.owed, 3);
 }
 
-TEST_F(Story, CatchesADroppedEvent) {
+TEST_F(ScriptedSession, CatchesADroppedEvent) {
   change(1, "x IN (3, 4, 29)", -2, -1);
   deliver(3);
   deliver(4);
   EXPECT_THAT(verdict(), ElementsAre("missing"));
 }
 
-TEST_F(Story, CatchesARepeatedEvent) {
+TEST_F(ScriptedSession, CatchesARepeatedEvent) {
   change(1, "x IN (3, 4)", -2, -1);
   deliver(3);
   deliver(4);
@@ -87,28 +87,28 @@ TEST_F(Story, CatchesARepeatedEvent) {
   EXPECT_THAT(verdict(), ElementsAre("duplicate", "duplicate"));
 }
 
-TEST_F(Story, CatchesAReorderedEvent) {
+TEST_F(ScriptedSession, CatchesAReorderedEvent) {
   change(1, "x IN (3, 4)", -2, -1);
   deliver(4);
   deliver(3);
   EXPECT_THAT(verdict(), ElementsAre("out_of_order"));
 }
 
-TEST_F(Story, CatchesAnUnwantedEvent) {
+TEST_F(ScriptedSession, CatchesAnUnwantedEvent) {
   change(1, "x = 3", -2, -1);
   deliver(3);
   deliver(4);
   EXPECT_THAT(verdict(), ElementsAre("unwanted"));
 }
 
-TEST_F(Story, CatchesTheOldFilterYieldingAfterTheAcknowledgement) {
+TEST_F(ScriptedSession, CatchesTheOldFilterYieldingAfterTheAcknowledgement) {
   change(1, "x = 3", -2, -1);
   change(1, "x = 0", 299, 305);
   deliver(3);
   EXPECT_THAT(verdict(), ElementsAre("unwanted"));
 }
 
-TEST_F(Story, CatchesAListOfSubscriptionsThatIsNotExact) {
+TEST_F(ScriptedSession, CatchesAListOfSubscriptionsThatIsNotExact) {
   change(1, "x IN (3, 4, 5)", -2, -1);
   change(2, "x IN (3, 4, 5)", -2, -1);
   deliver(3, {2, 1});
@@ -117,47 +117,47 @@ TEST_F(Story, CatchesAListOfSubscriptionsThatIsNotExact) {
   EXPECT_THAT(verdict(), ElementsAre("unwanted", "unlisted"));
 }
 
-TEST_F(Story, CatchesAnEventThatComesAfterTheNextChangesAcknowledgement) {
+TEST_F(ScriptedSession, CatchesAnEventThatComesAfterTheNextChangesAcknowledgement) {
   change(1, "x = 3", -2, -1);
   change(1, "x = 3 OR x = 0", 311, 320);
   deliver(3);
   EXPECT_THAT(verdict(), ElementsAre("late"));
 }
 
-TEST_F(Story, ExcusesEventsThatRaceAChange) {
+TEST_F(ScriptedSession, ExcusesEventsThatRaceAChange) {
   change(1, "x = 3", 290, 301);  // Acknowledged after event 3 was sent.
   change(1, "x = 5", 400, 410);
   change(1, nullptr, 509, 520);  // Sent before event 5 was acknowledged.
   EXPECT_THAT(verdict(), IsEmpty());
 }
 
-TEST_F(Story, DemandsWhatBothVersionsAcceptWhileAChangeIsInFlight) {
+TEST_F(ScriptedSession, DemandsWhatBothVersionsAcceptWhileAChangeIsInFlight) {
   change(1, "x IN (3, 4)", -2, -1);
   change(1, "x IN (4, 5)", 250, 550);
   EXPECT_THAT(verdict(), ElementsAre("missing"));
 }
 
-TEST_F(Story, ExcusesAnEventThatSomeVersionInFlightRejects) {
+TEST_F(ScriptedSession, ExcusesAnEventThatSomeVersionInFlightRejects) {
   change(1, "x = 3", -2, -1);
   change(1, "x = 0", 250, 400);
   change(1, "x = 3", 251, 401);
   EXPECT_THAT(verdict(), IsEmpty());
 }
 
-TEST_F(Story, DoesNotConvictWithinTheDoubtAboutClocks) {
+TEST_F(ScriptedSession, ReportsNothingWithinTheClockError) {
   change(1, "x IN (3, 4, 5)", 290, 295);
   change(1, nullptr, 515, 520);
   EXPECT_THAT(verdict(6 * kMillisecond), ElementsAre("missing"));  // Event 4 alone.
 }
 
-TEST_F(Story, ALiveAuditWaitsUntilAChangeHasFollowedTheEvents) {
+TEST_F(ScriptedSession, ALiveAuditWaitsUntilAChangeHasFollowedTheEvents) {
   change(1, "x = 19", -2, -1);
   acknowledge_events();
-  EXPECT_FALSE(audit_.judge_settled_window(findings_));
+  EXPECT_FALSE(audit_.audit_settled_window(findings_));
   change(2, "x < 0", 2001, 2002);
-  EXPECT_TRUE(audit_.judge_settled_window(findings_));
+  EXPECT_TRUE(audit_.audit_settled_window(findings_));
   EXPECT_EQ(findings_[Wrong::missing], 1);
-  EXPECT_FALSE(audit_.judge_settled_window(findings_));
+  EXPECT_FALSE(audit_.audit_settled_window(findings_));
 }
 
 TEST(Stamp, NoticesAnAlteredEvent) {

@@ -7,29 +7,29 @@ namespace {
 
 constexpr double kCycleSeconds = 5;
 
-/// A part of the cycle with one pace, and where it begins on the steady clock and on the real one.
-struct Stretch {
-  double steady_from, real_from, pace;
+/// A part of the cycle with one rate, and where it begins on the steady clock and on the real one.
+struct Segment {
+  double steady_from, real_from, rate;
 };
 
-const std::vector<Stretch> kCycle = [] {
-  std::vector<Stretch> cycle;
+const std::vector<Segment> kCycle = [] {
+  std::vector<Segment> cycle;
   double steady = 0;
   for (int ms = 0; ms < 1000 * kCycleSeconds; ms += 5) {
-    const double pace = ms % 250 == 245 ? 5 : ms >= 2500 && ms < 2600 ? 3 : 0.875;
-    if (cycle.empty() || cycle.back().pace != pace) cycle.push_back({steady, ms / 1000.0, pace});
-    steady += 0.005 * pace;
+    const double rate = ms % 250 == 245 ? 5 : ms >= 2500 && ms < 2600 ? 3 : 0.875;
+    if (cycle.empty() || cycle.back().rate != rate) cycle.push_back({steady, ms / 1000.0, rate});
+    steady += 0.005 * rate;
   }
   return cycle;
 }();
 
-/// Bending time, rather than drawing each gap at the present pace, lets even a client that acts once a second take its
-/// share of a 5 ms burst.
+/// Arrivals are drawn at a steady rate and then mapped to real time. If each gap were drawn at the current rate, a
+/// client that acts once a second would not take its share of a 5 ms burst.
 double with_bursts(double steady_seconds) {
   const double cycle_from = kCycleSeconds * std::floor(steady_seconds / kCycleSeconds);
   const double within = std::max(0.0, steady_seconds - cycle_from);
-  const Stretch& stretch = *--std::ranges::upper_bound(kCycle, within, {}, &Stretch::steady_from);
-  return cycle_from + stretch.real_from + (within - stretch.steady_from) / stretch.pace;
+  const Segment& segment = *--std::ranges::upper_bound(kCycle, within, {}, &Segment::steady_from);
+  return cycle_from + segment.real_from + (within - segment.steady_from) / segment.rate;
 }
 
 }  // namespace

@@ -8,7 +8,7 @@ namespace {
 constexpr int kAccounts = 5'000'000, kCards = 1'000'000, kMerchants = 30'000;
 constexpr std::string_view kCurrencies[] = {"EUR", "USD", "GBP"};
 
-/// Scattered, so that no range of numbers is of any use.
+/// Account numbers are scattered, so that merging them into ranges does not help.
 std::int64_t account(int rank) { return 100'000'000'000 + scramble(rank) % 900'000'000'000; }
 
 struct Bank {

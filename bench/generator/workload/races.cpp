@@ -3,9 +3,9 @@
 #include "bench/generator/workload/churn.h"
 #include "bench/generator/workload/scenarios.h"
 
-// Time is cut into rounds, and each round belongs to one racer, who moves its only filter from the last target it had
-// to this round's. All round long, every site fires at both. The change is due early in the round, so that the events
-// still come thick when it is acknowledged, even across the slowest link.
+// Time is divided into rounds. In each round one subscriber moves its only filter from its last target to this round's,
+// while every site publishes events at both. The change is due early in the round, so that those events are still being
+// sent when it is acknowledged, even across the slowest link.
 
 namespace weir::bench {
 namespace {
@@ -59,9 +59,9 @@ class Racer : public ChangeSource {
   bool subscribed_ = false;
 };
 
-class Shots : public EventSource {
+class TargetedEvents : public EventSource {
  public:
-  explicit Shots(std::shared_ptr<const Targets> targets) : targets_(std::move(targets)) {}
+  explicit TargetedEvents(std::shared_ptr<const Targets> targets) : targets_(std::move(targets)) {}
 
   Micros due() const override { return fired_ * kShotEvery; }
 
@@ -85,7 +85,7 @@ void add_races(Workload& workload, const Recipe&) {
   const auto targets = std::make_shared<const Targets>();
   const int first_firm = workload.subscribers.back().firm + 1;
   for (int site = 0; site < kSites; ++site)
-    workload.publishers.push_back({site, [=] { return std::make_unique<Shots>(targets); }});
+    workload.publishers.push_back({site, [=] { return std::make_unique<TargetedEvents>(targets); }});
   for (int racer = 0; racer < kRacers; ++racer)
     workload.subscribers.push_back({.site = racer % kSites,
                                     .firm = first_firm + racer,

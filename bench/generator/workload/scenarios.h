@@ -1,6 +1,6 @@
 #pragma once
 
-// Trouble laid over a running load. Each scenario adds clients of its own or marks some that are there.
+// A scenario adds a hard case to a running load. Each adds clients of its own, or marks some of the existing ones.
 
 #include "bench/generator/workload/market.h"
 #include "bench/generator/workload/recipe.h"

@@ -13,7 +13,7 @@
 namespace weir::bench {
 namespace {
 
-constexpr std::size_t kMostAdvertisedValues = 5'000;
+constexpr std::size_t kMaxAdvertisedValues = 5'000;
 constexpr std::size_t kLinesAhead = 3;  // One client's lines lie far apart.
 
 using Offsets = std::vector<std::size_t>;
@@ -202,7 +202,7 @@ std::string advertisement_of(EventSource& events, const ColumnNames& columns) {
       const Datum& value = row[it->first];
       it->second.insert(value.text());
       const bool listable = value.kind == Datum::Kind::text && value.text().find('\'') == std::string_view::npos;
-      it = listable && it->second.size() <= kMostAdvertisedValues ? std::next(it) : seen.erase(it);
+      it = listable && it->second.size() <= kMaxAdvertisedValues ? std::next(it) : seen.erase(it);
     }
   }
   std::vector<std::string> terms;

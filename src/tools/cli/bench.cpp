@@ -12,7 +12,7 @@
 #include "base/check.h"
 #include "bench/generator/broker_watch.h"
 #include "bench/generator/measure/report.h"
-#include "bench/generator/shards/team.h"
+#include "bench/generator/shards/shard_group.h"
 #include "bench/generator/workload/shape.h"
 #include "tools/cli/security_flags.h"
 

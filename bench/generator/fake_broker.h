@@ -7,7 +7,7 @@
 #include <map>
 #include <thread>
 
-#include "bench/generator/drive/placement.h"
+#include "bench/generator/drive/assignment.h"
 #include "bench/generator/shards/socket.h"
 #include "matching/filter/filter.h"
 #include "protocol/client_messages.h"
@@ -15,23 +15,25 @@
 
 namespace weir::bench {
 
-/// For testing the benchmark: the least that looks like a broker to the client library, and errs once when told to.
-class StandIn {
+/// A minimal broker for testing the benchmark's checks. It speaks just enough of the client protocol, on a thread of
+/// its own, and makes one mistake of the given kind.
+class FakeBroker {
  public:
   enum class Fault { none, drop, repeat, reorder, unwanted, alter };
 
-  explicit StandIn(Fault fault) : fault_(fault) {}
+  explicit FakeBroker(Fault fault) : fault_(fault) {}
 
   BrokerAddress address() const { return {"stand-in", "127.0.0.1:" + std::to_string(listener_.port())}; }
 
-  /// Those that are never deleted are still here when the benchmark has ended.
+  /// Stops the broker, and returns how many sessions were never deleted.
   std::size_t stop_and_count_sessions() {
     thread_ = {};
     return sessions_.size();
   }
 
  private:
-  /// The fault befalls this delivery to this subscription, which in the Tidewater load is a recorder's.
+  /// The fault happens at this delivery to the first subscription with a selector this long, which in the Tidewater
+  /// load is a recorder's.
   static constexpr int kFaultyDelivery = 20;
   static constexpr std::size_t kRecorderSelectorBytes = 1'000;
 

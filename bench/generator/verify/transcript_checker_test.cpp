@@ -1,4 +1,4 @@
-#include "bench/generator/verify/examiner.h"
+#include "bench/generator/verify/transcript_checker.h"
 
 #include <gtest/gtest.h>
 
@@ -6,10 +6,10 @@ namespace weir::bench {
 namespace {
 
 /// Two sessions in one transcript, each with the subscription 1.
-class Examination : public testing::Test {
+class TranscriptCheckerTest : public testing::Test {
  protected:
-  Examination() {
-    for (const char* name : {"a", "b"}) change(examiner_.add_session({name, 1, nullptr}), "x > 0 AND note LIKE '%end'");
+  TranscriptCheckerTest() {
+    for (const char* name : {"a", "b"}) change(checker_.add_session({name, 1, nullptr}), "x > 0 AND note LIKE '%end'");
   }
 
   void change(std::uint32_t session, const char* selector, bool accepted = true) {
@@ -35,8 +35,8 @@ class Examination : public testing::Test {
 
   std::string verdict() {
     Findings findings;
-    examiner_.examine_all(findings);
-    EXPECT_EQ(examiner_.backlog_bytes(), 0);
+    checker_.check_all(findings);
+    EXPECT_EQ(checker_.backlog_bytes(), 0);
     std::string text;
     for (std::size_t kind = 0; kind < kWrongNames.size(); ++kind)
       if (findings.counts[kind]) text += fmt::format("{} {};", findings.counts[kind], kWrongNames[kind]);
@@ -44,12 +44,12 @@ class Examination : public testing::Test {
   }
 
   Workload workload_{.columns = {"x", "note"}, .publishers = {{}}};
-  Examiner examiner_{workload_};
-  Transcript& transcript_ = examiner_.add_transcript();
+  TranscriptChecker checker_{workload_};
+  Transcript& transcript_ = checker_.add_transcript();
   std::uint32_t sequence_ = 0;
 };
 
-TEST_F(Examination, FindsEachFaultAmongManySheetsAndRounds) {
+TEST_F(TranscriptCheckerTest, FindsEachFaultAmongManyChunksAndRounds) {
   for (int round = 0; round < 3; ++round) {
     for (int count = 1; count <= 5'000; ++count) {
       event(count % 1'000 ? 1 : 0, std::string(count % 777 ? count % 20 : 50'000, '-') + "end");
@@ -61,7 +61,7 @@ TEST_F(Examination, FindsEachFaultAmongManySheetsAndRounds) {
   }
 }
 
-TEST_F(Examination, JudgesByTheFilterInForceWhenTheDeliveryCame) {
+TEST_F(TranscriptCheckerTest, JudgesByTheFilterInForceWhenTheDeliveryCame) {
   event(1);
   deliver(0);
   change(0, "x > 5");
@@ -73,7 +73,7 @@ TEST_F(Examination, JudgesByTheFilterInForceWhenTheDeliveryCame) {
   EXPECT_EQ(verdict(), "1 unwanted;");
 }
 
-TEST_F(Examination, NoticesAChangeToAnyByteOfAnEventsShapeValuesOrStamp) {
+TEST_F(TranscriptCheckerTest, NoticesAChangeToAnyByteOfAnEventsShapeValuesOrStamp) {
   for (const char* note : {"end", "a long text, to its end"}) {
     std::size_t size = 0;
     event(1, note, [&](std::string& bytes) { size = EventView(bytes).payload().data() - bytes.data(); });

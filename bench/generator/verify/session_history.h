@@ -1,6 +1,6 @@
 #pragma once
 
-// What the load threads write down for the audit, which reads it later or from a thread of its own.
+// The load threads record these histories for the audit, which reads them after the run or from a thread of its own.
 
 #include <map>
 #include <mutex>
@@ -13,8 +13,9 @@ namespace weir::bench {
 /// The audit takes events in windows of this length, by the time they were due.
 inline constexpr Micros kAuditWindow = 2 * kSecond;
 
-/// One checked session's history.
-class Ledger {
+/// The acknowledged changes and the deliveries of one audited session. The RunState owns it. A load thread writes it
+/// and the audit reads it, so it is thread-safe.
+class SessionHistory {
  public:
   struct Change {
     std::int64_t id;
@@ -28,7 +29,7 @@ class Ledger {
     std::uint32_t acks_before;
   };
 
-  explicit Ledger(std::string session) : session_(std::move(session)) {}
+  explicit SessionHistory(std::string session) : session_(std::move(session)) {}
 
   const std::string& session() const { return session_; }
 
@@ -54,7 +55,8 @@ class Ledger {
     return false;
   }
 
-  /// When the last acknowledged change was sent. Whatever was acknowledged before then has had its last chance.
+  /// When the last acknowledged change was sent. Every owed event that was acknowledged before then must have been
+  /// delivered.
   Micros horizon() {
     const std::lock_guard lock(mutex_);
     return horizon_;
@@ -91,7 +93,7 @@ struct AckStep {
   Micros at;
 };
 
-/// One publisher's history.
+/// The times of one publisher's acknowledgements. It is thread-safe.
 class AckLog {
  public:
   void record(AckStep step) {

@@ -1,4 +1,4 @@
-#include "bench/generator/drive/crew.h"
+#include "bench/generator/drive/worker_pool.h"
 
 #include <sched.h>
 #include <sys/resource.h>
@@ -11,7 +11,8 @@ namespace weir::bench {
 
 namespace {
 
-/// Even a light load costs a write for each publisher in nearly every turn, so a small crew spares more than a fifth.
+/// Even a light load costs a write for each publisher in nearly every turn, so a small pool gives publishers more than
+/// a fifth of its threads.
 std::size_t threads_for_publishing(std::size_t threads) {
   return std::max(threads / 5, std::min<std::size_t>(threads / 2, 3));
 }
@@ -35,27 +36,27 @@ void ask_for_short_slices() {
 
 }  // namespace
 
-Crew::Crew(Stage& stage, const Placement& placement, std::size_t threads) : stage_(stage) {
-  // Reading takes as long as there is to read, so publishers, who must be punctual, have threads of their own.
-  const bool apart = threads > 1 && !placement.publishers.empty() && !placement.subscribers.empty();
+WorkerPool::WorkerPool(RunState& state, const Assignment& assignment, std::size_t threads) : state_(state) {
+  // Publishers must send on time and reading can take long, so publishers have threads of their own.
+  const bool apart = threads > 1 && !assignment.publishers.empty() && !assignment.subscribers.empty();
   const std::size_t publishing =
-      apart ? std::min(threads_for_publishing(threads), placement.publishers.size()) : threads;
+      apart ? std::min(threads_for_publishing(threads), assignment.publishers.size()) : threads;
   const std::size_t first_reading = apart ? publishing : 0;
-  std::vector<Placement> shares(threads);
-  for (std::size_t p = 0; p < placement.publishers.size(); ++p)
-    shares[deal(p, publishing)].publishers.push_back(placement.publishers[p]);
-  for (std::size_t s = 0; s < placement.subscribers.size(); ++s)
-    shares[first_reading + deal(s, threads - first_reading)].subscribers.push_back(placement.subscribers[s]);
-  for (Placement& share : shares)
-    threads_.emplace_back([&stage, share = std::move(share), &finished = phases_finished_.emplace_back(0)] {
+  std::vector<Assignment> shares(threads);
+  for (std::size_t p = 0; p < assignment.publishers.size(); ++p)
+    shares[round_robin(p, publishing)].publishers.push_back(assignment.publishers[p]);
+  for (std::size_t s = 0; s < assignment.subscribers.size(); ++s)
+    shares[first_reading + round_robin(s, threads - first_reading)].subscribers.push_back(assignment.subscribers[s]);
+  for (Assignment& share : shares)
+    threads_.emplace_back([&state, share = std::move(share), &finished = phases_finished_.emplace_back(0)] {
       ask_for_short_slices();
-      Worker(stage, share).run(finished);
+      Worker(state, share).run(finished);
     });
 }
 
-Crew::~Crew() { stage_.phase = Phase::over; }
+WorkerPool::~WorkerPool() { state_.phase = Phase::over; }
 
-bool Crew::finished(Phase phase) const {
+bool WorkerPool::finished(Phase phase) const {
   return std::ranges::all_of(phases_finished_, [&](const auto& count) { return count > static_cast<int>(phase); });
 }
 

@@ -2,34 +2,35 @@
 
 #include <array>
 
-#include "bench/generator/drive/stage.h"
+#include "bench/generator/drive/run_state.h"
 #include "bench/generator/verify/transcript.h"
 #include "weir/client_options.h"
 
 namespace weir::bench {
 
-/// Times one thread's deliveries, and writes them down for the examiner.
+/// Measures the latency of one thread's deliveries, and appends them to transcripts to be checked later. Each Worker
+/// has one.
 ///
 /// The clock is read after every few events, so a delivery may seem a little later than it was, but never earlier.
-class Intake {
+class DeliveryRecorder {
  public:
   /// Sessions that share a transcript, and whose latencies are counted alike.
-  struct Party {
-    Intake& intake;
+  struct SessionSet {
+    DeliveryRecorder& recorder;
     Transcript& transcript;
     std::uint8_t site;
     bool slow;
   };
 
-  Intake(const Stage& stage, Tally& tally);
+  DeliveryRecorder(const RunState& state, Tally& tally);
 
-  void take(const Party& party, std::uint32_t session, const Delivery& delivery) {
-    if (!is_open(party, delivery) && !open(party, delivery)) return;
-    party.transcript.delivered(session, delivery.subscriptions);
+  void take(const SessionSet& session_set, std::uint32_t session, const Delivery& delivery) {
+    if (!is_open(session_set, delivery) && !open(session_set, delivery)) return;
+    session_set.transcript.delivered(session, delivery.subscriptions);
     ++untimed_[untimed_count_ - 1].deliveries;
   }
 
-  /// Times and counts all that was taken. Must come before any transcript is read.
+  /// Times and counts the deliveries taken so far. Call it before any transcript is read.
   void read_clock();
 
  private:
@@ -41,23 +42,23 @@ class Intake {
     bool slow;
   };
 
-  /// An event for several sessions of a party is written down only once.
-  bool is_open(const Party& party, const Delivery& delivery) const {
+  /// An event for several sessions of a session set is written down only once.
+  bool is_open(const SessionSet& session_set, const Delivery& delivery) const {
     const Bytes bytes = delivery.event.bytes();
-    return delivery.number == open_.number && &party == open_.party && bytes.data() == open_.bytes.data() &&
+    return delivery.number == open_.number && &session_set == open_.session_set && bytes.data() == open_.bytes.data() &&
            bytes.size() == open_.bytes.size() && std::memcmp(open_.stamp_at, &open_.stamp, sizeof(Stamp)) == 0;
   }
-  bool open(const Party& party, const Delivery& delivery);
+  bool open(const SessionSet& session_set, const Delivery& delivery);
 
   struct {
-    const Party* party = nullptr;
+    const SessionSet* session_set = nullptr;
     std::uint64_t number = 0;
     Bytes bytes;
     const char* stamp_at = nullptr;
     Stamp stamp;
   } open_;
 
-  const Stage& stage_;
+  const RunState& state_;
   Tally& tally_;
   std::string prefix_;
   std::vector<std::uint8_t> publisher_sites_;

@@ -1,4 +1,4 @@
-#include "bench/generator/shards/team.h"
+#include "bench/generator/shards/shard_group.h"
 
 #include <fmt/format.h>
 #include <sys/socket.h>
@@ -19,20 +19,20 @@ std::string greeting(int index, int count) { return fmt::format("weir bench shar
 
 }  // namespace
 
-Result<Team::Post> Team::Post::open(const std::string& host, std::uint16_t port) {
+Result<ShardGroup::Listeners> ShardGroup::Listeners::open(const std::string& host, std::uint16_t port) {
   auto stream = Socket::listen(Socket::Kind::stream, host, port);
   if (!stream) return stream.error();
   auto datagram = Socket::listen(Socket::Kind::datagram, host, stream->port());
   if (!datagram) return datagram.error();
-  return Post{std::move(*stream), std::move(*datagram)};
+  return Listeners{std::move(*stream), std::move(*datagram)};
 }
 
-std::optional<Error> Team::lead(Post post, const KeepWaiting& keep_waiting) {
-  probes_ = std::move(post.datagram);
-  timekeeper_ = std::jthread([this](std::stop_token stop) { answer_probes(stop); });
+std::optional<Error> ShardGroup::lead(Listeners listeners, const KeepWaiting& keep_waiting) {
+  probes_ = std::move(listeners.datagram);
+  clock_thread_ = std::jthread([this](std::stop_token stop) { answer_probes(stop); });
   peers_.resize(count_);
   for (int present = 1; present < count_;) {
-    auto peer = post.stream.accept(keep_waiting);
+    auto peer = listeners.stream.accept(keep_waiting);
     if (!peer) return Error{Code::unavailable, fmt::format("only {} of {} shards came", present, count_)};
     const auto heard = peer->receive([limit = local_time() + 5 * kSecond] { return local_time() < limit; });
     for (int index = 1; index < count_; ++index)
@@ -44,7 +44,7 @@ std::optional<Error> Team::lead(Post post, const KeepWaiting& keep_waiting) {
   return std::nullopt;
 }
 
-std::optional<Error> Team::join(const std::string& host, std::uint16_t port, const KeepWaiting& keep_waiting) {
+std::optional<Error> ShardGroup::join(const std::string& host, std::uint16_t port, const KeepWaiting& keep_waiting) {
   auto reference = Socket::connect(Socket::Kind::stream, host, port);
   for (; !reference; reference = Socket::connect(Socket::Kind::stream, host, port)) {
     if (!keep_waiting()) return reference.error();
@@ -62,13 +62,13 @@ std::optional<Error> Team::join(const std::string& host, std::uint16_t port, con
   }
   if (!estimate_.known()) return Error{Code::unavailable, fmt::format("no UDP answer from {}:{}", host, port)};
   estimate_.begin_use();
-  timekeeper_ = std::jthread([this](std::stop_token stop) {
+  clock_thread_ = std::jthread([this](std::stop_token stop) {
     for (; !stop.stop_requested(); std::this_thread::sleep_for(200ms)) probe();
   });
   return std::nullopt;
 }
 
-std::vector<std::string> Team::gather(std::string mine, const KeepWaiting& keep_waiting) {
+std::vector<std::string> ShardGroup::gather(std::string mine, const KeepWaiting& keep_waiting) {
   if (index_ != 0) {
     const auto all = peers_[0].send(mine, keep_waiting) ? peers_[0].receive(keep_waiting) : std::nullopt;
     return decoded<std::vector<std::string>>(all.value_or("")).value_or(std::vector<std::string>());
@@ -81,7 +81,7 @@ std::vector<std::string> Team::gather(std::string mine, const KeepWaiting& keep_
   return all;
 }
 
-void Team::answer_probes(std::stop_token stop) {
+void ShardGroup::answer_probes(std::stop_token stop) {
   while (!stop.stop_requested()) {
     if (!probes_.readable(100)) continue;
     Probe probe;
@@ -94,7 +94,7 @@ void Team::answer_probes(std::stop_token stop) {
   }
 }
 
-void Team::probe() {
+void ShardGroup::probe() {
   const Micros sent = local_time();
   Probe probe{sent, 0};
   ::send(probes_.fd(), &probe, sizeof probe, MSG_DONTWAIT);
@@ -106,9 +106,9 @@ void Team::probe() {
   clock_.set_offset(estimate_.offset());
 }
 
-Team::ClockQuality Team::settle_clock() {
+ShardGroup::ClockQuality ShardGroup::stop_clock_sync() {
   if (index_ == 0) return {};
-  timekeeper_ = {};
+  clock_thread_ = {};
   return {estimate_.error_bound(local_time()), estimate_.largest_step(), estimate_.drift()};
 }
 

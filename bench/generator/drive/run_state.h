@@ -2,30 +2,31 @@
 
 #include "bench/generator/measure/tally.h"
 #include "bench/generator/shards/clock.h"
-#include "bench/generator/verify/ledger.h"
+#include "bench/generator/verify/session_history.h"
 
 namespace weir::bench {
 
 enum class Phase : std::uint8_t {
   loading,   ///< Connecting, and making the standing subscriptions.
-  running,   ///< Over for a thread when all its events are answered.
+  running,   ///< A thread finishes this phase when all its events are answered.
   draining,  ///< Each session makes a last change, whose answer follows everything that it is owed.
   closing,   ///< Deleting the sessions.
   over,
 };
 
-/// What the load threads of one process share. Only the atomics and the thread-safe records change once they run.
-struct Stage {
+/// The state that the load threads of one process share. A ShardRun owns it. Once the threads run, only the atomics and
+/// the thread-safe records change.
+struct RunState {
   const Workload& workload;
   const RunClock& clock;
-  std::string prefix;  ///< Of every name in this run.
+  std::string prefix;  ///< Every publisher's and session's name in this run starts with it.
   Micros quantum = 0;
   bool advertise = false;
   bool live_audit = false;
 
-  std::vector<std::unique_ptr<Ledger>> ledgers;  ///< By subscriber. Null if it is not audited.
-  std::vector<AckLog> ack_logs;                  ///< By publisher.
-  Scoreboard scoreboard;
+  std::vector<std::unique_ptr<SessionHistory>> histories;  ///< By subscriber. Null if it is not audited.
+  std::vector<AckLog> ack_logs;                            ///< By publisher.
+  TallyCollector tallies;
   std::atomic<Phase> phase = Phase::loading;
   std::atomic<Micros> end = kEndOfTime;  ///< Nothing that is due from here on is sent.
 

@@ -1,20 +1,21 @@
 #pragma once
 
-#include "bench/generator/drive/intake.h"
-#include "bench/generator/verify/examiner.h"
+#include "bench/generator/drive/delivery_recorder.h"
+#include "bench/generator/verify/transcript_checker.h"
 #include "weir/client.h"
 
 namespace weir::bench {
 
-/// Plays one subscriber.
-class alignas(64) Watcher {
+/// Sends one session's changes, and records its answers and deliveries. A Worker owns it, and only that thread may use
+/// it.
+class alignas(64) LoadSubscriber {
  public:
-  /// What the watchers of one thread share.
-  struct Desk {
-    Stage& stage;
+  /// What the subscribers of one thread share.
+  struct Shared {
+    RunState& state;
     Tally& tally;
-    Examiner examiner{stage.workload};
-    Intake intake{stage, tally};
+    TranscriptChecker checker{state.workload};
+    DeliveryRecorder recorder{state, tally};
     PlannedChange change;
     Buffer selector;
     std::size_t unanswered = 0, unopened = 0, live = 0;
@@ -28,7 +29,7 @@ class alignas(64) Watcher {
     Predicate filter;  ///< Empty for an unsubscribe.
   };
 
-  Watcher(Desk& desk, const Intake::Party& party, Client& client, std::uint32_t index);
+  LoadSubscriber(Shared& shared, const DeliveryRecorder::SessionSet& session_set, Client& client, std::uint32_t index);
 
   /// When the first change that is not yet prepared is due, or kEndOfTime.
   Micros due() const { return ended_ ? kEndOfTime : source_->due(); }
@@ -40,9 +41,9 @@ class alignas(64) Watcher {
   void send_marker(Micros now);
   void erase() { session_.erase(Timeout::zero()); }
 
-  bool audited() const { return desk_.examiner.session(number_).audited(); }
+  bool audited() const { return shared_.checker.session(number_).audited(); }
   std::size_t unanswered() const { return unanswered_; }
-  const std::string& name() const { return desk_.examiner.session(number_).name(); }
+  const std::string& name() const { return shared_.checker.session(number_).name(); }
 
  private:
   Predicate parse(std::string_view selector);
@@ -50,8 +51,8 @@ class alignas(64) Watcher {
   void on_ended(const Ending& ending);
   void mark_opened();
 
-  Desk& desk_;
-  const Intake::Party& party_;
+  Shared& shared_;
+  const DeliveryRecorder::SessionSet& session_set_;
   std::uint32_t number_, unanswered_ = 0;
   bool opened_ = false, ended_ = false, has_marker_ = false;
   std::unique_ptr<ChangeSource> source_;

@@ -6,9 +6,9 @@
 
 namespace weir::bench {
 
-/// Decides how much time a load thread may give to work that can wait. In a burst the brokers need every core, so it
-/// gets none while the thread's traffic is well above what is usual, nor for as long again, while they catch up.
-class Lulls {
+/// Decides how much time a Worker may spend on background work. In a burst the brokers need every core, so it gets none
+/// while its traffic is well above the average, nor for as long again afterwards, while the brokers catch up.
+class BackgroundBudget {
  public:
   /// `traffic` counts whatever was sent and received since the last call. Returns the time that may be spent now, which
   /// is more if the work is `piling_up`.
@@ -18,18 +18,17 @@ class Lulls {
     age_ = std::min(age_ + elapsed, kUsualOver);
     recent_ += (rate - recent_) * static_cast<double>(elapsed) / static_cast<double>(std::max(elapsed, kRecentOver));
     usual_ += (rate - usual_) * static_cast<double>(elapsed) / static_cast<double>(age_);
-    aftermath_ =
-        std::clamp<Micros>(aftermath_ + (recent_ > kBurst * usual_ ? elapsed : -elapsed), 0, kLongestAftermath);
-    return aftermath_ > 0 ? 0 : std::clamp(elapsed / (piling_up ? 4 : 8), kLeast, kMost);
+    cooldown_ = std::clamp<Micros>(cooldown_ + (recent_ > kBurst * usual_ ? elapsed : -elapsed), 0, kLongestCooldown);
+    return cooldown_ > 0 ? 0 : std::clamp(elapsed / (piling_up ? 4 : 8), kLeast, kMost);
   }
 
  private:
   static constexpr Micros kRecentOver = 8 * kMillisecond, kUsualOver = 2 * kSecond,
-                          kLongestAftermath = 100 * kMillisecond;
+                          kLongestCooldown = 100 * kMillisecond;
   static constexpr Micros kLeast = 1, kMost = kMillisecond;
   static constexpr double kBurst = 1.3;
 
-  Micros last_ = 0, age_ = 0, aftermath_ = 0;
+  Micros last_ = 0, age_ = 0, cooldown_ = 0;
   double recent_ = 0, usual_ = 0;
 };
 

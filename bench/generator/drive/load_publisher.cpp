@@ -1,13 +1,13 @@
-#include "bench/generator/drive/feeder.h"
+#include "bench/generator/drive/load_publisher.h"
 
 #include "bench/generator/verify/stamp.h"
 
 namespace weir::bench {
 namespace {
 
-constexpr int kMostEventsInOneTurn = 2'000;  // Catching up must not stop the thread from reading.
+constexpr int kMaxEventsInOneTurn = 2'000;  // Catching up must not stop the thread from reading.
 constexpr int kEventsInASlice = 256;
-constexpr std::size_t kMostScriptBytes = 4 << 20, kBytesAhead = 512;
+constexpr std::size_t kMaxScriptBytes = 4 << 20, kBytesAhead = 512;
 
 Value to_value(const Datum& datum) {
   switch (datum.kind) {
@@ -24,16 +24,16 @@ Value to_value(const Datum& datum) {
 
 }  // namespace
 
-Feeder::Feeder(Stage& stage, Tally& tally, Client& client, std::uint32_t index)
-    : stage_(stage),
+LoadPublisher::LoadPublisher(RunState& state, Tally& tally, Client& client, std::uint32_t index)
+    : state_(state),
       tally_(tally),
       index_(index),
-      source_(stage.workload.publishers[index].events()),
-      row_(stage.workload.columns.size()) {
-  const auto& advertisement = stage.workload.publishers[index].advertisement;
+      source_(state.workload.publishers[index].events()),
+      row_(state.workload.columns.size()) {
+  const auto& advertisement = state.workload.publishers[index].advertisement;
   publisher_ = client.publisher({
-      .name = stage.publisher_name(index),
-      .advertisement = stage.advertise && advertisement ? advertisement() : "",
+      .name = state.publisher_name(index),
+      .advertisement = state.advertise && advertisement ? advertisement() : "",
       .on_answer = [this](const PublishAnswer& answer) { on_answer(answer); },
       .on_status =
           [this](const ConnectionStatus& status) {
@@ -42,21 +42,21 @@ Feeder::Feeder(Stage& stage, Tally& tally, Client& client, std::uint32_t index)
       .on_ended =
           [this](const Ending& ending) {
             ended_ = true;
-            if (stage_.phase >= Phase::closing) return;
-            tally_.findings.note(Wrong::failed, "{} ended: {}: {}", stage_.publisher_name(index_),
+            if (state_.phase >= Phase::closing) return;
+            tally_.findings.note(Wrong::failed, "{} ended: {}: {}", state_.publisher_name(index_),
                                  name_of(ending.error.code), ending.error.message);
           },
   });
 }
 
-bool Feeder::prepare(Micros until) {
+bool LoadPublisher::prepare(Micros until) {
   int count = 0;
-  for (; count < kEventsInASlice && source_->due() < until && script_.size() < kMostScriptBytes; ++count) write_next();
+  for (; count < kEventsInASlice && source_->due() < until && script_.size() < kMaxScriptBytes; ++count) write_next();
   return count > 0;
 }
 
-void Feeder::send_due(Micros now) {
-  for (int count = 0; count < kMostEventsInOneTurn && due() <= now; ++count) {
+void LoadPublisher::send_due(Micros now) {
+  for (int count = 0; count < kMaxEventsInOneTurn && due() <= now; ++count) {
     if (script_.empty()) write_next();
     prefetch(script_.data() + kBytesAhead, 128);
     const auto [due, bytes] = load<Written>(script_.data());
@@ -72,19 +72,19 @@ void Feeder::send_due(Micros now) {
   }
 }
 
-void Feeder::write_next() {
+void LoadPublisher::write_next() {
   Stamp stamp{static_cast<std::uint64_t>(source_->due()), index_, ++written_};
   payload_.resize(std::max<std::size_t>(source_->take(row_), sizeof stamp));
   stamp.checksum = stamp.checksum_with(row_, payload_.size());
   store(payload_.data(), stamp);
   event_.clear().set_payload(payload_);
   for (std::size_t column = 0; column < row_.size(); ++column)
-    if (row_[column].kind != Datum::Kind::absent) event_.set(stage_.workload.columns[column], to_value(row_[column]));
+    if (row_[column].kind != Datum::Kind::absent) event_.set(state_.workload.columns[column], to_value(row_[column]));
   script_.append_fixed(Written{stamp.due(), event_.bytes().size()});
   script_.append(event_.bytes());
 }
 
-void Feeder::on_answer(const PublishAnswer& answer) {
+void LoadPublisher::on_answer(const PublishAnswer& answer) {
   ++answered_;
   if (answer.code != Code::ok) {
     if (tally_.refused++ == 0)
@@ -96,10 +96,10 @@ void Feeder::on_answer(const PublishAnswer& answer) {
   if (saved_ + 1 == answered_) ++saved_;
 }
 
-void Feeder::note_answers(Micros now) {
+void LoadPublisher::note_answers(Micros now) {
   for (const Micros due : untimed_) tally_.publish_ack.record(now - due);
   untimed_.clear();
-  if (std::exchange(noted_, saved_) != saved_) stage_.ack_logs[index_].record({saved_, now});
+  if (std::exchange(noted_, saved_) != saved_) state_.ack_logs[index_].record({saved_, now});
 }
 
 }  // namespace weir::bench

@@ -1,12 +1,12 @@
 #pragma once
 
-#include "bench/generator/verify/ledger.h"
+#include "bench/generator/verify/session_history.h"
 
 namespace weir::bench {
 
-/// What a shard tells the others after a run, so that each can audit its own sessions: when its publishers' events were
-/// acknowledged. The events themselves they can make again.
-struct Testimony {
+/// The times at which a shard's publishers had their events acknowledged. Shards exchange these after a run, so that
+/// each can audit its own sessions. The events are not sent, since any shard can generate them again.
+struct AckReport {
   struct Publisher {
     std::uint32_t index = 0;
     std::vector<AckStep> increments;

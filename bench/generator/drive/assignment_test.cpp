@@ -1,4 +1,4 @@
-#include "bench/generator/drive/placement.h"
+#include "bench/generator/drive/assignment.h"
 
 #include <gtest/gtest.h>
 
@@ -9,30 +9,30 @@
 namespace weir::bench {
 namespace {
 
-TEST(Placement, ShardsShareOutAllClientsEvenlyAndWithinTheirSites) {
+TEST(Assignment, ShardsShareOutAllClientsEvenlyAndWithinTheirSites) {
   const Workload workload = *make_workload({.scale = 0.3, .scenario = "slow"});
   std::vector<BrokerAddress> brokers;
   for (int b = 0; b < 15; ++b) brokers.push_back({.client = std::to_string(b), .site = b % 3});
   const std::vector<int> sites{0, 1, 2, 0, 2};
   for (const bool connection_each : {false, true}) {
-    std::vector<int> seated(workload.subscribers.size());
+    std::vector<int> times_assigned(workload.subscribers.size());
     std::map<std::string, int> sessions, busy_sessions;
     std::size_t publishers = 0, connections = 0;
     for (int shard = 0; shard < std::ssize(sites); ++shard) {
-      const Placement placement = place(workload, brokers, connection_each, sites, shard);
-      publishers += placement.publishers.size();
-      connections += placement.subscribers.size();
-      for (const Seat& seat : placement.subscribers)
-        for (const std::uint32_t s : seat.clients) {
+      const Assignment assignment = assign_clients(workload, brokers, connection_each, sites, shard);
+      publishers += assignment.publishers.size();
+      connections += assignment.subscribers.size();
+      for (const ConnectionPlan& connection : assignment.subscribers)
+        for (const std::uint32_t s : connection.clients) {
           ASSERT_EQ(workload.subscribers[s].site, sites[shard]);
-          ASSERT_EQ(std::stoi(seat.servers[0]) % 3, sites[shard]);
-          ASSERT_TRUE(seat.clients.size() == 1 || !workload.subscribers[s].slow);
-          ++seated[s];
-          ++sessions[seat.servers[0]];
-          busy_sessions[seat.servers[0]] += s % 5 == 0;
+          ASSERT_EQ(std::stoi(connection.servers[0]) % 3, sites[shard]);
+          ASSERT_TRUE(connection.clients.size() == 1 || !workload.subscribers[s].slow);
+          ++times_assigned[s];
+          ++sessions[connection.servers[0]];
+          busy_sessions[connection.servers[0]] += s % 5 == 0;
         }
     }
-    EXPECT_EQ(seated, std::vector<int>(9'000, 1));
+    EXPECT_EQ(times_assigned, std::vector<int>(9'000, 1));
     EXPECT_EQ(publishers, 48);
     EXPECT_EQ(connections, connection_each ? 9'000 : 120 + 90);
     for (const BrokerAddress& broker : brokers) {

@@ -1,25 +1,26 @@
 #pragma once
 
 #include "base/buffer.h"
-#include "bench/generator/drive/stage.h"
+#include "bench/generator/drive/run_state.h"
 #include "weir/client.h"
 
 namespace weir::bench {
 
-/// Plays one publisher.
-class Feeder {
+/// Sends one publisher's events when they are due, and records their acknowledgements. A Worker owns it, and only that
+/// thread may use it.
+class LoadPublisher {
  public:
-  Feeder(Stage& stage, Tally& tally, Client& client, std::uint32_t index);
+  LoadPublisher(RunState& state, Tally& tally, Client& client, std::uint32_t index);
 
   /// When it next has something to send, or kEndOfTime.
   Micros due() const {
     const Micros due = script_.empty() ? source_->due() : load<Written>(script_.view().data()).due;
-    return !ended_ && due < stage_.end ? due : kEndOfTime;
+    return !ended_ && due < state_.end ? due : kEndOfTime;
   }
   /// Makes a few more events ahead of time, if any are due before `until`, and says whether it did.
   bool prepare(Micros until);
   void send_due(Micros now);
-  /// Times and writes down the answers since the last call, as of `now`.
+  /// Records the latency of the answers since the last call, as of `now`.
   void note_answers(Micros now);
   void close() { publisher_.close(Timeout::zero()); }
 
@@ -37,7 +38,7 @@ class Feeder {
   void write_next();
   void on_answer(const PublishAnswer& answer);
 
-  Stage& stage_;
+  RunState& state_;
   Tally& tally_;
   std::uint32_t index_;
   std::unique_ptr<EventSource> source_;

@@ -1,15 +1,16 @@
-#include "bench/generator/drive/intake.h"
+#include "bench/generator/drive/delivery_recorder.h"
 
 namespace weir::bench {
 
 /// A stamp that is further ahead than this is garbled, and must not stretch the histograms.
 constexpr Micros kFurthestAhead = 60 * kSecond;
 
-Intake::Intake(const Stage& stage, Tally& tally) : stage_(stage), tally_(tally), prefix_(stage.prefix) {
-  for (const PublisherPlan& plan : stage.workload.publishers) publisher_sites_.push_back(plan.site);
+DeliveryRecorder::DeliveryRecorder(const RunState& state, Tally& tally)
+    : state_(state), tally_(tally), prefix_(state.prefix) {
+  for (const PublisherPlan& plan : state.workload.publishers) publisher_sites_.push_back(plan.site);
 }
 
-bool Intake::open(const Party& party, const Delivery& delivery) {
+bool DeliveryRecorder::open(const SessionSet& session_set, const Delivery& delivery) {
   if (!same_bytes(delivery.publisher.substr(0, prefix_.size()), prefix_)) {
     ++tally_.foreign_deliveries;
     return false;
@@ -21,17 +22,18 @@ bool Intake::open(const Party& party, const Delivery& delivery) {
     return false;
   }
   if (untimed_count_ == untimed_.size()) read_clock();
-  untimed_[untimed_count_++] = {stamp.due(), 0, static_cast<std::uint16_t>(stamp.publisher), party.site, party.slow};
+  untimed_[untimed_count_++] = {stamp.due(), 0, static_cast<std::uint16_t>(stamp.publisher), session_set.site,
+                                session_set.slow};
   const Bytes shape = delivery.event.shape();
-  party.transcript.event(shape, {shape.data() + shape.size(), payload.data() + sizeof stamp},
-                         payload.size() - sizeof stamp);
-  open_ = {&party, delivery.number, bytes, payload.data(), stamp};
+  session_set.transcript.event(shape, {shape.data() + shape.size(), payload.data() + sizeof stamp},
+                               payload.size() - sizeof stamp);
+  open_ = {&session_set, delivery.number, bytes, payload.data(), stamp};
   return true;
 }
 
-void Intake::read_clock() {
+void DeliveryRecorder::read_clock() {
   if (untimed_count_ == 0) return;
-  const Micros now = stage_.clock.now();
+  const Micros now = state_.clock.now();
   Micros second_from = kEndOfTime;
   Histogram* of_second = nullptr;
   for (const auto& [due, deliveries, publisher, site, slow] : std::span(untimed_.data(), untimed_count_)) {
@@ -50,7 +52,7 @@ void Intake::read_clock() {
     }
   }
   untimed_count_ = 0;
-  open_.party = nullptr;
+  open_.session_set = nullptr;
 }
 
 }  // namespace weir::bench

@@ -11,13 +11,14 @@ namespace weir::bench {
 
 inline constexpr std::uint16_t kDefaultReferencePort = 7390;
 
-/// The load processes of one run, as seen by one of them. Shard 0 is the reference: it answers the others' clock probes
-/// over UDP, and passes their figures round over TCP on the same port. A team of one needs no sockets.
-class Team {
+/// One shard's connection to the other load processes of a run, and the clock that they share. Shard 0 is the
+/// reference: it answers the others' clock probes over UDP, and relays their messages over TCP on the same port. A
+/// single shard needs no sockets.
+class ShardGroup {
  public:
   /// Shard 0's sockets, which can be made before the other shards are started.
-  struct Post {
-    static Result<Post> open(const std::string& host, std::uint16_t port);
+  struct Listeners {
+    static Result<Listeners> open(const std::string& host, std::uint16_t port);
     Socket stream, datagram;
   };
 
@@ -27,10 +28,10 @@ class Team {
     Micros drift = 0;
   };
 
-  Team(int index, int count) : index_(index), count_(count) {}
+  ShardGroup(int index, int count) : index_(index), count_(count) {}
 
   /// Shard 0 leads and the others join. Each returns once it may call exchange().
-  std::optional<Error> lead(Post post, const KeepWaiting& keep_waiting);
+  std::optional<Error> lead(Listeners listeners, const KeepWaiting& keep_waiting);
   std::optional<Error> join(const std::string& host, std::uint16_t port, const KeepWaiting& keep_waiting);
 
   int index() const { return index_; }
@@ -48,7 +49,7 @@ class Team {
   }
 
   /// Stops correcting the clock, and says how good it has been.
-  ClockQuality settle_clock();
+  ClockQuality stop_clock_sync();
 
  private:
   std::vector<std::string> gather(std::string mine, const KeepWaiting& keep_waiting);
@@ -60,7 +61,7 @@ class Team {
   std::vector<Socket> peers_;  ///< The reference has one for each index. The others have the reference's alone.
   Socket probes_;
   OffsetEstimate estimate_;
-  std::jthread timekeeper_;
+  std::jthread clock_thread_;
 };
 
 }  // namespace weir::bench
