@@ -13,7 +13,7 @@
 namespace weir::bench {
 namespace {
 
-constexpr std::size_t kMostAdvertisedValues = 5'000;
+constexpr std::size_t kMaxAdvertisedValues = 5'000;
 constexpr std::size_t kLinesAhead = 3;  // One client's lines lie far apart.
 
 using Offsets = std::vector<std::size_t>;
@@ -64,7 +64,10 @@ class Cursor {
 
  private:
   Fields read_next() {
-    if (rest_.empty()) return due_ = kEndOfTime, Fields("");
+    if (rest_.empty()) {
+      due_ = kEndOfTime;
+      return Fields("");
+    }
     Fields fields = script_->file.line_at(rest_.front());
     rest_ = rest_.subspan(1);
     if (rest_.size() > kLinesAhead) script_->file.prefetch_line(rest_[kLinesAhead]);
@@ -175,7 +178,9 @@ Result<EventFormat> read_header(const TableFile& file, ColumnNames& columns) {
       {"string", Datum::Kind::text}, {"int", Datum::Kind::integer}, {"float", Datum::Kind::real}};
   EventFormat format;
   Fields fields = file.header();
-  for (fields.text(), fields.text(); !fields.empty();) {
+  fields.text();  // Skips the time.
+  fields.text();  // Skips the client.
+  while (!fields.empty()) {
     const std::string_view column = fields.text();
     if ((format.has_payload = column == "payload:bytes")) break;
     const std::size_t colon = column.rfind(':');
@@ -197,7 +202,7 @@ std::string advertisement_of(EventSource& events, const ColumnNames& columns) {
       const Datum& value = row[it->first];
       it->second.insert(value.text());
       const bool listable = value.kind == Datum::Kind::text && value.text().find('\'') == std::string_view::npos;
-      it = listable && it->second.size() <= kMostAdvertisedValues ? std::next(it) : seen.erase(it);
+      it = listable && it->second.size() <= kMaxAdvertisedValues ? std::next(it) : seen.erase(it);
     }
   }
   std::vector<std::string> terms;
@@ -220,7 +225,8 @@ Result<Workload> read_trace(const std::filesystem::path& folder) {
   if (!format) return format.error();
   const auto published = index(*events, workload.publishers.size(), 0,
                                [&, row = std::vector<Datum>(workload.columns.size())](Fields& fields) mutable {
-                                 return format->read(fields, row), fields.empty();
+                                 format->read(fields, row);
+                                 return fields.empty();
                                });
   if (!published) return published.error();
   const auto changed =
