@@ -41,7 +41,7 @@ void measure(std::string_view name, std::size_t string_bytes, const Selector& se
     const std::clock_t began = std::clock();
     const Filter filter = *Filter::parse(text);
     const Cost cost = filter.footprint().cost(text.size());
-    if (cost.work > kMostWorkOfAFilter || total.work + cost.work > kDefaultQuotas.most.filter_work ||
+    if (cost.work > kMaxWorkOfAFilter || total.work + cost.work > kDefaultQuotas.most.filter_work ||
         total.bytes + cost.bytes > kDefaultQuotas.most.filter_bytes)
       break;
     total += cost;

@@ -299,7 +299,7 @@ int main(int argc, char** argv) {
   app.add_option("--runs", options.runs);
   app.add_option("--seed", options.seed);
   app.add_option("--batch", options.batch, "Events matched in one call")
-      ->check(CLI::Range(std::size_t{1}, Matches::kMostEvents));
+      ->check(CLI::Range(std::size_t{1}, Matches::kMaxEvents));
   app.add_option("--lag", options.lag, "As at an edge, keep a modified filter's old version for this many changes");
   app.add_option("--turn", options.turn, "Empty the core's caches after this many events");
   app.add_option("--copies", options.copies, "Indexes that take turns, as brokers that share an L3 cache do")

@@ -29,7 +29,7 @@ class BatchMatcher {
   }
 
  private:
-  static constexpr std::size_t kGroupSize = Matches::kMostEvents;
+  static constexpr std::size_t kGroupSize = Matches::kMaxEvents;
 
   std::array<flow::Event, kGroupSize> events_;
   std::array<Bytes, kGroupSize> bodies_;

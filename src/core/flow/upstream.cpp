@@ -58,12 +58,12 @@ void Upstream::narrow() {
   Context& context = flows_.context;
   if (context.puts_off()) return;
   if (summary_->has_lost_a_wide_member()) narrowing_.suspect_uncovering(context.clock.now, summary_->members());
-  const bool was_resting = summary_->is_resting();
+  const bool was_resting = summary_->is_between_sweeps();
   if (was_resting && !narrowing_.is_worthwhile(context.clock.now, summary_->members())) return;
   if (!was_resting && !context.clock.due(last_narrowing_slice_ + narrowing_.pause(summary_->members()))) return;
   last_narrowing_slice_ = context.clock.now;
   context.clock.wake_at(summary_->work(context.clock.now));
-  if (was_resting && !summary_->is_resting()) narrowing_.on_begun(context.clock.now, summary_->members());
+  if (was_resting && !summary_->is_between_sweeps()) narrowing_.on_begun(context.clock.now, summary_->members());
 }
 
 void Upstream::work(std::uint64_t pulled, std::uint64_t wanted) {

@@ -5,7 +5,7 @@
 #include "core/tenant/memory_reservation.h"
 #include "core/tenant/meter.h"
 #include "core/tenant/tenant.h"
-#include "matching/filter/bound.h"
+#include "matching/filter/restriction.h"
 
 namespace weir {
 
@@ -15,7 +15,7 @@ struct Account {
   Tenant tenant;
   std::uint64_t revision = 0;
   std::string record;  ///< `tenant` as the directory holds it, with any fields that only a newer broker knows.
-  Bound entitlement;
+  Restriction entitlement;
 
   Usage here;       ///< As last counted, and raised for all that has been allowed since.
   Usage elsewhere;  ///< At all other brokers, a moment ago.

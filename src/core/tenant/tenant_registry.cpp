@@ -43,7 +43,7 @@ void TenantRegistry::adopt(const std::string& name, const Directory::Value& valu
   Tenant tenant = value.revision
                       ? read_directory_value<Tenant>(directory_, kPrefix + name, value.bytes).value_or(Tenant{})
                       : Tenant{{operator_hash_}, operator_hash_, {true, true, true, true}};
-  auto entitlement = Bound::parse(tenant.entitlement);
+  auto entitlement = Restriction::parse(tenant.entitlement);
   if (!entitlement) tenant.hashes.clear();
 
   Account& account = accounts_[name];
@@ -98,7 +98,7 @@ void TenantRegistry::amend(const std::string& name, Amendment amendment, std::fu
       return done({Code::unavailable, "this broker cannot read the tenant's record, so it will not replace it"});
     Tenant tenant = account ? account->tenant : Tenant{};
     if (Error error = amendment(tenant); error.code != Code::ok) return done(error);
-    if (const auto parsed = Bound::parse(tenant.entitlement); !parsed) return done(parsed.error());
+    if (const auto parsed = Restriction::parse(tenant.entitlement); !parsed) return done(parsed.error());
     tenant.entitlement_version += account && tenant.entitlement != account->tenant.entitlement;
     const auto write = writes_.insert(writes_.end(), {encode_directory_value(tenant, record), done});
     const auto on_answer = [=, this](const Directory::Answer& answer) {

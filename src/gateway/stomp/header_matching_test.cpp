@@ -10,8 +10,8 @@
 
 #include "gateway/stomp/attributes.h"
 #include "gateway/stomp/selector.h"
-#include "matching/filter/bound.h"
 #include "matching/filter/event.h"
+#include "matching/filter/restriction.h"
 #include "matching/index/index.h"
 #include "tests/support/summary_link.h"
 
@@ -141,7 +141,7 @@ TEST(HeaderMatching, FiltersTheIndexSummariesAdvertisementsAndEntitlementsAgreeW
     Generator generator(seed);
     const Condition other = generator.condition(1);
     const Filter advertisement = *Filter::parse(other.text);
-    const Bound entitlement = *Bound::parse(other.text);
+    const Restriction entitlement = *Restriction::parse(other.text);
 
     // Few filters make a summary that is narrow enough to be wrong, and many make an index that is deep enough.
     std::vector<Condition> conditions(seed % 2 ? 2 : 300);

@@ -16,7 +16,7 @@ using Work = std::uint64_t;
 /// Finding one subscription in the index, and writing its id into a delivery.
 inline constexpr Work kWorkOfAMatch = 30;
 /// A filter that could take more than this for one event is refused.
-inline constexpr Work kMostWorkOfAFilter = 250'000;
+inline constexpr Work kMaxWorkOfAFilter = 250'000;
 /// Quotas are charged before any event is seen, so they assume strings of this length.
 inline constexpr std::size_t kAssumedStringBytes = 256;
 

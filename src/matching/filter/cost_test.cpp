@@ -37,8 +37,8 @@ TEST(Cost, AFilterThatEveryEventReachesCountsInFull) {
 
 TEST(Cost, ALongCheckIsExpensiveEvenInASelectiveFilter) {
   const std::string tests = "(" + repeated(2000, "s LIKE '%_{}_%'", " OR ") + ")";
-  EXPECT_GT(cost_of("x > 0 AND " + tests).work, kMostWorkOfAFilter);
-  EXPECT_LT(cost_of(repeated(kMaxSelectorComparisons, "x <> {}", " AND ")).work, kMostWorkOfAFilter);
+  EXPECT_GT(cost_of("x > 0 AND " + tests).work, kMaxWorkOfAFilter);
+  EXPECT_LT(cost_of(repeated(kMaxSelectorComparisons, "x <> {}", " AND ")).work, kMaxWorkOfAFilter);
 }
 
 TEST(Cost, OnlyASearchCostsMoreForALongerString) {

@@ -72,7 +72,7 @@ Filter Filter::of(const Term& term) {
 }
 
 bool Filter::accepts(EventView event) const {
-  if (!confirms(event)) return false;
+  if (!remainder_accepts(event)) return false;
   for (Reader in(encoded_terms()); !in.empty();) {
     bool accepted = true;
     for (std::uint64_t count = in.varint(); count > 0; --count) {
@@ -95,7 +95,7 @@ std::size_t Filter::longest_string_searched(EventView event) const {
   return longest;
 }
 
-bool Filter::confirms(EventView event) const { return run_program(parts_of(code_.get()).remainder, event); }
+bool Filter::remainder_accepts(EventView event) const { return run_program(parts_of(code_.get()).remainder, event); }
 
 std::vector<Term> Filter::terms() const {
   std::vector<Term> all;

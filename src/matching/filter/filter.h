@@ -53,10 +53,10 @@ class Filter {
   std::size_t longest_string_searched(EventView event) const;
 
   /// Runs only the remainder. This equals accepts() for an event that one of the terms is known to accept.
-  bool confirms(EventView event) const;
+  bool remainder_accepts(EventView event) const;
 
-  /// These prefetch what confirms() needs. The first loads the start of the block, and the second, called some time
-  /// later, the rest of the remainder.
+  /// These prefetch what remainder_accepts() needs. The first loads the start of the block, and the second, called some
+  /// time later, the rest of the remainder.
   void prefetch_remainder() const { weir::prefetch(code_.get(), kUsualRemainderBytes); }
   void prefetch_long_remainder() const;
   /// Prefetches what accepts() needs.
@@ -67,7 +67,7 @@ class Filter {
  private:
   static constexpr std::size_t kUsualBytes = 176, kUsualRemainderBytes = 64;
 
-  friend class Bound;
+  friend class Restriction;
   Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled = 0);
   static Filter compile(Bytes program);
 

@@ -46,7 +46,8 @@ TEST(Filter, AgreesWithTheObviousEvaluatorAndIsCoveredByItsTerms) {
       const bool expected = selector.truth(event.view()) == true;
       accepted += expected;
       ASSERT_EQ(filter->accepts(event.view()), expected) << selector.text;
-      ASSERT_EQ(some_term_accepts(terms, event.view()) && filter->confirms(event.view()), expected) << selector.text;
+      ASSERT_EQ(some_term_accepts(terms, event.view()) && filter->remainder_accepts(event.view()), expected)
+          << selector.text;
       if (expected || filter->terms_are_exact()) {
         ASSERT_EQ(some_term_accepts(terms, event.view()), expected) << selector.text;
       }

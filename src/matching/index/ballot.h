@@ -32,7 +32,7 @@ class Ballot {
     return tick_for(key);
   }
 
-  std::array<Ticks, Matches::kMostEvents> of_events;
+  std::array<Ticks, Matches::kMaxEvents> of_events;
   std::size_t layouts = 0;
 
  private:

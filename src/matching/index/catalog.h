@@ -31,8 +31,8 @@ class CardinalityEstimator {
 
 /// Where each of a group of events lies on an axis. NaN, which passes no bound, for one that has no value there.
 struct alignas(64) Positions {
-  std::array<float, Matches::kMostEvents> rounded;
-  std::array<double, Matches::kMostEvents> exact;
+  std::array<float, Matches::kMaxEvents> rounded;
+  std::array<double, Matches::kMaxEvents> exact;
 
   void set(std::size_t event, double position) {
     exact[event] = position;

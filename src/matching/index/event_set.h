@@ -35,7 +35,7 @@ class EventSet {
   }
 
  private:
-  static_assert(Matches::kMostEvents == 128);
+  static_assert(Matches::kMaxEvents == 128);
   std::array<std::uint64_t, 2> words_{};
 };
 

@@ -65,7 +65,7 @@ void Index::match(Bytes event, std::vector<std::uint32_t>& tags) {
 }
 
 void Index::match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer) {
-  WEIR_CHECK(events.size() <= Matches::kMostEvents);
+  WEIR_CHECK(events.size() <= Matches::kMaxEvents);
   parts_->lookup.match(events, matches, observer);
 }
 

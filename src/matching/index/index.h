@@ -54,7 +54,7 @@ class Index {
   /// Appends the tag of each handle that accepts the event, once for each such handle. Safe on any bytes.
   void match(Bytes event, std::vector<std::uint32_t>& tags);
 
-  /// The same for up to Matches::kMostEvents. Their cache misses overlap, so prefer this.
+  /// The same for up to Matches::kMaxEvents. Their cache misses overlap, so prefer this.
   /// With an observer it may match only the first few (see Matches::events()): it stops when the observer says so, or
   /// after at least one event if there are very many matches.
   void match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer = nullptr);

@@ -317,7 +317,7 @@ TEST(Index, MatchesABatchAsItWouldEachEvent) {
   for (std::uint32_t tag = 0; tag < 1000; ++tag) index.add(*Filter::parse(random.selector(2).text), tag);
   std::vector<std::string> events;
   Matches together;
-  for (std::size_t count = 0; count <= Matches::kMostEvents; ++count) {
+  for (std::size_t count = 0; count <= Matches::kMaxEvents; ++count) {
     // Runs of one shape are read together.
     events.resize(count);
     for (std::size_t i = 0; i < count; ++i)

@@ -171,7 +171,7 @@ void Lookup::break_ties() {
 
 // Groups the hits by event with a counting sort, and writes out their tags.
 void Lookup::collect(Matches& matches) {
-  std::array<std::uint32_t, Matches::kMostEvents + 1> places;
+  std::array<std::uint32_t, Matches::kMaxEvents + 1> places;
   std::fill_n(places.begin(), count_ + 1, 0);
   std::fill_n(matches.starts_.begin(), count_ + 1, 0);
   for (const Hit& hit : search_.hits) {

@@ -48,7 +48,7 @@ class Lookup {
 
   // Working memory, kept to spare allocations.
   std::size_t count_ = 0;
-  std::array<EventView, Matches::kMostEvents> events_;
+  std::array<EventView, Matches::kMaxEvents> events_;
   Search search_;
   Scratch<Bucket*> buckets_;
   Scratch<Hit*> hits_;

@@ -45,7 +45,7 @@ class CheckObserver {
 /// The tags that each of a group of events matched. The caller owns it, and reuses it to save allocations.
 class Matches {
  public:
-  static constexpr std::size_t kMostEvents = 128;
+  static constexpr std::size_t kMaxEvents = 128;
   using Tags = std::span<const std::uint32_t>;
 
   /// How many of the events were matched. It is all of them unless there was a CheckObserver.
@@ -61,7 +61,7 @@ class Matches {
 
   std::size_t events_ = 0;
   match::Scratch<std::uint32_t> tags_;
-  std::array<std::uint32_t, kMostEvents + 1> starts_{};
+  std::array<std::uint32_t, kMaxEvents + 1> starts_{};
 };
 
 }  // namespace weir

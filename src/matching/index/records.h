@@ -77,7 +77,8 @@ class alignas(32) Record {
   enum class Recheck : std::uint8_t { none, remainder, all };
 
   bool passes_recheck(EventView event) const {
-    return recheck == Recheck::none || (recheck == Recheck::remainder ? check.confirms(event) : check.accepts(event));
+    return recheck == Recheck::none ||
+           (recheck == Recheck::remainder ? check.remainder_accepts(event) : check.accepts(event));
   }
   void prefetch_check() const {
     if (recheck == Recheck::remainder)

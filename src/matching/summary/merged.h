@@ -40,7 +40,7 @@ class MergedSummary final : public Summary {
     return current().tracker_.inspect(first, end, renderer(), put);
   }
   Instant work(Instant now) override;
-  bool is_resting() const override { return step_ == Step::idle; }
+  bool is_between_sweeps() const override { return step_ == Step::idle; }
   bool has_lost_a_wide_member() const override { return has_lost_wide_; }
 
   std::size_t entries() const override { return current().tracker_.entries(); }

@@ -56,7 +56,7 @@ class Summary {
   /// change of members can end that, so call it again after one. Calling it early costs nothing and does nothing.
   virtual Instant work(Instant now) = 0;
   /// Whether work() is between two passes over all the members, so that the caller may put off the next.
-  virtual bool is_resting() const { return false; }
+  virtual bool is_between_sweeps() const { return false; }
   /// Whether a wide member, which took nearly all events of a key or more, has been removed since the last pass began.
   /// It is reported only while wide members are rare, since that is when narrowing is likely to save much traffic.
   virtual bool has_lost_a_wide_member() const { return false; }

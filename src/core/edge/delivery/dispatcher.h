@@ -169,8 +169,8 @@ class Dispatcher final : private CheckObserver {
 
   std::uint64_t event_ = 0;           ///< How many events have been matched, which also numbers the current one.
   std::uint64_t events_matched_ = 0;  ///< How many of them some filter accepted.
-  std::array<Bytes, Matches::kMostEvents> bodies_;
-  std::size_t group_size_ = Matches::kMostEvents;  ///< It shrinks while events have very many matches.
+  std::array<Bytes, Matches::kMaxEvents> bodies_;
+  std::size_t group_size_ = Matches::kMaxEvents;  ///< It shrinks while events have very many matches.
   Matches found_;
 
   /// What one turn has done, either for live events or for replays.

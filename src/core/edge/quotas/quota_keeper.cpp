@@ -24,7 +24,7 @@ Error too_many_forms(const Account& account) {
 Error too_expensive(Work work) {
   return {Code::quota_exceeded, "the filter could take an estimated " + std::to_string(work) +
                                     " nanoseconds for one event, and the limit is " +
-                                    std::to_string(kMostWorkOfAFilter) + "; use fewer tests that cannot be indexed"};
+                                    std::to_string(kMaxWorkOfAFilter) + "; use fewer tests that cannot be indexed"};
 }
 
 }  // namespace
@@ -99,7 +99,7 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& 
   const std::int64_t in_summaries = session.account ? dispatcher_.keys().growth(*session.account, filter, replaces) : 0;
   const bool takes_more_bytes = std::int64_t(cost.bytes) + in_summaries > std::int64_t(before.bytes);
   const bool takes_more_work = cost.work > before.work;
-  if (takes_more_work && cost.work > kMostWorkOfAFilter) return too_expensive(cost.work);
+  if (takes_more_work && cost.work > kMaxWorkOfAFilter) return too_expensive(cost.work);
   if (const auto* shed = context_.tenants.shedder.find(tenant_of(session.account)); shed && takes_more_bytes)
     return {Code::quota_exceeded, shed->reason()};
   if (!session.account) return {};

@@ -1,22 +1,22 @@
-#include "matching/filter/bound.h"
+#include "matching/filter/restriction.h"
 
 #include "matching/filter/parser.h"
 #include "matching/filter/program.h"
 
 namespace weir {
 
-Result<Bound> Bound::parse(Bytes selector) {
-  Bound bound;
-  if (selector.empty()) return bound;
+Result<Restriction> Restriction::parse(Bytes selector) {
+  Restriction restriction;
+  if (selector.empty()) return restriction;
   Buffer program;
   if (Error error = parse_selector(selector, program); error.code != Code::ok) return error;
-  bound.program_ = program.view();
-  bound.filter_ = Filter::compile(program.view());
-  if (bound.filter_.terms_are_exact()) bound.exact_terms_ = bound.filter_.terms();
-  return bound;
+  restriction.program_ = program.view();
+  restriction.filter_ = Filter::compile(program.view());
+  if (restriction.filter_.terms_are_exact()) restriction.exact_terms_ = restriction.filter_.terms();
+  return restriction;
 }
 
-Result<Filter> Bound::confine(Bytes selector) const {
+Result<Filter> Restriction::confine(Bytes selector) const {
   auto alone = Filter::parse(selector);
   if (!alone || program_.empty()) return alone;
   // Most filters already lie within the restriction, and then need not carry a copy of it.

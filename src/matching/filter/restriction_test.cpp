@@ -1,4 +1,4 @@
-#include "matching/filter/bound.h"
+#include "matching/filter/restriction.h"
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@
 namespace weir {
 namespace {
 
-TEST(Bound, AConfinedFilterAcceptsWhatBothDo) {
+TEST(Restriction, AConfinedFilterAcceptsWhatBothDo) {
   RandomSelectors random(5);
   std::vector<Event> events;
   for (int i = 0; i < 100; ++i) events.push_back(random.event());
@@ -15,7 +15,7 @@ TEST(Bound, AConfinedFilterAcceptsWhatBothDo) {
   for (int round = 0; round < 3000; ++round) {
     const std::string outer = random.selector(random.below(3)).text, inner = random.selector(random.below(3)).text;
     SCOPED_TRACE(inner + " within " + outer);
-    const Filter confined = *Bound::parse(outer)->confine(inner);
+    const Filter confined = *Restriction::parse(outer)->confine(inner);
     const Filter outer_filter = *Filter::parse(outer), inner_filter = *Filter::parse(inner);
     for (const Event& event : events) {
       const bool allowed = outer_filter.accepts(event.view()), wanted = inner_filter.accepts(event.view());
@@ -28,8 +28,8 @@ TEST(Bound, AConfinedFilterAcceptsWhatBothDo) {
   EXPECT_GT(kept_out, 1000u);
 }
 
-TEST(Bound, NoSelectorBreaksOut) {
-  EXPECT_EQ(Bound::parse("room = 'lab'")->confine("TRUE) OR (TRUE").error().code, Code::invalid_filter);
+TEST(Restriction, NoSelectorBreaksOut) {
+  EXPECT_EQ(Restriction::parse("room = 'lab'")->confine("TRUE) OR (TRUE").error().code, Code::invalid_filter);
 }
 
 }  // namespace

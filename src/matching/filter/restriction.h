@@ -8,10 +8,10 @@ namespace weir {
 
 /// A selector that limits what other filters may accept. A tenant's account holds its entitlement as one. It does not
 /// change once parsed, and a default one limits nothing.
-class Bound {
+class Restriction {
  public:
   /// An empty selector gives the default, which limits nothing.
-  static Result<Bound> parse(Bytes selector);
+  static Result<Restriction> parse(Bytes selector);
 
   bool accepts(EventView event) const { return program_.empty() || filter_.accepts(event); }
 
