@@ -17,7 +17,11 @@ Truth relate(T attribute, std::uint8_t relation, T literal) {
 
 /// A binary search with no branch that depends on the data.
 bool holds(const Word* sorted, std::size_t count, Word wanted) {
-  for (std::size_t half; (half = count / 2) > 0; count -= half) sorted += sorted[half] <= wanted ? half : 0;
+  while (count > 1) {
+    const std::size_t half = count / 2;
+    sorted += sorted[half] <= wanted ? half : 0;
+    count -= half;
+  }
   return *sorted == wanted;
 }
 

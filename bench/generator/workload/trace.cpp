@@ -182,7 +182,8 @@ Result<EventFormat> read_header(const TableFile& file, ColumnNames& columns) {
   fields.text();  // Skips the client.
   while (!fields.empty()) {
     const std::string_view column = fields.text();
-    if ((format.has_payload = column == "payload:bytes")) break;
+    format.has_payload = column == "payload:bytes";
+    if (format.has_payload) break;
     const std::size_t colon = column.rfind(':');
     const auto kind = kinds.find(column.substr(colon + 1));
     if (colon == column.npos || kind == kinds.end()) return file.complaint(0, "a column is not NAME:string|int|float");
