@@ -39,15 +39,15 @@ TEST(Merge, TakesPercentilesOverAllShardsDeliveries) {
 
 TEST(Merge, FailsARunWithAShardAbsentOrAnythingWrong) {
   EXPECT_FALSE(merge({shard(0, 1, 1)})->all_right());
-  Outcome convicting = shard(1, 1, 1);
-  convicting.tally.findings.note(Wrong::missing, "one");
-  EXPECT_FALSE(merge({shard(0, 1, 1), *from_file(to_file(convicting))})->all_right());
+  Outcome failing = shard(1, 1, 1);
+  failing.tally.findings.note(Wrong::missing, "one");
+  EXPECT_FALSE(merge({shard(0, 1, 1), *from_file(to_file(failing))})->all_right());
 }
 
 TEST(Merge, RefusesFilesThatDoNotBelongTogether) {
-  Outcome stranger = shard(1, 1, 1);
-  stranger.run = "other";
-  EXPECT_FALSE(merge({shard(0, 1, 1), stranger}));
+  Outcome other_run = shard(1, 1, 1);
+  other_run.run = "other";
+  EXPECT_FALSE(merge({shard(0, 1, 1), other_run}));
   EXPECT_FALSE(merge({shard(0, 1, 1), shard(0, 1, 1)}));
   EXPECT_FALSE(from_file("{\"run\": 3}"));
 }

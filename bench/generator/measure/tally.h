@@ -13,7 +13,7 @@ struct Tally {
   std::uint64_t subscriptions = 0;  ///< Standing ones, acknowledged.
   std::uint64_t events_acked = 0, changes_acked = 0, refused = 0;
   std::uint64_t deliveries = 0;
-  std::uint64_t foreign_deliveries = 0;  ///< Of events that somebody else published. They are not judged.
+  std::uint64_t foreign_deliveries = 0;  ///< Of events that somebody else published. They are not checked.
   std::uint64_t reconnections = 0;
 
   std::vector<Histogram> by_sites = std::vector<Histogram>(kSites * kSites);  ///< Publisher's site first.

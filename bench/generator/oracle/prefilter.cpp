@@ -19,7 +19,7 @@ void bound(Prefilter& prefilter, Header header, double literal) {
   if (!(header.detail & kGreater)) range->most = std::min(range->most, literal);
 }
 
-/// Adds what `node` demands. Leaving a demand out is always safe: it only means more candidates.
+/// Adds the conditions that `node` requires. Leaving one out is always safe: it only means more candidates.
 void narrow(Prefilters& prefilters, const Word* node) {
   const Header header = header_of(node);
   if (header.op == Op::all) {

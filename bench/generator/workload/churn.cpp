@@ -9,35 +9,35 @@ constexpr double kActionsPerChange = 1 / (1 + kReplacements);
 
 }  // namespace
 
-Churn::Churn(std::uint64_t seed, Habits habits, FilterWriter writer)
+Churn::Churn(std::uint64_t seed, Behaviour behaviour, FilterWriter writer)
     : seed_(seed),
-      habits_(std::move(habits)),
+      behaviour_(std::move(behaviour)),
       writer_(std::move(writer)),
       random_(seed, 'r'),
-      arrivals_(Random(seed, 'a'), habits_.changes_per_second * kActionsPerChange, habits_.bursts),
-      ids_(habits_.filters),
-      drop_(habits_.filters),
-      end_(habits_.filters),
-      swap_at_(habits_.first_at) {
-  while (arrivals_.due() < habits_.first_at) arrivals_.advance();
+      arrivals_(Random(seed, 'a'), behaviour_.changes_per_second * kActionsPerChange, behaviour_.bursts),
+      ids_(behaviour_.filters),
+      drop_(behaviour_.filters),
+      end_(behaviour_.filters),
+      swap_at_(behaviour_.first_at) {
+  while (arrivals_.due() < behaviour_.first_at) arrivals_.advance();
 }
 
 Micros Churn::due() const {
-  if (fill_ < end_ || !habits_.fixed_selector.empty()) return swap_at_;
-  return std::min(arrivals_.due(), habits_.remake_at);
+  if (fill_ < end_ || !behaviour_.fixed_selector.empty()) return swap_at_;
+  return std::min(arrivals_.due(), behaviour_.remake_at);
 }
 
 void Churn::take(PlannedChange& change) {
   const Micros when = due();
   change.selector.clear();
-  if (!habits_.fixed_selector.empty()) {
-    change = {PlannedChange::Op::subscribe, next_id_++, std::exchange(habits_.fixed_selector, {})};
+  if (!behaviour_.fixed_selector.empty()) {
+    change = {PlannedChange::Op::subscribe, next_id_++, std::exchange(behaviour_.fixed_selector, {})};
     return;
   }
-  if (fill_ == end_ && when == habits_.remake_at) {
+  if (fill_ == end_ && when == behaviour_.remake_at) {
     drop_ = fill_ = 0;
-    end_ = habits_.filters;
-    swap_at_ = std::exchange(habits_.remake_at, kEndOfTime);
+    end_ = behaviour_.filters;
+    swap_at_ = std::exchange(behaviour_.remake_at, kEndOfTime);
   } else if (fill_ == end_) {
     arrivals_.advance();
     const int slot = random_.below(ids_.size());
@@ -68,7 +68,7 @@ std::vector<SubscriberPlan> churning_subscribers(const Recipe& recipe, FilterWri
   for (int s = 0; s < count; ++s) {
     const int firm = s / kSubscribersPerFirm;
     const bool remakes = recipe.scenario == "firm-remake" && firm == 0;
-    const Churn::Habits habits{
+    const Churn::Behaviour behaviour{
         .filters = filters / count + (s < filters % count),
         .changes_per_second = recipe.change_rate() * (0.25 / count + (s % 5 == 0 ? 0.75 / busy : 0)),
         .bursts = recipe.bursts != 0,
@@ -77,7 +77,7 @@ std::vector<SubscriberPlan> churning_subscribers(const Recipe& recipe, FilterWri
     const std::uint64_t seed = Random(recipe.seed, 's', s)();
     plans.push_back({.site = firm % kSites,
                      .firm = firm,
-                     .changes = [=] { return std::make_unique<Churn>(seed, habits, writer); },
+                     .changes = [=] { return std::make_unique<Churn>(seed, behaviour, writer); },
                      .always_checked = remakes});
   }
   return plans;

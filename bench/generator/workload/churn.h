@@ -14,7 +14,7 @@ using FilterWriter = std::function<void(Random identity, Micros when, std::strin
 /// A subscriber that keeps `filters` subscriptions, moving them and now and then replacing one.
 class Churn : public ChangeSource {
  public:
-  struct Habits {
+  struct Behaviour {
     int filters = 1;
     double changes_per_second = 0;
     bool bursts = false;
@@ -23,7 +23,7 @@ class Churn : public ChangeSource {
     std::string fixed_selector;     ///< One more subscription that never changes, if not empty.
   };
 
-  Churn(std::uint64_t seed, Habits habits, FilterWriter writer);
+  Churn(std::uint64_t seed, Behaviour behaviour, FilterWriter writer);
 
   Micros due() const override;
   void take(PlannedChange& change) override;
@@ -32,7 +32,7 @@ class Churn : public ChangeSource {
   void subscribe(int slot, Micros when, PlannedChange& change);
 
   std::uint64_t seed_;
-  Habits habits_;
+  Behaviour behaviour_;
   FilterWriter writer_;
   Random random_;
   Arrivals arrivals_;

@@ -29,6 +29,7 @@ class Thinned : public EventSource {
   Random random_;
 };
 
+/// One site's trades in the hot symbol, from the scenario's start on.
 class HotFeed : public EventSource {
  public:
   HotFeed(const Recipe& recipe, std::shared_ptr<const Market> market, int site)
@@ -71,12 +72,12 @@ void add_hot_symbol(Workload& workload, const Recipe& recipe, std::shared_ptr<co
   };
   const int firms = workload.subscribers.back().firm + 1;
   for (int follower = 0; follower < std::max(1.0, kFollowers * recipe.scale); ++follower) {
-    const Churn::Habits habits{.filters = kFiltersPerFollower,
-                               .changes_per_second = kFiltersPerFollower,
-                               .first_at = from + random.below(kSecond)};
+    const Churn::Behaviour behaviour{.filters = kFiltersPerFollower,
+                                     .changes_per_second = kFiltersPerFollower,
+                                     .first_at = from + random.below(kSecond)};
     const int firm = follower % firms;
     workload.subscribers.push_back(
-        {firm % kSites, firm, [=, seed = random()] { return std::make_unique<Churn>(seed, habits, write); }});
+        {firm % kSites, firm, [=, seed = random()] { return std::make_unique<Churn>(seed, behaviour, write); }});
   }
 }
 

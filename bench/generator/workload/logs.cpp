@@ -26,26 +26,26 @@ std::string message(int number) {
 std::string folder(int path) { return fmt::format("/api/{}/{}/", word(path % kServices), word(path % (kPaths / 10))); }
 std::string rack(int host) { return fmt::format(".rack-{}.example.net", host / 10); }
 
-struct Estate {
+struct Vocabulary {
   std::vector<std::string> services = numbered(kServices, word), messages = numbered(kMessages, message);
   std::vector<std::string> paths = numbered(kPaths, [](int path) { return folder(path) + std::to_string(path); });
   std::vector<std::string> hosts = numbered(kHosts, [](int host) { return fmt::format("n{}{}", host, rack(host)); });
   Weighted busy{zipf_shares(kPaths, 0.8, 20)}, levels{30.0, 60.0, 8.0, 2.0};
 };
 
-std::uint32_t line(const Estate& estate, Random& random, std::span<Datum> row) {
-  const int path = estate.busy(random);
-  row[0] = Datum::of_text(estate.services[path % kServices]);
-  row[1] = Datum::of_text(estate.paths[path]);
-  row[2] = Datum::of_text(estate.hosts[random.below(kHosts)]);
-  row[3] = Datum::of_text(kLevels[estate.levels(random)]);
-  row[4] = sometimes(random, 0.7, Datum::of_text(estate.messages[random.below(kMessages)]));
+std::uint32_t line(const Vocabulary& vocabulary, Random& random, std::span<Datum> row) {
+  const int path = vocabulary.busy(random);
+  row[0] = Datum::of_text(vocabulary.services[path % kServices]);
+  row[1] = Datum::of_text(vocabulary.paths[path]);
+  row[2] = Datum::of_text(vocabulary.hosts[random.below(kHosts)]);
+  row[3] = Datum::of_text(kLevels[vocabulary.levels(random)]);
+  row[4] = sometimes(random, 0.7, Datum::of_text(vocabulary.messages[random.below(kMessages)]));
   row[5] = Datum::of_integer(random.chance(0.97) ? 200 : 100 * random.between(4, 10) / 2);
   row[6] = Datum::of_real(20 * random.exponential());
   return 16;
 }
 
-std::string search(const Estate& estate, Random identity, Micros when) {
+std::string search(const Vocabulary& vocabulary, Random identity, Micros when) {
   Random tuning(identity(), when);
   const int kind = identity.below(100), path = identity.below(kPaths), host = identity.below(kHosts);
   const int slow = identity.between(40, 100) + tuning.below(10);
@@ -53,19 +53,19 @@ std::string search(const Estate& estate, Random identity, Micros when) {
   if (kind < 50) return fmt::format("host LIKE '%{}' AND level = 'ERROR'", rack(host));
   if (kind < 65) return fmt::format("message LIKE '%{}%' AND level IN ('WARN', 'ERROR')", word(identity.below(kWords)));
   if (kind < 80)
-    return fmt::format("service = '{}' AND (status >= 500 OR millis > {})", estate.services[path % kServices],
+    return fmt::format("service = '{}' AND (status >= 500 OR millis > {})", vocabulary.services[path % kServices],
                        2 * slow);
-  return fmt::format("(host = '{}' OR path = '{}') AND level NOT IN ('DEBUG', 'INFO')", estate.hosts[host],
-                     estate.paths[path]);
+  return fmt::format("(host = '{}' OR path = '{}') AND level NOT IN ('DEBUG', 'INFO')", vocabulary.hosts[host],
+                     vocabulary.paths[path]);
 }
 
 }  // namespace
 
 Shape logs() {
-  const auto estate = std::make_shared<const Estate>();
+  const auto vocabulary = std::make_shared<const Vocabulary>();
   return {{"service", "path", "host", "level", "message", "status", "millis"},
-          [estate](Random& random, Micros, std::span<Datum> row) { return line(*estate, random, row); },
-          [estate](Random identity, Micros when, std::string& out) { out += search(*estate, identity, when); }};
+          [vocabulary](Random& random, Micros, std::span<Datum> row) { return line(*vocabulary, random, row); },
+          [vocabulary](Random identity, Micros when, std::string& out) { out += search(*vocabulary, identity, when); }};
 }
 
 }  // namespace weir::bench

@@ -11,7 +11,7 @@ namespace weir::bench {
 namespace {
 
 constexpr int kRacers = 24, kNames = 4'096;
-constexpr Micros kRound = 50 * kMillisecond, kChangeAfter = 15 * kMillisecond, kShotEvery = 250;
+constexpr Micros kRound = 50 * kMillisecond, kChangeAfter = 15 * kMillisecond, kEventEvery = 250;
 
 /// A racer goes round three moves: a modify to a new symbol, a modify of the price alone, and a new subscription.
 enum Move { kNewSymbol, kNewPrice, kResubscribe, kMoves };
@@ -33,6 +33,7 @@ struct Targets {
   std::vector<std::string> names;
 };
 
+/// The changes of one of the subscribers that race against the events.
 class Racer : public ChangeSource {
  public:
   Racer(std::shared_ptr<const Targets> targets, int racer) : targets_(std::move(targets)), racer_(racer) {}
@@ -59,14 +60,15 @@ class Racer : public ChangeSource {
   bool subscribed_ = false;
 };
 
+/// One site's events, which alternate between the old and the new filter of the current round's subscriber.
 class TargetedEvents : public EventSource {
  public:
   explicit TargetedEvents(std::shared_ptr<const Targets> targets) : targets_(std::move(targets)) {}
 
-  Micros due() const override { return fired_ * kShotEvery; }
+  Micros due() const override { return sent_ * kEventEvery; }
 
   std::uint32_t take(std::span<Datum> row) override {
-    const std::int64_t round = due() / kRound, turn = round / kRacers + fired_++ % 2;
+    const std::int64_t round = due() / kRound, turn = round / kRacers + sent_++ % 2;
     row[Market::kSymbol] = Datum::of_text(targets_->symbol(round % kRacers, turn));
     row[Market::kPrice] = Datum::of_real(Targets::price(turn));
     row[Market::kVolume] = Datum::of_integer(1);
@@ -76,7 +78,7 @@ class TargetedEvents : public EventSource {
 
  private:
   std::shared_ptr<const Targets> targets_;
-  std::int64_t fired_ = 0;
+  std::int64_t sent_ = 0;
 };
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 namespace weir::bench {
 
+/// The functions that generate the events and filters of one kind of synthetic load.
 struct Shape {
   ColumnNames columns;
   /// Fills in every column of an event that is due then, and returns the payload's length.

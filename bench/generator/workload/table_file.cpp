@@ -23,7 +23,7 @@ Result<TableFile> TableFile::open(const std::filesystem::path& path) {
   return file;
 }
 
-Error TableFile::complaint(std::size_t offset, std::string_view what) const {
+Error TableFile::error_at(std::size_t offset, std::string_view what) const {
   const auto line = 1 + std::ranges::count(text_.substr(0, offset), '\n');
   return {Code::invalid_request, fmt::format("{}:{}: {}", path_.string(), line, what)};
 }

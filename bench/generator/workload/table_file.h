@@ -58,7 +58,8 @@ class TableFile {
   std::size_t next_line(std::size_t offset) const { return std::min(text_.find('\n', offset), size() - 1) + 1; }
   std::size_t size() const { return text_.size(); }
 
-  Error complaint(std::size_t offset, std::string_view what) const;
+  /// Makes an error that names the file, and the line at that byte offset.
+  Error error_at(std::size_t offset, std::string_view what) const;
 
  private:
   std::filesystem::path path_;

@@ -116,7 +116,7 @@ Result<std::shared_ptr<const Script>> index(const TableFile& file, std::size_t c
   struct Part {
     std::vector<Offsets> lines;
     Micros last_due = 0;
-    std::size_t mistake = 0;
+    std::size_t first_error = 0;
   };
   const unsigned threads = std::max(1u, std::thread::hardware_concurrency());
   std::vector<Part> parts(threads);
@@ -124,7 +124,7 @@ Result<std::shared_ptr<const Script>> index(const TableFile& file, std::size_t c
     Part part{std::vector<Offsets>(clients), earliest};
     Check check = is_valid;
     const std::size_t end = file.next_line(file.size() * (p + 1) / threads);
-    for (std::size_t at = file.next_line(file.size() * p / threads); at < end && !part.mistake;
+    for (std::size_t at = file.next_line(file.size() * p / threads); at < end && !part.first_error;
          at = file.next_line(at)) {
       Fields fields = file.line_at(at);
       const auto due = fields.number<Micros>();
@@ -132,7 +132,7 @@ Result<std::shared_ptr<const Script>> index(const TableFile& file, std::size_t c
       if (check(fields) && fields.ok() && client < clients && due >= std::exchange(part.last_due, due)) {
         part.lines[client].push_back(at);
       } else {
-        part.mistake = at;
+        part.first_error = at;
       }
     }
     parts[p] = std::move(part);
@@ -140,7 +140,8 @@ Result<std::shared_ptr<const Script>> index(const TableFile& file, std::size_t c
 
   auto script = std::make_shared<Script>(Script{file, std::vector<Offsets>(clients)});
   for (const Part& part : parts) {
-    if (part.mistake) return file.complaint(part.mistake, "a malformed line, an unknown client or a time out of order");
+    if (part.first_error)
+      return file.error_at(part.first_error, "a malformed line, an unknown client or a time out of order");
     script->last_due = std::max(script->last_due, part.last_due);
   }
   in_parallel(clients, threads, [&](std::size_t client) {
@@ -161,13 +162,13 @@ std::optional<Error> read_clients(const TableFile& file, Workload& workload) {
       return plans[id];
     };
     if (!fields.ok() || id > file.size() || site >= kSites)
-      return file.complaint(at, "expected a role, an id, a firm and a site from 0 to 2");
+      return file.error_at(at, "expected a role, an id, a firm and a site from 0 to 2");
     if (role == "publisher") {
       place(workload.publishers) = {site};
     } else if (role == "subscriber") {
       place(workload.subscribers) = {site, firm};
     } else {
-      return file.complaint(at, "the role is neither publisher nor subscriber");
+      return file.error_at(at, "the role is neither publisher nor subscriber");
     }
   }
   return std::nullopt;
@@ -186,7 +187,7 @@ Result<EventFormat> read_header(const TableFile& file, ColumnNames& columns) {
     if (format.has_payload) break;
     const std::size_t colon = column.rfind(':');
     const auto kind = kinds.find(column.substr(colon + 1));
-    if (colon == column.npos || kind == kinds.end()) return file.complaint(0, "a column is not NAME:string|int|float");
+    if (colon == column.npos || kind == kinds.end()) return file.error_at(0, "a column is not NAME:string|int|float");
     columns.emplace_back(column.substr(0, colon));
     format.kinds.push_back(kind->second);
   }

@@ -13,6 +13,8 @@ constexpr Micros kFlapEvery = 250 * kMillisecond, kFlapFor = 10 * kSecond;
 /// The share of a symbol's trades that the broad filter takes. No narrow one takes more.
 double broad_share(const Recipe& recipe) { return recipe.keyless ? 0.02 : 1; }
 
+/// The changes of a subscriber whose one broad filter covers the narrow ones, until it is removed, is narrowed or
+/// flaps.
 class BroadFilter : public ChangeSource {
  public:
   BroadFilter(const Recipe& recipe, std::string symbol) : recipe_(recipe), symbol_(std::move(symbol)) {}
@@ -63,9 +65,9 @@ void add_uncovering(Workload& workload, const Recipe& recipe, std::shared_ptr<co
     plan.changes = [=] { return std::make_unique<BroadFilter>(recipe, std::string(market->name(kCoveredSymbol))); };
     workload.subscribers.push_back(plan);
     for (int made = 0; made < each; made += kFiltersPerSession) {
-      const Churn::Habits habits{.filters = std::min(kFiltersPerSession, each - made)};
+      const Churn::Behaviour behaviour{.filters = std::min(kFiltersPerSession, each - made)};
       const std::uint64_t seed = Random(recipe.seed, 'u', holder, made)();
-      plan.changes = [=] { return std::make_unique<Churn>(seed, habits, write_narrow); };
+      plan.changes = [=] { return std::make_unique<Churn>(seed, behaviour, write_narrow); };
       workload.subscribers.push_back(plan);
     }
   }
