@@ -204,7 +204,7 @@ std::string Health::move_toward(std::string_view name) const {
   for (const BrokerHealth& broker : brokers) {
     if (!broker.up || broker.retired || broker.name == name) continue;
     if (number(broker.report, "membership_revision") < membership_revision)
-      return fmt::format("{} has not on_reply of the latest change to the membership", broker.name);
+      return fmt::format("{} has not heard of the latest change to the membership", broker.name);
     for (const LogCopy& copy : broker.copies)
       if (copy.learner == name) return fmt::format("{} is moving {} to {}", broker.name, copy.log, name);
   }

@@ -124,7 +124,7 @@ TEST_F(ClusterHealth, ABrokerCannotBeSparedWhileALogMayBeOnItsWayThere) {
   field_of_copy("a", "learner") = "";
   membership.as_object()["revision"] = 7;
   reports["b"]["membership_revision"] = 7;
-  EXPECT_THAT(judged().move_toward("c"), HasSubstr("a has not on_reply"));
+  EXPECT_THAT(judged().move_toward("c"), HasSubstr("a has not heard"));
   EXPECT_FALSE(judged().can_spare("c"));
   reports["a"]["membership_revision"] = 7;
   EXPECT_TRUE(judged().can_spare("c"));

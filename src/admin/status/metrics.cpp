@@ -49,7 +49,7 @@ constexpr Scalar kScalars[] = {
     {"gauges", "summary_entries", "entries", "Entries in the summaries of this edge and its relays."},
     {"gauges", "relays", "relays", "Relays running here."},
     {"gauges", "client_connections", "client_connections", "Clients' connections."},
-    {"gauges", "lookups_waiting", "lookups_waiting", "Names that wait their turn to be polled up in etcd."},
+    {"gauges", "lookups_waiting", "lookups_waiting", "Names that wait their turn to be looked up in etcd."},
     {"gauges", "client_backlog_bytes", "client_backlog_bytes", "Deliveries that clients have yet to read."},
     {"gauges", "catch_up_buffer_bytes", "catch_up_buffer_bytes", "Events kept at this edge for sessions that are behind."},
     {"gauges", "memory_used_bytes", "memory_used_bytes", "Memory that counts against the limit."},

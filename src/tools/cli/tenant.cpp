@@ -32,7 +32,7 @@ constexpr QuotaFlag kQuotaFlags[] = {
     {"--max-changes", "changes_per_second", "Changes in a second"},
     {"--max-events", "events_per_second", "Events published in a second"},
     {"--max-event-bytes", "event_bytes_per_second", "Bytes of events published in a second"},
-    {"--max-lookups", "lookups_per_second", "Names polled up, created or deleted in a second (200 for a new tenant)"},
+    {"--max-lookups", "lookups_per_second", "Names looked up, created or deleted in a second (200 for a new tenant)"},
     {"--max-lag", "lag_seconds", "Seconds that a session may be away or behind"}};
 
 struct TenantFlags : ClientFlags {
