@@ -26,12 +26,12 @@ Result<Ends> locate(Observer& cluster, const ExplainRequest& request, const json
   Ends ends;
   std::optional<std::pair<bool, std::uint64_t>> best;  // Streams that advertise the event come first.
   Error trouble;
-  cluster.ask_all(question, [&](std::size_t place, const Reply& reply) {
+  cluster.ask_all(question, [&](std::size_t index, const Reply& reply) {
     if (!reply) {
       trouble = reply.error();
       return;
     }
-    if (flag(*reply, "has_session")) ends.edge = &cluster.membership().brokers[place];
+    if (flag(*reply, "has_session")) ends.edge = &cluster.membership().brokers[index];
     for (const json::value& stream : list(*reply, "streams")) {
       const std::pair rank(!flag(stream, "advertises"), number(stream, "stream"));
       if ((request.publisher.empty() || flag(stream, "has_publisher")) && (!best || rank < *best)) best = rank;

@@ -122,7 +122,7 @@ Health Observer::gather_reports(Timeout check, bool same_check) {
   Health health = membership_;
   const auto check_ms = std::chrono::ceil<std::chrono::milliseconds>(check).count();
   ask_all(json::object{{"op", "report"}, {"check_ms", check_ms}, {"same_check", same_check}},
-          [&](std::size_t place, const Reply& reply) { health.brokers[place].take_report(reply); });
+          [&](std::size_t index, const Reply& reply) { health.brokers[index].take_report(reply); });
   health.judge();
   wants_fresh_membership_ = health.has_outdated_membership();
   return health;
@@ -132,10 +132,10 @@ Health Observer::gather_reports(Timeout check, bool same_check) {
 std::vector<std::string> Observer::proxies_for(const BrokerHealth& broker) const {
   constexpr std::size_t kMaxProxies = 4;
   const std::vector<BrokerHealth>& all = membership_.brokers;
-  const std::size_t place = std::ranges::find(all, broker.client, &BrokerHealth::client) - all.begin();
+  const std::size_t index = std::ranges::find(all, broker.client, &BrokerHealth::client) - all.begin();
   std::vector<std::string> addresses;
   for (std::size_t step = 1; step < all.size() && addresses.size() < kMaxProxies; ++step) {
-    const BrokerHealth& other = all[(place + step) % all.size()];
+    const BrokerHealth& other = all[(index + step) % all.size()];
     if (!other.retired) addresses.push_back(other.client);
   }
   return addresses;
@@ -162,16 +162,16 @@ void Observer::ask_all(const json::value& question, const std::function<void(std
   std::iota(to_ask.begin(), to_ask.end(), 0);
   while (!to_ask.empty()) {
     std::size_t unanswered = 0;
-    for (const std::size_t place : std::exchange(to_ask, {})) {
-      const BrokerHealth& broker = membership_.brokers[place];
+    for (const std::size_t index : std::exchange(to_ask, {})) {
+      const BrokerHealth& broker = membership_.brokers[index];
       if (broker.retired) continue;
       while (unanswered == kMaxConnections) loop_.poll(timeout_);
       ++unanswered;
-      client_for(broker).ask(written, timeout_, [&, place](Result<std::string> answer) {
+      client_for(broker).ask(written, timeout_, [&, index](Result<std::string> answer) {
         if (is_worth_repeating(answer, deadline))
-          to_ask.push_back(place);
+          to_ask.push_back(index);
         else
-          on_reply(place, interpret(answer));
+          on_reply(index, interpret(answer));
         --unanswered;
         if (!keeps_connections) clients_.erase(broker.client);
       });

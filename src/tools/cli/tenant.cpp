@@ -84,11 +84,11 @@ int issue(const TenantFlags& flags, std::string_view action) {
 /// Makes every broker read the tenant's record again, and returns those that did not confirm it.
 std::vector<std::string> refresh_at_every_broker(const TenantFlags& flags, admin::Observer& cluster) {
   std::vector<std::string> unconfirmed;
-  const auto on_reply = [&](std::size_t place, const admin::Reply& reply) {
+  const auto on_reply = [&](std::size_t index, const admin::Reply& reply) {
     // A refusal also confirms it, since the credential or the right that was just taken away may be our own.
     const bool is_confirmed =
         reply || reply.error().code == Code::unauthenticated || reply.error().code == Code::forbidden;
-    if (!is_confirmed) unconfirmed.push_back(cluster.membership().brokers[place].name);
+    if (!is_confirmed) unconfirmed.push_back(cluster.membership().brokers[index].name);
   };
   cluster.ask_all(flags.request("refresh"), on_reply, kRefreshTimeout);
   return unconfirmed;

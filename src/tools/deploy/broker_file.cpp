@@ -16,17 +16,17 @@ constexpr std::uint64_t kMaxStreamsTimesGroups = wire::kMaxPeerFrameBytes / 16;
 constexpr std::size_t kMaxMembershipBytes = 1 << 20;
 
 server::BrokerSpec read_place(Table& table) {
-  server::BrokerSpec place;
+  server::BrokerSpec broker;
   table.require("name");
-  place.name = read_name(table, "name");
-  place.site = table.integer("site", 0, kMaxSites - 1, 0);
-  place.address.host = table.text("host", place.address.host);
-  place.address.port = table.integer("port", 1, kHighestBasePort, place.address.port);
-  place.machine = table.text("machine");
-  if (place.address.host == "0.0.0.0" || place.address.host == "::") {
+  broker.name = read_name(table, "name");
+  broker.site = table.integer("site", 0, kMaxSites - 1, 0);
+  broker.address.host = table.text("host", broker.address.host);
+  broker.address.port = table.integer("port", 1, kHighestBasePort, broker.address.port);
+  broker.machine = table.text("machine");
+  if (broker.address.host == "0.0.0.0" || broker.address.host == "::") {
     table.complain("host", "is where others reach the broker; to listen on every interface, set 'listen'");
   }
-  return place;
+  return broker;
 }
 
 Result<Membership> read_founders(Table table) {

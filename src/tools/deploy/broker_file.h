@@ -12,15 +12,15 @@ inline constexpr std::uint32_t kMaxBrokers = 5000, kMaxSites = 64;
 /// A set of lanes is one 64-bit word.
 inline constexpr std::uint32_t kMaxStreams = 1024, kMaxLanes = 64;
 
-/// Paths in the file are relative to its folder. `assignments` (NAME=VALUE) prevail over its settings.
+/// Paths in the file are relative to its folder. `assignments` (NAME=VALUE) override its settings.
 Result<server::Config> read_broker_file(const std::filesystem::path& file,
                                         const std::vector<std::string>& assignments = {});
 
-/// Letters, digits, '-' and '_', since names end up in paths and in etcd's keys.
+/// A name may have only letters, digits, '-' and '_', since names end up in paths and in etcd's keys.
 std::string read_name(Table& table, const std::string& key, std::string otherwise = "");
 
-/// The table called "shape" in `parent`, with what suits a cluster of this size for whatever it leaves out.
-/// It also complains of a cluster that is too large.
+/// Reads the table called "shape" in `parent`, with defaults that suit a cluster of this size. It records an error if
+/// the cluster is too large.
 Shape read_shape(Table& parent, std::uint32_t brokers, std::uint32_t sites);
 std::string to_toml(const Shape& shape);
 

@@ -11,7 +11,8 @@
 namespace weir::deploy {
 namespace {
 
-/// An etcd leader spends many seconds looking for a successor among members that are stopping too.
+/// Children get only this long to stop, because an etcd leader would spend many seconds looking for a successor among
+/// members that are stopping too.
 constexpr Duration kGrace = 1s;
 
 /// Runs between fork and exec, where only system calls are safe.

@@ -21,14 +21,14 @@ class Children {
   };
 
   Children();
-  /// Asks them to stop, and soon kills those that have not.
+  /// Asks the children to stop, and kills those that have not done so after a second.
   ~Children();
 
   /// Output is appended to `log`, or goes where ours does if that is empty.
   [[nodiscard]] std::optional<Error> start(const std::string& name, const std::vector<std::string>& command,
                                            const std::filesystem::path& log = {});
 
-  /// Returns early on a signal, with the children that have ended.
+  /// Waits up to `longest` for a signal, and returns the children that have ended.
   std::vector<Exit> wait(Duration longest);
 
   bool told_to_stop() const { return told_to_stop_; }

@@ -13,9 +13,9 @@ launcher::Member read_place(Table& table) {
   return {read_name(table, "name"), {table.text("host"), port}};
 }
 
-std::string lines_of(const launcher::Member& place) {
-  return fmt::format("name = {}\nhost = {}\nport = {}\n", quote(place.name), quote(place.client.host),
-                     place.client.port);
+std::string lines_of(const launcher::Member& member) {
+  return fmt::format("name = {}\nhost = {}\nport = {}\n", quote(member.name), quote(member.client.host),
+                     member.client.port);
 }
 
 }  // namespace

@@ -20,7 +20,8 @@ struct RunOptions {
   Inventory::Security security = Inventory::Security::tls;
 };
 
-/// All that one machine needs of a plan. Paths within it are relative, so it may be copied anywhere.
+/// The folder with the part of a plan that one machine needs. Paths within it are relative, so it may be copied
+/// anywhere.
 ///
 ///     host.toml            the machine's name and its processes, for `weir node`
 ///     founders.toml        the brokers that the cluster was first planned with, if this machine may found it
@@ -40,7 +41,7 @@ class HostFolder {
 
   /// Where a plan has the folder for that machine.
   static HostFolder in_plan(const std::filesystem::path& plan, const std::string& machine);
-  /// `folder` is a whole plan, or else the folder of that very machine.
+  /// `folder` is a whole plan, or else that machine's own folder.
   static Result<HostFolder> find(const std::filesystem::path& folder, const std::string& machine);
 
   const std::filesystem::path& path() const { return path_; }

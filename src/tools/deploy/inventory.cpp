@@ -76,11 +76,11 @@ void read_site(Table& site, std::uint16_t port, Inventory& inventory) {
 /// two would tolerate no loss either.
 void place_etcd(Inventory& inventory, std::uint16_t port) {
   for (std::size_t turn = 0; turn < kEtcdMembers * inventory.sites.size(); ++turn) {
-    const auto broker = std::ranges::find_if(inventory.brokers, [&](const server::BrokerSpec& place) {
+    const auto broker = std::ranges::find_if(inventory.brokers, [&](const server::BrokerSpec& candidate) {
       const auto beside = [&](const Inventory::EtcdMember& member) {
-        return inventory.machine_of(member.client) == place.machine;
+        return inventory.machine_of(member.client) == candidate.machine;
       };
-      return place.site == turn % inventory.sites.size() && std::ranges::none_of(inventory.etcd, beside);
+      return candidate.site == turn % inventory.sites.size() && std::ranges::none_of(inventory.etcd, beside);
     });
     if (broker == inventory.brokers.end()) continue;
     inventory.etcd.push_back({broker->site, {broker->address.host, static_cast<std::uint16_t>(port + kBrokerPorts)}});

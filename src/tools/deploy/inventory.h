@@ -15,7 +15,7 @@ struct Inventory {
 
   enum class Security {
     tls,
-    loopback,  ///< None, and brokers refuse to listen where other machines could reach them.
+    loopback,  ///< There is no TLS, and brokers refuse to listen where other machines could reach them.
     none,
   };
 
@@ -26,7 +26,7 @@ struct Inventory {
   std::vector<std::string> sites;
   std::vector<server::BrokerSpec> brokers;
   std::vector<EtcdMember> etcd;
-  std::map<std::string, std::string> machines;  ///< Their names, by each address's host that the operator gave them.
+  std::map<std::string, std::string> machines;  ///< Maps a host to its machine's name, from the [[machine]] tables.
   Shape shape;
   Overrides settings;
 
@@ -43,7 +43,7 @@ struct Inventory {
 Inventory::Security read_security(Table& file);
 std::string_view name_of(Inventory::Security security);
 
-/// `port`, unless zero, prevails over the file's.
+/// `port`, unless zero, overrides the file's.
 Result<Inventory> read_inventory(Table file, std::uint16_t port = 0);
 
 /// Spells out every default, so that reading the text again gives the same cluster.

@@ -23,8 +23,8 @@ class Plan {
   static bool exists(const std::filesystem::path& folder);
   static Result<Inventory> read(const std::filesystem::path& folder);
 
-  /// Over an earlier plan, this keeps its founders, so that further brokers join the cluster that exists, and refuses
-  /// what would not fit that cluster.
+  /// If the folder holds an earlier plan, this keeps that plan's founders, so that new brokers join the existing
+  /// cluster. It refuses an inventory that does not fit that cluster.
   [[nodiscard]] std::optional<Error> write() const;
 
   bool is_secure() const { return inventory_.security == Inventory::Security::tls; }

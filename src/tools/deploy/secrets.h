@@ -21,8 +21,8 @@ class Secrets {
   /// Gives the files for the process that has this name and address.
   using FilesOf = std::function<tls::Files(const std::string& name, const os::Address& address)>;
 
-  /// Issues fresh certificates to all, keeping any authority and credential that are there. Gives the credential's
-  /// hash.
+  /// Issues a new certificate for every process, and keeps any existing authority and operator's credential. Returns
+  /// the credential's hash.
   Result<std::string> write(const Inventory& inventory, const FilesOf& files_of) const;
 
  private:

@@ -13,8 +13,8 @@ struct Table::Document {
   const toml::table empty;
   std::optional<Error> error;
 
-  void fail(const toml::source_region& place, std::string_view complaint) {
-    const std::string line = place.begin.line ? fmt::format(":{}", place.begin.line) : "";
+  void fail(const toml::source_region& region, std::string_view complaint) {
+    const std::string line = region.begin.line ? fmt::format(":{}", region.begin.line) : "";
     if (!error) error = Error{Code::invalid_config, fmt::format("{}{}: {}", name, line, complaint)};
   }
 };
@@ -59,8 +59,8 @@ void Table::require(const std::string& key) {
 }
 
 void Table::complain(const std::string& key, const std::string& complaint) {
-  const toml::node* place = has(key) ? (*node_)[key].node() : node_->node();
-  document_->fail(place == &document_->root ? toml::source_region() : place->source(),
+  const toml::node* at_fault = has(key) ? (*node_)[key].node() : node_->node();
+  document_->fail(at_fault == &document_->root ? toml::source_region() : at_fault->source(),
                   fmt::format("'{}' {}", key, complaint));
 }
 

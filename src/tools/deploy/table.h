@@ -11,7 +11,7 @@
 
 namespace weir::deploy {
 
-/// A TOML table, read strictly. The first mistake anywhere in the file is remembered, with its place, and reading
+/// A TOML table, read strictly. The first mistake anywhere in the file is remembered, with its line, and reading
 /// goes on with harmless values, so that a reader needs to check only once, at its end.
 class Table {
  public:
@@ -24,13 +24,13 @@ class Table {
 
   std::string text(const std::string& key, std::string otherwise = "");
   std::int64_t integer(const std::string& key, std::int64_t least, std::int64_t most, std::int64_t otherwise);
-  /// False if it is missing.
+  /// Returns false if the key is missing.
   bool boolean(const std::string& key);
   std::vector<std::string> texts(const std::string& key);
-  /// An empty one if it is missing.
+  /// Returns an empty table if the key is missing.
   Table table(const std::string& key);
   std::vector<Table> tables(const std::string& key);
-  /// Every key, with its string, number or boolean as text.
+  /// Returns every key, with its string, number or boolean as text.
   std::map<std::string, std::string> scalars();
 
   /// Records a mistake in the value of `key`.
@@ -52,7 +52,7 @@ class Table {
   std::set<std::string> asked_;
 };
 
-/// As a TOML string.
+/// Formats the text as a TOML string.
 std::string quote(std::string_view text);
 std::string quote_all(const std::vector<std::string>& texts);
 

@@ -20,7 +20,7 @@ using Complaint = std::optional<std::string>;
 
 constexpr std::uint64_t kKiB = 1 << 10, kMiB = 1 << 20, kGiB = 1 << 30;
 
-/// A number cannot be made a setting without both ends of its range.
+/// The rule for a numeric setting. It requires both ends of the range, so that no setting is left unbounded.
 template <class Value>
 struct Ranged {
   constexpr Ranged(Value Tuning::*field, Value least, Value most) : field(field), least(least), most(most) {}
@@ -111,7 +111,7 @@ constexpr Setting kSettings[] = {
     {"client_pace_us", Count(&Tuning::client_pace_us, 0, 100'000)},
     {"turn_pace_us", Count(&Tuning::turn_pace_us, 0, 100'000)},
 };
-// The one that is left out is `planted`.
+// Every setting must be listed above, except `planted`, which only tests may set.
 static_assert(std::size(kSettings) + 1 ==
                   boost::pfr::tuple_size_v<Settings> + boost::pfr::tuple_size_v<server::RuntimeSettings>,
               "every field of Settings and RuntimeSettings needs a line in kSettings, with its range");

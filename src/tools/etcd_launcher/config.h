@@ -18,7 +18,7 @@ struct Member {
   os::Address peer() const { return {client.host, static_cast<std::uint16_t>(client.port + 1)}; }
 };
 
-/// All that `weir etcd` is told.
+/// The whole configuration of `weir etcd`.
 struct Config {
   Member self;
   std::vector<Member> others;

@@ -10,7 +10,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr Duration kMaxPatience = 8s;
+constexpr Duration kMaxTimeout = 8s;
 
 json::value parse(std::string_view text) {
   json::error_code failure;
@@ -57,7 +57,7 @@ Presence presence_in(int status, std::string_view body) {
   return is_new ? Presence::empty : Presence::has_data;
 }
 
-/// From /debug/vars, which has one variable on each line. Null unless the member takes itself for the leader.
+/// Parses /debug/vars, which has one variable on each line. Returns null unless the member believes that it leads.
 json::value leaders_status_in(std::string_view body) {
   constexpr std::string_view kName = "\"raft.status\": ";
   const std::size_t start = body.find(kName);
@@ -96,24 +96,24 @@ Survey EtcdApi::survey() {
 
   std::vector<std::size_t> running;
   questions.clear();
-  for (std::size_t place = 0; place < config_.others.size(); ++place) {
-    if (survey.others[place] != Presence::has_data) continue;
-    running.push_back(place);
-    questions.push_back({config_.others[place].client, "/debug/vars", "", timeout_});
+  for (std::size_t index = 0; index < config_.others.size(); ++index) {
+    if (survey.others[index] != Presence::has_data) continue;
+    running.push_back(index);
+    questions.push_back({config_.others[index].client, "/debug/vars", "", timeout_});
   }
   const std::vector<Reply> replies = ask_all(questions);
   survey.is_anyone_serving = std::ranges::any_of(replies, [](const Reply& reply) { return reply.status == 200; });
   for (std::size_t n = 0; n < replies.size() && !survey.leader; ++n)
     if (!leaders_status_in(replies[n].body).is_null()) survey.leader = confirm_leader(running[n]);
 
-  if (!survey.leader && Instant::clock::now() - began >= timeout_) timeout_ = std::min(timeout_ + 1s, kMaxPatience);
+  if (!survey.leader && Instant::clock::now() - began >= timeout_) timeout_ = std::min(timeout_ + 1s, kMaxTimeout);
   return survey;
 }
 
 /// A linearizable read succeeds only with a majority, and once the member has applied all that was committed before it.
 /// So what the member says afterwards is current.
-std::optional<Leader> EtcdApi::confirm_leader(std::size_t place) {
-  const Member& member = config_.others[place];
+std::optional<Leader> EtcdApi::confirm_leader(std::size_t index) {
+  const Member& member = config_.others[index];
   const Reply read = ask({member.client, "/v3/kv/range", R"({"key": "AA=="})", timeout_});
   if (read.status != 200) return std::nullopt;
   const json::value header = at(parse(read.body), "/header");
@@ -127,7 +127,7 @@ std::optional<Leader> EtcdApi::confirm_leader(std::size_t place) {
     listed.match = match_of(id);
     listed.awaits_snapshot = at(status, "/progress/" + id + "/state") == "StateSnapshot";
   }
-  return Leader{.place = place,
+  return Leader{.index = index,
                 .term = number(at(status, "/term")),
                 .commit = number(at(status, "/commit")),
                 .last_index = match_of(text(at(status, "/id"))),
@@ -135,27 +135,27 @@ std::optional<Leader> EtcdApi::confirm_leader(std::size_t place) {
                 .members = std::move(*members)};
 }
 
-std::optional<std::vector<ListedMember>> EtcdApi::members_at(const Member& place) {
-  return members_in(ask({place.peer(), "/members", "", timeout_}).body);
+std::optional<std::vector<ListedMember>> EtcdApi::members_at(const Member& member) {
+  return members_in(ask({member.peer(), "/members", "", timeout_}).body);
 }
 
-std::optional<KeysHash> EtcdApi::hash_at(const Member& place, std::uint64_t revision) {
-  const Reply reply = ask({.server = place.peer(),
+std::optional<KeysHash> EtcdApi::hash_at(const Member& member, std::uint64_t revision) {
+  const Reply reply = ask({.server = member.peer(),
                            .target = "/members/hashkv",
                            .body = fmt::format(R"({{"revision": {}}})", revision),
-                           .timeout = kMaxPatience,
+                           .timeout = kMaxTimeout,
                            .is_get = true});
   if (reply.status != 200) return std::nullopt;
-  const json::value said = parse(reply.body);
-  return KeysHash{.revision = revision ? revision : number(at(said, "/header/revision")),
-                  .compacted = static_cast<std::int64_t>(number(at(said, "/compact_revision"))),
-                  .hash = number(at(said, "/hash"))};
+  const json::value body = parse(reply.body);
+  return KeysHash{.revision = revision ? revision : number(at(body, "/header/revision")),
+                  .compacted = static_cast<std::int64_t>(number(at(body, "/compact_revision"))),
+                  .hash = number(at(body, "/hash"))};
 }
 
 std::optional<std::string> EtcdApi::change_members(const Leader& leader, const std::string& verb,
                                                    const std::string& body) {
-  const Member& member = config_.others[leader.place];
-  const Reply reply = ask({member.client, "/v3/cluster/member/" + verb, body, kMaxPatience});
+  const Member& member = config_.others[leader.index];
+  const Reply reply = ask({member.client, "/v3/cluster/member/" + verb, body, kMaxTimeout});
   if (reply.status == 200) return std::nullopt;
   return reply.status == 0 ? member.name + " did not answer" : text(at(parse(reply.body), "/message"));
 }

@@ -20,32 +20,33 @@ struct KeysHash {
   }
 };
 
-/// The launcher's questions and requests to etcd's members. Every call waits for its answer, for a few seconds at most.
-/// Questions go to peer ports where they can, since a member serves clients only once it has reached a majority.
+/// Makes the launcher's requests to etcd's members. The launcher owns it. Every call blocks, for a few seconds at most
+/// for each request. Queries go to peer ports where they can, since a member serves clients only once it has reached a
+/// majority.
 class EtcdApi {
  public:
   EtcdApi(const Config& config, tls::Context tls) : config_(config), http_(std::nullopt, std::move(tls)) {}
 
   Survey survey();
   /// The list of members as that member knows it, which may be out of date. It is empty if the member does not answer.
-  std::optional<std::vector<ListedMember>> members_at(const Member& place);
+  std::optional<std::vector<ListedMember>> members_at(const Member& member);
   /// Revision 0 stands for that member's latest.
-  std::optional<KeysHash> hash_at(const Member& place, std::uint64_t revision);
+  std::optional<KeysHash> hash_at(const Member& member, std::uint64_t revision);
 
-  // Each of these gives etcd's refusal, if any.
+  // Each of these returns the reason if etcd refuses, and nothing if it succeeds.
   std::optional<std::string> remove(const Leader& leader, std::uint64_t member);
   std::optional<std::string> add_self_as_learner(const Leader& leader);
   std::optional<std::string> promote(const Leader& leader, std::uint64_t member);
 
  private:
   struct Reply {
-    int status = 0;  ///< Zero if none came.
+    int status = 0;  ///< It is zero if no reply came.
     std::string body;
   };
 
   std::vector<Reply> ask_all(const std::vector<http::Client::Request>& requests);
   Reply ask(const http::Client::Request& request) { return ask_all({request}).front(); }
-  std::optional<Leader> confirm_leader(std::size_t place);
+  std::optional<Leader> confirm_leader(std::size_t index);
   std::optional<std::string> change_members(const Leader& leader, const std::string& verb, const std::string& body);
 
   const Config& config_;

@@ -46,8 +46,8 @@ std::vector<char*> arguments_of(std::vector<std::string>& command) {
   return arguments;
 }
 
-/// Our own environment, in which etcd is told to report to `socket` as it would to systemd. The kernel names the
-/// socket.
+/// Returns our environment with a variable that makes etcd report to `socket` as it would to systemd. It binds the
+/// socket to a name that the kernel chooses.
 std::vector<std::string> environment_reporting_to(int socket) {
   constexpr std::string_view kVariable = "NOTIFY_SOCKET=";
   sockaddr_un address{};
@@ -73,7 +73,7 @@ Bootstrap Bootstrap::found(const Config& config) {
 
 Bootstrap Bootstrap::resume(const Config& config) { return {found(config).members, false}; }
 
-/// etcd insists on a list of the very members that there are now. Only our own name in it matters.
+/// etcd requires the list to match its present members exactly, but only our own name in it matters.
 Bootstrap Bootstrap::join(const Config& config, const Leader& leader) {
   const std::string own_url = config.url_of(config.self.peer());
   std::string members = config.self.name + '=' + own_url;

@@ -13,7 +13,7 @@ struct Bootstrap {
 
   static Bootstrap found(const Config& config);
   static Bootstrap join(const Config& config, const Leader& leader);
-  /// For a member that has data.
+  /// Restarts a member that has data.
   static Bootstrap resume(const Config& config);
 };
 
@@ -27,7 +27,7 @@ class TrialRun {
   enum class State {
     running,
     failed,  ///< It exited by itself.
-    killed,  ///< Somebody else ended it, or it could not be started. That says nothing of its data.
+    killed,  ///< A signal ended it, or it could not be started. Its data may be good.
   };
 
   TrialRun(const Config& config, const Bootstrap& bootstrap);

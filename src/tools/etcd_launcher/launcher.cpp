@@ -19,52 +19,53 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kPoll = 50ms;
-/// How long the others get to elect a leader, before a member with data lends them its vote.
-constexpr Duration kElection = 5s;
+/// How long the others get to elect a leader, before a member with data starts and votes too.
+constexpr Duration kElectionWait = 5s;
 /// How long a member's keys may disagree with the others' although it has their whole log. It may still be applying
 /// that log, or compacting.
-constexpr Duration kDisagreement = 5s;
+constexpr Duration kLongestDisagreement = 5s;
 /// How long a member may go without accepting an entry that the leader has for it. One whose log has forked from the
 /// leader's, below its own commit index, never does.
-constexpr Duration kStall = 10s;
+constexpr Duration kLongestStall = 10s;
 /// A voting member whose trial has shown nothing either way for this long is started as it is.
 constexpr Duration kLongestTrial = 60s;
 constexpr Duration kRetryDamaged = 30s, kRepeatLog = 10s;
 /// A process that has been killed keeps its ports and locks until its last thread has left the kernel.
-constexpr Duration kPredecessorGone = 10s;
+constexpr Duration kPredecessorWait = 10s;
 
-/// Where data goes that is given up. What an unfinished start has left behind must not replace a voting member's data.
+/// Discarded data is moved to one of these folders. There are two, so that the files of an unfinished start never
+/// overwrite the data of a voting member.
 constexpr const char* kSetAside = "set-aside";
 constexpr const char* kLeftOver = "left-over";
 
 Instant now() { return Instant::clock::now(); }
 void wait_a_moment() { std::this_thread::sleep_for(kPoll); }
 
-/// Gives every HTTP request the same refusal, for as long as it lives.
+/// An HTTP server that answers every request with status 503 and the same text, until it is destroyed.
 class Announcement {
  public:
-  Announcement(os::Descriptor socket, const tls::Context& tls, std::string_view words)
-      : server_([words](http::Server::Request, http::Server::Respond respond) {
-          respond({503, std::string(words)});
+  Announcement(os::Descriptor socket, const tls::Context& tls, std::string_view text)
+      : server_([text](http::Server::Request, http::Server::Respond respond) {
+          respond({503, std::string(text)});
         }) {
     static constexpr std::size_t kMaxPending = 128;
     std::vector<accept::Listener> listeners;
     listeners.push_back(server_.listener(std::move(socket), tls));
     acceptor_.emplace(std::move(listeners), accept::Acceptor::Options{.capacity = [] { return kMaxPending; }},
-                      figures_);
+                      metrics_);
   }
 
  private:
   http::Server server_;
-  accept::Metrics figures_;
+  accept::Metrics metrics_;
   std::optional<accept::Acceptor> acceptor_;
 };
 
 /// Tells the other launchers, at our peer port, why no etcd runs here.
-Result<std::unique_ptr<Announcement>> announce(const Config& config, const tls::Context& tls, std::string_view words) {
+Result<std::unique_ptr<Announcement>> announce(const Config& config, const tls::Context& tls, std::string_view text) {
   auto listener = os::listen_on({config.listen_host, config.self.peer().port});
   if (!listener) return listener.error();
-  return std::make_unique<Announcement>(std::move(*listener), tls, words);
+  return std::make_unique<Announcement>(std::move(*listener), tls, text);
 }
 
 /// Locks the data folder, if no other launcher has it and no etcd has our ports. This keeps us from judging the data of
@@ -80,35 +81,36 @@ Result<os::Descriptor> claim_member(const Config& config) {
 }
 
 Result<os::Descriptor> claim_member_once_free(const Config& config) {
-  for (const Instant deadline = now() + kPredecessorGone;; wait_a_moment()) {
+  for (const Instant deadline = now() + kPredecessorWait;; wait_a_moment()) {
     auto lock = claim_member(config);
     if (lock || now() > deadline) return lock;
   }
 }
 
-/// The time for which a trial has been watched. A long gap between two looks counts as a short one, so that a pause of
+/// A clock for the timeouts of a trial run. A long gap between two readings counts as a short one, so that a pause of
 /// this process or of the whole machine neither ends the checks early nor looks like a member that makes no progress.
-class WatchedTime {
+class TrialClock {
  public:
-  Instant look() {
-    const Instant previous = std::exchange(last_look_, now());
-    watched_ += std::min(last_look_ - previous, kLongestGap);
-    return watched_;
+  Instant read() {
+    const Instant previous = last_read_;
+    last_read_ = now();
+    time_ += std::min(last_read_ - previous, kLongestGap);
+    return time_;
   }
 
  private:
   static constexpr Duration kLongestGap = 1s;
-  Instant last_look_ = now(), watched_ = last_look_;
+  Instant last_read_ = now(), time_ = last_read_;
 };
 
 /// Does all the checks and repairs that come before etcd is started for good. launcher.h lists the rules that it keeps.
 class Launcher {
  public:
-  Launcher(const Config& config, tls::Context as_caller, tls::Context as_server)
+  Launcher(const Config& config, tls::Context as_client, tls::Context as_server)
       : config_(config),
         own_url_(config.url_of(config.self.peer())),
         as_server_(std::move(as_server)),
-        api_(config, std::move(as_caller)) {}
+        api_(config, std::move(as_client)) {}
 
   /// Returns once it is safe to start etcd, and says how.
   Result<Bootstrap> prepare() {
@@ -121,7 +123,7 @@ class Launcher {
   }
 
  private:
-  enum class Outcome { sound, failed, differs, interrupted };
+  enum class Outcome { healthy, failed, differs, interrupted };
   enum class Keys { agree, differ, unknown };
 
   Result<Bootstrap> check_force() {
@@ -137,8 +139,8 @@ class Launcher {
       if (const auto flaw = flaw_in(log, *leader, own_url_)) return give_up_data(*leader, *flaw);
     }
     const Outcome outcome = run_trial(Bootstrap::resume(config_), log.member, leader.has_value());
-    if (outcome == Outcome::sound) ready_ = Bootstrap::resume(config_);
-    if (outcome == Outcome::sound || outcome == Outcome::interrupted) return std::nullopt;
+    if (outcome == Outcome::healthy) ready_ = Bootstrap::resume(config_);
+    if (outcome == Outcome::healthy || outcome == Outcome::interrupted) return std::nullopt;
     if (outcome == Outcome::failed && !starts_on_an_empty_folder())
       return Error{Code::invalid_config, "etcd fails even on an empty folder, so its data has been left alone"};
 
@@ -156,9 +158,9 @@ class Launcher {
     return std::nullopt;
   }
 
-  /// If the others need our vote, there is nothing to wait for.
+  /// Waits for the others to elect a leader. It returns at once if they cannot do so without our vote.
   std::optional<Leader> await_election() {
-    for (const Instant deadline = now() + kElection;; wait_a_moment()) {
+    for (const Instant deadline = now() + kElectionWait;; wait_a_moment()) {
       const Survey survey = api_.survey();
       if (survey.leader || !survey.others_can_elect() || now() > deadline) return survey.leader;
     }
@@ -191,11 +193,12 @@ class Launcher {
     }
     const Outcome outcome = run_trial(Bootstrap::join(config_, **leader), (*leader)->find(own_url_)->id, true);
     if (outcome == Outcome::failed) return Error{Code::unavailable, "etcd exited while it was joining the others"};
-    if (outcome == Outcome::sound) ready_ = Bootstrap::resume(config_);
+    if (outcome == Outcome::healthy) ready_ = Bootstrap::resume(config_);
     return std::nullopt;
   }
 
-  /// Waits until a leader lists us as a member that has never had any data. Gives none if we are to found a new etcd.
+  /// Waits until a leader lists us as a member that has never had any data. Returns no leader if we are to found a new
+  /// etcd.
   Result<std::optional<Leader>> await_admission() {
     const auto announcement = announce(config_, as_server_, kSaysEmpty);
     if (!announcement) return announcement.error();
@@ -220,16 +223,16 @@ class Launcher {
     }
   }
 
-  /// Runs etcd out of the clients' sight until it is a voting member with the same keys as the others. It votes
-  /// meanwhile, so the members can all be on trial at once.
+  /// Runs etcd where clients cannot reach it, until it is a voting member with the same keys as the others. It votes
+  /// meanwhile, so all the members can be in their trial runs at once.
   Outcome run_trial(const Bootstrap& bootstrap, std::uint64_t member, bool has_leader) {
     TrialRun trial(config_, bootstrap);
-    WatchedTime clock;
-    Instant deadline = clock.look() + kLongestTrial, differing_since = kNever;
-    Instant leader_awaited_until = has_leader ? clock.look() + kElection : Instant();
+    TrialClock clock;
+    Instant deadline = clock.read() + kLongestTrial, differing_since = kNever;
+    Instant leader_awaited_until = has_leader ? clock.read() + kElectionWait : Instant();
     std::optional<Leader> first_leader;
     std::uint64_t match = 0;
-    Instant advanced_at = clock.look();
+    Instant advanced_at = clock.read();
     for (wait_a_moment(); trial.state() == TrialRun::State::running; wait_a_moment()) {
       const auto own_list = api_.members_at(config_.self);
       const auto is_us_voting = [&](const ListedMember& listed) { return listed.id == member && !listed.is_learner; };
@@ -237,22 +240,23 @@ class Launcher {
       const Survey survey = api_.survey();
       const std::optional<Leader>& leader = survey.leader;
       if (!leader) {
-        if (!survey.is_anyone_serving) advanced_at = clock.look();
-        if (!trial.has_reached_majority()) deadline = clock.look() + kLongestTrial;
-        if (!is_voter || clock.look() <= leader_awaited_until) continue;
-        // All may be on trial, or this one may lead. Whether its history has forked shows only after an election.
+        if (!survey.is_anyone_serving) advanced_at = clock.read();
+        if (!trial.has_reached_majority()) deadline = clock.read() + kLongestTrial;
+        if (!is_voter || clock.read() <= leader_awaited_until) continue;
+        // No leader is visible if all members are in trial runs, or if this one leads. A forked history shows only
+        // after an election.
         if (trial.has_reached_majority()) {
           const bool is_sole_voter = std::ranges::count(*own_list, false, &ListedMember::is_learner) == 1;
           const Keys keys = is_sole_voter ? Keys::agree : compare_keys(0, std::numeric_limits<std::uint64_t>::max());
-          if (keys == Keys::agree || (keys == Keys::unknown && clock.look() > deadline)) return Outcome::sound;
+          if (keys == Keys::agree || (keys == Keys::unknown && clock.read() > deadline)) return Outcome::healthy;
         }
         // Stopping the trial lets the others elect a leader, which can judge our data.
-        if (clock.look() - advanced_at > kStall) return Outcome::interrupted;
+        if (clock.read() - advanced_at > kLongestStall) return Outcome::interrupted;
         report_waiting("out of the clients' sight, until it is part of a majority and has another member's keys");
         continue;
       }
-      if (is_voter && clock.look() > deadline) return Outcome::sound;
-      leader_awaited_until = clock.look() + kElection;
+      if (is_voter && clock.read() > deadline) return Outcome::healthy;
+      leader_awaited_until = clock.read() + kElectionWait;
       const ListedMember* listed = leader->find(own_url_);
       if (!listed || listed->id != member) return Outcome::interrupted;
       if (listed->is_learner) {  // etcd refuses to promote it until it has nearly caught up.
@@ -261,37 +265,38 @@ class Launcher {
         } else {
           os::log("etcd_rejoined", config_.self.name + " has caught up, and votes again");
         }
-        deadline = clock.look() + kLongestTrial;
+        deadline = clock.read() + kLongestTrial;
         continue;
       }
       if (!first_leader) {
         first_leader = leader;
-        advanced_at = clock.look();
+        advanced_at = clock.read();
       }
-      if (!own_list && clock.look() > deadline) return Outcome::sound;
-      if (std::exchange(match, listed->match) != listed->match || listed->awaits_snapshot || !own_list)
-        advanced_at = clock.look();
-      // A member that has committed more than the leader has claims all of that as a match, though it follows nothing.
+      if (!own_list && clock.read() > deadline) return Outcome::healthy;
+      if (match != listed->match || listed->awaits_snapshot || !own_list) advanced_at = clock.read();
+      match = listed->match;
+      // `match` alone is not enough. A member whose commit index is beyond the leader's reports it as matched, although
+      // it accepts no entries.
       const bool is_following = match >= first_leader->commit && (!is_voter || trial.has_reached_majority());
-      if (!is_following && clock.look() - advanced_at > kStall) return Outcome::differs;
+      if (!is_following && clock.read() - advanced_at > kLongestStall) return Outcome::differs;
       if (!is_voter || !is_following) continue;
 
       const Keys keys = compare_keys(first_leader->revision, leader->revision);
-      if (keys == Keys::agree) return Outcome::sound;
-      if (keys == Keys::differ) differing_since = std::min(differing_since, clock.look());
-      if (keys == Keys::differ && clock.look() - differing_since > kDisagreement) return Outcome::differs;
+      if (keys == Keys::agree) return Outcome::healthy;
+      if (keys == Keys::differ) differing_since = std::min(differing_since, clock.read());
+      if (keys == Keys::differ && clock.read() - differing_since > kLongestDisagreement) return Outcome::differs;
     }
     return trial.state() == TrialRun::State::failed ? Outcome::failed : Outcome::interrupted;
   }
 
   /// Finds what the log's end cannot show: damaged values, and a history that forked from the others' long ago. The
-  /// trial has been sent everything up to revision `owed`, and the leader was at `latest` a moment ago.
-  Keys compare_keys(std::uint64_t owed, std::uint64_t latest) {
+  /// trial has been sent everything up to revision `sent`, and the leader was at `latest` a moment ago.
+  Keys compare_keys(std::uint64_t sent, std::uint64_t latest) {
     const std::optional<KeysHash> ours = api_.hash_at(config_.self, 0);
     if (!ours) return Keys::unknown;
-    if (ours->revision < owed) return Keys::differ;
+    if (ours->revision < sent) return Keys::differ;
     Keys keys = ours->revision > latest ? Keys::differ : Keys::unknown;
-    // To agree with one is enough, since it may be another's data that is damaged.
+    // Agreement with one member is enough, since a member that disagrees may be the damaged one.
     for (const Member& other : config_.others) {
       std::optional<KeysHash> theirs = api_.hash_at(other, ours->revision);
       // An idle etcd compacts up to its latest revision, and then takes no request that names it.
@@ -303,7 +308,8 @@ class Launcher {
     return keys;
   }
 
-  /// Tells a fault in the data from one in the program, its options or the machine, which rejoining would not mend.
+  /// Distinguishes a fault in the data from one in the program, its options or the machine, which rejoining would not
+  /// mend.
   bool starts_on_an_empty_folder() {
     Config alone = config_;
     alone.others.clear();
@@ -323,7 +329,7 @@ class Launcher {
     return has_started;
   }
 
-  /// Most waits are over before the first line is due.
+  /// Logs at most one line in each kRepeatLog, and none in the first two seconds, within which most waits end.
   void report_waiting(const std::string& what_for) {
     if (now() < next_report_) return;
     next_report_ = now() + kRepeatLog;
@@ -345,13 +351,13 @@ Result<tls::Context> tls_for(const Config& config, tls::Context::Side side) {
 Result<Bootstrap> prepare(const Config& config) {
   const auto lock = claim_member_once_free(config);
   if (!lock) return lock.error();
-  chmod(config.data.c_str(), S_IRWXU);                         // As etcd would have made it.
+  chmod(config.data.c_str(), S_IRWXU);                         // etcd gives its folder this mode.
   if (config.others.empty()) return Bootstrap::found(config);  // There is nobody to ask, or to copy from.
-  const auto as_caller = tls_for(config, tls::Context::Side::client);
+  const auto as_client = tls_for(config, tls::Context::Side::client);
   const auto as_server = tls_for(config, tls::Context::Side::mutual_server);
-  if (!as_caller) return as_caller.error();
+  if (!as_client) return as_client.error();
   if (!as_server) return as_server.error();
-  return Launcher(config, *as_caller, *as_server).prepare();
+  return Launcher(config, *as_client, *as_server).prepare();
 }
 
 }  // namespace

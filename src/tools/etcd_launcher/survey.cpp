@@ -8,7 +8,7 @@ namespace weir::launcher {
 namespace {
 
 /// An etcd that is replaying its log looks for a moment as if it had never had a majority.
-constexpr Duration kSecondLook = 200ms;
+constexpr Duration kRecheckWait = 200ms;
 /// A member that cannot be reached may be about to start, and may have data.
 constexpr Duration kWaitForTheRest = 5s;
 
@@ -29,7 +29,7 @@ std::optional<Duration> Survey::wait_before_founding() const {
   const auto empty = std::ranges::count(others, Presence::empty);
   const auto unreachable = std::ranges::count(others, Presence::unreachable);
   if (empty + unreachable < std::ssize(others) || empty + 1 < majority_with(others)) return std::nullopt;
-  return unreachable == 0 ? kSecondLook : kWaitForTheRest;
+  return unreachable == 0 ? kRecheckWait : kWaitForTheRest;
 }
 
 std::optional<std::string> flaw_in(const LogEnd& log, const Leader& leader, const std::string& own_peer_url) {

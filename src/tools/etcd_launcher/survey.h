@@ -31,7 +31,7 @@ struct ListedMember {
 
 /// What the leader reports, just after a majority has confirmed that it leads.
 struct Leader {
-  std::size_t place = 0;  ///< Which of the others it is.
+  std::size_t index = 0;  ///< Its index in Config::others.
   std::uint64_t term = 0, commit = 0, last_index = 0;
   std::uint64_t revision = 0;  ///< The revision of the key-value store.
   std::vector<ListedMember> members;
@@ -40,6 +40,7 @@ struct Leader {
   const ListedMember* find(const std::string& peer_url) const;
 };
 
+/// The result of asking every other member once.
 struct Survey {
   std::vector<Presence> others;
   std::optional<Leader> leader;
@@ -47,12 +48,12 @@ struct Survey {
 
   /// Whether enough of the others are running to elect a leader without us.
   bool others_can_elect() const;
-  /// For a member with no data: for how long the survey must stay like this before it takes part in founding a new
-  /// etcd. Nothing if it must not, because somebody has data or too few are known to have none.
+  /// Returns how long the survey must stay like this before a member with no data may help to found a new etcd. Returns
+  /// nothing if it must not, because some member has data or too few are known to have none.
   std::optional<Duration> wait_before_founding() const;
 };
 
-/// Why this log must not be used among the leader's members, or nothing if no reason is to be seen. The member must
+/// Returns why this Raft log is unfit for the leader's cluster, or nothing if it shows no fault. The member must
 /// have been stopped since before the leader was asked.
 std::optional<std::string> flaw_in(const LogEnd& log, const Leader& leader, const std::string& own_peer_url);
 

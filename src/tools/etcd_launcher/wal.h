@@ -8,12 +8,12 @@ namespace weir::launcher {
 
 /// How far the Raft log on a member's disk goes.
 struct LogEnd {
-  std::uint64_t member = 0;  ///< Whose log it is. Zero if not even that can be read.
+  std::uint64_t member = 0;  ///< The ID of the member that wrote it, or zero if that cannot be read.
   std::uint64_t index = 0, term = 0;
   std::uint64_t commit = 0;
 };
 
-/// Reads the write-ahead log in an etcd data folder. Gives nothing if there is no log, or one without entries.
+/// Reads the write-ahead log in an etcd data folder. Returns nothing if there is no log, or one without entries.
 /// It stops at the first record that it cannot read, and leaves the checksums to etcd.
 std::optional<LogEnd> read_log_end(const std::filesystem::path& data);
 
