@@ -1,5 +1,6 @@
 """The links, source files and tests that the documents name all exist."""
 
+import fnmatch
 import posixpath
 import re
 import subprocess
@@ -16,7 +17,7 @@ HEADING = re.compile(r"^#{1,6} +(.+?) *$", re.MULTILINE)
 INLINE_LINK = re.compile(r"\]\(([^)\s]+)[^)]*\)")  # [text](target), or an image
 LINK_DEFINITION = re.compile(r"^\[[^\]]+\]: +(\S+)", re.MULTILINE)  # [label]: target
 SOURCE_FILE = re.compile(r"`([\w/]+\.(?:h|cpp|py|pml))`")
-TEST_NAME = re.compile(r"`([A-Z][a-z]\w+\.(?:[A-Z]\w+)?)(?:\.\.\.|\*)?`")  # Suite.Name, Suite.Prefix... or Suite.*
+TEST_NAME = re.compile(r"`([A-Z]+[a-z]\w*\.(?:[A-Z]\w+(?:\.\.\.)?|\*))`")  # Suite.Name, Suite.Prefix... or Suite.*
 TEST = re.compile(r"^TEST(?:_[FP])?\(\s*(\w+),\s*(\w+)", re.MULTILINE)
 
 
@@ -87,7 +88,7 @@ class Repository(unittest.TestCase):
     def test_every_test_that_is_named_exists(self):
         tests = [f"{suite}.{name}" for text in self.read("_test.cpp").values() for suite, name in TEST.findall(text)]
         self.assertEqual([(document, name) for document, name in self.cited(TEST_NAME)
-                          if not any(test.startswith(name) for test in tests)], [])
+                          if not fnmatch.filter(tests, name.replace("...", "*"))], [])
 
 
 class Links(unittest.TestCase):
