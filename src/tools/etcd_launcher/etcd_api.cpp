@@ -127,7 +127,7 @@ std::optional<Leader> EtcdApi::confirm_leader(std::size_t index) {
     listed.match = match_of(id);
     listed.awaits_snapshot = at(status, "/progress/" + id + "/state") == "StateSnapshot";
   }
-  return Leader{.index = index,
+  return Leader{.other = index,
                 .term = number(at(status, "/term")),
                 .commit = number(at(status, "/commit")),
                 .last_index = match_of(text(at(status, "/id"))),
@@ -154,7 +154,7 @@ std::optional<KeysHash> EtcdApi::hash_at(const Member& member, std::uint64_t rev
 
 std::optional<std::string> EtcdApi::change_members(const Leader& leader, const std::string& verb,
                                                    const std::string& body) {
-  const Member& member = config_.others[leader.index];
+  const Member& member = config_.others[leader.other];
   const Reply reply = ask({member.client, "/v3/cluster/member/" + verb, body, kMaxTimeout});
   if (reply.status == 200) return std::nullopt;
   return reply.status == 0 ? member.name + " did not answer" : text(at(parse(reply.body), "/message"));

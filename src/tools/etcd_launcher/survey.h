@@ -31,7 +31,7 @@ struct ListedMember {
 
 /// What the leader reports, just after a majority has confirmed that it leads.
 struct Leader {
-  std::size_t index = 0;  ///< Its index in Config::others.
+  std::size_t other = 0;  ///< Its index in Config::others.
   std::uint64_t term = 0, commit = 0, last_index = 0;
   std::uint64_t revision = 0;  ///< The revision of the key-value store.
   std::vector<ListedMember> members;
