@@ -18,6 +18,26 @@ a batch of changes, a replay's credit and a client's limit. A search of the docu
 
 The names of the pacing rules and of the index's special cases were left alone, because those mechanisms are to be replaced.
 
+## A newcomer's reading
+
+A reader who had seen none of the code read only the README and `docs/`, wrote down where an event and a change go and which files a new selector
+operator would touch, and then checked the answers against the code.
+
+| Question | Result | What changed |
+|---|---|---|
+| Where does an event go? | Right, with the files | Nothing |
+| Where does a change go? | Right, but the page named no file for the client, the relay or the stream, and did not say that a relay sends a fence of its own | The page says both |
+| What does a new operator touch? | Right for `matching/filter`. The STOMP gateway also scans selectors, and must know of an operator that contains `AND` | The page names that file |
+
+The reading also found these faults, which were mended:
+
+- *Holder*, *owed*, *alternative*, *form*, *native client* and several more were used without a definition.
+- The glossary claimed one meaning for each word, but *entry*, *shape* and *journal* have several, and *fenced* has nothing to do with a *fence*. It now says so. The words themselves remain.
+- The README said that nine brokers meet the latency target, and the performance page that four runs of five did. In the latest runs three of five did.
+- About thirty sentences had to be read twice, most of them because they leaned on the sentence before ("So may any one machine").
+
+The limits in `promises.md` and the second half of `security.md` are still dense, because they list many special cases.
+
 ## Old and new words
 
 | Old | New | Old | New |
