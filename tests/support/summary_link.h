@@ -1,6 +1,7 @@
 #pragma once
 
-// For tests: a summary together with the receiver at the other end of its link.
+// Pairs a summary with a model of the parent that receives its entries, so that a test can see what the parent would
+// forward.
 
 #include <algorithm>
 #include <map>
@@ -28,8 +29,17 @@ struct Link {
   std::size_t send(const std::function<void()>& after_each = [] {}) {
     std::size_t puts = 0, drops = 0;
     summary->take_changes(
-        [&](EntryId id, const Term& term) { WEIR_CHECK(drops == 0), put(id, term), ++puts, after_each(); },
-        [&](EntryId id) { drop(id), ++drops, after_each(); });
+        [&](EntryId id, const Term& term) {
+          WEIR_CHECK(drops == 0);
+          put(id, term);
+          ++puts;
+          after_each();
+        },
+        [&](EntryId id) {
+          drop(id);
+          ++drops;
+          after_each();
+        });
     return puts + drops;
   }
 
@@ -41,7 +51,10 @@ struct Link {
 
   /// Works until nothing is left to narrow, moving `now` along.
   void settle(Instant& now) {
-    for (Instant next = now; next != kNever; send()) now = next, next = summary->work(now);
+    for (Instant next = now; next != kNever; send()) {
+      now = next;
+      next = summary->work(now);
+    }
   }
 
   bool admits(const Event& event) const {
