@@ -98,6 +98,17 @@ Five were mended first. Each story fails without its fix.
 
 The other seven, and seed 3043314 at `ceb33be`, are in [the last stalls](simulated-stalls.md).
 
+## Three seeds after the witnesses
+
+| Seed | Cause | Fix | Story |
+|---|---|---|---|
+| 6027801 at `e9d40aa` | Two of three new witnesses were dead, which the broker that chose them had not yet noticed. The root then named both sets, and the new one could never confirm it, nor any later write | If the new set cannot confirm and the former can, the root goes back to the former. That is safe, since the former set has had a part in every poll until then | `EtcdLoss.NewWitnessesThatDie...` |
+| 6025824 at `e9d40aa` | A new cluster lost power before any disk had the membership. An operator then ordered a rebuild, in which every broker waited for another to write one | A broker refuses that order until a membership is on its disk | `EtcdLoss.ARebuildCannotBeOrdered...` |
+| 4001218 at `7ffe558` | The checker was wrong. A session with a limit of 1.57 s expired when its client was moved 500 ms away. The client took 3.7 round trips to return, and had still to be sent what it missed and confirm that | The checker excused a limit of under three round trips, and now excuses one of under five, as it already did for making room. The promise is only for a limit of several round trips | None, since no broker changed |
+
+One case of the second remains. If etcd is also emptied before any broker has saved the membership, the brokers that have saved the cluster's
+identity begin a rebuild that cannot end. Such a cluster holds no data yet, so its data folders can be emptied.
+
 ## The rest
 
 These stopped a log or a client, kept disk space, or repeated events after a clean close.
@@ -174,7 +185,12 @@ Both are at `9b37bfd`. Both checkers have [since been mended](status.md#the-two-
 | `7e81e8b` | 4,000,001 to 4,100,000 | 4: seeds 4088465, 4090036 and 4096830 above, and one such client |
 | `9b37bfd`, with swamped subscribers | 100,001 to 200,000 | 3: seed 122653 above, and two that are [the checkers' own](#two-seeds-that-the-checkers-get-wrong) |
 | `a221f98`, and `f110c57` | 200,001 to 300,000, and on to 320,000 | None ([output](../bench/results/simulation-swamped.txt)) |
-| With [witnesses](etcd-going-back.md#witnesses) | 3,000,001 to 3,004,000, and 4,000,001 to 4,004,000 | 1, not mended: in seed 4001218 a session with a limit of 1.57 s expired when its client was moved 500 ms away. etcd had no fault then |
+| With [witnesses](etcd-going-back.md#witnesses) | 3,000,001 to 3,004,000, and 4,000,001 to 4,004,000 | 1: [seed 4001218](#three-seeds-after-the-witnesses) |
+| `e9d40aa` | 6,000,001 to 6,060,000 | 2: [seeds 6025824 and 6027801](#three-seeds-after-the-witnesses) |
+| `ed6413e`, before those were mended | 7,000,001 to 7,010,000 | None |
+| `98e3ee4`, after they were mended | 7,010,001 to 7,030,000 | None |
+| `db09349` | 7,030,001 to 7,038,000 | None |
+| `7e5ec9b` | 7,038,001 to 7,053,000 | None |
 
 Those clients (seeds 2056306, 2084599, 4074215) knew only two founders, and both were down. Brokers that joined were named to a
 client only when it connected. A broker now says Welcome again whenever its neighbours change.

@@ -17,6 +17,7 @@ run says little, so the simulator was also biased towards the conditions of thos
 | Biased | A replay chose its window once, from the shortest round trip that its link had ever had. When the path became longer, it was slower than the publishers | The window is widened with each batch, by the shortest of the last 16 to 31 round trips. Judging silence still uses the shortest ever | `Links.AReplayWidensItsWindow...` |
 | Biased | Each event was larger than `unsaved_bytes`, so a stream with a far backup saved one in each round trip | Eight entries may always be unsaved. At the default that matters only for entries of over 2 MiB, of which a log may now hold 32 MiB | `Links.AStreamWithAFarBackup...` |
 | Biased | A move wanted room for twice the log's size. A session group whose filters took over half of a broker's room therefore kept both copies on one host, beside an empty broker on another | To part the copies it is enough that the log fits, as it now is for leaving a full disk | `SharedHosts.PartTheCopiesOfALog...` |
+| Biased, 8200182 | With 50 kB of room and a long path, the holders of the streams were full and then not full every few seconds. Their session groups left and came back each time, one of them eight times in 30 s | A log that need not move waits before it goes to a broker that was full, and the wait doubles each time that broker soon fills again. A log that must move does not wait longer | `FullDisk.ThatKeepsFillingUp...` |
 
 A review found a fault in two of these fixes:
 
@@ -61,7 +62,9 @@ least, and `hoard` gives most seeds a session with hundreds of filters.
 | `room disk tight` | 2,000 | 1 | The check wanted a log moved to a broker where it did not fit |
 | `room long tight`, `long tiny swamp` | 1,000 more each | 0 | |
 | `room hoard disk tight`, at `86170f1` | 1,000 | 0 | |
-| `room long tiny swamp`, at `86170f1` | 1,000 | 1 | Seed 8200182, which is [still open](#left-as-it-is) |
+| `room long tiny swamp`, at `86170f1` | 1,000 | 1 | Seed 8200182, before that was mended |
+| `room hoard disk tight`, at `e9d40aa` with that fix | 600 | 0 | |
+| `room long tiny swamp`, at `e9d40aa` with that fix | 400, among them 8200182 | 0 | |
 
 The rows are in order of time, and all come after the first six fixes. The counts of the runs that led to those were not kept.
 Without the patch, seeds 5,008,001 to 5,014,000 pass at `86170f1`.
@@ -77,9 +80,6 @@ Without the patch, seeds 5,008,001 to 5,014,000 pass at `86170f1`.
 
 ## Left as it is
 
-- Biased seed 8200182 fails `recovery`. With 50 kB of room and a long path, the holders of the streams are full and then not full every few
-  seconds. Their session groups leave and come back each time, one of them eight times in 30 s, so the cluster is never seen whole.
-  A log that has left a full broker probably needs to wait longer before each return.
 - A refusal is an entry in the stream's log. While nothing can be trimmed, publishers that keep trying go on filling the reserve: in seed 2039299
   the journal reached 97 segments, in a room of 17.
 - Events that are sent again wait for room after any change of primary, although a backup that stayed up can have lost none that were
