@@ -22,7 +22,7 @@ constexpr auto kContinuesName = [] {
 }();
 constexpr auto continues_name = [](char c) { return kContinuesName[static_cast<std::uint8_t>(c)]; };
 
-/// A short word, without its case, as one number to switch on.
+/// Packs a short word, ignoring case, into a number that a switch can use.
 constexpr std::uint64_t folded(Bytes word) {
   std::uint64_t number = 0;
   for (const char c : word) number = number << 8 | static_cast<std::uint8_t>(c | 0x20);
@@ -85,7 +85,9 @@ void Lexer::read_word() {
       case folded("is"): return Token::is;
       case folded("null"): return Token::null;
       case folded("true"):
-      case folded("false"): return value_ = Literal::of(word == folded("true")), Token::literal;
+      case folded("false"): 
+        value_ = Literal::of(word == folded("true"));
+        return Token::literal;
       default: return Token::name;
         // clang-format on
     }
@@ -95,13 +97,13 @@ void Lexer::read_word() {
 /// Up to 15 digits are a whole number that a double holds exactly, as it does the power of ten. One division then
 /// rounds correctly.
 bool Lexer::read_short_number() {
-  constexpr std::size_t kMostDigits = 15;
+  constexpr std::size_t kMaxDigits = 15;
   double digits = 0, scale = 1;
   std::size_t length = 0;
-  for (; is_digit(peek(length)) && length < kMostDigits; ++length) digits = digits * 10 + (peek(length) - '0');
+  for (; is_digit(peek(length)) && length < kMaxDigits; ++length) digits = digits * 10 + (peek(length) - '0');
   if (length == 0) return false;
   if (peek(length) == '.')
-    for (++length; is_digit(peek(length)) && length <= kMostDigits; ++length, scale *= 10)
+    for (++length; is_digit(peek(length)) && length <= kMaxDigits; ++length, scale *= 10)
       digits = digits * 10 + (peek(length) - '0');
   if (continues_name(peek(length))) return false;
   at_ += length;
@@ -137,7 +139,10 @@ void Lexer::read_quoted(char quote) {
   bool doubled = false;
   for (++at_; peek() != quote || peek(1) == quote; ++at_) {
     if (at_ >= text_.size()) return fail(start_, "this quote is never closed");
-    if (peek() == quote) doubled = true, ++at_;
+    if (peek() == quote) {
+      doubled = true;
+      ++at_;
+    }
   }
   Bytes inside = text_.substr(start_ + 1, at_++ - start_ - 1);
   if (doubled) {
@@ -152,7 +157,9 @@ void Lexer::read_quoted(char quote) {
 void Lexer::read_symbol() {
   const auto is = [&](Bytes symbol, Token token) {
     if (peek() != symbol[0] || (symbol.size() > 1 && peek(1) != symbol[1])) return false;
-    return at_ += symbol.size(), token_ = token, true;
+    at_ += symbol.size();
+    token_ = token;
+    return true;
   };
   if (!(is(",", Token::comma) || is("(", Token::open) || is(")", Token::close) || is("=", Token::equal) ||
         is("<>", Token::unequal) || is("<=", Token::at_most) || is("<", Token::less) || is(">=", Token::at_least) ||

@@ -9,9 +9,10 @@
 namespace weir {
 namespace {
 
-constexpr std::size_t kMostBytes = 8 << 10, kMostConstraints = 12, kMostKeys = 128;
+constexpr std::size_t kMaxBytes = 8 << 10, kMaxConstraints = 12, kMaxKeys = 128;
 constexpr double kInfinity = Interval::kInfinity;
 
+/// Reads one selector for encode_if_plain(), into arrays of fixed size.
 class PlainReader {
  public:
   PlainReader(Bytes selector, Buffer& remainder) : lexer_(selector), remainder_(remainder) {}
@@ -32,7 +33,7 @@ class PlainReader {
   bool read_constraint() {
     ConstraintView constraint{lexer_.value().text};
     if (constraint.attribute.empty() || constraint.attribute.size() > kMaxAttributeNameBytes) return false;
-    if (!lexer_.take(Token::name) || !read_test(constraint) || constraints_.size() == kMostConstraints) return false;
+    if (!lexer_.take(Token::name) || !read_test(constraint) || constraints_.size() == kMaxConstraints) return false;
     const auto place = std::ranges::lower_bound(constraints_, constraint.attribute, {}, &ConstraintView::attribute);
     if (place != constraints_.end() && place->attribute == constraint.attribute) return false;
     constraints_.insert(place, constraint);
@@ -58,9 +59,13 @@ class PlainReader {
       case Token::at_most:
         return read_number(high);
       case Token::greater:
-        return read_number(low) && (low = std::nextafter(low, kInfinity), true);
+        if (!read_number(low)) return false;
+        low = std::nextafter(low, kInfinity);
+        return true;
       case Token::less:
-        return read_number(high) && (high = std::nextafter(high, -kInfinity), true);
+        if (!read_number(high)) return false;
+        high = std::nextafter(high, -kInfinity);
+        return true;
       default:
         return false;
     }
@@ -72,7 +77,7 @@ class PlainReader {
   }
 
   bool read_member() {
-    if (keys_.size() + members_.size() == kMostKeys) return false;
+    if (keys_.size() + members_.size() == kMaxKeys) return false;
     members_.push_back(lexer_.value());
     return members_.back().type == members_.front().type && lexer_.take(Token::literal);
   }
@@ -103,23 +108,28 @@ class PlainReader {
     Key* const first = keys_.data() + keys_.size();
     for (const Literal& member : members_) keys_.push_back(member.key());
     Key* last = keys_.data() + keys_.size();
-    if (last - first > 1) std::sort(first, last), last = std::unique(first, last);
+    if (last - first > 1) {
+      std::sort(first, last);
+      last = std::unique(first, last);
+    }
     return {reinterpret_cast<const char*>(first), (last - first) * sizeof(Key)};
   }
 
   Lexer lexer_;
   Buffer& remainder_;
-  boost::container::static_vector<Literal, kMostKeys> members_;                    ///< Of the set being read.
-  boost::container::static_vector<ConstraintView, kMostConstraints> constraints_;  ///< Ascending by attribute.
-  boost::container::static_vector<Key, kMostKeys> keys_;
+  boost::container::static_vector<Literal, kMaxKeys> members_;                    ///< Of the set being read.
+  boost::container::static_vector<ConstraintView, kMaxConstraints> constraints_;  ///< Ascending by attribute.
+  boost::container::static_vector<Key, kMaxKeys> keys_;
 };
 
 }  // namespace
 
 bool encode_if_plain(Bytes selector, Buffer& term, Buffer& remainder) {
-  if (selector.size() > kMostBytes) return false;
+  if (selector.size() > kMaxBytes) return false;
   PlainReader reader(selector, remainder);
-  return reader.read() && (reader.encode(term), true);
+  if (!reader.read()) return false;
+  reader.encode(term);
+  return true;
 }
 
 }  // namespace weir
