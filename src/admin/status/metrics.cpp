@@ -49,7 +49,7 @@ constexpr Scalar kScalars[] = {
     {"gauges", "summary_entries", "entries", "Entries in the summaries of this edge and its relays."},
     {"gauges", "relays", "relays", "Relays running here."},
     {"gauges", "client_connections", "client_connections", "Clients' connections."},
-    {"gauges", "lookups_waiting", "lookups_waiting", "Names that wait their turn to be polled up in etcd."},
+    {"gauges", "lookups_waiting", "lookups_waiting", "Names that wait their turn to be looked up in etcd."},
     {"gauges", "client_backlog_bytes", "client_backlog_bytes", "Deliveries that clients have yet to read."},
     {"gauges", "catch_up_buffer_bytes", "catch_up_buffer_bytes", "Events kept at this edge for sessions that are behind."},
     {"gauges", "memory_used_bytes", "memory_used_bytes", "Memory that counts against the limit."},
@@ -129,12 +129,12 @@ class Exposition {
 /// JSON's escapes are Prometheus's, for the printable text that names are made of.
 std::string quoted(std::string_view label) { return json::serialize(json::string(label)); }
 
-void write_histogram(Exposition& out, const Durations& durations) {
+void write_histogram(Exposition& out, const DurationHistogram& durations) {
   std::uint64_t seen = 0;
-  for (std::size_t n = 0; n + 1 < Durations::kBuckets; ++n) {
+  for (std::size_t n = 0; n + 1 < DurationHistogram::kBuckets; ++n) {
     seen += durations.buckets[n];
     // Show two buckets for each doubling between 1 and 100 ms, where latency targets lie, and one for each outside.
-    const Duration limit = Durations::limit(n);
+    const Duration limit = DurationHistogram::limit(n);
     const bool is_shown = limit > 1ms && limit < 100ms ? n % 2 == 1 : limit > 100us && n % 4 == 3;
     if (is_shown) out.sample(seen, fmt::format("_bucket{{le=\"{}\"}}", limit / 1us / 1e6));
   }

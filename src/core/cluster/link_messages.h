@@ -34,9 +34,10 @@ struct Greeting {
   Bytes magic;
   wire::Version oldest_version = 0, newest_version = 0;  ///< Of the peer protocol, that the sender speaks.
   BrokerId from = kNoBroker, to = kNoBroker;
-  BrokerId via = kNoBroker;   ///< The broker that is to forward this connection, if it is a detour.
+  BrokerId via = kNoBroker;   ///< The broker that is to be the proxy for this connection, if any.
   bool is_forwarded = false;  ///< Set by that broker.
-  /// How many links the sender has had on this path. That tells a call made before the present link from one after it.
+  /// How many links the sender has had on this path. That tells a connection dialled before the present link from one
+  /// after it.
   std::uint64_t links_made = 0;
   std::uint64_t incarnation = 0, spare_bytes = 0, cluster = 0;
   DiskHealth disk;
