@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kShortBackoff = 20ms, kLongBackoff = 250ms;
 constexpr Duration kOutageBackoff = 1s;    ///< The longest backoff while no broker can be reached.
-constexpr Duration kShortBackoffFor = 1s;  ///< The backoff stays short for this long, which most failovers take.
+constexpr Duration kShortBackoffFor = 1s;  ///< The backoff stays short this long. Most failovers end sooner.
 /// How long a broker has to send Welcome, or else to answer, before another is asked as well.
 constexpr Duration kWelcomeHedgeDelay = 100ms, kLeastHedgeDelay = 2s, kMostHedgeDelay = 8s;
 constexpr int kMaxHops = 3;

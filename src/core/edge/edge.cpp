@@ -163,8 +163,8 @@ void Edge::check_backlog(ClientConnection& connection) {
 }
 
 void Edge::do_housekeeping() {
-  WEIR_CHECK(dispatcher_.gathered_bytes() ==
-             0);  // Otherwise `offsets_` would be ahead of what sessions have been sent.
+  // If any events were still gathered, `offsets_` would be ahead of what sessions have been sent.
+  WEIR_CHECK(dispatcher_.gathered_bytes() == 0);
   for (auto& [id, connection] : sessions_.connections())
     if (connection.backlog().bytes) check_backlog(connection);
   sessions_.redirect_stranded();

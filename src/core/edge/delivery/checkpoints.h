@@ -10,8 +10,8 @@ namespace weir {
 ///
 /// A checkpoint follows everything that has been written to its connection, so its confirmation proves that the client
 /// has handled all of that. A session's offsets are stored only after such a proof. Each checkpoint carries items,
-/// which say what is to be done for which session, and the items of a connection are acted on in the order of their
-/// adding.
+/// which say what is to be done for which session, and the items of a connection are acted on in the order in which
+/// they were added.
 class Checkpoints {
  public:
   /// Takes the confirmed items of the kind `change_batch`.

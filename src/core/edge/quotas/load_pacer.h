@@ -16,8 +16,8 @@ inline int share_of_turn(Work work) {
 
 /// Keeps each tenant to its share of an edge's time for compiling and indexing filters, whether they come as changes or
 /// are loaded for a session that has reconnected. A tenant that has used its share is not refused: its sessions wait
-/// here, out of the edge's queues, so that other tenants' sessions pass them. The Edge owns one for
-/// compiling, and the ChangePipeline owns one for indexing.
+/// here, out of the edge's queues, so that other tenants' sessions pass them. The Edge owns one for compiling
+/// changes and loading stored filters, and the ChangePipeline owns one for indexing changes.
 ///
 /// A tenant has a share of each second, and also of each turn. The latter holds even on a machine that is much slower
 /// than the estimates assume. A filter that is too large for a turn cannot be divided, so its tenant rests afterwards,

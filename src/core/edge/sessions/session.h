@@ -97,8 +97,8 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     OffsetVector joined;                ///< The edge's summary has covered its filters from here on.
     Barrier barrier;
     bool is_ahead_of_sent = false;  ///< The client may also have some events beyond `sent`, up to the barrier.
-    bool is_within_batch =
-        false;  ///< Its replay has sent it part of a batch of events, which `replayed` does not show.
+    /// Its replay has sent it part of a batch of events, which `replayed` does not show.
+    bool is_within_batch = false;
   };
 
   // The first cache line holds all that a delivery or a routine checkpoint touches.

@@ -26,7 +26,7 @@ class SessionGroup {
 
   // ---- Writing to the log ----
 
-  /// Adds one of SessionTable's records to the next entry.
+  /// Adds one of SessionTable's notes to the next entry.
   template <class Note>
   void write(const Note& note) {
     wire::write(entry_, note);

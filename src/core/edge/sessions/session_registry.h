@@ -53,7 +53,7 @@ class SessionRegistry {
   /// A number that rises whenever a session or a group comes or goes in a way that may lower a tenant's usage.
   std::uint64_t turnover() const { return turnover_; }
 
-  // ---- Ending sessions. Only the last three change what is stored. ----
+  // ---- Ending sessions. The first four leave the session's filters and offsets stored. ----
 
   /// Stops the session's deliveries and drops its pending changes. It stays attached, so its offsets can be stored.
   void stop(Session& session);
