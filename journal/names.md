@@ -45,6 +45,11 @@ The names of the pacing rules and of the index's special cases were left alone, 
 | ticket | replication id | tie | name binding |
 | title | proposal token | undertaker | exit helper |
 | vigil | liveness timer | window (of changes) | change batch |
+| `Copy` | `ReplicaStorage` | `Host` (of a log) | `LogServices` |
+| enlist | add a learner | era | reset count |
+| in step | in sync | `News` (message) | `PlacementUpdate` |
+| `Offer` (message) | `CopyReport` | `Part` (message) | `Unpair` |
+| `Release` (message) | `DiscardCopy` | stand-in (for a holder) | replacement |
 
 ## Names that operators see
 
@@ -92,3 +97,6 @@ The names of the pacing rules and of the index's special cases were left alone, 
 | Metric | `weir_publishers_slowed_total` | `weir_publishers_throttled_total` |
 | Metric | `weir_stomp_cut_for_memory_total` | `weir_stomp_dropped_for_memory_total` |
 | Metric | `weir_stomp_turned_away_total` | `weir_stomp_connections_refused_total` |
+| Key of `weir status` and `weir top` | `sound_logs` | `logs_in_sync` |
+| Key of `weir top` | `news` | `notices` |
+| Path | `/api/pulse` | `/api/overview` |

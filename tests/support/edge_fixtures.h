@@ -73,7 +73,7 @@ struct FakeGroupLog : GroupLog {
   Offset head() const override { return entries; }
   Offset saved() const override { return entries - unsaved.size(); }
   bool can_append() const override { return true; }
-  bool is_stranded() const override { return stranded; }
+  bool is_stuck_without_backup() const override { return stuck_without_backup; }
   bool is_congested() const override { return congested; }
   void work() override {}
   void append(Bytes entry, std::function<void()> on_saved) override {
@@ -89,7 +89,7 @@ struct FakeGroupLog : GroupLog {
   Placement where;
   Offset entries = 0;
   std::vector<std::function<void()>> unsaved;
-  bool stranded = false, congested = false;
+  bool stuck_without_backup = false, congested = false;
 };
 
 /// A broker in a cluster of one, with no relays. The test plays the primary of the only stream.

@@ -10,7 +10,7 @@ namespace weir {
 /// The directory's record of which log holds a publisher's or a session's name.
 struct NameBinding {
   LogId log;
-  std::uint32_t era;  ///< Of the log's placement when the name was first used.
+  std::uint32_t reset_count;  ///< Of the log's placement when the name was first used.
 };
 
 /// The key under which the directory stores a name's binding.

@@ -148,7 +148,7 @@ void NameResolver::ask_directory(Request request) {
   if (!only_reads) {
     WEIR_CHECK(is_log_for(role, choice));
     operation.expected = 0;
-    operation.bytes = encoded(NameBinding{choice, placements_.of(choice).era});
+    operation.bytes = encoded(NameBinding{choice, placements_.of(choice).reset_count});
   }
   operation.done = [=, this, &pending_bytes, request = std::move(request)](const Directory::Answer& answer) {
     WEIR_CHECK(pending_bytes >= request.bytes() && (!is_counted || account->publishers_bound > 0));
@@ -175,7 +175,7 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
   const auto stored = answer.reached ? decoded<NameBinding>(answer.value.bytes) : std::nullopt;
   if (!stored || !is_log_for(open.role, stored->log)) return redirect(key, kNoLog);
   const LogId log = stored->log;
-  const Binding binding{answer.value.revision, stored->era < placements_.of(log).era};
+  const Binding binding{answer.value.revision, stored->reset_count < placements_.of(log).reset_count};
   if (!logs_.leads(log) || logs_.knows(log, open.name)) return open_or_redirect(key, open, log, binding);
   if (answer.swapped) return open_new_name(key, open, log, binding);
   rewrite_binding(request, log, answer.value, binding.predates_loss);
