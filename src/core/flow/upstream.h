@@ -10,8 +10,8 @@ namespace weir {
 /// The receiving side of an edge or a relay, which owns it. It holds the summary of what its owner wants, keeps flows
 /// attached to parents, sends them summary changes and fences, and gives their batches to a BatchSink in order.
 ///
-/// The owner calls repair_gaps() in every turn, and work() whenever it may send. A fence is sent only after every change that was made to
-/// the summary before it was requested.
+/// The owner calls repair_gaps() in every turn, and work() whenever it may send. A fence is sent only after every
+/// change that was made to the summary before it was requested.
 class Upstream {
  public:
   /// For an edge, which receives every sublane from the nearest tier of relays.
