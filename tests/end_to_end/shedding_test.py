@@ -83,6 +83,8 @@ class Shedding(LoadTest):
             self.assertEqual(self.notices("tenant_unloaded"), [])
             self.assertEqual(line["attributes"], event)
             self.assertEqual(line["subscriptions"], [n for n in range(1, 2001) if n % 100 == event["n"]])
+        # With so long a timeout, a broker that did all the searches in one turn would have passed so far.
+        self.assertEqual(set(self.notices("output_overflowed")), {"searcher/s"})
 
     def test_one_tenants_long_replays_do_not_keep_another_tenant_from_catching_up(self):
         # Turns are measured in estimated work, which under ThreadSanitizer takes a hundred times as long.
