@@ -194,3 +194,5 @@ for as long as a link was broken, although its backup had room (`MakingWay.Takes
 The end-to-end test of fetched history failed in 13 of 36 runs on a busy machine, because the younger session was ended as well as the oldest. The
 brokers were right. The test went on publishing until it saw the first session ended, and by then the younger session's own 2.4 MB were more than the budget, which
 fast growth had narrowed to half of the 4 MiB. It now stops publishing once the room is used up, with the same assertions, and passed 48 runs of 48.
+On `0ac4f2a`, which lacks the fix, it failed 6 runs of 6, while waiting for the warning. With that wait relaxed, the old and the new
+version each found the younger session ended in 9 runs of 10.
