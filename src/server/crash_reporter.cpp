@@ -133,7 +133,7 @@ void CrashReporter::on_out_of_memory() {
 void CrashReporter::post(PendingReport& pending) {
   const std::optional<Suspect> suspect = options_.suspect();
   if (!suspect || pending.is_pending) return;
-  const Bytes name = suspect->report.session, address = suspect->successor_address;
+  const Bytes name = suspect->report.session, address = suspect->failover_target_address;
   if (name.size() + address.size() > pending.text.size()) return;
   char* const middle = std::ranges::copy(name, pending.text.data()).out;
   std::ranges::copy(address, middle);

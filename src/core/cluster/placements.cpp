@@ -1,8 +1,7 @@
 #include "core/cluster/placements.h"
+#include "protocol/directory_value.h"
 
 #include <charconv>
-
-#include "base/codec.h"
 
 namespace weir {
 namespace {
@@ -26,13 +25,13 @@ void Placements::learn(LogId log, const Placement& placement) {
   Known& known = known_[log];
   if (placement.revision <= known.placement.revision || !is_plausible_epoch(placement.epoch)) return;
   known.placement = placement;
-  directory_.remember(key_of(log), {encoded(placement), placement.revision});
+  directory_.remember(key_of(log), {encode_directory_value(placement), placement.revision});
   known.spacing = {};
   known.next_read = known.next_swap = {};
 }
 
 void Placements::learn(LogId log, const Directory::Value& value) {
-  if (auto placement = decoded<Placement>(value.bytes)) {
+  if (auto placement = read_directory_value<Placement>(directory_, key_of(log), value.bytes)) {
     placement->revision = value.revision;
     learn(log, *placement);
   }
@@ -47,7 +46,10 @@ void Placements::refresh(LogId log) {
     known.reading = false;
     known.spacing = std::clamp(known.spacing * 5 / 4, kLeastSpacing, kMostSpacing);
     known.next_read = clock_.now + known.spacing;
-    if (!answer.reached) return void(unanswered_.insert(log));
+    if (!answer.reached) {
+      unanswered_.insert(log);
+      return;
+    }
     known.read_at = began;
     known.read_took = clock_.now - began;
     learn(log, answer.value);
@@ -65,11 +67,12 @@ void Placements::propose(LogId log, const Placement& next) {
   Known& known = known_[log];
   if (known.swapping || !clock_.due(known.next_swap)) return;
   known.swapping = true;
-  directory_.swap(key_of(log), next.revision, encoded(next), [this, log, &known](const Directory::Answer& answer) {
-    known.swapping = false;
-    known.next_swap = clock_.now + 2 * kLeastSpacing;
-    if (answer.reached) learn(log, answer.value);
-  });
+  directory_.swap(key_of(log), next.revision, encode_directory_value(next),
+                  [this, log, &known](const Directory::Answer& answer) {
+                    known.swapping = false;
+                    known.next_swap = clock_.now + 2 * kLeastSpacing;
+                    if (answer.reached) learn(log, answer.value);
+                  });
 }
 
 }  // namespace weir

@@ -63,7 +63,7 @@ void Replica::take_over(const TakingOver& taking_over) {
   const BrokerId partner = placement_.partner_of(context_.cluster.self);
   const bool partner_may_lead = placement_.names(context_.cluster.self) && !taking_over.partner_restarted &&
                                 !taking_over.forced_reset_count &&
-                                (peers_.reach(partner) || peers_.is_being_recalled(partner));
+                                (peers_.reach(partner) || peers_.is_being_redialled(partner));
   if (!partner_may_lead || context_.clock.due(changed_at_ + context_.settings.heartbeat_timeout))
     add_replacement_as_learner();
 }
@@ -179,7 +179,7 @@ void Replica::on(Link from, const Invite& invite) {
 
 void Replica::on(Link from, const Begin& begin) {
   if (!follower() || !follower()->is(from, begin.replication_id)) return;
-  if (!follower()->expects(begin)) return peers_.cut(from, "it began a pairing out of turn");
+  if (!follower()->expects(begin)) return peers_.disconnect(from, "it began a pairing out of turn");
   if (begin.from_snapshot) {
     std::get<Following>(state_).is_trusted = false;
     if (begin.head > kFirstEntry) notice("snapshot_installed");

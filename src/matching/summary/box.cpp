@@ -7,10 +7,11 @@
 namespace weir::summary {
 namespace {
 
-/// A set that grew a value at a time would cost an update for each, and its receiver a row for each at every update.
+/// Limits merged sets. A set that grew a value at a time would cost an update for each value, and at every update its
+/// receiver would index a row for each value.
 bool are_too_many_together(std::uint64_t a, std::uint64_t b) {
-  constexpr int kMostMerged = 6;
-  return (a | b) != a && (a | b) != b && std::popcount(a | b) > kMostMerged;
+  constexpr int kMaxMerged = 6;
+  return (a | b) != a && (a | b) != b && std::popcount(a | b) > kMaxMerged;
 }
 
 }  // namespace
@@ -32,14 +33,21 @@ int Box::bands() const {
 
 void Box::insert(AxisId axis, Side side) {
   int at = kMaxSides - 1;
-  for (; at > 0 && axes[at - 1] > axis; --at) axes[at] = axes[at - 1], sides[at] = sides[at - 1];
-  axes[at] = axis, sides[at] = side;
+  for (; at > 0 && axes[at - 1] > axis; --at) {
+    axes[at] = axes[at - 1];
+    sides[at] = sides[at - 1];
+  }
+  axes[at] = axis;
+  sides[at] = side;
 }
 
 void Box::erase(AxisId axis) {
   int at = find(axis);
   if (at < 0) return;
-  for (; at + 1 < kMaxSides; ++at) axes[at] = axes[at + 1], sides[at] = sides[at + 1];
+  for (; at + 1 < kMaxSides; ++at) {
+    axes[at] = axes[at + 1];
+    sides[at] = sides[at + 1];
+  }
   axes[at] = kNoAxis;
 }
 

@@ -9,6 +9,7 @@ namespace weir {
 
 /// The directory's record of which log holds a publisher's or a session's name.
 struct NameBinding {
+  static constexpr int kFieldNumbers[] = {1, 2};
   LogId log;
   std::uint32_t reset_count;  ///< Of the log's placement when the name was first used.
 };

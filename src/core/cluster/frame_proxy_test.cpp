@@ -1,0 +1,80 @@
+#include "core/cluster/frame_proxy.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr ConnectionId kCaller{1}, kOnward{2};
+
+class FrameProxyTest : public testing::Test, protected Network {
+ protected:
+  FrameProxyTest() {
+    settings.link_backlog_bytes = 400;
+    proxy.open(kCaller, "far:1", "hi");
+  }
+
+  ConnectionId dial(std::string_view) override { return kOnward; }
+  Buffer& output(ConnectionId connection) override { return unsent[connection]; }
+  std::size_t backlog(ConnectionId connection) const override { return unsent.at(connection).size(); }
+  void pause_input(ConnectionId connection, bool is_paused) override { paused[connection] = is_paused; }
+  void close(ConnectionId connection) override { closed.insert(connection); }
+
+  std::map<ConnectionId, Buffer> unsent;
+  std::map<ConnectionId, bool> paused;
+  std::set<ConnectionId> closed;
+  Settings settings;
+  TurnClock clock;
+  FrameProxy proxy{settings, clock, *this};
+};
+
+TEST_F(FrameProxyTest, CopiesFramesBothWays) {
+  proxy.on_frame(kOnward, "yes");
+  EXPECT_EQ(unsent[kOnward].view(), Bytes("\2\0\0\0hi", 6));
+  EXPECT_EQ(unsent[kCaller].view(), Bytes("\3\0\0\0yes", 7));
+}
+
+TEST_F(FrameProxyTest, StopsReadingOneSideUntilTheOtherHasDrained) {
+  proxy.on_frame(kCaller, std::string(200, 'x'));
+  proxy.work();
+  EXPECT_TRUE(paused[kCaller]);
+  EXPECT_FALSE(paused[kOnward]);
+  unsent[kOnward].clear();
+  proxy.work();
+  EXPECT_FALSE(paused[kCaller]);
+}
+
+TEST_F(FrameProxyTest, ClosesBothSidesWhenOneCloses) {
+  proxy.on_closed(kOnward);
+  EXPECT_THAT(closed, ElementsAre(kCaller, kOnward));
+  EXPECT_EQ(proxy.connections(), 0u);
+}
+
+TEST_F(FrameProxyTest, ClosesBothSidesWhenNeitherHasSpokenForLong) {
+  clock.now += 10s;
+  proxy.on_frame(kOnward, "still here");
+  clock.now += 10s;
+  proxy.work();
+  EXPECT_THAT(closed, ElementsAre());
+  clock.now += 10s;
+  proxy.work();
+  EXPECT_THAT(closed, ElementsAre(kCaller, kOnward));
+}
+
+TEST(ProxyCandidates, AreNearEachEndInTurnAndThenAnyThatHasNotRetired) {
+  ClusterView cluster;
+  cluster.self = BrokerId{0};
+  cluster.membership.shape = {.sites = 2, .streams = 2};
+  for (const std::uint32_t site : {0, 0, 0, 1, 1, 1}) cluster.membership.members.push_back({.site = site});
+  cluster.membership.members[1].draining = true;
+  cluster.membership.members[5].retired = true;
+  cluster.layout = Layout(cluster.membership, 40);
+  EXPECT_THAT(proxy_candidates(cluster, BrokerId{3}), ElementsAre(BrokerId{2}, BrokerId{4}, BrokerId{1}));
+}
+
+}  // namespace
+}  // namespace weir
