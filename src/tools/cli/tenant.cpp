@@ -32,7 +32,7 @@ constexpr QuotaFlag kQuotaFlags[] = {
     {"--max-changes", "changes_per_second", "Changes in a second"},
     {"--max-events", "events_per_second", "Events published in a second"},
     {"--max-event-bytes", "event_bytes_per_second", "Bytes of events published in a second"},
-    {"--max-lookups", "lookups_per_second", "Names polled up, created or deleted in a second (200 for a new tenant)"},
+    {"--max-lookups", "lookups_per_second", "Names looked up, created or deleted in a second (200 for a new tenant)"},
     {"--max-lag", "lag_seconds", "Seconds that a session may be away or behind"}};
 
 struct TenantFlags : ClientFlags {
@@ -84,11 +84,11 @@ int issue(const TenantFlags& flags, std::string_view action) {
 /// Makes every broker read the tenant's record again, and returns those that did not confirm it.
 std::vector<std::string> refresh_at_every_broker(const TenantFlags& flags, admin::Observer& cluster) {
   std::vector<std::string> unconfirmed;
-  const auto on_reply = [&](std::size_t place, const admin::Reply& reply) {
+  const auto on_reply = [&](std::size_t index, const admin::Reply& reply) {
     // A refusal also confirms it, since the credential or the right that was just taken away may be our own.
     const bool is_confirmed =
         reply || reply.error().code == Code::unauthenticated || reply.error().code == Code::forbidden;
-    if (!is_confirmed) unconfirmed.push_back(cluster.membership().brokers[place].name);
+    if (!is_confirmed) unconfirmed.push_back(cluster.membership().brokers[index].name);
   };
   cluster.ask_all(flags.request("refresh"), on_reply, kRefreshTimeout);
   return unconfirmed;
