@@ -1,6 +1,6 @@
-// Corrupts the frames that brokers get from clients and from each other, in a simulated cluster that is at work.
-// Starting from real frames is what gets past the tickets and flow numbers that would turn made-up ones away.
-// A lying peer can make a broker wrong, so only crashes count.
+// Corrupts the frames that brokers get from clients and from each other, in a simulated cluster that is at work. It
+// starts from real frames, because made-up ones would be rejected for their replication ids and flow numbers. A lying
+// peer can make a broker wrong, so only crashes count.
 
 #include "fuzz.h"
 #include "protocol/stored_records.h"
@@ -27,7 +27,7 @@ std::vector<Edit> read_edits(Bytes input) {
   return edits;
 }
 
-/// Makes every kind of frame flow: a replay, a takeover, a backfill, and a copy that is let go.
+/// Makes every kind of frame flow: a replay, a takeover, a backfill, and a copy that is released.
 void play(Cluster& cluster) {
   World& world = cluster.world();
   Machine &first = cluster.machine("a1"), &second = cluster.machine("a2");
@@ -67,9 +67,10 @@ void fuzz(Bytes input) {
     const char type = frame[0];
     const int earlier = seen[type]++;
     for (const Edit& edit : edits)
-      if (edit.type == type && edit.skipped == earlier)
-        frame.replace(edit.byte_offset % frame.size(), edit.removed, edit.inserted),
-            frame.resize(std::max(frame.size(), 1ul));
+      if (edit.type == type && edit.skipped == earlier) {
+        frame.replace(edit.byte_offset % frame.size(), edit.removed, edit.inserted);
+        frame.resize(std::max(frame.size(), 1ul));
+      }
   };
   try {
     play(cluster);

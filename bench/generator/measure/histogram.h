@@ -9,8 +9,8 @@
 
 namespace weir::bench {
 
-/// Latencies, in buckets of 32 µs up to 2 ms and of at most 3% beyond. A percentile is the top of its bucket, so it
-/// never flatters.
+/// Latencies, in buckets of 32 µs up to 2 ms and of at most 3% beyond. A percentile is the top of its bucket, so it is
+/// never too low.
 struct Histogram {
   void record(Micros latency, std::uint64_t times = 1) {
     const std::size_t bucket = bucket_of(std::max<Micros>(latency, 0));
@@ -34,8 +34,10 @@ struct Histogram {
   Micros percentile(double percent) const {
     const double rank = std::ceil(percent / 100 * static_cast<double>(count()));
     std::uint64_t seen = 0;
-    for (std::size_t bucket = 0; bucket < counts.size(); ++bucket)
-      if (static_cast<double>(seen += counts[bucket]) >= rank) return std::min(top_of(bucket), max);
+    for (std::size_t bucket = 0; bucket < counts.size(); ++bucket) {
+      seen += counts[bucket];
+      if (static_cast<double>(seen) >= rank) return std::min(top_of(bucket), max);
+    }
     return max;
   }
 

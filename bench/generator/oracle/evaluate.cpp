@@ -17,7 +17,11 @@ Truth relate(T attribute, std::uint8_t relation, T literal) {
 
 /// A binary search with no branch that depends on the data.
 bool holds(const Word* sorted, std::size_t count, Word wanted) {
-  for (std::size_t half; (half = count / 2) > 0; count -= half) sorted += sorted[half] <= wanted ? half : 0;
+  while (count > 1) {
+    const std::size_t half = count / 2;
+    sorted += sorted[half] <= wanted ? half : 0;
+    count -= half;
+  }
   return *sorted == wanted;
 }
 
@@ -103,7 +107,7 @@ Truth combine(const Word* node, Row event) {
   }
 }
 
-/// The commonest terms of a conjunction, without the detour through three values.
+/// A fast path for the commonest tests in a conjunction, which skips three-valued logic.
 [[gnu::always_inline]] inline bool is_true(const Word* node, Row event) {
   const Header header = header_of(node);
   if (header.op < Op::is_null) return combine(node, event) == Truth::yes;

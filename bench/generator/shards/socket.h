@@ -9,17 +9,20 @@
 
 namespace weir::bench {
 
-/// Asked now and then during a wait. False ends it.
+/// Is called periodically during a wait, which ends if it returns false.
 using KeepWaiting = std::function<bool()>;
 
-/// The little that shards need of a socket: calls that block, but can be called off.
+/// Owns a socket between shards. Its calls block, but a KeepWaiting callback can cancel them.
 class Socket {
  public:
   enum class Kind { stream, datagram };
 
   Socket() = default;
   Socket(Socket&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
-  Socket& operator=(Socket&& other) noexcept { return std::swap(fd_, other.fd_), *this; }
+  Socket& operator=(Socket&& other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
   ~Socket();
 
   static Result<Socket> listen(Kind kind, const std::string& host, std::uint16_t port);

@@ -13,7 +13,7 @@
 namespace weir::bench {
 namespace {
 
-constexpr std::size_t kMostAdvertisedValues = 5'000;
+constexpr std::size_t kMaxAdvertisedValues = 5'000;
 constexpr std::size_t kLinesAhead = 3;  // One client's lines lie far apart.
 
 using Offsets = std::vector<std::size_t>;
@@ -64,7 +64,10 @@ class Cursor {
 
  private:
   Fields read_next() {
-    if (rest_.empty()) return due_ = kEndOfTime, Fields("");
+    if (rest_.empty()) {
+      due_ = kEndOfTime;
+      return Fields("");
+    }
     Fields fields = script_->file.line_at(rest_.front());
     rest_ = rest_.subspan(1);
     if (rest_.size() > kLinesAhead) script_->file.prefetch_line(rest_[kLinesAhead]);
@@ -113,7 +116,7 @@ Result<std::shared_ptr<const Script>> index(const TableFile& file, std::size_t c
   struct Part {
     std::vector<Offsets> lines;
     Micros last_due = 0;
-    std::size_t mistake = 0;
+    std::size_t first_error = 0;
   };
   const unsigned threads = std::max(1u, std::thread::hardware_concurrency());
   std::vector<Part> parts(threads);
@@ -121,7 +124,7 @@ Result<std::shared_ptr<const Script>> index(const TableFile& file, std::size_t c
     Part part{std::vector<Offsets>(clients), earliest};
     Check check = is_valid;
     const std::size_t end = file.next_line(file.size() * (p + 1) / threads);
-    for (std::size_t at = file.next_line(file.size() * p / threads); at < end && !part.mistake;
+    for (std::size_t at = file.next_line(file.size() * p / threads); at < end && !part.first_error;
          at = file.next_line(at)) {
       Fields fields = file.line_at(at);
       const auto due = fields.number<Micros>();
@@ -129,7 +132,7 @@ Result<std::shared_ptr<const Script>> index(const TableFile& file, std::size_t c
       if (check(fields) && fields.ok() && client < clients && due >= std::exchange(part.last_due, due)) {
         part.lines[client].push_back(at);
       } else {
-        part.mistake = at;
+        part.first_error = at;
       }
     }
     parts[p] = std::move(part);
@@ -137,7 +140,8 @@ Result<std::shared_ptr<const Script>> index(const TableFile& file, std::size_t c
 
   auto script = std::make_shared<Script>(Script{file, std::vector<Offsets>(clients)});
   for (const Part& part : parts) {
-    if (part.mistake) return file.complaint(part.mistake, "a malformed line, an unknown client or a time out of order");
+    if (part.first_error)
+      return file.error_at(part.first_error, "a malformed line, an unknown client or a time out of order");
     script->last_due = std::max(script->last_due, part.last_due);
   }
   in_parallel(clients, threads, [&](std::size_t client) {
@@ -158,13 +162,13 @@ std::optional<Error> read_clients(const TableFile& file, Workload& workload) {
       return plans[id];
     };
     if (!fields.ok() || id > file.size() || site >= kSites)
-      return file.complaint(at, "expected a role, an id, a firm and a site from 0 to 2");
+      return file.error_at(at, "expected a role, an id, a firm and a site from 0 to 2");
     if (role == "publisher") {
       place(workload.publishers) = {site};
     } else if (role == "subscriber") {
       place(workload.subscribers) = {site, firm};
     } else {
-      return file.complaint(at, "the role is neither publisher nor subscriber");
+      return file.error_at(at, "the role is neither publisher nor subscriber");
     }
   }
   return std::nullopt;
@@ -175,12 +179,15 @@ Result<EventFormat> read_header(const TableFile& file, ColumnNames& columns) {
       {"string", Datum::Kind::text}, {"int", Datum::Kind::integer}, {"float", Datum::Kind::real}};
   EventFormat format;
   Fields fields = file.header();
-  for (fields.text(), fields.text(); !fields.empty();) {
+  fields.text();  // Skips the time.
+  fields.text();  // Skips the client.
+  while (!fields.empty()) {
     const std::string_view column = fields.text();
-    if ((format.has_payload = column == "payload:bytes")) break;
+    format.has_payload = column == "payload:bytes";
+    if (format.has_payload) break;
     const std::size_t colon = column.rfind(':');
     const auto kind = kinds.find(column.substr(colon + 1));
-    if (colon == column.npos || kind == kinds.end()) return file.complaint(0, "a column is not NAME:string|int|float");
+    if (colon == column.npos || kind == kinds.end()) return file.error_at(0, "a column is not NAME:string|int|float");
     columns.emplace_back(column.substr(0, colon));
     format.kinds.push_back(kind->second);
   }
@@ -197,7 +204,7 @@ std::string advertisement_of(EventSource& events, const ColumnNames& columns) {
       const Datum& value = row[it->first];
       it->second.insert(value.text());
       const bool listable = value.kind == Datum::Kind::text && value.text().find('\'') == std::string_view::npos;
-      it = listable && it->second.size() <= kMostAdvertisedValues ? std::next(it) : seen.erase(it);
+      it = listable && it->second.size() <= kMaxAdvertisedValues ? std::next(it) : seen.erase(it);
     }
   }
   std::vector<std::string> terms;
@@ -220,7 +227,8 @@ Result<Workload> read_trace(const std::filesystem::path& folder) {
   if (!format) return format.error();
   const auto published = index(*events, workload.publishers.size(), 0,
                                [&, row = std::vector<Datum>(workload.columns.size())](Fields& fields) mutable {
-                                 return format->read(fields, row), fields.empty();
+                                 format->read(fields, row);
+                                 return fields.empty();
                                });
   if (!published) return published.error();
   const auto changed =

@@ -24,7 +24,7 @@ struct Report {
   std::vector<Count> counts;
 };
 
-/// A seed's process leaves its report, or its last words, in files that live in memory.
+/// The process that runs one seed. It leaves its report, or its error output, in files that live in memory.
 struct Job {
   std::uint64_t seed;
   int report = memfd_create("report", 0), errors = memfd_create("errors", 0);
@@ -80,8 +80,14 @@ BatchResult run_batch(const BatchOptions& options,
     const Job job = jobs.extract(wait(&status)).mapped();
     const Report report = collect(job, status);
     ++result.seeds;
-    for (const auto& [name, times] : report.counts) result.counts[name].times += times, ++result.counts[name].seeds;
-    if (!report.violations.empty()) on_failure(job.seed, result.failures[job.seed] = report.violations[0]);
+    for (const auto& [name, times] : report.counts) {
+      result.counts[name].times += times;
+      ++result.counts[name].seeds;
+    }
+    if (!report.violations.empty()) {
+      result.failures[job.seed] = report.violations[0];
+      on_failure(job.seed, report.violations[0]);
+    }
   }
 }
 

@@ -40,7 +40,7 @@ void Workload::repeat(Duration mean_gap, void (Workload::*action)()) {
   });
 }
 
-// ---- Who is there ----
+// ---- Starting and replacing clients ----
 
 void Workload::add_session() {
   SessionLife& life = cluster_.new_session(fmt::format("desk{}", sessions_.size() + 1));
@@ -135,7 +135,12 @@ bool Workload::all_subscribers_present() const {
 void Workload::reopen_one() {
   Actor* actor = random_.pick(publishers_).publisher;
   if (random_.percent(60)) actor = random_.pick(sessions_).subscriber;
-  if (actor && actor->active()) random_.percent(50) ? actor->close() : actor->drop();
+  if (actor && actor->active()) {
+    if (random_.percent(50))
+      actor->close();
+    else
+      actor->drop();
+  }
 }
 
 void Workload::usurp_one() {
@@ -181,7 +186,7 @@ bool Workload::unsubscribe_all() {
   return any;
 }
 
-// ---- What they send ----
+// ---- Publishes and changes ----
 
 void Workload::publish(EventContent content, Then then) {
   Publisher* publisher = random_.pick(publishers_).publisher;
@@ -210,7 +215,8 @@ void Workload::change(Session& session, ChangeOp op, SubscriptionId id, Predicat
   session.subscriber->send({{}, op, id, std::move(filter)}, std::move(then));
 }
 
-/// So many filters at once that the broker must take them, and after a failover install them, over several turns.
+/// Subscribes to so many filters at once that the broker must take them, and after a failover install them, over
+/// several turns.
 void Workload::subscribe_in_bulk(Session& session) {
   if (!session.subscriber || !session.subscriber->active()) return;
   bulk_filters_ = random_.scaled(200, 2000);
@@ -224,7 +230,8 @@ void Workload::overload_one() {
   for (Session& session : sessions_)
     if (session.client_host == &client_host) change(session, ChangeOp::subscribe, kFloodId, topic_is("flood"));
 
-  // Many times what the way to it can hold, for many times as long as a change waits for its session to be live again.
+  // The events are many times what the connection can buffer, and last many times as long as a change waits for its
+  // session to catch up.
   const Settings& settings = cluster_.plan().settings;
   const std::int64_t buffered = cluster_.plan().network.window_bytes + settings.client_backlog_bytes;
   const std::int64_t payload = std::min(buffered, kMostBuffered) * random_.between(4, 12) / kEvents;
@@ -251,12 +258,14 @@ void Workload::change_some() {
       session->subscriber->send(
           {{}, known == session->believed.end() ? ChangeOp::subscribe : ChangeOp::modify, id, {}, true});
     } else if (known == session->believed.end() || random_.percent(5)) {
-      change(*session, ChangeOp::subscribe, id, session->believed[id] = draw_filter(random_));
+      session->believed[id] = draw_filter(random_);
+      change(*session, ChangeOp::subscribe, id, session->believed[id]);
     } else if (random_.percent(20)) {
       if (random_.percent(90)) session->believed.erase(known);
       change(*session, ChangeOp::unsubscribe, id);
     } else {
-      change(*session, ChangeOp::modify, id, known->second = draw_successor(random_, known->second));
+      known->second = draw_successor(random_, known->second);
+      change(*session, ChangeOp::modify, id, known->second);
     }
   } while (random_.percent(30) && session->subscriber->unanswered() < kMaxUnansweredChanges);
 }
@@ -273,10 +282,15 @@ std::pair<Predicate, EventContent> Workload::private_pair() {
 
 void Workload::race() {
   Session *one = free_session(), *other = free_session();
-  if (one && other) random_.percent(70) ? switch_race(*one) : uncover_race(*one, *other);
+  if (one && other) {
+    if (random_.percent(70))
+      switch_race(*one);
+    else
+      uncover_race(*one, *other);
+  }
 }
 
-/// Publishes on the heels of each change's acknowledgement, and changes on the heels of each event's.
+/// Publishes as soon as each change is acknowledged, and changes the filter as soon as each event is.
 void Workload::switch_race(Session& session) {
   const SubscriptionId id = next_private_;
   const auto first = private_pair(), second = private_pair();

@@ -39,7 +39,10 @@ void SimNetwork::set_power(Host& host, bool on) {
 void SimNetwork::retransmit() {
   std::erase_if(stuck_, [this](Socket* socket) {
     if (!passes(*socket->peer->host, *socket->host)) return false;
-    world_.after(world_.random().scaled(1ms, 300ms), [this, socket] { socket->stuck = false, arrive(*socket); });
+    world_.after(world_.random().scaled(1ms, 300ms), [this, socket] {
+      socket->stuck = false;
+      arrive(*socket);
+    });
     return true;
   });
 }
@@ -70,7 +73,8 @@ Socket& SimNetwork::dial(Process& caller, std::string_view address) {
   near.host = &caller.host();
   far.host = listener == listeners_.end() ? near.host : listener->second.host;
   near.address = far.address = address;
-  near.peer = &far, far.peer = &near;
+  near.peer = &far;
+  far.peer = &near;
   near.handshakes_left = conditions_.handshakes;
   send(near, Packet::open);
   world_.after(conditions_.dial_timeout + 2 * distance(*near.host, *far.host), [&near] {
@@ -140,7 +144,7 @@ void SimNetwork::arrive(Socket& socket) {
     socket.inbound.pop_front();
     if (packet.kind == Packet::open) accept(socket);
     if (!socket.owner) {
-      close(socket);  // Nobody is there, and the host says so.
+      close(socket);  // No process has the socket, so the host resets the connection.
       continue;
     }
     if (packet.kind == Packet::handshake) shake_hands(socket);
