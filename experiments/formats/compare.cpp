@@ -285,9 +285,11 @@ TWIN(Took)
 TWIN(Charged)
 TWIN(Entries)
 TWIN(TaggedEntries)
-TWIN(Append) TWIN(Progress) TWIN(Heartbeat)
+TWIN(Append)
+TWIN(Progress)
+TWIN(Heartbeat)
 
-    struct Lite {
+struct Lite {
   template <class T>
   static void write(Buffer& out, const T& message) {
     auto& twin = for_writing(&message);
