@@ -3,7 +3,7 @@
 import sys
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[1]))
+sys.path.append(str(Path(__file__).resolve().parents[1] / "end_to_end"))
 from network_faults import LongPath
 
 with LongPath(sys.argv[1], int(sys.argv[2])):
