@@ -216,3 +216,34 @@ Seed 4 ran all seven side by side, in 5 min 18 s. There `crashes` saw no session
 disks just as a third broker was given a copy, and nothing was lost. It now waits until logs have stopped moving, and its checks are unchanged. In `failing_disk`
 the move of the logs is now timed beside the revocation, which may wait 5 s for the failing broker. The limit is still 10 s from the fault.
 That change had also let new clients take longer than 10 s to be served, which a second reader put back. Only the revocation's own time is left out.
+
+## A third check
+
+A third reader, who had written none of the code, repeated the check on the brokers of `03a8981`, after the core had been restructured and
+the disk format changed. **No promise was seen broken. The audit itself had one series that could not start.** The outputs are in
+[`third-check.txt`](../bench/results/third-check.txt) and [`attacks.txt`](../bench/results/attacks.txt).
+
+| Run, secure | Seed | Result |
+|---|---|---|
+| `crashes`, `etcd`, `stalls`, `room`, `power`, `hostile` | 670239 | Passed |
+| `far` | 670239 | **Failed** before its first scenario: `fd4e5e8` had moved a module that it imports. It passed once that path was mended |
+| `stalls --load 0.1 --long --only failing_disk` | 559278 | Passed |
+| `power --set acknowledge_before_flush=true`, which must fail | 1 | Failed, but with a traceback: so many clients had been ended that `power_cut` could not pick four. `--judge` on its record reports `no loss`, `exact` and `no needless end` |
+
+The checks can still fail. Since the second check the checkers have changed only in names and comments, and every forgery was caught.
+The words that the audit seeks in the brokers' logs are still written, and it still finds snapshots in the new records on disk.
+
+The scripts that first reproduced the faults were run too, and 17 of 19 runs exited 0. The default and `control` modes of `etcd-goes-back` exit 2,
+because they wait for `weir status` to exit 0 while an etcd member is dead. That member is the only problem that status names, and a copy
+without that wait passes in both modes. `modify-at-quota` passes but shows little, since its filters no longer reach the default quota.
+
+The promises [listed above](#what-is-promised) are covered as before, and so are the gaps. This is how far the audit covers what is new:
+
+| New since the second check | In the audit |
+|---|---|
+| Protobuf records | Every restart, power cut and damaged disk reads them. Mixed versions, and a stored filter that a broker does not accept, are not tried |
+| Charging for the memory of summaries | `hostile` passes at 256 MiB, where it found violation 3 |
+| etcd's witnesses | They are replaced under faults, and etcd goes back. No scenario aims at them, or at a takeover that etcd forgets |
+| Proxied client connections | No scenario cuts a native client's link. Only `broken_link` may happen to cut a STOMP gateway's |
+| Freeing fetched history oldest first | `room` crashes a broker while disks fill, but does not check that any segment was rewritten |
+| Quarantine | Not covered |
