@@ -54,7 +54,7 @@ void bind_source(int fd, const std::string& source_host, const addrinfo& target)
   if (is_loopback(*source) && !is_loopback(target)) return;
   const int yes = 1;  // Lets connections to different targets share a port.
   ::setsockopt(fd, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &yes, sizeof yes);
-  ::bind(fd, source->ai_addr, source->ai_addrlen);
+  std::ignore = ::bind(fd, source->ai_addr, source->ai_addrlen);
 }
 
 bool try_later() { return errno == EAGAIN || errno == EINTR; }

@@ -59,6 +59,7 @@ double Market::price(int symbol, Micros when) const {
 void Market::trade(Random& random, int symbol, int site, Micros when, std::span<Datum> row) const {
   const double paid = price(symbol, when) * (1 + kTradeNoise * random.normal());
   row[kSymbol] = Datum::of_text(names_[symbol]);
+  // NOLINTNEXTLINE(bugprone-incorrect-roundings): prices are positive, and this is quicker than a call to lround.
   row[kPrice] = Datum::of_real(static_cast<double>(static_cast<std::int64_t>(paid * 100 + 0.5)) / 100);
   row[kVolume] = Datum::of_integer(1 + std::int64_t(kMedianVolume * std::exp(kVolumeSpread * random.normal())));
   row[kVenue] = kVenues[site];

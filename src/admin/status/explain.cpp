@@ -63,7 +63,7 @@ Reply ask_hop(Observer& cluster, const BrokerHealth& broker, json::object questi
   Reply hop = cluster.ask(broker, question);
   for (std::uint64_t next = hop ? number(field(*hop, "summary"), "next") : 0; next > 0;) {
     question["first_entry"] = next;
-    const Reply more = cluster.ask(broker, question);
+    Reply more = cluster.ask(broker, question);
     if (!more) return more;
     const json::value& slice = field(*more, "summary");
     if (distance_of(slice) < distance_of(field(*hop, "summary"))) hop->as_object()["summary"] = slice;

@@ -56,7 +56,7 @@ Reply ask(ClientOptions cluster, const json::value& question, Timeout timeout) {
   while (is_worth_repeating(answer, deadline)) {
     const auto left = std::chrono::ceil<Timeout>(deadline - Instant::clock::now() - kRetryInterval);
     std::this_thread::sleep_for(kRetryInterval);
-    std::ranges::rotate(cluster.servers, cluster.servers.begin() + 1);
+    std::rotate(cluster.servers.begin(), cluster.servers.begin() + 1, cluster.servers.end());
     Result<std::string> next = Client(loop, cluster).ask(json::serialize(question), left);
     // If no broker answers this time, the last answer still says best what is wrong.
     if (next || next.error().code != Code::unavailable) answer = std::move(next);
@@ -67,7 +67,7 @@ Reply ask(ClientOptions cluster, const json::value& question, Timeout timeout) {
 Health check_cluster(const ClientOptions& cluster, Timeout timeout, std::string_view may_be_down) {
   Observer observer(cluster, timeout);
   if (const Error error = observer.refresh_membership(); error.code != Code::ok) return Health::from_membership(error);
-  const Health first = observer.poll(timeout / 7);
+  Health first = observer.poll(timeout / 7);
 
   const auto is_down = [&](const BrokerHealth& broker) {
     return !broker.retired && !broker.up && broker.name != may_be_down;

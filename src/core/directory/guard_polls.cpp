@@ -126,7 +126,7 @@ std::string Guard::trouble_with_poll() const {
   std::vector<BrokerId> silent = witnesses_.all();
   std::erase_if(silent, [this](BrokerId witness) { return poll_.has_replied(witness); });
   const std::vector<std::string> names = names_of(silent);
-  const std::string text = fmt::format(
+  std::string text = fmt::format(
       "too few brokers answer to confirm that etcd is up to date, so failover and new names wait; there is no reply "
       "from the witnesses {}",
       fmt::join(names, ", "));

@@ -136,7 +136,7 @@ std::vector<BrokerId> MovePlanner::best_holders() {
     if (best.size() == 2) return best;
     return first_two([&](BrokerId holder) { return !selector_.is_worth_leaving(holder, context_.cluster.self); });
   };
-  const std::vector<BrokerId> apart = choose();
+  std::vector<BrokerId> apart = choose();
   if (apart.size() != 1) return apart;
   // Refusing publishes loses nothing, so a full disk is no reason to bring the copies together. An order to drain is,
   // if no other machine is left.

@@ -100,7 +100,7 @@ Result<std::string> translate_jms_names(Bytes selector) {
   std::string text;
   for (Lexer lexer(selector); lexer.token() != Token::end; text += ' ') {
     if (lexer.token() == Token::name || lexer.token() == Token::literal) {
-      const Result<std::string> test = translate(take_test(lexer, selector));
+      Result<std::string> test = translate(take_test(lexer, selector));
       if (!test) return test;
       text += *test;
     } else {

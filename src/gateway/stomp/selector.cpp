@@ -90,12 +90,12 @@ Error check_destination(Bytes destination) {
 
 Result<std::string> filter_for(Bytes destination, Bytes selector) {
   if (Error error = check_destination(destination); error.code != Code::ok) return error;
-  const Result<std::string> where = condition_on(destination);
+  Result<std::string> where = condition_on(destination);
   if (!where) return where;
   if (selector.find_first_not_of(" \t\r\n") == Bytes::npos) return where->empty() ? std::string("TRUE") : *where;
   // Checked alone, so that the caret points into what the client wrote and no stray parenthesis can undo ours.
   if (Error error = check_syntax(selector); error.code != Code::ok) return error;
-  const Result<std::string> translated = translate_jms_names(selector);
+  Result<std::string> translated = translate_jms_names(selector);
   if (!translated || where->empty()) return translated;
   return fmt::format("{} AND ({})", *where, *translated);
 }

@@ -194,7 +194,8 @@ void Axes::choose_keys() {
 }
 
 bool Axes::is_weak(const Axis& axis) const {
-  return axis.values <= kMaxListed / 2 && axis.values * kWeakRatio < finest_key_;
+  constexpr auto kFewValues = kMaxListed / 2;
+  return axis.values <= kFewValues && axis.values * kWeakRatio < finest_key_;
 }
 
 void Axes::begin_recount() {

@@ -77,7 +77,7 @@ std::string put_request(std::string_view key, std::string_view bytes) {
 
 std::string request_for(const Operation& operation) {
   const std::string key = fmt::format(R"("key":"{}")", to_base64(operation.key));
-  const std::string get = get_request(operation.key);
+  std::string get = get_request(operation.key);
   if (!operation.is_swap) return get;
   const std::string write = operation.bytes.empty() ? fmt::format(R"({{"request_delete_range":{{{}}}}})", key)
                                                     : put_request(operation.key, operation.bytes);

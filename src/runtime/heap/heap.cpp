@@ -85,7 +85,7 @@ void keep_what_is_freed() {
   if (!mallctl) return;
   static extent_hooks_t ours;
   extent_hooks_t* hooks = nullptr;
-  std::size_t size = sizeof hooks;
+  std::size_t size = sizeof(void*);
   WEIR_CHECK(mallctl("arena.0.extent_hooks", &hooks, &size, nullptr, 0) == 0);
   ours = *hooks;
   hooks = &ours;

@@ -8,6 +8,7 @@
 #include "runtime/os/process.h"
 
 // Null except in a build with sanitizers, which bring their own allocator.
+// NOLINTNEXTLINE(bugprone-reserved-identifier): the sanitizers chose the name.
 extern "C" [[gnu::weak]] std::size_t __sanitizer_get_current_allocated_bytes();
 
 namespace weir::os {

@@ -87,7 +87,7 @@ server::Security read_security(Table table, const std::filesystem::path& folder)
 }  // namespace
 
 std::string read_name(Table& table, const std::string& key, std::string otherwise) {
-  const std::string name = table.text(key, std::move(otherwise));
+  std::string name = table.text(key, std::move(otherwise));
   const auto allowed = [](unsigned char letter) { return std::isalnum(letter) || letter == '-' || letter == '_'; };
   if (name.size() > 64 || !std::ranges::all_of(name, allowed)) {
     table.complain(key, "must be at most 64 letters, digits, '-' and '_'");

@@ -229,7 +229,7 @@ std::vector<std::string_view> setting_names() {
 
 Overrides read_overrides(Table& parent) {
   Table table = parent.table("settings");
-  const Overrides overrides = table.scalars();
+  Overrides overrides = table.scalars();
   for (Tuning trial; const auto& [name, value] : overrides) {
     if (const Complaint complaint = set(trial, name, value)) table.complain(name, *complaint);
   }

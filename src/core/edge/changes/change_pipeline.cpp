@@ -407,7 +407,7 @@ void ChangePipeline::release_paced() {
 }
 
 SessionRef ChangePipeline::mark_queues() {
-  const SessionRef marker = new Session;
+  SessionRef marker = new Session;
   marker->state = State::gone;
   to_admit_.push_back(marker);
   to_open_.push_back(marker);

@@ -112,7 +112,7 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& 
   // A client that never confirms could pile up versions of one subscription. Beyond the quota they count as pending.
   const bool piles_up = !is_new && dispatcher_.phase(replaces) != Dispatcher::Phase::steady;
   const bool may_exceed = !piles_up || account.pending_bytes + cost.bytes <= context_.most_pending_bytes();
-  const Error no_room = check_room(account, kFilterBytes, cost.bytes + std::max<std::int64_t>(in_summaries, 0));
+  Error no_room = check_room(account, kFilterBytes, cost.bytes + std::max<std::int64_t>(in_summaries, 0));
   const bool exceeds = no_room.code != Code::ok;
   if (exceeds && (takes_more_bytes || !may_exceed)) return no_room;
   if (takes_more_work)
