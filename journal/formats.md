@@ -24,7 +24,7 @@ Processor times on the busy machine differed by up to a factor of two between ru
 
 | Message | Before | lite | protozero | own | Bytes before | Bytes now |
 |---|---|---|---|---|---|---|
-| A change's notes: Reached, Put, Took, Charged | 881 | 2,254 | 1,544 | **1,121** | 80 | 92 |
+| The four notes of a change | 881 | 2,254 | 1,544 | **1,121** | 80 | 92 |
 | An offset vector for nine streams | 2,489 | **1,786** | 2,373 | 1,867 | 55 | 56 |
 | Entries, with 40 summary entries as one string | 373 | 1,263 | 459 | **437** | 2,043 | 2,045 |
 | The same, with a message for each entry | 9,228 | 24,932 | 17,148 | **12,219** | 2,082 | 2,242 |

@@ -66,13 +66,13 @@ class StandIn {
     from.in.commit(std::max<ssize_t>(got, 0));
     Bytes rest = from.in.view(), frame;
     while (wire::split_frame(rest, frame, wire::kMaxClientFrameBytes) == wire::Split::frame)
-      wire::dispatch<wire::Hello, wire::Open, wire::Publish, wire::Change, wire::Close, wire::Ask>(
+      wire::dispatch<wire::Hello, wire::Open, wire::Publish, wire::Change, wire::Close, wire::AdminRequest>(
           frame, [&](const auto& message) { on(from, message); });
     from.in.consume(from.in.size() - rest.size());
   }
 
   void on(Connection& from, const wire::Hello&) { wire::write(from.out, wire::Welcome{"stand-in", 0, 600'000}); }
-  void on(Connection& from, const wire::Ask& ask) { wire::write(from.out, wire::Reply{ask.id, "{}"}); }
+  void on(Connection& from, const wire::AdminRequest& ask) { wire::write(from.out, wire::Reply{ask.id, "{}"}); }
   void on(Connection& from, const wire::Close& close) {
     if (close.graceful) wire::write(from.out, wire::Ended{close.channel, Code::closed});
   }

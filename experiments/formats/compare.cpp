@@ -283,7 +283,8 @@ TWIN(Reached)
 TWIN(Put)
 TWIN(Took)
 TWIN(Charged)
-TWIN(Entries) TWIN(TaggedEntries) TWIN(Append) TWIN(Progress) TWIN(Heartbeat)
+TWIN(Entries)
+TWIN(TaggedEntries) TWIN(Append) TWIN(Progress) TWIN(Heartbeat)
 
     struct Lite {
   template <class T>

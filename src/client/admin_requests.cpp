@@ -54,7 +54,7 @@ void AdminRequests::send(Request& request) {
   for (Link* other : request.links) other->admin_requests -= other != link;
   request.links = {link};
   request.is_sent = true;
-  links_.send(*link, wire::Ask{request.id, request.json});
+  links_.send(*link, wire::AdminRequest{request.id, request.json});
 }
 
 bool AdminRequests::has_failed(const Request& request, Instant now) const {

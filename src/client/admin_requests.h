@@ -6,7 +6,7 @@
 
 namespace weir::client {
 
-/// The admin requests (wire::Ask) that are waiting for replies. The Core owns it.
+/// The admin requests (wire::AdminRequest) that are waiting for replies. The Core owns it.
 ///
 /// Some requests are about the broker that receives them, so they go only to the servers that the application gave,
 /// never to learned ones. Some are commands that must not be carried out twice, so while several servers are being

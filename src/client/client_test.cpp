@@ -70,7 +70,7 @@ class EchoBroker {
     peer.in.commit(std::max<ssize_t>(count, 0));
     Bytes input = peer.in.view();
     for (Bytes frame; wire::split_frame(input, frame, wire::kMaxClientFrameBytes) == wire::Split::frame;) {
-      wire::dispatch<wire::Hello, wire::Open, wire::Publish, wire::Change, wire::Close, wire::Ask>(
+      wire::dispatch<wire::Hello, wire::Open, wire::Publish, wire::Change, wire::Close, wire::AdminRequest>(
           frame, [&](const auto& message) { handle(peer, message); });
     }
     peer.in.consume(peer.in.size() - input.size());
@@ -79,7 +79,7 @@ class EchoBroker {
   }
 
   void handle(Peer& peer, const wire::Hello&) { write(peer.out, wire::Welcome{"echo", 0, 600'000}); }
-  void handle(Peer& peer, const wire::Ask& ask) { write(peer.out, wire::Reply{ask.id, ask.json}); }
+  void handle(Peer& peer, const wire::AdminRequest& ask) { write(peer.out, wire::Reply{ask.id, ask.json}); }
   void handle(Peer& peer, const wire::Change& change) {
     write(peer.out, wire::Answered{change.channel, change.number});
   }

@@ -21,7 +21,7 @@ enum class ClientType : std::uint8_t {
   change,
   confirm,
   close,
-  ask,
+  admin_request,
   forward,
   welcome = 32,
   opened,
@@ -150,8 +150,8 @@ struct Close {
 };
 
 /// An operator's question or command, as a JSON object with an "op". Answered by Reply.
-struct Ask {
-  static constexpr auto kType = ClientType::ask;
+struct AdminRequest {
+  static constexpr auto kType = ClientType::admin_request;
   static constexpr std::size_t kRequiredFields = 2;
   std::uint64_t id = 0;
   Bytes json;
@@ -231,7 +231,7 @@ struct Ended {
   Bytes message;
 };
 
-/// Answers the Ask that has the same id.
+/// Answers the AdminRequest that has the same id.
 struct Reply {
   static constexpr auto kType = ClientType::reply;
   static constexpr std::size_t kRequiredFields = 2;

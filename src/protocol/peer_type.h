@@ -38,7 +38,7 @@ enum class PeerType : std::uint8_t {
   entries,
   summary_synced,
   fence,
-  more,
+  replay_credit,
   low_watermarks,
   detach,
   sublanes,
@@ -47,7 +47,7 @@ enum class PeerType : std::uint8_t {
   // core/flow/messages.h, from parent to child
   batch = 128,
   advertisement,
-  dismiss,
+  flow_ended,
   short_of_room,
 };
 

@@ -42,8 +42,8 @@ TEST(APeerMessage, IsReadByAnOlderAndByANewerBroker) {
   EXPECT_EQ(frame_of(newer), frame_of(NextFence{7, "", 8, 9}));
 }
 
-struct NextClaimed {
-  static constexpr auto kType = SessionTable::Note::claimed;
+struct NextSessionOpened {
+  static constexpr auto kType = SessionTable::Note::session_opened;
   static constexpr int kFieldNumbers[] = {1, 2, 3, 99};
   std::uint32_t session;
   Bytes name;
@@ -52,11 +52,11 @@ struct NextClaimed {
 
 TEST(AStoredNote, IsReadByAnOlderAndByANewerBroker) {
   SessionTable table;
-  table.apply(1, frame_of(NextClaimed{4, "desk", 5, 6}));
+  table.apply(1, frame_of(NextSessionOpened{4, "desk", 5, 6}));
   ASSERT_TRUE(table.find("desk"));
   EXPECT_EQ(table.find("desk")->instance, 5u);
-  const std::string old_bytes = frame_of(SessionTable::Claimed{4, "desk", 5});
-  EXPECT_EQ(frame_of(read_frame<NextClaimed>(old_bytes).value()), frame_of(NextClaimed{4, "desk", 5, 0}));
+  const std::string old_bytes = frame_of(SessionTable::SessionOpened{4, "desk", 5});
+  EXPECT_EQ(frame_of(read_frame<NextSessionOpened>(old_bytes).value()), frame_of(NextSessionOpened{4, "desk", 5, 0}));
 }
 
 TEST(AStoredNote, ThatCannotBeReadIsNeverSkipped) {
@@ -150,7 +150,7 @@ TEST(AClientFrame, HasTheBytesOfVersionOne) {
                {4, 3, 4, 5, 1, 7, 1, 's'});
   expect_bytes(Confirm{.checkpoint = 2}, {5, 2});
   expect_bytes(Close{.channel = 2, .graceful = true}, {6, 2, 1});
-  expect_bytes(Ask{.id = 2, .json = "j"}, {7, 2, 1, 'j'});
+  expect_bytes(AdminRequest{.id = 2, .json = "j"}, {7, 2, 1, 'j'});
   expect_bytes(Forward::of(hello, "a"), {8, 4, 'w', 'e', 'i', 'r', 1, 1, 'c', 1, 'a'});
   expect_bytes(Welcome{.broker = "b", .site = 2, .silence_ms = 3, .neighbours = {"n"}}, {32, 1, 'b', 2, 3, 1, 1, 'n'});
   expect_bytes(Opened{.channel = 2, .log = LogId{3}, .taken = 4, .id_base = 5, .id_name = ""}, {33, 2, 3, 4, 5, 0});

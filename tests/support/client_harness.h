@@ -94,8 +94,9 @@ class Harness final : public Network {
     Buffer& sent = dialled[*latest(address)].sent;
     Bytes frames = sent.view();
     for (Bytes frame; wire::split_frame(frames, frame, wire::kMaxClientFrameBytes) == wire::Split::frame;) {
-      const bool known = wire::dispatch<wire::Open, wire::Publish, wire::Change, wire::Confirm, wire::Close, wire::Ask>(
-          frame, [&](const auto& message) { lines.push_back(describe(message)); });
+      const bool known =
+          wire::dispatch<wire::Open, wire::Publish, wire::Change, wire::Confirm, wire::Close, wire::AdminRequest>(
+              frame, [&](const auto& message) { lines.push_back(describe(message)); });
       WEIR_CHECK(known || frame.front() == raw(wire::ClientType::hello));
     }
     WEIR_CHECK(frames.empty());
@@ -145,7 +146,7 @@ class Harness final : public Network {
   static std::string describe(const wire::Close& close) {
     return fmt::format("{} {}", close.graceful ? "close gracefully" : "close", close.channel);
   }
-  static std::string describe(const wire::Ask& ask) { return fmt::format("ask {} {}", ask.id, ask.json); }
+  static std::string describe(const wire::AdminRequest& ask) { return fmt::format("ask {} {}", ask.id, ask.json); }
 };
 
 }  // namespace weir::client

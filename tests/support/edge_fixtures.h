@@ -173,7 +173,7 @@ class SessionsFixture : public EdgeEnvironment {
   SessionRef add_session(std::string_view name, ChannelKey channel_key = {kClient, 1}) {
     const SessionRef session = &sessions.add(*group, channel_key, name);
     const SessionTable::Number number = log->table.unused_number();
-    group->write(SessionTable::Claimed{number, name, /*instance=*/1, /*binding=*/9, /*entitlement=*/0});
+    group->write(SessionTable::SessionOpened{number, name, /*instance=*/1, /*binding=*/9, /*entitlement=*/0});
     group->flush();
     group->attach(*session, number);
     session->state = Session::State::live;

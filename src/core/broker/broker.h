@@ -61,7 +61,7 @@ class Broker {
   void on_closed(ConnectionId connection);
   void on_flushed(std::uint64_t token);
 
-  /// Answers an operator's question as wire::Ask would, perhaps in a later turn. Call it within a turn.
+  /// Answers an operator's question as wire::AdminRequest would, perhaps in a later turn. Call it within a turn.
   void ask(std::string_view json, std::function<void(std::string json)> reply);
 
   /// Tells, perhaps in a later turn, what the holder of a credential may do. It is for ports that do not speak the

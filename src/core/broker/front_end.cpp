@@ -28,7 +28,7 @@ void FrontEnd::on_frame(ConnectionId connection, Bytes frame) {
   const auto authenticate = [&](const auto& message) { authenticator_.on(connection, message); };
   using namespace wire;
   const bool understood = client->is_admitted
-                              ? dispatch<wire::Change, Publish, Confirm, Open, Close, wire::Ask>(frame, handle)
+                              ? dispatch<wire::Change, Publish, Confirm, Open, Close, wire::AdminRequest>(frame, handle)
                               : dispatch<Hello, Forward>(frame, authenticate);
   if (!understood) connections_.close_for_protocol_error(connection, "that was not a frame of Weir's client protocol");
 }
@@ -55,7 +55,7 @@ void FrontEnd::on(ConnectionId connection, const wire::Close& close) {
   for (auto& [log, stream] : logs_.streams()) stream.stream_writer.close(key, close);
 }
 
-void FrontEnd::on(ConnectionId connection, const wire::Ask& ask) {
+void FrontEnd::on(ConnectionId connection, const wire::AdminRequest& ask) {
   constexpr std::uint32_t kMostUnanswered = 64;
   if (const Account* account = connections_.account_of(connection); account && !account->tenant.rights.administer) {
     const Bytes refusal = R"({"error":{"code":"forbidden","message":"that takes the right to administer"}})";

@@ -36,7 +36,7 @@ class FrontEnd {
   void on(ConnectionId connection, const wire::Change& change);
   void on(ConnectionId connection, const wire::Confirm& confirm);
   void on(ConnectionId connection, const wire::Close& close);
-  void on(ConnectionId connection, const wire::Ask& ask);
+  void on(ConnectionId connection, const wire::AdminRequest& ask);
   void close_channels(ConnectionId connection);
   void report_paused_connections();
 
@@ -45,7 +45,7 @@ class FrontEnd {
   Logs& logs_;
   Edge& edge_;
   const Ask ask_;
-  std::map<ConnectionId, std::uint32_t> unanswered_asks_;  ///< For each open connection that has sent an Ask.
+  std::map<ConnectionId, std::uint32_t> unanswered_asks_;  ///< For each open connection that has sent an AdminRequest.
 
   DirectoryLimiter limiter_;  ///< Every operation on the directory that a client can cause goes through this.
   LedLogs led_logs_;

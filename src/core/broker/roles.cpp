@@ -24,11 +24,12 @@ void Roles::on_peer_frame(Link from, Bytes frame) {
     host.peers.disconnect(from, "it spoke of a log that is not in our membership yet");
   };
   const bool understood =
-      wire::dispatch<Batch, Advertisement, Dismiss, ShortOfRoom>(frame, to_child) ||
-      wire::dispatch<Fence, Entries, SummarySynced, More, LowWatermarks, Sublanes, Pause, Detach>(frame, to_parent) ||
+      wire::dispatch<Batch, Advertisement, FlowEnded, ShortOfRoom>(frame, to_child) ||
+      wire::dispatch<Fence, Entries, SummarySynced, ReplayCredit, LowWatermarks, Sublanes, Pause, Detach>(frame,
+                                                                                                          to_parent) ||
       replication::dispatch(frame, to_replica) ||
       wire::dispatch<Attach, RelayReplay>(frame, [&](const auto& message) { attach(from, message); }) ||
-      wire::dispatch<UsageAggregator::Statement>(
+      wire::dispatch<UsageAggregator::UsageReport>(
           frame, [&](const auto& message) { usage_aggregator.receive(from, message); }) ||
       directory.on_peer_frame(from, frame);
   if (!understood) host.peers.disconnect(from, "it sent a frame that is malformed or of an unknown type");
@@ -39,16 +40,16 @@ void Roles::attach(Link from, const flow::Attach& attach) {
     const auto stream = logs.streams().find(LogId{attach.stream});
     if (stream != logs.streams().end()) return stream->second.stream_sender.on(from, attach);
     if (const LogId log{attach.stream}; host.context.cluster.membership.is_stream(log))
-      return host.peers.send(from, flow::Dismiss{attach.flow, log, host.placements.of(log)});
+      return host.peers.send(from, flow::FlowEnded{attach.flow, log, host.placements.of(log)});
   } else if (attach.tier <= 2) {
     return relays.try_emplace(attach.tier, flows, attach.tier).first->second.on(from, attach);
   }
-  host.peers.send(from, flow::Dismiss{attach.flow});
+  host.peers.send(from, flow::FlowEnded{attach.flow});
 }
 
 void Roles::attach(Link from, const flow::RelayReplay& relay_replay) {
   const auto relay = relays.find(relay_replay.tier);
-  if (relay == relays.end()) return host.peers.send(from, flow::Dismiss{relay_replay.flow});
+  if (relay == relays.end()) return host.peers.send(from, flow::FlowEnded{relay_replay.flow});
   relay->second.relay_replays().on(from, relay_replay);
 }
 

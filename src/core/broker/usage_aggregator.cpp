@@ -5,7 +5,7 @@
 namespace weir {
 namespace {
 
-using Kind = UsageAggregator::Statement::Kind;
+using Kind = UsageAggregator::UsageReport::Kind;
 
 /// The least time between a node's updates, so that one message covers the changes of many children.
 constexpr Duration kUpdateInterval = 50ms;
@@ -32,19 +32,19 @@ UsageAggregator::UsageAggregator(Context& context, Peers& peers, Placements& pla
   nodes_[kLeaf].usage_node.join(kOwnAccounts);
 }
 
-void UsageAggregator::receive(Link from, const Statement& message) {
+void UsageAggregator::receive(Link from, const UsageReport& message) {
   if (message.to_tier > kLeaf) return peers_.disconnect(from, "it spoke of a tier that does not exist");
-  if (message.kind > Kind::leaving) return peers_.disconnect(from, "it sent an unknown kind of usage statement");
+  if (message.kind > Kind::leaving) return peers_.disconnect(from, "it sent an unknown kind of usage report");
   Node& node = nodes_[message.to_tier];
   const bool is_from_child = message.from_tier > message.to_tier;
   const UsageNode::SideId side = is_from_child ? std::uint64_t{raw(from.peer)} << 32 | message.from_tier : kParent;
   if (is_from_child && message.kind == Kind::joining) {
-    node.attachments[side] = {from, message.from_tier, message.bond};
+    node.attachments[side] = {from, message.from_tier, message.attachment};
     return node.usage_node.join(side);
   }
   const auto attachment = node.attachments.find(side);
   if (attachment == node.attachments.end() || attachment->second.link != from ||
-      attachment->second.number != message.bond)
+      attachment->second.number != message.attachment)
     return;
   if (message.kind != Kind::leaving) return node.usage_node.receive(side, message.readings);
   node.attachments.erase(attachment);
@@ -136,7 +136,7 @@ void UsageAggregator::set_parent(std::uint32_t tier, Attachment parent) {
   if (const auto found = node.attachments.find(kParent); found != node.attachments.end()) {
     const Attachment old = found->second;
     if (old.link == parent.link && old.tier == parent.tier) return;
-    peers_.send(old.link, Statement{Kind::leaving, tier, old.tier, old.number});
+    peers_.send(old.link, UsageReport{Kind::leaving, tier, old.tier, old.number});
     node.attachments.erase(found);
     node.usage_node.leave(kParent);
   }
@@ -145,7 +145,7 @@ void UsageAggregator::set_parent(std::uint32_t tier, Attachment parent) {
   parent.number = ++attachments_made_;
   node.attachments[kParent] = parent;
   node.usage_node.join(kParent);
-  peers_.send(parent.link, Statement{Kind::joining, tier, parent.tier, parent.number});
+  peers_.send(parent.link, UsageReport{Kind::joining, tier, parent.tier, parent.number});
 }
 
 void UsageAggregator::send_updates(std::uint32_t tier) {
@@ -155,7 +155,7 @@ void UsageAggregator::send_updates(std::uint32_t tier) {
     if (side == kOwnAccounts) return apply_usage_elsewhere(readings);
     const Attachment& attachment = node.attachments.at(side);
     peers_.send(attachment.link,
-                Statement{Kind::readings, tier, attachment.tier, attachment.number, std::move(readings)});
+                UsageReport{Kind::readings, tier, attachment.tier, attachment.number, std::move(readings)});
   });
 }
 

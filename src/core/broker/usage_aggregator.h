@@ -12,19 +12,19 @@ namespace weir {
 /// are needed. Roles owns it. No request ever waits for it, so the totals may be slightly out of date.
 class UsageAggregator {
  public:
-  struct Statement {
+  struct UsageReport {
     static constexpr auto kType = wire::PeerType::usage;
     static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
     enum class Kind : std::uint8_t { joining, readings, leaving };
     Kind kind;
     std::uint32_t from_tier, to_tier;
-    std::uint64_t bond;  ///< Numbers the attachment, so that late messages from an earlier one are ignored.
+    std::uint64_t attachment;  ///< Numbers the attachment, so that late messages from an earlier one are ignored.
     std::vector<Reading> readings;
   };
 
   UsageAggregator(Context& context, Peers& peers, Placements& placements);
 
-  void receive(Link from, const Statement& message);
+  void receive(Link from, const UsageReport& message);
   /// Call it in every turn. It reports this broker's own usage at housekeeping.
   void work();
 

@@ -11,9 +11,8 @@ void FlowTable::receive(Link from, const flow::Batch& batch) {
   peers.disconnect(from, "it sent a malformed batch");
 }
 
-void ChildEnd::on(const flow::Dismiss& dismiss) {
-  if (flows_.context.cluster.membership.is_stream(dismiss.stream))
-    flows_.placements.learn(dismiss.stream, dismiss.placement);
+void ChildEnd::on(const flow::FlowEnded& ended) {
+  if (flows_.context.cluster.membership.is_stream(ended.stream)) flows_.placements.learn(ended.stream, ended.placement);
   detach();
   was_dismissed_ = true;
   retry_at_ = flows_.context.clock.now + flows_.context.settings.heartbeat / 16;

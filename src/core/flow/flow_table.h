@@ -43,7 +43,7 @@ class ChildEnd {
   virtual void on(const flow::Batch& batch) = 0;
   virtual void on(const flow::Advertisement&) {}
   virtual void on(const flow::ShortOfRoom&) {}
-  void on(const flow::Dismiss&);
+  void on(const flow::FlowEnded&);
 
  protected:
   /// Returns the link to the stream's primary, or a null link if there is none yet or it is too soon to try again.

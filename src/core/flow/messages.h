@@ -89,8 +89,8 @@ struct Fence {
 };
 
 /// One more batch of a replay may be sent.
-struct More {
-  static constexpr auto kType = PeerType::more;
+struct ReplayCredit {
+  static constexpr auto kType = PeerType::replay_credit;
   static constexpr int kFieldNumbers[] = {1};
   Id flow;
 };
@@ -149,9 +149,9 @@ struct ShortOfRoom {
   Shortage shortage;
 };
 
-/// The parent is not, or is no longer, what the child took it for.
-struct Dismiss {
-  static constexpr auto kType = PeerType::dismiss;
+/// Dismisses the child, because the parent is not, or is no longer, what the child took it for.
+struct FlowEnded {
+  static constexpr auto kType = PeerType::flow_ended;
   static constexpr int kFieldNumbers[] = {1, 2, 3};
   Id flow;
   LogId stream = kNoLog;
@@ -159,8 +159,8 @@ struct Dismiss {
 };
 
 /// A batch that has outlived its frame.
-struct KeptBatch {
-  explicit KeptBatch(const Batch& batch) : head(batch), events(batch.events) {}
+struct OwnedBatch {
+  explicit OwnedBatch(const Batch& batch) : head(batch), events(batch.events) {}
   Batch get() const { return {head.flow, head.stream, head.from, head.to, head.marker, head.lost, events}; }
 
   Batch head;

@@ -19,7 +19,7 @@ class Parent {
   virtual void on(Child& child, const flow::Fence& fence) = 0;
   virtual void on(Child& child, const flow::LowWatermarks& low_watermarks) = 0;
   virtual void on(Child&, const flow::SummarySynced&) {}
-  virtual void on(Child&, const flow::More&) {}
+  virtual void on(Child&, const flow::ReplayCredit&) {}
   virtual void on(Child&, const flow::Sublanes&) {}
   virtual void on(Child&, const flow::Pause&) {}
 

@@ -74,7 +74,7 @@ void Replay::widen_window() {
   const Settings& settings = flows_.context.settings;
   const std::uint64_t wanted = flow::kReplayWindow * (1 + flows_.peers.round_trip(link()) / kRoundTripForEachWindow);
   const std::uint64_t allowed = std::max(kBatchesAlwaysAllowed, settings.link_backlog_bytes / settings.chunk_bytes);
-  for (; window_ < std::min(wanted, allowed); ++window_) send(flow::More{id()});
+  for (; window_ < std::min(wanted, allowed); ++window_) send(flow::ReplayCredit{id()});
 }
 
 void Replay::on(const flow::Batch& batch) {
@@ -95,7 +95,7 @@ void Replay::send_summary(const EncodedSummary& encoded_summary) {
   send(flow::SummarySynced{id(), 0});
 }
 
-std::optional<flow::KeptBatch> Replay::take() {
+std::optional<flow::OwnedBatch> Replay::take() {
   if (received_ < until_ && !is_attached() && arrived_.empty()) {
     start();
     widen_window();
@@ -103,23 +103,23 @@ std::optional<flow::KeptBatch> Replay::take() {
   if (flows_.context.clock.housekeeping) flows_.peers.keep(link());
   if (arrived_.empty()) return std::nullopt;
   flows_.context.clock.wake_at(flows_.context.clock.now);
-  std::optional<flow::KeptBatch> batch = std::move(arrived_.front());
+  std::optional<flow::OwnedBatch> batch = std::move(arrived_.front());
   arrived_.pop_front();
   WEIR_CHECK(batch->head.to == (arrived_.empty() ? received_ : arrived_.front().head.from));
   taken_at_ = flows_.context.clock.now;
   if (is_attached()) {
-    send(flow::More{id()});
+    send(flow::ReplayCredit{id()});
     widen_window();
   }
   return batch;
 }
 
-std::optional<flow::KeptBatch> Replay::next() {
+std::optional<flow::OwnedBatch> Replay::next() {
   if (!arrived_.empty() && flows_.replay_allowance.is_spent()) {
     flows_.context.clock.wake_at(flows_.context.clock.now);
     return std::nullopt;
   }
-  std::optional<flow::KeptBatch> batch = take();
+  std::optional<flow::OwnedBatch> batch = take();
   if (batch) flows_.replay_allowance.spend(batch->events.size() + 1);
   return batch;
 }

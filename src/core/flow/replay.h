@@ -44,9 +44,9 @@ class Replay : public ChildEnd {
   Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until, const EncodedSummary& encoded_summary);
 
   /// Returns the next batch, if one has arrived and this turn's ReplayAllowance is not spent.
-  std::optional<flow::KeptBatch> next();
+  std::optional<flow::OwnedBatch> next();
   /// Like next(), but ignores the allowance. It is for a caller that limits its own work in a turn.
-  std::optional<flow::KeptBatch> take();
+  std::optional<flow::OwnedBatch> take();
   bool is_done() const { return received_ >= until_ && arrived_.empty(); }
   Offset until() const { return until_; }
   flow::Stream stream() const { return stream_; }
@@ -67,7 +67,7 @@ class Replay : public ChildEnd {
   const Parents* const parents_ = nullptr;
   const EncodedSummary* const encoded_summary_ = nullptr;
   const std::function<const Summary&()> summary_;
-  std::deque<flow::KeptBatch> arrived_;
+  std::deque<flow::OwnedBatch> arrived_;
   Instant taken_at_ = flows_.context.clock.now;  ///< When the last batch was taken, or else when the replay was made.
   /// How many more unfiltered batches may arrive before the summary is sent. Zero if it is not going to be sent.
   std::uint32_t unfiltered_batches_left_ = 0;

@@ -26,7 +26,7 @@ void StreamReceiver::on(flow::Batch batch, flow::FenceNumber covered) {
     }
     batch = {batch.flow, batch.stream, batch.to, batch.to, batch.marker};
   }
-  waiting_.push_back({flow::KeptBatch(batch), covered});
+  waiting_.push_back({flow::OwnedBatch(batch), covered});
   waiting_bytes_ += batch.events.size() + sizeof batch;
 }
 

@@ -36,7 +36,7 @@ class StreamReceiver {
   void work();
 
  private:
-  struct Waiting : flow::KeptBatch {
+  struct Waiting : flow::OwnedBatch {
     flow::FenceNumber covered;
   };
 

@@ -14,7 +14,7 @@ class StoredFilter : public Story {
     pass(5s);
     const LogId group{plan.shape.streams + 8};
     Buffer entry;
-    wire::write(entry, SessionTable::Put{1, id, selector});
+    wire::write(entry, SessionTable::FilterPut{1, id, selector});
     for (Machine* machine : {&edge(), &broker("b1")}) machine->crash();
     for (Machine* machine : {&edge(), &broker("b1")}) append(machine->drive(), group, entry.view());
     for (Machine* machine : {&edge(), &broker("b1")}) machine->start();

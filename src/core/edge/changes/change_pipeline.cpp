@@ -343,12 +343,12 @@ void ChangePipeline::on_batch_confirmed(Session& session, const OffsetVector& of
     if (change.error.code != Code::ok)
       group.write(SessionTable::Refused{number, {request, request, change.error.code, change.error.message}});
     else if (change.op == wire::Op::unsubscribe)
-      group.write(SessionTable::Removed{number, change.id});
+      group.write(SessionTable::FilterRemoved{number, change.id});
     else
-      group.write(SessionTable::Put{number, change.id, change.selector});
+      group.write(SessionTable::FilterPut{number, change.id, change.selector});
   }
   group.write_cost(session, cost);
-  group.write(SessionTable::Took{number, request, changes.client_has});
+  group.write(SessionTable::RequestsTaken{number, request, changes.client_has});
   group.report_when_saved(session);
   group.limit_entry(context_.settings.chunk_bytes);
 }

@@ -76,7 +76,7 @@ void Checkpoints::ask_if_refusals_were_heard(Session& session) {
 
 void Checkpoints::forget_refusals(Session& session, std::uint64_t heard) {
   if (session.changes().pending.empty() && session.changes().answered == heard)
-    session.group->write(SessionTable::Took{session.number(), heard, heard});
+    session.group->write(SessionTable::RequestsTaken{session.number(), heard, heard});
   else
     note_refusal(session);  // There have been later changes, so ask again after those.
 }

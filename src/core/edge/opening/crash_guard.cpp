@@ -29,7 +29,7 @@ bool CrashGuard::admit(Session& session, const SessionTable::Session& record) {
   }
   const bool was_held = quarantine_.holds(record.name, context_.clock.now);
   if (quarantine_.admits(record.name, record.failed_loads, context_.clock.now, record.is_reported)) {
-    if (record.is_reported) session.group->write(SessionTable::Reported{record.number, false});
+    if (record.is_reported) session.group->write(SessionTable::CrashReported{record.number, false});
     return true;
   }
   if (!was_held) context_.telemetry.notice("session_quarantined", record.name);
@@ -40,13 +40,13 @@ bool CrashGuard::admit(Session& session, const SessionTable::Session& record) {
 void CrashGuard::on_load_begun(Session& session, const SessionTable::Session& record) {
   if (record.cost.bytes < context_.settings.heavy_session_bytes && record.failed_loads == 0) return;
   session.failed_loads_before.edit() = record.failed_loads;
-  session.group->write(SessionTable::Loading{record.number, record.failed_loads + 1});
+  session.group->write(SessionTable::LoadAttempts{record.number, record.failed_loads + 1});
 }
 
 void CrashGuard::on_load_ended(Session& session, bool is_finished) {
   const std::optional<std::uint32_t> before = std::exchange(session.failed_loads_before.edit(), std::nullopt);
   if (before && session.number())
-    session.group->write(SessionTable::Loading{session.number(), is_finished ? 0 : *before});
+    session.group->write(SessionTable::LoadAttempts{session.number(), is_finished ? 0 : *before});
 }
 
 Suspect CrashGuard::describe(const Session& session) const {
@@ -72,7 +72,7 @@ void CrashGuard::log_crash_reports() {
     for (auto& [id, group] : sessions_.groups()) {
       const SessionTable::Session* record = group.is_accepting() ? group.session_table().find(name) : nullptr;
       if (!record) continue;
-      group.write(SessionTable::Reported{record->number, is_blamed});
+      group.write(SessionTable::CrashReported{record->number, is_blamed});
       group.flush();
       record = group.session_table().find(name);
       // If the report is late, the session is open here already, and may not have run the fatal filter yet.

@@ -28,7 +28,7 @@ void SessionOpener::open(LogId log, ChannelKey channel_key, const wire::Open& op
   }
   if (record) crash_guard_.on_load_begun(session, group.session_table().at(number));
   const std::uint64_t entitlement = session.account ? session.account->tenant.entitlement_version : 0;
-  group.write(SessionTable::Claimed{number, open.name, open.instance, binding.revision, entitlement});
+  group.write(SessionTable::SessionOpened{number, open.name, open.instance, binding.revision, entitlement});
   if (!record && binding.predates_loss) {
     group.write(SessionTable::Ended{number, Code::data_lost});
     sessions_.end(session, end_reason(Code::data_lost));

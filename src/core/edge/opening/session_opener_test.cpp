@@ -19,12 +19,12 @@ struct OpeningTest : ChangesFixture {
 
   /// Stores a session "s" that process 1 had open, and whose client had confirmed everything so far.
   void store(const std::vector<std::string>& selectors) {
-    group->write(SessionTable::Claimed{1, "s", /*instance=*/1, /*binding=*/9, /*entitlement=*/0});
-    group->write(SessionTable::At{{head}});
-    group->write(SessionTable::Reached{1});
+    group->write(SessionTable::SessionOpened{1, "s", /*instance=*/1, /*binding=*/9, /*entitlement=*/0});
+    group->write(SessionTable::CurrentOffsets{{head}});
+    group->write(SessionTable::OffsetsReached{1});
     for (wire::SubscriptionId id = 0; id < std::ssize(selectors); ++id)
-      group->write(SessionTable::Put{1, id, selectors[id]});
-    group->write(SessionTable::Took{1, selectors.size(), 0});
+      group->write(SessionTable::FilterPut{1, id, selectors[id]});
+    group->write(SessionTable::RequestsTaken{1, selectors.size(), 0});
     save();
   }
 

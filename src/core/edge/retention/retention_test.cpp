@@ -16,7 +16,7 @@ struct RetentionTest : DeliveryFixture {
   /// Adds a session that has a filter and has confirmed everything so far, and whose client has left.
   void add_absent_session(std::string_view name) {
     const SessionRef session = add_session(name);
-    group->write(SessionTable::Put{session->number(), 7, "x > 0"});
+    group->write(SessionTable::FilterPut{session->number(), 7, "x > 0"});
     group->write_offsets(*session, offsets.current());
     sessions.remove(*session);
     save();

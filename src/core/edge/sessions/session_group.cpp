@@ -15,16 +15,16 @@ void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets) 
   WEIR_CHECK(offsets && session.number() != 0 && session.group == this);
   if (last_offsets_ != offsets) {
     last_offsets_ = offsets;
-    write(SessionTable::At{*offsets});
+    write(SessionTable::CurrentOffsets{*offsets});
   }
-  write(SessionTable::Reached{session.number()});
+  write(SessionTable::OffsetsReached{session.number()});
   session.logged.edit() = offsets;
 }
 
 void SessionGroup::write_cost(Session& session, Cost cost) {
   if (session.logged_cost() == cost) return;
   session.logged_cost.edit() = cost;
-  write(SessionTable::Charged{session.number(), cost});
+  write(SessionTable::FilterCost{session.number(), cost});
 }
 
 void SessionGroup::flush() {

@@ -15,7 +15,7 @@ const SessionTable::Session* SessionTable::find(std::string_view name) const {
   return found == by_name_.end() ? nullptr : found->second;
 }
 
-void SessionTable::apply(const Claimed& note) {
+void SessionTable::apply(const SessionOpened& note) {
   auto [found, is_new] = sessions_.try_emplace(note.session, Session{.number = note.session,
                                                                      .name = std::string(note.name),
                                                                      .binding = note.binding,
@@ -50,11 +50,11 @@ void SessionTable::prefetch_sessions(Bytes notes) {
   std::vector<const Session*> changed;
   const Session* last = nullptr;
   for (Bytes note; wire::split_frame(notes, note, notes.size()) == wire::Split::frame;) {
-    if (last && note.starts_with(static_cast<char>(Note::put))) {
+    if (last && note.starts_with(static_cast<char>(Note::filter_put))) {
       changed.push_back(last);
       last = nullptr;
     }
-    wire::dispatch<Reached>(note, [&](const Reached& reached) {
+    wire::dispatch<OffsetsReached>(note, [&](const OffsetsReached& reached) {
       const auto found = by_number_.find(reached.session);
       if (found == by_number_.end()) return;
       last = found->second;
@@ -65,8 +65,9 @@ void SessionTable::prefetch_sessions(Bytes notes) {
 }
 
 void SessionTable::read(Bytes notes) {
-  wire::read_notes<Reached, Put, Took, At, Removed, Charged, Claimed, Refused, Ended, Erased, Loading, Reported>(
-      notes, "a session group's log", [this](const auto& read) { apply(read); });
+  wire::read_notes<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost, SessionOpened,
+                   Refused, Ended, Erased, LoadAttempts, CrashReported>(notes, "a session group's log",
+                                                                        [this](const auto& read) { apply(read); });
 }
 
 /// The const_cast is safe: applying the queued entries changes nothing that a caller could tell, and no session table
@@ -100,16 +101,16 @@ std::size_t SessionTable::divide_snapshot(Bytes parts, std::size_t bytes) const 
 void SessionTable::restate(Buffer& out, const Session& session) {
   const Number number = session.number;
   wire::write(out, Erased{number});  // This discards whatever entries within the snapshot have built of it.
-  wire::write(out, Claimed{number, session.name, session.instance, session.binding, session.entitlement});
-  wire::write(out, Took{number, session.outcomes.taken, 0});
+  wire::write(out, SessionOpened{number, session.name, session.instance, session.binding, session.entitlement});
+  wire::write(out, RequestsTaken{number, session.outcomes.taken, 0});
   for (const Refusal& refusal : session.outcomes.refusals) wire::write(out, Refused{number, refusal});
-  wire::write(out, Charged{number, session.cost});
-  if (session.failed_loads) wire::write(out, Loading{number, session.failed_loads});
-  if (session.is_reported) wire::write(out, Reported{number, true});
+  wire::write(out, FilterCost{number, session.cost});
+  if (session.failed_loads) wire::write(out, LoadAttempts{number, session.failed_loads});
+  if (session.is_reported) wire::write(out, CrashReported{number, true});
   if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
   if (!session.cursor) return;
-  wire::write(out, At{*session.cursor});
-  wire::write(out, Reached{number});
+  wire::write(out, CurrentOffsets{*session.cursor});
+  wire::write(out, OffsetsReached{number});
 }
 
 /// Entries that come between two parts put and remove filters by id, so they are right whether or not that id has been
@@ -121,7 +122,7 @@ std::optional<wire::SubscriptionId> SessionTable::restate_filters(Buffer& out, c
   for (const auto& [id, selector] : session.selectors) {
     if (id < first) continue;
     if (out.size() > end) return id;
-    wire::write(out, Put{session.number, id, selector});
+    wire::write(out, FilterPut{session.number, id, selector});
   }
   return std::nullopt;
 }

@@ -40,48 +40,48 @@ class SessionTable : public StateMachine {
   };
 
   enum class Note : std::uint8_t {
-    claimed = 1,
-    at,
-    reached,
-    put,
-    removed,
+    session_opened = 1,
+    current_offsets,
+    offsets_reached,
+    filter_put,
+    filter_removed,
     refused,
-    took,
+    requests_taken,
     ended,
     erased,
-    charged = 32,
-    loading,
-    reported
+    filter_cost = 32,
+    load_attempts,
+    crash_reported
   };
 
   /// A process opened the session, which is made if it is new.
-  struct Claimed {
-    static constexpr auto kType = Note::claimed;
+  struct SessionOpened {
+    static constexpr auto kType = Note::session_opened;
     static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
     Number session;
     Bytes name;
     std::uint64_t instance, binding, entitlement;
   };
-  /// Sets the offsets that the following Reached notes refer to.
-  struct At {
-    static constexpr auto kType = Note::at;
+  /// Sets the offsets that the following OffsetsReached notes refer to.
+  struct CurrentOffsets {
+    static constexpr auto kType = Note::current_offsets;
     static constexpr int kFieldNumbers[] = {1};
     Offsets offset_vector;
   };
-  struct Reached {
-    static constexpr auto kType = Note::reached;
+  struct OffsetsReached {
+    static constexpr auto kType = Note::offsets_reached;
     static constexpr int kFieldNumbers[] = {1};
     Number session;
   };
-  struct Put {
-    static constexpr auto kType = Note::put;
+  struct FilterPut {
+    static constexpr auto kType = Note::filter_put;
     static constexpr int kFieldNumbers[] = {1, 2, 3};
     Number session;
     wire::SubscriptionId id;
     Bytes selector;
   };
-  struct Removed {
-    static constexpr auto kType = Note::removed;
+  struct FilterRemoved {
+    static constexpr auto kType = Note::filter_removed;
     static constexpr int kFieldNumbers[] = {1, 2};
     Number session;
     wire::SubscriptionId id;
@@ -92,8 +92,8 @@ class SessionTable : public StateMachine {
     Number session;
     Refusal refusal;
   };
-  struct Took {
-    static constexpr auto kType = Note::took;
+  struct RequestsTaken {
+    static constexpr auto kType = Note::requests_taken;
     static constexpr int kFieldNumbers[] = {1, 2, 3};
     Number session;
     std::uint64_t through, answered;
@@ -110,20 +110,20 @@ class SessionTable : public StateMachine {
     Number session;
   };
   /// The cost of the session's filters. It is written in the same entry as the changes that altered it.
-  struct Charged {
-    static constexpr auto kType = Note::charged;
+  struct FilterCost {
+    static constexpr auto kType = Note::filter_cost;
     static constexpr int kFieldNumbers[] = {1, 2};
     Number session;
     Cost cost;
   };
-  struct Loading {
-    static constexpr auto kType = Note::loading;
+  struct LoadAttempts {
+    static constexpr auto kType = Note::load_attempts;
     static constexpr int kFieldNumbers[] = {1, 2};
     Number session;
     std::uint32_t failed_loads;
   };
-  struct Reported {
-    static constexpr auto kType = Note::reported;
+  struct CrashReported {
+    static constexpr auto kType = Note::crash_reported;
     static constexpr int kFieldNumbers[] = {1, 2};
     Number session;
     bool is_reported;
@@ -150,18 +150,18 @@ class SessionTable : public StateMachine {
   const SessionTable& current() const;
   void read(Bytes notes);
   void prefetch_sessions(Bytes notes);
-  void apply(const Claimed& note);
-  void apply(const At& note) { at_ = offset_vector_at(note.offset_vector); }
+  void apply(const SessionOpened& note);
+  void apply(const CurrentOffsets& note) { at_ = offset_vector_at(note.offset_vector); }
   template <class AboutOne>
   void apply(const AboutOne& note);
-  void apply(Session& session, const Reached&) { session.cursor = at_; }
-  void apply(Session& session, const Put& note) { session.selectors.put(note.id, note.selector); }
-  void apply(Session& session, const Removed& note) { session.selectors.remove(note.id); }
+  void apply(Session& session, const OffsetsReached&) { session.cursor = at_; }
+  void apply(Session& session, const FilterPut& note) { session.selectors.put(note.id, note.selector); }
+  void apply(Session& session, const FilterRemoved& note) { session.selectors.remove(note.id); }
   void apply(Session& session, const Refused& note) { session.outcomes.refusals.push_back(note.refusal); }
-  void apply(Session& session, const Took& note) { session.outcomes.take(note.through, note.answered); }
-  void apply(Session& session, const Charged& note) { session.cost = note.cost; }
-  void apply(Session& session, const Loading& note) { session.failed_loads = note.failed_loads; }
-  void apply(Session& session, const Reported& note) { session.is_reported = note.is_reported; }
+  void apply(Session& session, const RequestsTaken& note) { session.outcomes.take(note.through, note.answered); }
+  void apply(Session& session, const FilterCost& note) { session.cost = note.cost; }
+  void apply(Session& session, const LoadAttempts& note) { session.failed_loads = note.failed_loads; }
+  void apply(Session& session, const CrashReported& note) { session.is_reported = note.is_reported; }
   void apply(Session& session, const Ended& note);
   void apply(Session& session, const Erased&);
 

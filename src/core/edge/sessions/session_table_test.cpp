@@ -16,11 +16,11 @@ std::string entry(const Notes&... notes) {
 
 TEST(SessionTable, ShowsEveryEntryToWhoeverLooks) {
   SessionTable session_table;
-  session_table.apply(1, entry(SessionTable::Claimed{1, "a", 7}, SessionTable::Put{1, 5, "x = 1"}));
+  session_table.apply(1, entry(SessionTable::SessionOpened{1, "a", 7}, SessionTable::FilterPut{1, 5, "x = 1"}));
   ASSERT_TRUE(session_table.find("a"));
-  session_table.apply(2, entry(SessionTable::At{{3, 4}}, SessionTable::Reached{1}));
+  session_table.apply(2, entry(SessionTable::CurrentOffsets{{3, 4}}, SessionTable::OffsetsReached{1}));
   EXPECT_EQ(*session_table.at(1).cursor, (Offsets{3, 4}));
-  session_table.apply(3, entry(SessionTable::Put{1, 5, "x = 2"}));
+  session_table.apply(3, entry(SessionTable::FilterPut{1, 5, "x = 2"}));
   Buffer snapshot;
   StateMachine::Cursor cursor;
   ASSERT_TRUE(session_table.write_snapshot_part(snapshot, cursor));
@@ -35,9 +35,9 @@ TEST(SessionTable, ShowsEveryEntryToWhoeverLooks) {
 
 TEST(SessionTable, ReadsOneLargeSessionFromASnapshotALittleAtATime) {
   SessionTable source, copy;
-  source.apply(1, entry(SessionTable::Claimed{1, "a", 7}));
-  for (int id = 0; id < 1000; ++id) source.apply(2 + id, entry(SessionTable::Put{1, id, "x = 1"}));
-  source.apply(2000, entry(SessionTable::At{{3, 4}}, SessionTable::Reached{1}));
+  source.apply(1, entry(SessionTable::SessionOpened{1, "a", 7}));
+  for (int id = 0; id < 1000; ++id) source.apply(2 + id, entry(SessionTable::FilterPut{1, id, "x = 1"}));
+  source.apply(2000, entry(SessionTable::CurrentOffsets{{3, 4}}, SessionTable::OffsetsReached{1}));
   Buffer snapshot;
   StateMachine::Cursor cursor;
   ASSERT_TRUE(source.write_snapshot_part(snapshot, cursor));
@@ -62,8 +62,9 @@ TEST(SessionTable, ALargeSessionIsWrittenInPartsWhileItChanges) {
     SessionTable source, copy;
     Buffer entry, snapshot;
     for (const SessionTable::Number number : {1, 2}) {
-      wire::write(entry, SessionTable::Claimed{number, number == 1 ? "one" : "two", 7});
-      for (int id = -500; id < 500; ++id) wire::write(entry, SessionTable::Put{number, id, std::string(2000, 'a')});
+      wire::write(entry, SessionTable::SessionOpened{number, number == 1 ? "one" : "two", 7});
+      for (int id = -500; id < 500; ++id)
+        wire::write(entry, SessionTable::FilterPut{number, id, std::string(2000, 'a')});
     }
     source.apply(1, entry.view());
 
@@ -74,8 +75,8 @@ TEST(SessionTable, ALargeSessionIsWrittenInPartsWhileItChanges) {
     for (; !source.write_snapshot_part(snapshot, cursor); ++parts) {
       entry.clear();
       for (int change = 0; change < 20; ++change) {
-        wire::write(entry, SessionTable::Put{1 + change % 2u, any_id(), std::to_string(random())});
-        wire::write(entry, SessionTable::Removed{1 + change % 2u, any_id()});
+        wire::write(entry, SessionTable::FilterPut{1 + change % 2u, any_id(), std::to_string(random())});
+        wire::write(entry, SessionTable::FilterRemoved{1 + change % 2u, any_id()});
       }
       if (is_erased_midway && parts == 3) wire::write(entry, SessionTable::Erased{1});
       source.apply(1 + parts, entry.view());
@@ -89,10 +90,10 @@ TEST(SessionTable, ALargeSessionIsWrittenInPartsWhileItChanges) {
 
 TEST(SessionTable, ASnapshotKeepsASessionsCostAndFailedLoads) {
   Buffer notes, snapshot;
-  wire::write(notes, SessionTable::Claimed{1, "s", 7});
-  wire::write(notes, SessionTable::Charged{1, {640, 3}});
-  wire::write(notes, SessionTable::Loading{1, 2});
-  wire::write(notes, SessionTable::Reported{1, true});
+  wire::write(notes, SessionTable::SessionOpened{1, "s", 7});
+  wire::write(notes, SessionTable::FilterCost{1, {640, 3}});
+  wire::write(notes, SessionTable::LoadAttempts{1, 2});
+  wire::write(notes, SessionTable::CrashReported{1, true});
   SessionTable first, second;
   first.apply(1, notes.view());
   StateMachine::Cursor cursor;

@@ -13,7 +13,7 @@ constexpr std::ptrdiff_t kCopiesForEachMatch = 8;
 void RelayReplays::on(Link from, const flow::RelayReplay& request) {
   const Child* child = downstream_.find(from, request.under);
   if (!child || request.stream >= flows_.context.cluster.membership.shape.streams || request.until <= request.from)
-    return flows_.peers.send(from, flow::Dismiss{request.flow});
+    return flows_.peers.send(from, flow::FlowEnded{request.flow});
   replays_.push_back({from, request, child->slot, child->deferred_end()});
 }
 
@@ -22,8 +22,8 @@ std::list<RelayReplays::ChildReplay>::iterator RelayReplays::find(Link from, flo
       replays_, [&](const ChildReplay& replay) { return replay.request.flow == flow && replay.link == from; });
 }
 
-bool RelayReplays::receive(Link from, const flow::More& more) {
-  const auto replay = find(from, more.flow);
+bool RelayReplays::receive(Link from, const flow::ReplayCredit& credit) {
+  const auto replay = find(from, credit.flow);
   if (replay == replays_.end()) return false;
   ++replay->credit;
   return true;
@@ -39,7 +39,7 @@ bool RelayReplays::receive(Link from, const flow::Detach& detach) {
 bool RelayReplays::check_child(ChildReplay& replay) {
   const Child* child = downstream_.children()[replay.slot].get();
   if (!child || child->flow != replay.request.under || child->link != replay.link) {
-    flows_.peers.send(replay.link, flow::Dismiss{replay.request.flow});
+    flows_.peers.send(replay.link, flow::FlowEnded{replay.request.flow});
     return false;
   }
   if (!replay.first_round && child->has_handled(replay.summary_complete_at)) replay.first_round = round_;

@@ -16,7 +16,7 @@ class RelayReplays {
 
   void on(Link from, const flow::RelayReplay& request);
   /// Each returns false if the message is not about a replay from here.
-  bool receive(Link from, const flow::More& more);
+  bool receive(Link from, const flow::ReplayCredit& credit);
   bool receive(Link from, const flow::Detach& detach);
   template <class Other>
   bool receive(Link, const Other&) {

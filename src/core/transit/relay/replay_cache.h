@@ -12,8 +12,8 @@ namespace weir {
 /// replayed. Chunks are not filtered, so they serve any child, whatever its summary is.
 class ReplayCache {
  public:
-  struct Chunk : flow::KeptBatch {
-    using flow::KeptBatch::KeptBatch;
+  struct Chunk : flow::OwnedBatch {
+    using flow::OwnedBatch::OwnedBatch;
     std::size_t bytes() const;
 
     /// By child's slot, the indexes of the events that match that child's summary.

@@ -35,13 +35,13 @@ void PublisherTable::apply(Offset offset, Bytes entry) {
 }
 
 void PublisherTable::apply_notes(Epoch epoch, Bytes notes) {
-  wire::read_notes<Took, Claimed, Refused, Advertised>(notes, "a stream's log",
-                                                       [&](const auto& read) { apply(epoch, read); });
+  wire::read_notes<RequestsTaken, PublisherOpened, Refused, Advertised>(notes, "a stream's log",
+                                                                        [&](const auto& read) { apply(epoch, read); });
 }
 
-void PublisherTable::apply(Epoch epoch, const Claimed& claimed) {
-  const Publisher newcomer{claimed.instance, claimed.least_id, 0, epoch, {}, std::string(claimed.tenant)};
-  const auto [found, is_new] = publishers_.try_emplace(std::string(claimed.name), newcomer);
+void PublisherTable::apply(Epoch epoch, const PublisherOpened& note) {
+  const Publisher newcomer{note.instance, note.least_id, 0, epoch, {}, std::string(note.tenant)};
+  const auto [found, is_new] = publishers_.try_emplace(std::string(note.name), newcomer);
   Publisher& publisher = found->second;
   usage_[publisher.tenant].names += is_new;
   const std::uint64_t last_id = publisher.id_base + publisher.outcomes.taken;
@@ -50,8 +50,8 @@ void PublisherTable::apply(Epoch epoch, const Claimed& claimed) {
   if (publisher.claimed_in != epoch)
     publisher.ids_possibly_seen = std::max(publisher.ids_possibly_seen, last_id + wire::kMaxUnansweredEvents);
   publisher.claimed_in = epoch;
-  if (publisher.instance == claimed.instance) return;
-  publisher.instance = claimed.instance;
+  if (publisher.instance == note.instance) return;
+  publisher.instance = note.instance;
   publisher.id_base = std::max(last_id, publisher.ids_possibly_seen);
   release(publisher, bytes_of(publisher.outcomes.refusals));
   publisher.outcomes = {};
@@ -64,13 +64,13 @@ void PublisherTable::release(const Publisher& publisher, std::uint64_t refusal_b
   usage.refusal_bytes -= refusal_bytes;
 }
 
-void PublisherTable::apply(Epoch, const Took& took) {
-  const auto found = publishers_.find(took.name);
+void PublisherTable::apply(Epoch, const RequestsTaken& note) {
+  const auto found = publishers_.find(note.name);
   if (found == publishers_.end()) return;
   Outcomes& outcomes = found->second.outcomes;
-  const std::span<const Refusal> collected(outcomes.refusals.cbegin(), outcomes.first_to_keep(took.answered));
+  const std::span<const Refusal> collected(outcomes.refusals.cbegin(), outcomes.first_to_keep(note.answered));
   release(found->second, bytes_of(collected));
-  outcomes.take(took.through, took.answered);
+  outcomes.take(note.through, note.answered);
 }
 
 void PublisherTable::apply(Epoch, const Refused& refused) {
@@ -95,18 +95,18 @@ bool PublisherTable::write_snapshot_part(Buffer& out, Cursor& cursor) const {
       cursor.name = next->first;
       return false;
     }
-    wire::write(out, Restated{next->first, next->second});
+    wire::write(out, PublisherState{next->first, next->second});
   }
   return true;
 }
 
 void PublisherTable::write_snapshot_entry(Buffer& out, Offset offset, Bytes entry) const {
-  wire::write(out, Applied{epoch_of(offset), StreamEntry::read(entry).notes});
+  wire::write(out, AppliedEntry{epoch_of(offset), StreamEntry::read(entry).notes});
 }
 
 void PublisherTable::read_snapshot(Bytes parts) {
-  wire::read_notes<Restated, Applied, Advertised>(parts, "a stream's snapshot",
-                                                  [this](const auto& note) { restore(note); });
+  wire::read_notes<PublisherState, AppliedEntry, Advertised>(parts, "a stream's snapshot",
+                                                             [this](const auto& note) { restore(note); });
 }
 
 /// An entry that came earlier in the snapshot may have created an incomplete record for this name, which this replaces.

@@ -28,19 +28,26 @@ struct StreamEntry {
 /// new primary discard the events that a publisher sends again after a failover.
 class PublisherTable : public StateMachine {
  public:
-  enum class Note : std::uint8_t { claimed = 1, took, refused, advertised, restated, applied };
+  enum class Note : std::uint8_t {
+    publisher_opened = 1,
+    requests_taken,
+    refused,
+    advertised,
+    publisher_state,
+    applied_entry
+  };
 
   /// A process opened the name.
-  struct Claimed {
-    static constexpr auto kType = Note::claimed;
+  struct PublisherOpened {
+    static constexpr auto kType = Note::publisher_opened;
     static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
     Bytes name;
     std::uint64_t instance;
     std::uint64_t least_id;  ///< For a name that is new here.
     Bytes tenant;            ///< Whose quota such a name counts against.
   };
-  struct Took {
-    static constexpr auto kType = Note::took;
+  struct RequestsTaken {
+    static constexpr auto kType = Note::requests_taken;
     static constexpr int kFieldNumbers[] = {1, 2, 3};
     Bytes name;
     std::uint64_t through, answered;
@@ -68,15 +75,15 @@ class PublisherTable : public StateMachine {
     std::string tenant;
   };
   /// Only in a snapshot: all that is known of one publisher.
-  struct Restated {
-    static constexpr auto kType = Note::restated;
+  struct PublisherState {
+    static constexpr auto kType = Note::publisher_state;
     static constexpr int kFieldNumbers[] = {1, 2};
     Bytes name;
     Publisher publisher;
   };
   /// Only in a snapshot: the notes of an entry that was applied while the snapshot was being written.
-  struct Applied {
-    static constexpr auto kType = Note::applied;
+  struct AppliedEntry {
+    static constexpr auto kType = Note::applied_entry;
     static constexpr int kFieldNumbers[] = {1, 2};
     Epoch epoch;
     Bytes notes;
@@ -99,7 +106,7 @@ class PublisherTable : public StateMachine {
 
   std::unique_ptr<StateMachine> make_empty() const override { return std::make_unique<PublisherTable>(); }
   void apply(Offset offset, Bytes entry) override;
-  /// A snapshot is one Advertised note, and then any number of Restated and Applied notes.
+  /// A snapshot is one Advertised note, and then any number of PublisherState and AppliedEntry notes.
   bool write_snapshot_part(Buffer& out, Cursor& cursor) const override;
   void write_snapshot_entry(Buffer& out, Offset offset, Bytes entry) const override;
   void read_snapshot(Bytes parts) override;
@@ -107,11 +114,11 @@ class PublisherTable : public StateMachine {
  private:
   void apply_notes(Epoch epoch, Bytes notes);
   void restore(const Advertised& note) { apply(0, note); }
-  void restore(const Restated& note) { replace_publisher(note.name, note.publisher); }
-  void restore(const Applied& note) { apply_notes(note.epoch, note.notes); }
+  void restore(const PublisherState& note) { replace_publisher(note.name, note.publisher); }
+  void restore(const AppliedEntry& note) { apply_notes(note.epoch, note.notes); }
   void replace_publisher(Bytes name, Publisher publisher);
-  void apply(Epoch epoch, const Claimed& claimed);
-  void apply(Epoch, const Took& took);
+  void apply(Epoch epoch, const PublisherOpened& note);
+  void apply(Epoch, const RequestsTaken& note);
   void apply(Epoch, const Refused& refused);
   void apply(Epoch, const Advertised& advertised);
 

@@ -23,9 +23,9 @@ std::string random_entry(std::mt19937_64& random) {
   const std::string name = name_of(number);
   switch (random() % 3) {
     case 0:
-      return entry_with(PublisherTable::Claimed{name, 1 + random() % 2, 0, number % 2 ? "odd" : "even"});
+      return entry_with(PublisherTable::PublisherOpened{name, 1 + random() % 2, 0, number % 2 ? "odd" : "even"});
     case 1:
-      return entry_with(PublisherTable::Took{name, request, request / 2});
+      return entry_with(PublisherTable::RequestsTaken{name, request, request / 2});
     default:
       return entry_with(PublisherTable::Refused{name, {request, request, Code::disk_full, "full"}});
   }
@@ -36,7 +36,7 @@ TEST(PublisherTableSnapshot, WrittenInPartsAmongEntriesGivesTheStateAtItsEnd) {
   PublisherTable source, copy;
   for (std::uint64_t number = 0; number < kNames; ++number)
     source.apply(offset_at(1, 1),
-                 entry_with(PublisherTable::Claimed{name_of(number), 1, 0, number % 2 ? "odd" : "even"}));
+                 entry_with(PublisherTable::PublisherOpened{name_of(number), 1, 0, number % 2 ? "odd" : "even"}));
 
   StateMachine::Cursor cursor;
   std::uint64_t parts = 0;

@@ -15,7 +15,7 @@ StreamSender::StreamSender(Context& context, Peers& peers, MembershipWatcher& me
 
 StreamSender::~StreamSender() {
   for (const auto& child : downstream_.children())
-    if (child) peers_.send(child->link, flow::Dismiss{child->flow, replica_.id(), replica_.placement()});
+    if (child) peers_.send(child->link, flow::FlowEnded{child->flow, replica_.id(), replica_.placement()});
 }
 
 void StreamSender::on(Link from, const flow::Attach& attach) {

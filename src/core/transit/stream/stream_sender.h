@@ -24,7 +24,7 @@ class StreamSender : public Parent {
   void on(Child& child, const flow::Fence& fence) override;
   void on(Child& child, const flow::LowWatermarks& low_watermarks) override;
   void on(Child& child, const flow::SummarySynced& summary_synced) override;
-  void on(Child& child, const flow::More&) override { ++static_cast<StreamChild&>(child).credit; }
+  void on(Child& child, const flow::ReplayCredit&) override { ++static_cast<StreamChild&>(child).credit; }
   void on(Child& child, const flow::Pause& pause) override {
     static_cast<StreamChild&>(child).is_paused = pause.is_paused;
   }

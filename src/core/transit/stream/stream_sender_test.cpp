@@ -67,7 +67,7 @@ class StreamSenderTest : public testing::Test, protected TestPrimary {
     run_for(time);
     Buffer frames;
     primary.peers().take_loopback(frames);
-    read_all<flow::Batch, flow::Advertisement, flow::Dismiss>(frames, [this](const auto& message) { on(message); });
+    read_all<flow::Batch, flow::Advertisement, flow::FlowEnded>(frames, [this](const auto& message) { on(message); });
     std::vector<std::uint64_t> numbers;
     for (std::size_t index = 0; index < events.size(); ++index) numbers.push_back(events[index].publication.number);
     events.clear();
@@ -83,7 +83,7 @@ class StreamSenderTest : public testing::Test, protected TestPrimary {
     events.add(batch);
   }
   void on(const flow::Advertisement& advertisement) { advertisement_version = advertisement.version; }
-  void on(const flow::Dismiss&) { was_dismissed = true; }
+  void on(const flow::FlowEnded&) { was_dismissed = true; }
 
   /// Reports the offset as the low watermark of all the session groups but the last `silent`.
   void report_low_watermarks(Offset offset, std::uint32_t silent = 0) {
@@ -190,9 +190,9 @@ TEST_F(StreamSenderTest, AReplayIsLimitedByItsCreditAndEndsAtItsRange) {
   attach(from, head());
   append({11});
   EXPECT_THAT(received(), ElementsAre(1, 2, 3, 4, 5, 6, 7, 8));
-  send(flow::More{kFlow});
+  send(flow::ReplayCredit{kFlow});
   EXPECT_THAT(received(), ElementsAre(9));
-  for (int credit = 0; credit < 5; ++credit) send(flow::More{kFlow});
+  for (int credit = 0; credit < 5; ++credit) send(flow::ReplayCredit{kFlow});
   EXPECT_THAT(received(), ElementsAre(10));
 }
 

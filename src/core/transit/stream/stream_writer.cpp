@@ -81,8 +81,8 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
   const bool is_sole_holder = channels_by_name_.emplace(open.name, key).second;
   WEIR_CHECK(is_sole_holder);
   const std::uint64_t least_id = std::uint64_t{replica_.placement().reset_count} << kIdBitsBetweenResets;
-  wire::write(notes_,
-              PublisherTable::Claimed{open.name, open.instance, least_id, account ? Bytes(account->name) : Bytes()});
+  wire::write(notes_, PublisherTable::PublisherOpened{open.name, open.instance, least_id,
+                                                      account ? Bytes(account->name) : Bytes()});
   append([this, key] { finish_opening(key); });
 }
 
@@ -246,7 +246,7 @@ void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
   DiskSpace space = DiskSpace::plenty;
   if (is_full) space = uses_reserve ? DiskSpace::reserve : DiskSpace::none;
   const bool took_all = take(channel, publish.events, space);
-  wire::write(notes_, PublisherTable::Took{channel.name, channel.taken, publish.answered});
+  wire::write(notes_, PublisherTable::RequestsTaken{channel.name, channel.taken, publish.answered});
   answers_.emplace_back(key, channel.taken);
   if (!took_all)
     end(key, {Code::quota_exceeded, "too many of the tenant's refused events have not had their answers collected"});
