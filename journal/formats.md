@@ -60,6 +60,9 @@ before anything looked inside it. Changing that encoding, or that of events, nee
 - **Unknown fields survive only where a value is edited:** in the membership, the tenants, and a Greeting that is forwarded. They are copied from the
   original bytes at the time of writing, so the structs need no member for them.
 - **A sound record that cannot be read throws.** The session table reads its notes lazily, deep inside any caller. With a flag, the rest of that turn
-  could have answered clients, or written a snapshot, from a state that lacked the note. Checking each entry on arrival would parse it twice.
-  The price is that a faulty primary can stop its backup, which used to skip the note and silently differ.
+  could have answered clients, or written a snapshot, from a state that lacked the note.
+- **What a peer sends is checked before it is stored.** At first it was not, to save parsing each note twice. But a backup would then store and
+  acknowledge a malformed entry of a session group, exit when it next read its table, and exit again after every restart. The broker's fuzzer had to
+  catch the exception, which would also have hidden any way for a client to cause it. Now a follower parses the notes once more, and closes the
+  link if they are malformed. The cost of that second parse has not been measured.
 - **Nothing converts old data.** There had been no release, so the folder's format rose from 3 to 4 and older folders are refused.

@@ -284,7 +284,8 @@ TWIN(Put)
 TWIN(Took)
 TWIN(Charged)
 TWIN(Entries)
-TWIN(TaggedEntries) TWIN(Append) TWIN(Progress) TWIN(Heartbeat)
+TWIN(TaggedEntries)
+TWIN(Append) TWIN(Progress) TWIN(Heartbeat)
 
     struct Lite {
   template <class T>

@@ -62,12 +62,23 @@ TEST(AStoredNote, IsReadByAnOlderAndByANewerBroker) {
 TEST(AStoredNote, ThatCannotBeReadIsNeverSkipped) {
   const std::string unknown_type = "\1\0\0\0\x63"s, malformed = "\2\0\0\0\1\x08"s, cut_short = "\5\0\0\0\1"s;
   for (const std::string& notes : {unknown_type, malformed, cut_short}) {
+    EXPECT_FALSE(PublisherTable().can_read(encoded(notes)));
     SessionTable table;
+    EXPECT_FALSE(table.can_read(notes));
     table.apply(1, notes);  // It reads entries only when somebody looks.
     EXPECT_THROW(table.sessions(), UnreadableRecord);
     EXPECT_THROW(SessionTable().read_snapshot(notes), UnreadableRecord);
     EXPECT_THROW(PublisherTable().apply(1, encoded(notes)), UnreadableRecord);
     EXPECT_THROW(PublisherTable().read_snapshot(notes), UnreadableRecord);
+  }
+}
+
+TEST(AStreamsEntry, IsUnreadableIfItsNotesAreCutShortOrATermIsMalformed) {
+  const auto advertising = [](Bytes term) { return encoded(frame_of(PublisherTable::Advertised{term})); };
+  for (const std::string& entry : {""s, advertising("\0"s)}) EXPECT_TRUE(PublisherTable().can_read(entry));
+  for (const std::string& entry : {"\5"s, advertising("\1")}) {
+    EXPECT_FALSE(PublisherTable().can_read(entry));
+    EXPECT_THROW(PublisherTable().apply(1, entry), UnreadableRecord);
   }
 }
 

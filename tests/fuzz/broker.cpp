@@ -1,9 +1,8 @@
 // Corrupts the frames that brokers get from clients and from each other, in a simulated cluster that is at work.
-// Starting from real frames is what gets past the tickets and flow numbers that would turn made-up ones away.
+// Starting from real frames is what gets past the replication ids and flow numbers that would turn made-up ones away.
 // A lying peer can make a broker wrong, so only crashes count.
 
 #include "fuzz.h"
-#include "protocol/stored_records.h"
 #include "tests/sim/nodes/cluster.h"
 
 namespace weir {
@@ -67,15 +66,12 @@ void fuzz(Bytes input) {
     const char type = frame[0];
     const int earlier = seen[type]++;
     for (const Edit& edit : edits)
-      if (edit.type == type && edit.skipped == earlier)
-        frame.replace(edit.byte_offset % frame.size(), edit.removed, edit.inserted),
-            frame.resize(std::max(frame.size(), 1ul));
+      if (edit.type == type && edit.skipped == earlier) {
+        frame.replace(edit.byte_offset % frame.size(), edit.removed, edit.inserted);
+        frame.resize(std::max(frame.size(), 1ul));
+      }
   };
-  try {
-    play(cluster);
-  } catch (const UnreadableRecord&) {
-    // A broker stops on purpose if a peer has given it a log entry that it cannot read.
-  }
+  play(cluster);
 }
 
 }  // namespace weir

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "core/log/replica.h"
+#include "protocol/stored_records.h"
 #include "tests/support/memory_disk.h"
 
 namespace weir {
@@ -17,16 +18,20 @@ class ReplicaGroup {
   static constexpr std::uint32_t kBrokers = 3;
   static constexpr LogId kLog{0};
 
-  /// A state machine whose state is the text of all its entries.
+  /// A state machine whose state is the text of all its entries. An exclamation mark counts as malformed.
   struct Text final : StateMachine {
     std::unique_ptr<StateMachine> make_empty() const override { return std::make_unique<Text>(); }
+    bool can_read(Bytes entry) const override { return entry.find('!') == Bytes::npos; }
     void apply(Offset, Bytes entry) override { text += entry; }
     bool write_snapshot_part(Buffer& out, Cursor&) const override {
       out.append(text);
       return true;
     }
     void write_snapshot_entry(Buffer& out, Offset, Bytes entry) const override { out.append(entry); }
-    void read_snapshot(Bytes parts) override { text += parts; }
+    void read_snapshot(Bytes parts) override {
+      if (!can_read(parts)) throw UnreadableRecord("a snapshot");
+      text += parts;
+    }
 
     std::string text;
   };

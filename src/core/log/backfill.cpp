@@ -64,6 +64,9 @@ void Backfill::on(Link from, const Fetch& fetch) {
 
 void Backfill::on(Link from, const Fetched& fetched) {
   if (from != asked_) return;
+  for (const auto& entry : fetched.entries)
+    if (!storage_.state_machine().can_read(entry.body))
+      return storage_.services().peers.disconnect(from, "it sent a malformed entry");
   asked_ = {};
   LocalLog& local_log = storage_.local_log();
   // We may be the primary by now, and then no other broker may tell us what is saved or trimmed.

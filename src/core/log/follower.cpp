@@ -16,7 +16,8 @@ void Follower::on(const SnapshotPart& part) {
   if (begin_ || part.slices == 0) return storage_.services().peers.disconnect(link_, "it sent a snapshot out of turn");
   partial_ += part.bytes;
   if (!part.is_whole) return;
-  storage_.receive_snapshot(std::exchange(partial_, {}));
+  if (!storage_.receive_snapshot(std::exchange(partial_, {})))
+    return storage_.services().peers.disconnect(link_, "it sent a malformed snapshot");
   slices_read_ = part.slices;
 }
 
@@ -46,6 +47,8 @@ void Follower::on(const Append& append) {
   if (!begin_ || append.previous != storage_.local_log().head() || append.offset <= append.previous ||
       append.saved > append.offset || !is_plausible(append.offset))
     return storage_.services().peers.disconnect(link_, "it sent an entry out of turn");
+  if (!storage_.state_machine().can_read(append.body))
+    return storage_.services().peers.disconnect(link_, "it sent a malformed entry");
   storage_.local_log().note_saved(append.saved);
   storage_.append(append.offset, append.body);
 }

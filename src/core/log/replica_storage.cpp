@@ -1,6 +1,7 @@
 #include "core/log/replica_storage.h"
 
 #include "base/check.h"
+#include "protocol/stored_records.h"
 
 namespace weir {
 
@@ -24,14 +25,20 @@ void ReplicaStorage::append(Offset offset, Bytes body) {
   unflushed_.emplace_back(offset, services_.journal.written());
 }
 
-void ReplicaStorage::receive_snapshot(Bytes parts) {
+bool ReplicaStorage::receive_snapshot(Bytes parts) {
   if (!incoming_) {
     draft_.reset();
     local_log_->abandon_draft();
     incoming_ = state_machine_->make_empty();
   }
-  incoming_->read_snapshot(parts);
+  try {
+    incoming_->read_snapshot(parts);
+  } catch (const UnreadableRecord&) {
+    abandon_incoming_snapshot();
+    return false;
+  }
   add_to_draft(parts);
+  return true;
 }
 
 void ReplicaStorage::install_snapshot(Offset offset) {

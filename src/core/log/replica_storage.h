@@ -37,7 +37,8 @@ class ReplicaStorage {
 
   void append(Offset offset, Bytes body);
   /// Takes the next whole parts of another holder's snapshot. The copy stays as it is until that is installed.
-  void receive_snapshot(Bytes parts);
+  /// Returns false, and abandons that snapshot, if they are malformed.
+  [[nodiscard]] bool receive_snapshot(Bytes parts);
   /// Moves the head to `offset`, and replaces the state with the one that has been received. If nothing has been
   /// received, the state is that of a new log.
   void install_snapshot(Offset offset);

@@ -79,6 +79,18 @@ TEST_F(ReplicaTest, NothingCommitsOrIsConfirmedWhileTheBackupIsSilent) {
   EXPECT_TRUE(replica(first).has_reached(goal));
 }
 
+TEST_F(ReplicaTest, AFollowerNeverStoresAMalformedEntryOrSnapshot) {
+  append(first, "!");
+  group.run_for(5ms);
+  EXPECT_EQ(group[second].text(), "a");
+
+  group.kill(second);  // The primary now sends its state to the third broker as a snapshot.
+  group.run_for(5s);
+  EXPECT_THAT(group[third].states, testing::Contains("Following"));
+  EXPECT_EQ(group[third].text(), "");
+  EXPECT_EQ(acknowledged, "a");
+}
+
 TEST_F(ReplicaTest, ThePrimaryReplacesADeadBackupWithoutCeasingToLead) {
   group.kill(second);
   ASSERT_TRUE(write(first, "b"));

@@ -19,6 +19,7 @@ struct Parts : StateMachine {
   }
   void write_snapshot_entry(Buffer&, Offset, Bytes) const override {}
   void read_snapshot(Bytes) override {}
+  bool can_read(Bytes) const override { return true; }
 };
 
 TEST(ShrinkDetector, MeasuresOnePartAtATime) {

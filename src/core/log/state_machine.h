@@ -27,6 +27,9 @@ class StateMachine {
   virtual ~StateMachine() = default;
   /// Returns a state machine of the same kind, in the state of a new log.
   virtual std::unique_ptr<StateMachine> make_empty() const = 0;
+  /// Whether the entry is well formed. One from a peer must pass this before it is stored, because a stored entry that
+  /// cannot be read stops the broker (protocol/stored_records.h).
+  virtual bool can_read(Bytes entry) const = 0;
   virtual void apply(Offset offset, Bytes entry) = 0;
 
   /// Adds the next part of a snapshot to `out`, and returns true after the last.
@@ -34,6 +37,7 @@ class StateMachine {
   /// Adds an entry that has been applied since the snapshot's first part was written.
   virtual void write_snapshot_entry(Buffer& out, Offset offset, Bytes entry) const = 0;
   /// Takes the next of those parts and entries: any number of them, but only whole ones.
+  /// Throws UnreadableRecord if they are malformed.
   virtual void read_snapshot(Bytes parts) = 0;
   /// Says where a large part may be split. Returns the length of the shortest prefix of `parts` that has at least
   /// `bytes` and that read_snapshot() could take by itself, or the whole length if there is none.

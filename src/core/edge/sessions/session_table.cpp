@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "base/prefetch.h"
-#include "protocol/stored_records.h"
 
 namespace weir {
 namespace {
@@ -65,9 +64,7 @@ void SessionTable::prefetch_sessions(Bytes notes) {
 }
 
 void SessionTable::read(Bytes notes) {
-  wire::read_notes<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost, SessionOpened,
-                   Refused, Ended, Erased, LoadAttempts, CrashReported>(notes, "a session group's log",
-                                                                        [this](const auto& read) { apply(read); });
+  Notes::read(notes, "a session group's log", [this](const auto& read) { apply(read); });
 }
 
 /// The const_cast is safe: applying the queued entries changes nothing that a caller could tell, and no session table
@@ -83,6 +80,10 @@ const SessionTable& SessionTable::current() const {
   else
     self.unread_.clear();
   return *this;
+}
+
+bool SessionTable::can_read(Bytes entry) const {
+  return Notes::can_read(entry, [](const auto&) {});
 }
 
 void SessionTable::apply(Offset, Bytes entry) {

@@ -8,6 +8,7 @@
 #include "core/log/state_machine.h"
 #include "matching/filter/cost.h"
 #include "protocol/channel_key.h"
+#include "protocol/stored_records.h"
 
 namespace weir {
 
@@ -135,6 +136,7 @@ class SessionTable : public StateMachine {
   Number unused_number() const { return sessions().empty() ? 1 : sessions_.rbegin()->first + 1; }
 
   std::unique_ptr<StateMachine> make_empty() const override { return std::make_unique<SessionTable>(); }
+  bool can_read(Bytes entry) const override;
   void apply(Offset, Bytes entry) override;
   bool write_snapshot_part(Buffer& out, Cursor& cursor) const override;
   void write_snapshot_entry(Buffer& out, Offset, Bytes entry) const override { out.append(entry); }
@@ -142,6 +144,9 @@ class SessionTable : public StateMachine {
   std::size_t divide_snapshot(Bytes parts, std::size_t bytes) const override;
 
  private:
+  using Notes = wire::NoteReader<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost,
+                                 SessionOpened, Refused, Ended, Erased, LoadAttempts, CrashReported>;
+
   /// Writes the notes that rebuild all of a session except its filters.
   static void restate(Buffer& out, const Session& session);
   /// Writes some of its filters, from the id `first` on. Returns the id to go on from, if any are left.

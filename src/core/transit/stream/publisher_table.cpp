@@ -30,13 +30,25 @@ bool PublisherTable::advertises(const Term& term) const {
   return std::ranges::any_of(terms_, [&](const Term& advertised) { return covers(advertised, term); });
 }
 
+bool PublisherTable::can_read(Bytes entry) const {
+  if (entry.empty()) return true;
+  Reader in(entry);
+  bool has_sound_terms = true;
+  const auto inspect = [&]<class Kind>(const Kind& note) {
+    if constexpr (std::is_same_v<Kind, Advertised>) {
+      Term term;
+      for (Reader terms(note.term); !terms.empty();) has_sound_terms &= decode_term(terms, term);
+    }
+  };
+  return EntryNotes::can_read(in.sized_bytes(), inspect) && in.ok() && has_sound_terms;
+}
+
 void PublisherTable::apply(Offset offset, Bytes entry) {
   apply_notes(epoch_of(offset), StreamEntry::read(entry).notes);
 }
 
 void PublisherTable::apply_notes(Epoch epoch, Bytes notes) {
-  wire::read_notes<RequestsTaken, PublisherOpened, Refused, Advertised>(notes, "a stream's log",
-                                                                        [&](const auto& read) { apply(epoch, read); });
+  EntryNotes::read(notes, "a stream's log", [&](const auto& read) { apply(epoch, read); });
 }
 
 void PublisherTable::apply(Epoch epoch, const PublisherOpened& note) {
@@ -105,8 +117,7 @@ void PublisherTable::write_snapshot_entry(Buffer& out, Offset offset, Bytes entr
 }
 
 void PublisherTable::read_snapshot(Bytes parts) {
-  wire::read_notes<PublisherState, AppliedEntry, Advertised>(parts, "a stream's snapshot",
-                                                             [this](const auto& note) { restore(note); });
+  SnapshotNotes::read(parts, "a stream's snapshot", [this](const auto& note) { restore(note); });
 }
 
 /// An entry that came earlier in the snapshot may have created an incomplete record for this name, which this replaces.

@@ -105,6 +105,7 @@ class PublisherTable : public StateMachine {
   std::size_t advertised_terms() const { return terms_.size(); }
 
   std::unique_ptr<StateMachine> make_empty() const override { return std::make_unique<PublisherTable>(); }
+  bool can_read(Bytes entry) const override;
   void apply(Offset offset, Bytes entry) override;
   /// A snapshot is one Advertised note, and then any number of PublisherState and AppliedEntry notes.
   bool write_snapshot_part(Buffer& out, Cursor& cursor) const override;
@@ -112,6 +113,9 @@ class PublisherTable : public StateMachine {
   void read_snapshot(Bytes parts) override;
 
  private:
+  using EntryNotes = wire::NoteReader<RequestsTaken, PublisherOpened, Refused, Advertised>;
+  using SnapshotNotes = wire::NoteReader<PublisherState, AppliedEntry, Advertised>;
+
   void apply_notes(Epoch epoch, Bytes notes);
   void restore(const Advertised& note) { apply(0, note); }
   void restore(const PublisherState& note) { replace_publisher(note.name, note.publisher); }
