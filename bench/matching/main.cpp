@@ -168,7 +168,10 @@ class Holder {
   void apply(std::span<const Script::Change> changes) {
     // A broker has just looked the handles up and parsed the filters, so neither is the index's cache miss.
     std::vector<Index::Handle> soon;
-    for (const Script::Change& change : changes) soon.push_back(handles_[change.place]), change.filter.terms();
+    for (const Script::Change& change : changes) {
+      soon.push_back(handles_[change.place]);
+      change.filter.terms();
+    }
     prefetch(soon);
     for (const Script::Change& change : changes) watch_.time(totals_.change, [&] { apply(change); });
 
@@ -220,7 +223,8 @@ Totals run_index(const Options& options, const Script& script, Stopwatch& watch)
     if (change != due) holder.apply({due, change});
   }
   totals.bytes = (heap_bytes() - before) / options.copies - options.filters * sizeof(Index::Handle);
-  totals.load.ns /= options.copies, totals.load.least_ns /= options.copies;
+  totals.load.ns /= options.copies;
+  totals.load.least_ns /= options.copies;
   return totals;
 }
 
@@ -295,7 +299,7 @@ int main(int argc, char** argv) {
   app.add_option("--runs", options.runs);
   app.add_option("--seed", options.seed);
   app.add_option("--batch", options.batch, "Events matched in one call")
-      ->check(CLI::Range(std::size_t{1}, Matches::kMostEvents));
+      ->check(CLI::Range(std::size_t{1}, Matches::kMaxEvents));
   app.add_option("--lag", options.lag, "As at an edge, keep a modified filter's old version for this many changes");
   app.add_option("--turn", options.turn, "Empty the core's caches after this many events");
   app.add_option("--copies", options.copies, "Indexes that take turns, as brokers that share an L3 cache do")

@@ -10,7 +10,8 @@ namespace {
 TEST(Histogram, APercentileIsNeverLowAndAtMostABucketHigh) {
   for (Micros latency = 0; latency < 1000 * kSecond; latency += 1 + latency / 50) {
     Histogram histogram;
-    histogram.record(latency), histogram.record(2000 * kSecond);
+    histogram.record(latency);
+    histogram.record(2000 * kSecond);
     ASSERT_GE(histogram.percentile(50), latency);
     ASSERT_LE(histogram.percentile(50), latency + std::max<Micros>(32, latency / 32));
   }
@@ -18,8 +19,10 @@ TEST(Histogram, APercentileIsNeverLowAndAtMostABucketHigh) {
 
 Outcome shard(int index, Micros latency, int deliveries) {
   Outcome outcome{.run = "r", .shard_count = 2, .shards = {{.index = index, .connections = 3}}};
-  for (int i = 0; i < deliveries; ++i)
-    outcome.tally.by_sites[2].record(latency), outcome.tally.by_second[index].record(latency);
+  for (int i = 0; i < deliveries; ++i) {
+    outcome.tally.by_sites[2].record(latency);
+    outcome.tally.by_second[index].record(latency);
+  }
   return *from_file(to_file(outcome));
 }
 
@@ -36,15 +39,15 @@ TEST(Merge, TakesPercentilesOverAllShardsDeliveries) {
 
 TEST(Merge, FailsARunWithAShardAbsentOrAnythingWrong) {
   EXPECT_FALSE(merge({shard(0, 1, 1)})->all_right());
-  Outcome convicting = shard(1, 1, 1);
-  convicting.tally.findings.note(Wrong::missing, "one");
-  EXPECT_FALSE(merge({shard(0, 1, 1), *from_file(to_file(convicting))})->all_right());
+  Outcome failing = shard(1, 1, 1);
+  failing.tally.findings.note(Wrong::missing, "one");
+  EXPECT_FALSE(merge({shard(0, 1, 1), *from_file(to_file(failing))})->all_right());
 }
 
 TEST(Merge, RefusesFilesThatDoNotBelongTogether) {
-  Outcome stranger = shard(1, 1, 1);
-  stranger.run = "other";
-  EXPECT_FALSE(merge({shard(0, 1, 1), stranger}));
+  Outcome other_run = shard(1, 1, 1);
+  other_run.run = "other";
+  EXPECT_FALSE(merge({shard(0, 1, 1), other_run}));
   EXPECT_FALSE(merge({shard(0, 1, 1), shard(0, 1, 1)}));
   EXPECT_FALSE(from_file("{\"run\": 3}"));
 }

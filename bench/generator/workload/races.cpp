@@ -3,15 +3,15 @@
 #include "bench/generator/workload/churn.h"
 #include "bench/generator/workload/scenarios.h"
 
-// Time is cut into rounds, and each round belongs to one racer, who moves its only filter from the last target it had
-// to this round's. All round long, every site fires at both. The change is due early in the round, so that the events
-// still come thick when it is acknowledged, even across the slowest link.
+// Time is divided into rounds. In each round one subscriber moves its only filter from its last target to this round's,
+// while every site publishes events at both. The change is due early in the round, so that those events are still being
+// sent when it is acknowledged, even across the slowest link.
 
 namespace weir::bench {
 namespace {
 
 constexpr int kRacers = 24, kNames = 4'096;
-constexpr Micros kRound = 50 * kMillisecond, kChangeAfter = 15 * kMillisecond, kShotEvery = 250;
+constexpr Micros kRound = 50 * kMillisecond, kChangeAfter = 15 * kMillisecond, kEventEvery = 250;
 
 /// A racer goes round three moves: a modify to a new symbol, a modify of the price alone, and a new subscription.
 enum Move { kNewSymbol, kNewPrice, kResubscribe, kMoves };
@@ -33,6 +33,7 @@ struct Targets {
   std::vector<std::string> names;
 };
 
+/// The changes of one of the subscribers that race against the events.
 class Racer : public ChangeSource {
  public:
   Racer(std::shared_ptr<const Targets> targets, int racer) : targets_(std::move(targets)), racer_(racer) {}
@@ -44,7 +45,8 @@ class Racer : public ChangeSource {
   void take(PlannedChange& change) override {
     using Op = PlannedChange::Op;
     if (subscribed_ && move_of(turn_) == kResubscribe) {
-      change = {Op::unsubscribe, id_++}, subscribed_ = false;
+      change = {Op::unsubscribe, id_++};
+      subscribed_ = false;
       return;
     }
     change = {subscribed_ ? Op::modify : Op::subscribe, id_, targets_->selector(racer_, turn_++)};
@@ -58,14 +60,15 @@ class Racer : public ChangeSource {
   bool subscribed_ = false;
 };
 
-class Shots : public EventSource {
+/// One site's events, which alternate between the old and the new filter of the current round's subscriber.
+class TargetedEvents : public EventSource {
  public:
-  explicit Shots(std::shared_ptr<const Targets> targets) : targets_(std::move(targets)) {}
+  explicit TargetedEvents(std::shared_ptr<const Targets> targets) : targets_(std::move(targets)) {}
 
-  Micros due() const override { return fired_ * kShotEvery; }
+  Micros due() const override { return sent_ * kEventEvery; }
 
   std::uint32_t take(std::span<Datum> row) override {
-    const std::int64_t round = due() / kRound, turn = round / kRacers + fired_++ % 2;
+    const std::int64_t round = due() / kRound, turn = round / kRacers + sent_++ % 2;
     row[Market::kSymbol] = Datum::of_text(targets_->symbol(round % kRacers, turn));
     row[Market::kPrice] = Datum::of_real(Targets::price(turn));
     row[Market::kVolume] = Datum::of_integer(1);
@@ -75,7 +78,7 @@ class Shots : public EventSource {
 
  private:
   std::shared_ptr<const Targets> targets_;
-  std::int64_t fired_ = 0;
+  std::int64_t sent_ = 0;
 };
 
 }  // namespace
@@ -84,7 +87,7 @@ void add_races(Workload& workload, const Recipe&) {
   const auto targets = std::make_shared<const Targets>();
   const int first_firm = workload.subscribers.back().firm + 1;
   for (int site = 0; site < kSites; ++site)
-    workload.publishers.push_back({site, [=] { return std::make_unique<Shots>(targets); }});
+    workload.publishers.push_back({site, [=] { return std::make_unique<TargetedEvents>(targets); }});
   for (int racer = 0; racer < kRacers; ++racer)
     workload.subscribers.push_back({.site = racer % kSites,
                                     .firm = first_firm + racer,

@@ -21,7 +21,7 @@ void note_resent_events(History& history, Bytes frame) {
   });
 }
 
-/// Call it just before the damage is done.
+/// Records which unanswered events the disk holds. It must be called just before the disk is damaged.
 void note_lost_disk(History& history, Machine& machine) {
   history.disks_lost.push_back({machine.name(), history.latest});
   for (const Publication& event : history.events)
@@ -164,13 +164,21 @@ ClusterReport Cluster::report() {
 }
 
 void Cluster::cut(const std::vector<Host*>& one, const std::vector<Host*>& other) {
-  for (Host* a : one)
-    for (Host* b : other) network_.cut(*a, *b), network_.cut(*b, *a);
+  for (Host* a : one) {
+    for (Host* b : other) {
+      network_.cut(*a, *b);
+      network_.cut(*b, *a);
+    }
+  }
 }
 
 void Cluster::heal(const std::vector<Host*>& one, const std::vector<Host*>& other) {
-  for (Host* a : one)
-    for (Host* b : other) network_.heal(*a, *b), network_.heal(*b, *a);
+  for (Host* a : one) {
+    for (Host* b : other) {
+      network_.heal(*a, *b);
+      network_.heal(*b, *a);
+    }
+  }
 }
 
 std::vector<Host*> Cluster::hosts_other_than(const Host& host) {

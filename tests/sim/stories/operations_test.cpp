@@ -45,7 +45,7 @@ TEST_P(AnyRole, ReturnsWithAnyDamageToItsDiskAndCatchesUp) {
     pass(plan.settings.failback_delay * 2);
     until_replicated();
   }
-  // Only what it caught up on can now pay the absent session's debts.
+  // The absent session's events can now come only from the copy that caught up.
   kill_for_good(&victim == &primary() ? backup() : primary());
   successor(absent);
 }
@@ -56,7 +56,10 @@ TEST_F(Operation, APowerCutEverywhereLosesNothingAcknowledged) {
   for (int cuts = 0; cuts < 5; ++cuts) {
     pass(333ms);
     for (Machine* machine : cluster->machines()) machine->crash(Crash::power_cut);
-    for (Machine* machine : cluster->machines()) pass(200ms), machine->start();
+    for (Machine* machine : cluster->machines()) {
+      pass(200ms);
+      machine->start();
+    }
     until_replicated();
   }
 }
@@ -200,7 +203,10 @@ TEST_F(Operation, WhenBothCopiesOfAStreamAreGoneSessionsAreToldAndTheOperatorHas
   pub.app().kill();
 
   for (Machine* machine : {&primary(), &backup()}) machine->crash();
-  for (Machine* machine : {&primary(), &backup()}) machine->drive().damage(Damage::emptied), machine->start();
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().damage(Damage::emptied);
+    machine->start();
+  }
   pass(20s);
   ASSERT_NE(cluster->report().why_not_replicated(), "") << "it went on as if nothing were lost";
 
@@ -224,7 +230,10 @@ TEST_F(Operation, WhenBothCopiesOfASessionAreGoneItIsTold) {
 
   const std::array holders{&edge(), &holder("sessions-b5-0", "backup")};
   for (Machine* machine : holders) machine->crash();
-  for (Machine* machine : holders) machine->drive().damage(Damage::emptied), machine->start();
+  for (Machine* machine : holders) {
+    machine->drive().damage(Damage::emptied);
+    machine->start();
+  }
   pass(20s);
   recover_stuck_logs(/*empty=*/true);
 
@@ -278,7 +287,7 @@ TEST_P(AnyRole, IsDrainedAndRetiredWhileTrafficRuns) {
   ASSERT_TRUE(world.run_until([&] { return cluster->report().roles_of(GetParam()) == 0; }, 30s, 100ms));
   command(broker("b2"), fmt::format(R"({{"op":"drain","broker":"{}","state":"retired"}})", GetParam()));
 
-  // It takes nothing with it.
+  // Losing the drained broker now loses no copy of any log.
   kill_for_good(broker(GetParam()));
   EXPECT_EQ(cluster->report().why_not_replicated(), "");
   pass(1s);
@@ -295,7 +304,10 @@ TEST_F(Operation, AClientOutlivesAllTheBrokersThatThereWereWhenItConnected) {
 
   for (int newcomers = 0; newcomers < 3; ++newcomers) cluster->join(0);
   pass(5s);
-  for (const char* founder : {"a2", "a1"}) kill_for_good(broker(founder)), pass(5s);
+  for (const char* founder : {"a2", "a1"}) {
+    kill_for_good(broker(founder));
+    pass(5s);
+  }
   until_received(sub, acknowledged(pub.publish({"red"})));
 }
 

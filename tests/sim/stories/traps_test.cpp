@@ -36,7 +36,8 @@ TEST_F(Trap, AChangeDoesNotJoinAFenceThatIsAlreadyInFlight) {
   Subscriber &sub = subscriber(), &neighbour = subscriber("neighbour", "b4");
   acknowledged(sub.subscribe(1, topic_is("red")));
 
-  // The neighbour's marker is cut before the event, and is still on its way when the desk's fence reaches the relay.
+  // The neighbour's fence is answered before the event is published, and the answer is still on its way when the
+  // subscriber's fence reaches the relay.
   hold(primary().host(), relay().host());
   neighbour.subscribe(1, topic_is("blue"));
   pass(50ms);
@@ -103,8 +104,12 @@ TEST_F(Trap, ARestartedBackupDoesNotGiveADeposedPrimaryItsPlaceBack) {
   acknowledged(pub.publish({"red"}));
   backup().crash();
   const std::vector<Host*> stale{&backup().host(), &misled.app().host()};
-  for (Machine* machine : cluster->machines())
-    machine == &primary() ? cluster->heal(stale, {&machine->host()}) : cluster->cut(stale, {&machine->host()});
+  for (Machine* machine : cluster->machines()) {
+    if (machine == &primary())
+      cluster->heal(stale, {&machine->host()});
+    else
+      cluster->cut(stale, {&machine->host()});
+  }
   // It has time to read the membership, but not the placement.
   cluster->etcd().set_watch_lag(10s);
   backup().start();
@@ -126,7 +131,7 @@ TEST_F(Trap, ATakeoverMayTakeEffectAfterTheBrokerThatAskedForItHasRestarted) {
   acknowledged(sub.subscribe(1, topic_is("red")));
   sub.app().kill();
 
-  // The backup proposes itself and a stand-in, and dies with that swap still on its way.
+  // The backup proposes itself and a replacement, and dies with that swap still on its way.
   cluster->etcd().hold_swaps(backup().host());
   primary().process().pause();
   pass(1200ms);
@@ -137,7 +142,7 @@ TEST_F(Trap, ATakeoverMayTakeEffectAfterTheBrokerThatAskedForItHasRestarted) {
   pass(10ms);
   primary().process().resume();
 
-  // The stand-in has not got this, so the swap must no longer be able to make it the only trusted holder.
+  // The replacement lacks this event, so the swap must no longer be able to make it the only trusted holder.
   const Publication& red = acknowledged(pub.publish({"red"}));
   cluster->etcd().let_swaps_through();
   until_received(successor(sub), red);
@@ -205,7 +210,10 @@ TEST_F(Trap, AnEventPublishedAgainAfterAPowerCutDoesNotComeAfterLaterOnes) {
   Subscriber& sub = subscriber();
   acknowledged(sub.subscribe(1, topic_is("red")));
 
-  for (Machine* machine : {&primary(), &backup()}) machine->drive().back_up(), machine->drive().set_slow(1h);
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().back_up();
+    machine->drive().set_slow(1h);
+  }
   pub.publish({"blue"});
   const Publication& red = pub.publish({"red"});
   pass(100ms);
@@ -248,7 +256,10 @@ TEST_F(Trap, OffsetsDeliveredBeforeAPowerCutAreNotUsedAgain) {
   acknowledged(sub.subscribe(1, topic_is("red")));
 
   // These are delivered, never saved, and die with their publisher.
-  for (Machine* machine : {&primary(), &backup()}) machine->drive().back_up(), machine->drive().set_slow(1h);
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->drive().back_up();
+    machine->drive().set_slow(1h);
+  }
   for (int i = 0; i < 5; ++i) until_received(sub, pub.publish({"red"}));
   EXPECT_EQ(pub.unanswered(), 5);
   pub.app().kill();
@@ -269,7 +280,8 @@ TEST_F(Trap, OffsetsDeliveredFromOneDiskAreNotUsedAgainWhenThatDiskIsLost) {
   Subscriber& sub = subscriber();
   acknowledged(sub.subscribe(1, topic_is("red")));
 
-  primary().drive().back_up(), primary().drive().set_slow(1h);
+  primary().drive().back_up();
+  primary().drive().set_slow(1h);
   for (int i = 0; i < 5; ++i) until_received(sub, pub.publish({"red"}));
   EXPECT_EQ(pub.unanswered(), 5);
   pub.app().kill();
