@@ -285,7 +285,8 @@ TWIN(Took)
 TWIN(Charged)
 TWIN(Entries)
 TWIN(TaggedEntries)
-TWIN(Append) TWIN(Progress) TWIN(Heartbeat)
+TWIN(Append)
+TWIN(Progress) TWIN(Heartbeat)
 
     struct Lite {
   template <class T>

@@ -56,7 +56,7 @@ Reply ask(ClientOptions cluster, const json::value& question, Timeout timeout) {
   while (is_worth_repeating(answer, deadline)) {
     const auto left = std::chrono::ceil<Timeout>(deadline - Instant::clock::now() - kRetryInterval);
     std::this_thread::sleep_for(kRetryInterval);
-    std::ranges::rotate(cluster.servers, cluster.servers.begin() + 1);
+    std::rotate(cluster.servers.begin(), cluster.servers.begin() + 1, cluster.servers.end());
     Result<std::string> next = Client(loop, cluster).ask(json::serialize(question), left);
     // If no broker answers this time, the last answer still says best what is wrong.
     if (next || next.error().code != Code::unavailable) answer = std::move(next);
