@@ -286,7 +286,8 @@ TWIN(Charged)
 TWIN(Entries)
 TWIN(TaggedEntries)
 TWIN(Append)
-TWIN(Progress) TWIN(Heartbeat)
+TWIN(Progress)
+TWIN(Heartbeat)
 
     struct Lite {
   template <class T>

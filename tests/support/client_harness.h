@@ -86,7 +86,7 @@ class Harness final : public Network {
     turn([&] { core.on_closed(id); });
   }
 
-  /// Returns what the client has sent since the last call, as one line for each frame but Hello.
+  /// Returns what the client has sent since the last call, as one line for each frame but Hello and Forward.
   Lines heard(Bytes address) {
     turn();
     Lines lines;
@@ -97,7 +97,8 @@ class Harness final : public Network {
       const bool known =
           wire::dispatch<wire::Open, wire::Publish, wire::Change, wire::Confirm, wire::Close, wire::AdminRequest>(
               frame, [&](const auto& message) { lines.push_back(describe(message)); });
-      WEIR_CHECK(known || frame.front() == raw(wire::ClientType::hello));
+      const bool is_opening = wire::dispatch<wire::Hello, wire::Forward>(frame, [](const auto&) {});
+      WEIR_CHECK(known || is_opening);
     }
     WEIR_CHECK(frames.empty());
     sent.clear();
