@@ -289,7 +289,7 @@ TWIN(Append)
 TWIN(Progress)
 TWIN(Heartbeat)
 
-    struct Lite {
+struct Lite {
   template <class T>
   static void write(Buffer& out, const T& message) {
     auto& twin = for_writing(&message);
