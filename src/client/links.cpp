@@ -190,7 +190,9 @@ Instant Links::end_turn(Instant now) {
   for (std::size_t index = links_.size(); index-- > 0;) {
     Link& link = *links_[index];
     if (now >= link.waiting_until || link.waiting.size() > kMostWaitingBytes) output(link);
-    const bool used = !link.channels.empty() || link.admin_requests > 0 || link.is_trial;
+    // While reading is paused, a trial can neither succeed nor time out, so it is closed like any unused link.
+    const bool is_live_trial = link.is_trial && !paused_;
+    const bool used = !link.channels.empty() || link.admin_requests > 0 || is_live_trial;
     link.unused_since = used ? kNever : std::min(link.unused_since, now);
     const Instant close_at =
         used ? kNever : link.unused_since + (link.via.empty() ? kIdleTimeout : kProxiedIdleTimeout);
