@@ -98,6 +98,7 @@ Links::List Links::review_trials(Instant now) {
     may_have_trials_ |= link.is_trial || !link.via.empty();
     // This needs no timer, because the proxied link's heartbeats cause turns often enough.
     if (link.is_trial || link.via.empty() || now < link.next_direct_trial) continue;
+    if (link.unused_since != kNever) continue;  // The trial could long outlast a link that is about to be closed.
     link.next_direct_trial = now + kBetweenDirectTrials;
     if (count_trials(link.address) == 0) dial(link.address, /*via=*/{}, now).is_trial = true;
   }
