@@ -128,8 +128,8 @@ struct Layout {
   std::string signature;
 };
 
-/// Owns the attributes, axes and layouts that one Index uses. AttributeCache come from clients, so each is forgotten
-/// with the last row that needs it, or memory would grow without limit.
+/// Owns the attributes, axes and layouts that one Index uses. Names come from clients, so each is forgotten with
+/// the last row that needs it, or memory would grow without limit.
 class Catalog {
  public:
   explicit Catalog(Pool& pool);

@@ -36,7 +36,7 @@ void EventReader::clear() {
   key_lookups_.clear();
 }
 
-// AttributeCache are read once for each run of events that have the same shape.
+// Names are read once for each run of events that have the same shape.
 void EventReader::find_attributes() {
   for (std::size_t first = 0, end = 0; first < events_.size(); first = end) {
     const Bytes shape = events_[first].shape();

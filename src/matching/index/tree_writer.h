@@ -19,8 +19,7 @@ class TreeWriter {
   /// How many trees are best worked on at once, so that their cache misses overlap.
   static constexpr std::size_t kBatchSize = 8;
 
-  /// AttributeCache another handle whose rows are likely to be much like the new ones, so that its leaves are tried
-  /// first.
+  /// Names another handle whose rows are likely to be much like the new ones, so that its leaves are tried first.
   struct Hint {
     static constexpr std::uint32_t kNone = UINT32_MAX;
     explicit operator bool() const { return handle != kNone; }
