@@ -71,6 +71,15 @@ The limits in `promises.md` and the second half of `security.md` are still dense
 | `Offer` (message) | `CopyReport` | `Part` (message) | `Unpair` |
 | `Release` (message) | `DiscardCopy` | stand-in (for a holder) | replacement |
 
+## Names within one part
+
+| Part | Old → new |
+|---|---|
+| Matching | `Bound` → `Restriction`, `Claim` → `CoverRequest`, `Doubt` → `Recheck`, `Errand` → `KeyedRequest`, `Forest` → `TreeWriter`, `Gate` → `BoundingBox`, `Lane` → `Slot`, `Ledger` → `ChangeTracker`, `Like` → `Hint`, `Names` → `AttributeCache`, `Outline` → `CoarseBounds`, `Readout` → `EventReader`, `Seek` → `KeyLookup`, `Sketch` → `Approximation`, `Variety` → `CardinalityEstimator`, `is_doubtful` → `is_candidate`, `settle` → `fit`, `witness` → `observe` |
+| Load generator | `Crew` → `WorkerPool`, `Examiner` → `TranscriptChecker`, `Feeder` → `LoadPublisher`, `Intake` → `DeliveryRecorder`, `Ledger` → `SessionHistory`, `Lulls` → `BackgroundBudget`, `Outline` → `Prefilter`, `Party` → `SessionSet`, `Placement` → `Assignment`, `Seat` → `ConnectionPlan`, `Sheet` → `Chunk`, `Stage` → `RunState`, `StandIn` → `FakeBroker`, `Team` → `ShardGroup`, `Testimony` → `AckReport`, `Watcher` → `LoadSubscriber` |
+| Client | `Agenda` → `DirtyChannels`, `Detours` → `ProxyPolicy`, `Finder` → `BrokerFinder`, `Letter` → `Notification`, `Repeats` → `DedupTable`, `Wish` → `Intent`, `patience` → `hedge_delay` |
+| Simulator | `Census` → `ClusterReport`, `Desk` → `Session`, `Fabric` → `SimNetwork`, `Fact` → `EventContent`, `Feed` → `PublisherSlot`, `Moment` → `LogicalTime`, `Seat` → `ClientHost`, `Tenure` → `Incarnation`, `mend` → `heal`, `storm` → `fault_burst`, `swamp` → `overload`, `until_whole` → `until_replicated` |
+
 ## Names that operators see
 
 | Kind | Old | New |
