@@ -106,6 +106,9 @@ The other seven, and seed 3043314 at `ceb33be`, are in [the last stalls](simulat
 | 6025824 at `e9d40aa` | A new cluster lost power before any disk had the membership. An operator then ordered a rebuild, in which every broker waited for another to write one | A broker refuses that order until a membership is on its disk | `EtcdLoss.ARebuildCannotBeOrdered...` |
 | 4001218 at `7ffe558` | The checker was wrong. A session with a limit of 1.57 s expired when its client was moved 500 ms away. The client took 3.7 round trips to return, and had still to be sent what it missed and confirm that | The checker excused a limit of under three round trips, and now excuses one of under five, as it already did for making room. The promise is only for a limit of several round trips | None, since no broker changed |
 
+The wider excuse has a price: random runs would no longer report [seeds 2032196 and 2054157](#four-seeds-at-34d1b75), whose limits were three and
+four round trips. That bug is now caught only by `Retention.SparesAClientWhosePath...`, which sets a limit of three and a half.
+
 One case of the second remains. If etcd is also emptied before any broker has saved the membership, the brokers that have saved the cluster's
 identity begin a rebuild that cannot end. Such a cluster holds no data yet, so its data folders can be emptied.
 
