@@ -98,6 +98,7 @@ Links::List Links::review_trials(Instant now) {
     may_have_trials_ |= link.is_trial || !link.via.empty();
     // This needs no timer, because the proxied link's heartbeats cause turns often enough.
     if (link.is_trial || link.via.empty() || now < link.next_direct_trial) continue;
+    if (link.unused_since != kNever) continue;  // The trial could long outlast a link that is about to be closed.
     link.next_direct_trial = now + kBetweenDirectTrials;
     if (count_trials(link.address) == 0) dial(link.address, /*via=*/{}, now).is_trial = true;
   }
@@ -190,7 +191,9 @@ Instant Links::end_turn(Instant now) {
   for (std::size_t index = links_.size(); index-- > 0;) {
     Link& link = *links_[index];
     if (now >= link.waiting_until || link.waiting.size() > kMostWaitingBytes) output(link);
-    const bool used = !link.channels.empty() || link.admin_requests > 0 || link.is_trial;
+    // While reading is paused, a trial can neither succeed nor time out, so it is closed like any unused link.
+    const bool is_live_trial = link.is_trial && !paused_;
+    const bool used = !link.channels.empty() || link.admin_requests > 0 || is_live_trial;
     link.unused_since = used ? kNever : std::min(link.unused_since, now);
     const Instant close_at =
         used ? kNever : link.unused_since + (link.via.empty() ? kIdleTimeout : kProxiedIdleTimeout);
