@@ -11,7 +11,7 @@ const phaseOf = (name) => [...name].reduce((hash, letter) => (hash * 131 + lette
 
 export class Traffic {
   constructor(canvas) {
-    Object.assign(this, { canvas, strands: [], drawnAt: 0 });
+    Object.assign(this, { canvas, curves: [], drawnAt: 0 });
     const frame = (now) => {
       if (now - this.drawnAt >= FRAME_MS && !stillness.matches) this.draw((this.drawnAt = now));
       requestAnimationFrame(frame);
@@ -25,7 +25,7 @@ export class Traffic {
     const busiest = Math.max(1, ...drawn.map((link) => link.forwarded));
     const roominess = Math.min(1, Math.max(0.3, Math.sqrt(30 / drawn.length)));
     const inside = colour("--blue"), between = colour("--violet");
-    this.strands = drawn.map((link) => {
+    this.curves = drawn.map((link) => {
       const from = places.get(link.from), to = places.get(link.to), stress = emphasis(link);
       const weight = Math.sqrt(link.forwarded / busiest), length = Math.hypot(from.x - to.x, from.y - to.y) + 40;
       return {
@@ -48,7 +48,7 @@ export class Traffic {
     const pen = this.canvas.getContext("2d");
     pen.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
     pen.clearRect(0, 0, this.canvas.clientWidth, this.canvas.clientHeight);
-    for (const { points, colour, width, opacity, dots, dotRadius, period, phase } of this.strands) {
+    for (const { points, colour, width, opacity, dots, dotRadius, period, phase } of this.curves) {
       const [a, b, c, d] = points;
       Object.assign(pen, { strokeStyle: colour, fillStyle: colour, lineWidth: width, globalAlpha: opacity });
       pen.beginPath();
