@@ -3,7 +3,6 @@
 // peer can make a broker wrong, so only crashes count.
 
 #include "fuzz.h"
-#include "protocol/stored_records.h"
 #include "tests/sim/nodes/cluster.h"
 
 namespace weir {
@@ -72,11 +71,7 @@ void fuzz(Bytes input) {
         frame.resize(std::max(frame.size(), 1ul));
       }
   };
-  try {
-    play(cluster);
-  } catch (const UnreadableRecord&) {
-    // A broker stops on purpose if a peer has given it a log entry that it cannot read.
-  }
+  play(cluster);
 }
 
 }  // namespace weir

@@ -86,7 +86,7 @@ class Harness final : public Network {
     turn([&] { core.on_closed(id); });
   }
 
-  /// Returns what the client has sent since the last call, as one line for each frame but Hello.
+  /// Returns what the client has sent since the last call, as one line for each frame but Hello and Forward.
   Lines heard(Bytes address) {
     turn();
     Lines lines;
@@ -94,9 +94,11 @@ class Harness final : public Network {
     Buffer& sent = dialled[*latest(address)].sent;
     Bytes frames = sent.view();
     for (Bytes frame; wire::split_frame(frames, frame, wire::kMaxClientFrameBytes) == wire::Split::frame;) {
-      const bool known = wire::dispatch<wire::Open, wire::Publish, wire::Change, wire::Confirm, wire::Close, wire::Ask>(
-          frame, [&](const auto& message) { lines.push_back(describe(message)); });
-      WEIR_CHECK(known || frame.front() == raw(wire::ClientType::hello));
+      const bool known =
+          wire::dispatch<wire::Open, wire::Publish, wire::Change, wire::Confirm, wire::Close, wire::AdminRequest>(
+              frame, [&](const auto& message) { lines.push_back(describe(message)); });
+      const bool is_opening = wire::dispatch<wire::Hello, wire::Forward>(frame, [](const auto&) {});
+      WEIR_CHECK(known || is_opening);
     }
     WEIR_CHECK(frames.empty());
     sent.clear();
@@ -145,7 +147,7 @@ class Harness final : public Network {
   static std::string describe(const wire::Close& close) {
     return fmt::format("{} {}", close.graceful ? "close gracefully" : "close", close.channel);
   }
-  static std::string describe(const wire::Ask& ask) { return fmt::format("ask {} {}", ask.id, ask.json); }
+  static std::string describe(const wire::AdminRequest& ask) { return fmt::format("ask {} {}", ask.id, ask.json); }
 };
 
 }  // namespace weir::client
