@@ -36,7 +36,8 @@ accept::FirstMessage check_request_head(Bytes bytes) {
 
 std::string credential_in(const std::string& authorization) {
   const std::size_t space = authorization.find(' ');
-  const std::string scheme = authorization.substr(0, space), token = authorization.substr(space + 1);
+  const std::string scheme = authorization.substr(0, space);
+  std::string token = authorization.substr(space + 1);
   if (beast::iequals(scheme, "Bearer")) return token;
   if (!beast::iequals(scheme, "Basic")) return "";
   std::vector<unsigned char> decoded(token.size() + 1);
