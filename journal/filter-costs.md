@@ -202,3 +202,19 @@ A Tidewater load at 0.15 of full size on three brokers, three runs of each in tu
 | With | 0.61, 0.72, 0.85 | 0.78, 0.70, 0.75 |
 
 The noise is larger than any difference. A full load on a quiet machine is still to be run.
+
+## A tenant that was never unloaded
+
+The test of filters that only look selective failed once: the tenant was not unloaded. It passed 144 more runs, so the cause was found by
+controlling how the events arrive. If the first burst is large enough to use up a turn, but small enough to be within the tenant's share (40 events did it, in
+that test), every session falls behind and nobody is blamed. All later events then come through a replay, which was charged to nobody. The
+honest session waited 5 s, and under a steady feed it need never have caught up.
+
+| Option | Outcome |
+|---|---|
+| Unload a tenant as soon as it uses up one turn | Not built. One burst would then unload a tenant whose filters are only a little dear |
+| Charge every tenant for replays | Not built. After a failover, a replay runs as fast as it can through no tenant's fault |
+| Charge a tenant for replays only after it has made everyone fall behind, until it has been in none for a second | Chosen |
+
+The failure was reproduced only once on real processes, in 20 tries with the burst divided, so the link between it and this cause rests on that one run's log. A
+simulator story and three unit tests cover the fix. Events that a turn left unmatched are now charged twice, once as an estimate and once in the replay.

@@ -21,7 +21,9 @@ struct Account {
   Usage elsewhere;  ///< At all other brokers, a moment ago.
   RateLimiter changes, publishing;
   RateLimiter matching,
-      loading;           ///< Of this broker's time: for matching its filters, and for compiling and indexing them.
+      loading;  ///< Of this broker's time: for matching its filters, and for compiling and indexing them.
+  /// Its filters have made every session here fall behind, so until then its work in replays is charged to `matching`.
+  Instant pays_for_replays_until;
   RateLimiter indexing;  ///< Limits how fast changes are put into the index. It has the rate of `loading`.
   /// Both use the quota of lookups. They are separate so that a backlog of new names cannot slow the tenant's failover.
   RateLimiter lookups, placement_reads;

@@ -66,6 +66,24 @@ TEST_F(AHeavyTenant, IsUnloadedIfItsFiltersHoldAnotherUp) {
   EXPECT_GT(notices["tenant_unloaded"], 0);
 }
 
+/// The first burst uses up a turn but is within the tenant's share, so nobody is blamed. The second begins to
+/// arrive while the sessions are being replayed to. The tenant must be unloaded then, and not only if they catch up.
+TEST_F(AHeavyTenant, IsUnloadedIfItsFiltersHoldUpTheReplayThatTheyCaused) {
+  subscribe_to_patterns(500);
+  RawChannel sub = open("rival", Role::subscriber, "desk"), pub = open("rival", Role::publisher, "feed");
+  sub.subscribe("n > 0");
+  secure.world().run_for(2s);
+  Event event;
+  event.set("n", std::int64_t{1}).set("s", std::string(kAssumedStringBytes, 'a'));
+  pub.publish(std::vector(600, event));
+  secure.until([&] { return notices["matching_budget_exceeded"] > 0; }, "every session to fall behind");
+  ASSERT_EQ(notices["tenant_unloaded"], 0);
+  pub.publish(std::vector(4000, event));
+  secure.world().run_for(2s);
+  EXPECT_EQ(notices["matching_budget_exceeded"], 1) << "everyone fell behind a second time";
+  EXPECT_EQ(notices["tenant_unloaded"], 1);
+}
+
 TEST_F(AHeavyTenant, IsToldToTryAgainIfItAsksForANewSessionWhileItIsUnloaded) {
   subscribe_to_patterns(2000);
   publish_many("rival");

@@ -387,15 +387,15 @@ std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::siz
   return next;
 }
 
-/// A replay runs as fast as it can, so its work says nothing about a tenant's rate. Only a single event that overran
-/// the turn counts against the tenant. That applies even to a broker's only tenant, since the broker could be taken for
-/// dead.
+/// A replay runs as fast as it can, so its work says nothing about a tenant's rate. It counts only against a tenant
+/// that caused the replay, or if a single event overran the turn. The latter applies even to a broker's only tenant,
+/// since the broker could be taken for dead.
 void Dispatcher::charge_tenants() {
   work_since_clearing_ += live_.work.total() + replay_.work.total();
+  const bool is_shared = context_.tenants.accounts.has_several_in_use;
   for (const Account* account : live_.work.charge_tenants(context_.clock.now))
-    if (context_.tenants.accounts.has_several_in_use)
-      context_.tenants.shedder.on_matching_overload(account->name, context_.clock.now);
-  for (const Account* account : replay_.work.take_tenants_beyond(most_work_of_a_replay()))
+    if (is_shared) context_.tenants.shedder.on_matching_overload(account->name, context_.clock.now);
+  for (const Account* account : replay_.work.charge_for_replays(most_work_of_a_replay(), is_shared, context_.clock.now))
     context_.tenants.shedder.on_matching_overload(account->name, context_.clock.now);
   live_.bytes = replay_.bytes = 0;
   live_.long_searches.clear();

@@ -35,21 +35,32 @@ std::vector<Account*> MatchingWork::charge_tenants(Instant now) {
     const bool used_up_the_turn = matched_ < arrived_ && work >= total_ / 4;
     const Work for_each_event = work / (matched_ + 1);
     if (used_up_the_turn) work = for_each_event * arrived_;
-    account->matching.charge(Account::price_of_work(work), now);
-    if (account->matching.allowed_at() <= now) continue;
-    account->matching = {};  // The debt is cancelled, since the tenant is about to be shed or has done no harm.
-    if (used_up_the_turn && for_each_event > kMostOrdinaryWork) to_blame.push_back(account);
+    const bool is_the_cause = used_up_the_turn && for_each_event > kMostOrdinaryWork;
+    if (is_the_cause) account->pays_for_replays_until = now + kReplaysChargedFor;
+    if (charge_beyond_share(*account, work, now) && is_the_cause) to_blame.push_back(account);
   }
   clear();
   return to_blame;
 }
 
-std::vector<Account*> MatchingWork::take_tenants_beyond(Work most) {
-  std::vector<Account*> tenants;
-  for (const auto& [account, work] : parts_)
-    if (work > most) tenants.push_back(account);
+std::vector<Account*> MatchingWork::charge_for_replays(Work most, bool is_broker_shared, Instant now) {
+  std::vector<Account*> to_blame;
+  for (const auto& [account, work] : parts_) {
+    const bool pays = is_broker_shared && now < account->pays_for_replays_until;
+    if (pays) account->pays_for_replays_until = now + kReplaysChargedFor;
+    if ((pays && charge_beyond_share(*account, work, now)) || work > most) to_blame.push_back(account);
+  }
   clear();
-  return tenants;
+  return to_blame;
+}
+
+bool MatchingWork::charge_beyond_share(Account& account, Work work, Instant now) {
+  account.matching.charge(Account::price_of_work(work), now);
+  if (account.matching.allowed_at() <= now) return false;
+  // The debt is cancelled, since the tenant is about to be shed or has done no harm.
+  account.matching = {};
+  account.pays_for_replays_until = {};
+  return true;
 }
 
 void MatchingWork::clear() {

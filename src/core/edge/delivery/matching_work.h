@@ -33,15 +33,22 @@ class MatchingWork {
   /// share of time, unless its filters are cheap for each event: then the cause is a burst of events, or a stalled
   /// machine.
   std::vector<Account*> charge_tenants(Instant now);
-  /// Starts afresh without charging anybody. Returns the tenants whose parts were more than `most`.
-  std::vector<Account*> take_tenants_beyond(Work most);
+  /// The same for the work of replays, which is normally free. But once a tenant has made every session fall behind,
+  /// later events reach its filters only in the replay that the other tenants' sessions are waiting for, so it goes on
+  /// paying if there are other tenants. Returns each such tenant that is now beyond its share, and any tenant whose
+  /// part was more than `most`.
+  std::vector<Account*> charge_for_replays(Work most, bool is_broker_shared, Instant now);
 
  private:
   static constexpr std::int64_t kWorkOfASample = 20'000;
   /// A tenant's filters at one edge count as cheap if they take no more than this for one event. It is enough for over
   /// 300 matches, or about 80 ordinary checks.
   static constexpr Work kMostOrdinaryWork = 10'000;
+  /// Such a tenant stops paying once no replay has run its filters for this long.
+  static constexpr Duration kReplaysChargedFor = 1s;
 
+  /// Charges the tenant, and returns whether that took it beyond its share.
+  static bool charge_beyond_share(Account& account, Work work, Instant now);
   void attribute(Account* account, Work work);
   void clear();
 

@@ -60,5 +60,35 @@ TEST_F(MatchingWorkTest, WhoeverUsedUpATurnIsChargedForTheEventsThatWereLeft) {
   EXPECT_EQ(work.charge_tenants(now), Tenants{&heavy});
 }
 
+struct AfterASmallBurst : MatchingWorkTest {
+  /// The burst uses up a turn, but is within the tenant's share.
+  AfterASmallBurst() {
+    work.add(&heavy, 80'000'000);
+    work.count_events(16, 40);
+    EXPECT_EQ(work.charge_tenants(now), Tenants{});
+  }
+
+  /// Replays for up to a second, and returns the first tenants to be blamed.
+  Tenants replay(bool is_broker_shared) {
+    for (int turn = 0; turn < 50; ++turn) {
+      for (Account* account : {&heavy, &light}) work.add(account, 10'000'000);
+      Tenants blamed = work.charge_for_replays(80'000'000, is_broker_shared, now += 20ms);
+      if (!blamed.empty()) return blamed;
+    }
+    return {};
+  }
+
+  MatchingWork work;
+};
+
+TEST_F(AfterASmallBurst, OnlyTheTenantThatCausedAReplayPaysForIt) { EXPECT_EQ(replay(true), Tenants{&heavy}); }
+
+TEST_F(AfterASmallBurst, ABrokersOnlyTenantDoesNotPay) { EXPECT_EQ(replay(false), Tenants{}); }
+
+TEST_F(AfterASmallBurst, ALaterReplayIsFree) {
+  now += 2s;
+  EXPECT_EQ(replay(true), Tenants{});
+}
+
 }  // namespace
 }  // namespace weir
