@@ -194,6 +194,7 @@ Both are at `9b37bfd`. Both checkers have [since been mended](status.md#the-two-
 | `98e3ee4`, after they were mended | 7,010,001 to 7,030,000 | None |
 | `db09349` | 7,030,001 to 7,038,000 | None |
 | `7e5ec9b` | 7,038,001 to 7,053,000 | None |
+| `0b0e6fc` | 9,000,001 to 9,100,000 | None (`bench/results/simulation-100000-seeds-0b0e6fc.txt`) |
 
 Those clients (seeds 2056306, 2084599, 4074215) knew only two founders, and both were down. Brokers that joined were named to a
 client only when it connected. A broker now says Welcome again whenever its neighbours change.

@@ -64,5 +64,5 @@ before anything looked inside it. Changing that encoding, or that of events, nee
 - **What a peer sends is checked before it is stored.** At first it was not, to save parsing each note twice. But a backup would then store and
   acknowledge a malformed entry of a session group, exit when it next read its table, and exit again after every restart. The broker's fuzzer had to
   catch the exception, which would also have hidden any way for a client to cause it. Now a follower parses the notes once more, and closes the
-  link if they are malformed. The cost of that second parse has not been measured.
+  link if they are malformed. The second parse was not measured alone, but is in [the last full-load runs](half-failures-cost.md).
 - **Nothing converts old data.** There had been no release, so the folder's format rose from 3 to 4 and older folders are refused.

@@ -4,7 +4,7 @@
 hostile tenants cost at full load.
 
 The aim was that a full load on 9 brokers should be no slower than before them, at `ec4b7d1`. **That aim has not been met.** The brokers
-still use 2 to 5% more processor time, and the slowest changes of filter take about 15 ms longer. The delivery latencies cannot be told apart.
+still use about 3% more processor time, and the slowest changes of filter take up to 30 ms longer. The delivery latencies cannot be told apart.
 
 Each pair of rows is one sitting on a machine of its own: five runs of 30 s for each commit, taken alternately, without TLS, with nothing
 wrong in any (`bench/results/half-failures-cost.tsv`). Compare only within a pair. The figures are medians and ranges, and times are in ms.
@@ -19,8 +19,13 @@ wrong in any (`bench/results/half-failures-cost.tsv`). Compare only within a pai
 | **`999e69f`, fewer cache misses and slow copies** | 8.7 | 17.4 (15.9 to 20.0) | 22.0 (20.0 to 38.9) | 135 (125 to 143) | 6.32 (6.18 to 6.56) |
 | `ec4b7d1`, on a busy host | 8.96 | 22.5 (15.4 to 109) | 29.7 (18.4 to 209) | 125 (113 to 311) | 5.96 (5.83 to 6.43) |
 | `999e69f` with link-time optimisation | 8.96 | 20.5 (16.1 to 33.8) | 42.0 (20.0 to 69.6) | 143 (123 to 156) | 6.25 (6.19 to 6.30) |
+| `25d8582`, all the defences, on a busy host | 10.5 | 27.1 (23.6 to 39.9) | 48.1 (37.9 to 69.6) | 176 (168 to 193) | 7.2 (6.44 to 7.42) |
+| `d0ee644`, after the [rewrite](names.md) and [Protobuf](formats.md) | 9.98 | 22.5 (20.5 to 49.2) | 56.3 (41 to 77.8) | 168 (156 to 201) | 7.09 (6.44 to 7.34) |
+| `ec4b7d1` | 9.22 | 18.9 (15.1 to 24.6) | 23 (17.9 to 31.2) | 143 (106 to 160) | 6.33 (5.67 to 6.54) |
+| **`0b0e6fc`, with all of that** | 9.47 | 18.4 (15.4 to 30.7) | 25.6 (19.5 to 47.1) | 143 (109 to 172) | 6.37 (5.9 to 6.7) |
 
-Defences that were added after `999e69f` are not in these figures, and no secure cluster has been measured at full load.
+In the last sitting the host grew busier and quieter again, so the medians hide a difference that the pairs show: the new code used 2.4, 2.8,
+-3.6, 4.1 and 7.6% more processor time than the run before it. No secure cluster has been measured at full load.
 
 ## Where the time goes
 
