@@ -214,7 +214,7 @@ honest session waited 5 s, and under a steady feed it need never have caught up.
 |---|---|
 | Unload a tenant as soon as it uses up one turn | Not built. One burst would then unload a tenant whose filters are only a little dear |
 | Charge every tenant for replays | Not built. After a failover, a replay runs as fast as it can through no tenant's fault |
-| Charge a tenant for replays only after it has made everyone fall behind, until it has been in none for a second | Chosen |
+| Charge a tenant for replays only after it has made everyone fall behind, for 5 s | Chosen. At first each replay renewed that time, so a slow reader could have paid for ever |
 
 The failure was reproduced only once on real processes, in 20 tries with the burst divided, so the link between it and this cause rests on that one run's log. A
-simulator story and three unit tests cover the fix. Events that a turn left unmatched are now charged twice, once as an estimate and once in the replay.
+simulator story and four unit tests cover the fix. Events that a turn left unmatched are now charged twice, once as an estimate and once in the replay.

@@ -1,6 +1,6 @@
 /* Replacing a backup, or a primary: one log, three brokers and etcd.
  *
- * Whoever holds a trusted copy may learner another broker and propose the pair, at any moment, since anyone may be
+ * Whoever holds a trusted copy may take on another broker and propose the pair, at any moment, since anyone may be
  * wrongly given up. A swap lands at any later time, even after its proposer has died. Brokers learn of placements late,
  * primaries learn late that a pairing has broken, and a broker may restart with an empty disk. The claim is that whoever
  * is trusted under the latest placement has every entry that was ever acknowledged.
@@ -38,7 +38,7 @@ typedef Broker {
   bool trusted;
   bool proposing;   /* It does not know how its swap went. */
   byte source;      /* Whom it follows. */
-  byte title[3];    /* For each source, the placement under which that one learnered it. */
+  byte proposal_token[3];    /* For each source, the placement under which that one took it on. */
   /* What it believes of those that follow it. */
   bool paired;
   byte learner, backup_has, learner_has
@@ -55,11 +55,11 @@ Broker broker[3];
 inline check() { assert(is_sound(0) && is_sound(1) && is_sound(2)) }
 
 inline forget_followers() { me.paired = false; me.backup_has = 0; me.learner = NOBODY; me.learner_has = 0 }
-inline forget_titles() { me.title[0] = 0; me.title[1] = 0; me.title[2] = 0 }
+inline forget_titles() { me.proposal_token[0] = 0; me.proposal_token[1] = 0; me.proposal_token[2] = 0 }
 
 inline learn(next) {
   me.is_party = primary[next] == _pid && me.proposing && me.knows == next - 1 ||
-                backup[next] == _pid && me.title[primary[next]] == next - 1;
+                backup[next] == _pid && me.proposal_token[primary[next]] == next - 1;
   me.trusted = me.is_party;
   me.proposing = false;
   me.knows = next;
@@ -81,7 +81,7 @@ inline learn(next) {
 inline bring_into_step(b) {
   broker[b].source = _pid;
   broker[b].copy = me.copy;
-  broker[b].title[_pid] = me.knows;
+  broker[b].proposal_token[_pid] = me.knows;
   broker[b].trusted = names(me.knows, b);
   if :: !broker[b].proposing -> broker[b].learner = NOBODY; broker[b].learner_has = 0 :: else fi;
   check()
@@ -92,8 +92,8 @@ inline bring_into_step(b) {
 #else
 #define may_return(b) broker[b].is_party
 #endif
-#define may_learner (me.trusted && !me.proposing && me.source == NOBODY && latest <= SWAPS)
-#define may_enlist(b) (may_learner && accepts(b) && !(me.paired && b == my_backup))
+#define may_add_learner (me.trusted && !me.proposing && me.source == NOBODY && latest <= SWAPS)
+#define may_enlist(b) (may_add_learner && accepts(b) && !(me.paired && b == my_backup))
 
 inline enlist(b) { me.learner = b; bring_into_step(b); me.learner_has = me.copy }
 
@@ -106,9 +106,9 @@ inline enlist(b) { me.learner = b; bring_into_step(b); me.learner_has = me.copy 
 #endif
 #define follows(b) (b != NOBODY && broker[b].source == _pid)
 #ifdef PROPOSE_BEFORE_IN_STEP
-#define is_in_step true
+#define is_in_sync true
 #else
-#define is_in_step ((me.backup_has & ~me.learner_has) == 0 && (me.paired || me.learner_has == me.copy))
+#define is_in_sync ((me.backup_has & ~me.learner_has) == 0 && (me.paired || me.learner_has == me.copy))
 #endif
 
 active [3] proctype process() {
@@ -139,7 +139,7 @@ end:
   :: d_step { may_enlist(0) -> enlist(0) }
   :: d_step { may_enlist(1) -> enlist(1) }
   :: d_step { may_enlist(2) -> enlist(2) }
-  :: d_step { may_learner && me.learner != NOBODY && is_in_step && swap[_pid].replaces == 0 ->
+  :: d_step { may_add_learner && me.learner != NOBODY && is_in_sync && swap[_pid].replaces == 0 ->
        me.proposing = true; swap[_pid].replaces = me.knows; swap[_pid].partner = me.learner }
   :: d_step { swap[_pid].replaces != 0 ->
        if

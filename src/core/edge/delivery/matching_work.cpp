@@ -37,7 +37,8 @@ std::vector<Account*> MatchingWork::charge_tenants(Instant now) {
     if (used_up_the_turn) work = for_each_event * arrived_;
     const bool is_the_cause = used_up_the_turn && for_each_event > kMostOrdinaryWork;
     if (is_the_cause) account->pays_for_replays_until = now + kReplaysChargedFor;
-    if (charge_beyond_share(*account, work, now) && is_the_cause) to_blame.push_back(account);
+    const bool is_suspect = now < account->pays_for_replays_until;
+    if (charge_beyond_share(*account, work, now) && is_suspect) to_blame.push_back(account);
   }
   clear();
   return to_blame;
@@ -47,7 +48,6 @@ std::vector<Account*> MatchingWork::charge_for_replays(Work most, bool is_broker
   std::vector<Account*> to_blame;
   for (const auto& [account, work] : parts_) {
     const bool pays = is_broker_shared && now < account->pays_for_replays_until;
-    if (pays) account->pays_for_replays_until = now + kReplaysChargedFor;
     if ((pays && charge_beyond_share(*account, work, now)) || work > most) to_blame.push_back(account);
   }
   clear();

@@ -44,8 +44,8 @@ class MatchingWork {
   /// A tenant's filters at one edge count as cheap if they take no more than this for one event. It is enough for over
   /// 300 matches, or about 80 ordinary checks.
   static constexpr Work kMostOrdinaryWork = 10'000;
-  /// Such a tenant stops paying once no replay has run its filters for this long.
-  static constexpr Duration kReplaysChargedFor = 1s;
+  /// A tenant that has used up a turn pays for replays, and is blamed if it goes beyond its share, for this long.
+  static constexpr Duration kReplaysChargedFor = 5s;
 
   /// Charges the tenant, and returns whether that took it beyond its share.
   static bool charge_beyond_share(Account& account, Work work, Instant now);

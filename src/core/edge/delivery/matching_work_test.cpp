@@ -85,8 +85,14 @@ TEST_F(AfterASmallBurst, OnlyTheTenantThatCausedAReplayPaysForIt) { EXPECT_EQ(re
 
 TEST_F(AfterASmallBurst, ABrokersOnlyTenantDoesNotPay) { EXPECT_EQ(replay(false), Tenants{}); }
 
+TEST_F(AfterASmallBurst, ALiveTurnThatKeepsUpDoesNotCancelItsDebt) {
+  work.add(&heavy, 70'000'000);
+  work.count_events(10, 10);
+  EXPECT_EQ(work.charge_tenants(now), Tenants{&heavy});
+}
+
 TEST_F(AfterASmallBurst, ALaterReplayIsFree) {
-  now += 2s;
+  now += 5s;
   EXPECT_EQ(replay(true), Tenants{});
 }
 
