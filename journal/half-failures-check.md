@@ -247,3 +247,9 @@ The promises [listed above](#what-is-promised) are covered as before, and so are
 | Proxied client connections | No scenario cuts a native client's link. Only `broken_link` may happen to cut a STOMP gateway's |
 | Freeing fetched history oldest first | `room` crashes a broker while disks fill, but does not check that any segment was rewritten |
 | Quarantine | Not covered |
+
+## A refusal that the checker did not know
+
+The `power` series failed with seed 887460 at `7e2d562`. Just after a power cut, a broker refused a STOMP client's CONNECT with `unavailable`, "too many credentials are
+being checked", and the checker took that for the end of the session. [The STOMP guide](../docs/stomp.md) allows a broker that has just started to refuse CONNECT, but the checker
+recognised only the wording that names etcd. It now accepts this one too, but only as the first frame of a connection and within 5 s of some node's start.

@@ -55,7 +55,7 @@ class History:
             names[process.tenant, process.name, process.life].append(process)
         for lineage in self.sessions.values():
             if lineage[0].kind == "stomp":
-                translate_stomp(lineage)
+                translate_stomp(lineage, self.notes["start"])
 
     def may_end(self, process, line):
         """Whether something had been done that allows this `fatal` line."""
@@ -69,14 +69,18 @@ class History:
         return latest("may_refuse") > latest("may_not_refuse")
 
 
-def is_passing(code, frames):
+def is_passing(code, frames, starts):
     """A connection that was given up may wake and take the name from its successor, and a broker that has not reached
     etcd cannot let anyone in."""
     first = frames[0].message
-    return code == "fenced" or (code == "unavailable" and first["command"] == "ERROR" and "etcd" in first["body"])
+    if code != "unavailable" or first["command"] != "ERROR":
+        return code == "fenced"
+    # A broker that has just started knows no credentials yet, and limits how many it looks up in etcd.
+    is_just_after_a_start = any(0 <= frames[0].at - start.at < 5 for start in starts)
+    return "etcd" in first["body"] or (is_just_after_a_start and "too many credentials" in first["body"])
 
 
-def translate_stomp(connections):
+def translate_stomp(connections, starts):
     """Translates a STOMP client's frames into the lines of `weir sub`. Only the first SUBSCRIBE changes anything: the
     rest resume it."""
     has_subscribed = False
@@ -94,5 +98,5 @@ def translate_stomp(connections):
                               "venue": headers["venue"], "$payload": frame["body"]}
                 connection.got.append(Line(at, {"type": "event", "id": headers["message-id"].replace("\\c", ":"),
                                                 "subscriptions": [0], "attributes": attributes}))
-            elif frame["command"] == "ERROR" and not is_passing(headers["code"], frames):
+            elif frame["command"] == "ERROR" and not is_passing(headers["code"], frames, starts):
                 connection.got.append(Line(at, {"type": "fatal", "code": headers["code"]}))
