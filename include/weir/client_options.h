@@ -45,7 +45,8 @@ struct PublishAnswer {
   std::string_view publisher;  ///< The publisher's name, or in a secure cluster the pseudonym that others see.
 };
 
-enum class ChangeOp : std::uint8_t { subscribe, modify, unsubscribe };
+/// `ensure` modifies the subscription if the session has it, and otherwise subscribes, as one request.
+enum class ChangeOp : std::uint8_t { subscribe, modify, unsubscribe, ensure };
 
 /// With `Code::ok`, this is the exact point among the session's deliveries at which the change takes effect.
 /// Anything else means that the subscription is as it was.

@@ -15,6 +15,8 @@
 namespace weir {
 namespace {
 
+constexpr std::size_t kLongReplyBytes = 2 * wire::kMaxClientFrameBytes + 1;
+
 /// Stands in for a broker: it accepts every request, and hands each event to the sessions on the same connection.
 class EchoBroker {
  public:
@@ -79,7 +81,9 @@ class EchoBroker {
   }
 
   void handle(Peer& peer, const wire::Hello&) { write(peer.out, wire::Welcome{"echo", 0, 600'000}); }
-  void handle(Peer& peer, const wire::AdminRequest& ask) { write(peer.out, wire::Reply{ask.id, ask.json}); }
+  void handle(Peer& peer, const wire::AdminRequest& ask) {
+    write(peer.out, wire::Reply{ask.id, ask.json == "long" ? std::string(kLongReplyBytes, 'x') : ask.json});
+  }
   void handle(Peer& peer, const wire::Change& change) {
     write(peer.out, wire::Answered{change.channel, change.number});
   }
@@ -159,6 +163,12 @@ TEST_F(Api, FramesSurviveBeingSplitAnywhere) {
     ASSERT_EQ(publisher.flush().code, Code::ok);
   }
   EXPECT_TRUE(received == sent);
+}
+
+TEST_F(Api, AReplyMayBeLongerThanAFrame) {
+  const Result<std::string> reply = Client(loop, options).ask("long", kForever);
+  ASSERT_TRUE(reply) << reply.error().message;
+  EXPECT_TRUE(*reply == std::string(kLongReplyBytes, 'x'));
 }
 
 TEST_F(Api, FlushReportsTheFirstRefusalOnce) {

@@ -13,6 +13,8 @@ using Intent = Channel::Intent;
 /// A link keeps at most this many unconfirmed checkpoints. A later one stands for all before it, so it can replace the
 /// last.
 constexpr std::size_t kMaxUnconfirmed = 1024;
+/// This is room for an event that matches a hundred million subscriptions.
+constexpr std::size_t kMaxJoinedFrameBytes = 1 << 30;
 
 struct Core::Parts {
   Parts(ClientOptions options, Network& network)
@@ -49,6 +51,7 @@ struct Core::Parts {
     return true;
   }
   bool handle(Link&, const wire::Heartbeat&) { return true; }
+  bool handle(Link& link, const wire::Part& part);
 
   /// Returns null if the number is no longer in use, which is normal after a Close.
   Channel* channel_at(const Link& link, wire::Channel number) const {
@@ -97,12 +100,21 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
   link.liveness_timer.heard(now);
   const auto type = static_cast<wire::ClientType>(frame.front());
   if (!link.welcomed && type != wire::ClientType::welcome && type != wire::ClientType::ended) return false;
+  if (!link.parts.empty() && type != wire::ClientType::part) return false;
   if (type == wire::ClientType::deliveries) return inbox.deliver(link, frame.substr(1));
   bool is_valid = false;
   wire::dispatch<wire::Answered, wire::Checkpoint, wire::Heartbeat, wire::Refused, wire::Welcome, wire::Opened,
-                 wire::Redirect, wire::Ended, wire::Reply>(
+                 wire::Redirect, wire::Ended, wire::Reply, wire::Part>(
       frame, [&](const auto& message) { is_valid = handle(link, message); });
   return is_valid;
+}
+
+bool Core::Parts::handle(Link& link, const wire::Part& part) {
+  link.parts += part.bytes;
+  if (link.parts.empty() || link.parts.size() > kMaxJoinedFrameBytes) return false;
+  if (part.bytes_to_follow > 0) return true;
+  const std::string whole = std::exchange(link.parts, {});
+  return static_cast<wire::ClientType>(whole.front()) != wire::ClientType::part && on_frame(link, whole);
 }
 
 bool Core::Parts::handle(Link& link, const wire::Welcome& welcome) {
@@ -362,6 +374,12 @@ void Core::confirm(Checkpoint checkpoint) {
 }
 
 void Core::pause_reading(bool paused) { parts_->pause_wanted = paused; }
+
+std::size_t Core::split_frame_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& link : parts_->links.all()) bytes += link->parts.size();
+  return bytes;
+}
 
 std::size_t Core::dedup_table_bytes() const { return parts_->inbox.dedup_table_bytes(); }
 

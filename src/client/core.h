@@ -48,6 +48,8 @@ class Core {
   void pause_reading(bool paused);
   /// The memory that is used to drop duplicates, which grows with the number of publishers whose events have arrived.
   std::size_t dedup_table_bytes() const;
+  /// How much has arrived of frames that come in parts.
+  std::size_t split_frame_bytes() const;
 
  private:
   struct Parts;

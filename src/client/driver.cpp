@@ -139,7 +139,7 @@ void Driver::trim(Buffer& buffer) const {
 }
 
 std::size_t Driver::buffered_bytes() const {
-  std::size_t bytes = 0;
+  std::size_t bytes = core_.split_frame_bytes();
   for (const auto& connection : connections_) {
     bytes += connection->output.bytes_held() + connection->partial.bytes_held();
     if (const tls::Stream* tls = connection->socket.tls()) bytes += tls->outgoing().bytes_held();
@@ -148,7 +148,7 @@ std::size_t Driver::buffered_bytes() const {
 }
 
 std::size_t Driver::arriving_bytes() const {
-  std::size_t bytes = 0;
+  std::size_t bytes = core_.split_frame_bytes();
   for (const auto& connection : connections_) {
     const Bytes partial = connection->partial.view();
     if (partial.size() >= wire::kLengthBytes) bytes += load<std::uint32_t>(partial.data());

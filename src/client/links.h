@@ -67,6 +67,7 @@ struct Link {
   std::size_t admin_requests = 0;  ///< How many are using it.
   std::size_t partial_bytes = 0;   ///< How much of a frame had arrived at the liveness timer's last check.
   std::vector<Unconfirmed> unconfirmed;
+  std::string parts;  ///< What has arrived of a frame that the broker has split.
   Instant unused_since = kNever;
 
   Buffer waiting;  ///< Lingering requests. They go with whatever is written next, or else at `waiting_until`.

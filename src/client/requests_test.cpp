@@ -235,6 +235,20 @@ TEST_F(Subscribing, AnUnnamedSessionDeletesItselfWhenClosed) {
   EXPECT_EQ(told(), Lines{"ended closed with 0 unanswered"});
 }
 
+TEST_F(Subscribing, GetsAnEventWithMoreRecipientsThanAFrameHolds) {
+  std::vector<std::size_t> counts;
+  harness.core.open_session(
+      {.name = "s", .on_event = [&](const Delivery& delivery) { counts.push_back(delivery.subscriptions.size()); }});
+  open_at_a();
+  Buffer frames;
+  write_deliveries(frames, {"p", 1, event.bytes()}, {{1, std::vector<SubscriptionId>(500'000, INT64_MAX)}});
+  write_deliveries(frames, {"p", 2, event.bytes()}, {{1, {7}}});
+  for (Bytes rest = frames.view(), frame; !rest.empty();)
+    ASSERT_EQ(wire::split_frame(rest, frame, wire::kMaxClientFrameBytes), wire::Split::frame);
+  harness.feed("a", frames.view());
+  EXPECT_EQ(counts, (std::vector<std::size_t>{500'000, 1}));
+}
+
 class BufferingApplication : public CoreFixture {
  protected:
   BufferingApplication()

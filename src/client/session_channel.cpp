@@ -3,7 +3,8 @@
 namespace weir::client {
 
 static_assert(raw(ChangeOp::subscribe) == raw(wire::Op::subscribe) && raw(ChangeOp::modify) == raw(wire::Op::modify) &&
-              raw(ChangeOp::unsubscribe) == raw(wire::Op::unsubscribe));
+              raw(ChangeOp::unsubscribe) == raw(wire::Op::unsubscribe) &&
+              raw(ChangeOp::ensure) == raw(wire::Op::ensure));
 
 SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& inbox, Identity identity,
                                DirtyChannels& dirty_channels)

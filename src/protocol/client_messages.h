@@ -33,6 +33,7 @@ enum class ClientType : std::uint8_t {
   ended,
   reply,
   heartbeat,
+  part,
 };
 
 /// Chosen by the client, and not reused on a connection, not even when a channel is opened again after a Redirect.
@@ -119,7 +120,8 @@ struct Publish {
   }
 };
 
-enum class Op : std::uint8_t { subscribe, modify, unsubscribe };
+/// `ensure` is `modify` if the id is live, and otherwise `subscribe`.
+enum class Op : std::uint8_t { subscribe, modify, unsubscribe, ensure };
 
 struct Change {
   static constexpr auto kType = ClientType::change;
@@ -245,5 +247,36 @@ struct Heartbeat {
   static constexpr std::size_t kRequiredFields = 1;
   std::uint8_t unused = 0;
 };
+
+/// A piece of a broker's frame that is longer than kMaxClientFrameBytes. The pieces follow one another with nothing
+/// between them, and together they are that frame without its length.
+struct Part {
+  static constexpr auto kType = ClientType::part;
+  static constexpr std::size_t kRequiredFields = 2;
+  std::uint64_t bytes_to_follow = 0;  ///< How much of the frame is in later parts.
+  Bytes bytes;
+};
+
+/// Replaces the frame that begins at `start`, and is the last in `out`, with Part frames.
+[[gnu::cold, gnu::noinline]] inline void split_into_parts(Buffer& out, std::size_t start) {
+  constexpr std::size_t kPartBytes = 1 << 20;
+  const std::string whole(out.view().substr(start + kLengthBytes));
+  out.commit_to(out.data() + start);
+  for (Bytes rest = whole; !rest.empty();) {
+    const Bytes piece = rest.substr(0, kPartBytes);
+    rest.remove_prefix(piece.size());
+    const std::size_t part_start = begin_frame(out, Part::kType);
+    encode(out, Part{rest.size(), piece});
+    end_frame(out, part_start);
+  }
+}
+
+/// Every frame for a client ends here, so none is longer than a client may read.
+inline void end_frame(Buffer& out, std::size_t start, ClientType type) {
+  if (out.size() - start - kLengthBytes > kMaxClientFrameBytes && type >= ClientType::welcome) [[unlikely]]
+    split_into_parts(out, start);
+  else
+    end_frame(out, start);
+}
 
 }  // namespace weir::wire

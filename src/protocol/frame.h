@@ -26,6 +26,12 @@ inline void end_frame(Buffer& out, std::size_t start) {
   store(out.data() + start, static_cast<std::uint32_t>(out.size() - start - kLengthBytes));
 }
 
+/// A protocol may overload this for its type of frame, as that of clients does to split long frames.
+template <class Type>
+void end_frame(Buffer& out, std::size_t start, Type) {
+  end_frame(out, start);
+}
+
 /// Appends a whole frame.
 template <class Message>
 void write(Buffer& out, const Message& message) {
@@ -36,7 +42,7 @@ void write(Buffer& out, const Message& message) {
     static_assert(Message::kRequiredFields <= boost::pfr::tuple_size_v<Message>);
     encode(out, message);
   }
-  end_frame(out, start);
+  end_frame(out, start, Message::kType);
 }
 
 enum class Split { frame, incomplete, garbage };

@@ -22,7 +22,7 @@ inline void write_deliveries(Buffer& out, const wire::Publication& publication, 
   wire::DeltaEncoder::write_alone(out, publication);
   for (const Recipient& recipient : to) encode(out, recipient);
   out.append_varint(0);
-  wire::end_frame(out, start);
+  wire::end_frame(out, start, wire::ClientType::deliveries);
 }
 
 /// Runs a client's Core for tests, the fuzzer and the benchmark. The caller advances the clock, and plays every broker

@@ -23,7 +23,6 @@ struct Published {
 };
 struct Changed {
   Error outcome;
-  Tag tag;
   ChangeOp op;
   SubscriptionId id;
 };

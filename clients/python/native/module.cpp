@@ -1,8 +1,13 @@
 // weir._native, whose types are in weir/_native.pyi. Channels never wait for the network: that is left to Python, where
 // it can be interrupted or awaited.
+//
+// Python runs signal handlers as a native call returns, so the result of any call may be lost to an exception. No call
+// therefore hands over anything that a second call could not give again.
 
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
+
+#include <deque>
 
 #include "mailbox.h"
 
@@ -41,7 +46,7 @@ py::tuple tuple_of(const Published& answer) {
   return py::make_tuple("published", object_of(answer.outcome), answer.id);
 }
 py::tuple tuple_of(const Changed& answer) {
-  return py::make_tuple("changed", object_of(answer.outcome), answer.tag, static_cast<int>(answer.op), answer.id);
+  return py::make_tuple("changed", object_of(answer.outcome), static_cast<int>(answer.op), answer.id);
 }
 py::tuple tuple_of(const StatusChanged& status) {
   return py::make_tuple("status", status.connected, object_of(status.broker), object_of(status.reason));
@@ -76,12 +81,16 @@ class Channel {
  public:
   int fileno() const { return mailbox_.fd(); }
 
-  py::list take() {
-    py::list notifications;
-    for (const Notification& notification : mailbox_.take())
-      notifications.append(std::visit([](const auto& held) { return tuple_of(held); }, notification));
-    return notifications;
+  /// Notifications are numbered from 0. Forgets those before `position`, and returns that one if it has come.
+  py::object peek(std::uint64_t position) {
+    for (; first_ < position && !taken_.empty(); ++first_) taken_.pop_front();
+    if (taken_.empty()) std::ranges::move(mailbox_.take(), std::back_inserter(taken_));
+    if (taken_.empty()) return py::none();
+    return std::visit([](const auto& held) { return tuple_of(held); }, taken_.front());
   }
+
+  /// How many events or changes have been queued. Their answers come in that order.
+  std::uint64_t requests() const { return requests_; }
 
  protected:
   Channel(ClientOptions options, bool holds_checkpoints) : mailbox_(std::move(options), holds_checkpoints) {}
@@ -95,7 +104,17 @@ class Channel {
     return options;
   }
 
+  bool count(Queued queued) {
+    requests_ += queued == Queued::yes;
+    return queued == Queued::yes;
+  }
+
   Mailbox mailbox_;
+
+ private:
+  std::deque<Notification> taken_;
+  std::uint64_t first_ = 0;  ///< The position of the first of `taken_`.
+  std::uint64_t requests_ = 0;
 };
 
 class PublisherChannel : public Channel {
@@ -112,13 +131,23 @@ class PublisherChannel : public Channel {
 
   const std::string& name() const { return publisher_.name(); }
 
-  bool try_publish(const py::dict& attributes, std::string_view payload) {
+  /// The event and its receipt are queued in one step, which no exception can cut in half.
+  bool try_publish(const py::dict& attributes, std::string_view payload, py::object receipt) {
     event_.clear().set_payload(payload);
     for (const auto& [name, value] : attributes) event_.set(text_of(name), value_of(value));
-    return publisher_.try_publish(event_) == Queued::yes;
+    if (!count(publisher_.try_publish(event_))) return false;
+    receipts_.push_back(std::move(receipt));
+    return true;
+  }
+
+  /// Events are numbered from 1. Returns the receipt of that one, and forgets those before it.
+  py::object receipt(std::uint64_t number) {
+    while (!receipts_.empty() && requests() - receipts_.size() + 1 < number) receipts_.pop_front();
+    return receipts_.at(0);
   }
 
  private:
+  std::deque<py::object> receipts_;
   Event event_;
   Publisher publisher_;
 };
@@ -134,9 +163,9 @@ class SessionChannel : public Channel {
                     event.bytes().size() + ids.size_bytes());
     };
     const auto on_answer = [this](const ChangeAnswer& answer) {
-      mailbox_.post(Changed{{answer.code, std::string(answer.message)}, answer.tag, answer.op, answer.id});
+      mailbox_.post(Changed{{answer.code, std::string(answer.message)}, answer.op, answer.id});
     };
-    // Python keeps the limit on unanswered changes, so that it can make two at once or neither.
+    // Python keeps the limit on changes, since one counts until the application has read its answer.
     session_ = mailbox_.client().session(with_status_callbacks(SessionOptions{.name = name,
                                                                               .window_changes = SIZE_MAX,
                                                                               .window_bytes = SIZE_MAX,
@@ -149,8 +178,8 @@ class SessionChannel : public Channel {
   void erase() { session_.erase(Timeout::zero()); }
   void confirm(std::uint64_t checkpoint) { mailbox_.client().confirm(Checkpoint{checkpoint}); }
 
-  bool try_change(std::uint8_t op, SubscriptionId id, std::string_view filter, Tag tag) {
-    return session_.try_change(ChangeOp{op}, id, filter, tag) == Queued::yes;
+  bool try_change(std::uint8_t op, SubscriptionId id, std::string_view filter) {
+    return count(session_.try_change(ChangeOp{op}, id, filter));
   }
 
  private:
@@ -172,11 +201,15 @@ py::object delete_session(Servers servers, std::string credential, std::string c
 PYBIND11_MODULE(_native, module) {
   using std::string;
   module.def("delete_session", &delete_session);
-  py::class_<Channel>(module, "Channel").def("fileno", &Channel::fileno).def("take", &Channel::take);
+  py::class_<Channel>(module, "Channel")
+      .def("fileno", &Channel::fileno)
+      .def("peek", &Channel::peek)
+      .def("requests", &Channel::requests);
   py::class_<PublisherChannel, Channel>(module, "Publisher")
       .def(py::init<Servers, string, string, string, string>())
       .def("name", &PublisherChannel::name)
-      .def("try_publish", &PublisherChannel::try_publish);
+      .def("try_publish", &PublisherChannel::try_publish)
+      .def("receipt", &PublisherChannel::receipt);
   py::class_<SessionChannel, Channel>(module, "Session")
       .def(py::init<Servers, string, string, string>())
       .def("name", &SessionChannel::name)

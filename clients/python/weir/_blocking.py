@@ -8,7 +8,7 @@ from types import TracebackType
 from typing import Self, TypeVar, cast
 
 from . import _native
-from ._channels import Channel, Native, PublisherChannel, SessionChannel, connection_args, event_of
+from ._channels import Channel, Native, PublisherChannel, SessionChannel, connection_args
 from ._values import Answer, Cluster, Ended, Event, Receipt, Value, WeirError
 
 T = TypeVar("T")
@@ -49,10 +49,10 @@ class Publisher(PublisherChannel):
         return self._outcome(receipt)
 
     def flush(self, *, timeout: float | None = None) -> None:
-        """Waits until every event is answered, and raises the first refusal since the last flush."""
-        last = self._last_receipt()
-        _wait(self, lambda: self._is_answered(last), _deadline(timeout))
-        self._raise_refusal()
+        """Waits until every event is answered. Raises the first refusal since the last flush that `wait` has not."""
+        count, untold = self._requests, self._refusals.untold
+        _wait(self, lambda: self._has_answers(count), _deadline(timeout))
+        self._refusals.raise_first(count, untold)
 
     def close(self, *, timeout: float | None = None) -> None:
         """Flushes, and then disconnects even if that raised."""
@@ -81,21 +81,20 @@ class Session(SessionChannel):
     """
 
     def receive(self, *, timeout: float | None = None) -> Event | Answer:
-        return self._receive(_deadline(timeout))
+        return self._take(self._await_item(_deadline(timeout)))
 
     def next_event(self, *, timeout: float | None = None) -> Event:
         """Skips answers, but raises `Refused` for a change that was refused. Reading can go on after that."""
-        deadline = _deadline(timeout)
-        while not (event := event_of(self._receive(deadline))):
-            pass
-        return event
+        return self._take(_wait(self, self._peek_event, _deadline(timeout)))
 
     def flush(self, handle: Handler, *, timeout: float | None = None) -> None:
         """Waits until all changes are answered, giving `handle` the events that come first. Raises as `next_event`."""
         deadline = _deadline(timeout)
-        while self._unanswered:
-            if event := event_of(self._receive(deadline)):
-                handle(event)
+        while self._awaits_answers:
+            if isinstance(item := self._await_item(deadline), Answer):
+                self._take_answer(item)
+            else:
+                self._give(handle, item, deadline)
 
     def close(self, handle: Handler | None = None, *, timeout: float | None = None) -> None:
         """Gives `handle` the events still in flight, so that the next process to open the session gets no duplicates.
@@ -106,10 +105,12 @@ class Session(SessionChannel):
         self._begin_closing(erase)
         try:
             while self._ending is None:
-                event = event_of(self._receive(deadline))
-                if event and handle:
-                    handle(event)
-                elif event and not erase:
+                event = _wait(self, self._peek_event, deadline)
+                if handle:
+                    self._give(handle, event, deadline)
+                elif erase:
+                    self._take(event)
+                else:
                     break
         except Ended as ending:
             if ending.code != "closed":
@@ -117,8 +118,22 @@ class Session(SessionChannel):
         finally:
             self.abandon()
 
-    def _receive(self, deadline: float | None) -> Event | Answer:
-        return cast("Event | Answer", _wait(self, self._poll, deadline))
+    def _await_item(self, deadline: float | None) -> Event | Answer:
+        return cast("Event | Answer", _wait(self, self._peek, deadline))
+
+    def _give(self, handle: Handler, event: Event, deadline: float | None) -> None:
+        position = self._position
+        try:
+            # After a plain call of a built-in, such as list.append, a signal would make it seem to have failed.
+            for _ in map(handle, [self._take(event)]):
+                break
+            else:
+                raise RuntimeError("the handler raised StopIteration")
+        except BaseException:
+            self._put_back(position)
+            raise
+        if deadline is not None and time.monotonic() > deadline:
+            raise TimeoutError(f"{self.name} is still waiting")
 
     def __iter__(self) -> Self:
         return self

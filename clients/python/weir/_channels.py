@@ -1,21 +1,28 @@
-"""What the blocking and asyncio classes share. A method that would have to wait returns None or False instead."""
+"""What the blocking and asyncio classes share. A method that would have to wait returns None or False instead.
+
+A signal handler may raise an exception, such as KeyboardInterrupt, almost anywhere in this code. So a notification stays
+in the native queue while it is handled, handling it twice does no harm, and one last assignment moves `_position` past it.
+"""
 
 import logging
 import os
-from collections import deque
 from collections.abc import Mapping
-from typing import Any, Generic, TypeVar, get_args
+from typing import Any, Generic, TypeVar
+from weakref import WeakSet
 
 from . import _native
+from ._refusals import Refusals
 from ._values import Answer, Cluster, Ended, Event, Op, Receipt, Refused, Value
 
-OPS: tuple[Op, ...] = get_args(Op)
+SUBSCRIBE, MODIFY, UNSUBSCRIBE, ENSURE = range(4)  # As in weir::ChangeOp.
+OP_NAMES: tuple[Op, ...] = ("subscribe", "modify", "unsubscribe", "modify")
 MOST_UNANSWERED_CHANGES = 65_536
-PROBE = 1  # The tag of the first half of `ensure`.
-LOCAL_SERVERS = "127.1.0.1:7400,127.0.0.1:7400"  # The first broker of `weir up`, and a broker with no settings.
+# A few brokers of `weir up`, since one may be dead, and then a broker with no settings.
+LOCAL_SERVERS = "127.1.0.1:7400,127.1.0.2:7400,127.2.0.1:7400,127.0.0.1:7400"
 
 log = logging.getLogger("weir")
 Native = TypeVar("Native", _native.Publisher, _native.Session)
+Item = TypeVar("Item", bound=Event | Answer)
 
 
 def connection_args(cluster: Cluster | str) -> tuple[list[str], str, str]:
@@ -30,14 +37,26 @@ class Channel(Generic[Native]):
         self._held: Native | None = native
         self._ending: tuple[str, str] | None = None
         self._is_closing = False
+        self._position = (0, 0)  # How many notifications have been handled, and how many of those were answers.
+        self._final_requests = 0
         self.name: str = native.name()
         self.broker: str | None = None
         """The broker in use, as last heard. Failing over needs nothing from the application."""
+        _open_channels.add(self)
 
     def abandon(self) -> None:
         """Disconnects at once, as a crash would."""
         self._ending = self._ending or ("closed", "it was abandoned")
+        self._final_requests = self._requests
         self._held = None
+
+    @property
+    def _requests(self) -> int:
+        return self._held.requests() if self._held else self._final_requests
+
+    @property
+    def _unanswered(self) -> int:
+        return self._requests - self._position[1]
 
     @property
     def _native(self) -> Native:
@@ -58,6 +77,19 @@ class Channel(Generic[Native]):
         log.info("%s is %s", self.name, f"connected to {broker}" if connected else f"not connected: {reason}")
 
 
+_open_channels: WeakSet[Channel[Any]] = WeakSet()
+
+
+def _leave_channels_to_parent() -> None:
+    """A forked child shares their file descriptors, so by waiting on one it would take the parent's wake-ups."""
+    for channel in list(_open_channels):
+        channel._ending = "closed", "it belongs to the parent process"
+        Channel.abandon(channel)
+
+
+os.register_at_fork(after_in_child=_leave_channels_to_parent)
+
+
 class PublisherChannel(Channel[_native.Publisher]):
     def __init__(self, cluster: Cluster | str = "", name: str = "", *, advertisement: str = "") -> None:
         """A later publisher with the same name fences this one out. Without a name, one is generated.
@@ -65,53 +97,52 @@ class PublisherChannel(Channel[_native.Publisher]):
         `advertisement` is a filter that all its events satisfy: others are refused.
         """
         super().__init__(_native.Publisher(*connection_args(cluster), name, advertisement))
-        self._unanswered: deque[Receipt] = deque()
-        self._refusal: Refused | None = None
+        self._refusals = Refusals()
 
     def _collect(self) -> bool:
         """Handles the queued notifications, and returns whether there were any."""
-        notifications = self._held.take() if self._held else []
-        for notification in notifications:
-            if notification[0] != "published":
-                self._note(notification)
-            elif notification[1] is None:
-                self._unanswered.popleft().id = notification[2]
+        before = self._position
+        while (native := self._held) and (notification := native.peek(self._position[0])):
+            handled, answers = self._position
+            if notification[0] == "published":
+                answers += 1
+                self._fill_in(native.receipt(answers), answers, *notification[1:])
             else:
-                self._unanswered.popleft().error = refusal = Refused(*notification[1])
-                self._refusal = self._refusal or refusal
-        return bool(notifications)
+                self._note(notification)
+            self._position = handled + 1, answers
+        return self._position != before
+
+    def _fill_in(self, receipt: Receipt, number: int, error: tuple[str, str] | None, id: str) -> None:
+        if error is None:
+            receipt.id = id
+        else:
+            receipt.error = receipt.error or Refused(*error)
+            self._refusals.add(receipt.error, number, receipt)
 
     def _try_publish(self, attributes: Mapping[str, Value], payload: bytes | str) -> Receipt | None:
         self._check_open()
         self._collect()
-        if not self._native.try_publish(attributes if isinstance(attributes, dict) else dict(attributes), payload):
-            return None
-        self._unanswered.append(Receipt())
-        return self._unanswered[-1]
+        receipt, attributes = Receipt(), attributes if isinstance(attributes, dict) else dict(attributes)
+        return receipt if self._native.try_publish(attributes, payload, receipt) else None
 
-    def _last_receipt(self) -> Receipt | None:
-        return self._unanswered[-1] if self._unanswered else None
-
-    def _is_answered(self, receipt: Receipt | None) -> bool:
+    def _is_answered(self, receipt: Receipt) -> bool:
         self._collect()
-        if receipt is None or receipt.done:
-            return True
+        return receipt.done or self._fail_if_ended()
+
+    def _has_answers(self, count: int) -> bool:
+        self._collect()
+        return self._position[1] >= count or self._fail_if_ended()
+
+    def _fail_if_ended(self) -> bool:
         if self._ending is not None:
             raise Ended(*self._ending)
         return False
 
     def _outcome(self, receipt: Receipt) -> str:
-        if receipt.error is self._refusal:
-            self._refusal = None
         if receipt.error is not None:
-            raise receipt.error
+            self._refusals.raise_one(receipt.error)
         assert receipt.id is not None
         return receipt.id
-
-    def _raise_refusal(self) -> None:
-        refusal, self._refusal = self._refusal, None
-        if refusal is not None:
-            raise refusal
 
 
 class SessionChannel(Channel[_native.Session]):
@@ -122,61 +153,85 @@ class SessionChannel(Channel[_native.Session]):
         """
         super().__init__(_native.Session(*connection_args(cluster), name))
         self._is_durable = bool(name)
-        self._notifications: deque[tuple[Any, ...]] = deque()
-        self._unanswered: deque[None] = deque()  # Only its length matters, and any thread may add to it.
-        self._probe_refusal: tuple[str, str] | None = None
+        self._has_dropped_a_change = False
+        self._peeked_at = self._position
 
     def subscribe(self, id: int, filter: str) -> None:
         """Like the other changes this only queues the request. Its `Answer` comes among the events."""
-        self._change("subscribe", id, filter)
+        self._change(SUBSCRIBE, id, filter)
 
     def modify(self, id: int, filter: str) -> None:
         """Swaps the filter with no gap and no overlap."""
-        self._change("modify", id, filter)
+        self._change(MODIFY, id, filter)
 
     def unsubscribe(self, id: int) -> None:
-        self._change("unsubscribe", id, "")
+        self._change(UNSUBSCRIBE, id, "")
 
     def ensure(self, id: int, filter: str) -> None:
         """Subscribes, or modifies if a resumed session has that id already. Its one `Answer` says "modify"."""
-        self._change("modify", id, filter, probing=True)
+        self._change(ENSURE, id, filter)
 
-    def _change(self, op: Op, id: int, filter: str, probing: bool = False) -> None:
+    def _change(self, op: int, id: int, filter: str) -> None:
         self._check_open()
-        if len(self._unanswered) >= MOST_UNANSWERED_CHANGES:  # Waiting would be no use: answers come by reading.
+        if self._unanswered >= MOST_UNANSWERED_CHANGES:  # Waiting would be no use: answers come by reading.
             raise Refused("quota_exceeded", "too many changes are unanswered: read the session")
-        if probing:
-            self._native.try_change(OPS.index("subscribe"), id, filter, PROBE)
-        self._unanswered.append(None)
-        try:
-            self._native.try_change(OPS.index(op), id, filter, 0)  # If the session has ended, reading will say so.
-        except Exception:
-            self._unanswered.pop()
-            raise
+        if not self._native.try_change(op, id, filter):
+            self._has_dropped_a_change = True  # The session has ended, and reading will say so.
 
-    def _poll(self) -> Event | Answer | None:
-        """Confirms checkpoints on the way, since asking for more means that every earlier event has been handled."""
+    @property
+    def _awaits_answers(self) -> bool:
+        return self._unanswered > 0 or self._has_dropped_a_change
+
+    def _peek(self) -> Event | Answer | None:
+        """Returns the next event or answer, and goes on returning it until `_take` is called.
+
+        It confirms checkpoints on the way, since asking for more means that every earlier event has been handled.
+        """
         while True:
-            native = self._native
-            if not self._notifications:
-                self._notifications.extend(native.take())
-            if not self._notifications:
+            native, self._peeked_at = self._native, self._position
+            if not (notification := native.peek(self._position[0])):
                 return None
-            notification = self._notifications.popleft()
             if notification[0] == "event":
                 return Event(*notification[1:])
+            if notification[0] == "changed":
+                _, error, op, id = notification
+                return Answer(OP_NAMES[op], id, error and Refused(*error))
             if notification[0] == "checkpoint":
                 native.confirm(notification[1])
-            elif notification[0] != "changed":
-                self._note(notification)
-            elif notification[2] == PROBE:
-                error = notification[1]
-                self._probe_refusal = error if error and error[0] != "duplicate_subscription" else None
             else:
-                refusal = notification[1] and (self._probe_refusal or notification[1])
-                self._probe_refusal = None
-                self._unanswered.pop()
-                return Answer(OPS[notification[3]], notification[4], refusal and Refused(*refusal))
+                self._note(notification)
+            self._position = self._position[0] + 1, self._position[1]
+
+    def _peek_event(self) -> Event | None:
+        """Like `_peek`, but it takes the answers on the way, and raises if one is a refusal."""
+        while isinstance(item := self._peek(), Answer):
+            self._take_answer(item)
+        return item
+
+    def _take(self, item: Item) -> Item:
+        """Moves past what `_peek` returned. The result must go straight to the application, with no call in between.
+
+        Python looks for signals when a function begins, a loop repeats or a native call returns, and not when a Python
+        function returns. So either the application gets the item, or it stays in the queue.
+        """
+        handled, answers = before = self._position
+        after = handled + 1, answers + isinstance(item, Answer)
+        try:
+            self._position = after
+            return item
+        except BaseException:  # A debugger's trace function can raise even here.
+            self._position = before
+            raise
+
+    def _take_answer(self, answer: Answer) -> None:
+        """For callers that read only events."""
+        if refusal := self._take(answer).error:
+            raise refusal
+
+    def _put_back(self, position: tuple[int, int]) -> None:
+        """Has the event at `position` come again because its handler failed, unless the handler asked for the next."""
+        if self._peeked_at == position:
+            self._position = position
 
     def _begin_closing(self, erase: bool) -> None:
         self._is_closing = True
@@ -185,12 +240,3 @@ class SessionChannel(Channel[_native.Session]):
                 self._held.erase()
             else:
                 self._held.close()
-
-
-def event_of(item: Event | Answer) -> Event | None:
-    """For callers that read only events. Returns None for a change that succeeded, and raises if it was refused."""
-    if isinstance(item, Event):
-        return item
-    if item.error is not None:
-        raise item.error
-    return None

@@ -66,7 +66,7 @@ class Answer:
     error: Refused | None
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, weakref_slot=True)
 class Receipt:
     """What has become of a published event, as far as its publisher had heard when it was last used."""
 

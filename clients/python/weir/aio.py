@@ -8,11 +8,11 @@ import inspect
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from types import TracebackType
-from typing import Self, TypeVar
+from typing import Self, TypeVar, cast
 
 from . import _blocking, _native
 from ._blocking import CLEANUP_TIMEOUT_SECONDS, Handler
-from ._channels import Channel, Native, PublisherChannel, SessionChannel, event_of
+from ._channels import Channel, Native, PublisherChannel, SessionChannel
 from ._values import Answer, Cluster, Ended, Event, Receipt, Value
 
 __all__ = ["Publisher", "Session", "delete_session"]
@@ -56,37 +56,44 @@ class _Waiters:
                 waiter.set_result(None)
 
 
-async def _give(handle: Handler, event: Event) -> None:
-    if inspect.isawaitable(outcome := handle(event)):
-        await outcome
-
-
 async def delete_session(cluster: Cluster | str, name: str, *, timeout: float = 10) -> None:
     await asyncio.to_thread(_blocking.delete_session, cluster, name, timeout=timeout)
 
 
 class Publisher(PublisherChannel):
-    """See `weir.Publisher`. Any number of tasks on one loop may share it."""
+    """See `weir.Publisher`. Any number of tasks on one loop may share it, and their calls take effect in the order made."""
 
     def __init__(self, cluster: Cluster | str = "", name: str = "", *, advertisement: str = "") -> None:
         super().__init__(cluster, name, advertisement=advertisement)
         self._waiters = _Waiters()
+        self._queue: tuple[asyncio.AbstractEventLoop, asyncio.Lock] | None = None
+
+    def _turn(self) -> asyncio.Lock:
+        """A call holds this while it waits, so that later ones cannot overtake it. The lock is first come, first served."""
+        loop = asyncio.get_running_loop()
+        if self._queue is None or self._queue[0] is not loop:
+            self._queue = loop, asyncio.Lock()
+        return self._queue[1]
 
     async def publish(self, attributes: Mapping[str, Value], payload: bytes | str = b"") -> Receipt:
-        return await self._waiters.until(self, lambda: self._try_publish(attributes, payload))
+        async with self._turn():
+            return await self._waiters.until(self, lambda: self._try_publish(attributes, payload))
 
     async def wait(self, receipt: Receipt) -> str:
         await self._waiters.until(self, lambda: self._is_answered(receipt))
         return self._outcome(receipt)
 
     async def flush(self) -> None:
-        last = self._last_receipt()
-        await self._waiters.until(self, lambda: self._is_answered(last))
-        self._raise_refusal()
+        untold = self._refusals.untold
+        async with self._turn():
+            count = self._requests
+        await self._waiters.until(self, lambda: self._has_answers(count))
+        self._refusals.raise_first(count, untold)
 
     async def close(self) -> None:
-        self._is_closing = True
         try:
+            async with self._turn():
+                self._is_closing = True
             if self._held:
                 await self.flush()
         finally:
@@ -119,17 +126,29 @@ class Session(SessionChannel):
         self._waiters = _Waiters()
 
     async def receive(self) -> Event | Answer:
-        return await self._waiters.until(self, self._poll)
+        return self._take(await self._await_item())
 
     async def next_event(self) -> Event:
-        while not (event := event_of(await self.receive())):
-            pass
-        return event
+        return self._take(await self._waiters.until(self, self._peek_event))
 
     async def flush(self, handle: Handler) -> None:
-        while self._unanswered:
-            if event := event_of(await self.receive()):
-                await _give(handle, event)
+        while self._awaits_answers:
+            if isinstance(item := await self._await_item(), Answer):
+                self._take_answer(item)
+            else:
+                await self._give(handle, item)
+
+    async def _await_item(self) -> Event | Answer:
+        return cast("Event | Answer", await self._waiters.until(self, self._peek))
+
+    async def _give(self, handle: Handler, event: Event) -> None:
+        position = self._position
+        try:
+            if inspect.isawaitable(outcome := handle(self._take(event))):
+                await outcome
+        except BaseException:
+            self._put_back(position)
+            raise
 
     def abandon(self) -> None:
         self._waiters.wake_all()
@@ -140,10 +159,12 @@ class Session(SessionChannel):
         self._begin_closing(erase)
         try:
             while self._ending is None:
-                event = event_of(await self.receive())
-                if event and handle:
-                    await _give(handle, event)
-                elif event and not erase:
+                event = await self._waiters.until(self, self._peek_event)
+                if handle:
+                    await self._give(handle, event)
+                elif erase:
+                    self._take(event)
+                else:
                     break
         except Ended as ending:
             if ending.code != "closed":

@@ -133,7 +133,7 @@ Result<EventView> EventReader::read(std::string_view line) {
 }
 
 std::string_view name_of(ChangeOp op) {
-  return op == ChangeOp::subscribe ? "subscribe" : op == ChangeOp::modify ? "modify" : "unsubscribe";
+  return op == ChangeOp::subscribe ? "subscribe" : op == ChangeOp::unsubscribe ? "unsubscribe" : "modify";
 }
 
 ChangeLine read_change(std::string_view line) {

@@ -5,12 +5,10 @@
 #include <memory>
 #include <optional>
 
+#include "matching/filter/event.h"
 #include "weir/client_options.h"
 
 namespace weir::jsonl {
-
-/// In JSON an event's payload goes by this name among the attributes.
-inline constexpr std::string_view kPayloadKey = "$payload";
 
 /// Makes events of flat JSON objects. No number is altered: it becomes the nearest double if it is written with a
 /// point or an exponent, and otherwise an exact 64-bit integer or an error.

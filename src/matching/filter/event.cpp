@@ -91,6 +91,7 @@ Error validate_event(Bytes bytes) {
     shape_bytes += 2 + name.size();
     if (name.empty())
       return {Code::invalid_event, fmt::format("an attribute's name must have 1 to {} bytes", kMaxAttributeNameBytes)};
+    if (name == kPayloadKey) return invalid(name, "is reserved for the payload");
     has_second_values |= at.is_second_value();
     if (!at.is_second_value() && !names.add(name)) return invalid(name, "is given twice");
     if (at.type() == Type::real && std::isnan(std::bit_cast<double>(cell))) return invalid(name, "is NaN");

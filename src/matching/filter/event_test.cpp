@@ -35,6 +35,7 @@ TEST(Event, RefusesNanAndBadNames) {
   EXPECT_EQ(verdict(Event()), Code::ok);
   EXPECT_EQ(validate_event(sample().set("x", std::nan("")).bytes()).message, "attribute 'x' is NaN");
   EXPECT_EQ(validate_event(sample().set("n", 1).bytes()).message, "attribute 'n' is given twice");
+  EXPECT_EQ(verdict(sample().set("$payload", "forged")), Code::invalid_event);
   EXPECT_EQ(verdict(sample().set("", 1)), Code::invalid_event);
   EXPECT_EQ(verdict(sample().set(std::string(kMaxAttributeNameBytes + 2, 'n'), 1)), Code::invalid_event);
 }

@@ -7,7 +7,8 @@ import ssl  # Loaded beside the client's own OpenSSL, as in many real programs.
 import subprocess
 import sys
 import unittest
-from itertools import islice
+from contextlib import contextmanager, suppress
+from itertools import cycle, islice
 from pathlib import Path
 
 import weir
@@ -20,6 +21,26 @@ PACKAGE = Path(__file__).resolve().parents[3] / "clients" / "python"
 
 def numbers(session, count):
     return [session.next_event(timeout=PATIENCE)["n"] for _ in range(count)]
+
+
+@contextmanager
+def interrupt_at(point):
+    """Raises KeyboardInterrupt at that one of the places in the client where Python runs signal handlers, and catches it."""
+    left = point
+
+    def count(frame, what, argument):
+        nonlocal left
+        if what in ("call", "c_return") and frame.f_globals["__name__"].startswith("weir"):
+            left -= 1
+            if left == 0:
+                raise KeyboardInterrupt
+
+    sys.setprofile(count)
+    try:
+        with suppress(KeyboardInterrupt):
+            yield
+    finally:
+        sys.setprofile(None)
 
 
 class OneCluster(WeirTest):
@@ -122,6 +143,89 @@ class OneCluster(WeirTest):
 
         asyncio.run(asyncio.wait_for(scenario(), PATIENCE))
 
+    def check_that_an_interrupt_at_any_point_drops_no_event(self):
+        count, seen = 3000, []
+        with weir.Session(self.server, "interrupted") as session:
+            session.subscribe(1, "topic = 'interrupted'")
+            session.flush(self.fail)
+            self.send("interrupted", range(count))
+            for point in cycle(range(1, 60)):
+                with interrupt_at(point):
+                    seen.append(session.next_event(timeout=PATIENCE))
+                if seen and seen[-1]["n"] == count - 1:
+                    break
+        self.assertEqual([event["n"] for event in seen], list(range(count)))
+
+    def check_that_an_event_whose_handler_fails_comes_again(self):
+        with weir.Session(self.server, "failing") as session:
+            session.subscribe(1, "topic = 'failing'")
+            session.flush(self.fail)
+            self.send("failing", [1, 2])
+            session.unsubscribe(1)
+            self.assertRaises(ZeroDivisionError, session.flush, lambda event: 1 / 0)
+            self.assertEqual(numbers(session, 2), [1, 2])
+
+    def check_that_an_interrupt_at_any_point_leaves_each_receipt_its_own_answer(self):
+        receipts = []
+        with weir.Publisher(self.server, advertisement="good = TRUE") as publisher:
+            for point in range(1, 120):
+                for good in True, False:
+                    with interrupt_at(point):
+                        receipts.append((good, publisher.publish({"good": good})))
+                    receipts.append((good, publisher.publish({"good": good})))
+                with suppress(weir.Refused), interrupt_at(point):
+                    publisher.flush(timeout=PATIENCE)
+            publisher.publish({"good": False})
+            self.assertRaises(weir.Refused, publisher.flush, timeout=PATIENCE)
+        for good, receipt in receipts:
+            self.assertEqual((receipt.id is not None, receipt.error is None), (good, good))
+
+    def check_that_flush_raises_exactly_if_wait_has_left_a_refusal_untold(self):
+        with weir.Publisher(self.server, advertisement="size < 5") as publisher:
+            for dropped in 1, 5000, 0:
+                receipts = [publisher.publish({"size": 9}) for _ in range(2000)]
+                for _ in range(dropped):
+                    publisher.publish({"size": 9})
+                publisher.wait(publisher.publish({"size": 1}))
+                for receipt in receipts:
+                    self.assertRaises(weir.Refused, publisher.wait, receipt)
+                if dropped:
+                    self.assertRaises(weir.Refused, publisher.flush)
+                publisher.flush()
+
+    def check_that_the_calls_of_tasks_take_effect_in_the_order_made(self):
+        async def scenario():
+            publisher = weir.aio.Publisher(self.server, advertisement="size < 5")
+            sizes = [0] * 200 + [300_000] * 200  # The large events fill the window.
+            *receipts, _ = await asyncio.gather(*(publisher.publish({"size": 1}, b"x" * size) for size in sizes), publisher.flush())
+            order = [int(receipt.id.split(":")[1]) for receipt in receipts]
+            self.assertEqual(order, sorted(order))
+            await publisher.publish({"size": 9})
+            flushes = await asyncio.gather(publisher.flush(), publisher.close(), return_exceptions=True)
+            self.assertEqual(list(map(type, flushes)), [weir.Refused] * 2)
+
+        asyncio.run(asyncio.wait_for(scenario(), PATIENCE))
+
+    def check_that_ensure_is_one_request(self):
+        with weir.Session(self.server) as session:
+            for id in 1, 1, 2:
+                session.ensure(id, "FALSE")
+            self.assertEqual([session.receive() for _ in range(3)], [weir.Answer("modify", id, None) for id in (1, 1, 2)])
+            self.assertEqual(session._native.requests(), 3)
+
+    def check_that_a_forked_child_leaves_its_parents_channels_alone(self):
+        with weir.Session(self.server) as session:
+            if not (child := os.fork()):
+                try:
+                    session.receive(timeout=0)
+                except weir.Ended:
+                    os._exit(0)
+                finally:
+                    os._exit(1)
+            self.assertEqual(os.waitpid(child, 0)[1], 0)
+            session.subscribe(1, "FALSE")
+            session.flush(self.fail, timeout=PATIENCE)
+
     def check_that_the_example_follows_the_market(self):
         example = self.spawn(sys.executable, PACKAGE / "examples" / "follow_the_market.py", "AAB", "--server", self.server,
                              "--patience", PATIENCE, stdout=subprocess.PIPE)
@@ -145,6 +249,9 @@ class OneCluster(WeirTest):
 
 class Failover(WeirTest):
     COUNT = 30_000
+
+    def test_the_default_servers_are_several_brokers_of_a_local_cluster(self):
+        self.assertLessEqual({"127.1.0.1:7400", "127.1.0.2:7400", "127.2.0.1:7400"}, set(weir._channels.LOCAL_SERVERS.split(",")))
 
     def test_blocking_and_asyncio_sessions_get_each_event_once_though_their_broker_is_killed(self):
         self.up()

@@ -1,7 +1,7 @@
 #include "tests/sim/world/process.h"
 
 #include "base/check.h"
-#include "protocol/frame.h"
+#include "protocol/client_messages.h"
 
 namespace weir::sim {
 
@@ -75,6 +75,9 @@ void Process::read(Socket& socket) {
     const wire::Split split = wire::split_frame(input, frame, wire::kMaxPeerFrameBytes);
     WEIR_CHECK(split != wire::Split::garbage);
     if (split == wire::Split::incomplete) break;
+    const auto type = static_cast<wire::ClientType>(frame.front());
+    const bool is_for_a_client = type >= wire::ClientType::welcome && type <= wire::ClientType::part;
+    WEIR_CHECK(!is_for_a_client || frame.size() <= wire::kMaxClientFrameBytes);
     last_read_ = world().now();
     next_read_ = last_read_ + reading_time_ * std::ssize(frame);
     if (world().tracing(Trace::frames))

@@ -197,6 +197,7 @@ Cost ChangePipeline::admit(Session& session, Change& change) {
     return cost_of_text(0);
   };
   if (change.error.code != Code::ok) return cost_of_text(0);
+  if (change.op == wire::Op::ensure) change.op = exists ? wire::Op::modify : wire::Op::subscribe;
   if (change.op > wire::Op::unsubscribe) return refuse(Code::invalid_request, " was sent an unknown operation");
   if (change.op == wire::Op::subscribe && exists) return refuse(Code::duplicate_subscription, " already exists");
   if (change.op != wire::Op::subscribe && !exists) return refuse(Code::unknown_subscription, " does not exist");

@@ -90,6 +90,17 @@ TEST_F(ChangePipelineTest, RefusalsAreLoggedAndAnsweredInOrder) {
   EXPECT_EQ(session->record().selectors.find(7), "x = 1");
 }
 
+TEST_F(ChangePipelineTest, EnsureSubscribesOrModifiesAsOneRequest) {
+  request(Op::ensure, 7, "x = 1");
+  request(Op::ensure, 7, "x = 2");
+  request(Op::ensure, 7, "x = ");
+  request(Op::ensure, 8, "x = ");
+  complete();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("refused 3 invalid_filter", "refused 4 invalid_filter"));
+  EXPECT_EQ(session->record().selectors.find(7), "x = 2");
+  EXPECT_EQ(dispatcher.size(), 1u);
+}
+
 TEST_F(ChangePipelineTest, AVersionThatIsReplacedWithinItsBatchIsNeverInForce) {
   request(Op::subscribe, 7, "x = 1");
   request(Op::modify, 7, "x = 2");

@@ -168,7 +168,7 @@ void Dispatcher::begin_frame(ClientConnection& connection) {
   if (state.frame_start == ClientConnection::kNoFrame)
     open_frames_.push_back(&connection);
   else
-    wire::end_frame(out, state.frame_start);
+    wire::end_frame(out, state.frame_start, wire::ClientType::deliveries);
   state.frame_start = wire::begin_frame(out, wire::ClientType::deliveries);
   state.delta_encoder = {};
 }
@@ -302,7 +302,7 @@ std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t firs
 void Dispatcher::end_frames() {
   for (ClientConnection* connection : open_frames_) {
     ClientConnection::Output& output = connection->output.edit();
-    wire::end_frame(*output.buffer, output.frame_start);
+    wire::end_frame(*output.buffer, output.frame_start, wire::ClientType::deliveries);
     output.frame_start = ClientConnection::kNoFrame;
   }
   open_frames_.clear();
@@ -409,7 +409,7 @@ void Dispatcher::hold(Session& session, const flow::Event& event) {
   wire::DeltaEncoder::write_alone(out, event.publication);
   out.commit_to(write_recipient(out.room(most_recipient_bytes(ids_.size())), session.channel, collected()));
   ++context_.telemetry.counters.deliveries;
-  wire::end_frame(out, start);
+  wire::end_frame(out, start, wire::ClientType::deliveries);
   held_bytes_ += out.size() - start;
   ++context_.telemetry.counters.deliveries_held;
 }
