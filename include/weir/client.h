@@ -11,7 +11,7 @@
 //
 // A client runs in one of two ways. On a thread of its own, which makes all callbacks, it may be called from any
 // thread. On a Loop, which the application polls and any number of clients share, there are no threads and no locks.
-// Either way, a call that would wait does not do so inside a callback: it fails instead.
+// Either way, a call that would wait does not do so inside a callback, even another client's: it fails instead.
 
 #include <chrono>
 #include <memory>
@@ -118,7 +118,8 @@ class Session : public Handle {
 /// share. Those keep working if the Client object is destroyed before them.
 class Client {
  public:
-  /// Runs on a thread of its own. Other threads' calls wait while it is in a callback.
+  /// Runs on a thread of its own. Other threads' calls go ahead while it is in a callback, but destroying a publisher,
+  /// a session or the client waits for that callback to return.
   explicit Client(ClientOptions options);
   /// Runs when `loop` is polled. Calls that wait poll it meanwhile.
   Client(Loop& loop, ClientOptions options);

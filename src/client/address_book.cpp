@@ -5,6 +5,7 @@
 namespace weir::client {
 
 constexpr std::size_t kMaxLearned = 16;
+constexpr std::size_t kMaxIdentified = 1024;
 constexpr int kMaxCountedFailures = 10;
 
 AddressBook::AddressBook(const std::vector<std::string>& given, bool is_inside_first)
@@ -40,6 +41,16 @@ void AddressBook::note_failure(std::string_view address, Instant now) {
   Entry& entry = entries_[index];
   entry.failures = std::min(entry.failures + 1, kMaxCountedFailures);
   entry.failed_at = now;
+}
+
+void AddressBook::note_broker(const std::string& address, std::string_view broker) {
+  if (brokers_.size() == kMaxIdentified) brokers_.clear();
+  brokers_[address] = broker;
+}
+
+std::string_view AddressBook::broker_at(std::string_view address) const {
+  const auto found = brokers_.find(address);
+  return found == brokers_.end() ? std::string_view() : found->second;
 }
 
 bool AddressBook::failed_last_time(std::string_view address) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -23,6 +24,11 @@ class AddressBook {
   void learn(std::string_view address);
   void note_success(std::string_view address);
   void note_failure(std::string_view address, Instant now);
+
+  /// One broker may have many addresses, such as a host's name and its number. Its Welcome says which it is.
+  void note_broker(const std::string& address, std::string_view broker);
+  /// The broker that last answered at the address. Empty if that is not known.
+  std::string_view broker_at(std::string_view address) const;
 
   bool failed_last_time(std::string_view address) const;
   bool all_failed_last_time() const;
@@ -47,6 +53,7 @@ class AddressBook {
   std::size_t index_of(std::string_view address) const;
 
   std::vector<Entry> entries_;
+  std::map<std::string, std::string, std::less<>> brokers_;  ///< By address.
   std::size_t given_;
   bool is_inside_first_;
 };

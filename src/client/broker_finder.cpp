@@ -28,6 +28,17 @@ const Attempt* attempt_at(const Search& search, std::string_view address) {
   return nullptr;
 }
 
+/// Also finds an attempt that has reached the same broker under another address. A second Open there would displace it.
+const Attempt* attempt_at_broker(const Search& search, std::string_view address, const AddressBook& book) {
+  if (const Attempt* exact = attempt_at(search, address)) return exact;
+  const std::string_view broker = book.broker_at(address);
+  if (broker.empty()) return nullptr;
+  if (search.open() && search.current.link->broker == broker) return &search.current;
+  const auto found =
+      std::ranges::find(search.pending, broker, [](const Attempt& at) { return Bytes(at.link->broker); });
+  return found == search.pending.end() ? nullptr : &*found;
+}
+
 /// Doubles with each silent broker. One may be dead, but several are more likely overloaded or cut off from us, and
 /// dialling more of them would not help.
 Duration welcome_hedge_delay(const Search& search) {
@@ -98,7 +109,7 @@ void BrokerFinder::on_redirect(Channel& channel, Link& link, const wire::Redirec
   if (link.address == book_.host_broker())
     search.host_answers_left = redirect.address.empty() ? 0 : std::max(search.host_answers_left - 1, 0);
   if (!redirect.address.empty()) links_.note_needed(redirect.address, now_);
-  const Attempt* already = attempt_at(search, redirect.address);
+  const Attempt* already = attempt_at_broker(search, redirect.address, book_);
   if (already && already->link->welcomed) {
     schedule(channel, now_ + hedge_delay(search));
   } else if (already || redirect.address.empty() || search.hops >= kMaxHops) {
@@ -206,7 +217,8 @@ AddressBook::Choice BrokerFinder::choose_broker(const Search& search) const {
     if (!asked->link->welcomed) return {};
   }
   const std::size_t skip = is_bound(search) ? (elapsed + 800ms) / 1s : elapsed / kLeastHedgeDelay;
-  return book_.choose(skip, now_, [&](std::string_view address) { return attempt_at(search, address) != nullptr; });
+  return book_.choose(skip, now_,
+                      [&](std::string_view address) { return attempt_at_broker(search, address, book_) != nullptr; });
 }
 
 void BrokerFinder::attempt(Channel& channel, const std::string& address, bool was_redirected) {

@@ -33,6 +33,19 @@ TEST_F(Finding, FollowsARedirectAtOnceAndLaterClosesTheUnusedConnection) {
   EXPECT_TRUE(harness.connected("c"));
 }
 
+TEST_F(Finding, DoesNotDisplaceItsOwnChannelThroughAnotherAddressOfTheSameBroker) {
+  SessionChannel& desk = session();
+  open_at_a();
+  harness.say("a", wire::Redirect{1, kLog, "alias"});
+  harness.say("alias", welcome("a"), wire::Opened{1, kLog});
+  desk.change(ChangeOp::subscribe, 7, "x > 1");
+  pass(2100ms, {"a", "alias"});
+  ASSERT_EQ(harness.heard("b"), Lines{"open 1 s resuming"});
+  harness.say("b", welcome("b"), wire::Redirect{1, kLog, "a"});
+  pass(10s, {"alias", "b"});
+  EXPECT_EQ(harness.dials("a"), 1u);
+}
+
 TEST_F(Finding, FallsBackOnNeighboursThatItWasToldOf) {
   session();
   harness.turn();

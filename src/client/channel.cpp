@@ -47,8 +47,7 @@ bool Channel::complete(std::uint64_t through, Code code, Bytes message) {
   complete_local_refusals();
   while (listening() && outbox_.answered() < through) {
     const Request request = outbox_.pop();
-    note_outcome(code, message);
-    answer(request, outbox_.answered(), code, message);
+    give_answer(request, outbox_.answered(), code, message);
     complete_local_refusals();
   }
   mark_dirty();
@@ -59,13 +58,15 @@ void Channel::complete_local_refusals() {
   while (listening()) {
     const auto refusal = outbox_.pop_refused();
     if (!refusal) return;
-    note_outcome(refusal->error.code, refusal->error.message);
-    answer(refusal->request, 0, refusal->error.code, refusal->error.message);
+    give_answer(refusal->request, 0, refusal->error.code, refusal->error.message);
   }
 }
 
-void Channel::note_outcome(Code code, Bytes message) {
+void Channel::give_answer(const Request& request, std::uint64_t number, Code code, Bytes message) {
   if (code != Code::ok && first_refusal_.code == Code::ok) first_refusal_ = {code, std::string(message)};
+  is_answering_ = true;
+  answer(request, number, code, message);
+  is_answering_ = false;
 }
 
 void Channel::report(const ConnectionStatus& status) {
@@ -77,7 +78,9 @@ void Channel::end(Error error) {
   ending_ = std::move(error);
   const Ending ending{ending_, outbox_.size()};
   outbox_.clear();
+  is_reporting_end_ = true;
   if (on_ended_ && intent_ != Intent::release) on_ended_(ending);
+  is_reporting_end_ = false;
 }
 
 }  // namespace weir::client

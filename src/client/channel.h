@@ -48,6 +48,9 @@ class Channel {
 
   bool ended() const { return ending_.code != Code::ok; }
   const Error& ending() const { return ending_; }
+  /// Whether the application is in `on_answer`, or in `on_ended`. Another thread can see that.
+  bool is_answering() const { return is_answering_; }
+  bool is_reporting_end() const { return is_reporting_end_; }
   /// The first refusal since the last call, or `ok`.
   Error take_first_refusal() { return std::exchange(first_refusal_, {}); }
 
@@ -108,9 +111,10 @@ class Channel {
   Outbox outbox_;
 
  private:
-  void note_outcome(Code code, Bytes message);
+  void give_answer(const Request& request, std::uint64_t number, Code code, Bytes message);
 
   Intent intent_ = Intent::run;
+  bool is_answering_ = false, is_reporting_end_ = false;
   std::string name_;
   Identity identity_;
   DirtyChannels& dirty_channels_;

@@ -20,6 +20,20 @@ class Call {
   void wake() { driver_.wake(); }
   bool wait(Timeout timeout, const std::function<bool()>& done) { return driver_.reactor().wait(lock_, timeout, done); }
 
+  /// To another thread, a request is unanswered until its callback has returned.
+  std::size_t unanswered(const Channel& channel) const {
+    return channel.unanswered() + (channel.is_answering() && driver_.reactor().runs_elsewhere());
+  }
+  bool is_reporting_end(const Channel& channel) const {
+    return channel.is_reporting_end() && driver_.reactor().runs_elsewhere();
+  }
+
+  /// No callback of the channel is running afterwards, so the application may destroy what those use.
+  void release(Channel& channel) {
+    core().release(channel);
+    driver_.reactor().wait_for_callback(lock_);
+  }
+
   void wait_for_room(const Channel& channel) {
     if (channel.room() == Queued::full) wait(kForever, [&] { return channel.room() != Queued::full; });
   }
@@ -33,13 +47,18 @@ class Call {
 
   Error wait_for_end(Channel& channel, Timeout timeout) {
     wake();
-    return outcome(channel, !wait(timeout, [&] { return channel.ended(); }));
+    return outcome(channel, !wait(timeout, [&] { return channel.ended() && !is_reporting_end(channel); }));
   }
 
  private:
   Driver& driver_;
   Reactor::Lock lock_;
 };
+
+template <class... Callbacks>
+void run_without_lock(Reactor& reactor, Callbacks&... callbacks) {
+  (reactor.run_without_lock(callbacks), ...);
+}
 
 Queued publish_on(const std::shared_ptr<Driver>& driver, Channel& channel, bool waiting, EventView event, Tag tag) {
   Call call(driver);
@@ -81,15 +100,12 @@ Handle& Handle::operator=(Handle&& other) noexcept {
 }
 
 Handle::~Handle() {
-  if (channel_) Call(driver_).core().release(*channel_);
+  if (channel_ && !driver_->reactor().is_inherited()) Call(driver_).release(*channel_);
 }
 
 const std::string& Handle::name() const { return channel_->name(); }
 
-std::size_t Handle::unanswered() const {
-  const Call call(driver_);
-  return channel_->unanswered();
-}
+std::size_t Handle::unanswered() const { return Call(driver_).unanswered(*channel_); }
 
 bool Handle::ready() const {
   const Call call(driver_);
@@ -105,7 +121,8 @@ Queued Handle::refuse(Error error, Tag tag) {
 
 Error Handle::flush(Timeout timeout) {
   Call call(driver_);
-  return Call::outcome(*channel_, !call.wait(timeout, [&] { return channel_->unanswered() == 0; }));
+  const auto is_done = [&] { return call.unanswered(*channel_) == 0 && !call.is_reporting_end(*channel_); };
+  return Call::outcome(*channel_, !call.wait(timeout, is_done));
 }
 
 Error Handle::close(Timeout timeout) {
@@ -148,12 +165,14 @@ Error Session::erase(Timeout timeout) {
 Client::Client(ClientOptions options) {
   auto reactor = std::make_shared<Reactor>();
   Reactor::start_thread(reactor);
+  run_without_lock(*reactor, options.on_checkpoint, options.on_unreachable);
   driver_ = Driver::make(std::move(reactor), std::move(options));
 }
 
 Client::Client(Loop& loop, ClientOptions options) : driver_(Driver::make(loop.reactor_, std::move(options))) {}
 
 Publisher Client::publisher(PublisherOptions options) {
+  run_without_lock(driver_->reactor(), options.on_answer, options.on_status, options.on_ended);
   Publisher publisher;
   publisher.driver_ = driver_;
   publisher.channel_ = &Call(driver_).core().open_publisher(std::move(options));
@@ -161,6 +180,7 @@ Publisher Client::publisher(PublisherOptions options) {
 }
 
 Session Client::session(SessionOptions options) {
+  run_without_lock(driver_->reactor(), options.on_event, options.on_answer, options.on_status, options.on_ended);
   Session session;
   session.driver_ = driver_;
   session.channel_ = &Call(driver_).core().open_session(std::move(options));
@@ -178,6 +198,7 @@ Error Client::delete_session(std::string name, Timeout timeout) {
 }
 
 void Client::ask(std::string json, Timeout timeout, std::function<void(Result<std::string>)> on_reply) {
+  run_without_lock(driver_->reactor(), on_reply);
   Call(driver_).core().ask(std::move(json), timeout, std::move(on_reply));
 }
 

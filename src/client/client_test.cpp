@@ -2,15 +2,34 @@
 
 #include "weir/client.h"
 
+#include <dlfcn.h>
 #include <gtest/gtest.h>
+#include <netdb.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
 
 #include <atomic>
+#include <latch>
 #include <thread>
 
 #include "tests/support/client_harness.h"
+
+namespace {
+std::atomic<bool> name_server_is_silent = false;
+std::atomic<int> blocked_look_ups = 0;
+}  // namespace
+
+/// Stands in for the C library's. The host "slow.test" is this machine, once its name server answers.
+extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* hints, addrinfo** found) {
+  static const auto real = reinterpret_cast<decltype(&getaddrinfo)>(::dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (!host || std::string_view(host) != "slow.test" || (hints->ai_flags & AI_NUMERICHOST))
+    return real(host, port, hints, found);
+  ++blocked_look_ups;
+  name_server_is_silent.wait(true);
+  return real("127.0.0.1", port, hints, found);
+}
 
 namespace weir {
 namespace {
@@ -205,6 +224,95 @@ TEST_F(Api, ACallbackMayDestroyItsOwnClientButCannotWait) {
   }});
   session->subscribe(1, "x > 1");
   while (session) loop.poll(kForever);
+}
+
+TEST_F(Api, ALookUpOfAHostsNameHoldsUpNoOtherClient) {
+  name_server_is_silent = true;
+  const int before = blocked_look_ups;
+  Publisher named =
+      Client(loop, {.servers = {"slow.test" + broker.address.substr(broker.address.find(':'))}}).publisher();
+  named.publish(Event());
+  while (blocked_look_ups == before) loop.poll(1ms);
+  EXPECT_EQ(*Client(loop, options).ask("{}", kForever), "{}");
+  name_server_is_silent = false;
+  name_server_is_silent.notify_all();
+  EXPECT_EQ(named.flush().code, Code::ok);
+}
+
+TEST_F(Api, OtherThreadsCallAndTimeOutWhileACallbackRuns) {
+  std::latch entered(1), may_return(1);
+  bool has_returned = false;
+  Session session = Client(options).session({.on_answer = [&](const ChangeAnswer& answer) {
+    if (answer.id != 1) return;
+    entered.count_down();
+    may_return.wait();
+    has_returned = true;
+  }});
+  session.subscribe(1, "x > 1");
+  entered.wait();
+  EXPECT_EQ(session.flush(1ms).code, Code::unavailable) << "a request is unanswered until its callback returns";
+  EXPECT_EQ(session.subscribe(2, "x > 1"), Queued::yes);
+  EXPECT_EQ(session.unanswered(), 2u);
+  may_return.count_down();
+  EXPECT_EQ(session.flush().code, Code::ok);
+  EXPECT_TRUE(has_returned);
+}
+
+TEST_F(Api, DestroyingASessionWaitsForItsCallback) {
+  std::latch entered(1);
+  std::atomic<bool> has_returned = false;
+  Client client(options);
+  std::optional<Session> session = client.session({.on_answer = [&](const ChangeAnswer&) {
+    entered.count_down();
+    std::this_thread::sleep_for(20ms);
+    has_returned = true;
+  }});
+  session->subscribe(1, "x > 1");
+  entered.wait();
+  session.reset();
+  EXPECT_TRUE(has_returned);
+}
+
+TEST_F(Api, TheCallbacksOfTwoClientsMayCallAndDestroyEachOthersPublishers) {
+  std::latch both_inside(2), both_have_called(2), both_done(2);
+  std::array<Client, 2> clients{Client(options), Client(options)};
+  std::array<std::optional<Publisher>, 2> spares{clients[0].publisher(), clients[1].publisher()};
+  std::array<Publisher, 2> triggers;
+  for (const int side : {0, 1}) {
+    triggers[side] = clients[side].publisher({.on_answer = [&, side](const PublishAnswer&) {
+      std::optional<Publisher>& other = spares[1 - side];
+      both_inside.arrive_and_wait();
+      EXPECT_EQ(other->try_publish(Event()), Queued::yes);
+      EXPECT_EQ(other->flush().code, Code::unavailable);
+      both_have_called.arrive_and_wait();
+      other.reset();
+      both_done.count_down();
+    }});
+    triggers[side].publish(Event());
+  }
+  both_done.wait();
+}
+
+TEST_F(Api, AForkedChildThatDestroysAClientLeavesItsParentsAlone) {
+  std::optional<Publisher> polled = Client(loop, options).publisher(), threaded = Client(options).publisher();
+  const auto round_trips = [&] {
+    for (Publisher* publisher : {&*polled, &*threaded}) {
+      publisher->publish(Event());
+      ASSERT_EQ(publisher->flush(1min).code, Code::ok);
+    }
+  };
+  round_trips();
+  const pid_t child = ::fork();
+  if (child == 0) {
+    ::alarm(60);
+    polled.reset();
+    threaded.reset();
+    ::_exit(0);
+  }
+  int status = -1;
+  ::waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
+  round_trips();
 }
 
 }  // namespace

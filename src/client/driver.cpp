@@ -10,6 +10,9 @@
 namespace weir::client {
 namespace {
 
+/// Only the first look-up of a name is waited for, so polling for its end costs little.
+constexpr Duration kLookUpPollInterval = 5ms;
+
 std::uint64_t fresh_seed() {
   thread_local std::random_device device("/dev/urandom");
   return std::uint64_t{device()} << 32 | device();
@@ -20,6 +23,7 @@ std::uint64_t fresh_seed() {
 std::shared_ptr<Driver> Driver::make(std::shared_ptr<Reactor> reactor, ClientOptions options) {
   if (options.seed == 0) options.seed = fresh_seed();
   return {new Driver(*reactor, std::move(options)), [reactor](Driver* driver) {
+            if (reactor->is_inherited()) return;  // It is the parent's, and goes when this process exits.
             reactor->retire(std::unique_ptr<Driver>(driver));
             reactor->stop_thread();
           }};
@@ -46,6 +50,8 @@ Instant Driver::turn(Instant now, int readable_fd) {
   for (std::size_t index = 0; index < connections_.size(); ++index) {  // The core may dial meanwhile.
     Connection& connection = *connections_[index];
     if (connection.closed) continue;
+    connection.socket.connect_if_resolved();
+    if (connection.socket.is_resolving()) continue;
     if (connection.socket.fd() < 0) {
       fail(connection);
     } else if (may_read && (overdue || connection.socket.fd() == readable_fd) && !connection.paused) {
@@ -58,7 +64,8 @@ Instant Driver::turn(Instant now, int readable_fd) {
       std::remove_if(connections_.begin(), connections_.end(), [](const auto& one) { return one->closed; }),
       connections_.end());
   discarded_.release();
-  return due_;
+  const auto is_resolving = [](const auto& connection) { return connection->socket.is_resolving(); };
+  return std::ranges::any_of(connections_, is_resolving) ? std::min(due_, now + kLookUpPollInterval) : due_;
 }
 
 void Driver::prefetch_for_turn(int step) const {
@@ -124,7 +131,7 @@ void Driver::fail(Connection& connection) {
 
 void Driver::flush(Connection& connection) {
   if (connection.socket.fd() < 0) {
-    if (!connection.closed) wake();  // The next turn reports it.
+    if (!connection.closed && !connection.socket.is_resolving()) wake();  // The next turn reports it.
     return;
   }
   if (connection.socket.has_to_send(connection.output)) connection.socket.send(connection.output);

@@ -151,6 +151,7 @@ void Links::on_welcome(Link& link, const wire::Welcome& welcome, Instant now) {
       link.via.empty() ? 0s : std::min((link.welcomed_at - link.dialled_at) / 2, 2 * kLongestRoundTrip);
   link.liveness_timer.restart(now, allowed_silence(silence, std::max(round_trip(link), longest)));
   book_.note_success(link.address);
+  book_.note_broker(link.address, welcome.broker);
   for (const Bytes neighbour : welcome.neighbours) book_.learn(neighbour);
 }
 

@@ -19,6 +19,11 @@ constexpr int kEventsPerPoll = 256;
 constexpr std::size_t kActorBytes = 256;
 constexpr Duration kLongestSleep = 1h;
 
+/// The reactor whose own thread this is, if any.
+thread_local Reactor* own_reactor = nullptr;
+/// How many turns this thread is inside, of any reactor.
+thread_local int turns_entered = 0;
+
 Instant now() { return std::chrono::steady_clock::now(); }
 
 int checked(int result, const char* call) {
@@ -58,11 +63,13 @@ void Reactor::start_thread(const std::shared_ptr<Reactor>& reactor) {
   checked(::epoll_ctl(reactor->epoll_, EPOLL_CTL_ADD, reactor->wakeup_fd_, &event), "epoll_ctl");
   reactor->threaded_ = true;
   reactor->thread_ = std::thread([reactor] {
+    own_reactor = reactor.get();
     const auto stopping = [&] {
       const Lock held = reactor->lock();
       return reactor->stopping_;
     };
     while (!stopping()) reactor->poll(kLongestSleep);
+    own_reactor = nullptr;
   });
 }
 
@@ -72,10 +79,39 @@ void Reactor::stop_thread() {
   stopping_ = true;
   wake_thread();
   held.unlock();
-  if (thread_.get_id() == std::this_thread::get_id())
-    thread_.detach();
-  else
+  const WaitEdge edge(callers_wait_node(), wait_node_);
+  if (edge.may_wait())
     thread_.join();
+  else
+    thread_.detach();
+}
+
+WaitNode* Reactor::callers_wait_node() { return own_reactor ? &own_reactor->wait_node_ : nullptr; }
+
+bool Reactor::runs_elsewhere() const { return threaded_ && own_reactor != this; }
+
+Reactor::Unlocked::Unlocked(Reactor& reactor)
+    : reactor_(own_reactor == &reactor && !reactor.in_callback_ ? &reactor : nullptr) {
+  if (!reactor_) return;
+  reactor_->in_callback_ = true;
+  reactor_->mutex_.unlock();
+}
+
+Reactor::Unlocked::~Unlocked() {
+  if (!reactor_) return;
+  reactor_->mutex_.lock();
+  reactor_->in_callback_ = false;
+  ++reactor_->callbacks_finished_;
+  if (reactor_->waiting_for_callback_ > 0) reactor_->progress_.notify_all();
+}
+
+void Reactor::wait_for_callback(Lock& lock) {
+  if (!in_callback_ || !runs_elsewhere()) return;
+  const WaitEdge edge(callers_wait_node(), wait_node_);
+  if (!edge.may_wait()) return;
+  ++waiting_for_callback_;
+  progress_.wait(lock, [this, before = callbacks_finished_] { return callbacks_finished_ != before; });
+  --waiting_for_callback_;
 }
 
 void Reactor::wake_thread() {
@@ -87,7 +123,9 @@ bool Reactor::wait(Lock& lock, Duration timeout, const std::function<bool()>& do
   const Instant start = now();
   while (!done()) {
     const Duration left = std::min(timeout - (now() - start), kLongestSleep);
-    if (left <= 0s || in_turn_) return false;
+    // A callback must not wait for another client's thread either, whose own callback might be waiting for this one.
+    const bool may_wait = threaded_ ? turns_entered == 0 && !is_inherited() : !in_turn_;
+    if (left <= 0s || !may_wait) return false;
     if (threaded_)
       progress_.wait_for(lock, left);
     else
@@ -105,6 +143,7 @@ Duration Reactor::idle_for() const {
 void Reactor::poll(Duration timeout) {
   Lock held = lock();
   if (in_turn_) return;
+  if (!threaded_) fork_depth_ = fork_depth();
   if (timeout > 0s) timeout = std::min(timeout, idle_for());
 
   epoll_event events[kEventsPerPoll];
@@ -175,9 +214,11 @@ void Reactor::run(Actor& actor) {
   Supervisor* const supervisor = actor.supervisor_;
   if (actor.retired_ || (supervisor && !supervisor->may_run(actor))) return;
   in_turn_ = true;
+  ++turns_entered;
   const Instant start = now();
   actor.due_ = actor.turn(start, std::exchange(actor.readable_fd_, -1));
   if (supervisor) supervisor->on_ran(now() - start);
+  --turns_entered;
   in_turn_ = false;
   // An alarm that is too early is moved only when it fires, which is cheaper than moving it after every frame.
   if (actor.due_ < actor.alarm_) set_alarm(actor);

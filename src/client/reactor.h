@@ -14,6 +14,8 @@
 
 #include "base/buffer.h"
 #include "base/time.h"
+#include "client/forks.h"
+#include "client/wait_graph.h"
 
 namespace weir::client {
 
@@ -69,9 +71,34 @@ class Reactor {
 
   using Lock = std::unique_lock<std::recursive_mutex>;
   /// Every method below needs this lock, except poll() and retire().
-  Lock lock() { return threaded_ ? Lock(mutex_) : Lock(); }
+  Lock lock() { return threaded_ && !is_inherited() ? Lock(mutex_) : Lock(); }
   /// Lets the loop run until `done`, and returns false if time ran out first. Inside a callback it does not wait.
   bool wait(Lock& lock, Duration timeout, const std::function<bool()>& done);
+
+  /// Makes the thread let go of the lock whenever it runs or destroys `callback`. A callback may call the library
+  /// anyway, so the same calls from other threads are safe meanwhile, and they need not wait for it.
+  template <class... Arguments>
+  void run_without_lock(std::function<void(Arguments...)>& callback) {
+    using Callback = std::function<void(Arguments...)>;
+    if (!threaded_ || !callback) return;
+    const std::shared_ptr<Callback> inner(new Callback(std::move(callback)), [this](Callback* finished) {
+      const Unlocked unlocked(*this);
+      delete finished;
+    });
+    callback = [this, inner](Arguments... arguments) {
+      if (stopping_) return;
+      const Unlocked unlocked(*this);
+      (*inner)(std::forward<Arguments>(arguments)...);
+    };
+  }
+  /// Waits for the end of the callback that the thread is in, if any, unless that callback is waiting for the caller.
+  void wait_for_callback(Lock& lock);
+  /// Whether callbacks are made by a thread that is not the caller's.
+  bool runs_elsewhere() const;
+
+  /// Whether this process is a forked child of the one that runs the reactor. The two share the epoll instance and the
+  /// sockets, so the child must leave them alone. It may take over a reactor that has no thread, by polling it.
+  bool is_inherited() const { return fork_depth_ != fork_depth(); }
 
   // ---- The loop ----
 
@@ -100,6 +127,18 @@ class Reactor {
  private:
   using ActorList = boost::intrusive::list<Actor, Uncounted>;
 
+  /// While it lives, the reactor's own thread is in the application's code and does not hold the lock.
+  class Unlocked {
+   public:
+    explicit Unlocked(Reactor& reactor);
+    ~Unlocked();
+    Unlocked(const Unlocked&) = delete;
+    Unlocked& operator=(const Unlocked&) = delete;
+
+   private:
+    Reactor* reactor_;  ///< Null if the caller is another thread, or has let go of the lock already.
+  };
+
   struct Watcher {
     Actor* actor = nullptr;
     std::uint32_t events = 0;
@@ -113,6 +152,7 @@ class Reactor {
   void set_alarm(Actor& actor);
   void wake_thread();
   void finish_turns();
+  static WaitNode* callers_wait_node();
 
   int epoll_, wakeup_fd_ = -1;
   Buffer input_;
@@ -122,7 +162,12 @@ class Reactor {
   std::vector<std::unique_ptr<Actor>> retired_;
   bool in_turn_ = false;
 
-  bool threaded_ = false, asleep_ = false, stopping_ = false;
+  unsigned fork_depth_ = fork_depth();
+
+  bool threaded_ = false, asleep_ = false, stopping_ = false, in_callback_ = false;
+  std::uint64_t callbacks_finished_ = 0;
+  int waiting_for_callback_ = 0;  ///< How many threads are in wait_for_callback().
+  WaitNode wait_node_;
   std::recursive_mutex mutex_;
   std::condition_variable_any progress_;
   std::thread thread_;

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "base/tcp.h"
+#include "client/host_lookup.h"
 
 namespace weir::client {
 namespace {
@@ -21,22 +22,11 @@ std::string host_of(std::string_view address) {
   return std::string(host.starts_with('[') && host.ends_with(']') ? host.substr(1, host.size() - 2) : host);
 }
 
-Candidates resolve(std::string_view address) {
+Candidates parse(const std::string& numeric_host, const std::string& port) {
   addrinfo* found = nullptr;
-  if (const std::size_t colon = address.rfind(':'); colon != std::string_view::npos) {
-    const std::string port(address.substr(colon + 1));
-    const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-    if (getaddrinfo(host_of(address).c_str(), port.c_str(), &hints, &found) != 0) found = nullptr;
-  }
+  const addrinfo hints{.ai_flags = AI_NUMERICHOST | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  if (getaddrinfo(numeric_host.c_str(), port.c_str(), &hints, &found) != 0) found = nullptr;
   return {found, freeaddrinfo};
-}
-
-/// "localhost" is often ::1 first, where a broker with the default settings does not listen.
-const addrinfo* prefer_ipv4(const addrinfo* first) {
-  for (const addrinfo* candidate = first; candidate; candidate = candidate->ai_next) {
-    if (candidate->ai_family == AF_INET) return candidate;
-  }
-  return first;
 }
 
 bool is_loopback(const addrinfo& host) {
@@ -61,9 +51,25 @@ bool try_later() { return errno == EAGAIN || errno == EINTR; }
 
 }  // namespace
 
+struct Socket::Destination {
+  std::string host, port, source_host;
+  tls::Context context;
+  HostLookup lookup{host};
+};
+
 Socket::Socket(std::string_view address, const tls::Context& context, const std::string& source_host) {
-  const Candidates candidates = resolve(address);
-  const addrinfo* target = prefer_ipv4(candidates.get());
+  const std::size_t colon = address.rfind(':');
+  if (colon == std::string_view::npos) return;
+  destination_ = std::make_unique<Destination>(
+      Destination{host_of(address), std::string(address.substr(colon + 1)), source_host, context});
+  connect_if_resolved();
+}
+
+void Socket::connect_if_resolved() {
+  if (!destination_ || !destination_->lookup.is_done()) return;
+  const std::unique_ptr<Destination> destination = std::move(destination_);
+  const auto& [host, port, source_host, context, lookup] = *destination;
+  const Candidates target = parse(lookup.address(), port);
   if (!target) return;
   fd_ = ::socket(target->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (fd_ < 0) return;
@@ -73,11 +79,13 @@ Socket::Socket(std::string_view address, const tls::Context& context, const std:
     ::close(fd_);
     fd_ = -1;
   }
-  if (context && fd_ >= 0) tls_ = std::make_unique<tls::Stream>(context, host_of(address));
+  if (context && fd_ >= 0) tls_ = std::make_unique<tls::Stream>(context, host);
 }
 
 Socket::~Socket() {
-  if (fd_ >= 0) ::close(fd_);
+  if (fd_ < 0) return;
+  ::shutdown(fd_, SHUT_WR);  // Closing is not enough if a forked child has the descriptor too.
+  ::close(fd_);
 }
 
 Duration Socket::round_trip() const {

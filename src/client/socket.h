@@ -11,14 +11,18 @@ namespace weir::client {
 /// A non-blocking TCP connection, which uses TLS unless the context is empty. The Driver owns it.
 class Socket {
  public:
-  /// Starts connecting to HOST:PORT or [IPV6]:PORT. Only looking up a host's name may block. The connection comes
+  /// Starts connecting to HOST:PORT or [IPV6]:PORT. It never blocks. The connection comes
   /// from `source_host`, if that is given and the address can be reached from there.
   Socket(std::string_view address, const tls::Context& context, const std::string& source_host = {});
   ~Socket();
   Socket(const Socket&) = delete;
   Socket& operator=(const Socket&) = delete;
 
-  /// Negative if connecting failed at once.
+  /// Whether the host's name is still being looked up. Call connect_if_resolved() now and then until it is not.
+  bool is_resolving() const { return destination_ != nullptr; }
+  void connect_if_resolved();
+
+  /// Negative while it is resolving, or if connecting failed at once.
   int fd() const { return fd_; }
 
   /// As the kernel has measured it. Zero until it is connected.
@@ -41,6 +45,9 @@ class Socket {
   const tls::Stream* tls() const { return tls_.get(); }
 
  private:
+  struct Destination;
+
+  std::unique_ptr<Destination> destination_;
   int fd_ = -1;
   std::unique_ptr<tls::Stream> tls_;
 };

@@ -35,13 +35,12 @@ void Mailbox::post(Notification notification, std::size_t bytes) {
 }
 
 std::vector<Notification> Mailbox::take() {
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
   if (notifications_.empty()) return {};
   eventfd_t count;
   ::eventfd_read(*wakeup_fd_, &count);
   std::vector<Notification> taken = std::exchange(notifications_, {});
   const bool was_paused = std::exchange(bytes_, 0) > kPauseAtBytes;
-  lock.unlock();  // Callbacks hold the client's lock when they take ours.
   if (was_paused) client_.pause_reading(false);
   return taken;
 }
