@@ -17,7 +17,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 |---|---|---|
 | [replication.md](replication.md) | How each log is kept on two brokers | Stands |
 | [flush-policy.md](flush-policy.md) | When a publish is acknowledged | Partly replaced |
-| [delivery-and-the-disk.md](delivery-and-the-disk.md) | When an event may be delivered | Stands |
+| [delivery-and-the-disk.md](delivery-and-the-disk.md) | When an event may be delivered | Partly replaced |
 | [failure-detection.md](failure-detection.md) | How long a silent broker is waited for | Stands |
 | [failover.md](failover.md) | How a lost broker's work is shared out | Stands |
 | [hosts.md](hosts.md) | Keeping a log's copies on different machines | Stands |

@@ -1,7 +1,7 @@
 # Must an event be on a disk before it is delivered?
 
-**Status: stands.** An event is delivered only after one of its two copies has been flushed to disk, because otherwise a
-power cut can break a publisher's order.
+**Status: partly replaced.** An event is now delivered only after both copies have been flushed, because waiting for one
+[could lose acknowledged events](bugs/catching-up-subscriber-misses-resent-events.md). What follows is the earlier decision.
 
 **Decision.** On one of its two, whichever is first (`flushes_before_delivery=1`). The starting design did not wait for the
 disk at all.

@@ -44,8 +44,9 @@ struct Settings {
   /// So does one whose logs' entries take this much memory. Zero is a sixth of `memory_limit`.
   std::uint64_t log_index_bytes = 0;
 
-  /// How many of its two disks an event must be on before subscribers get it. journal/flush-policy.md has the choice.
-  std::uint32_t flushes_before_delivery = 1;
+  /// How many of its two disks an event must be on before subscribers get it. With fewer than two, a log can forget an
+  /// event that was delivered, and promises can break (journal/delivery-and-the-disk.md).
+  std::uint32_t flushes_before_delivery = 2;
   bool acknowledge_before_flush = false;  ///< Trades safety in a power cut of both copies for latency.
   std::string summary_policy = "merged";  ///< "merged", "exact" or "flood".
   std::uint32_t relay_fanout = 40;        ///< A site with more brokers gets a second tier of relays. 0 is no relays.

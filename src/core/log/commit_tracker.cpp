@@ -11,9 +11,9 @@ void CommitTracker::on_appended(Offset offset, std::size_t bytes, std::function<
   unsaved_bytes_ += unsaved_.back().bytes;
 }
 
-/// An entry must be on a disk before it commits. Otherwise an event could be delivered, be lost with both holders, and
-/// be published again, which is out of order for a subscriber that has since restarted and widened its filter. One disk
-/// is enough to prevent that, so by default the quicker of the two decides.
+/// By default an entry commits only once it is on both disks. With one, that disk could be lost as the other holder
+/// crashes. The log would then forget an event that subscribers and edges already have, and its publisher would send it
+/// again, to a new place in the order.
 Offset CommitTracker::durable_enough(const Progress& partners) const {
   if (settings_.acknowledge_before_flush || settings_.flushes_before_delivery == 0) return local_log().head();
   if (settings_.flushes_before_delivery == 2) return std::min(storage_.flushed(), partners.flushed);

@@ -19,7 +19,7 @@ inline constexpr std::size_t kPossibleFounders = 3;
 /// transitions are in replica_state.h.
 ///
 /// Safety rests on two rules, and on no timeout:
-/// - An entry commits only when every broker that could be the backup holds it, and it is on a disk.
+/// - An entry commits only when every broker that could be the backup holds it, by default on its disk.
 /// - A placement is proposed only by a *trusted* broker, one known to hold every committed entry, and it names a
 ///   partner that is already in sync. Trust is kept only in memory, so a process is never trusted when it starts.
 class Replica {

@@ -51,7 +51,21 @@ TEST_F(ReplicaTest, TheFirstChoiceFoundsTheLogAndTheSecondFollows) {
   EXPECT_TRUE(replica(third).is_finished());
 }
 
-TEST_F(ReplicaTest, AnEntryCommitsOnOneDiskAndIsAcknowledgedOnTwo) {
+TEST_F(ReplicaTest, AnEntryCommitsOnlyWhenItIsOnBothDisks) {
+  for (const BrokerId slow : {first, second}) {
+    group[slow].does_disk_hang = true;
+    append(first, "b");
+    group.run_for(100ms);
+    EXPECT_LT(replica(first).committed(), replica(first).local_log().head());
+
+    group[slow].does_disk_hang = false;
+    group.run_for(100ms);
+    EXPECT_EQ(replica(first).committed(), replica(first).local_log().head());
+  }
+}
+
+TEST_F(ReplicaTest, AnEntryMayBeSetToCommitOnOneDiskButIsAcknowledgedOnTwo) {
+  group[first].context().settings.flushes_before_delivery = 1;
   group[second].does_disk_hang = true;
   append(first, "b");
   group.run_for(100ms);

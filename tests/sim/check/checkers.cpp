@@ -41,11 +41,12 @@ void check_endings(const std::string& name, const Incarnations& incarnations, st
   }
 }
 
-/// This is the exception that docs/promises.md states. An event that is delivered but not yet saved is lost if both its
-/// holders crash and every disk that had it is damaged too, and its publisher then sends it again. Returns the last
-/// logical time at which it was sent again after such faults, or zero if it never was.
+/// This is the exception that docs/promises.md states for `flushes_before_delivery` below 2. There is none at the
+/// default. An event that is delivered but not yet saved is lost if both its holders crash and every disk that had it
+/// is damaged too, and its publisher then sends it again. Returns the last logical time at which it was sent again
+/// after such faults, or zero if it never was.
 LogicalTime resent_after_loss(const Publication& event, const History& history) {
-  if (event.resent.empty()) return 0;
+  if (event.resent.empty() || history.flushes_before_delivery >= 2) return 0;
   const LogicalTime resent = event.resent.back();
   std::set<std::string_view> crashed, lost_it;
   for (const Fault& crash : history.crashes)

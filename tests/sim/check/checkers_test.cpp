@@ -54,6 +54,7 @@ class Checkers : public testing::Test {
     restart_subscriber();
   }
   void lose_both_copies() {
+    history.flushes_before_delivery = 1;
     history.crashes = {{"a1", history.now()}, {"a2", history.now()}};
     history.disks_lost = {{"a1", history.now()}};
     for (const Publication& event : history.events) history.disks_lost[0].events_held.insert(event.serial);
@@ -189,6 +190,8 @@ TEST_F(RepeatAfterALoss, IsCaughtIfNoDiskWasLost) {
 TEST_F(RepeatAfterALoss, IsCaughtIfTheEventHadToBeOnTwoDisks) {
   history.flushes_before_delivery = 2;
   history.disks_lost.push_back(history.disks_lost[0]);
+  EXPECT_THAT(broken(), ElementsAre("once"));
+  history.disks_lost.back().broker = "another";
   EXPECT_THAT(broken(), ElementsAre("once"));
 }
 

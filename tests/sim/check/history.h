@@ -98,7 +98,7 @@ struct History {
   std::map<std::string, std::deque<Incarnation>> publishers;
   std::deque<SessionLife> sessions;
   std::vector<Fault> crashes, disks_lost;
-  std::uint32_t flushes_before_delivery = 1;
+  std::uint32_t flushes_before_delivery = 2;
   bool disk_was_full = false;
   /// For each time that a broker was short of memory: when that began, and when the broker had seen it end.
   std::vector<std::pair<LogicalTime, LogicalTime>> memory_shortages;

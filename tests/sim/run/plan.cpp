@@ -73,7 +73,7 @@ ClusterPlan draw_plan(Random& random) {
   plan.network.window_bytes = random.scaled(2 << 10, 256 << 10);
   plan.flush_time = random.scaled(200us, 10ms);
   // This reuses a draw that is made anyway, so that the runs of other seeds do not change.
-  if (plan.flush_time / 1us % 8 == 0) plan.settings.flushes_before_delivery = 2;
+  if (plan.flush_time / 1us % 8 == 0) plan.settings.flushes_before_delivery = 1;
   plan.network.handshakes = random.one_of({0, 1});
   plan.network.dial_timeout = random.one_of({1s, 120s});
   if (random.percent(35))

@@ -426,6 +426,8 @@ TEST_F(EtcdLoss, AnyOneBrokerOfAFewMayDieJustAsEtcdIsInterrupted) {
     pass(2s);
     etcd().set_down(false);
     until_replicated();
+    // The cluster has recovered from one death only when the dead broker is no longer needed as a witness either.
+    until([&] { return cluster->why_witnesses_are_unsettled().empty(); }, "living witnesses");
   }
 }
 

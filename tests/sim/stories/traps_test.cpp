@@ -234,7 +234,8 @@ TEST_F(Trap, AnEventPublishedAgainAfterAPowerCutDoesNotComeAfterLaterOnes) {
   until_received(next, acknowledged(red));
 }
 
-TEST_F(Trap, OneSlowDiskDoesNotHoldUpDelivery) {
+TEST_F(Trap, WithOneFlushBeforeDeliveryOneSlowDiskDoesNotHoldItUp) {
+  plan.settings.flushes_before_delivery = 1;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber();
@@ -275,6 +276,7 @@ TEST_F(Trap, OffsetsDeliveredBeforeAPowerCutAreNotUsedAgain) {
 }
 
 TEST_F(Trap, OffsetsDeliveredFromOneDiskAreNotUsedAgainWhenThatDiskIsLost) {
+  plan.settings.flushes_before_delivery = 1;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber();
@@ -295,9 +297,11 @@ TEST_F(Trap, OffsetsDeliveredFromOneDiskAreNotUsedAgainWhenThatDiskIsLost) {
   until_received(sub, acknowledged(publisher().publish({"red"})));
 }
 
-/// The limit in docs/promises.md: the one disk that has a delivered event is lost as the other holder crashes.
+/// What `flushes_before_delivery=1` risks: the one disk that has a delivered event is lost as the other holder crashes.
 class TrapOfALostDisk : public Trap {
  protected:
+  TrapOfALostDisk() { plan.settings.flushes_before_delivery = 1; }
+
   void lose_what_only_the_backup_has_flushed() {
     backup().crash(Crash::power_cut);
     backup().drive().damage(Damage::emptied);
@@ -362,8 +366,7 @@ TEST_F(TrapOfALostDisk, PutsAnEventAfterALaterOneForAProcessThatHasWidenedItsFil
   EXPECT_THAT(broken_without_the_excuse(), testing::ElementsAre("order"));
 }
 
-TEST_F(Trap, WithTwoFlushesBeforeDeliveryEitherDiskHoldsItUp) {
-  plan.settings.flushes_before_delivery = 2;
+TEST_F(Trap, EitherDiskHoldsUpDelivery) {
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber();
