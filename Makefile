@@ -1,4 +1,4 @@
-# make           builds build/weir
+# make           builds build/weir and the client library
 # make test      builds everything and runs the tests
 # make demo      plays a synthetic feed through a three-site cluster on this machine
 # make install   installs weir and the client library under PREFIX
@@ -17,7 +17,7 @@ SOURCES = $(wildcard $(shell git ls-files --cached --others --exclude-standard '
 .NOTPARALLEL:
 
 weir: configure
-	cmake --build $(BUILD) -j $(JOBS) --target weir_program
+	cmake --build $(BUILD) -j $(JOBS) --target weir_program weir_package
 
 all: configure
 	cmake --build $(BUILD) -j $(JOBS)

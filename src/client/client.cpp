@@ -100,7 +100,7 @@ Handle& Handle::operator=(Handle&& other) noexcept {
 }
 
 Handle::~Handle() {
-  if (channel_ && !driver_->reactor().is_inherited()) Call(driver_).release(*channel_);
+  if (channel_ && !driver_->reactor().has_lost_its_thread()) Call(driver_).release(*channel_);
 }
 
 const std::string& Handle::name() const { return channel_->name(); }

@@ -23,7 +23,7 @@ std::uint64_t fresh_seed() {
 std::shared_ptr<Driver> Driver::make(std::shared_ptr<Reactor> reactor, ClientOptions options) {
   if (options.seed == 0) options.seed = fresh_seed();
   return {new Driver(*reactor, std::move(options)), [reactor](Driver* driver) {
-            if (reactor->is_inherited()) return;  // It is the parent's, and goes when this process exits.
+            if (reactor->has_lost_its_thread()) return;  // It is the parent's, and goes when this process exits.
             reactor->retire(std::unique_ptr<Driver>(driver));
             reactor->stop_thread();
           }};

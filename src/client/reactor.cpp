@@ -243,6 +243,7 @@ void Reactor::watch(int fd, Actor& actor, std::uint32_t before, std::uint32_t af
   if (before == after) return;
   if (watchers_.size() <= static_cast<std::size_t>(fd)) watchers_.resize(fd + 1);
   watchers_[fd] = {after ? &actor : nullptr, after};
+  if (after == 0 && is_inherited()) return;
   epoll_event event{after, {.fd = fd}};
   // If this fails, for want of memory, the broker seems silent and the connection is made afresh.
   ::epoll_ctl(epoll_, !before ? EPOLL_CTL_ADD : after ? EPOLL_CTL_MOD : EPOLL_CTL_DEL, fd, &event);

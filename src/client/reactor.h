@@ -99,6 +99,8 @@ class Reactor {
   /// Whether this process is a forked child of the one that runs the reactor. The two share the epoll instance and the
   /// sockets, so the child must leave them alone. It may take over a reactor that has no thread, by polling it.
   bool is_inherited() const { return fork_depth_ != fork_depth(); }
+  /// The fork may have come in the middle of a turn, so nothing that the thread owned can be destroyed.
+  bool has_lost_its_thread() const { return threaded_ && is_inherited(); }
 
   // ---- The loop ----
 

@@ -84,7 +84,8 @@ void Socket::connect_if_resolved() {
 
 Socket::~Socket() {
   if (fd_ < 0) return;
-  ::shutdown(fd_, SHUT_WR);  // Closing is not enough if a forked child has the descriptor too.
+  // Closing does not end the connection if a forked child has the descriptor too. The child itself must not end it.
+  if (fork_depth_ == fork_depth()) ::shutdown(fd_, SHUT_WR);
   ::close(fd_);
 }
 

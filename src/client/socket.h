@@ -4,6 +4,7 @@
 
 #include "base/buffer.h"
 #include "base/time.h"
+#include "client/forks.h"
 #include "runtime/tls/stream.h"
 
 namespace weir::client {
@@ -49,6 +50,7 @@ class Socket {
 
   std::unique_ptr<Destination> destination_;
   int fd_ = -1;
+  unsigned fork_depth_ = fork_depth();
   std::unique_ptr<tls::Stream> tls_;
 };
 
