@@ -1,9 +1,13 @@
 """Debian's python3-stomp, and bare sockets, against a running cluster."""
 
+import contextlib
 import queue
+import re
 import select
+import socket
 import ssl
 import threading
+import time
 import unittest
 
 import stomp
@@ -329,6 +333,29 @@ class Failover(StompTest):
         self.assertEqual(resumed, list(range(resumed[0], 200)))
         self.assertEqual(numbers(bystander.messages(200)), list(range(200)))
 
+    def test_what_was_still_in_a_killed_brokers_socket_comes_again(self):
+        self.up()
+        with connect(self.brokers["b1"]["stomp"]) as line:
+            line.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 64 << 10)
+            line.sendall(b"CONNECT\nclient-id:desk\n\n\0"
+                         b"SUBSCRIBE\ndestination:/topic/n\nactivemq.subscriptionName:my feed\nreceipt:r\n\n\0")
+            received = b""
+            while b"receipt-id:r" not in received:
+                received += line.recv(4096)
+            for first in range(0, 600, 100):  # Checkpoints come between these, and the client reads nothing.
+                self.publish("a1", [{"destination": "/topic/n", "n": n, "$payload": "x" * 1000}
+                                    for n in range(first, first + 100)])
+                time.sleep(0.2)
+            self.kill("b1")
+            with contextlib.suppress(ConnectionError):
+                line.sendall(b"\n")  # A heart-beat makes the dead broker's kernel discard what it still has.
+            with contextlib.suppress(ConnectionError):
+                while more := line.recv(1 << 16):
+                    received += more
+        before = [int(n) for n in re.findall(rb"\nn:(\d+)\n[^\0]*\0", received)]
+        after = numbers(self.call("c1", headers={"client-id": "desk"}).subscribe("/topic/n", **DURABLE))
+        self.assertEqual(sorted({*before, *after}), list(range(600)))
+
 
 class Secure(SecureTest, StompTest):
     def call_as(self, credential, **options):
@@ -344,7 +371,7 @@ class Secure(SecureTest, StompTest):
         for wrong in None, acme + "0":
             self.assertEqual(self.call_as(wrong).greeting.headers.get("code"), "unauthenticated")
 
-        reader, writer = self.call_as(acme), self.call_as(self.operator)
+        idle, reader, writer = self.call_as(acme), self.call_as(acme), self.call_as(self.operator)
         reader.subscribe("/topic/>")
         writer.send("/topic/q", "not for acme", venue="Y")
         writer.send("/topic/q", "long " * 200_000, venue="X")
@@ -355,6 +382,7 @@ class Secure(SecureTest, StompTest):
         self.assertEqual(trespasser.next().headers["code"], "forbidden")
         self.tenant("revoke", "acme")
         self.assertEqual(reader.next().headers["code"], "unauthenticated")
+        self.assertEqual(idle.next().headers["code"], "unauthenticated")
 
 
 if __name__ == "__main__":

@@ -67,6 +67,7 @@ class SilentCluster final : public Environment {
   void wake() override {}
   std::string borrow_name() override { return "borrowed"; }
   void return_name(std::string) override {}
+  SendOrder& send_order() override { return send_order_; }
 
   void turn() {
     for (Client* client : clients_) client->harness.turn();
@@ -77,6 +78,7 @@ class SilentCluster final : public Environment {
  private:
   std::vector<Client*> clients_;
   bool has_replied_ = false;
+  SendOrder send_order_;
 };
 
 void run_connection(Bytes stream, std::size_t piece) {

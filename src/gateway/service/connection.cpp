@@ -1,6 +1,8 @@
 #include "gateway/service/connection.h"
 
+#include <linux/sockios.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "client/driver.h"
@@ -20,6 +22,10 @@ constexpr std::size_t kDescriptorsPerClient = 2;
 /// What an idle connection or native client is reckoned to take, with its TLS state and spare buffers.
 constexpr std::size_t kIdleBytes = 32 << 10;
 constexpr Duration kLinger = 10s;
+/// No event tells of a TCP acknowledgement, so the socket is polled, and less often the longer that takes.
+constexpr Duration kShortestPoll = 1ms, kLongestPoll = 500ms;
+/// The client can read none of a TLS record until it has all of it.
+constexpr std::size_t kTlsRecordBytes = 16 << 10;
 
 bool should_retry() { return errno == EAGAIN || errno == EINTR; }
 
@@ -86,6 +92,7 @@ Instant Connection::turn(Instant now, int readable_fd) {
   } else {
     protocol_.transport().trim();
   }
+  const Instant poll_due = track_delivery(now);
 
   const bool has_sent_too_much = !tenant_ && unauthenticated_bytes_ > kMostUnauthenticatedBytes && !on_auth_result_;
   if (has_sent_too_much || (protocol_.is_over() && !linger(now))) {
@@ -94,13 +101,14 @@ Instant Connection::turn(Instant now, int readable_fd) {
   }
   const bool wants_to_read = !is_input_ended_ && (protocol_.wants_input() || protocol_.is_over());
   watch((wants_to_read ? EPOLLIN : 0u) | (has_to_write() ? EPOLLOUT : 0u));
-  return std::min(due_, close_at_);
+  return std::min({due_, poll_due, close_at_});
 }
 
 void Connection::read(Instant now) {
   Buffer& input = shared_.input;
   input.clear();
   const ssize_t count = receive(input);
+  if (count > 0) heard_at_ = now;
   if (count > 0 && !tenant_) unauthenticated_bytes_ += count;
   if (count > 0) return protocol_.on_received(input.view(), now);
   if (count < 0 && should_retry()) return;
@@ -141,15 +149,51 @@ bool Connection::write() {
     is_output_ended_ = true;
     transport.abort_output();
   } else {
-    transport.on_sent(tls_ ? tls_->outgoing().size() : 0);
+    socket_bytes_ += count;
   }
   return count != 0;
 }
 
-/// Waits for the client to close first, and returns false when the wait is over. Closing a socket with unread input
-/// resets it, and the client might then never see its ERROR frame.
+/// Finds out how much of the output the client's TCP has acknowledged. The rest is still on this machine, and would be
+/// lost with the broker or with a reset. Returns when to look again.
+Instant Connection::track_delivery(Instant now) {
+  if (!protocol_.awaits_reader() && !protocol_.is_over()) {
+    acknowledged_at_ = kNever;
+    return kNever;
+  }
+  int queued = 0;
+  if (::ioctl(*socket_, SIOCOUTQ, &queued) != 0) queued = std::numeric_limits<int>::max();
+  const std::uint64_t acknowledged = socket_bytes_ - std::min<std::uint64_t>(socket_bytes_, queued);
+  if (acknowledged > acknowledged_bytes_ || acknowledged_at_ == kNever) acknowledged_at_ = now;
+  acknowledged_bytes_ = std::max(acknowledged_bytes_, acknowledged);
+
+  std::size_t in_flight = queued + (tls_ ? tls_->outgoing().size() : 0);
+  if (tls_ && in_flight > 0) in_flight += kTlsRecordBytes;
+  if (protocol_.transport().on_in_flight(in_flight)) wake();
+  if (in_flight == 0) return kNever;
+
+  // A socket that is not being read or written would not tell us that it has been reset.
+  int error = 0;
+  socklen_t size = sizeof error;
+  if (is_input_ended_ && ::getsockopt(*socket_, SOL_SOCKET, SO_ERROR, &error, &size) == 0 &&
+      (error == EPIPE || error == ECONNRESET || error == ETIMEDOUT)) {
+    is_output_ended_ = true;
+    protocol_.transport().abort_output();
+    wake();
+  }
+  return now + std::clamp((now - acknowledged_at_) / 4, kShortestPoll, kLongestPoll);
+}
+
+/// Waits for the client to close first, and returns false when the wait is over. Input to a closed socket resets it,
+/// and the client might then never see its last frames. A client that is still reading them is given all the time that
+/// it needs, unless it has been refused.
 bool Connection::linger(Instant now) {
-  close_at_ = std::min(close_at_, now + kLinger);
+  over_at_ = std::min(over_at_, now);
+  close_at_ = std::max(over_at_, acknowledged_at_) + kLinger;
+  if (!protocol_.has_failed()) {
+    if (has_to_write() || acknowledged_bytes_ < socket_bytes_) close_at_ += stomp::kSlowReaderTimeout;
+    close_at_ = std::max(close_at_, heard_at_ + std::max(kLinger, protocol_.allowed_silence()));
+  }
   if (!has_to_write() && !is_output_ended_) {
     is_output_ended_ = true;
     ::shutdown(*socket_, SHUT_WR);

@@ -25,6 +25,8 @@ class Connection final : public client::Reactor::Actor,
   ~Connection() override;
 
   void on_auth_result(const Error& result);
+  /// Ends the connection, because its credential is no longer valid.
+  void on_revoked(const Error& why) { protocol_.refuse(why); }
 
  private:
   Instant turn(Instant now, int readable_fd) override;
@@ -33,6 +35,7 @@ class Connection final : public client::Reactor::Actor,
   ssize_t send(Buffer& from);
   bool write();
   bool has_to_write();
+  Instant track_delivery(Instant now);
   bool linger(Instant now);
   void watch(std::uint32_t events);
 
@@ -52,6 +55,7 @@ class Connection final : public client::Reactor::Actor,
   void shed(const Error& why) override;
   std::string borrow_name() override;
   void return_name(std::string name) override { tenant_->spare_names.push_back(std::move(name)); }
+  stomp::SendOrder& send_order() override { return tenant_->send_order; }
   void count(stomp::Counter counter) override;
 
   SharedState& shared_;
@@ -68,7 +72,12 @@ class Connection final : public client::Reactor::Actor,
 
   std::uint32_t watched_ = 0;
   bool is_input_ended_ = false, is_output_ended_ = false, is_shed_ = false;
-  Instant due_ = kNever, close_at_ = kNever;
+  Instant due_ = kNever, close_at_ = kNever, over_at_ = kNever;
+  /// Bytes given to the socket, and those of them that the client's TCP has acknowledged.
+  std::uint64_t socket_bytes_ = 0, acknowledged_bytes_ = 0;
+  /// When the client last acknowledged some, or we began to wait for that. It is kNever while nobody asks.
+  Instant acknowledged_at_ = kNever;
+  Instant heard_at_;  ///< When the client last sent something.
   stomp::ProtocolHandler protocol_;
 };
 

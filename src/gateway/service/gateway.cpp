@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "gateway/service/connection.h"
+#include "gateway/service/credential_watch.h"
 #include "runtime/os/inbox.h"
 #include "runtime/os/process.h"
 
@@ -54,6 +55,7 @@ class Gateway::Loop final : public client::Reactor::Actor {
     while (!stop.stop_requested()) {
       const Instant now = Instant::clock::now();
       take_accepted(now);
+      for (const std::string& credential : credentials_.take_due(now)) check_again(credential);
       const Instant due = shared_.tenants.review(now);
       shared_.metrics.descriptors = shared_.tenants.descriptors() + shared_.unauthenticated.size();
       shared_.metrics.held_bytes = shared_.tenants.bytes();
@@ -98,20 +100,39 @@ class Gateway::Loop final : public client::Reactor::Actor {
   void authenticate(Id id, const std::string& credential) {
     ++queued_authentications_;
     const auto on_started = [this] { inbox_.post([this] { --queued_authentications_; }); };
-    shared_.options.authenticate(credential, on_started, [this, id](Error result) {
-      inbox_.post([this, id, result] {
-        if (const auto found = connections_.find(id); found != connections_.end())
-          found->second->on_auth_result(result);
+    shared_.options.authenticate(credential, on_started, [this, id, credential](Error result) {
+      inbox_.post([this, id, credential, result] {
+        const auto found = connections_.find(id);
+        if (found == connections_.end()) return;
+        if (result.code == Code::ok) credentials_.add(id, credential);
+        found->second->on_auth_result(result);
       });
     });
   }
 
-  void remove(Id id) { shared_.reactor->retire(std::move(connections_.extract(id).mapped())); }
+  /// A broker answers `ok` at once for a credential that is valid as far as it knows. So any other answer, even that
+  /// etcd cannot be reached, means that it has heard of a revocation.
+  void check_again(const std::string& credential) {
+    const auto on_result = [this, credential](Error result) {
+      inbox_.post([this, credential, result] {
+        for (const Id id : credentials_.on_checked(credential, result.code != Code::ok))
+          connections_.at(id)->on_revoked(result);
+      });
+    };
+    shared_.options.authenticate(
+        credential, [] {}, on_result);
+  }
+
+  void remove(Id id) {
+    credentials_.remove(id);
+    shared_.reactor->retire(std::move(connections_.extract(id).mapped()));
+  }
 
   SharedState shared_;
   os::Inbox inbox_;
   std::deque<std::shared_ptr<accept::AcceptedConnection>> accepted_;
   std::size_t queued_authentications_ = 0;  ///< Credentials that the broker's event loop has yet to look at.
+  CredentialWatch credentials_;
   Id last_id_ = 0;
   std::unordered_map<Id, std::unique_ptr<Connection>> connections_;
   std::jthread thread_;

@@ -6,6 +6,7 @@
 
 #include "gateway/service/pool.h"
 #include "gateway/service/time_share.h"
+#include "gateway/stomp/send_order.h"
 #include "weir/error.h"
 
 namespace weir::gateway {
@@ -36,6 +37,7 @@ struct TenantState {
   std::set<ChargedConnection*> connections;
   Instant full_since = kNever;  ///< Set while its buffers are full.
   TimeShare time;
+  stomp::SendOrder send_order;
 
   /// Publishers' names are reused, because each counts against the tenant's quota. So no more are made than the tenant
   /// has had in use at once.

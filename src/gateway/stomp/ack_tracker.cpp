@@ -29,10 +29,10 @@ void AckTracker::on_acknowledged(const std::string& message_id) {
   }
 }
 
-std::optional<Checkpoint> AckTracker::take_safe(std::uint64_t bytes_sent) {
+std::optional<Checkpoint> AckTracker::take_safe(std::uint64_t bytes_delivered) {
   std::optional<Checkpoint> safe;
-  for (;
-       !checkpoints_.empty() && checkpoints_.front().messages <= finished_ && checkpoints_.front().bytes <= bytes_sent;
+  for (; !checkpoints_.empty() && checkpoints_.front().messages <= finished_ &&
+         checkpoints_.front().bytes <= bytes_delivered;
        checkpoints_.pop_front())
     safe = checkpoints_.front().checkpoint;
   return safe;

@@ -13,8 +13,8 @@ namespace weir::stomp {
 enum class AckMode : std::uint8_t { automatic, cumulative, individual };
 
 /// Works out which checkpoints of a durable subscription may be confirmed. With automatic acknowledgement, every
-/// message before the checkpoint must have left this process. Otherwise every one must have been acknowledged. A
-/// SessionAdapter owns it.
+/// message before the checkpoint must have reached the client's machine. Otherwise every one must have been
+/// acknowledged. A SessionAdapter owns it.
 class AckTracker {
  public:
   explicit AckTracker(AckMode mode) : mode_(mode) {}
@@ -27,7 +27,7 @@ class AckTracker {
   void on_acknowledged(const std::string& message_id);
 
   /// Returns the latest checkpoint that has become safe to confirm since the last call.
-  std::optional<Checkpoint> take_safe(std::uint64_t bytes_sent);
+  std::optional<Checkpoint> take_safe(std::uint64_t bytes_delivered);
 
   AckMode mode() const { return mode_; }
   /// The number of messages from the oldest unacknowledged one onward.
@@ -37,6 +37,8 @@ class AckTracker {
   /// Whether something delivered will never be confirmed, unless the client acknowledges it.
   bool is_incomplete() const { return has_dropped_ || !window_.empty(); }
   bool is_holding_back() const { return !checkpoints_.empty(); }
+  /// Whether a checkpoint cannot be confirmed until the client sends an ACK.
+  bool awaits_acks() const { return is_holding_back() && checkpoints_.back().messages > finished_; }
 
  private:
   struct PendingCheckpoint {

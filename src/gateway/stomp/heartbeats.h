@@ -33,7 +33,8 @@ class Heartbeats {
   /// We send at half the interval, since some clients allow little for delay.
   Instant send_due() const { return ours_ == 0ms ? kNever : last_sent_ + ours_ / 2; }
   /// We wait for more than twice the interval, since timers in browsers and interpreters often fire late.
-  Instant receive_deadline() const { return theirs_ == 0ms ? kNever : last_received_ + 2 * theirs_ + 1s; }
+  Duration allowed_silence() const { return 2 * theirs_ + 1s; }
+  Instant receive_deadline() const { return theirs_ == 0ms ? kNever : last_received_ + allowed_silence(); }
 
  private:
   static std::chrono::milliseconds clamp_interval(std::uint64_t ms) {

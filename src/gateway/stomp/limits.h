@@ -34,7 +34,15 @@ inline constexpr std::size_t kLargeFrameBytes = kFrameLimits.head_bytes + kFrame
 /// An empty buffer keeps no more memory than this once its connection is idle.
 inline constexpr std::size_t kSpareBytes = 16 << 10;
 
-inline constexpr Duration kConnectTimeout = 10s, kCloseTimeout = 20s;
+inline constexpr Duration kConnectTimeout = 10s;
+/// A connection that is ending waits this long without any progress from the cluster.
+inline constexpr Duration kCloseTimeout = 20s;
+/// It waits much longer for a client that has yet to read its last frames, because TCP shows a slow reader's progress
+/// only in steps of up to some megabytes.
+inline constexpr Duration kSlowReaderTimeout = 600s;
+/// How long CONNECTED waits for the earlier connections of its client-id, and how long one of those is still read once
+/// a later one has a SEND.
+inline constexpr Duration kHandoverTimeout = 5s;
 inline constexpr std::chrono::milliseconds kShortestHeartbeat = 100ms, kLongestHeartbeat = 24h;
 
 }  // namespace weir::stomp

@@ -29,7 +29,7 @@ Error check_kept_headers(const Frame& frame) {
 }  // namespace
 
 ProtocolHandler::ProtocolHandler(Environment& environment, Instant now)
-    : client_(environment), now_(now), deadline_(now + kConnectTimeout) {}
+    : client_(environment), now_(now), connect_deadline_(now + kConnectTimeout) {}
 
 void ProtocolHandler::on_received(Bytes bytes, Instant now) {
   heartbeats_.on_received(now);
@@ -43,17 +43,25 @@ Instant ProtocolHandler::advance(Instant now) {
   read_frames();
   has_room_for_large_frame_ |=
       !waiting_ && partial_frame_bytes() > kSmallFrameBytes && !client_.environment.are_buffers_full();
-  const Instant due = check_timers();
+  const Instant due = std::min(keep_place(), check_timers());
+  if (stage_ < Stage::closing && is_superseded_ && !waiting_)
+    client_.fail({Code::fenced, "a later connection is sending under this client-id"});
   if (stage_ < Stage::closing && (client_.failure() || (transport().has_hung_up() && !waiting_))) begin_close({});
   const Instant adapters_due = subscriptions_.advance(now);
   const bool is_settled = subscriptions_.are_over() && (!publisher_ || publisher_->ended());
-  if (stage_ == Stage::closing && (is_settled || now >= deadline_)) finish();
-  return stage_ == Stage::over ? kNever : std::min({due, adapters_due, deadline_});
+  const Instant deadline = check_progress();
+  if (stage_ == Stage::closing && (is_settled || now >= deadline)) {
+    finish();
+    return kNever;
+  }
+  if (now >= deadline) client_.fail({Code::unavailable, "the cluster did not answer in time"});
+  return std::min({due, adapters_due, deadline});
 }
 
 bool ProtocolHandler::wants_input() const {
   const bool has_room =
       has_room_for_large_frame_ || partial_frame_bytes() <= kSmallFrameBytes || stage_ >= Stage::closing;
+  if (is_superseded_ && stage_ < Stage::closing) return false;
   return !waiting_ && has_room && !client_.transport.has_hung_up() && client_.transport.backlog() <= kMostBacklog;
 }
 
@@ -119,6 +127,8 @@ Result<Step> ProtocolHandler::connect(const Frame& frame) {
   if (!heartbeats)
     return Error{Code::protocol_error, "heart-beat must be two numbers of milliseconds, such as 1000,1000"};
   if (is_admitted_) {
+    // This holds back a client that connects anew faster than its SENDs are saved.
+    if (place_ && !place_->is_first() && now_ < handover_deadline()) return Step::wait;
     send_connected(*version, *heartbeats);
     return Step::done;
   }
@@ -134,6 +144,8 @@ Result<Step> ProtocolHandler::connect(const Frame& frame) {
   }
   if (!is_authenticated_ || native_client_) return Step::wait;
 
+  if (!client_.client_id.empty())
+    place_.emplace(client_.environment.send_order(), client_.client_id, [this] { client_.environment.wake(); });
   auto native = client_.dial();
   if (!native) return native.error();
   native_client_ = std::move(*native);
@@ -154,7 +166,6 @@ void ProtocolHandler::send_connected(Version version, const Heartbeats& heartbea
   stage_ = Stage::connected;
   client_.version = version;
   heartbeats_ = heartbeats;
-  deadline_ = kNever;
   decoder_ = Decoder(client_.version, kFrameLimits);
   const std::string name(kVersionNames[raw(version)]);
   const Frame connected{"CONNECTED",
@@ -168,6 +179,9 @@ Result<Step> ProtocolHandler::send(const Frame& frame, const Receipt& receipt) {
     if (frame.find(option)) return Error{Code::invalid_request, "scheduled delivery is not supported"};
   // Programs written for a single broker subscribe, send at once, and count on the subscription having come first.
   if (subscriptions_.are_changing()) return Step::wait;
+  // Opening the name fences whoever has it, which would drop the SENDs that an earlier connection still holds.
+  is_send_waiting_for_place_ = !publisher_ && place_ && !place_->is_first();
+  if (is_send_waiting_for_place_) return Step::wait;
   if (!publisher_) open_publisher();
   if (publisher_->room() != Queued::yes) return Step::wait;
   if (client_.environment.are_buffers_full() && !unanswered_.empty()) return Step::wait;
@@ -185,9 +199,9 @@ void ProtocolHandler::open_publisher() {
   const auto on_answer = [this](const PublishAnswer& answer) {
     client_.answer(unanswered_.front().receipt, answer.code, answer.message);
     unanswered_.pop_front();
+    ++answered_;
   };
-  const auto on_ended = [this, is_borrowed](const Ending& ending) {
-    if (is_borrowed && ending.error.code != Code::fenced) client_.environment.return_name(publisher_->name());
+  const auto on_ended = [this](const Ending& ending) {
     if (ending.error.code == Code::closed) {
       client_.environment.wake();
     } else {
@@ -202,12 +216,54 @@ void ProtocolHandler::open_publisher() {
        .on_ended = on_ended});
 }
 
+/// A borrowed name is lent again, unless somebody else has it or the cluster had no room to make it.
+void ProtocolHandler::release_publisher() {
+  if (publisher_ && client_.client_id.empty()) {
+    const Code ending = publisher_->ending().code;
+    const bool was_never_made = ending == Code::quota_exceeded && !publisher_->search.ever_opened;
+    if (ending != Code::fenced && !was_never_made) client_.environment.return_name(publisher_->name());
+  }
+  publisher_ = nullptr;
+  native_client_.reset();
+}
+
+/// Whether it has read a SEND, or a part of one, that is still to be published. Before CONNECTED it cannot tell.
+bool ProtocolHandler::may_hold_sends() const {
+  if (!unanswered_.empty() && !publisher_->ended()) return true;
+  if (stage_ != Stage::connected) return stage_ == Stage::authenticating;
+  if (!waiting_) return decoder_.partial().command == "SEND";
+  return waiting_->command == "SEND" || client_.transport.input().view().find("SEND") != Bytes::npos;
+}
+
+/// Tells the other connections of the client-id what this one is doing. If it keeps a later one's SEND waiting for too
+/// long, it reads no more, finishes with what it has read, and ends. Returns when it is next due.
+Instant ProtocolHandler::keep_place() {
+  if (!place_) return kNever;
+  const bool is_send_waiting = waiting_ && is_send_waiting_for_place_;
+  place_->set_busy(may_hold_sends());
+  place_->set_waiting(is_send_waiting || stage_ == Stage::authenticating, /*is_urgent=*/is_send_waiting);
+  supersede_at_ = place_->is_awaited() ? std::min(supersede_at_, now_ + kHandoverTimeout) : kNever;
+  is_superseded_ |= now_ >= supersede_at_;
+  if (stage_ == Stage::authenticating && now_ < handover_deadline()) return handover_deadline();
+  return is_superseded_ ? kNever : supersede_at_;
+}
+
+/// Returns when a connection that is ending gives up, which it does only after a time without progress.
+Instant ProtocolHandler::check_progress() {
+  if (stage_ < Stage::closing && !transport().has_hung_up() && !is_superseded_) return kNever;
+  // A client that has been refused cannot prolong the connection by reading slowly.
+  const bool is_served = !client_.failure();
+  const std::uint64_t progress = answered_ + (is_served ? std::min(transport().delivered(), client_.end_of_frames) : 0);
+  if (progress_at_ == kNever || progress != progress_ || (waiting_ && is_send_waiting_for_place_)) progress_at_ = now_;
+  progress_ = progress;
+  return progress_at_ + (is_served && !is_superseded_ && awaits_reader() ? kSlowReaderTimeout : kCloseTimeout);
+}
+
 Instant ProtocolHandler::check_timers() {
-  if (stage_ < Stage::closing && now_ >= deadline_) {
+  if (stage_ < Stage::connected && now_ >= connect_deadline_) {
     client_.fail(stage_ == Stage::awaiting_connect ? Error{Code::protocol_error, "no CONNECT frame came in time"}
                                                    : Error{Code::unavailable, "the cluster did not answer in time"});
   }
-  if (transport().has_hung_up()) deadline_ = std::min(deadline_, now_ + kCloseTimeout);
   if (stage_ != Stage::connected || !wants_input())
     heartbeats_.on_received(now_);  // Silence does not count while we are not reading.
   if (now_ >= heartbeats_.receive_deadline())
@@ -218,12 +274,13 @@ Instant ProtocolHandler::check_timers() {
     transport().send("\n");
   if (transport().written() != written_before_ || is_heartbeat_due) heartbeats_.on_sent(now_);
   written_before_ = transport().written();
-  return std::min(heartbeats_.send_due(), heartbeats_.receive_deadline());
+  return std::min(
+      {heartbeats_.send_due(), heartbeats_.receive_deadline(), stage_ < Stage::connected ? connect_deadline_ : kNever});
 }
 
 void ProtocolHandler::begin_close(Receipt receipt) {
   stage_ = Stage::closing;
-  deadline_ = now_ + kCloseTimeout;
+  progress_at_ = now_;
   subscriptions_.detach_all(/*is_listening=*/receipt.has_value());
   disconnect_receipt_ = std::move(receipt);
   waiting_.reset();
@@ -237,6 +294,8 @@ void ProtocolHandler::finish() {
     const std::string why = fmt::format("the last {} messages may or may not have been saved", unanswered_.size());
     client_.fail({Code::unavailable, why}, disconnect_receipt_);
   }
+  if (subscriptions_.are_unfinished())
+    client_.fail({Code::unavailable, "the subscriptions did not close in time"}, disconnect_receipt_);
   if (client_.failure()) {
     transport().send(encode(*client_.failure(), client_.version));
     client_.environment.count(Counter::error_sent);
@@ -244,6 +303,10 @@ void ProtocolHandler::finish() {
     client_.answer(disconnect_receipt_);
   }
   transport().close();
+  // The socket may linger for long, and nothing must be done in the client's name meanwhile.
+  subscriptions_.abandon_all();
+  release_publisher();
+  place_.reset();
   stage_ = Stage::over;
 }
 

@@ -8,7 +8,7 @@ namespace weir::stomp {
 /// The STOMP protocol for one connection (docs/stomp.md). It turns frames into requests of native clients, and their
 /// results into frames. It has no sockets or clock, so its owner, a gateway::Connection, drives it:
 ///
-///     on_received() with whatever has come;  advance();  send transport().output();  transport().on_sent()
+///     on_received() with whatever has come;  advance();  send transport().output();  transport().on_in_flight()
 ///
 /// It keeps running for a while after the client disconnects, so that what the client had sent is still saved.
 class ProtocolHandler {
@@ -31,6 +31,11 @@ class ProtocolHandler {
   std::size_t kept_bytes() const { return client_.kept_bytes; }
   /// The memory that will be free again once the client has caught up and the cluster has answered.
   std::size_t buffered_bytes() const;
+  /// Whether it waits for output to reach the client's machine, so that the owner must keep finding out how much has.
+  bool awaits_reader() const { return subscriptions_.await_reader(); }
+  bool has_failed() const { return client_.failure().has_value(); }
+  /// How long the client may be silent although it means to send more heartbeats.
+  Duration allowed_silence() const { return heartbeats_.allowed_silence(); }
   /// Nothing remains but to send the output.
   bool is_over() const { return stage_ == Stage::over; }
 
@@ -44,7 +49,12 @@ class ProtocolHandler {
   void send_connected(Version version, const Heartbeats& heartbeats);
   Result<Step> send(const Frame& frame, const Receipt& receipt);
   void open_publisher();
+  void release_publisher();
   Instant check_timers();
+  Instant check_progress();
+  bool may_hold_sends() const;
+  Instant keep_place();
+  Instant handover_deadline() const { return connect_deadline_ - kConnectTimeout + kHandoverTimeout; }
   void begin_close(Receipt receipt);
   void finish();
 
@@ -52,7 +62,11 @@ class ProtocolHandler {
   Stage stage_ = Stage::awaiting_connect;
   bool is_authenticated_ = false, is_admitted_ = false;
   bool has_room_for_large_frame_ = false;  ///< Memory is reserved for the frame that is arriving.
-  Instant now_, deadline_;
+  Instant now_;
+  const Instant connect_deadline_;
+  /// While the connection is ending: a count of the work that it has finished, and when that last rose.
+  std::uint64_t progress_ = 0;
+  Instant progress_at_ = kNever;
   Decoder decoder_{Version::v1_0, kUnauthenticatedLimits};
   std::optional<Frame> waiting_;
   Heartbeats heartbeats_;
@@ -63,6 +77,10 @@ class ProtocolHandler {
   std::unique_ptr<NativeClient> native_client_;  ///< Checks the credential, and publishes.
   client::PublisherChannel* publisher_ = nullptr;
   std::deque<PendingReceipt> unanswered_;
+  std::uint64_t answered_ = 0;
+  std::optional<SendOrder::Place> place_;  ///< Among the connections of its client-id, if it has one.
+  bool is_send_waiting_for_place_ = false, is_superseded_ = false;
+  Instant supersede_at_ = kNever;
   Event event_;
 };
 

@@ -42,8 +42,9 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
 }
 
 void SessionAdapter::keep(SubscriptionId number, Subscription subscription) {
-  MemoryReservation reservation(client_.kept_bytes, subscription.bytes());
-  subscriptions_.insert_or_assign(number, Kept{std::move(subscription), std::move(reservation)});
+  Kept& kept = subscriptions_[number];
+  kept.reservation = MemoryReservation(client_.kept_bytes, subscription.bytes());
+  kept.subscription = std::move(subscription);
 }
 
 SubscriptionId SessionAdapter::subscribe(Subscription subscription, Bytes filter, Receipt receipt) {
@@ -57,18 +58,25 @@ SubscriptionId SessionAdapter::subscribe(Subscription subscription, Bytes filter
 }
 
 void SessionAdapter::replace(SubscriptionId number, std::string destination, Bytes filter, Receipt receipt) {
-  keep(number, {subscription(number).id, std::move(destination), subscription(number).ack});
+  Subscription replaced = subscription(number);
+  replaced.destination = std::move(destination);
+  keep(number, std::move(replaced));
   change(ChangeOp::modify, number, filter, {client_.reserve_receipt(std::move(receipt))});
 }
 
 void SessionAdapter::unsubscribe(SubscriptionId number, Receipt receipt) {
-  if (!receipt) subscriptions_.erase(number);  // Otherwise messages go on up to the receipt.
+  // Messages go on for as long as a receipt is due, which will say that the client has had them.
+  if (!receipt && subscriptions_.at(number).receipts_due == 0) subscriptions_.erase(number);
   change(ChangeOp::unsubscribe, number, {}, {client_.reserve_receipt(std::move(receipt))});
 }
 
 void SessionAdapter::change(ChangeOp op, SubscriptionId number, Bytes filter, Change change) {
   const Queued queued = session().change(op, number, filter);
   WEIR_CHECK(queued == Queued::yes);
+  if (change.pending.receipt) {
+    ++receipts_due_;
+    ++subscriptions_.at(number).receipts_due;
+  }
   changes_.push_back(std::move(change));
 }
 
@@ -97,11 +105,22 @@ std::size_t SessionAdapter::buffered_bytes() const {
   return queued + reserved + acks_.bytes() + session_->outbox().bytes() + native_client_->buffered_bytes();
 }
 
+bool SessionAdapter::awaits_reader() const {
+  if (client_.transport.is_closed()) return false;
+  if (acks_.mode() == AckMode::automatic && acks_.is_holding_back()) return true;
+  return is_detaching_ && !queue_.empty();
+}
+
+bool SessionAdapter::can_forward() const {
+  const bool is_wanted = is_forwarding_ || (!is_durable() && receipts_due_ > 0);
+  return is_wanted && !has_dropped_ && !client_.failure() && !client_.transport.is_closed();
+}
+
 bool SessionAdapter::is_large_frame_arriving() const { return native_client_->arriving_bytes() > kSmallFrameBytes; }
 
 Instant SessionAdapter::advance(Instant now) {
   drain_queue();
-  if (const auto safe = acks_.take_safe(client_.transport.sent())) native_client_->core().confirm(*safe);
+  if (const auto safe = acks_.take_safe(client_.transport.delivered())) native_client_->core().confirm(*safe);
   update_pause();
   dedup_reservation_ = MemoryReservation(client_.kept_bytes, native_client_->dedup_table_bytes());
 
@@ -155,6 +174,7 @@ void SessionAdapter::drain_queue() {
       deferred_.front().callback();
     if (queue_.empty()) break;
     if (!can_forward()) {
+      has_dropped_ = true;
       acks_.on_dropped();
       queue_.clear();
     } else if (is_client_behind()) {
@@ -184,7 +204,7 @@ void SessionAdapter::forward(const DeliveryQueue::Copy& copy) {
   frame.reserve(256 + attributes_.size() + payload.size());
   const auto header = [&](Bytes name, Bytes value) { write_header(frame, client_.version, name, value); };
   header("subscription", subscription.id);
-  header("message-id", message_id_);
+  header("message-id", subscription.has_own_message_ids ? message_id_ + ' ' + subscription.id : message_id_);
   if (subscription.ack != AckMode::automatic) header("ack", message_id_ + ' ' + subscription.id);
   if (!event.find(kDestination)) header(kDestination, subscription.destination);
   header("content-length", std::to_string(payload.size()));
@@ -197,7 +217,12 @@ void SessionAdapter::forward(const DeliveryQueue::Copy& copy) {
 void SessionAdapter::on_answer(ChangeOp op, SubscriptionId number, const Error& outcome) {
   const Change change = std::move(changes_.front());
   changes_.pop_front();
+  if (change.pending.receipt) {
+    --receipts_due_;
+    --subscriptions_.at(number).receipts_due;
+  }
   if (op == ChangeOp::unsubscribe) subscriptions_.erase(number);
+  if (has_dropped_ && outcome.code == Code::ok) return;
   if (!change.may_exist) return client_.answer(change.pending.receipt, outcome.code, outcome.message);
   if (outcome.code != Code::duplicate_subscription && outcome.code != Code::ok)
     client_.fail(outcome, changes_.front().pending.receipt);
@@ -208,7 +233,9 @@ void SessionAdapter::on_ended(const Ending& ending) {
   is_over_ = true;
   const bool is_as_asked = is_detaching_ && ending.error.code == Code::closed;
   if (is_as_asked) {
-    client_.answer(last_receipt_);
+    // A client that was listening takes the receipt to mean that it has had every message, and will get no repeats.
+    const bool is_cut_short = is_forwarding_ && has_dropped_;
+    client_.answer(is_cut_short ? Receipt() : last_receipt_);
   } else {
     client_.fail(ending.error);
   }

@@ -12,6 +12,9 @@ namespace weir::stomp {
 struct Subscription {
   std::string id, destination;
   AckMode ack = AckMode::automatic;
+  /// Its `message-id` headers end with its id, since an ACK of version 1.0 has nothing else to tell subscriptions
+  /// apart.
+  bool has_own_message_ids = false;
 
   /// Roughly the memory that a connection needs to keep it, under its number and under its id.
   std::size_t bytes() const { return 256 + 2 * id.size() + destination.size(); }
@@ -43,7 +46,8 @@ class SessionAdapter {
   // ---- Closing. A temporary session is deleted either way. ----
 
   /// Closes the session. A client that `is_listening` until the receipt, on a durable subscription with automatic
-  /// acknowledgement, first gets every message up to the point from which it will resume.
+  /// acknowledgement, first gets every message up to the point from which it will resume. Plain subscriptions go on up
+  /// to the last receipt that was asked for.
   void detach(Receipt receipt, bool is_listening);
   void erase(Receipt receipt);
 
@@ -57,8 +61,13 @@ class SessionAdapter {
   bool is_durable() const { return !name_.empty(); }
   bool is_detaching() const { return is_detaching_; }
   bool is_over() const { return is_over_; }
+  bool owes_receipts() const { return receipts_due_ > 0; }
   /// Whether a change is in progress that can finish without an ACK from the client.
   bool is_changing() const { return !is_detaching_ && !changes_.empty() && acks_.outstanding() == 0; }
+  /// Whether it cannot go on until the client sends an ACK.
+  bool awaits_acks() const { return acks_.awaits_acks(); }
+  /// Whether a checkpoint, or its close, waits for messages to reach the client's machine.
+  bool awaits_reader() const;
 
  private:
   struct Change {
@@ -68,6 +77,7 @@ class SessionAdapter {
   struct Kept {
     Subscription subscription;
     MemoryReservation reservation;
+    std::size_t receipts_due = 0;
   };
   /// A callback from the session, which runs once `after_copies` copies have left the queue.
   struct Deferred {
@@ -95,7 +105,7 @@ class SessionAdapter {
   void on_answer(ChangeOp op, SubscriptionId number, const Error& outcome);
   void on_ended(const Ending& ending);
   void forward(const DeliveryQueue::Copy& copy);
-  bool can_forward() const { return is_forwarding_ && !client_.failure() && !client_.transport.is_closed(); }
+  bool can_forward() const;
 
   StompClient& client_;
   const std::string name_;
@@ -110,6 +120,8 @@ class SessionAdapter {
   std::string message_id_, attributes_;  ///< Of the event whose copies are being forwarded.
   AckTracker acks_;
   Receipt last_receipt_;
+  std::size_t receipts_due_ = 0;  ///< For changes.
+  bool has_dropped_ = false;      ///< A message was thrown away, so no receipt may vouch for the messages before it.
   bool is_forwarding_ = true, is_paused_ = false, is_detaching_ = false, is_erasing_ = false, is_over_ = false;
   Instant abandon_at_ = kNever;
 };

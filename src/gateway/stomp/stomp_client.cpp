@@ -10,6 +10,7 @@ Result<std::unique_ptr<NativeClient>> StompClient::dial(std::function<void(Check
 
 void StompClient::send(Bytes frame) {
   transport.send(frame);
+  end_of_frames = transport.written();
   environment.wake();
 }
 

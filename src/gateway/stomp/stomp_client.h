@@ -5,6 +5,7 @@
 #include "client/core.h"
 #include "core/tenant/memory_reservation.h"
 #include "gateway/stomp/frame.h"
+#include "gateway/stomp/send_order.h"
 #include "gateway/stomp/transport.h"
 
 namespace weir::stomp {
@@ -49,6 +50,8 @@ class Environment {
   /// Lends a publisher's name to a client that has no `client-id`. Names are reused because the cluster remembers each.
   virtual std::string borrow_name() = 0;
   virtual void return_name(std::string name) = 0;
+  /// The order among the tenant's connections. It may be used once the client has authenticated.
+  virtual SendOrder& send_order() = 0;
 };
 
 /// A frame's `receipt` header.
@@ -84,6 +87,8 @@ class StompClient {
   std::string client_id, credential;
   /// The memory reserved for subscriptions, and for pending receipts.
   std::uint64_t kept_bytes = 0, receipt_bytes = 0;
+  /// Where in the transport's output the last frame ends. Only heartbeats follow it.
+  std::uint64_t end_of_frames = 0;
 
  private:
   std::optional<Frame> failure_;

@@ -57,7 +57,12 @@ Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt
   const Bytes destination = frame.find(kDestination).value_or("");
   const auto filter = filter_for(destination, frame.find("selector").value_or(""));
   if (!filter) return filter.error();
-  const Subscription subscription{std::string(*id), std::string(destination), *ack};
+  Subscription subscription{std::string(*id), std::string(destination), *ack};
+  if (*ack != AckMode::automatic) {
+    if (!first_with_acks_) first_with_acks_ = *id;
+    have_several_acks_ |= *first_with_acks_ != *id;
+    subscription.has_own_message_ids = client_.version == Version::v1_0 && *first_with_acks_ != *id;
+  }
   if (Error error = client_.environment.check_room_to_keep(subscription.bytes()); error.code != Code::ok) return error;
   if (!adapter) {
     const auto opened = open(*name, name->empty() ? AckMode::automatic : *ack);
@@ -76,7 +81,12 @@ Result<Step> Subscriptions::replace(SubscriptionRef ref, const Frame& frame, con
   const auto ack = ack_mode(frame);
   if (!name || !ack || (!name->empty() && *name != ref.adapter->name()) || (frame.find("ack") && *ack != current.ack))
     return refusal("replace:true can change only the destination and the selector");
-  if (!ref.adapter->has_room()) return Step::wait;
+  if (!ref.adapter->has_room()) {
+    // The ACKs that would make room are behind this frame, so waiting would never end.
+    if (ref.adapter->awaits_acks())
+      return Error{Code::quota_exceeded, "too many changes of this subscription are waiting for its ACKs"};
+    return Step::wait;
+  }
   const Bytes destination = frame.find(kDestination).value_or(current.destination);
   const auto filter = filter_for(destination, frame.find("selector").value_or(""));
   if (!filter) return filter.error();
@@ -109,7 +119,7 @@ Result<Step> Subscriptions::unsubscribe(const Frame& frame, const Receipt& recei
 
 Result<Step> Subscriptions::erase(const std::string& name, const Receipt& receipt) {
   SessionAdapter* const present = find(name);
-  if (present && present->is_detaching()) return Step::wait;
+  if (present && (present->is_detaching() || (present->is_changing() && present->owes_receipts()))) return Step::wait;
   const Result<SessionAdapter*> adapter = present ? present : open(name, AckMode::automatic);
   if (!adapter) return adapter.error();
   forget(**adapter);
@@ -118,19 +128,20 @@ Result<Step> Subscriptions::erase(const std::string& name, const Receipt& receip
 }
 
 Result<Step> Subscriptions::acknowledge(const Frame& frame, const Receipt& receipt) {
-  // Version 1.2 repeats our `ack` header, which is the two headers of 1.1 joined by a space.
-  std::optional<Bytes> message_id = frame.find("message-id"), id = frame.find("subscription");
-  if (const auto joined = frame.find("id")) {
+  // Version 1.2 repeats our `ack` header, which is the two headers of 1.1 joined by a space. In version 1.0 a
+  // `message-id` may have that form too.
+  std::optional<Bytes> message_id, id = frame.find("subscription");
+  if (const auto joined = frame.find("id") ? frame.find("id") : frame.find("message-id")) {
     const std::size_t space = joined->find(' ');
     message_id = joined->substr(0, space);
     if (space != Bytes::npos) id = joined->substr(space + 1);
   }
   if (!message_id) return refusal("ACK needs an id header, with the value of a message's ack header");
-  if (!id) {
-    for (const auto& adapter : adapters_) adapter->acknowledge(std::string(*message_id));
-  } else if (const auto found = live_.find(*id); found != live_.end()) {
+  if (!id && have_several_acks_ && client_.version != Version::v1_0)
+    return refusal("this ACK does not say which subscription it is for");
+  if (!id) id = first_with_acks_;
+  if (const auto found = id ? live_.find(*id) : live_.end(); found != live_.end())
     found->second.adapter->acknowledge(std::string(*message_id));
-  }
   client_.answer(receipt);
   return Step::done;
 }
@@ -138,6 +149,11 @@ Result<Step> Subscriptions::acknowledge(const Frame& frame, const Receipt& recei
 void Subscriptions::detach_all(bool is_listening) {
   live_.clear();
   for (const auto& adapter : adapters_) adapter->detach({}, is_listening);
+}
+
+void Subscriptions::abandon_all() {
+  live_.clear();
+  adapters_.clear();
 }
 
 Instant Subscriptions::advance(Instant now) {
@@ -165,6 +181,13 @@ std::size_t Subscriptions::buffered_bytes() const {
 }
 
 bool Subscriptions::are_changing() const { return std::ranges::any_of(adapters_, &SessionAdapter::is_changing); }
+
+bool Subscriptions::await_reader() const { return std::ranges::any_of(adapters_, &SessionAdapter::awaits_reader); }
+
+bool Subscriptions::are_unfinished() const {
+  return std::ranges::any_of(adapters_,
+                             [](const auto& adapter) { return adapter->is_durable() || adapter->owes_receipts(); });
+}
 
 Result<std::string> Subscriptions::durable_name(const Frame& frame) const {
   const auto name = frame.find("activemq.subscriptionName");

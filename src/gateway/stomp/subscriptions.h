@@ -26,7 +26,13 @@ class Subscriptions {
 
   std::size_t buffered_bytes() const;
   bool are_changing() const;
+  /// See SessionAdapter::awaits_reader().
+  bool await_reader() const;
+  /// Whether a durable subscription is still open, or a receipt has yet to be sent.
+  bool are_unfinished() const;
   bool are_over() const { return adapters_.empty(); }
+  /// Drops every session abruptly.
+  void abandon_all();
 
  private:
   struct SubscriptionRef {
@@ -45,6 +51,10 @@ class Subscriptions {
   StompClient& client_;
   std::list<std::unique_ptr<SessionAdapter>> adapters_;
   std::map<std::string, SubscriptionRef, std::less<>> live_;
+  /// The id of the first subscription that asked for ACKs, and whether another has since. An ACK that names no
+  /// subscription can only be for the first.
+  std::optional<std::string> first_with_acks_;
+  bool have_several_acks_ = false;
 };
 
 /// Fits any text into the name of a publisher or session. Different texts stay different, and have no colon.

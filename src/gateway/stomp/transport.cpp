@@ -51,6 +51,12 @@ void Transport::abort_output() {
   output_.release();
 }
 
+bool Transport::on_in_flight(std::size_t bytes) {
+  if (is_closed_ || delivered_ + bytes + backlog() >= written_) return false;
+  delivered_ = written_ - backlog() - bytes;
+  return true;
+}
+
 void Transport::shed() {
   framed_.release();
   input_.release();

@@ -17,8 +17,10 @@ class Transport {
   void abort_output();
   /// The owner of the socket consumes this as it sends it.
   Buffer& output() { return output_; }
-  /// Records a send. `kept_back` is how much of the consumed output is still in this process, in TLS's buffer.
-  void on_sent(std::size_t kept_back) { sent_ = written_ - std::min<std::uint64_t>(written_, backlog() + kept_back); }
+  /// Records that the client's machine has all of the consumed output but at most the last `bytes`. Returns whether
+  /// that is progress. Once the transport is closed nothing more counts, since output may have been discarded, and a
+  /// client that has closed a WebSocket ignores what follows.
+  bool on_in_flight(std::size_t bytes);
 
   // ---- Toward the protocol handler ----
 
@@ -39,7 +41,7 @@ class Transport {
   std::size_t backlog() const { return output_.size(); }
   /// Counts of bytes since the start.
   std::uint64_t written() const { return written_; }
-  std::uint64_t sent() const { return sent_; }
+  std::uint64_t delivered() const { return delivered_; }
 
  private:
   enum class Kind : std::uint8_t { unknown, bare, upgrading, websocket };
@@ -53,7 +55,7 @@ class Transport {
   Buffer framed_, input_, output_;
   websocket::Unframer unframer_;
   websocket::Status status_ = websocket::Status::normal;
-  std::uint64_t written_ = 0, sent_ = 0;
+  std::uint64_t written_ = 0, delivered_ = 0;
   bool has_hung_up_ = false, is_closed_ = false;
 };
 

@@ -1,0 +1,317 @@
+#include "gateway/stomp/protocol_handler.h"
+
+#include <gmock/gmock.h>
+
+#include "tests/support/client_harness.h"
+
+namespace weir::stomp {
+namespace {
+
+using client::Harness;
+using client::Lines;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Not;
+using testing::StartsWith;
+
+constexpr Bytes kBroker = "broker:1";
+constexpr LogId kLog{1};
+/// So large that the gateway makes no second message until the client has read the first.
+constexpr std::size_t kLarge = 100'000;
+
+/// What the connections of one gateway share.
+struct Gateway {
+  Instant now{1h};
+  SendOrder order;
+  Lines returned_names;
+};
+
+/// One connection. The test plays both its STOMP client and the cluster.
+class Caller final : private Environment {
+ public:
+  explicit Caller(Gateway& gateway, Bytes headers = "client-id:desk\naccept-version:1.2") : gateway_(gateway) {
+    send(fmt::format("CONNECT\n{}", headers));
+    say(0, wire::Welcome{"a1", 0, 100'000'000}, wire::Reply{1, "{}"});
+    heard(0);
+  }
+
+  void turn() {
+    for (int pass = 0; pass < 3; ++pass) {
+      protocol.advance(gateway_.now);
+      for (Client* client : clients_)
+        if (client) client->harness.turn();
+    }
+  }
+  void pass(Duration time) {
+    gateway_.now += time;
+    turn();
+  }
+
+  // ---- The STOMP client ----
+
+  void send(Bytes head) {
+    protocol.on_received(std::string(head) + "\n\n" + '\0', gateway_.now);
+    turn();
+  }
+  /// Takes the gateway's output, as its socket would. Each line is a frame's command and its most telling header.
+  Lines take_output() {
+    Lines lines;
+    Decoder decoder(Version::v1_2, kFrameLimits);
+    while (const std::optional<Frame> frame = *decoder.next(protocol.transport().output())) {
+      const Bytes detail = frame->find("code").value_or(frame->find("receipt-id").value_or(""));
+      lines.push_back(fmt::format("{} {}", frame->command, frame->find("message-id").value_or(detail)));
+    }
+    return lines;
+  }
+  /// Takes the output, and acknowledges it as the client's TCP would.
+  Lines read() {
+    const Lines lines = take_output();
+    protocol.transport().on_in_flight(0);
+    turn();
+    return lines;
+  }
+  Lines read_all() {
+    Lines all;
+    for (Lines more = read(); !more.empty(); more = read()) all.insert(all.end(), more.begin(), more.end());
+    return all;
+  }
+
+  // ---- The cluster. Native clients are numbered as they are made, and the first is the one that publishes. ----
+
+  template <class... Messages>
+  void say(std::size_t client, const Messages&... messages) {
+    harness(client).say(kBroker, messages...);
+    turn();
+  }
+  Lines heard(std::size_t client) { return clients_.at(client) ? harness(client).heard(kBroker) : Lines(); }
+  void deliver(std::size_t client, std::uint64_t number, std::size_t bytes = 1) {
+    Event event;
+    event.set_payload(std::string(bytes, 'x'));
+    Buffer frame;
+    client::write_deliveries(frame, {"p", number, event.bytes()}, {{1, {1}}});
+    harness(client).feed(kBroker, frame.view());
+    turn();
+  }
+
+  /// Makes a subscription that is durable if it has a name, and returns the number of its native client.
+  std::size_t subscribe(Bytes id, Bytes name = "", Bytes ack = "auto") {
+    const std::string durable = name.empty() ? "" : fmt::format("\nactivemq.subscriptionName:{}", name);
+    send(fmt::format("SUBSCRIBE\nid:{}\ndestination:*\nack:{}{}", id, ack, durable));
+    const std::size_t client = clients_.size() - 1;
+    say(client, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
+    say(client, wire::Answered{1, name.empty() ? 1u : 2u});
+    heard(client);
+    read();
+    return client;
+  }
+
+ private:
+  struct Client final : NativeClient {
+    Client(ClientOptions options, std::vector<Client*>& all) : harness(std::move(options)), all(all) {
+      all.push_back(this);
+    }
+    ~Client() override { *std::ranges::find(all, this) = nullptr; }
+    void wake() override {}
+    client::Core& core() override { return harness.core; }
+
+    Harness harness;
+    std::vector<Client*>& all;
+  };
+
+  Harness& harness(std::size_t client) {
+    WEIR_CHECK(clients_.at(client));
+    return clients_[client]->harness;
+  }
+  Result<std::unique_ptr<NativeClient>> dial(ClientOptions options) override {
+    options.servers = {std::string(kBroker)};
+    return std::unique_ptr<NativeClient>(std::make_unique<Client>(std::move(options), clients_));
+  }
+  void wake() override {}
+  std::string borrow_name() override { return "borrowed"; }
+  void return_name(std::string name) override { gateway_.returned_names.push_back(std::move(name)); }
+  SendOrder& send_order() override { return gateway_.order; }
+
+  Gateway& gateway_;
+  std::vector<Client*> clients_;
+
+ public:
+  ProtocolHandler protocol{*this, gateway_.now};
+};
+
+class Stomp : public testing::Test {
+ protected:
+  Gateway gateway;
+};
+
+// ---- Confirming and closing ----
+
+TEST_F(Stomp, AMessageIsConfirmedOnlyOnceTheClientsMachineHasIt) {
+  Caller caller(gateway);
+  const auto session = caller.subscribe("1", "s");
+  caller.deliver(session, 1);
+  caller.say(session, wire::Checkpoint{7});
+  EXPECT_EQ(caller.take_output(), Lines{"MESSAGE p:1"});
+  caller.protocol.transport().on_in_flight(1);
+  caller.turn();
+  EXPECT_THAT(caller.heard(session), IsEmpty());
+  EXPECT_TRUE(caller.protocol.awaits_reader());
+  caller.read();
+  EXPECT_EQ(caller.heard(session), Lines{"confirm 7"});
+}
+
+TEST_F(Stomp, OutputThatWasDiscardedIsNeverConfirmed) {
+  Caller caller(gateway);
+  const auto session = caller.subscribe("1", "s");
+  caller.deliver(session, 1, 2 * kLarge);
+  caller.say(session, wire::Checkpoint{7});
+  caller.protocol.shed({Code::quota_exceeded, "full"});
+  EXPECT_THAT(caller.read(), IsEmpty());
+  EXPECT_THAT(caller.heard(session), Not(Contains("confirm 7")));
+}
+
+TEST_F(Stomp, AClientThatIsStillReadingAfterItsDisconnectIsNotTimedOut) {
+  Caller caller(gateway);
+  const auto session = caller.subscribe("1", "s");
+  for (const std::uint64_t number : {1, 2, 3}) caller.deliver(session, number, kLarge);
+  caller.send("DISCONNECT\nreceipt:bye");
+  caller.say(session, wire::Checkpoint{7});
+  for (const Bytes message : {"MESSAGE p:1", "MESSAGE p:2", "MESSAGE p:3"}) {
+    caller.pass(kSlowReaderTimeout / 2);
+    ASSERT_THAT(caller.read(), ElementsAre(message));
+  }
+  caller.say(session, wire::Ended{1, Code::closed});
+  EXPECT_EQ(caller.read(), Lines{"RECEIPT bye"});
+}
+
+TEST_F(Stomp, ADisconnectGetsNoReceiptUnlessItsDurableSubscriptionsHaveClosed) {
+  Caller caller(gateway);
+  caller.subscribe("1", "s");
+  caller.send("DISCONNECT\nreceipt:bye");
+  caller.pass(kCloseTimeout);
+  EXPECT_EQ(caller.read(), Lines{"ERROR unavailable"});
+}
+
+TEST_F(Stomp, MessagesGoOnUpToAReceiptAlthoughTheClientHasSaidThatItIsLeaving) {
+  for (const Bytes last : {"DISCONNECT", "UNSUBSCRIBE\nid:1"}) {
+    Caller caller(gateway);
+    const auto session = caller.subscribe("1");
+    for (const std::uint64_t number : {1, 2}) caller.deliver(session, number, kLarge);
+    caller.send("SUBSCRIBE\nid:1\nreplace:true\nreceipt:r");
+    caller.send(last);
+    caller.say(session, wire::Answered{1, 2});
+    EXPECT_EQ(caller.read_all(), (Lines{"MESSAGE p:1", "MESSAGE p:2", "RECEIPT r"}));
+  }
+}
+
+TEST_F(Stomp, NoReceiptFollowsAMessageThatWasDropped) {
+  Caller caller(gateway);
+  const auto session = caller.subscribe("1");
+  for (const std::uint64_t number : {1, 2}) caller.deliver(session, number, kLarge);
+  caller.send("UNSUBSCRIBE\nid:1\nreceipt:r");
+  caller.send("NONSENSE");
+  caller.say(session, wire::Answered{1, 2});
+  caller.pass(kCloseTimeout);
+  EXPECT_EQ(caller.read_all(), (Lines{"MESSAGE p:1", "ERROR protocol_error"}));
+}
+
+// ---- ACKs ----
+
+TEST_F(Stomp, AnAckOfVersionOneCoversOnlyTheSubscriptionThatGotTheMessage) {
+  Caller caller(gateway, "client-id:desk");
+  const auto alerts = caller.subscribe("alerts", "a", "client"), orders = caller.subscribe("orders", "o", "client");
+  for (const auto session : {alerts, orders}) {
+    caller.deliver(session, 1);
+    caller.say(session, wire::Checkpoint{7});
+  }
+  EXPECT_EQ(caller.read(), (Lines{"MESSAGE p:1", "MESSAGE p:1 orders"}));
+  caller.send("ACK\nmessage-id:p:1");
+  EXPECT_EQ(caller.heard(alerts), Lines{"confirm 7"});
+  EXPECT_THAT(caller.heard(orders), IsEmpty());
+  caller.send("ACK\nmessage-id:p:1 orders");
+  EXPECT_EQ(caller.heard(orders), Lines{"confirm 7"});
+}
+
+TEST_F(Stomp, ALaterVersionsAckMustSayWhichOfSeveralSubscriptionsItIsFor) {
+  Caller caller(gateway);
+  caller.subscribe("alerts", "a", "client");
+  caller.subscribe("orders", "o", "client");
+  caller.send("ACK\nid:p\\c1");
+  EXPECT_TRUE(caller.protocol.has_failed());
+}
+
+TEST_F(Stomp, ChangesThatWaitForAcksNeverStopTheReadingOfThoseAcks) {
+  Caller caller(gateway);
+  const auto session = caller.subscribe("1", "s", "client");
+  const std::string replace = fmt::format("SUBSCRIBE\nid:1\nreplace:true\nselector:a = '{}'", std::string(60'000, 'x'));
+  while (caller.protocol.wants_input()) caller.send(replace);
+  EXPECT_FALSE(caller.protocol.has_failed());
+  caller.deliver(session, 1);
+  caller.say(session, wire::Checkpoint{7});
+  caller.pass(1s);
+  EXPECT_EQ(caller.read(), (Lines{"MESSAGE p:1", "ERROR quota_exceeded"}));
+}
+
+// ---- Publishers ----
+
+TEST_F(Stomp, AConnectionWaitsUntilAnEarlierOneOfItsClientIdHasPublishedWhatItRead) {
+  Caller first(gateway);
+  first.send("SEND\ndestination:d");
+  first.send("DISCONNECT");
+  Caller second(gateway), other(gateway, "client-id:other");
+  EXPECT_THAT(second.read(), IsEmpty());
+  EXPECT_EQ(other.read(), Lines{"CONNECTED "});
+  second.pass(kHandoverTimeout);
+  EXPECT_EQ(second.read(), Lines{"CONNECTED "});
+  second.send("SEND\ndestination:d");
+  EXPECT_THAT(second.heard(0), IsEmpty());
+
+  first.say(0, wire::Opened{1, kLog});
+  first.say(0, wire::Answered{1, 1});
+  second.turn();
+  EXPECT_THAT(second.heard(0), ElementsAre(StartsWith("open 1 stomp:desk")));
+}
+
+TEST_F(Stomp, AnEarlierConnectionThatNeverStopsSendingIsEndedOnceWhatItReadIsSaved) {
+  Caller first(gateway), second(gateway);
+  first.send("SEND\ndestination:d\nreceipt:r");
+  first.say(0, wire::Opened{1, kLog});
+  second.send("SEND\ndestination:d");
+  first.turn();
+  first.pass(kHandoverTimeout);
+  second.turn();
+  EXPECT_THAT(second.heard(0), IsEmpty());
+  first.say(0, wire::Answered{1, 1});
+  EXPECT_EQ(first.read(), (Lines{"CONNECTED ", "RECEIPT r", "ERROR fenced"}));
+  second.turn();
+  EXPECT_THAT(second.heard(0), ElementsAre(StartsWith("open 1 stomp:desk")));
+}
+
+TEST_F(Stomp, SendsThatAreStillBeingSavedAreNotTimedOut) {
+  Caller caller(gateway);
+  for (int count = 0; count < 3; ++count) caller.send("SEND\ndestination:d");
+  caller.send("DISCONNECT\nreceipt:bye");
+  caller.say(0, wire::Opened{1, kLog});
+  for (const std::uint64_t number : {1, 2, 3}) {
+    caller.pass(kCloseTimeout * 3 / 4);
+    ASSERT_FALSE(caller.protocol.is_over());
+    caller.say(0, wire::Answered{1, number});
+  }
+  EXPECT_EQ(caller.read(), (Lines{"CONNECTED ", "RECEIPT bye"}));
+}
+
+TEST_F(Stomp, ANameThatTheClusterHadNoRoomForIsNotLentAgain) {
+  Caller refused(gateway, "accept-version:1.2"), served(gateway, "accept-version:1.2");
+  refused.send("SEND\ndestination:d");
+  refused.say(0, wire::Ended{1, Code::quota_exceeded});
+  EXPECT_TRUE(refused.protocol.is_over());
+  EXPECT_THAT(gateway.returned_names, IsEmpty());
+
+  served.send("SEND\ndestination:d");
+  served.say(0, wire::Opened{1, kLog});
+  served.say(0, wire::Ended{1, Code::quota_exceeded});
+  EXPECT_EQ(gateway.returned_names, Lines{"borrowed"});
+}
+
+}  // namespace
+}  // namespace weir::stomp
