@@ -1,11 +1,20 @@
 #pragma once
 
+#include <optional>
+#include <stdexcept>
 #include <string>
 #include <vector>
 
 #include "base/buffer.h"
 
 namespace weir {
+
+/// Thrown when a broker cannot go on without something that its disk fails to deliver. The error may pass, so nothing
+/// is concluded from it. Whoever runs the Broker catches it, must not call that Broker again, and may start another.
+class DiskError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
 
 /// A broker's storage: numbered, append-only segment files. Appends, removals and flushes return at once and happen
 /// in the order asked. A disk that fails to write stops the process, since what it holds is then unknown.
@@ -18,8 +27,8 @@ class Disk {
 
   /// Returns up to `length` bytes, and fewer at the segment's end. Use it only for bytes found at start or flushed
   /// since. Anything may follow the last byte written (zeros, or a recycled file's old contents), and any byte may be
-  /// damaged.
-  virtual std::string read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) = 0;
+  /// damaged. After an I/O error it returns nothing, which says nothing about what the segment holds.
+  virtual std::optional<std::string> read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) = 0;
 
   /// Returns whether read() would return these bytes without waiting for the device. If not, it starts to load them.
   virtual bool fetch(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) = 0;
@@ -27,6 +36,19 @@ class Disk {
   /// Identifies the read that the device is doing for fetch(), or is zero if there is none. Each read has a different
   /// number, so a caller can tell that one hangs. It is cheap to call.
   virtual std::uint64_t read_in_progress() const = 0;
+
+  /// What the device itself holds, whatever any cache or open file says.
+  struct Inspection {
+    bool has_failed = false;
+    std::string bytes;                    ///< Fewer than were asked for, if the segment is shorter or gone.
+    std::vector<std::uint64_t> segments;  ///< In rising order.
+  };
+  /// These start an inspection in the background, of some bytes or of which segments exist. The one before it must have
+  /// been taken.
+  virtual void inspect_bytes(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) = 0;
+  virtual void inspect_segments() = 0;
+  /// Returns the inspection once it has ended.
+  virtual std::optional<Inspection> take_inspection() = 0;
 
   /// Creates the segment if it is new. Once a higher segment has been appended to, lower ones no longer are.
   virtual void append(std::uint64_t segment, Buffer bytes) = 0;

@@ -11,7 +11,7 @@
 
 namespace weir {
 
-/// The only exception that the core throws. It ends the turn at once, so that nothing which follows from a partly read
+/// The core throws only this and DiskError. It ends the turn at once, so that nothing which follows from a partly read
 /// log is sent or stored. Whoever runs the Broker catches it, and must not call that Broker again. The core catches it
 /// only while it reads a peer's snapshot, which goes into a separate state machine that can be thrown away.
 class UnreadableRecord : public std::runtime_error {

@@ -296,6 +296,21 @@ Result<ExitReason> run_broker_if_readable(const Config& config, const net::TlsCo
   } catch (const UnreadableRecord& error) {
     running_loop = nullptr;
     return Error{Code::invalid_config, fmt::format("in the data folder {}, {}", config.data.string(), error.what())};
+  } catch (const DiskError& error) {
+    running_loop = nullptr;
+    return Error{Code::io_error, fmt::format("in the data folder {}, {}; start this broker again once its disk works",
+                                             config.data.string(), error.what())};
+  }
+}
+
+/// An I/O error may pass, and nothing has been changed because of it, so the broker starts afresh a few times.
+Result<ExitReason> run_broker_with_retries(const Config& config, const net::TlsContexts& tls) {
+  constexpr int kAttempts = 10;
+  for (int attempt = 1;; ++attempt) {
+    Result<ExitReason> reason = run_broker_if_readable(config, tls);
+    if (reason || reason.error().code != Code::io_error || attempt == kAttempts) return reason;
+    os::log("starting_again", reason.error().message);
+    std::this_thread::sleep_for(500ms);
   }
 }
 
@@ -308,7 +323,7 @@ std::optional<Error> serve(const Config& config) {
   const auto tls = prepare_security(config);
   if (!tls) return tls.error();
   for (;;) {
-    const Result<ExitReason> reason = run_broker_if_readable(config, *tls);
+    const Result<ExitReason> reason = run_broker_with_retries(config, *tls);
     if (!reason) return reason.error();
     if (*reason == ExitReason::stopped) return std::nullopt;
   }

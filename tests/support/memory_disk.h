@@ -15,9 +15,16 @@ struct MemoryDisk : Disk {
     for (const auto& [number, bytes] : files) numbers.push_back(number);
     return numbers;
   }
-  std::string read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override {
-    return files.at(segment).substr(byte_offset, length);
+  std::optional<std::string> read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override {
+    if (do_reads_fail || !files.contains(segment)) return std::nullopt;
+    const std::string& file = files.at(segment);
+    return file.substr(std::min<std::size_t>(byte_offset, file.size()), length);
   }
+  void inspect_bytes(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override {
+    inspection = {.has_failed = do_reads_fail, .bytes = read(segment, byte_offset, length).value_or("")};
+  }
+  void inspect_segments() override { inspection = {.segments = segments()}; }
+  std::optional<Inspection> take_inspection() override { return std::exchange(inspection, std::nullopt); }
   bool fetch(std::uint64_t, std::uint64_t, std::size_t) override { return true; }
   std::uint64_t read_in_progress() const override { return 0; }
   void append(std::uint64_t segment, Buffer bytes) override { files[segment] += bytes.view(); }
@@ -26,7 +33,8 @@ struct MemoryDisk : Disk {
   std::uint64_t free_bytes() const override { return is_full ? 0 : ~0ull; }
 
   std::map<std::uint64_t, std::string> files;
-  bool is_full = false;
+  std::optional<Inspection> inspection;
+  bool is_full = false, do_reads_fail = false;
   std::uint64_t asked = 0;  ///< The token of the latest flush.
 };
 

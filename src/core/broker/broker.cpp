@@ -4,6 +4,7 @@
 
 #include "core/broker/admin.h"
 #include "core/broker/name_bindings.h"
+#include "core/log/scrubber.h"
 
 namespace weir {
 namespace {
@@ -24,7 +25,8 @@ struct Broker::Parts {
                 .random = std::mt19937_64(options.seed)},
         network(network),
         peers(context, network),
-        journal(context, disk),
+        journal(context, disk, /*secret=*/options.seed),
+        scrubber(context, disk, journal),
         directory(context, store, peers, journal, options.self.name, std::move(options.runtime),
                   [this] { return names(); }),
         membership_watcher(context, directory, std::move(options.self), std::move(options.founders)),
@@ -43,6 +45,7 @@ struct Broker::Parts {
   Network& network;
   Peers peers;
   Journal journal;
+  Scrubber scrubber;
   directory::Guard directory;
   MembershipWatcher membership_watcher;
   Placements placements;
@@ -120,6 +123,7 @@ Instant Broker::end_turn() {
   if (parts.roles) parts.roles->edge.end_turn();
   // Until this broker has enrolled, its data folder may yet turn out to be another cluster's.
   if (parts.roles) parts.journal.probe_idle_disk();
+  if (parts.roles) parts.scrubber.work();
   parts.journal.work();
   return std::min(context.clock.next_turn, parts.next_housekeeping);
 }

@@ -71,6 +71,8 @@ void LocalCopy::forget_values() {
 
 void LocalCopy::compact(std::uint64_t segment_bytes) {
   if (records_.empty()) return;
+  const auto is_damaged = [this](Location record) { return journal_.is_damaged(record); };
+  if (!journal_.damaged_segments().empty() && std::ranges::any_of(records_, is_damaged)) return write_snapshot();
   const std::uint64_t bytes_held = journal_.segments_since(records_.front()) * segment_bytes;
   const bool is_in_the_way = records_.front().segment <= journal_.space().remove_now;
   const std::uint64_t gain = is_in_the_way ? kLeastGainWhenFull : kLeastGain;

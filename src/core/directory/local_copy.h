@@ -63,7 +63,7 @@ class LocalCopy {
   /// Whether a restart would find a membership here, even if not the newest.
   bool is_any_membership_on_disk() const;
 
-  /// Writes the whole copy again if that lets the journal drop enough to pay for it.
+  /// Writes the whole copy again if that lets the journal drop enough to pay for it, or if a record is damaged.
   void compact(std::uint64_t segment_bytes);
 
  private:

@@ -1,6 +1,7 @@
 #include "core/log/backfill.h"
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "base/check.h"
 
@@ -13,8 +14,8 @@ constexpr Duration kPauseForReading = 2ms;
 
 void Backfill::work(std::array<BrokerId, 2> holders) {
   const LogServices& services = storage_.services();
-  const LocalLog& local_log = storage_.local_log();
-  if (local_log.is_complete() || services.peers.is_alive(asked_) || !services.context.clock.due(ask_again_at_)) return;
+  const std::optional<LocalLog::Hole> hole = storage_.local_log().wanted();
+  if (!hole || services.peers.is_alive(asked_) || !services.context.clock.due(ask_again_at_)) return;
   // Wait while much is unflushed, so that old entries do not delay the flushing of new ones.
   if (services.journal.unflushed_bytes() > 8 * services.context.settings.chunk_bytes) return;
   if (services.peers.disk_of(holders[0]).is_slow() && !services.peers.disk_of(holders[1]).is_slow())
@@ -26,37 +27,41 @@ void Backfill::work(std::array<BrokerId, 2> holders) {
     if (holder == services.context.cluster.self || just_refused) continue;
     asked_ = services.peers.reach_by_any_path(holder);
     if (!asked_) continue;
-    asked_for_ = local_log.start();
-    WEIR_CHECK(local_log.trimmed() < local_log.start());
-    return services.peers.send(asked_, Fetch{storage_.id(), asked_for_, local_log.trimmed()});
+    asked_for_ = hole->newest;
+    WEIR_CHECK(hole->after < hole->newest);
+    return services.peers.send(asked_, Fetch{storage_.id(), hole->newest, hole->after});
   }
 }
 
 bool Backfill::was_refused_by(BrokerId holder) const {
   const auto refusal = std::ranges::find(refusals_, holder, &Refusal::holder);
-  return refusal != refusals_.end() && refusal->offset == storage_.local_log().start();
+  const std::optional<LocalLog::Hole> hole = storage_.local_log().wanted();
+  return refusal != refusals_.end() && hole && refusal->offset == hole->newest;
 }
 
 void Backfill::on(Link from, const Fetch& fetch) {
   LocalLog& local_log = storage_.local_log();
   Fetched reply{storage_.id(), local_log.trimmed()};
-  if (local_log.passes_through(fetch.offset)) {
+  // Entries that we have set aside will do too. They may be cut off from our head by damage of our own.
+  if (const EntryIndex* run = local_log.run_with(fetch.offset)) {
     std::size_t bytes = 0;
-    auto entry = local_log.after(fetch.offset);
-    for (Offset next = fetch.offset; next > std::max(local_log.start(), fetch.trimmed) &&
-                                     bytes < storage_.services().context.settings.chunk_bytes;) {
+    auto entry = run->after(fetch.offset);
+    for (Offset next = fetch.offset;
+         next > std::max(run->start(), fetch.trimmed) && bytes < storage_.services().context.settings.chunk_bytes;) {
       if (!local_log.fetch(*--entry)) {
         reply.is_still_reading = reply.entries.empty();
         break;
       }
       WEIR_CHECK(entry->offset == next);  // The run has no hole.
-      reply.entries.push_back({entry->previous, entry->offset, std::string(local_log.body(*entry))});
+      const std::optional<Bytes> body = local_log.try_body(*entry);
+      if (!body) break;
+      reply.entries.push_back({entry->previous, entry->offset, std::string(*body)});
       bytes += entry->location.length;
       next = entry->previous;
     }
     // Prefetch older entries for the next requests. These go backward through the log, and the disk reads only forward
     // by itself.
-    const std::ptrdiff_t older = entry - local_log.after(0), coming = kRepliesAhead * reply.entries.size();
+    const std::ptrdiff_t older = entry - run->begin(), coming = kRepliesAhead * reply.entries.size();
     if (coming > 0) local_log.fetch(*(entry - std::min(older, coming)));
   }
   storage_.services().peers.send(from, reply);
@@ -70,11 +75,10 @@ void Backfill::on(Link from, const Fetched& fetched) {
   asked_ = {};
   LocalLog& local_log = storage_.local_log();
   // We may be the primary by now, and then no other broker may tell us what is saved or trimmed.
-  if (local_log.is_complete()) return;
-  if (fetched.trimmed <= local_log.head()) local_log.trim(fetched.trimmed);
-  for (const auto& entry : fetched.entries)
-    if (entry.offset == local_log.start() && entry.previous < entry.offset && !local_log.is_complete())
-      local_log.prepend(entry.previous, entry.body);
+  if (!local_log.is_complete() && fetched.trimmed <= local_log.head()) local_log.trim(fetched.trimmed);
+  for (const auto& entry : fetched.entries) local_log.fill(entry.previous, entry.offset, entry.body);
+  for (const auto& entry : boost::adaptors::reverse(fetched.entries))
+    local_log.replace(entry.previous, entry.offset, entry.body);
   Context& context = storage_.services().context;
   if (fetched.is_still_reading) {
     ask_again_at_ = context.clock.now + kPauseForReading;

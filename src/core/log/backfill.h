@@ -8,9 +8,9 @@
 
 namespace weir {
 
-/// Fetches the older entries that a copy lacks, newest first and a chunk at a time, and answers other brokers' requests
-/// for them. A Replica owns it. Any holder may be asked, however stale its copy is, because no offset is ever used for
-/// two different entries.
+/// Fetches the entries that a copy lacks or cannot read, newest first and a chunk at a time, and answers other brokers'
+/// requests for them. A Replica owns it. Any holder may be asked, however stale its copy is, because no offset is ever
+/// used for two different entries.
 class Backfill {
  public:
   explicit Backfill(ReplicaStorage& storage) : storage_(storage) {}

@@ -73,6 +73,12 @@ std::optional<EntryIndex::Entry> EntryIndex::first_range_in(std::span<const std:
   return std::nullopt;
 }
 
+std::optional<EntryIndex::Entry> EntryIndex::first_in(std::span<const std::uint64_t> segments, Offset offset) const {
+  for (auto range = range_after(offset); range != ranges_.end(); ++range)
+    if (std::ranges::binary_search(segments, range->segment)) return *after(std::max(offset, range->previous));
+  return std::nullopt;
+}
+
 void EntryIndex::for_each_segment(const std::function<void(std::uint64_t, std::uint64_t, std::uint64_t)>& visit) const {
   for (const Range& range : ranges_) visit(range.segment, range.last - range.first + 1, range.bytes);
 }
@@ -129,7 +135,18 @@ void EntryIndex::shorten_at_front(std::deque<Range>::iterator range) {
   ++range->number;
 }
 
+void EntryIndex::split_before(Offset offset) {
+  WEIR_CHECK(contains(offset));
+  const auto range = ranges_.begin() + (range_after(offset - 1) - ranges_.cbegin());
+  if (range->first == offset) return;
+  Range earlier{range->previous, range->first, offset - 1, range->segment, range->number, 0};
+  for (const std::uint64_t bytes = range->bytes; range->first < offset; earlier.bytes = bytes - range->bytes)
+    shorten_at_front(range);
+  ranges_.insert(range, earlier);
+}
+
 void EntryIndex::relocate(Offset offset, Location location) {
+  split_before(offset);
   const std::size_t at = range_after(offset - 1) - ranges_.cbegin();
   WEIR_CHECK(at < ranges_.size() && ranges_[at].first == offset);
   const Range moved{ranges_[at].previous, offset, offset, location.segment, ranges_[at].number, location.length};

@@ -65,6 +65,8 @@ class EntryIndex {
   std::optional<std::uint64_t> first_segment_after(Offset offset) const;
   /// The first entry of the first range that begins beyond that offset and lies in one of those sorted segments.
   std::optional<Entry> first_range_in(std::span<const std::uint64_t> segments, Offset offset) const;
+  /// The first entry beyond that offset that lies in one of those sorted segments.
+  std::optional<Entry> first_in(std::span<const std::uint64_t> segments, Offset offset) const;
   /// Says how many entries lie in a segment, and their bytes. One segment may be named several times.
   void for_each_segment(
       const std::function<void(std::uint64_t segment, std::uint64_t count, std::uint64_t bytes)>&) const;
@@ -73,7 +75,7 @@ class EntryIndex {
   void push_front(const Entry& entry);
   void pop_back();
   void pop_front();
-  /// Gives a new location to an entry that is the first of its range.
+  /// Gives a new location to an entry. That is quickest for the first of a range.
   void relocate(Offset offset, Location location);
   /// Puts all of `older` before our entries. It takes time in proportion to the smaller of the two.
   void join(EntryIndex older);
@@ -94,6 +96,8 @@ class EntryIndex {
   Entry entry_in(const Range& range, std::int64_t number) const;
   /// The first range that ends beyond that offset.
   std::deque<Range>::const_iterator range_after(Offset offset) const;
+  /// Makes that entry the first of a range.
+  void split_before(Offset offset);
   /// Takes its first entry out of a range, and leaves that entry's place as it is.
   void shorten_at_front(std::deque<Range>::iterator range);
 

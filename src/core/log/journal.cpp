@@ -3,41 +3,11 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
-#include <limits>
-
 #include "base/check.h"
-#include "protocol/stored_records.h"
+#include "base/protobuf.h"
+#include "core/log/segment_scanner.h"
 
 namespace weir {
-namespace {
-
-// On disk: a 32-bit length, a 64-bit checksum, and that many bytes of Record.
-constexpr std::size_t kHeaderBytes = 12;
-/// No record can end beyond this, since places within a segment are 32 bits.
-constexpr std::uint64_t kLastByteOffset = std::numeric_limits<std::uint32_t>::max();
-constexpr std::size_t kBytesLoadedAtOnce = 4 << 20;
-
-/// The checksum is seeded with the record's location, so that the old contents of a reused file never pass for a
-/// record.
-std::uint64_t checksum(Bytes bytes, Location at) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), at.segment << 32 ^ at.byte_offset);
-}
-
-/// Reads the record at the start of `bytes`, and completes `at` with its length. Returns nothing if it is damaged.
-std::optional<Record> parse(Bytes bytes, Location& at) {
-  Reader in(bytes);
-  const auto length = in.fixed<std::uint32_t>();
-  const auto expected = in.fixed<std::uint64_t>();
-  const Bytes record = in.bytes(length);
-  if (record.empty() || checksum(record, at) != expected) return std::nullopt;
-  at.length = kHeaderBytes + length;
-  const std::optional<Record> parsed = proto::decoded<Record>(record);
-  if (!parsed || parsed->kind > Record::kLastKind)
-    throw UnreadableRecord(fmt::format("the record at byte {} of journal segment {}", at.byte_offset, at.segment));
-  return parsed;
-}
-
-}  // namespace
 
 void Journal::load(const std::function<void(const Record&, Location)>& found) {
   WEIR_CHECK(written_ == 0);
@@ -51,26 +21,49 @@ void Journal::load(const std::function<void(const Record&, Location)>& found) {
   written_ = requested_ = flushed_ = end_of({segment_});
 }
 
-/// It reads a piece at a time, since a segment may be far larger than the memory that a broker should use.
 void Journal::load_segment(const std::function<void(const Record&, Location)>& found) {
-  Location at{segment_};
-  for (std::uint64_t wanted = kBytesLoadedAtOnce;;) {
-    const std::string piece = disk_.read(segment_, at.byte_offset, std::min(wanted, kLastByteOffset - at.byte_offset));
-    Bytes rest = piece;
-    for (; const auto record = parse(rest, at); at.byte_offset += at.length) {
-      rest.remove_prefix(at.length);
-      ++live_records_[segment_];
-      budget_.add_record(segment_, at.length, /*is_growth=*/false);
-      if (record->kind == Record::Kind::probe)
-        release(at);
-      else
-        found(*record, at);
-    }
-    // Go on only if the next record was cut short by the end of the piece, and not by the segment's end or by damage.
-    const std::uint64_t needed = kHeaderBytes + Reader(rest).fixed<std::uint32_t>();
-    if (piece.size() < wanted || needed <= rest.size()) return;
-    wanted = std::max<std::uint64_t>(needed, kBytesLoadedAtOnce);
+  for (SegmentScanner scanner(disk_, segment_); const std::optional<Record> record = scanner.next();) {
+    const Location at = scanner.location();
+    ++live_records_[segment_];
+    add_to_extents(at);
+    budget_.add_record(segment_, at.length, /*is_growth=*/false);
+    if (record->kind == Record::Kind::probe)
+      release(at);
+    else
+      found(*record, at);
   }
+}
+
+void Journal::add_to_extents(Location location) {
+  const Mark start = end_of({location.segment, location.byte_offset});
+  if (!extents_.empty() && extents_.rbegin()->second == start)
+    extents_.rbegin()->second = end_of(location);
+  else
+    extents_.emplace(start, end_of(location));
+}
+
+bool Journal::follows_damage(Location location) const {
+  const auto first = extents_.find(end_of({location.segment}));
+  return first == extents_.end() || first->second < end_of(location);
+}
+
+std::optional<Location> Journal::next_extent(Mark from, Mark to) const {
+  auto extent = extents_.upper_bound(from);
+  if (extent != extents_.begin()) --extent;
+  for (; extent != extents_.end() && extent->first < to; ++extent) {
+    const Mark start = std::max(extent->first, from), end = std::min(extent->second, to);
+    const Location found{start >> 32, static_cast<std::uint32_t>(start), static_cast<std::uint32_t>(end - start)};
+    if (start < end && !is_damaged(found)) return found;
+  }
+  return std::nullopt;
+}
+
+void Journal::note_damage(std::uint64_t segment, std::string_view how) {
+  if (!is_in_use(segment) || is_damaged({segment})) return;
+  damaged_.insert(std::ranges::upper_bound(damaged_, segment), segment);
+  context_.telemetry.notice("journal_damaged", fmt::format("segment {} {}", segment, how));
+  context_.clock.wake_at(context_.clock.now);
+  if (segment == segment_) start_segment();
 }
 
 void Journal::start_segment() {
@@ -79,21 +72,24 @@ void Journal::start_segment() {
   retire_if_unused(segment_++);
 }
 
-Location Journal::write(const Record& record) {
+Location Journal::write(Record record) {
   if (byte_offset_ > 0 && byte_offset_ + record.body.size() > context_.settings.segment_bytes) start_segment();
+  record.nonce =
+      secret_ ? static_cast<std::uint32_t>(XXH3_64bits_withSeed(&segment_, sizeof segment_, secret_)) | 1 : 0;
   const std::size_t start = unsent_.size();
-  unsent_.room(kHeaderBytes + proto::max_size(record));
-  unsent_.commit(kHeaderBytes);
+  unsent_.room(kRecordHeaderBytes + proto::max_size(record));
+  unsent_.commit(kRecordHeaderBytes);
   proto::encode(unsent_, record);
-  const Bytes bytes = unsent_.view().substr(start + kHeaderBytes);
+  const Bytes bytes = unsent_.view().substr(start + kRecordHeaderBytes);
   WEIR_CHECK(segment_ != 0);  // The journal has been loaded.
-  WEIR_CHECK(byte_offset_ + kHeaderBytes + bytes.size() <= kLastByteOffset);
+  WEIR_CHECK(byte_offset_ + kRecordHeaderBytes + bytes.size() <= kLastByteOffset);
   const Location at{segment_, static_cast<std::uint32_t>(byte_offset_),
-                    static_cast<std::uint32_t>(kHeaderBytes + bytes.size())};
+                    static_cast<std::uint32_t>(kRecordHeaderBytes + bytes.size())};
   store(unsent_.data() + start, static_cast<std::uint32_t>(bytes.size()));
-  store(unsent_.data() + start + sizeof(std::uint32_t), checksum(bytes, at));
+  store(unsent_.data() + start + sizeof(std::uint32_t), record_checksum(bytes, at));
   byte_offset_ += at.length;
   written_ = end_of(at);
+  add_to_extents(at);
   bytes_written_ += at.length;
   ++live_records_[segment_];
   const bool is_growth = record.kind != Record::Kind::older_entry;
@@ -114,15 +110,15 @@ Journal::Mark Journal::write_probe() {
   return written_;
 }
 
-Bytes Journal::read(Location location, std::string& scratch) {
+std::optional<Bytes> Journal::read(Location location, std::string& scratch) {
   WEIR_CHECK(is_flushed(location));
-  scratch = disk_.read(location.segment, location.byte_offset, location.length);
-  const auto record = parse(scratch, location);
-  // If the disk has corrupted the record, we abort. Our logs then fail over to their other copies, and the next start
-  // repairs this one.
-  const bool disk_returned_what_was_written = record.has_value();
-  WEIR_CHECK(disk_returned_what_was_written);
-  return record->body;
+  std::optional<std::string> bytes = disk_.read(location.segment, location.byte_offset, location.length);
+  if (bytes) {
+    scratch = std::move(*bytes);
+    if (const std::optional<Record> record = parse_record(scratch, location)) return record->body;
+  }
+  note_damage(location.segment, bytes ? "has a record that fails its checksum" : "cannot be read");
+  return std::nullopt;
 }
 
 bool Journal::fetch(Location location) {
@@ -147,6 +143,8 @@ void Journal::retire_if_unused(std::uint64_t segment) {
   const auto found = live_records_.find(segment);
   if (found == live_records_.end() || found->second > 0) return;
   live_records_.erase(found);
+  extents_.erase(extents_.lower_bound(end_of({segment})), extents_.lower_bound(end_of({segment + 1})));
+  std::erase(damaged_, segment);
   awaiting_removal_.emplace_back(segment, written_);
 }
 

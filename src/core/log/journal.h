@@ -3,38 +3,19 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <span>
 
-#include "base/ids.h"
-#include "base/offset.h"
 #include "core/cluster/context.h"
 #include "core/log/disk_monitor.h"
+#include "core/log/record.h"
 #include "core/log/space_budget.h"
 #include "ports/disk.h"
 
 namespace weir {
 
-/// One record of the journal. docs/disk.md describes each kind.
-struct Record {
-  enum class Kind : std::uint8_t { entry, older_entry, snapshot, draft_part, draft_end, probe, trimmed };
-  static constexpr Kind kLastKind = Kind::trimmed;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
-  Kind kind = Kind::entry;
-  LogId log = kNoLog;
-  /// For a snapshot, a draft's end or `trimmed`: how far the log is trimmed. For a part of a draft: its index.
-  Offset previous = 0;
-  Offset offset = 0;
-  Offset saved = 0;  ///< What was known to be on both disks when this was written.
-  Bytes body;
-};
-
 /// The most that the setting `segment_bytes` may be. Places within a segment are 32 bits, and the record that ends a
 /// segment may run past that size.
 inline constexpr std::uint64_t kLargestSegmentBytes = 1 << 30;
-
-struct Location {
-  std::uint64_t segment = 0;  ///< Zero means that there is no such record.
-  std::uint32_t byte_offset = 0, length = 0;
-};
 
 /// The broker's write-ahead log: one sequence of checksummed records to which all its logs are written, so that they
 /// share each flush (fsync). The Broker owns it. It is divided into segments. A segment is removed once every record in
@@ -44,18 +25,27 @@ class Journal {
   /// A point in the journal. All before it is on disk once flushed() has reached it.
   using Mark = std::uint64_t;
 
-  Journal(Context& context, Disk& disk)
-      : context_(context), disk_(disk), monitor_(context.settings.slow_disk, context.settings.failback_delay) {}
+  /// The records' nonces are derived from `secret`. If it is zero they have none.
+  Journal(Context& context, Disk& disk, std::uint64_t secret = 0)
+      : context_(context),
+        disk_(disk),
+        secret_(secret),
+        monitor_(context.settings.slow_disk, context.settings.failback_delay) {}
 
-  /// Call once, first. Passes every intact record, oldest first. Damage hides the rest of its segment.
-  /// Throws UnreadableRecord at a record that is intact but not of a format that this build knows.
+  /// Call once, first. Passes every intact record, oldest first, including those that follow damage.
+  /// Throws UnreadableRecord at a record that is intact but not of a format that this build knows, and
+  /// DiskError if a read fails.
   void load(const std::function<void(const Record&, Location)>& found);
 
-  Location write(const Record& record);
+  /// Whether load() found something missing before that record in its segment.
+  bool follows_damage(Location location) const;
+
+  Location write(Record record);
   /// Writes a record that belongs to no log and is never read, to see whether the disk works. Returns where it ends.
   Mark write_probe();
-  /// The body of a record that has been flushed. It points into `scratch`.
-  Bytes read(Location location, std::string& scratch);
+  /// The body of a record that has been flushed. It points into `scratch`. If the record cannot be read, this returns
+  /// nothing and notes that its segment is damaged.
+  std::optional<Bytes> read(Location location, std::string& scratch);
   /// Whether read() can return without waiting for the disk. If not, this starts to prefetch the record and asks for
   /// another turn.
   bool fetch(Location location);
@@ -66,11 +56,22 @@ class Journal {
   /// Says that `bytes` of that segment are being released while their log still needs an earlier segment.
   void note_gap(std::uint64_t segment, std::uint64_t bytes) { budget_.add_gap(segment, bytes); }
 
+  /// Says that the segment no longer holds all that was written to it. Nothing more is written to it, and the owners of
+  /// its records write them again elsewhere, after which it is removed like any other.
+  void note_damage(std::uint64_t segment, std::string_view how);
+  /// The damaged segments that are still in use, in rising order.
+  std::span<const std::uint64_t> damaged_segments() const { return damaged_; }
+  bool is_damaged(Location location) const { return std::ranges::binary_search(damaged_, location.segment); }
+  /// The next unbroken run of records between those two points, in a segment that is in use and not known to be
+  /// damaged.
+  std::optional<Location> next_extent(Mark from, Mark to) const;
+  static Mark end_of(Location location) { return location.segment << 32 | (location.byte_offset + location.length); }
+
   Mark written() const { return written_; }
   Mark flushed() const { return flushed_; }
   bool is_flushed(Location location) const { return end_of(location) <= flushed_; }
   /// Whether a power cut could keep a small record that is written now, and yet lose the one that ends at `mark`.
-  /// Within a segment it cannot, because reading stops at the first record that is missing.
+  /// Within a segment that does no harm, because a restart knows which records follow a missing one.
   bool could_overtake(Mark mark) const;
   std::uint64_t unflushed_bytes() const { return bytes_written_ - bytes_flushed_; }
   std::uint64_t segments_since(Location location) const { return segment_ - location.segment; }
@@ -102,8 +103,8 @@ class Journal {
   void work();
 
  private:
-  static Mark end_of(Location location) { return location.segment << 32 | (location.byte_offset + location.length); }
   void load_segment(const std::function<void(const Record&, Location)>& found);
+  void add_to_extents(Location location);
   void begin_flush();
   void watch_disk();
   void pass_to_disk();
@@ -112,6 +113,7 @@ class Journal {
 
   Context& context_;
   Disk& disk_;
+  const std::uint64_t secret_;
   DiskMonitor monitor_;
   std::uint64_t segment_ = 0, byte_offset_ = 0;
   Buffer unsent_;
@@ -122,6 +124,8 @@ class Journal {
   bool is_next_flush_urgent_ = false;
   std::map<std::uint64_t, std::uint64_t> live_records_;          ///< By segment.
   std::deque<std::pair<std::uint64_t, Mark>> awaiting_removal_;  ///< Segments, each with the flush that it waits for.
+  std::map<Mark, Mark> extents_;  ///< Where each unbroken run of records in those segments begins and ends.
+  std::vector<std::uint64_t> damaged_;
   SpaceBudget budget_{context_.settings};
   Instant next_assessment_;
 };

@@ -1,5 +1,7 @@
 #include "core/log/local_log.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <boost/range/adaptor/reversed.hpp>
 
@@ -20,9 +22,26 @@ LocalLog::Cached* LocalLog::find_cached(Location location) {
   return &*found;
 }
 
+std::optional<Bytes> LocalLog::try_body(const Entry& entry) {
+  if (const Cached* cached = find_cached(entry.location)) return Bytes(cached->body);
+  return journal_.read(entry.location, scratch_);
+}
+
 Bytes LocalLog::body(const Entry& entry) {
   if (const Cached* cached = find_cached(entry.location)) return cached->body;
-  return journal_.read(entry.location, scratch_);
+  return read_or_throw(entry.location);
+}
+
+Bytes LocalLog::read_or_throw(Location location) {
+  const std::optional<Bytes> body = journal_.read(location, scratch_);
+  if (!body) throw DiskError(fmt::format("a record in journal segment {} cannot be read", location.segment));
+  return *body;
+}
+
+const EntryIndex* LocalLog::run_with(Offset offset) const {
+  if (run_.contains(offset)) return &run_;
+  const auto branch = std::ranges::find_if(other_branches_, [offset](const Run& run) { return run.contains(offset); });
+  return branch == other_branches_.end() ? nullptr : &*branch;
 }
 
 std::uint64_t LocalLog::bytes() const {
@@ -40,7 +59,7 @@ Offset LocalLog::trim_to_free(std::uint64_t segment) const {
 std::string LocalLog::stored_snapshot() {
   std::string state;
   const std::size_t parts = snapshot_.size() - (snapshot_.size() > 1);
-  for (std::size_t part = 0; part < parts; ++part) state += journal_.read(snapshot_[part], scratch_);
+  for (std::size_t part = 0; part < parts; ++part) state += read_or_throw(snapshot_[part]);
   return state;
 }
 
@@ -48,6 +67,7 @@ void LocalLog::restore(const Record& record, Location location) {
   note_saved(record.saved);
   const Entry entry{record.previous, record.offset, location};
   if (record.kind == Record::Kind::entry || record.kind == Record::Kind::older_entry) entry_bytes_ += location.length;
+  if (record.kind == Record::Kind::entry) furthest_ = record.offset;
   if (record.kind == Record::Kind::draft_part || record.kind == Record::Kind::draft_end) {
     restore_draft(record, location);
   } else if (record.kind == Record::Kind::snapshot) {
@@ -68,6 +88,14 @@ void LocalLog::restore(const Record& record, Location location) {
   }
 }
 
+void LocalLog::end_restoring() {
+  abandon_draft();
+  reached_ = furthest_;
+  find_hole_above_head();
+  advance();
+  drop_other_branches();
+}
+
 /// A draft may have lost parts, to damage or because it was obsolete. Then it is as if it had never been ended.
 void LocalLog::restore_draft(const Record& record, Location location) {
   const bool is_end = record.kind == Record::Kind::draft_end;
@@ -75,9 +103,22 @@ void LocalLog::restore_draft(const Record& record, Location location) {
   const bool fits = is_end ? !draft_.empty() && record.body == draft_identity() : record.previous == draft_.size();
   draft_.push_back(location);
   if (!fits) return abandon_draft();
-  if (!is_end) return;
+  if (!is_end) {
+    head_of_draft_ = record.offset;
+    return;
+  }
   trim(record.previous);
-  adopt_snapshot(record.offset, std::exchange(draft_, {}));
+  if (!has_overtaken_an_entry(record, location)) return adopt_snapshot(record.offset, std::exchange(draft_, {}));
+  furthest_ = record.offset;
+  abandon_draft();
+}
+
+/// Whether a power cut may have kept a snapshot of our own and lost an unsaved entry below it. No other copy need have
+/// that entry, so the snapshot could leave this one incomplete for good. Nothing is lost by ignoring it, since no entry
+/// beyond the head had been trimmed.
+bool LocalLog::has_overtaken_an_entry(const Record& end, Location location) const {
+  return end.offset == head_of_draft_ && end.offset > head_ && head_ >= saved_ && is_complete() &&
+         journal_.follows_damage(location);
 }
 
 /// Returns the body of a draft's end record: where the draft begins and how many parts it has. No other draft has the
@@ -101,7 +142,8 @@ void LocalLog::append(Offset offset, Bytes body) {
   WEIR_CHECK(offset > head_);
   WEIR_CHECK(run_.empty() || run_.last() == head_);
   run_.push_back(write(Record::Kind::entry, head_, offset, body));
-  head_ = offset;
+  head_ = furthest_ = offset;
+  drop_other_branches();
 }
 
 void LocalLog::prepend(Offset previous, Bytes body) {
@@ -119,9 +161,15 @@ std::optional<LocalLog::Entry> LocalLog::next_to_rewrite(Offset offset, std::spa
   return entry && entry->offset <= snapshot_offset_ ? entry : std::nullopt;
 }
 
-void LocalLog::rewrite(const Entry& entry) {
+bool LocalLog::rewrite(const Entry& entry) {
+  const std::optional<Bytes> body = try_body(entry);
+  if (body) move(entry, *body);
+  return body.has_value();
+}
+
+void LocalLog::move(const Entry& entry, Bytes body) {
   WEIR_CHECK(entry.offset <= snapshot_offset_);
-  run_.relocate(entry.offset, write(Record::Kind::older_entry, entry.previous, entry.offset, body(entry)).location);
+  run_.relocate(entry.offset, write(Record::Kind::older_entry, entry.previous, entry.offset, body).location);
   out_of_order_to_ = std::max(out_of_order_to_, entry.offset);
   journal_.note_gap(entry.location.segment, entry.location.length);
   release(entry);
@@ -159,7 +207,7 @@ void LocalLog::adopt_snapshot(Offset offset, std::vector<Location> records) {
   snapshot_ = std::move(records);
   snapshot_bytes_ = 0;
   for (const Location& record : snapshot_) snapshot_bytes_ += record.length;
-  snapshot_offset_ = offset;
+  snapshot_offset_ = furthest_ = offset;
   adopt_trimmed_record({});
   if (offset != head_) {
     if (!run_.empty()) other_branches_.push_back(std::exchange(run_, {}));
@@ -190,8 +238,8 @@ void LocalLog::set_aside(const Entry& entry) {
   other_branches_.emplace_back().push_back(entry);
 }
 
-void LocalLog::rejoin() {
-  for (auto run = other_branches_.begin(); run != other_branches_.end() && !is_complete();) {
+void LocalLog::rejoin(Offset down_to) {
+  for (auto run = other_branches_.begin(); run != other_branches_.end() && start() > down_to;) {
     if (!run->contains(start())) {
       ++run;
       continue;
@@ -206,7 +254,7 @@ void LocalLog::rejoin() {
 }
 
 void LocalLog::drop_other_branches() {
-  if (!is_complete() || other_branches_.empty()) return;
+  if (other_branches_.empty() || !is_complete() || furthest_ > head_) return;
   // After a restart these include the trimmed history that is still on disk, and the spare one of each rewritten pair.
   const std::optional<std::uint64_t> first_needed = run_.first_segment_after(trimmed_);
   for (Run& run : other_branches_) {
@@ -298,7 +346,8 @@ void LocalLog::discard() {
   abandon_draft();
   adopt_trimmed_record({});
   snapshot_bytes_ = 0;
-  head_ = trimmed_ = trimmed_on_disk_ = saved_ = snapshot_offset_ = 0;
+  unreadable_.reset();
+  head_ = furthest_ = trimmed_ = trimmed_on_disk_ = saved_ = snapshot_offset_ = 0;
 }
 
 }  // namespace weir

@@ -14,6 +14,10 @@ namespace weir {
 /// An entry never changes, and gives the offset of its predecessor. So if the head is part of the log's history, so is
 /// every entry that can be reached backward from it. The log is never truncated. When the head moves to another branch,
 /// the old run is set aside, and any part of it that turns out to precede the new run is joined on again.
+///
+/// Damage can leave a *hole* in three places. Below start(), the copy is not complete. Above the head, the entries that
+/// follow the hole are set aside until it is filled, since they cannot be applied before then. Within the run, an entry
+/// has become unreadable while the broker runs. wanted() says what to fetch from another copy in each case.
 class LocalLog {
  public:
   using Entry = EntryIndex::Entry;
@@ -23,6 +27,9 @@ class LocalLog {
   LocalLog(const LocalLog&) = delete;
 
   Offset head() const { return head_; }
+  /// The newest entry that this copy is known to have had, or that its partner has but cannot apply. It is beyond the
+  /// head only after a restart, and until the log goes on.
+  Offset furthest() const { return std::max(furthest_, head_); }
   /// Every entry after this one is here.
   Offset start() const { return run_.empty() ? head_ : run_.start(); }
   /// No reader needs the entries up to this one.
@@ -39,8 +46,13 @@ class LocalLog {
   Iterator end() const { return run_.end(); }
   /// Whether body() would not have to wait for the disk. If it would, ask again in a later turn.
   bool fetch(const Entry& entry) { return find_cached(entry.location) || journal_.fetch(entry.location); }
-  /// The bytes are valid until the next call on this object.
+  /// The bytes are valid until the next call on this object. If the entry is unreadable, there are none until it has
+  /// been repaired.
+  std::optional<Bytes> try_body(const Entry& entry);
+  /// The same for a caller that cannot wait for a repair. Throws DiskError if the entry is unreadable.
   Bytes body(const Entry& entry);
+  /// The run, or the branch that has been set aside, which has that entry. Null if there is none.
+  const EntryIndex* run_with(Offset offset) const;
   Offset snapshot_offset() const { return snapshot_offset_; }
   std::size_t snapshot_bytes() const { return snapshot_bytes_; }
   /// What a new copy would take on disk.
@@ -48,17 +60,14 @@ class LocalLog {
   /// How far the log must be trimmed to free as many bytes as it has in that segment and all before it. Zero if it has
   /// been. Those are the very same entries, unless history was fetched.
   Offset trim_to_free(std::uint64_t segment) const;
-  /// Reads the latest snapshot from the disk. It is used when the broker starts.
+  /// Reads the latest snapshot from the disk. It is used when the broker starts. Throws DiskError if it cannot.
   std::string stored_snapshot();
 
   /// Takes a record that the journal found at start.
   void restore(const Record& record, Location location);
   /// Call it after the last restore(). No branch is released until then, because the head may be that of an obsolete
   /// snapshot, and entries that do not lead to it may be the history of a later one.
-  void end_restoring() {
-    abandon_draft();
-    drop_other_branches();
-  }
+  void end_restoring();
   void append(Offset offset, Bytes body);
   /// Adds the entry at start().
   void prepend(Offset previous, Bytes body);
@@ -81,8 +90,35 @@ class LocalLog {
 
   /// The first entry beyond `offset` that lies in one of those sorted segments, and can be written again now.
   std::optional<Entry> next_to_rewrite(Offset offset, std::span<const std::uint64_t> segments) const;
-  /// Moves such an entry to the end of the journal. Call fetch() first.
-  void rewrite(const Entry& entry);
+  /// Moves such an entry to the end of the journal. Call fetch() first. Returns false if the entry is unreadable.
+  bool rewrite(const Entry& entry);
+
+  // ---- Holes ----
+
+  /// The entry at `newest` and those before it, back to but not including `after`.
+  struct Hole {
+    Offset after = 0, newest = 0;
+  };
+  /// What should be fetched next from another copy, if anything.
+  std::optional<Hole> wanted() const;
+  /// Takes an entry from another copy, if it is the next that a hole below start() or above the head lacks.
+  void fill(Offset previous, Offset offset, Bytes body);
+  /// Raises furthest().
+  void aim_for(Offset offset);
+  /// Moves the head to furthest() if no entry up to there is missing. Returns whether it moved.
+  bool advance();
+
+  /// Whether a record that this copy needs lies in a damaged segment.
+  bool is_damaged() const;
+  /// Whether some of those records can be let go of, or moved, only after a new snapshot.
+  bool needs_snapshot_for_repair() const;
+  /// The first entry beyond `offset` that lies in a damaged segment, and can be written again now.
+  std::optional<Entry> next_to_repair(Offset offset) const;
+  /// Entries of the run that cannot be read, and so are wanted(). It is cleared when any of them is replaced.
+  const std::optional<Hole>& unreadable() const { return unreadable_; }
+  void set_unreadable(std::optional<Hole> hole) { unreadable_ = hole; }
+  /// Takes an entry from another copy, if ours lies in a damaged segment.
+  void replace(Offset previous, Offset offset, Bytes body);
 
   /// Whether a new snapshot would free enough of the disk to pay for itself.
   bool wants_snapshot(std::uint64_t segment_bytes) const;
@@ -109,8 +145,14 @@ class LocalLog {
   void adopt_snapshot(Offset offset, std::vector<Location> records);
   void adopt_trimmed_record(Location location);
   void set_aside(const Entry& entry);
-  void rejoin();
-  /// Does nothing until the copy is complete, because until then any branch may be needed.
+  void rejoin() { rejoin(trimmed_); }
+  void rejoin(Offset down_to);
+  bool has_overtaken_an_entry(const Record& end, Location location) const;
+  void find_hole_above_head();
+  void move(const Entry& entry, Bytes body);
+  bool is_snapshot_damaged() const;
+  Bytes read_or_throw(Location location);
+  /// Does nothing until the copy is complete and has reached furthest(), because until then any branch may be needed.
   void drop_other_branches();
   void release_trimmed();
   void release(const Entry& entry);
@@ -120,6 +162,12 @@ class LocalLog {
   Journal& journal_;
   const LogId log_;
   Offset head_ = 0, trimmed_ = 0, trimmed_on_disk_ = 0, saved_ = 0, snapshot_offset_ = 0;
+  Offset furthest_ = 0;
+  /// While furthest() is beyond the head: how far back the entries that have been set aside lead from there. If that is
+  /// below the head, they belong to another branch, and cannot be applied here.
+  Offset reached_ = 0;
+  Offset head_of_draft_ = 0;  ///< While restoring: what the head was when the draft's latest part was written.
+  std::optional<Hole> unreadable_;
   Offset out_of_order_to_ = 0;              ///< Entries after this one lie in the journal in their own order.
   std::vector<Location> snapshot_, draft_;  ///< A snapshot is one record, or a draft's parts and then its end.
   Location trimmed_record_;                 ///< Needed until the next snapshot, which says the same.

@@ -129,11 +129,12 @@ struct PlacementUpdate {
 /// primary.
 struct CopyReport {
   static constexpr auto kType = PeerType::copy_report;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 9};
   LogId log;
   Placement placement;
   Offset head, saved;
   bool complete;
+  Offset furthest = 0;  ///< It is beyond the head if there are entries which damage keeps the sender from applying.
 };
 
 /// Tells a former holder that the log has two complete copies elsewhere, so that it may discard its own.

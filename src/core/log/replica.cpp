@@ -229,7 +229,7 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
   WEIR_CHECK(partner.is_in_sync() && (!is_leading() || partner.progress().head >= committed()));
   WEIR_CHECK(&partner == backup() || (learner_ && learner_->counts));
   Placement next = placement_;
-  next.epoch = std::max(placement_.epoch, epoch_of(local_log().head())) + 1;
+  next.epoch = std::max(placement_.epoch, epoch_of(local_log().furthest())) + 1;
   next.primary = primary;
   next.backup = primary == self ? other : self;
   next.replication_id = partner.proposal_token();
@@ -300,6 +300,10 @@ Replica::Status Replica::status() const {
     status.state = status.settled ? "following" : "catching up";
   } else {
     status.state = status.complete ? "taking over" : "waiting for the other copy";
+  }
+  if (storage_.is_repairing()) {
+    status.complete = status.settled = false;
+    status.state = "repairing damage on its disk";
   }
   return status;
 }

@@ -181,6 +181,7 @@ class Replica {
   void take_over(const TakingOver& taking_over);
   void found_log();
   void report_copy(Waiting& waiting);
+  bool may_fill_a_hole_from(BrokerId partner) const;
   bool follows_another_than(BrokerId source) const;
   bool may_accept(Link from, const replication::Invite& invite) const;
 

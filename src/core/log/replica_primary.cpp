@@ -60,6 +60,7 @@ Shortage Replica::shortage() const {
 
 void Replica::lead() {
   keep_backup();
+  if (local_log().unreadable()) backfill_.work({placement_.backup, placement_.former});
   if (proposal_ && learner_ && backup()) keep_proposed_learner();
   commit();
   if (learner_) learner_->replicator->probe(round_);

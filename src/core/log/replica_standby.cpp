@@ -17,6 +17,8 @@ constexpr Offset kFirstEntry = offset_at(0, 1);
 void Replica::stand_by() {
   const BrokerId self = context_.cluster.self;
   if (follower() && follower()->is_gone()) on_source_lost();
+  // In the other states a source or a learner may have been told where our head is.
+  if (is<Waiting>()) storage_.advance();
   if (follower() || placement_.names(self))
     backfill_.work({follower() ? follower()->link().peer : placement_.partner_of(self), placement_.former});
   if (auto* following = std::get_if<Following>(&state_)) return follow(*following);
@@ -102,9 +104,14 @@ void Replica::report_copy(Waiting& waiting) {
   waiting.next_report = context_.clock.now + context_.settings.heartbeat;
   // This copy might be the better one once its holes are filled, so we do not report it until we have tried to fill
   // them.
-  if (is_member && !local_log().is_complete() && !backfill_.was_refused_by(recipient))
-    return peers_.send(link, PlacementUpdate{id(), placement_});
-  peers_.send(link, CopyReport{id(), placement_, local_log().head(), local_log().saved(), local_log().is_complete()});
+  if (is_member && may_fill_a_hole_from(recipient)) return peers_.send(link, PlacementUpdate{id(), placement_});
+  const LocalLog& ours = local_log();
+  peers_.send(link, CopyReport{id(), placement_, ours.head(), ours.saved(), ours.is_complete(), ours.furthest()});
+}
+
+bool Replica::may_fill_a_hole_from(BrokerId partner) const {
+  const bool is_cut_off = !local_log().is_complete() || local_log().furthest() > local_log().head();
+  return is_cut_off && local_log().wanted() && !backfill_.was_refused_by(partner);
 }
 
 void Replica::on(Link from, const CopyReport& theirs) {
@@ -117,6 +124,12 @@ void Replica::on(Link from, const CopyReport& theirs) {
   if (is_leading() || follower() || !placement_.names(self)) return;
   if (auto* taking_over = std::get_if<TakingOver>(&state_)) taking_over->partner_restarted = true;
   if (is_trusted() || !local_log().is_complete()) return;
+
+  // Damage may have cut later entries off from either head. We compare only once we have tried to reach them.
+  storage_.advance();
+  if (may_fill_a_hole_from(from.peer)) return;
+  if (theirs.furthest > theirs.head && is_plausible(theirs.furthest)) local_log().aim_for(theirs.furthest);
+  if (may_fill_a_hole_from(from.peer)) return;
 
   // Both holders have restarted. Every acknowledged entry reached both disks, and at most one disk may have failed, so
   // the longer copy has them all. Each side makes this comparison for itself.

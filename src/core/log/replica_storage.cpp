@@ -13,8 +13,23 @@ ReplicaStorage::ReplicaStorage(LogServices& services, LogId id, std::unique_ptr<
       state_machine_(std::move(state_machine)),
       flushed_(local_log_->head()) {
   state_machine_->read_snapshot(local_log_->stored_snapshot());
-  for (auto entry = local_log_->after(local_log_->snapshot_offset()); entry != local_log_->end(); ++entry)
+  apply_after(local_log_->snapshot_offset());
+}
+
+void ReplicaStorage::apply_after(Offset offset) {
+  for (auto entry = local_log_->after(offset); entry != local_log_->end(); ++entry)
     state_machine_->apply(entry->offset, local_log_->body(*entry));
+}
+
+void ReplicaStorage::advance() {
+  WEIR_CHECK(!incoming_);
+  const Offset applied = local_log_->head();
+  if (!local_log_->advance()) return;
+  apply_after(applied);
+  draft_.reset();
+  local_log_->abandon_draft();
+  complete_at_.reset();
+  unflushed_.emplace_back(local_log_->head(), services_.journal.written());
 }
 
 void ReplicaStorage::append(Offset offset, Bytes body) {
@@ -89,14 +104,19 @@ void ReplicaStorage::work() {
   if (context.cluster.membership.is_stream(id_)) assess_shortage();
   // A draft's first part must be written in the turn that begins it, before any entry joins it.
   if (context.clock.priority.events_first() || incoming_) return;
-  if (context.clock.housekeeping && !draft_ && wants_snapshot()) draft_ = Draft{};
-  if (draft_) compact();
+  // A snapshot at the head would make a restart ignore the entries beyond it.
+  if (local_log_->furthest() == local_log_->head()) {
+    if (context.clock.housekeeping && !draft_ && wants_snapshot()) draft_ = Draft{};
+    if (draft_) compact();
+  }
+  repairer_.work();
   cleaner_.work();
 }
 
 bool ReplicaStorage::wants_snapshot() {
   const Context& context = services_.context;
-  if (local_log_->wants_snapshot(context.settings.segment_bytes)) return true;
+  if (local_log_->needs_snapshot_for_repair() || local_log_->wants_snapshot(context.settings.segment_bytes))
+    return true;
   // Measuring takes time, so it is done only for a snapshot that is large beside the room that is left.
   constexpr std::uint64_t kShareOfRoom = 16;
   const std::size_t stored = local_log_->snapshot_bytes();

@@ -7,6 +7,7 @@
 #include "core/cluster/peers.h"
 #include "core/cluster/placements.h"
 #include "core/log/local_log.h"
+#include "core/log/repairer.h"
 #include "core/log/segment_cleaner.h"
 #include "core/log/shrink_detector.h"
 #include "core/log/state_machine.h"
@@ -44,6 +45,10 @@ class ReplicaStorage {
   void install_snapshot(Offset offset);
   void abandon_incoming_snapshot();
   void discard();
+  /// Applies the entries that damage had cut off from the head, once the hole before them has been filled.
+  void advance();
+  /// Whether damage has been found in this copy since the broker started, and is not yet repaired on disk.
+  bool is_repairing() const { return repairer_.is_repairing(); }
   /// The newest entry that is on this disk.
   Offset flushed() const { return flushed_; }
   /// Whether a restart would find no hole below the head.
@@ -53,6 +58,7 @@ class ReplicaStorage {
   void work();
 
  private:
+  void apply_after(Offset offset);
   bool wants_snapshot();
   void compact();
   void add_to_draft(Bytes parts);
@@ -78,6 +84,7 @@ class ReplicaStorage {
   Shortage shortage_;
   std::uint64_t assessed_ = 0;  ///< The number of the assessment that `shortage_` comes from.
   SegmentCleaner cleaner_{services_.context, services_.journal, *local_log_};
+  Repairer repairer_{services_.context, services_.journal, *local_log_};
   ShrinkDetector shrink_detector_{services_.context.settings.watermark_interval};
 };
 

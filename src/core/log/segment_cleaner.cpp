@@ -22,8 +22,7 @@ void SegmentCleaner::work() {
     const std::optional<LocalLog::Entry> entry = local_log_.next_to_rewrite(passed, segments);
     if (!entry) return;
     context_.clock.wake_at(next_chunk_);
-    if (!local_log_.fetch(*entry)) return;
-    local_log_.rewrite(*entry);
+    if (!local_log_.fetch(*entry) || !local_log_.rewrite(*entry)) return;
     passed = entry->offset;
     bytes += entry->location.length;
     context_.telemetry.counters.bytes_rewritten += entry->location.length;

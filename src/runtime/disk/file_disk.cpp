@@ -27,7 +27,7 @@ FileDisk::~FileDisk() {
   for (take_flushed(); executor_ != Executor::none; take_flushed()) std::this_thread::sleep_for(1ms);
 }
 
-std::string FileDisk::read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
+std::optional<std::string> FileDisk::read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
   return recent_.holds(segment, byte_offset) ? recent_.read(segment, byte_offset, length)
                                              : reader_.read(segment, byte_offset, length);
 }

@@ -2,6 +2,7 @@
 
 #include "ports/disk.h"
 #include "runtime/disk/aio_writer.h"
+#include "runtime/disk/inspector.h"
 #include "runtime/disk/segment_reader.h"
 #include "runtime/disk/segment_writer.h"
 
@@ -27,9 +28,14 @@ class FileDisk final : public Disk {
   ~FileDisk() override;
 
   std::vector<std::uint64_t> segments() override { return writer_.found_at_start(); }
-  std::string read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override;
+  std::optional<std::string> read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override;
   bool fetch(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override;
   std::uint64_t read_in_progress() const override { return reader_.read_in_progress(); }
+  void inspect_bytes(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override {
+    inspector_.inspect_bytes(segment, byte_offset, length);
+  }
+  void inspect_segments() override { inspector_.inspect_segments(); }
+  std::optional<Inspection> take_inspection() override { return inspector_.take(); }
   void append(std::uint64_t segment, Buffer bytes) override;
   void remove(std::uint64_t segment) override;
   void flush(std::uint64_t token) override;
@@ -59,6 +65,7 @@ class FileDisk final : public Disk {
   const int event_fd_;
   SegmentWriter writer_;
   SegmentReader reader_;
+  Inspector inspector_{writer_.folder()};
   RecentPages recent_;
 
   std::vector<std::pair<std::uint64_t, Buffer>> appends_;  ///< They belong to the next batch.

@@ -130,7 +130,7 @@ TEST_F(FileDiskTest, ARemovedSegmentsFileIsOverwrittenByALaterOne) {
   flush();
   EXPECT_EQ(file_of(3).substr(0, 3), "new");
   EXPECT_EQ(file_of(3).substr(kBlockBytes, 3), "old");
-  EXPECT_EQ(disk->read(1, 0, 11), "");
+  EXPECT_EQ(disk->read(1, 0, 11), std::nullopt);
 }
 
 TEST_F(FileDiskTest, WhatWasFlushedIsInTheFileAndCanBeReadWhateverTheSizes) {

@@ -31,6 +31,9 @@ std::optional<Label> parse(const std::string& text) {
 
 Result<std::optional<std::uint64_t>> check_label(const std::filesystem::path& folder, std::string_view broker) {
   const auto text = os::read_file(folder / kFileName);
+  // A label that cannot be read just now may be another broker's, and must not be replaced.
+  if (std::error_code failure; !text && (std::filesystem::exists(folder / kFileName, failure) || failure))
+    return text.error();
   const auto label = text ? parse(*text) : std::nullopt;
   if (!label) return std::optional<std::uint64_t>();
   if (label->format != Label::kFormat)

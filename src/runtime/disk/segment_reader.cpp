@@ -17,11 +17,6 @@ os::Descriptor open_segment(int folder, std::uint64_t segment) {
   return os::Descriptor(openat(folder, segment_file_name(segment).c_str(), O_RDONLY | O_CLOEXEC));
 }
 
-std::uint64_t size_of(const os::Descriptor& file) {
-  struct stat status {};
-  return fstat(*file, &status) == 0 ? status.st_size : 0;
-}
-
 /// Errors are ignored here, since the real read will report them.
 void bring_into_cache(int folder, std::uint64_t segment, std::uint64_t byte_offset) {
   thread_local std::string ignored(kPieceBytes, '\0');
@@ -32,20 +27,39 @@ void bring_into_cache(int folder, std::uint64_t segment, std::uint64_t byte_offs
 
 }  // namespace
 
-std::string SegmentReader::read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
+std::optional<std::string> SegmentReader::read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
   if (!file_ || segment_ != segment) {
     file_ = {};  // Close it first, in case the process is out of descriptors.
-    file_ = open_segment(folder_, segment);
     segment_ = segment;
     file_bytes_ = 0;
+    file_ = open_segment(folder_, segment);
+    if (!file_) return fail();
   }
-  if (byte_offset >= file_bytes_ || length > file_bytes_ - byte_offset) file_bytes_ = size_of(file_);
-  if (byte_offset >= file_bytes_) return {};
+  if (byte_offset >= file_bytes_ || length > file_bytes_ - byte_offset) {
+    struct stat status {};
+    if (fstat(*file_, &status) != 0) return fail();
+    file_bytes_ = status.st_size;
+  }
+  if (byte_offset >= file_bytes_) return std::string();
   std::string bytes(std::min<std::uint64_t>(length, file_bytes_ - byte_offset), '\0');
-  const ssize_t count = pread(*file_, bytes.data(), bytes.size(), byte_offset);
-  if (count < 0) os::log("disk_unreadable", os::last_error(segment_file_name(segment)).message);
-  bytes.resize(std::max<ssize_t>(count, 0));
+  // A read that meets an error part of the way returns what it has, and only the next one reports the error.
+  for (std::size_t filled = 0; filled < bytes.size();) {
+    errno = ENODATA;
+    const ssize_t count = pread(*file_, bytes.data() + filled, bytes.size() - filled, byte_offset + filled);
+    if (count <= 0 && errno != EINTR) return fail();
+    filled += std::max<ssize_t>(count, 0);
+  }
   return bytes;
+}
+
+std::nullopt_t SegmentReader::fail() {
+  const Error error = os::last_error(segment_file_name(segment_));
+  file_ = {};
+  if (const Instant now = Instant::clock::now(); now >= next_complaint_) {
+    next_complaint_ = now + 1s;
+    os::log("disk_unreadable", error.message);
+  }
+  return std::nullopt;
 }
 
 bool SegmentReader::fetch(Piece piece, Instant now) {

@@ -16,8 +16,8 @@ class SegmentReader {
  public:
   explicit SegmentReader(int folder) : folder_(folder) {}
 
-  /// A read error is logged, and looks to the caller like a truncated segment.
-  std::string read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length);
+  /// Returns nothing after an error, which it logs. Only the end of the file makes it return fewer bytes.
+  std::optional<std::string> read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length);
   /// Returns whether these bytes were recently prefetched, and starts prefetching them if not. It also reads ahead.
   bool fetch(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length);
   /// The number of the request that the thread is working on, or zero.
@@ -35,11 +35,13 @@ class SegmentReader {
     Instant made;
   };
 
+  std::nullopt_t fail();
   bool fetch(Piece piece, Instant now);
 
   const int folder_;
   os::Descriptor file_;
   std::uint64_t segment_ = 0, file_bytes_ = 0;
+  Instant next_complaint_;
 
   std::map<Piece, Request> requests_;
   Piece ahead_of_;  ///< The piece from which the last read-ahead started.

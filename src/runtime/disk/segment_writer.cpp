@@ -3,10 +3,12 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
 
+#include "ports/disk.h"
 #include "runtime/os/process.h"
 
 namespace weir::disk {
@@ -30,31 +32,45 @@ void exit_unless(bool succeeded, std::string_view doing) {
   _exit(1);
 }
 
-std::vector<std::string> names_in(int folder) {
-  DIR* listing = fdopendir(openat(folder, ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  exit_unless(listing, "cannot list the data folder");
-  std::vector<std::string> names;
-  while (const dirent* entry = readdir(listing)) names.push_back(entry->d_name);
-  closedir(listing);
-  return names;
-}
-
 }  // namespace
 
 std::string segment_file_name(std::uint64_t segment) { return fmt::format("{:016x}.segment", segment); }
 
+Result<std::vector<std::string>> names_in(int folder) {
+  os::Descriptor opened(openat(folder, ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const std::unique_ptr<DIR, int (*)(DIR*)> listing(opened ? fdopendir(*opened) : nullptr, closedir);
+  if (!listing) return os::last_error("cannot list the data folder");
+  opened.release();
+  for (std::vector<std::string> names;;) {
+    errno = 0;  // Nothing else tells an error from the end.
+    const dirent* entry = readdir(listing.get());
+    if (!entry && errno != 0) return os::last_error("cannot list the data folder");
+    if (!entry) return names;
+    names.emplace_back(entry->d_name);
+  }
+}
+
+std::vector<std::uint64_t> segments_among(const std::vector<std::string>& names) {
+  std::vector<std::uint64_t> segments;
+  for (const std::string& name : names)
+    if (const std::uint64_t number = std::strtoull(name.c_str(), nullptr, 16); name == segment_file_name(number))
+      segments.push_back(number);
+  std::ranges::sort(segments);
+  return segments;
+}
+
 SegmentWriter::SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes)
     : folder_(std::move(folder)), segment_bytes_(segment_bytes) {
-  for (const std::string& name : names_in(*folder_)) {
-    const std::uint64_t number = std::strtoull(name.c_str(), nullptr, 16);
-    if (name == spare_file_name(number)) unlinkat(*folder_, name.c_str(), 0);
-    if (name == segment_file_name(number)) found_.push_back(number);
-  }
-  std::ranges::sort(found_);
+  const auto names = names_in(*folder_);
+  if (!names) throw DiskError(names.error().message);
+  for (const std::string& name : *names)
+    if (name == spare_file_name(std::strtoull(name.c_str(), nullptr, 16))) unlinkat(*folder_, name.c_str(), 0);
+  found_ = segments_among(*names);
   // A process that was killed leaves bytes that can be read but would not survive a power cut.
   for (const std::uint64_t segment : found_) {
     const os::Descriptor file(openat(*folder_, segment_file_name(segment).c_str(), O_RDONLY | O_CLOEXEC));
-    exit_unless(file && fdatasync(*file) == 0, "cannot flush " + segment_file_name(segment));
+    if (!file) throw DiskError(os::last_error("cannot open " + segment_file_name(segment)).message);
+    exit_unless(fdatasync(*file) == 0, "cannot flush " + segment_file_name(segment));
   }
   exit_unless(fsync(*folder_) == 0, "cannot flush the data folder");
   // The folder itself may have just been made.
@@ -64,6 +80,13 @@ SegmentWriter::SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes)
 bool SegmentWriter::open_segment(std::uint64_t segment) {
   file_ = {};
   const std::string name = segment_file_name(segment);
+  if (segment != claimed_) {
+    // A file of that name was missed when the folder was listed, and the next start may find it.
+    struct stat status {};
+    errno = EEXIST;
+    exit_unless(fstatat(*folder_, name.c_str(), &status, 0) != 0 && errno == ENOENT, "cannot create " + name);
+    claimed_ = segment;
+  }
   // Old contents can be told from new only if they were written under another number.
   if (!spares_.empty() && spares_.back().segment < segment &&
       renameat(*folder_, spare_file_name(spares_.back().segment).c_str(), *folder_, name.c_str()) == 0) {

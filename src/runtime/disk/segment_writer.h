@@ -6,10 +6,15 @@
 #include "base/time.h"
 #include "runtime/disk/recent_pages.h"
 #include "runtime/os/descriptor.h"
+#include "weir/error.h"
 
 namespace weir::disk {
 
 std::string segment_file_name(std::uint64_t segment);
+/// Lists the whole folder, or fails.
+Result<std::vector<std::string>> names_in(int folder);
+/// The numbers of those files that are segments, in rising order.
+std::vector<std::uint64_t> segments_among(const std::vector<std::string>& names);
 
 /// Writes and removes the segment files of one folder, with blocking calls. FileDisk owns it and makes those calls on
 /// its worker thread. Any error other than a full disk ends the process.
@@ -28,6 +33,7 @@ class SegmentWriter {
   };
 
   /// Deletes spare files left by an earlier process, whose segment numbers may have run ahead of this one's.
+  /// Throws DiskError if it cannot list the folder or open a segment.
   SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes);
 
   int folder() const { return *folder_; }
@@ -70,6 +76,7 @@ class SegmentWriter {
 
   os::Descriptor file_;
   std::uint64_t segment_ = 0, allocated_ = 0;
+  std::uint64_t claimed_ = 0;  ///< The latest segment whose name was seen to be free. No other file is written to.
   bool is_direct_ = false, folder_dirty_ = false;
 };
 

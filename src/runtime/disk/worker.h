@@ -9,8 +9,8 @@
 
 namespace weir::disk {
 
-/// A thread that runs, in order, blocking tasks that the event loop must not wait for. FileDisk and SegmentReader each
-/// own one. The destructor waits for the tasks that have been posted.
+/// A thread that runs, in order, blocking tasks that the event loop must not wait for. FileDisk, SegmentReader and
+/// Inspector each own one. The destructor waits for the tasks that have been posted.
 class Worker {
  public:
   using Task = std::function<void()>;

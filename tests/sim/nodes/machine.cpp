@@ -6,23 +6,44 @@ BrokerProcess::BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd
     : Process(network, host), peer_address_(options.self.peer_address) {
   network.listen(options.self.peer_address, host, this);
   network.listen(options.self.client_address, host, this);
-  drive.mount([this](std::uint64_t token) { post([this, token] { broker_->on_flushed(token); }); });
-  broker_ = std::make_unique<Broker>(std::move(options), *this, drive, etcd.connect(*this), clock());
+  drive.mount(
+      [this](std::uint64_t token) { post([this, token] { call_broker([&] { broker_->on_flushed(token); }); }); });
+  call_broker(
+      [&] { broker_ = std::make_unique<Broker>(std::move(options), *this, drive, etcd.connect(*this), clock()); });
   wake();
 }
 
+void BrokerProcess::call_broker(const std::function<void()>& call) {
+  try {
+    if (!has_stopped_) call();
+  } catch (const DiskError&) {
+    has_stopped_ = true;
+  }
+}
+
+Instant BrokerProcess::end_turn() {
+  Instant due = kNever;
+  call_broker([&] { due = broker_->end_turn(); });
+  if (has_stopped_) on_disk_error();
+  return due;
+}
+
+void BrokerProcess::on_closed(ConnectionId connection) {
+  call_broker([&] { broker_->on_closed(connection); });
+}
+
 void BrokerProcess::ask(std::string json, std::function<void(std::string)> reply) {
-  post([this, json = std::move(json), reply = std::move(reply)] { broker_->ask(json, reply); });
+  post([this, json = std::move(json), reply = std::move(reply)] { call_broker([&] { broker_->ask(json, reply); }); });
 }
 
 void BrokerProcess::on_accepted(ConnectionId connection, std::string_view address) {
   if (address != peer_address_) clients_.insert(connection);
-  broker_->on_accepted(connection, address == peer_address_ ? Port::peer : Port::client);
+  call_broker([&] { broker_->on_accepted(connection, address == peer_address_ ? Port::peer : Port::client); });
 }
 
 void BrokerProcess::on_frame(ConnectionId connection, Bytes frame) {
   if (on_client_frame && clients_.contains(connection)) on_client_frame(frame);
-  broker_->on_frame(connection, frame);
+  call_broker([&] { broker_->on_frame(connection, frame); });
 }
 
 Machine::Machine(SimNetwork& network, Etcd& etcd, BrokerOptions options, Duration flush_time)
@@ -53,6 +74,17 @@ void Machine::start() {
     });
   };
   processes_.push_back(std::make_unique<BrokerProcess>(network_, host_, drive_, etcd_, options_));
+  // As the server does, it exits and tries again a little later.
+  process().on_disk_error = [this, life = processes_.size()] {
+    network_.world().after({}, [this, life] {
+      if (life != processes_.size() || !up()) return;
+      network_.world().count("broker.stopped_by_a_read_error");
+      crash();
+      network_.world().after(100ms, [this, life] {
+        if (life == processes_.size() && !gone) start();
+      });
+    });
+  };
   process().on_client_frame = [this](Bytes frame) {
     if (on_client_frame) on_client_frame(frame);
   };

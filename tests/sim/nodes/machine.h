@@ -16,6 +16,9 @@ class BrokerProcess final : public Process {
   /// Is called with each frame from a client, just before the broker gets it.
   std::function<void(Bytes frame)> on_client_frame;
 
+  /// Is called in the turn in which the broker stops because of a DiskError.
+  std::function<void()> on_disk_error;
+
   bool is_always_strained = false;
 
   /// Sends an admin request. `reply` is never called if the process dies first.
@@ -26,15 +29,19 @@ class BrokerProcess final : public Process {
   /// Neither must make any difference to what is delivered.
   void begin_turn(Instant now) override {
     const bool is_strained = is_always_strained || now.time_since_epoch() % 1s < 200ms;
-    broker_->begin_turn(now, {is_strained, now.time_since_epoch() % 3s < 1s ? 2.25 : 1});
+    if (!has_stopped_) broker_->begin_turn(now, {is_strained, now.time_since_epoch() % 3s < 1s ? 2.25 : 1});
   }
-  Instant end_turn() override { return broker_->end_turn(); }
+  Instant end_turn() override;
   void on_accepted(ConnectionId connection, std::string_view address) override;
   void on_frame(ConnectionId connection, Bytes frame) override;
-  void on_closed(ConnectionId connection) override { broker_->on_closed(connection); }
+  void on_closed(ConnectionId connection) override;
   void on_killed() override { broker_.reset(); }
 
+  /// Does nothing if the broker has stopped.
+  void call_broker(const std::function<void()>& call);
+
   std::string peer_address_;
+  bool has_stopped_ = false;
   std::set<ConnectionId> clients_;
   std::unique_ptr<Broker> broker_;
 };

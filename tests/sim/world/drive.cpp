@@ -7,6 +7,8 @@ namespace weir::sim {
 void Drive::mount(std::function<void(std::uint64_t)> flushed) {
   flushed_ = std::move(flushed);
   found_.clear();
+  deleted_.clear();
+  inspection_.reset();
   for (const auto& [segment, bytes] : files_) found_.push_back(segment);
   lowest_appendable_ = found_.empty() ? 0 : found_.back() + 1;
 }
@@ -54,6 +56,15 @@ void Drive::damage(Damage damage) {
   }
 }
 
+void Drive::flip_bit(std::uint64_t segment, std::uint64_t byte_offset) {
+  files_.at(segment).at(byte_offset) ^= static_cast<char>(1 << world_.random().below(8));
+}
+
+void Drive::delete_file(std::uint64_t segment) {
+  files_.erase(segment);
+  deleted_.insert(segment);
+}
+
 bool Drive::is_being_removed(std::uint64_t segment) const {
   return std::ranges::any_of(unflushed_, [&](const Write& write) { return write.removal && write.segment == segment; });
 }
@@ -79,11 +90,28 @@ std::size_t Drive::segment_count() const {
   return std::ranges::count_if(files_, [this](const auto& file) { return !is_being_removed(file.first); });
 }
 
-std::string Drive::read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
+std::optional<std::string> Drive::read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
   blocking_reads_ += reads_hang_;
   const auto file = files_.find(segment);
-  if (file == files_.end() || byte_offset >= file->second.size() || is_being_removed(segment)) return {};
-  return file->second.substr(byte_offset, length);
+  if (reads_fail_ || file == files_.end() || is_being_removed(segment)) return std::nullopt;
+  return file->second.substr(std::min<std::size_t>(byte_offset, file->second.size()), length);
+}
+
+void Drive::inspect_bytes(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
+  inspection_ = {.has_failed = reads_fail_};
+  const auto file = files_.find(segment);
+  if (!reads_fail_ && file != files_.end() && byte_offset < file->second.size())
+    inspection_->bytes = file->second.substr(byte_offset, length);
+}
+
+void Drive::inspect_segments() {
+  inspection_ = {.has_failed = reads_fail_};
+  if (reads_fail_) return;
+  for (const auto& [segment, bytes] : files_) inspection_->segments.push_back(segment);
+}
+
+std::optional<Disk::Inspection> Drive::take_inspection() {
+  return reads_hang_ ? std::nullopt : std::exchange(inspection_, std::nullopt);
 }
 
 // The choice is a hash and not a random draw, so that this call does not change the rest of the run.
@@ -140,6 +168,7 @@ void Drive::perform(const Write& write) {
     if (file && !std::ranges::binary_search(found_, write.segment)) recycled_ = std::move(file.mapped());
     return;
   }
+  if (deleted_.contains(write.segment)) return;
   // A new segment is a removed one's file, or a preallocated one, so the end of what was written is not marked.
   const auto [file, is_new] = files_.try_emplace(write.segment);
   if (is_new) {

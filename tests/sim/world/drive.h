@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <optional>
+#include <set>
 
 #include "ports/disk.h"
 #include "tests/sim/world/world.h"
@@ -36,6 +37,8 @@ class Drive : public Disk {
   void hang_writes(bool hung);
   /// While reads hang fetch() never succeeds.
   void hang_reads(bool hung);
+  /// While reads fail, each returns an error. Nothing on the disk is harmed.
+  void fail_reads(bool failing) { reads_fail_ = failing; }
   void set_free(std::uint64_t bytes) { free_bytes_ = bytes; }
   void set_full(bool full) { set_free(full ? 0 : kPlenty); }
   /// From now on, what is free falls and rises with what is stored.
@@ -45,7 +48,13 @@ class Drive : public Disk {
   void back_up() { backup_ = files_; }
   /// Damages the files. No process may have the disk mounted.
   void damage(Damage damage);
+  /// These two may be used while a process has the disk mounted. What it goes on writing to a deleted file is lost.
+  void flip_bit(std::uint64_t segment, std::uint64_t byte_offset);
+  void delete_file(std::uint64_t segment);
   std::function<void()> on_damage;
+
+  /// What would survive a power cut, by segment.
+  const std::map<std::uint64_t, std::string>& files() const { return files_; }
 
   /// Whether those bytes would survive a power cut.
   bool holds(Bytes bytes) const;
@@ -57,9 +66,12 @@ class Drive : public Disk {
   // ---- Disk ----
 
   std::vector<std::uint64_t> segments() override { return found_; }
-  std::string read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override;
+  std::optional<std::string> read(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override;
   bool fetch(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override;
   std::uint64_t read_in_progress() const override { return has_hung_read_ ? 1 : 0; }
+  void inspect_bytes(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) override;
+  void inspect_segments() override;
+  std::optional<Inspection> take_inspection() override;
   void append(std::uint64_t segment, Buffer bytes) override;
   void remove(std::uint64_t segment) override;
   void flush(std::uint64_t token) override;
@@ -89,6 +101,9 @@ class Drive : public Disk {
   Duration flush_time_, extra_flush_time_{}, busy_until_{}, slowed_until_{};
   Duration crawl_for_each_flush_{}, crawl_for_each_kib_{};
   bool writes_hang_ = false, reads_hang_ = false, has_hung_read_ = false;
+  bool reads_fail_ = false;
+  std::optional<Inspection> inspection_;
+  std::set<std::uint64_t> deleted_;  ///< Since the disk was mounted.
   std::optional<Flush> hung_flush_;  ///< The latest flush that is being held back.
   std::uint64_t blocking_reads_ = 0;
   std::uint64_t free_bytes_ = kPlenty;

@@ -89,11 +89,12 @@ void StreamSender::read_for(const std::vector<StreamChild*>& children, Offset li
       break;
     }
     const LocalLog::Entry entry = *next;
-    if (!local_log.fetch(entry)) {
-      limit = cursor;  // The entry is being read from disk, and the journal will ask for another turn.
+    const std::optional<Bytes> body = local_log.fetch(entry) ? local_log.try_body(entry) : std::nullopt;
+    if (!body) {
+      limit = cursor;  // The entry is being read from disk or repaired, and either will bring another turn.
       break;
     }
-    Reader in(StreamEntry::read(local_log.body(entry)).events);
+    Reader in(StreamEntry::read(*body).events);
     downstream_.offer([&](flow::Event& event) {
       if (in.empty()) return false;
       const auto publication = wire::Publication::read(in.sized_bytes());

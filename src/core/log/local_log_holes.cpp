@@ -1,0 +1,85 @@
+// The part of a LocalLog that finds and fills the holes which damage leaves.
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "core/log/local_log.h"
+
+namespace weir {
+
+std::optional<LocalLog::Hole> LocalLog::wanted() const {
+  if (!is_complete()) return Hole{trimmed_, start()};
+  if (furthest_ > head_ && reached_ > head_) return Hole{head_, reached_};
+  return unreadable_;
+}
+
+void LocalLog::fill(Offset previous, Offset offset, Bytes body) {
+  if (previous >= offset) return;
+  if (!is_complete() && offset == start()) return prepend(previous, body);
+  if (furthest_ <= head_ || reached_ <= head_ || offset != reached_) return;
+  // A restart takes the latest record of the kind `entry` for the furthest.
+  set_aside(write(offset == furthest_ ? Record::Kind::entry : Record::Kind::older_entry, previous, offset, body));
+  find_hole_above_head();
+}
+
+void LocalLog::aim_for(Offset offset) {
+  if (offset <= furthest()) return;
+  furthest_ = reached_ = offset;
+  find_hole_above_head();
+}
+
+void LocalLog::find_hole_above_head() {
+  while (reached_ > head_) {
+    const Run* run = run_with(reached_);
+    if (!run) return;
+    reached_ = run->contains(head_) ? head_ : run->start();
+  }
+}
+
+bool LocalLog::advance() {
+  if (furthest_ <= head_ || reached_ != head_) return false;
+  const Offset old_head = std::exchange(head_, furthest_);
+  Run applied = std::exchange(run_, {});
+  rejoin(old_head);
+  Run duplicates;
+  for (; run_.start() < old_head; run_.pop_front()) duplicates.push_back(run_.front());
+  WEIR_CHECK(run_.start() == old_head);
+  run_.join(std::move(applied));
+  if (!duplicates.empty()) other_branches_.push_back(std::move(duplicates));
+  rejoin();
+  drop_other_branches();
+  return true;
+}
+
+bool LocalLog::is_snapshot_damaged() const {
+  const auto is_damaged = [this](Location location) { return journal_.is_damaged(location); };
+  return is_damaged(trimmed_record_) || std::ranges::any_of(snapshot_, is_damaged);
+}
+
+bool LocalLog::is_damaged() const {
+  const auto segments = journal_.damaged_segments();
+  return !segments.empty() && (is_snapshot_damaged() || run_.first_in(segments, 0));
+}
+
+bool LocalLog::needs_snapshot_for_repair() const {
+  if (!is_damaged()) return false;
+  const auto segments = journal_.damaged_segments();
+  return is_snapshot_damaged() || run_.first_in(segments, 0)->offset <= trimmed_ ||
+         run_.first_in(segments, snapshot_offset_);
+}
+
+std::optional<LocalLog::Entry> LocalLog::next_to_repair(Offset offset) const {
+  // As in next_to_rewrite(), entries beyond the snapshot stay where they are.
+  const std::optional<Entry> entry = run_.first_in(journal_.damaged_segments(), std::max(offset, trimmed_));
+  return entry && entry->offset <= snapshot_offset_ ? entry : std::nullopt;
+}
+
+void LocalLog::replace(Offset previous, Offset offset, Bytes body) {
+  if (offset > snapshot_offset_ || !run_.contains(offset)) return;
+  const Entry entry = *after(offset - 1);
+  if (entry.previous != previous || !journal_.is_damaged(entry.location)) return;
+  move(entry, body);
+  unreadable_.reset();
+}
+
+}  // namespace weir
