@@ -7,6 +7,10 @@
 
 namespace weir::os {
 
+bool is_absent(const std::filesystem::path& path) {
+  return access(path.c_str(), F_OK) != 0 && (errno == ENOENT || errno == ENOTDIR);
+}
+
 Result<std::string> read_file(const std::filesystem::path& path) {
   const Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return last_error("cannot open " + path.string());

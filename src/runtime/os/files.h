@@ -10,6 +10,9 @@
 
 namespace weir::os {
 
+/// Whether there is certainly no such file. It is false if that cannot be found out, as after an I/O error.
+bool is_absent(const std::filesystem::path& path);
+
 Result<std::string> read_file(const std::filesystem::path& path);
 
 /// Readers see the old contents or the new, never a part.

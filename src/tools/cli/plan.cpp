@@ -10,18 +10,22 @@ namespace weir::cli {
 namespace {
 
 struct Arguments {
-  std::string inventory, folder, data, etcd;
+  std::string inventory, folder;
   std::uint16_t port = 0;
-  std::vector<std::string> settings;
+  deploy::Flags flags;
   bool insecure = false;
 };
 
 int run(const Arguments& arguments) {
   auto inventory = deploy::read_inventory(deploy::Table::load(arguments.inventory), arguments.port);
   if (!inventory) return fail(inventory.error());
-  if (const auto error = deploy::add_overrides(inventory->settings, arguments.settings)) return fail(*error);
-  if (!arguments.data.empty()) inventory->data = arguments.data;
-  if (!arguments.etcd.empty()) inventory->etcd_program = arguments.etcd;
+  std::optional<deploy::Inventory> earlier;
+  if (deploy::Plan::exists(arguments.folder)) {
+    const auto read = deploy::Plan::read(arguments.folder);
+    if (!read) return fail(read.error());
+    earlier = *read;
+  }
+  if (const auto error = deploy::apply(arguments.flags, earlier, *inventory)) return fail(*error);
   if (arguments.insecure) inventory->security = deploy::Inventory::Security::none;
 
   const deploy::Plan plan(*inventory, arguments.folder);
@@ -51,11 +55,12 @@ const Registration registration("plan", "Write every machine's configuration fro
   command.option("--out", arguments.folder, "Where the plan goes. To add brokers, use the same one again")
       .required()
       .value_name("DIR");
-  command.option("--data", arguments.data, "Where each machine keeps its data").value_name("DIR");
+  command.option("--data", arguments.flags.data, "Where each machine keeps its data").value_name("DIR");
   command.option("--base-port", arguments.port, "The client port; 0 leaves it to the inventory")
       .range(0, deploy::kHighestBasePort);
-  command.option("--etcd", arguments.etcd, "The etcd program on those machines").value_name("PATH");
-  command.option("--set", arguments.settings, "A setting for every broker; may be repeated").value_name("NAME=VALUE");
+  command.option("--etcd", arguments.flags.etcd_program, "The etcd program on those machines").value_name("PATH");
+  command.option("--set", arguments.flags.settings, "A setting for every broker; may be repeated")
+      .value_name("NAME=VALUE");
   command.flag("--insecure", arguments.insecure, "No TLS and no credentials: whoever can reach it can do anything");
   command.examples(
       "weir plan sites.toml --out plan\n"

@@ -154,15 +154,43 @@ Result<Inventory> read_inventory(Table file, std::uint16_t port) {
   check_ports(inventory, file);
   inventory.shape = read_shape(file, inventory.brokers.size(), inventory.sites.size());
   inventory.settings = read_overrides(file);
+  for (const std::string& name : file.texts("set_by_flag"))
+    if (inventory.settings.contains(name)) inventory.set_by_flag.insert(name);
   file.refuse_unknown_keys();
   if (file.error()) return *file.error();
   return inventory;
+}
+
+std::optional<Error> apply(const Flags& flags, const std::optional<Inventory>& earlier, Inventory& inventory) {
+  std::set<std::string> given;
+  for (const std::string& assignment : flags.settings) given.insert(assignment.substr(0, assignment.find('=')));
+  if (earlier) {
+    const Inventory defaults;
+    if (inventory.data == defaults.data) inventory.data = earlier->data;
+    if (inventory.etcd_program == defaults.etcd_program) inventory.etcd_program = earlier->etcd_program;
+    for (const std::string& name : earlier->set_by_flag) {
+      const std::string& was = earlier->settings.at(name);
+      const auto [setting, is_kept] = inventory.settings.try_emplace(name, was);
+      if (is_kept) inventory.set_by_flag.insert(name);
+      if (setting->second == was || given.contains(name)) continue;
+      return Error{Code::invalid_config,
+                   fmt::format("{0} is {1} in the inventory, but the earlier plan was given --set {0}={2}; give --set "
+                               "again with the value that you want",
+                               name, setting->second, was)};
+    }
+  }
+  if (!flags.data.empty()) inventory.data = flags.data;
+  if (!flags.etcd_program.empty()) inventory.etcd_program = flags.etcd_program;
+  inventory.set_by_flag.merge(given);
+  return add_overrides(inventory.settings, flags.settings);
 }
 
 std::string to_toml(const Inventory& inventory) {
   std::string text = fmt::format("cluster = {}\ndata = {}\netcd_program = {}\n", quote(inventory.cluster),
                                  quote(inventory.data.string()), quote(inventory.etcd_program));
   text += fmt::format("security = {}\n", quote(kSecurityNames[raw(inventory.security)]));
+  if (!inventory.set_by_flag.empty())
+    text += fmt::format("set_by_flag = {}\n", quote_all({inventory.set_by_flag.begin(), inventory.set_by_flag.end()}));
   for (std::uint32_t site = 0; site < inventory.sites.size(); ++site) {
     std::vector<std::string> brokers, etcd;
     for (const auto& broker : inventory.brokers) {

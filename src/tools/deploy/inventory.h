@@ -29,6 +29,7 @@ struct Inventory {
   std::map<std::string, std::string> machines;  ///< Maps a host to its machine's name, from the [[machine]] tables.
   Shape shape;
   Overrides settings;
+  std::set<std::string> set_by_flag;  ///< The names of the settings that came from `weir plan --set`.
 
   std::string name_of_etcd(std::size_t index) const { return "etcd-" + std::to_string(index + 1); }
 
@@ -45,6 +46,16 @@ std::string_view name_of(Inventory::Security security);
 
 /// `port`, unless zero, overrides the file's.
 Result<Inventory> read_inventory(Table file, std::uint16_t port = 0);
+
+/// What `weir plan` was given besides the inventory. An empty string was not given.
+struct Flags {
+  std::string data, etcd_program;
+  std::vector<std::string> settings;  ///< Each is NAME=VALUE.
+};
+
+/// Applies the flags, and keeps from the earlier plan, if there is one, what flags gave it and nothing gives now.
+[[nodiscard]] std::optional<Error> apply(const Flags& flags, const std::optional<Inventory>& earlier,
+                                         Inventory& inventory);
 
 /// Spells out every default, so that reading the text again gives the same cluster.
 std::string to_toml(const Inventory& inventory);

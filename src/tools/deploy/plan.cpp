@@ -50,7 +50,7 @@ Plan::Plan(Inventory inventory, const fs::path& folder, Folders folders)
   inventory_.data = fs::absolute(inventory_.data).lexically_normal();
 }
 
-bool Plan::exists(const fs::path& folder) { return access((folder / kInventoryFile).c_str(), F_OK) == 0; }
+bool Plan::exists(const fs::path& folder) { return !os::is_absent(folder / kInventoryFile); }
 Result<Inventory> Plan::read(const fs::path& folder) { return read_inventory(Table::load(folder / kInventoryFile)); }
 
 HostFolder Plan::folder_for(const os::Address& address) const {
@@ -81,26 +81,33 @@ std::set<std::string> Plan::founding_hosts() const {
 }
 
 std::optional<Error> Plan::write() const {
-  Result<std::string> founders = founders_file();
+  // Everything that can be refused comes before the first change.
+  std::optional<Inventory> earlier;
   if (exists(folder_)) {
-    const auto earlier = read(folder_);
-    if (!earlier) return earlier.error();
-    if (auto error = check_against(*earlier)) return error;
-    founders = os::read_file(folder_ / kFoundersFile);
-    if (!founders) return founders.error();
-    if (folders_ == Folders::one_for_each_host) remove_what_has_moved(*earlier);
+    const auto read_earlier = read(folder_);
+    if (!read_earlier) return read_earlier.error();
+    if (auto error = check_against(*read_earlier)) return error;
+    earlier = *read_earlier;
   }
+  const bool has_founders = earlier || !os::is_absent(folder_ / kFoundersFile);
+  const Result<std::string> founders = has_founders ? os::read_file(folder_ / kFoundersFile) : founders_file();
+  if (!founders) return founders.error();
+  const Result<Secrets::Keys> keys =
+      is_secure() ? secrets().read_or_make(inventory_.cluster, !earlier) : Secrets::Keys{};
+  if (!keys) return keys.error();
+
+  if (earlier && folders_ == Folders::one_for_each_host) remove_what_has_moved(*earlier);
   const auto tls_files = [this](const std::string& name, const os::Address& address) {
     return folder_for(address).tls_files(name);
   };
-  const Result<std::string> operator_hash = is_secure() ? secrets().write(inventory_, tls_files) : std::string();
-  if (!operator_hash) return operator_hash.error();
+  if (is_secure())
+    if (auto error = secrets().issue_all(*keys, inventory_, tls_files)) return error;
 
   std::vector<std::pair<fs::path, std::string>> files{{folder_ / kFoundersFile, *founders}};
   const std::set<std::string> founding = founding_hosts();
   for (const auto& broker : inventory_.brokers) {
     files.emplace_back(folder_for(broker.address).broker_file(broker.name),
-                       broker_file(broker, founding.contains(broker.machine), *operator_hash));
+                       broker_file(broker, founding.contains(broker.machine), keys->operator_hash));
   }
   for (std::size_t index = 0; index < inventory_.etcd.size(); ++index)
     files.emplace_back(folder_for(inventory_.etcd[index].client).etcd_file(inventory_.name_of_etcd(index)),
@@ -152,6 +159,12 @@ std::optional<Error> Plan::check_against(const Inventory& earlier) const {
     return refuse(is_secure() ? "the cluster would be secure" : "the cluster would have no security");
   if (earlier.sites != inventory_.sites) return refuse("the sites are " + quote_all(inventory_.sites));
   if (earlier.etcd != inventory_.etcd) return refuse("etcd would run elsewhere (list its hosts to keep them)");
+  // A shared folder holds its own data, and may be moved with it.
+  if (folders_ == Folders::one_for_each_host && Plan(earlier, folder_).inventory_.data != inventory_.data) {
+    return Error{Code::invalid_config,
+                 fmt::format("the data would be in {}, but it is in {}; to move it, first change `data` in {}",
+                             inventory_.data.string(), earlier.data.string(), (folder_ / kInventoryFile).string())};
+  }
   for (const server::BrokerSpec& broker : inventory_.brokers) {
     const auto same_place = std::ranges::find(earlier.brokers, broker.address, &server::BrokerSpec::address);
     if (same_place != earlier.brokers.end() && same_place->name != broker.name) {

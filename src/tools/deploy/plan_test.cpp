@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "runtime/os/files.h"
 #include "tests/support/scratch_folder.h"
 #include "tools/deploy/broker_file.h"
 #include "tools/deploy/etcd_file.h"
@@ -50,6 +51,64 @@ TEST(Plan, RefusesAChangeThatWouldRenameABrokerOrMoveEtcd) {
               HasSubstr("w2:7400 would be west-3"));
   EXPECT_THAT(Plan(*inventory_of(three_sites("'new', 'w2'")), folder.path()).write().value().message,
               HasSubstr("etcd"));
+}
+
+TEST(Plan, NeedsOnlyWhatTheGuideSaysToKeepAndNeverReplacesASecret) {
+  const os::ScratchFolder folder;
+  const Plan plan(*inventory_of(three_sites("'w1'")), folder.path());
+  const auto secrets = [&] {
+    return *os::read_file(folder / "private/ca.key") + *os::read_file(folder / "private/operator.credential") +
+           *os::read_file(folder / "tls/ca.pem");
+  };
+  ASSERT_FALSE(plan.write());
+  const std::string before = secrets();
+  for (const char* lost : {"tls", "hosts", "inventory.toml"}) {
+    std::filesystem::remove_all(folder / lost);
+    ASSERT_FALSE(plan.write());
+    EXPECT_EQ(secrets(), before) << lost;
+  }
+}
+
+TEST(Plan, RefusesToGoOnWithoutItsSecretsAndChangesNothing) {
+  const os::ScratchFolder folder;
+  ASSERT_FALSE(Plan(*inventory_of(three_sites("'w1', 'w2'")), folder.path()).write());
+  for (const char* lost : {"tls", "private"}) std::filesystem::remove_all(folder / lost);
+  EXPECT_THAT(Plan(*inventory_of(three_sites("'w1', 'w3'")), folder.path()).write().value().message,
+              HasSubstr("put that file back"));
+  EXPECT_FALSE(std::filesystem::exists(folder / "private"));
+  EXPECT_TRUE(std::filesystem::exists(folder / "hosts/w2"));
+}
+
+/// Plans again and again in one folder, as `weir plan` does.
+class PlanningAgain : public testing::Test {
+ protected:
+  /// Returns why it was refused, or nothing. `more` is added to the inventory.
+  std::string plan(const Flags& flags, const std::string& more = "") {
+    Inventory inventory = *inventory_of(three_sites("'w1'") + "\n" + more);
+    const auto earlier = Plan::exists(folder.path()) ? std::optional(planned()) : std::nullopt;
+    std::optional<Error> error = apply(flags, earlier, inventory);
+    if (!error) error = Plan(inventory, folder.path()).write();
+    return error ? error->message : "";
+  }
+  Inventory planned() const { return *Plan::read(folder.path()); }
+
+  const os::ScratchFolder folder;
+};
+
+TEST_F(PlanningAgain, KeepsWhatFlagsGaveButNotWhatHasLeftTheInventory) {
+  ASSERT_EQ(plan({"/big", "/opt/etcd", {"session_limit=1h"}}, "settings.quarantine = '5s'"), "");
+  for (int time = 0; time < 2; ++time) ASSERT_EQ(plan({}), "");
+  EXPECT_EQ(planned().data, "/big");
+  EXPECT_EQ(planned().etcd_program, "/opt/etcd");
+  EXPECT_EQ(planned().settings, (Overrides{{"heartbeat_timeout", "2s"}, {"session_limit", "1h"}}));
+}
+
+TEST_F(PlanningAgain, RefusesToMoveTheDataOrToGuessBetweenTwoValues) {
+  ASSERT_EQ(plan({.data = "/big", .settings = {"heartbeat_timeout=3s"}}), "");
+  EXPECT_THAT(plan({}), HasSubstr("--set heartbeat_timeout=3s"));
+  EXPECT_THAT(plan({.data = "/other", .settings = {"heartbeat_timeout=3s"}}), HasSubstr("it is in /big"));
+  EXPECT_EQ(plan({.settings = {"heartbeat_timeout=2s"}}), "");
+  EXPECT_EQ(plan({}), "");
 }
 
 TEST(Plan, ABrokerThatMovesLeavesNoKeyBehind) {

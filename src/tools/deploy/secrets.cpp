@@ -1,11 +1,11 @@
 #include "tools/deploy/secrets.h"
 
+#include <fmt/core.h>
 #include <sys/stat.h>
 
 #include "core/tenant/credential.h"
 #include "core/tenant/tenant.h"
 #include "runtime/os/files.h"
-#include "runtime/tls/certificates.h"
 
 namespace weir::deploy {
 namespace {
@@ -13,8 +13,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr mode_t kOwnerOnly = S_IRUSR | S_IWUSR;
-
-bool is_there(const fs::path& file) { return access(file.c_str(), F_OK) == 0; }
 
 std::optional<Error> save(const tls::Identity& identity, const fs::path& certificate, const fs::path& key) {
   if (auto error = os::replace_file(key, identity.key, kOwnerOnly)) return error;
@@ -49,32 +47,46 @@ std::vector<std::string> addresses_of_etcd(const Inventory& inventory, const os:
 
 }  // namespace
 
-Result<std::string> Secrets::write(const Inventory& inventory, const FilesOf& files_of) const {
-  const fs::path authority_key = folder_ / "private" / "ca.key";
-  for (const fs::path& file : {authority(), authority_key})
-    if (auto error = os::make_folder(file.parent_path())) return *error;
-  if (!is_there(authority())) {
+std::optional<Error> Secrets::make(const std::string& cluster) const {
+  if (auto error = os::make_folder(authority_key().parent_path())) return error;
+  if (os::is_absent(operator_credential()))
     if (auto error = os::replace_file(operator_credential(), new_credential(kOperator) + '\n', kOwnerOnly))
-      return *error;
-    if (auto error = save(tls::make_authority("Weir " + inventory.cluster), authority(), authority_key)) return *error;
-  }
-  const auto issuer = read_identity(authority(), authority_key);
-  if (!issuer) return issuer.error();
+      return error;
+  return save(tls::make_authority("Weir " + cluster), kept_authority(), authority_key());
+}
 
+Result<Secrets::Keys> Secrets::read_or_make(const std::string& cluster, bool is_new_plan) const {
+  if (is_new_plan && std::ranges::all_of(std::array{authority(), kept_authority(), authority_key()}, os::is_absent))
+    if (auto error = make(cluster)) return *error;
+  const auto refuse = [&](const Error& why) {
+    return Error{Code::invalid_config,
+                 fmt::format("{}; put that file back (any host's tls/ca.pem will do for ca.pem), or for a new cluster "
+                             "use a new folder",
+                             why.message)};
+  };
+  const auto issuer = read_identity(os::is_absent(kept_authority()) ? authority() : kept_authority(), authority_key());
+  if (!issuer) return refuse(issuer.error());
+  const auto credential = os::read_file(operator_credential());
+  if (!credential) return refuse(credential.error());
+  return Keys{*issuer, hash_of(credential->substr(0, credential->find('\n')))};
+}
+
+std::optional<Error> Secrets::issue_all(const Keys& keys, const Inventory& inventory, const FilesOf& files_of) const {
+  if (os::is_absent(kept_authority()))
+    if (auto error = os::replace_file(kept_authority(), keys.authority.certificate)) return error;
+  if (auto error = os::make_folder(authority().parent_path())) return error;
+  if (auto error = os::replace_file(authority(), keys.authority.certificate)) return error;
   for (const server::BrokerSpec& broker : inventory.brokers) {
     const tls::Files files = files_of(broker.name, broker.address);
-    if (auto error = issue(*issuer, broker.name, {broker.address.host}, files)) return *error;
+    if (auto error = issue(keys.authority, broker.name, {broker.address.host}, files)) return error;
   }
   for (std::size_t index = 0; index < inventory.etcd.size(); ++index) {
     const std::string name = inventory.name_of_etcd(index);
     const os::Address& address = inventory.etcd[index].client;
-    if (auto error = issue(*issuer, name, addresses_of_etcd(inventory, address), files_of(name, address)))
-      return *error;
+    if (auto error = issue(keys.authority, name, addresses_of_etcd(inventory, address), files_of(name, address)))
+      return error;
   }
-
-  const auto credential = os::read_file(operator_credential());
-  if (!credential) return credential.error();
-  return hash_of(credential->substr(0, credential->find('\n')));
+  return std::nullopt;
 }
 
 }  // namespace weir::deploy
