@@ -116,6 +116,7 @@ void Acceptor::Loop::run() {
       drop(deadlines_.begin()->second);
     }
     metrics_.pending = pending_.size();
+    metrics_.handshakes = handshaking_.size();
     due = next_due(now, /*is_stuck=*/!has_served);
   }
 }

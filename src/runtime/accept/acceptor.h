@@ -37,7 +37,7 @@ struct Listener {
 /// Written by the acceptor's thread, and read by any.
 struct Metrics {
   std::atomic<std::uint64_t> pending, evicted, accept_failures, tls_failures, dropped_for_bad_input,
-      dropped_for_timeout;
+      dropped_for_timeout, handshakes;
 };
 
 /// Accepts connections on all of a process's ports, and holds each as *pending* until it has finished its handshake and
@@ -49,13 +49,17 @@ struct Metrics {
 /// times out, or when the acceptor is full and its source has the most.
 class Acceptor {
  public:
+  /// The most memory that a pending connection takes once it has begun a handshake: OpenSSL's buffers for a record each
+  /// way and for a message, its state, and the first message.
+  static constexpr std::size_t kHandshakeBytes = 128 << 10;
+
   struct Options {
     /// How many connections may be pending, which depends on the descriptors that the rest of the process can spare.
     std::function<std::size_t()> capacity;
     /// A client has this long to send its first bytes, and as long again to finish. That is enough for a handshake over
     /// a slow and lossy path.
     Duration timeout = 10s;
-    /// How many pending connections may have begun a TLS handshake, each of which takes tens of KiB.
+    /// How many pending connections may have begun a TLS handshake.
     std::size_t most_handshakes = 4096;
     /// A handshake younger than this is evicted only for a source that has fewer. Otherwise, in a burst of honest
     /// clients each could evict an earlier one, and none would finish.

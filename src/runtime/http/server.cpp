@@ -10,6 +10,7 @@
 
 #include "base/time.h"
 #include "runtime/http/transport.h"
+#include "runtime/os/log_limiter.h"
 #include "runtime/os/process.h"
 
 namespace weir::http {
@@ -23,13 +24,11 @@ namespace {
 
 /// The limit applies separately to authenticated and to unauthenticated connections.
 constexpr std::size_t kMostConnections = 128;
-constexpr std::size_t kMostBodyBytes = 1 << 20;
+constexpr std::size_t kMostHeadBytes = 8 << 10, kMostBodyBytes = 1 << 20, kReadBytes = 8 << 10;
 constexpr Duration kClientTimeout = 10s;
 constexpr Duration kHandlerTimeout = 3s;
 
 accept::FirstMessage check_request_head(Bytes bytes) {
-  // The parser refuses a head that is longer than this.
-  constexpr std::size_t kMostHeadBytes = 8 << 10;
   const bool has_ended = bytes.find("\n\r\n") != Bytes::npos || bytes.find("\n\n") != Bytes::npos;
   return has_ended || bytes.size() > kMostHeadBytes ? accept::FirstMessage::complete : accept::FirstMessage::incomplete;
 }
@@ -83,17 +82,37 @@ class Server::Connection : public std::enable_shared_from_this<Connection> {
 
   void read() {
     parser_.emplace().body_limit(kMostBodyBytes);
+    parser_->header_limit(kMostHeadBytes);
+    head_bytes_ = 0;
     set_timeout(kClientTimeout);
-    beast::http::async_read(socket_, input_, *parser_, [self = shared_from_this()](error_code failure, std::size_t) {
-      if (failure) {
-        self->close();
-      } else {
-        self->handle();
-      }
-    });
+    parse();
   }
 
  private:
+  /// The parser's own limits cover neither the chunk headers nor the trailers of a chunked body, so a body must state
+  /// its length. The head is counted here, whatever pieces it comes in.
+  void parse() {
+    while (!parser_->is_done() && input_.size() > 0) {
+      const bool is_in_head = !parser_->is_header_done();
+      error_code failure;
+      const std::size_t parsed = parser_->put(input_.data(), failure);
+      input_.consume(parsed);
+      if (is_in_head) head_bytes_ += parsed;
+      const bool needs_more = failure == beast::http::error::need_more;
+      const std::size_t known_head_bytes = head_bytes_ + (parser_->is_header_done() ? 0 : input_.size());
+      if ((failure && !needs_more) || known_head_bytes > kMostHeadBytes) return close();
+      if (parser_->is_header_done() && parser_->chunked()) return write({411, "a body needs a Content-Length\n"});
+      if (needs_more) break;
+    }
+    if (parser_->is_done()) return handle();
+    socket_.async_read_some(input_.prepare(kReadBytes),
+                            [self = shared_from_this()](error_code failure, std::size_t count) {
+                              if (failure) return self->close();
+                              self->input_.commit(count);
+                              self->parse();
+                            });
+  }
+
   void set_timeout(Duration timeout) {
     timer_.expires_after(timeout);
     timer_.async_wait([self = shared_from_this()](error_code cancelled) {
@@ -134,7 +153,7 @@ class Server::Connection : public std::enable_shared_from_this<Connection> {
     handling_ = false;
     output_ = {};
     output_.result(response.status);
-    output_.keep_alive(parser_->keep_alive());
+    output_.keep_alive(parser_->is_done() && parser_->keep_alive());
     output_.set(beast::http::field::content_type, response.content_type);
     if (response.status == 401) output_.set(beast::http::field::www_authenticate, R"(Basic realm="Weir")");
     output_.body() = std::move(response.body);
@@ -167,6 +186,7 @@ class Server::Connection : public std::enable_shared_from_this<Connection> {
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
   beast::http::response<beast::http::string_body> output_;
   std::uint64_t requests_ = 0;
+  std::size_t head_bytes_ = 0;  ///< How much of the present request's head has been parsed.
   bool handling_ = false, is_authenticated_ = false;
 };
 
@@ -203,7 +223,14 @@ Server::Server(Handler handler) : state_(std::make_unique<State>()) {
   state_->handler = std::move(handler);
   state_->thread = std::thread([&io = *state_->io] {
     os::name_this_thread("weir-http");
-    io.run();
+    // A connection whose handler has thrown is closed by its timer.
+    for (os::LogLimiter limiter; !io.stopped();) {
+      try {
+        io.run();
+      } catch (const std::exception& error) {
+        if (const auto message = limiter.pass(error.what(), Instant::clock::now())) os::log("http_failed", *message);
+      }
+    }
   });
 }
 

@@ -5,6 +5,7 @@
 #include <openssl/x509v3.h>
 
 #include "base/check.h"
+#include "runtime/tls/handshake_limit.h"
 
 namespace weir::tls {
 namespace {
@@ -42,6 +43,8 @@ Result<Context> Context::load(Side side, const Files& files) {
   SSL_CTX* native = context.native_.get();
   if (!native) return Error{Code::invalid_config, "cannot start OpenSSL: " + take_error()};
   choose_protocols(native);
+  // In TLS 1.3 a caller's certificates are encrypted, so the HandshakeLimit cannot see their length.
+  if (side != Side::client) SSL_CTX_set_max_cert_list(native, HandshakeLimit::kMostMessageBytes);
   if (side != Side::server) {
     if (SSL_CTX_load_verify_file(native, files.authority.c_str()) != 1) return unusable(files.authority);
     SSL_CTX_set_verify(native, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);

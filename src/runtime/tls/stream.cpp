@@ -30,15 +30,13 @@ BIO* Stream::make_bio(Stream& stream) {
       return count;
     });
     BIO_meth_set_read(made, [](BIO* bio, char* into, int most) {
-      Bytes& incoming = static_cast<Stream*>(BIO_get_data(bio))->incoming_;
+      Stream& stream = *static_cast<Stream*>(BIO_get_data(bio));
       BIO_clear_retry_flags(bio);
-      if (incoming.empty()) {
+      if (stream.incoming_.empty()) {
         BIO_set_retry_read(bio);
         return -1;
       }
-      const int count = incoming.copy(into, most);
-      incoming.remove_prefix(count);
-      return count;
+      return stream.read_incoming(into, most);
     });
     return made;
   }();
@@ -46,6 +44,17 @@ BIO* Stream::make_bio(Stream& stream) {
   BIO_set_data(bio, &stream);
   BIO_set_init(bio, 1);
   return bio;
+}
+
+int Stream::read_incoming(char* into, int most) {
+  const Bytes bytes = incoming_.substr(0, most);
+  incoming_.remove_prefix(bytes.size());
+  if (!established_ && SSL_is_server(ssl_) && !SSL_is_init_finished(ssl_) &&
+      !handshake_limit_.admits(bytes, SSL_version(ssl_) == TLS1_3_VERSION)) {
+    failure_ = "a message of the handshake is too long";
+    return -1;
+  }
+  return static_cast<int>(bytes.copy(into, most));
 }
 
 Stream::Stream(const Context& context, const std::string& host) : ssl_(context.begin(host)) {
@@ -62,7 +71,7 @@ void Stream::on_ssl_error(int result) {
   const int why = SSL_get_error(ssl_, result);
   if (why == SSL_ERROR_WANT_READ) return;
   over_ = true;
-  if (why != SSL_ERROR_ZERO_RETURN) failure_ = take_error();
+  if (why != SSL_ERROR_ZERO_RETURN && failure_.empty()) failure_ = take_error();
   if (distrusts_peer()) failure_ = X509_verify_cert_error_string(SSL_get_verify_result(ssl_));
 }
 

@@ -6,6 +6,7 @@
 
 #include "base/buffer.h"
 #include "runtime/tls/context.h"
+#include "runtime/tls/handshake_limit.h"
 
 struct bio_st;
 
@@ -56,12 +57,14 @@ class Stream {
 
  private:
   static bio_st* make_bio(Stream& stream);
+  int read_incoming(char* into, int most);
   void on_ssl_error(int result);
   bool write(Buffer& plain, std::size_t bytes);
 
   std::mutex mutex_;  ///< Between decrypt() and encrypt_into().
   ssl_st* ssl_;
   Bytes incoming_;
+  HandshakeLimit handshake_limit_;
   Buffer outgoing_;
   Buffer* sink_ = &outgoing_;  ///< Where OpenSSL writes.
   bool has_received_ = false, established_ = false, over_ = false, peer_is_plain_ = false;

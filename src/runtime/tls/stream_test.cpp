@@ -62,6 +62,26 @@ TEST_F(TlsTest, CarriesEveryByteHoweverTheRecordsAreSplit) {
   }
 }
 
+TEST_F(TlsTest, AServerRefusesAHelloThatAnnouncesAGreatLengthHoweverItIsSplit) {
+  using namespace std::string_literals;
+  const std::string header = "\x01\x01\xff\xb8"s;
+  std::string in_four_records;
+  for (const char byte : header) in_four_records += "\x16\x03\x01\x00\x01"s + byte;
+  for (const std::string& bytes : {"\x16\x03\x01\x00\x04"s + header, in_four_records}) {
+    Stream server(context(Side::server, &ours_));
+    Buffer plain;
+    EXPECT_FALSE(server.decrypt(bytes, plain));
+    EXPECT_THAT(server.failure(), HasSubstr("too long"));
+  }
+}
+
+TEST(HandshakeLimit, SeesASecondHelloInTls13AndIgnoresWhatTls12Encrypts) {
+  using namespace std::string_literals;
+  const std::string change_cipher_spec = "\x14\x03\x03\x00\x01\x01"s, record = "\x16\x03\x03\x00\x04\x01\x01\xff\xb8"s;
+  EXPECT_FALSE(HandshakeLimit().admits(change_cipher_spec + record, /*is_tls13=*/true));
+  EXPECT_TRUE(HandshakeLimit().admits(change_cipher_spec + record, /*is_tls13=*/false));
+}
+
 TEST_F(TlsTest, AClientSendsNothingToAServerFromAnotherAuthority) {
   Stream client(context(Side::client, nullptr), "10.0.0.1"), server(context(Side::server, &theirs_));
   EXPECT_EQ(transfer(client, server, "secret"), "");
