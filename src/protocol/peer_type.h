@@ -10,6 +10,7 @@ enum class PeerType : std::uint8_t {
   // core/cluster/link_messages.h
   greeting = 64,
   heartbeat,
+  stopping = 67,
   known_write = 68,
   // core/directory/peer_poll.h
   poll_query,

@@ -88,10 +88,11 @@ Settings with_memory_limit(const Tuning& tuning) {
   return settings;
 }
 
-/// The gateway's memory is excluded because it has its own limit, and shedding native sessions would not free it.
-std::uint64_t memory_besides_stomp(const gateway::Metrics& stomp) {
+/// The memory of the gateway and of handshakes is excluded because each has its own limit, and shedding native sessions
+/// would not free it.
+std::uint64_t memory_for_shedding(const gateway::Metrics& stomp, const accept::Metrics& acceptor) {
   const std::uint64_t all = os::memory_in_use();
-  return all - std::min(all, stomp.held_bytes.load());
+  return all - std::min(all, stomp.held_bytes + acceptor.handshakes * accept::Acceptor::kHandshakeBytes);
 }
 
 std::uint64_t memory_for_stomp(const Tuning& tuning) {
@@ -99,14 +100,19 @@ std::uint64_t memory_for_stomp(const Tuning& tuning) {
   return std::min(tuning.stomp_bytes, std::max(with_memory_limit(tuning).memory_limit / 4, kLeast));
 }
 
-/// Pending connections may use the descriptors that established ones are not using, and an eighth of the reserve.
-accept::Acceptor::Options acceptor_options(const net::TcpNetwork& network, const gateway::Metrics& stomp) {
-  static constexpr std::size_t kMostPending = 32'768;
+/// Pending connections may use the descriptors that established ones are not using, and an eighth of the reserve. Their
+/// handshakes may take as much memory as an eighth of the limit.
+accept::Acceptor::Options acceptor_options(const Tuning& tuning, const net::TcpNetwork& network,
+                                           const gateway::Metrics& stomp) {
+  static constexpr std::size_t kMostPending = 32'768, kLeastHandshakes = 128;
   const std::size_t reserve = files_in_reserve(), shared = os::raise_open_file_limit() - reserve;
-  return {.capacity = [&network, &stomp, reserve, shared] {
+  accept::Acceptor::Options options{.capacity = [&network, &stomp, reserve, shared] {
     const std::size_t in_use = network.connections() + stomp.descriptors;
     return std::min(shared - std::min(shared, in_use) + reserve / 8, kMostPending);
   }};
+  const std::size_t affordable = with_memory_limit(tuning).memory_limit / 8 / accept::Acceptor::kHandshakeBytes;
+  options.most_handshakes = std::clamp(affordable, kLeastHandshakes, options.most_handshakes);
+  return options;
 }
 
 std::uint64_t random_number() {
@@ -125,7 +131,7 @@ BrokerOptions broker_options(const Config& config, const loop::EventLoop& loop, 
           .add_to_report = std::bind_front(add_runtime_metrics, std::cref(loop), std::cref(acceptor), std::cref(stomp)),
           .runtime = std::move(runtime),
           .inspect_directory = std::bind_front(&etcd::EtcdStore::inspect, &store),
-          .read_memory = std::bind_front(memory_besides_stomp, std::cref(stomp))};
+          .read_memory = std::bind_front(memory_for_shedding, std::cref(stomp), std::cref(acceptor))};
 }
 
 /// Options for a native client inside this process. It uses the broker's source address, so that a firewall treats the
@@ -178,12 +184,13 @@ class BrokerProcess final : public loop::Protocol {
                    as_own_client(config, network)),
         http_(std::bind_front(&BrokerProcess::answer_http, this)),
         gateway_(gateway_options(config, network, std::bind_front(&BrokerProcess::authenticate, this)), stomp_metrics_),
-        acceptor_(listeners(resources, network.tls), acceptor_options(loop_.network(), stomp_metrics_),
+        acceptor_(listeners(resources, network.tls), acceptor_options(config.tuning, loop_.network(), stomp_metrics_),
                   acceptor_metrics_) {}
 
   loop::EventLoop& loop() { return loop_; }
   /// Why the loop stopped, unless it was asked to.
   const std::optional<Error>& failure() const { return failure_; }
+  void announce_stop() { broker_.announce_stop(); }
   bool must_restart() const { return must_restart_; }
 
   void begin_turn(Instant now) override {
@@ -285,6 +292,7 @@ Result<ExitReason> run_broker(const Config& config, const net::TlsContexts& tls)
   running_loop = &process.loop();
   process.loop().run(process);
   const bool was_signalled = running_loop.exchange(nullptr) == nullptr;
+  process.announce_stop();
   os::log("stopped", config.broker.name);
   if (process.failure()) return *process.failure();
   return process.must_restart() && !was_signalled ? ExitReason::restart : ExitReason::stopped;

@@ -19,6 +19,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.link.Heartbeat", link_messages::Heartbeat{});
   visit("weir.link.NewKnownWrite", link_messages::NewKnownWrite{});
   visit("weir.link.CrashReport", CrashReport{});
+  visit("weir.link.Stopping", link_messages::Stopping{});
   visit("weir.link.Query", directory::PeerPoll::Query{});
   visit("weir.link.Reply", directory::PeerPoll::Reply{});
   visit("weir.link.UsageReport", UsageAggregator::UsageReport{});

@@ -140,6 +140,8 @@ std::optional<Suspect> Broker::suspect() const { return parts_->roles ? parts_->
 
 std::uint64_t Broker::filter_progress() const { return parts_->roles ? parts_->roles->edge.filter_progress() : 0; }
 
+void Broker::announce_stop() { parts_->peers.announce_stop(); }
+
 void Broker::on_accepted(ConnectionId connection, Port port) {
   if (parts_->roles && port == Port::peer) {
     parts_->peers.on_accepted(connection);

@@ -55,6 +55,9 @@ class Broker {
   /// Whether events are waiting for a flush, whose end should then cut any rest short.
   bool awaits_the_disk() const;
 
+  /// Call it after the last turn if the broker is stopping on request, so that no session is blamed for that.
+  void announce_stop();
+
   void on_accepted(ConnectionId connection, Port port);
   /// One frame without its length (protocol/frame.h). The bytes need only last for the call.
   void on_frame(ConnectionId connection, Bytes frame);

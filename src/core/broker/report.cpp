@@ -90,7 +90,7 @@ std::set<std::string> quarantined_at(Roles& roles) {
   std::set<std::string> names;
   for (const auto& [log, group] : roles.edge.groups())
     for (const auto& [number, record] : group.session_table().sessions())
-      if (record.is_reported && record.ended == Code::ok) names.insert(record.name);
+      if (record.reported_by && record.ended == Code::ok) names.insert(record.name);
   for (const auto& [name, end] : roles.edge.quarantine().sessions())
     if (roles.services.context.clock.now < end) names.insert(name);
   return names;

@@ -18,11 +18,12 @@ struct CrashReport {
   };
 
   static constexpr auto kType = wire::PeerType::crash_report;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
   std::uint64_t cluster = 0;  ///< The membership's identity.
   BrokerId from = kNoBroker;
   Kind kind = Kind::crashed;
   Bytes session;
+  std::uint64_t incarnation = 0;  ///< Of the sender.
 };
 
 /// The session for which a broker is compiling, indexing or running a filter. The views are valid during that step.

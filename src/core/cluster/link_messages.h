@@ -27,6 +27,13 @@ struct NewKnownWrite {
   Store::Revision confirmed = 0;
 };
 
+/// The sender is stopping on request. It is not crashing.
+struct Stopping {
+  static constexpr auto kType = wire::PeerType::stopping;
+  static constexpr int kFieldNumbers[] = {1};
+  bool is_stopping = true;
+};
+
 /// The first message on a connection. It is read before a version has been agreed, so it may only ever gain fields.
 struct Greeting {
   static constexpr auto kType = wire::PeerType::greeting;

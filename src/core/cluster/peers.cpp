@@ -13,6 +13,7 @@ constexpr Duration kHandshakeTimeout = 5 * kLongestRoundTrip;
 
 using link_messages::Heartbeat;
 using link_messages::NewKnownWrite;
+using link_messages::Stopping;
 
 /// An incompatible peer is reported for this long after its last call or answer, and logged once in this time.
 constexpr Duration kIncompatibilityMemory = 60s;
@@ -102,6 +103,32 @@ bool Peers::is_steady(BrokerId peer) const {
   if (raw(peer) >= slots_.size()) return false;
   const Slot& state = slots_[raw(peer)];
   return raw(state.established) && context_.clock.now - state.since >= context_.settings.failback_delay;
+}
+
+Fate Peers::fate_of(Incarnation incarnation) {
+  const BrokerId peer = incarnation.broker;
+  if (peer == context_.cluster.self) return incarnation.number == incarnation_ ? Fate::running : Fate::died;
+  if (!context_.cluster.membership.has(peer)) return Fate::out_of_reach;
+  if (const auto found = stopped_.find(peer); found != stopped_.end() && found->second == incarnation.number)
+    return Fate::stopped;
+  reach(peer);
+  for (const Slot* state : {&slots_[raw(peer)], &proxied_slots_[raw(peer)]})
+    if (raw(state->established)) return state->incarnation == incarnation.number ? Fate::running : Fate::died;
+  return slots_[raw(peer)].last_call;
+}
+
+bool Peers::has_heard_from(Incarnation incarnation, Instant since) {
+  if (fate_of(incarnation) != Fate::running) return false;
+  const std::uint32_t id = raw(incarnation.broker);
+  return incarnation.broker == context_.cluster.self ||
+         std::max(slots_[id].heard_at, proxied_slots_[id].heard_at) >= since;
+}
+
+void Peers::announce_stop() {
+  for (std::vector<Slot>* slots : {&slots_, &proxied_slots_})
+    for (Slot& state : *slots)
+      if (raw(state.established) && state.established != kLoopback) wire::write(output(state), Stopping{});
+  network_.send_to_peers();
 }
 
 bool Peers::is_full(BrokerId peer) const {
@@ -238,6 +265,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   if (wire::dispatch<NewKnownWrite>(
           frame, [this](const NewKnownWrite& known) { on_known_write(known.write, known.confirmed); }))
     return {};
+  if (wire::dispatch<Stopping>(frame, [&](const Stopping&) { stopped_[peer] = state.incarnation; })) return {};
   const bool was_heartbeat = wire::dispatch<Heartbeat>(frame, [&](const Heartbeat& heartbeat) {
     state.round_trip.on_received(heartbeat.stamps, context_.clock.now);
     note_spare_bytes(state, heartbeat.spare_bytes);
@@ -377,6 +405,11 @@ wire::Version Peers::version_of(Link link) const {
 void Peers::on_closed(ConnectionId connection) {
   if (frame_proxy_.owns(connection)) return frame_proxy_.on_closed(connection);
   const BrokerId peer = connections_.at(connection).peer;
+  if (peer != kNoBroker && slot(peer).dialling == connection) {
+    fail(connection, "connection refused");
+    if (is_down(peer)) slot(peer).last_call = Fate::died;
+    return;
+  }
   if (peer == kNoBroker || context_.clock.now >= redial_on_close_until_ || slot(peer).established != connection)
     return fail(connection, "connection closed");
   // The peer may only have timed us out. If it is dead after all, the new connection is refused at once.
@@ -408,6 +441,8 @@ void Peers::note_failure(Slot& state) {
   state.is_redialling = false;
   if (context_.clock.now - state.wanted_at > kIdleTimeout / 2) return;  // Nobody here was relying on it.
   state.down = true;
+  // The loss of a link says nothing of the peer. The next dial will.
+  if (state.dialled_at > state.since) state.last_call = Fate::out_of_reach;
   state.failing_since = std::min(state.failing_since, context_.clock.now);
   state.redial_at = context_.clock.now + std::min(kLastRedial, kFirstRedial * (1 << std::min(state.failures, 8)));
   ++state.failures;
@@ -486,6 +521,7 @@ void Peers::check_path(Path path, Slot& state) {
     if (now - state.wanted_at <= kIdleTimeout) return;
     // What we knew is too old to act on.
     state.down = false;
+    state.last_call = Fate::pending;
     state.failing_since = kNever;
     state.failures = 0;
     return;

@@ -7,6 +7,7 @@
 #include "core/cluster/crash_report.h"
 #include "core/cluster/disk_health.h"
 #include "core/cluster/frame_proxy.h"
+#include "core/cluster/incarnation.h"
 #include "core/cluster/known_write.h"
 #include "core/cluster/link_messages.h"
 #include "core/cluster/round_trip.h"
@@ -69,6 +70,12 @@ class Peers {
   /// Different for every start of a process.
   std::uint64_t incarnation() const { return incarnation_; }
   std::uint64_t incarnation_of(BrokerId peer) const { return slots_[raw(peer)].incarnation; }
+  /// Dials its broker, unless that is linked already.
+  Fate fate_of(Incarnation incarnation);
+  /// Whether it is linked, and a frame has come from it since then.
+  bool has_heard_from(Incarnation incarnation, Instant since);
+  /// Tells every linked peer that this broker is stopping on request, so that none takes it to have crashed.
+  void announce_stop();
 
   /// A peer that we have wanted for a while, and have no direct link to. It may be dead, or the link may be broken.
   struct Unreachable {
@@ -155,6 +162,7 @@ class Peers {
     Instant failing_since = kNever;  ///< Its first failure since it was last steady.
     std::uint64_t incarnation = 0;
     bool down = false, is_redialling = false;
+    Fate last_call = Fate::pending;  ///< What the last dial showed, while it is down.
     Instant since, heard_at, heartbeat_sent_at, wanted_at, wanted_by_peer_at, dialled_at, redial_at;
     Duration own_delay{};                ///< For how much of the time since `heard_at` this broker was itself delayed.
     bool timeout_was_restarted = false;  ///< Since `heard_at`, because this broker stalled.
@@ -214,6 +222,7 @@ class Peers {
   Instant redial_on_close_until_;  ///< Peers may have timed us out during a stall.
   Instant next_other_cluster_notice_;
   std::map<BrokerId, Incompatible> incompatible_;
+  std::map<BrokerId, std::uint64_t> stopped_;  ///< The last incarnation of each peer that announced its stop.
   KnownWrite known_write_;
   Store::Revision confirmed_ = 0;
   std::uint64_t known_write_changes_ = 0;

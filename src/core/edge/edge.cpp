@@ -22,13 +22,15 @@ Edge::Edge(FlowTable& flows, Network& network, SessionRegistry::OnErased on_eras
       quotas_(context_, sessions_, dispatcher_, load_pacer_),
       changes_(context_, network, upstream_, sessions_, dispatcher_, offsets_, checkpoints_, catch_up_, quotas_,
                load_pacer_),
-      crash_guard_(context_, sessions_),
+      crash_guard_(context_, flows.peers, sessions_),
       loader_(context_, upstream_, sessions_, dispatcher_, catch_up_, quotas_, load_pacer_, changes_, crash_guard_),
       opener_(context_.telemetry, network, sessions_, crash_guard_, loader_),
       retention_(context_, flows.placements, upstream_, sessions_, offsets_) {}
 
 void Edge::lead(std::unique_ptr<GroupLog> log) {
+  const LogId group = log->id();
   sessions_.add_group(std::move(log), std::bind_front(&ChangePipeline::on_batches_saved, &changes_));
+  crash_guard_.on_leading(sessions_.groups().at(group));
   quotas_.count_usage();
 }
 

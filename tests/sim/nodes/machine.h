@@ -21,6 +21,10 @@ class BrokerProcess final : public Process {
 
   bool is_always_strained = false;
 
+  void announce_stop() {
+    turn([this] { broker_->announce_stop(); });
+  }
+
   /// Sends an admin request. `reply` is never called if the process dies first.
   void ask(std::string json, std::function<void(std::string)> reply);
 

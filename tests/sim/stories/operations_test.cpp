@@ -219,6 +219,65 @@ TEST_F(Operation, WhenBothCopiesOfAStreamAreGoneSessionsAreToldAndTheOperatorHas
   until_received(fresh, acknowledged(publisher().publish({"red"})));
 }
 
+/// The first stream is lost, while sessions are owed events of the second, whose holders are in the other site.
+class OneStreamIsLost : public Operation {
+ protected:
+  OneStreamIsLost() {
+    begin();
+    sub = &subscriber();
+    sub->life().may_end_with = Code::data_lost;
+    acknowledged(sub->subscribe(1, topic_is("red")));
+  }
+
+  void publish_and_lose_the_first_stream() {
+    owed = publish_bulk(publisher("feed", "b1"), "red", 300);
+    for (Machine* machine : {&primary(), &backup()}) machine->crash();
+    for (Machine* machine : {&primary(), &backup()}) {
+      machine->drive().damage(Damage::emptied);
+      machine->start();
+    }
+    pass(20s);
+    recover_stuck_logs(/*empty=*/true);
+    until_replicated();
+  }
+
+  Subscriber* sub = nullptr;
+  std::vector<std::uint64_t> owed;
+};
+
+TEST_F(OneStreamIsLost, AndAnAbsentSessionGetsTheOthersEventsBeforeItIsTold) {
+  sub->app().kill();
+  publish_and_lose_the_first_stream();
+  Subscriber& again = successor(*sub);
+  EXPECT_EQ(ending_of(again), Code::data_lost);
+  EXPECT_EQ(again.received(), owed);
+  EXPECT_EQ(ending_of(successor(*sub)), Code::data_lost);
+}
+
+TEST_F(OneStreamIsLost, AndASessionIsNotEndedUntilItHasConfirmedTheOthersEvents) {
+  sub->app().set_confirming(false);
+  publish_and_lose_the_first_stream();
+  pass(5s);
+  sub->app().kill();
+  edge().crash();
+  edge().start();
+  Subscriber& again = successor(*sub);
+  EXPECT_EQ(ending_of(again), Code::data_lost);
+  EXPECT_EQ(again.received(), owed);
+}
+
+TEST_F(OneStreamIsLost, AndASessionThatClosesBeforeItIsToldIsToldLater) {
+  sub->app().kill();
+  publish_and_lose_the_first_stream();
+  Subscriber& slow = successor(*sub);
+  until([&] { return !slow.received().empty(); }, "the first event");
+  slow.close();
+  ending_of(slow);
+  Subscriber& last = successor(*sub);
+  EXPECT_EQ(ending_of(last), Code::data_lost);
+  EXPECT_EQ(slow.received().size() + last.received().size(), owed.size());
+}
+
 TEST_F(Operation, WhenBothCopiesOfASessionAreGoneItIsTold) {
   begin();
   Subscriber &present = subscriber("present"), &absent = subscriber("absent");

@@ -53,6 +53,7 @@ CatchUp::CatchUp(FlowTable& flows, const Upstream& upstream, SessionRegistry& se
 void CatchUp::expect(Session& session, bool is_resuming) {
   Session::Progress& progress = session.progress.edit();
   progress.sent = session.logged();
+  progress.has_gap = has_gap(progress.sent);
   progress.is_ahead_of_sent = is_resuming;
   if (!has_failed_over(session)) return;
   // Its replay may come from the primaries. An edge usually has no links to those, and a link to a far site takes two
@@ -74,7 +75,7 @@ void CatchUp::join(Session& session) {
 void CatchUp::make_live(Session& session) {
   Session::Progress& progress = session.progress.edit();
   WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
-  WEIR_CHECK(!progress.replayed && !session.matching().is_holding && session.batch_size() == 0);
+  WEIR_CHECK(!progress.has_gap && !progress.replayed && !session.matching().is_holding && session.batch_size() == 0);
   session.state = State::live;
   progress.is_ahead_of_sent = false;
   progress.joined = nullptr;
@@ -83,8 +84,12 @@ void CatchUp::make_live(Session& session) {
   on_progress_(session);
 }
 
-void CatchUp::end_for_lost_events(Session& session) {
-  sessions_.end_permanently(*session.group, session.record(), Code::data_lost);
+void CatchUp::stop_at_gap(Session& session, flow::Stream stream) {
+  Session::Progress& progress = session.progress.edit();
+  Offsets sent = *progress.sent;
+  sent[stream] = kStoppedAtGap;
+  progress.sent = offset_vector_at(std::move(sent));
+  progress.has_gap = true;
 }
 
 // ---- Falling behind ----
@@ -93,8 +98,7 @@ void CatchUp::on_live_batch(const flow::Batch& batch) {
   if (batch.lost) {
     for (const auto& [id, connection] : sessions_.connections())
       for (const auto& [channel, session] : connection.sessions())
-        if ((session->state == State::live && session->progress().sent) || session->progress().replayed)
-          end_for_lost_events(*session);
+        if (session->state == State::live && session->may_be_owed_events()) fall_behind_live(*session);
   }
   if (waiting_.empty() && replay_groups_.empty()) return;
   catch_up_buffer_.add(batch);
@@ -168,7 +172,7 @@ void CatchUp::drop_from_replay(Session& session) { fall_behind_partly_sent(sessi
 /// Most sessions that are behind are live again in a moment, and get there sooner if their changes wait until then.
 bool CatchUp::awaits_barrier(const Session& session) const {
   const Session::Changes& changes = session.changes();
-  if (changes.wants_to_close) return true;
+  if (changes.wants_to_close || session.progress().has_gap) return true;
   const Context& context = flows_.context;
   return changes.admitted && context.clock.now - changes.pending.front().arrived >= 4 * context.settings.checkpoint;
 }
@@ -372,7 +376,8 @@ void CatchUp::deliver(ReplayGroup& replay_group, const flow::Batch& batch) {
   WEIR_CHECK(batch.from <= replay_group.cursor[batch.stream] && replay_group.cursor[batch.stream] < batch.to);
   if (batch.lost)
     for (const SessionRef& member : replay_group.members)
-      if (replay_group.has(member) && (*member->progress().sent)[batch.stream] < batch.to) end_for_lost_events(*member);
+      if (replay_group.has(member) && (*member->progress().sent)[batch.stream] < batch.to)
+        stop_at_gap(*member, batch.stream);
   replay_group.batch.stream = batch.stream;
   replay_group.batch.to = batch.to;
   replay_group.batch.next = 0;
@@ -478,6 +483,11 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
   for (const SessionRef& member : replay_group.members) {
     if (!replay_group.has(member)) continue;
     WEIR_CHECK(member->state == State::catching_up);
+    if (member->progress().has_gap) {
+      fall_behind(*member, offsets_.reached(*member));
+      on_progress_(*member);
+      continue;
+    }
     member->progress.edit().replayed = nullptr;
     member->progress.edit().sent = reached;
     make_live(*member);

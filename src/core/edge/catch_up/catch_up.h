@@ -18,6 +18,9 @@ namespace weir {
 /// buffer. Its members become live when the cursor has reached the edge's own offsets on every stream.
 ///
 /// A cursor never skips or goes back. Each member is sent only the events beyond its own `sent` offsets.
+///
+/// A member that meets a gap, where a stream has lost events, gets no more of that stream. It stays behind and is sent
+/// the other streams, until the ChangePipeline ends it at a barrier.
 class CatchUp {
  public:
   /// Reports that a session has become live, or has finished a batch of events that took several turns. Either may let
@@ -38,7 +41,7 @@ class CatchUp {
   // ---- Falling behind ----
 
   /// Call it for each live batch. It buffers the batch if any session is behind. If the batch says that events were
-  /// lost, it ends the sessions that may have been owed them.
+  /// lost, the sessions that may have been owed them fall behind, and their replay finds the gap.
   void on_live_batch(const flow::Batch& batch);
   /// Call it with the result of each Dispatcher::deliver_live(). The sessions that missed events fall behind.
   void after_live_delivery(bool is_complete);
@@ -54,9 +57,9 @@ class CatchUp {
   void note_sent(Session& session, OffsetVector sent) { session.progress.edit().sent = std::move(sent); }
   /// Whether the session is behind, and check_barrier() may have something to do for it.
   bool needs_barrier_check(const Session& session) const;
-  /// Gives a session that is behind a barrier at `fence` or a later one, if that has passed. If a change or a close is
-  /// waiting for the barrier and the replay is beyond it, this returns the offsets that the session has reached. The
-  /// client then has nothing from beyond those. Otherwise it returns null.
+  /// Gives a session that is behind a barrier at `fence` or a later one, if that has passed. If a change, a close or a
+  /// gap is waiting for the barrier and the replay is beyond it, this returns the offsets that the session has reached.
+  /// The client then has nothing from beyond those. Otherwise it returns null.
   OffsetVector check_barrier(Session& session, flow::FenceNumber fence);
 
   // ---- Replaying ----
@@ -107,7 +110,7 @@ class CatchUp {
     bool has(const SessionRef& session) const { return session->progress().replayed == &cursor; }
   };
 
-  void end_for_lost_events(Session& session);
+  void stop_at_gap(Session& session, flow::Stream stream);
   /// The session has been sent everything up to `sent`, and some of what came after.
   void fall_behind_partly_sent(Session& session, OffsetVector sent);
   void fall_behind_live(Session& session);

@@ -70,13 +70,21 @@ TEST_F(CatchUpTest, AsksThePrimaryForWhatCameBeforeTheBuffer) {
   EXPECT_EQ(session->state, State::catching_up);
 }
 
-TEST_F(CatchUpTest, LostEventsEndOnlyTheSessionsThatMayHaveBeenOwedThem) {
+TEST_F(CatchUpTest, LostEventsStopOnlyTheSessionsThatMayHaveBeenOwedThem) {
   const SessionRef without_filters = add_session("new", {kOtherClient, 1});
+  deliver(0);
+  const Offset before = head;
   send_batch({.to = head + 5, .lost = true});
-  save();
-  EXPECT_THAT(clients.read(kClient), ElementsAre("ended data_lost"));
-  EXPECT_EQ(log->table.find("s")->ended, Code::data_lost);
-  EXPECT_TRUE(without_filters->is_active());
+  replay();
+  flow::Id flow = 0;
+  read_sent<flow::Attach>([&](const flow::Attach& attach) { flow = attach.flow; });
+  flows.receive(self, flow::Batch{.flow = flow, .from = before, .to = head, .lost = true});
+  replay();
+  deliver(1);
+  replay();
+  EXPECT_THAT(*offsets.reached(*session), ElementsAre(kStoppedAtGap));
+  EXPECT_THAT(clients.read(kClient), testing::IsEmpty());
+  EXPECT_EQ(without_filters->state, State::live);
 }
 
 }  // namespace

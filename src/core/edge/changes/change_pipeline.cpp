@@ -65,11 +65,22 @@ void ChangePipeline::close_gracefully(Session& session) {
 }
 
 void ChangePipeline::close_if_finished(Session& session) {
-  if (!session.changes().wants_to_close || !session.changes().pending.empty()) return;
+  if (!session.is_active() || !session.changes().wants_to_close || !session.changes().pending.empty()) return;
   if (session.progress().is_ahead_of_sent) return;  // No offsets yet describe all that the client has been sent.
   const OffsetVector last = offsets_.reached(session);
   sessions_.stop(session);
   checkpoints_.add(session, CheckpointItem::Kind::close, last);
+}
+
+/// A session that has met a gap makes no more changes, since an answer would say that all it was owed had come. The
+/// fence brings every event that the other streams had acknowledged by now, and the session ends once it has those.
+void ChangePipeline::end_after_gap(Session& session) {
+  Session::Changes& changes = session.changes.edit();
+  if (!changes.last_fence) changes.last_fence = upstream_.request_fence();
+  const OffsetVector last = catch_up_.check_barrier(session, changes.last_fence);
+  if (!last) return;
+  sessions_.stop(session);
+  checkpoints_.add(session, CheckpointItem::Kind::gap, last);
 }
 
 void ChangePipeline::on_stopping(Session& session) {
@@ -236,6 +247,11 @@ void ChangePipeline::open_batches(int& budget) {
     Session& session = *to_open_.front();
     if (!session.is_active() || session.state == State::opening) continue;
     if (session.batch_size() || session.progress().is_within_batch) continue;  // It is woken again when that ends.
+    if (session.progress().has_gap) {
+      if (session.is_behind()) end_after_gap(session);
+      close_if_finished(session);
+      continue;
+    }
     const bool has_admitted = session.changes().admitted > 0;
     if (has_admitted && batch_pacer_.must_wait(session, context_.clock.now)) {
       batch_pacer_.hold(&session, context_.clock.now);
@@ -398,7 +414,8 @@ void ChangePipeline::acknowledge(Session& session) {
 
 void ChangePipeline::wake(Session& session) {
   queue_to_admit(session);
-  if (session.changes().admitted > 0 || session.changes().wants_to_close) to_open_.push_back(&session);
+  if (session.changes().admitted > 0 || session.changes().wants_to_close || session.progress().has_gap)
+    to_open_.push_back(&session);
 }
 
 void ChangePipeline::release_paced() {

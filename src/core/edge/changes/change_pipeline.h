@@ -94,6 +94,7 @@ class ChangePipeline final : public Checkpoints::Listener {
   /// Opens a batch of the changes whose fence is at most `passed`. The session has been sent all it is owed up to `at`.
   void open_batch(Session& session, flow::FenceNumber passed, const OffsetVector& at, int& budget);
   void close_if_finished(Session& session);
+  void end_after_gap(Session& session);
   void acknowledge(Session& session);
   void retire(Session& session, Version version);
   void prefetch_current_version(const Session& session, wire::SubscriptionId id) const;

@@ -3,55 +3,93 @@
 namespace weir {
 namespace {
 
-Error reason_for_quarantine(const SessionTable::Session& record) {
-  if (record.is_reported)
-    return {Code::quota_exceeded,
-            "the session is in quarantine: a broker crashed or hung in one of its filters; it has lost nothing, so "
-            "ask the operator to let it back in, or delete it"};
-  return {Code::quota_exceeded, "the session is in quarantine: " + std::to_string(record.failed_loads) +
+/// Only so many of a session's unfinished loads are kept, the oldest being dropped.
+constexpr std::size_t kMostUnfinishedLoads = 8;
+
+Error reason_after_report() {
+  return {Code::quota_exceeded,
+          "the session is in quarantine: a broker crashed or hung in one of its filters; it has lost nothing, so "
+          "ask the operator to let it back in, or delete it"};
+}
+
+Error reason_after_losses(std::uint32_t brokers) {
+  return {Code::quota_exceeded, "the session is in quarantine: " + std::to_string(brokers) +
                                     " brokers in a row were lost while loading its filters; it has lost nothing,"
                                     " so open it again later, or delete it"};
 }
 
+bool has_evidence(const SessionTable::Session& record) {
+  return record.reported_by || !record.unfinished_loads.empty();
+}
+
 }  // namespace
 
-CrashGuard::CrashGuard(Context& context, SessionRegistry& sessions)
+CrashGuard::CrashGuard(Context& context, Peers& peers, SessionRegistry& sessions)
     : context_(context),
+      peers_(peers),
       sessions_(sessions),
       quarantine_(context.settings.quarantine, context.settings.crash_quarantine) {}
 
+void CrashGuard::on_leading(const SessionGroup& group) {
+  for (const auto& [number, record] : group.session_table().sessions())
+    if (has_evidence(record)) under_review_[{group.id(), number}] = context_.clock.now;
+}
+
+CrashGuard::Losses CrashGuard::losses_of(const SessionTable::Session& record) {
+  Losses losses;
+  for (const Incarnation& loader : record.unfinished_loads) {
+    const Fate fate = peers_.fate_of(loader);
+    if (fate == Fate::running || fate == Fate::stopped) continue;
+    losses.possible.push_back(loader);
+    losses.certain += fate == Fate::died;
+    losses.pending += fate == Fate::pending;
+  }
+  return losses;
+}
+
 bool CrashGuard::admit(Session& session, const SessionTable::Session& record) {
-  // A session that is open here has been admitted already, and `failed_loads` may include the attempt under way.
+  // A session that is open here has been admitted already.
   if (session.group->attached(record.number)) return true;
-  if (quarantine_.is_stall_unresolved(record.name, context_.clock.now)) {
+  const Instant now = context_.clock.now;
+  const Losses losses = losses_of(record);
+  const bool is_undecided =
+      losses.certain < Quarantine::kFailedLoads && losses.certain + losses.pending >= Quarantine::kFailedLoads;
+  if (is_undecided || quarantine_.is_stall_unresolved(record.name, now)) {
     sessions_.redirect(session);  // The client will try again.
     return false;
   }
-  const bool was_held = quarantine_.holds(record.name, context_.clock.now);
-  if (quarantine_.admits(record.name, record.failed_loads, context_.clock.now, record.is_reported)) {
-    if (record.is_reported) session.group->write(SessionTable::CrashReported{record.number, false});
+  const bool was_held = quarantine_.holds(record.name, now);
+  if (quarantine_.admits(record.name, losses.certain, now, record.reported_by.has_value())) {
+    if (record.reported_by) session.group->write(SessionTable::CrashReported{record.number, false});
     return true;
   }
   if (!was_held) context_.telemetry.notice("session_quarantined", record.name);
-  sessions_.end(session, reason_for_quarantine(record));
+  sessions_.end(session, record.reported_by ? reason_after_report() : reason_after_losses(losses.certain));
   return false;
 }
 
 void CrashGuard::on_load_begun(Session& session, const SessionTable::Session& record) {
-  if (record.cost.bytes < context_.settings.heavy_session_bytes && record.failed_loads == 0) return;
-  session.failed_loads_before.edit() = record.failed_loads;
-  session.group->write(SessionTable::LoadAttempts{record.number, record.failed_loads + 1});
+  if (record.cost.bytes < context_.settings.heavy_session_bytes && record.unfinished_loads.empty()) return;
+  std::vector<Incarnation> loads = losses_of(record).possible;
+  if (loads.size() >= kMostUnfinishedLoads) loads.erase(loads.begin());
+  session.earlier_loads.edit() = loads;
+  loads.push_back(self());
+  session.group->write(SessionTable::LoadAttempts{record.number, std::move(loads)});
 }
 
 void CrashGuard::on_load_ended(Session& session, bool is_finished) {
-  const std::optional<std::uint32_t> before = std::exchange(session.failed_loads_before.edit(), std::nullopt);
-  if (before && session.number())
-    session.group->write(SessionTable::LoadAttempts{session.number(), is_finished ? 0 : *before});
+  std::optional<std::vector<Incarnation>> earlier = std::exchange(session.earlier_loads.edit(), std::nullopt);
+  if (!earlier || !session.number()) return;
+  if (is_finished) earlier->clear();
+  session.group->write(SessionTable::LoadAttempts{session.number(), std::move(*earlier)});
 }
 
 Suspect CrashGuard::describe(const Session& session) const {
   const Membership& membership = context_.cluster.membership;
-  Suspect suspect{{.cluster = membership.identity, .from = context_.cluster.self, .session = session.name}};
+  Suspect suspect{{.cluster = membership.identity,
+                   .from = context_.cluster.self,
+                   .session = session.name,
+                   .incarnation = peers_.incarnation()}};
   if (const BrokerId backup = session.group->log().placement().backup; membership.has(backup))
     suspect.failover_target_address = membership[backup].peer_address;
   return suspect;
@@ -63,33 +101,59 @@ void CrashGuard::on_crash_report(const CrashReport& report) {
   const bool is_blamed = report.kind != CrashReport::Kind::recovered;
   context_.telemetry.notice(is_blamed ? "crash_reported" : "crash_report_withdrawn",
                             std::string(report.session) + " at " + context_.cluster.name_of(report.from));
-  quarantine_.on_report(std::string(report.session), is_blamed, context_.clock.now);
+  quarantine_.on_report(std::string(report.session), is_blamed, context_.clock.now, {report.from, report.incarnation});
   log_crash_reports();
 }
 
 void CrashGuard::log_crash_reports() {
-  quarantine_.log_reports(context_.clock.now, [this](const std::string& name, bool is_blamed) {
+  quarantine_.log_reports(context_.clock.now, [this](const std::string& name, bool is_blamed, Incarnation by) {
     for (auto& [id, group] : sessions_.groups()) {
       const SessionTable::Session* record = group.is_accepting() ? group.session_table().find(name) : nullptr;
       if (!record) continue;
-      group.write(SessionTable::CrashReported{record->number, is_blamed});
+      group.write(SessionTable::CrashReported{record->number, is_blamed, by});
+      under_review_[{id, record->number}] = context_.clock.now;
       group.flush();
       record = group.session_table().find(name);
       // If the report is late, the session is open here already, and may not have run the fatal filter yet.
       Session* session = record && is_blamed ? group.attached(record->number) : nullptr;
-      if (session) sessions_.end(*session, reason_for_quarantine(*record));
+      if (session) sessions_.end(*session, reason_after_report());
       return true;
     }
     return false;
   });
 }
 
+bool CrashGuard::review(SessionGroup& group, const SessionTable::Session& record, Instant under_review_since) {
+  // What a broker sent before it hung has all arrived after `heartbeat_timeout`, or its link has failed.
+  const Instant quiet_from = under_review_since + context_.settings.heartbeat_timeout;
+  if (record.reported_by && peers_.has_heard_from(*record.reported_by, quiet_from)) {
+    context_.telemetry.notice("crash_report_withdrawn",
+                              record.name + " at " + context_.cluster.name_of(record.reported_by->broker));
+    group.write(SessionTable::CrashReported{record.number, false});
+  }
+  // If the session is open, the end of its load will correct the list.
+  if (!group.attached(record.number))
+    if (Losses losses = losses_of(record); losses.possible != record.unfinished_loads)
+      group.write(SessionTable::LoadAttempts{record.number, std::move(losses.possible)});
+  return has_evidence(record);
+}
+
 void CrashGuard::do_housekeeping() {
   log_crash_reports();
+  std::erase_if(under_review_, [this](const auto& entry) {
+    const auto [log, number] = entry.first;
+    const auto found = sessions_.groups().find(log);
+    if (found == sessions_.groups().end()) return true;
+    SessionGroup& group = found->second;
+    if (!group.is_accepting()) return false;
+    group.flush();  // This brings the session table up to date.
+    return !group.session_table().sessions().contains(number) ||
+           !review(group, group.session_table().at(number), entry.second);
+  });
   quarantine_.forget_if([this](const std::string& name) {
     return std::ranges::none_of(sessions_.groups(), [&](const auto& group) {
       const SessionTable::Session* record = group.second.session_table().find(name);
-      return record && (record->is_reported || record->failed_loads > 0);
+      return record && (record->reported_by || record->unfinished_loads.size() >= Quarantine::kFailedLoads);
     });
   });
 }

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "core/cluster/context.h"
-#include "core/cluster/crash_report.h"
+#include "core/cluster/peers.h"
 #include "core/edge/opening/quarantine.h"
 #include "core/edge/sessions/session_registry.h"
 
@@ -10,9 +9,16 @@ namespace weir {
 /// Stops a session whose filters crash a broker from crashing one broker after another. It writes the evidence to the
 /// log of the session's group, where every later primary will find it, and turns away the sessions that the Quarantine
 /// holds. The Edge owns it.
+///
+/// A broker that loses a group cannot write to it any more, so it cannot always take back its own evidence. All
+/// evidence therefore names an incarnation, and the primary that reads it finds out what became of that. A load counts
+/// against a session only if its broker died, and a report of a hang only until its broker is heard from again.
 class CrashGuard {
  public:
-  CrashGuard(Context& context, SessionRegistry& sessions);
+  CrashGuard(Context& context, Peers& peers, SessionRegistry& sessions);
+
+  /// This broker has begun to lead the group, whose earlier primaries may have left evidence in it.
+  void on_leading(const SessionGroup& group);
 
   /// Decides whether a stored session may be opened. If it returns false, `session` has been ended or redirected.
   bool admit(Session& session, const SessionTable::Session& record);
@@ -31,9 +37,24 @@ class CrashGuard {
   const Quarantine& quarantine() const { return quarantine_; }
 
  private:
+  using SessionKey = std::pair<LogId, SessionTable::Number>;
+
+  /// The unfinished loads of one session, by what became of their brokers.
+  struct Losses {
+    std::vector<Incarnation> possible;  ///< All but those whose brokers are known to have survived.
+    std::uint32_t certain = 0, pending = 0;
+  };
+
+  Incarnation self() const { return {context_.cluster.self, peers_.incarnation()}; }
+  Losses losses_of(const SessionTable::Session& record);
+  /// Takes back the evidence that has proved false. Returns whether any is left.
+  bool review(SessionGroup& group, const SessionTable::Session& record, Instant under_review_since);
+
   Context& context_;
+  Peers& peers_;
   SessionRegistry& sessions_;
   Quarantine quarantine_;
+  std::map<SessionKey, Instant> under_review_;  ///< The sessions with evidence against them, and since when.
 };
 
 }  // namespace weir

@@ -83,6 +83,7 @@ void FilterLoader::postpone(Session& session) {
 
 void FilterLoader::request_fence(Session& session) {
   session.join_fence.edit() = upstream_.request_fence();
+  crash_guard_.on_load_ended(session, /*is_finished=*/true);
   quotas_.on_loaded(session);
   // The stored cost may differ, since a session's share of the summaries depends on which filters were here before it.
   const Session::Delivery& delivery = session.delivery();
@@ -96,7 +97,6 @@ void FilterLoader::finish_joining() {
   for (; !awaiting_fence_.empty() && awaiting_fence_.front()->join_fence() <= passed; awaiting_fence_.pop_front()) {
     Session& session = *awaiting_fence_.front();
     if (session.state != State::joining) continue;
-    crash_guard_.on_load_ended(session, /*is_finished=*/true);
     if (!join_batch_) join_batch_ = JoinBatch{context_.clock.now};
     catch_up_.join(session);
   }

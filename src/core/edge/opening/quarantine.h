@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/time.h"
+#include "core/cluster/incarnation.h"
 #include "core/cluster/settings.h"
 
 namespace weir {
@@ -45,9 +46,9 @@ class Quarantine {
 
   /// A report usually arrives just before this broker takes over the session's group, so it waits here. A later report
   /// replaces it. `is_blamed` is false if the report withdraws an earlier one.
-  void on_report(std::string session, bool is_blamed, Instant now) {
+  void on_report(std::string session, bool is_blamed, Instant now, Incarnation by = {}) {
     stalls_.erase(session);
-    reports_[std::move(session)] = {is_blamed, now + kLongestFailover};
+    reports_[std::move(session)] = {is_blamed, by, now + kLongestFailover};
   }
 
   /// The session's broker is stalled in one of its filters, and will soon say whether that is a hang. Until then the
@@ -58,12 +59,12 @@ class Quarantine {
     return found != stalls_.end() && now < found->second;
   }
 
-  /// Calls `log(session, is_blamed)` for each report that waits. That returns false if the session is not here yet.
+  /// Calls `log(session, is_blamed, by)` for each report that waits. That returns false if the session is not here yet.
   template <class Log>
   void log_reports(Instant now, Log log) {
     std::erase_if(stalls_, [now](const auto& entry) { return now >= entry.second; });
     std::erase_if(reports_, [&](const auto& entry) {
-      return now > entry.second.until || log(entry.first, entry.second.is_blamed);
+      return now > entry.second.until || log(entry.first, entry.second.is_blamed, entry.second.by);
     });
   }
 
@@ -75,6 +76,7 @@ class Quarantine {
 
   struct Report {
     bool is_blamed = false;
+    Incarnation by;
     Instant until;
   };
 

@@ -28,12 +28,14 @@ TEST_F(QuarantineTest, ASessionWhoseBrokerHasStalledWaitsOnlyUntilThatBrokerSays
 TEST_F(QuarantineTest, AReportWaitsForItsSessionButNotForEver) {
   Quarantine quarantine(1min);
   std::map<std::string, bool> logged;
-  const auto log = [&](const std::string& name, bool is_blamed) { return logged.emplace(name, is_blamed).second; };
+  const auto log = [&](const std::string& name, bool is_blamed, Incarnation) {
+    return logged.emplace(name, is_blamed).second;
+  };
   quarantine.on_report("old", true, now - 1h);
   quarantine.on_report("fatal", true, now);
   quarantine.on_report("slow", true, now);
   quarantine.on_report("slow", false, now);
-  quarantine.log_reports(now, [](const std::string&, bool) { return false; });
+  quarantine.log_reports(now, [](const std::string&, bool, Incarnation) { return false; });
   quarantine.log_reports(now + 1s, log);
   EXPECT_EQ(logged, (std::map<std::string, bool>{{"fatal", true}, {"slow", false}}));
 }

@@ -39,7 +39,7 @@ struct OpeningTest : ChangesFixture {
     sessions.flush_groups();
   }
 
-  CrashGuard crash_guard{context, sessions};
+  CrashGuard crash_guard{context, peers, sessions};
   FilterLoader loader{context, upstream, sessions, dispatcher, catch_up, quotas, load_pacer, changes, crash_guard};
   SessionOpener opener{context.telemetry, clients, sessions, crash_guard, loader};
 };
@@ -110,16 +110,15 @@ TEST_F(OpeningTest, AStoredFilterThatDoesNotCompileEndsTheSessionButKeepsItsReco
   EXPECT_EQ(log->table.find("s")->selectors.size(), 2u);
 }
 
-TEST_F(OpeningTest, TheLogCountsAHeavySessionsLoadAsFailedUntilItHasFinished) {
+TEST_F(OpeningTest, TheLogNamesTheBrokerThatIsLoadingAHeavySessionUntilItsFiltersAreIndexed) {
   context.settings.heavy_session_bytes = 0;
-  store({"x = 1"});
+  store({"x = 1", "x = 2"});
   const SessionRef session = open(kClient, {.instance = 1});
   save();
+  load(1);
+  EXPECT_THAT(session->record().unfinished_loads, ElementsAre(Incarnation{context.cluster.self, peers.incarnation()}));
   load();
-  EXPECT_EQ(session->record().failed_loads, 1u);
-  pass_fences();
-  load();
-  EXPECT_EQ(session->record().failed_loads, 0u);
+  EXPECT_THAT(session->record().unfinished_loads, IsEmpty());
 }
 
 TEST_F(OpeningTest, ASessionThatIsBlamedForACrashIsNotLoaded) {
@@ -129,8 +128,23 @@ TEST_F(OpeningTest, ASessionThatIsBlamedForACrashIsNotLoaded) {
   save();
   load();
   EXPECT_THAT(clients.read(kClient), ElementsAre("ended quota_exceeded"));
-  EXPECT_TRUE(log->table.find("s")->is_reported);
+  EXPECT_TRUE(log->table.find("s")->reported_by);
   EXPECT_EQ(dispatcher.size(), 0u);
+}
+
+/// The report was logged by an earlier primary, and its withdrawal went to that one too.
+TEST_F(OpeningTest, AReportOfAHangIsWithdrawnOnceTheSameIncarnationIsKnownToRun) {
+  store({"x = 1"});
+  const auto is_reported_after_review = [&](std::uint64_t incarnation) {
+    group->write(SessionTable::CrashReported{1, true, {context.cluster.self, incarnation}});
+    save();
+    crash_guard.on_leading(*group);
+    crash_guard.do_housekeeping();
+    save();
+    return log->table.find("s")->reported_by.has_value();
+  };
+  EXPECT_TRUE(is_reported_after_review(peers.incarnation() + 1));
+  EXPECT_FALSE(is_reported_after_review(peers.incarnation()));
 }
 
 }  // namespace

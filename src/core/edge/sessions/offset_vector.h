@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/smart_ptr/local_shared_ptr.hpp>
 #include <boost/smart_ptr/make_local_shared.hpp>
+#include <limits>
 #include <vector>
 
 #include "base/offset.h"
@@ -16,6 +17,12 @@ using Offsets = std::vector<Offset>;
 using OffsetVector = boost::local_shared_ptr<const Offsets>;
 
 inline OffsetVector offset_vector_at(Offsets offsets) { return boost::make_local_shared<Offsets>(std::move(offsets)); }
+
+/// Stands in a session's offsets for a stream that has lost events which the session may have been owed. It is beyond
+/// every event, so the session is sent nothing from after the gap, and holds none of that stream back from trimming.
+inline constexpr Offset kStoppedAtGap = std::numeric_limits<Offset>::max();
+
+inline bool has_gap(const OffsetVector& offsets) { return offsets && std::ranges::count(*offsets, kStoppedAtGap) > 0; }
 
 /// Lowers each offset that is above its bound.
 inline void lower(Offsets& offsets, const Offsets& bound) {

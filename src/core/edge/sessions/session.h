@@ -81,6 +81,7 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     std::uint64_t answered = 0;    ///< The number of the last change that has left `pending`.
     std::uint64_t client_has = 0;  ///< The number of the last change whose answer the client says it has.
     OffsetVector first_batch_at;   ///< Until `logged` is set, this is where its open change batch takes effect.
+    std::uint64_t last_fence = 0;  ///< Once it has a gap, it is served up to this fence and then ended.
     bool wants_to_close = false;
     bool is_queued_to_admit = false;
   };
@@ -99,6 +100,7 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     bool is_ahead_of_sent = false;  ///< The client may also have some events beyond `sent`, up to the barrier.
     /// Its replay has sent it part of a batch of events, which `replayed` does not show.
     bool is_within_batch = false;
+    bool has_gap = false;  ///< `sent` has kStoppedAtGap in it. The session will never be live again.
   };
 
   // The first cache line holds all that a delivery or a routine checkpoint touches.
@@ -125,8 +127,8 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   OwnedBy<SessionGroup, Cost> logged_cost;
   OwnedBy<Dispatcher, Delivery> delivery;
   OwnedBy<CatchUp, Progress> progress;
-  /// While the log says that the session is being loaded, this is how many attempts had failed before this one.
-  OwnedBy<CrashGuard, std::optional<std::uint32_t>> failed_loads_before;
+  /// While the log says that the session is being loaded here, these are the unfinished attempts before this one.
+  OwnedBy<CrashGuard, std::optional<std::vector<Incarnation>>> earlier_loads;
 
   bool is_active() const { return state != State::ending && state != State::gone; }
   bool is_behind() const { return state == State::behind || state == State::catching_up; }

@@ -106,8 +106,8 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   wire::write(out, RequestsTaken{number, session.outcomes.taken, 0});
   for (const Refusal& refusal : session.outcomes.refusals) wire::write(out, Refused{number, refusal});
   wire::write(out, FilterCost{number, session.cost});
-  if (session.failed_loads) wire::write(out, LoadAttempts{number, session.failed_loads});
-  if (session.is_reported) wire::write(out, CrashReported{number, true});
+  if (!session.unfinished_loads.empty()) wire::write(out, LoadAttempts{number, session.unfinished_loads});
+  if (session.reported_by) wire::write(out, CrashReported{number, true, *session.reported_by});
   if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
   if (!session.cursor) return;
   wire::write(out, CurrentOffsets{*session.cursor});

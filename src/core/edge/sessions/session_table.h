@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 
+#include "core/cluster/incarnation.h"
 #include "core/edge/sessions/offset_vector.h"
 #include "core/edge/sessions/selectors.h"
 #include "core/log/state_machine.h"
@@ -36,8 +37,9 @@ class SessionTable : public StateMachine {
     std::uint64_t entitlement = 0;  ///< The version of its tenant's entitlement under which it was made.
     Code ended = Code::ok;          ///< If not ok, this is a tombstone, kept so that its client is told of the loss.
     Cost cost;  ///< The cost of all its filters, so that its tenant can be charged without compiling them.
-    std::uint32_t failed_loads = 0;  ///< Attempts in a row to load it that were begun and not ended. See Quarantine.
-    bool is_reported = false;        ///< A broker has crashed or hung in one of its filters.
+    /// The brokers that have begun to load it since that last succeeded, and are not known to have survived.
+    std::vector<Incarnation> unfinished_loads;
+    std::optional<Incarnation> reported_by;  ///< The broker that has crashed or hung in one of its filters.
   };
 
   enum class Note : std::uint8_t {
@@ -119,15 +121,16 @@ class SessionTable : public StateMachine {
   };
   struct LoadAttempts {
     static constexpr auto kType = Note::load_attempts;
-    static constexpr int kFieldNumbers[] = {1, 2};
+    static constexpr int kFieldNumbers[] = {1, 3};
     Number session;
-    std::uint32_t failed_loads;
+    std::vector<Incarnation> unfinished;
   };
   struct CrashReported {
     static constexpr auto kType = Note::crash_reported;
-    static constexpr int kFieldNumbers[] = {1, 2};
+    static constexpr int kFieldNumbers[] = {1, 2, 3};
     Number session;
     bool is_reported;
+    Incarnation by;
   };
 
   const std::map<Number, Session>& sessions() const { return current().sessions_; }
@@ -165,8 +168,10 @@ class SessionTable : public StateMachine {
   void apply(Session& session, const Refused& note) { session.outcomes.refusals.push_back(note.refusal); }
   void apply(Session& session, const RequestsTaken& note) { session.outcomes.take(note.through, note.answered); }
   void apply(Session& session, const FilterCost& note) { session.cost = note.cost; }
-  void apply(Session& session, const LoadAttempts& note) { session.failed_loads = note.failed_loads; }
-  void apply(Session& session, const CrashReported& note) { session.is_reported = note.is_reported; }
+  void apply(Session& session, const LoadAttempts& note) { session.unfinished_loads = note.unfinished; }
+  void apply(Session& session, const CrashReported& note) {
+    session.reported_by = note.is_reported ? std::optional(note.by) : std::nullopt;
+  }
   void apply(Session& session, const Ended& note);
   void apply(Session& session, const Erased&);
 

@@ -92,16 +92,16 @@ TEST(SessionTable, ASnapshotKeepsASessionsCostAndFailedLoads) {
   Buffer notes, snapshot;
   wire::write(notes, SessionTable::SessionOpened{1, "s", 7});
   wire::write(notes, SessionTable::FilterCost{1, {640, 3}});
-  wire::write(notes, SessionTable::LoadAttempts{1, 2});
-  wire::write(notes, SessionTable::CrashReported{1, true});
+  wire::write(notes, SessionTable::LoadAttempts{1, {{BrokerId{0}, 5}, {BrokerId{1}, 6}}});
+  wire::write(notes, SessionTable::CrashReported{1, true, {BrokerId{2}, 7}});
   SessionTable first, second;
   first.apply(1, notes.view());
   StateMachine::Cursor cursor;
   ASSERT_TRUE(first.write_snapshot_part(snapshot, cursor));
   second.read_snapshot(snapshot.view());
   EXPECT_EQ(second.at(1).cost, (Cost{640, 3}));
-  EXPECT_EQ(second.at(1).failed_loads, 2u);
-  EXPECT_TRUE(second.at(1).is_reported);
+  EXPECT_EQ(second.at(1).unfinished_loads, (std::vector<Incarnation>{{BrokerId{0}, 5}, {BrokerId{1}, 6}}));
+  EXPECT_EQ(second.at(1).reported_by, (Incarnation{BrokerId{2}, 7}));
 }
 
 }  // namespace

@@ -1,0 +1,95 @@
+// A heavy session whose broker loses it, time after time, just as it has begun to load it. Only deaths may count.
+
+#include "tests/sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+class InterruptedLoads : public Story {
+ protected:
+  using Fault = std::function<void(Machine&)>;
+
+  InterruptedLoads() {
+    plan.settings.heavy_session_bytes = 0;
+    plan.flush_time = 80ms;  // A load is logged before it begins, so this leaves time for a fault in between.
+    begin();
+    first = &subscriber();
+    acknowledged(first->subscribe(1, topic_is("red")));
+    first->app().kill();
+    pass(1s);
+  }
+
+  /// Twice starts a process of the session, lets its broker log that it is about to load the session, and then does
+  /// `fault` to that broker. The process is paused at once, so that no other broker finishes the load.
+  void interrupt_two_loads(const Fault& fault, const Fault& mend) {
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      Machine& loader = holder("sessions-b5-0", "primary");
+      bool is_asked = false;
+      loader.on_client_frame = [&](Bytes frame) {
+        is_asked |= frame.starts_with(static_cast<char>(wire::ClientType::open));
+      };
+      App& app = app_near(loader.name());
+      app.subscriber(first->life());
+      until([&] { return is_asked; }, "the session to be opened");
+      loader.on_client_frame = {};
+      app.pause();
+      pass(20ms);
+      fault(loader);
+      pass(5s);
+      app.kill();
+      mend(loader);
+      until_replicated();
+      pass(4 * plan.settings.failback_delay);
+    }
+  }
+
+  void expect_to_be_let_in() {
+    Subscriber& sub = successor(*first);
+    ASSERT_EQ(sub.ending(), std::nullopt);
+    until_received(sub, acknowledged(publisher().publish({"red"})));
+  }
+
+  Subscriber* first = nullptr;
+};
+
+TEST_F(InterruptedLoads, DoNotCountIfTheBrokerWasPaused) {
+  interrupt_two_loads([](Machine& loader) { loader.process().pause(); },
+                      [](Machine& loader) { loader.process().resume(); });
+  expect_to_be_let_in();
+}
+
+TEST_F(InterruptedLoads, DoNotCountIfTheBrokerWasCutOff) {
+  interrupt_two_loads([this](Machine& loader) { isolate(loader); }, [this](Machine&) { release_all(); });
+  expect_to_be_let_in();
+}
+
+TEST_F(InterruptedLoads, DoNotCountIfTheBrokerWasCutOffAndIsKilledOnlyLater) {
+  interrupt_two_loads([this](Machine& loader) { isolate(loader); },
+                      [this](Machine& loader) {
+                        release_all();
+                        pass(3s);
+                        loader.crash();
+                        loader.start();
+                      });
+  expect_to_be_let_in();
+}
+
+TEST_F(InterruptedLoads, DoNotCountIfTheBrokerWasStoppedOnRequest) {
+  interrupt_two_loads(
+      [this](Machine& loader) {
+        loader.process().announce_stop();
+        pass(5ms);
+        loader.crash();
+      },
+      [](Machine& loader) { loader.start(); });
+  expect_to_be_let_in();
+}
+
+TEST_F(InterruptedLoads, PutTheSessionInQuarantineIfTheBrokerDied) {
+  interrupt_two_loads([](Machine& loader) { loader.crash(); }, [](Machine& loader) { loader.start(); });
+  first->life().may_end_with = Code::quota_exceeded;
+  EXPECT_EQ(ending_of(successor(*first)), Code::quota_exceeded);
+}
+
+}  // namespace
+}  // namespace weir::sim
