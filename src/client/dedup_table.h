@@ -1,10 +1,10 @@
 #pragma once
 
-#include <bit>
 #include <string>
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/keyed_hash.h"
 #include "base/prefetch.h"
 
 namespace weir::client {
@@ -21,7 +21,7 @@ class DedupTable {
     std::uint32_t size;
 
     static Key of(Bytes name);
-    std::size_t hash() const { return (head * 0xbf58476d1ce4e5b9 + std::rotl(tail, 24)) * 0x9e3779b97f4a7c15 >> 40; }
+    std::size_t hash() const { return keyed_hash(head, tail) >> 32; }
   };
 
   void prefetch_row(const Key& key) const { prefetch(slots_.data() + (key.hash() & mask_)); }
@@ -75,7 +75,7 @@ class DedupTable {
 inline DedupTable::Key DedupTable::Key::of(Bytes name) {
   const char *const first = name.data(), *const end = first + name.size();
   const auto size = static_cast<std::uint32_t>(name.size());
-  if (size > kLongestExact) return {std::hash<Bytes>()(name), 0, size};
+  if (size > kLongestExact) return {keyed_hash(name), 0, size};
   if (size >= 8) return {load<std::uint64_t>(first), load<std::uint64_t>(end - 8), size};
   if (size >= 4) return {load<std::uint32_t>(first), load<std::uint32_t>(end - 4), size};
   std::uint64_t head = 0;

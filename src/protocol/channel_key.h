@@ -4,6 +4,7 @@
 #include <compare>
 #include <string>
 
+#include "base/keyed_hash.h"
 #include "ports/network.h"
 #include "protocol/client_messages.h"
 
@@ -15,9 +16,7 @@ struct ChannelKey {
   wire::Channel channel = 0;
 
   friend auto operator<=>(const ChannelKey&, const ChannelKey&) = default;
-  friend std::size_t hash_value(const ChannelKey& channel_key) {
-    return raw(channel_key.connection) * 0x9e3779b1 + channel_key.channel;
-  }
+  std::size_t hash() const { return keyed_hash(raw(connection), channel); }
 };
 
 /// A channel's requests from `first` to `last` were all refused for this reason.

@@ -1,15 +1,6 @@
 #include "protocol/string_numbers.h"
 
-#include <xxhash.h>
-
 namespace weir::wire {
-
-// Clients choose the strings, and could try to make their hashes collide. So the seed is an address, which differs
-// between processes.
-std::size_t StringNumbers::Hash::operator()(Bytes text) const {
-  static const char anchor = 0;
-  return XXH3_64bits_withSeed(text.data(), text.size(), reinterpret_cast<std::uintptr_t>(&anchor));
-}
 
 std::uint64_t StringNumbers::look_up(Bytes text) {
   if (const auto found = numbers_.find(text); found != numbers_.end()) return found->second;

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/buffer.h"
+#include "base/keyed_hash.h"
 #include "base/same_bytes.h"
 
 namespace weir::wire {
@@ -29,16 +30,11 @@ class StringNumbers {
   void forget_if_large();
 
  private:
-  struct Hash {
-    using is_transparent = void;
-    using is_avalanching = void;
-    std::size_t operator()(Bytes text) const;
-  };
   struct Equal {
     using is_transparent = void;
     bool operator()(Bytes left, Bytes right) const { return same_bytes(left, right); }
   };
-  using Table = boost::unordered_flat_map<std::string, std::uint64_t, Hash, Equal>;
+  using Table = boost::unordered_flat_map<std::string, std::uint64_t, KeyedHash, Equal>;
 
   std::uint64_t look_up(Bytes text);
 

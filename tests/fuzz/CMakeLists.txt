@@ -4,7 +4,7 @@ option(WEIR_FUZZ "Link the fuzzers with libFuzzer" OFF)
 add_custom_target(fuzzers)
 
 function(weir_fuzzer name)
-  add_executable(${name}_fuzzer ${name}.cpp driver.cpp)
+  add_executable(${name}_fuzzer ${name}.cpp driver.cpp ../support/fixed_hash_secret.cpp)
   target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
   target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR})
   add_dependencies(fuzzers ${name}_fuzzer)

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "base/buffer.h"
+#include "base/keyed_hash.h"
 #include "weir/client_options.h"
 
 namespace weir::stomp {
@@ -48,9 +49,10 @@ class AckTracker {
 
   AckMode mode_;
   bool has_dropped_ = false;
-  std::uint64_t finished_ = 0;                               ///< How many messages come before the window.
-  std::deque<std::string> window_;                           ///< The ids of the outstanding messages.
-  std::unordered_map<Bytes, std::uint64_t> unacknowledged_;  ///< Ids in the window, and their places in the order.
+  std::uint64_t finished_ = 0;      ///< How many messages come before the window.
+  std::deque<std::string> window_;  ///< The ids of the outstanding messages.
+  std::unordered_map<Bytes, std::uint64_t, KeyedHash>
+      unacknowledged_;  ///< Ids in the window, and their places in the order.
   std::deque<PendingCheckpoint> checkpoints_;
 };
 

@@ -1,10 +1,9 @@
 #include "matching/filter/cost.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <bit>
 
+#include "base/keyed_hash.h"
 #include "matching/filter/constraint_view.h"
 #include "matching/filter/like.h"
 #include "matching/filter/program.h"
@@ -64,7 +63,7 @@ Form form_of(Bytes encoded_terms) {
       const std::uint64_t kind = left << 24 | constraint.length << 16 | static_cast<int>(constraint.facet) << 8 |
                                  constraint.keys.empty() << 2 | (constraint.interval.low == Interval{}.low) << 1 |
                                  (constraint.interval.high == Interval{}.high);
-      form.hash = XXH3_64bits_withSeed(constraint.attribute.data(), constraint.attribute.size(), form.hash + kind);
+      form.hash = keyed_hash(keyed_hash(constraint.attribute), keyed_hash(form.hash, kind));
     }
   }
   return form;

@@ -23,7 +23,7 @@ class Ballot {
 
   Ticks tick_for(Key key) const {
     const std::size_t at = std::ranges::find(listed_, key) - listed_.begin();
-    return Ticks{1} << (at < listed_.size() ? at : kOwnBits + scramble(key) % kSharedBits);
+    return Ticks{1} << (at < listed_.size() ? at : kOwnBits + keyed_hash(key) % kSharedBits);
   }
 
   /// The same, but lists the key if there is room.

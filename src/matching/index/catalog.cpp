@@ -73,7 +73,7 @@ constinit const Positions Positions::kNowhere = all_at(kUnusedSlot), Positions::
 
 void CardinalityEstimator::observe(Key key) {
   ++observed_;
-  const std::uint64_t hash = scramble(key + 1);
+  const std::uint64_t hash = keyed_hash(key + 1);
   std::uint32_t& least = least_[hash % least_.size()];
   least = std::min<std::uint32_t>(least, hash >> 32);
 }

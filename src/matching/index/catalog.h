@@ -158,12 +158,8 @@ class Catalog {
   std::uint64_t version() const { return version_; }
 
  private:
-  struct Hash {
-    using is_transparent = void;
-    std::size_t operator()(Bytes text) const { return text_key(text); }
-  };
   template <class T>
-  using ByName = boost::unordered_flat_map<std::string, T, Hash, std::equal_to<>>;
+  using ByName = boost::unordered_flat_map<std::string, T, KeyedHash, std::equal_to<>>;
 
   std::span<const std::unique_ptr<Axis>> axes_of(Bytes name) const;
   Layout& find_or_add_layout(std::span<const Use> uses);
@@ -193,7 +189,7 @@ inline double position_of(Facet facet, Key key) {
   if (facet == Facet::boolean || facet == Facet::presence) return static_cast<std::int64_t>(key);
   const std::uint64_t length = key >> event_format::kTopByte;
   const std::uint64_t tiny = length < 3 ? key % kTiny | length << 16 : key % kTiny - kTiny;
-  const std::uint64_t scattered = length < 7 ? (key | length << 48) * kOdd % kRange : kRange + scramble(key) % kRange;
+  const std::uint64_t scattered = length < 7 ? (key | length << 48) * kOdd % kRange : kRange + keyed_hash(key) % kRange;
   return static_cast<std::int64_t>(length <= 3 ? tiny : kTiny + scattered);
 }
 

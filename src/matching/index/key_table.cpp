@@ -1,26 +1,17 @@
 #include "matching/index/key_table.h"
 
 #include <memory>
-#include <random>
 
 namespace weir::match {
 namespace {
 
 constexpr std::size_t kMinSlots = 4, kMaxSlots = 512;
 
-/// Clients choose the keys, so they must not know the hash. Nothing that an index returns depends on it.
-std::uint64_t secret_seed() {
-  static const std::uint64_t seed = std::uint64_t{std::random_device()()} << 32 | std::random_device()();
-  return seed;
-}
-
 std::size_t segment_lines(std::size_t slots) { return 1 + Pool::lines_for(slots * (sizeof(Bucket) + 1)); }
 
 }  // namespace
 
-KeyTable::KeyTable(Pool& pool) : pool_(pool), mask_(kMinSlots - 1), seed_(secret_seed()) {
-  directory_.push_back(make_segment(0));
-}
+KeyTable::KeyTable(Pool& pool) : pool_(pool), mask_(kMinSlots - 1) { directory_.push_back(make_segment(0)); }
 
 // A segment of depth d is listed at every place that ends in its d bits, the first of which is below 2^d.
 KeyTable::~KeyTable() {
@@ -34,7 +25,7 @@ KeyTable::~KeyTable() {
 
 Bucket& KeyTable::find_or_add(Key key) {
   if (Bucket& found = find(key); !found.empty()) return found;
-  const std::uint64_t hash = hash_of(key);
+  const std::uint64_t hash = keyed_hash(key);
   while (segment_of(hash)->size >= (mask_ + 1) * 5 / 8) grow(hash);
   count_in(key);
   ++size_;
@@ -43,13 +34,13 @@ Bucket& KeyTable::find_or_add(Key key) {
 
 // Closes the gap with later buckets that were pushed past it, so that there are no tombstones.
 void KeyTable::erase(Bucket& bucket) {
-  Segment* segment = segment_of(hash_of(bucket.key()));
+  Segment* segment = segment_of(keyed_hash(bucket.key()));
   --segment->size;
   --size_;
   Bucket* slots = segment->slots();
   std::size_t gap = &bucket - slots;
   for (std::size_t at = (gap + 1) & mask_; !slots[at].empty(); at = (at + 1) & mask_) {
-    if (((at - home_of(hash_of(slots[at].key()))) & mask_) < ((at - gap) & mask_)) continue;
+    if (((at - home_of(keyed_hash(slots[at].key()))) & mask_) < ((at - gap) & mask_)) continue;
     slots[gap] = std::exchange(slots[at], Bucket());
     gap = at;
   }
@@ -57,7 +48,7 @@ void KeyTable::erase(Bucket& bucket) {
 }
 
 void KeyTable::count_in(Key key) {
-  const std::uint64_t hash = hash_of(key);
+  const std::uint64_t hash = keyed_hash(key);
   const Cursor cursor = cursor_for(key, hash);
   cursor.sieve_word() |= cursor.sieve_bits();
   ++segment_of(hash)->size;

@@ -2,16 +2,11 @@
 
 #include <vector>
 
+#include "base/keyed_hash.h"
 #include "matching/index/bucket.h"
 #include "matching/index/pool.h"
 
 namespace weir::match {
-
-inline std::uint64_t scramble(std::uint64_t bits) {
-  bits = (bits ^ bits >> 32) * 0x9e3779b97f4a7c15;
-  bits = (bits ^ bits >> 29) * 0xbf58476d1ce4e5b9;
-  return bits ^ bits >> 32;
-}
 
 /// A hash table from a key to its Bucket. Each Axis owns one. It uses extendible hashing: it grows by splitting one
 /// small segment, and never pauses to rehash the whole table. A reference to a bucket is valid only until the table
@@ -54,14 +49,14 @@ class KeyTable {
 
   /// Begins a lookup, and prefetches the key's first cache line.
   Cursor start(Key key) const {
-    const Cursor cursor = cursor_for(key, hash_of(key));
+    const Cursor cursor = cursor_for(key, keyed_hash(key));
     prefetch_line(cursor.slots + cursor.home);
     return cursor;
   }
 
   /// Begins a lookup, and prefetches the key's word of the sieve, which is far smaller than the slots.
   Cursor start_sifting(Key key) const {
-    const Cursor cursor = cursor_for(key, hash_of(key));
+    const Cursor cursor = cursor_for(key, keyed_hash(key));
     prefetch_line(&cursor.sieve_word());
     return cursor;
   }
@@ -83,7 +78,6 @@ class KeyTable {
     Bucket* slots() { return reinterpret_cast<Bucket*>(this + 1); }
   };
 
-  std::uint64_t hash_of(Key key) const { return scramble(key ^ seed_); }
   /// The first of the two slots in a line.
   std::uint16_t home_of(std::uint64_t hash) const { return hash & (mask_ - 1); }
   std::size_t place_of(std::uint64_t hash) const { return hash >> 32 & (directory_.size() - 1); }
@@ -102,7 +96,6 @@ class KeyTable {
   Pool& pool_;
   std::vector<Segment*> directory_;
   std::size_t mask_, size_ = 0;
-  std::uint64_t seed_;
 };
 
 }  // namespace weir::match

@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "base/keyed_hash.h"
 #include "matching/filter/term.h"
 #include "matching/summary/box.h"
 #include "matching/summary/distinct_counter.h"
@@ -16,7 +17,7 @@ struct CellKey {
   Key key = 0;
 
   friend bool operator==(CellKey, CellKey) = default;
-  friend std::size_t hash_value(CellKey cell) { return cell.key + cell.axis * 0x9e3779b97f4a7c15; }
+  std::size_t hash() const { return keyed_hash(key, axis); }
 };
 
 /// A view of an array of keys, which need not be aligned.

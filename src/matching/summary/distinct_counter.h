@@ -5,6 +5,8 @@
 #include <cmath>
 #include <cstdint>
 
+#include "base/keyed_hash.h"
+
 namespace weir::summary {
 
 /// Estimates how many different keys it was shown, to within about 7%, in constant space (HyperLogLog).
@@ -12,7 +14,7 @@ class DistinctCounter {
  public:
   /// Whether the estimate changed.
   bool add(std::uint64_t key) {
-    const std::uint64_t hash = scramble(key);
+    const std::uint64_t hash = keyed_hash(key);
     const auto rank = static_cast<std::uint8_t>(std::countl_zero(hash | kRegisters) + 1);
     std::uint8_t& held = registers_[hash % kRegisters];
     if (rank <= held) return false;
@@ -30,11 +32,6 @@ class DistinctCounter {
 
  private:
   static constexpr unsigned kRegisters = 256;
-
-  static std::uint64_t scramble(std::uint64_t bits) {
-    for (int round = 0; round < 2; ++round) bits = (bits ^ bits >> 32) * 0x9e3779b97f4a7c15;
-    return bits ^ bits >> 32;
-  }
 
   std::array<std::uint8_t, kRegisters> registers_{};
   unsigned unused_ = kRegisters;

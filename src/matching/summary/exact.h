@@ -83,7 +83,7 @@ class ExactSummary final : public Summary {
   Slots<Pieces> members_;
   Slots<Piece> pieces_;
   Roots keyless_;
-  boost::unordered_flat_map<CellKey, Roots> keyed_;
+  boost::unordered_flat_map<CellKey, Roots, KeyedHash> keyed_;
   std::vector<Dimension> coarse_dimensions_;
   std::vector<Term> placed_;
   mutable std::vector<Term> compared_;

@@ -103,7 +103,7 @@ class MergedSummary final : public Summary {
   ChangeTracker tracker_;
   Slots<MemberState> members_;
   Slots<Cell> cells_;
-  boost::unordered_flat_map<CellKey, CellIndex> keyed_;
+  boost::unordered_flat_map<CellKey, CellIndex, KeyedHash> keyed_;
 
   Box broad_hull_;  ///< Covers every broad entry, if there is any. Most members are outside it.
 

@@ -3,6 +3,7 @@
 #include <list>
 #include <unordered_set>
 
+#include "base/keyed_hash.h"
 #include "runtime/etcd/members.h"
 #include "runtime/etcd/messages.h"
 
@@ -49,7 +50,7 @@ class Transactions {
   std::vector<Writer> idle_writers_;
   Finished finished_;
   std::list<Waiting> waiting_;
-  std::unordered_set<std::string> keys_in_flight_;
+  std::unordered_set<std::string, KeyedHash> keys_in_flight_;
   std::size_t batches_in_flight_ = 0;
   bool is_sending_scheduled_ = false;
   std::optional<std::size_t> last_responder_;

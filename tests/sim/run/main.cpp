@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
+#include "base/keyed_hash.h"
 #include "tests/sim/run/batch.h"
 
 using namespace weir;
@@ -43,6 +44,7 @@ int run_many(const BatchOptions& options, bool show_counts) {
 }  // namespace
 
 int main(int argc, char** argv) {
+  set_hash_secret(1);
   CLI::App app("Runs Weir's brokers and clients under seeded faults, and checks every promise.", "weir_sim");
   app.footer("Examples:\n  weir_sim --seeds 1..1000 --counts\n  weir_sim --seed 42 --trace | less");
   BatchOptions batch{.jobs = std::max(1u, std::thread::hardware_concurrency())};

@@ -1,11 +1,10 @@
 #include "core/edge/delivery/key_counts.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <cmath>
 
 #include "base/check.h"
+#include "base/keyed_hash.h"
 #include "matching/filter/constraint_view.h"
 #include "matching/summary/tuning.h"
 
@@ -20,11 +19,10 @@ std::int64_t bytes_of(std::int64_t terms) {
   return KeyCounts::kBytesOfAnEntry * std::min<std::int64_t>({terms, boxes, kTuning.max_boxes});
 }
 
-std::uint64_t hash(Bytes bytes, std::uint64_t seed) { return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed); }
+std::uint64_t hash(Bytes bytes, std::uint64_t seed) { return keyed_hash(keyed_hash(bytes), seed); }
 
 }  // namespace
 
-/// The seed is a secret, so that a tenant cannot choose values whose hashes collide.
 KeyCounts::Keys KeyCounts::keys_of(const Account& account, const Filter& filter) {
   const std::uint64_t seed = hash(account.tenant.pseudonym_key, 0);
   Keys keys;

@@ -81,7 +81,7 @@ class SessionRegistry {
   const OnErased on_erased_;
   std::map<LogId, SessionGroup> groups_;
   std::map<ConnectionId, ClientConnection> connections_;
-  boost::unordered_flat_map<ChannelKey, Session*> by_channel_;
+  boost::unordered_flat_map<ChannelKey, Session*, KeyedHash> by_channel_;
   std::uint64_t turnover_ = 0;
 };
 
