@@ -52,7 +52,9 @@ std::optional<Error> Secrets::make(const std::string& cluster) const {
   if (os::is_absent(operator_credential()))
     if (auto error = os::replace_file(operator_credential(), new_credential(kOperator) + '\n', kOwnerOnly))
       return error;
-  return save(tls::make_authority("Weir " + cluster), kept_authority(), authority_key());
+  const tls::Identity made = tls::make_authority("Weir " + cluster);
+  if (auto error = os::replace_file(authority_key(), made.key, kOwnerOnly)) return error;
+  return os::replace_file(kept_authority(), made.certificate, kOwnerOnly);
 }
 
 Result<Secrets::Keys> Secrets::read_or_make(const std::string& cluster, bool is_new_plan) const {
@@ -73,7 +75,7 @@ Result<Secrets::Keys> Secrets::read_or_make(const std::string& cluster, bool is_
 
 std::optional<Error> Secrets::issue_all(const Keys& keys, const Inventory& inventory, const FilesOf& files_of) const {
   if (os::is_absent(kept_authority()))
-    if (auto error = os::replace_file(kept_authority(), keys.authority.certificate)) return error;
+    if (auto error = os::replace_file(kept_authority(), keys.authority.certificate, kOwnerOnly)) return error;
   if (auto error = os::make_folder(authority().parent_path())) return error;
   if (auto error = os::replace_file(authority(), keys.authority.certificate)) return error;
   for (const server::BrokerSpec& broker : inventory.brokers) {
