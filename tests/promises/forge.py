@@ -1,0 +1,102 @@
+"""Shows that the judge can fail: each forgery alters the record in memory, and must be caught by the rule that it names."""
+import copy, itertools, json
+
+from judge import NEVER, Judge
+
+
+def forgeries(judge):
+    """Yields (the forgery, the rule, the session to judge) after making each."""
+    def pick(role, is_fit):
+        return max((process for process in judge.processes.values() if process.role == role and is_fit(process)), key=lambda one: len(one.got), default=None)
+
+    def places(process, kind):
+        found = [at for at, (_, line) in enumerate(process.got) if line["type"] == kind]
+        return found[len(found) // 5:]
+
+    def event_at(process, at):
+        return judge.events[int(process.got[at][1]["attributes"]["u"])]
+
+    def alter(process, at, **fields):
+        process.got[at] = process.got[at][0], process.got[at][1] | fields
+
+    def is_surrounded(place):
+        sides = [itertools.takewhile(lambda near: sub.got[near][1]["type"] == "event", side) for side in (range(place - 1, 0, -1), range(place + 1, len(sub.got)))]
+        return event_at(sub, place).acked < NEVER and all(any(event_at(sub, near).source == event_at(sub, place).source for near in side) for side in sides)
+
+    sub, pub = pick("sub", lambda one: one.client == "cli" and one.tenant == "main" and not one.signals and one is judge.lives[one.life][0]), pick("pub", lambda one: one.client == "cli" and one.advertisement)
+    events, acks = places(sub, "event"), places(sub, "ack")
+    life, at = sub.life, events[0]
+    twin = next(other for other in events[1:] if event_at(sub, other).source == event_at(sub, at).source)
+
+    sub.got[:] = [item for place, item in enumerate(sub.got) if place not in events[:20]]
+    yield "twenty deliveries are removed", "missing", life
+    del sub.got[next(place for place in events if is_surrounded(place))]
+    yield "one delivery is removed", "missing hole", life
+    sub.got.extend([sub.got.pop(place) for place in reversed(events[:20])][::-1])
+    yield "deliveries come after the next change's answer", "late", life
+    sub.got.insert(at + 1, sub.got[at])
+    yield "a delivery is repeated", "repeat", life
+    sub.got.insert(twin, sub.got.pop(at))
+    yield "two deliveries change places", "order", life
+    alter(sub, at, subscriptions=sub.got[at][1]["subscriptions"] + [77])
+    yield "a delivery names a subscription too many", "exact", life
+    for place in acks[:40]:
+        sub.got.insert(place - 8, sub.got.pop(place)) if all(line["type"] == "event" for _, line in sub.got[place - 8:place]) else None
+    yield "answers to changes come too early", "exact", life
+    alter(sub, at, attributes=sub.got[at][1]["attributes"] | {"mkt": "X"})
+    yield "an attribute is altered", "genuine", life
+    alter(sub, next(place for place in acks if sub.got[place][1]["op"] == "modify"), type="error", code="unknown_subscription")
+    yield "a subscription is forgotten", "state", life
+    del sub.got[acks[0]]
+    yield "a change has no answer", "answer state exact", life
+    sub.got.append((sub.got[-1][0], {"type": "fatal", "code": "session_expired", "message": ""}))
+    yield "a session is ended for nothing", "needless_end", life
+    first, second = places(pub, "ack")[:2]
+    alter(pub, second, id=pub.got[first][1]["id"])
+    yield "two events have one ID", "ids", life
+    alter(pub, first, type="error", code="unavailable")
+    yield "an event is refused for nothing", "answer", life
+    alter(pub, places(pub, "error")[0], type="ack", id="x:1")
+    yield "an event that had to be refused is acknowledged", "answer", life
+    event = next(event_at(sub, place) for place in events if event_at(sub, place).acked < NEVER)
+    answers = [place for place, (_, line) in enumerate(event.process.got) if line["type"] in ("ack", "error")]
+    alter(event.process, answers[[attributes for _, attributes in event.process.sent].index(event.attributes)], type="error", code="disk_full")
+    yield "a delivered event was refused", "refused_but_delivered", life
+    judge.notes["order"].append({"words": [], "revokes": sub.credential, "code": 0, "began": sub.got[at][0], "time": sub.got[at][0]})
+    yield "a revoked credential goes on working", "revocation", life
+    judge.notes["order"].append({"words": [], "tenant": "main", "entitlement": "FALSE", "code": 0, "began": sub.got[at][0], "time": sub.got[at][0]})
+    yield "a session outlives its entitlement", "entitlement", life
+    rival = judge.processes[10**6] = copy.copy(pub)
+    rival.number, rival.began, rival.sent, rival.got = 10**6, pub.got[first][0], [], [(pub.got[first][0], {"type": "status", "state": "connected"})]
+    yield "a publisher goes on after another opened its name", "fencing", life
+    judge.notes["fault"] += [{"what": "kill", "node": "z1", "time": 0}]
+    yield "status exits 0 while a broker is dead", "status", life
+    judge.notes["expect"].append({"rule": "one_failure", "why": "", "began": sub.got[at][0], "limit": 0.001, "sent": {sub.number: len(sub.sent) + 1}})
+    yield "a client waits for too long", "one_failure", life
+    judge.notes["node_exit"].append({"node": "a1", "code": -6, "expected": False, "log": "", "time": 1})
+    yield "a broker crashes", "crash", life
+    judge.notes["standing"].append({"node": "a1", "ordered": "active", "found": "draining", "time": 1})
+    yield "an old order undoes a newer one", "late_order", life
+    for processes in list(judge.lives.values()):
+        for old, new in zip(processes, processes[1:]):
+            if old.code == 0 and old.client == "cli" and places(old, "event") and places(new, "event"):
+                new.got.insert(0, (new.began, old.got[places(old, "event")[-1]][1]))
+                yield "an event comes again after a clean close", "repeat_after_close gave_up_closing", old.life
+                return
+
+
+def try_all(path):
+    """Returns {forgery: whether it was caught}. The calm start of the record is enough."""
+    with open(path) as file:
+        judge = Judge(path, until=next(json.loads(line)[0] for line in file if ',0,"scenario"' in line)).run()
+    processes, got = dict(judge.processes), {process: list(process.got) for process in judge.processes.values()}
+    notes, genuine, caught = {kind: list(items) for kind, items in judge.notes.items()}, set(judge.breaches), {}
+    for name, rules, life in forgeries(judge):
+        caught[name] = any(breach[0] in rules.split() and breach not in genuine for breach in judge.run([life]).breaches)
+        judge.processes = dict(processes)
+        for process, lines in got.items():
+            process.got[:] = lines
+        for kind in judge.notes:
+            judge.notes[kind] = list(notes.get(kind, []))
+        judge.run([life])
+    return caught

@@ -1,0 +1,30 @@
+"""The clusters that can be checked, and the scenarios that suit each."""
+from typing import NamedTuple
+
+from scenarios import ORDINARY
+
+STAGED = ["stranded_deletes", "stranded_orders", "replaced_broker_returns", "io_errors_at_start", "damage_on_both_holders"]
+OF_HOSTS = ["host_stays_out", "host_is_replaced"]
+ALL = ORDINARY + STAGED + OF_HOSTS + ["disks_really_fill"]
+# A cut parts addresses, so on a shared host it is several failures at once. These scenarios count on its being one, or add hosts.
+NEED_OWN_HOSTS = ["broken_link_and_its_proxy", "proxied_clients", "large_packets_lost", "etcd_member", "etcd_is_founded_again",
+                  "replace_a_broker", "replaced_broker_returns"]
+
+
+class Shape(NamedTuple):
+    sites: list                 # How many brokers each has.
+    deck: list                  # Its scenarios.
+    is_in_memory: bool = False  # Whether every broker's disk is one that can be made small. Otherwise the first site has real ones.
+    hosts: int = 0              # How many machines a site's brokers share, if they do.
+
+
+SHAPES = {
+    "nine": Shape([3, 3, 3], ORDINARY + STAGED),
+    "six": Shape([2, 2, 2], ORDINARY + STAGED),
+    "two-sites": Shape([3, 3], ORDINARY + STAGED),
+    "one-site": Shape([5], ORDINARY + STAGED + ["disks_really_fill"], True),
+    "six-in-memory": Shape([2, 2, 2], ORDINARY + STAGED + ["disks_really_fill"] * 3, True),
+    "shared-hosts": Shape([6], [name for name in ORDINARY + STAGED if name not in NEED_OWN_HOSTS] + OF_HOSTS * 4, True, hosts=3),
+    # The first machine has two brokers and the only etcd member, so the cluster waits while it is away.
+    "two-hosts": Shape([3], ["host_is_replaced"], True, hosts=2),
+}
