@@ -127,8 +127,10 @@ class Client {
   Publisher publisher(PublisherOptions options = {});
   Session session(SessionOptions options);
 
-  /// Deletes a session, ending any process that has it open.
+  /// Deletes a session, ending any process that has it open. It succeeds also if there is no such session.
   Error delete_session(std::string name, Timeout timeout = kForever);
+  /// The same, except that it fails with `no_such_session` if there was nothing to delete.
+  Error delete_existing_session(std::string name, Timeout timeout = kForever);
 
   /// Sends an admin request (docs/wire.md) to the first of the given servers that can be reached.
   void ask(std::string json, Timeout timeout, std::function<void(Result<std::string>)> on_reply);

@@ -35,6 +35,8 @@ enum class Code : std::uint8_t {
   forbidden = 22,
   quota_exceeded = 23,
   entitlement_changed = 24,  ///< The session was made under an entitlement that its tenant no longer has.
+  conflict = 25,  ///< What an operator's order was to change has changed since its sender read it. Nothing was done.
+  no_such_session = 26,
 };
 
 /// The name by which scripts know a code, such as "invalid_filter".

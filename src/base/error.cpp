@@ -29,7 +29,9 @@ std::string_view name_of(Code code) {
                                      "unauthenticated",
                                      "forbidden",
                                      "quota_exceeded",
-                                     "entitlement_changed"};
+                                     "entitlement_changed",
+                                     "conflict",
+                                     "no_such_session"};
   const auto number = static_cast<std::size_t>(code);
   return number < kNames.size() ? kNames[number] : "unknown";
 }

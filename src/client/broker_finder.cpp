@@ -79,6 +79,7 @@ void BrokerFinder::on_opened(Channel& channel, Link& link, const wire::Opened& o
   stop(channel);
   search.current = {&link, opened.channel};
   search.log = opened.log;
+  search.claim = opened.claim;
   search.ever_opened = true;
   search.loss_reported = false;
   search.host_answers_left = kHostAnswers;
@@ -93,6 +94,8 @@ void BrokerFinder::on_redirect(Channel& channel, Link& link, const wire::Redirec
   if (was_open) {
     search.since = now_;
     search.hops = 0;
+  } else if (redirect.claim != wire::kNoClaim) {
+    return on_claim(channel, link, redirect.claim);
   }
 
   if (link.address == book_.host_broker())
@@ -109,6 +112,18 @@ void BrokerFinder::on_redirect(Channel& channel, Link& link, const wire::Redirec
     attempt(channel, std::string(redirect.address), /*was_redirected=*/true);
   }
   if (was_open) report_loss(channel, link, "sent elsewhere by the broker");
+}
+
+/// The Open did nothing, because it did not quote the name's present claim. Sending it again proves to the broker that
+/// this process still wants it.
+void BrokerFinder::on_claim(Channel& channel, const Link& link, wire::Claim claim) {
+  Search& search = channel.search;
+  // A process that has had the name never takes it back, and a deletion never passes on to a later life of the name.
+  const bool keeps_claim = search.ever_opened || (search.erasing && wire::are_of_different_lives(search.claim, claim));
+  if (!keeps_claim) search.claim = claim;
+  if (search.hops > kMaxHops) return schedule(channel, now_ + backoff(search));
+  ++search.hops;
+  attempt(channel, link.address, /*was_redirected=*/true);
 }
 
 void BrokerFinder::forget(Channel& channel, Link& link) {

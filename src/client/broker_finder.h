@@ -42,6 +42,7 @@ class BrokerFinder {
   void try_next_broker(Channel& channel);
   void check_progress(Channel& channel);
   void attempt(Channel& channel, const std::string& address, bool was_redirected);
+  void on_claim(Channel& channel, const Link& link, wire::Claim claim);
   void retry_lost_broker(Channel& channel);
   Attempt send_open(Channel& channel, const std::string& address, bool was_redirected);
   void abandon(const Attempt& attempt);

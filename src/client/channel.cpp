@@ -32,7 +32,8 @@ wire::Open Channel::open_message() const {
           .instance = identity_.instance,
           .resuming = search.ever_opened,
           .log = search.log,
-          .answered = outbox_.answered()};
+          .answered = outbox_.answered(),
+          .claim = search.claim};
 }
 
 bool Channel::on_opened(const wire::Opened& opened) {

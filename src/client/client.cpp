@@ -168,11 +168,17 @@ Session Client::session(SessionOptions options) {
 }
 
 Error Client::delete_session(std::string name, Timeout timeout) {
+  Error outcome = delete_existing_session(std::move(name), timeout);
+  return outcome.code == Code::no_such_session ? Error{} : outcome;
+}
+
+Error Client::delete_existing_session(std::string name, Timeout timeout) {
   if (name.empty()) return {Code::invalid_name, "a session's name cannot be empty"};
   Call call(driver_);
   SessionChannel& channel = call.core().open_session({.name = std::move(name)});
   channel.erase();
   Error outcome = call.wait_for_end(channel, timeout);
+  if (channel.search.found_no_session) outcome = {Code::no_such_session, "there is no session of that name"};
   call.core().release(channel);
   return outcome;
 }

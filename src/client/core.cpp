@@ -162,7 +162,10 @@ bool Core::Parts::handle(Link& link, const wire::Ended& ended) {
     // If we have yet to ask for the session to be deleted, this ends only the earlier channel, and we still have to
     // ask.
     if (channel->intent() == Intent::erase && !channel->search.erasing) return true;
-    const bool was_requested = channel->search.erasing && error.code == Code::session_deleted;
+    const bool was_requested =
+        channel->search.erasing && (error.code == Code::session_deleted || error.code == Code::no_such_session);
+    // If the session was seen, another of our own Opens may be what deleted it.
+    channel->search.found_no_session = error.code == Code::no_such_session && !wire::is_held(channel->search.claim);
     end(*channel, was_requested ? Error{Code::closed, "the session is deleted"} : error);
   }
   return true;
@@ -254,6 +257,8 @@ void Core::Parts::leave_unless_listening(Channel& channel) {
   if (channel.intent() == Intent::erase) {
     if (channel.search.erasing) return;  // It has left already, and its pending Opens ask for the deletion.
     channel.search.erasing = true;
+    // A claim that was heard while opening may have come from a deposed primary.
+    if (!channel.search.ever_opened) channel.search.claim = wire::kUnclaimed;
   }
   finder.stop(channel);
 }

@@ -22,8 +22,10 @@ struct Search {
   Attempt current;               ///< Its link is null unless the channel is open.
   std::vector<Attempt> pending;  ///< Opens not yet answered, oldest first.
   LogId log = kNoLog;
+  wire::Claim claim = wire::kUnclaimed;  ///< The name's claim as last heard, on which every Open is conditional.
   bool ever_opened = false;
-  bool erasing = false;  ///< Every pending Open asks for the session to be deleted.
+  bool erasing = false;           ///< Every pending Open asks for the session to be deleted.
+  bool found_no_session = false;  ///< There turned out to be nothing to delete.
   bool loss_reported = false;
   int hops = 0;               ///< Redirects followed since the last backoff.
   int host_answers_left = 0;  ///< Only the client's host broker is asked, until it has answered this many more times.

@@ -8,6 +8,7 @@
 // and after reopening the channel sends again whatever is still unanswered. The broker remembers outcomes, so a
 // request sent twice takes effect once.
 
+#include "protocol/claim.h"
 #include "protocol/frame.h"
 #include "protocol/versions.h"
 #include "weir/error.h"
@@ -101,6 +102,9 @@ struct Open {
   std::uint64_t answered = 0;  ///< The client has the outcomes of all requests up to this one.
   Bytes advertisement;         ///< A publisher's selector that all its events satisfy. It may be empty.
   bool erase = false;          ///< Delete the session instead of opening it. Answered by Ended{session_deleted}.
+  /// The name's claim as the client last heard it, or kUnclaimed if it has heard none. The request displaces or deletes
+  /// nothing unless that is still the name's claim.
+  Claim claim = kNoClaim;
 };
 
 struct Publish {
@@ -178,6 +182,7 @@ struct Opened {
   std::uint64_t taken = 0;    ///< The broker has all requests up to this one. The client sends the rest.
   std::uint64_t id_base = 0;  ///< A publisher's request n is the event NAME:(id_base + n).
   Bytes id_name;  ///< That NAME, which in a secure cluster may be a pseudonym. If empty, it is the opened name.
+  Claim claim = kNoClaim;  ///< This process's claim, for its later Opens. It is given only if the Open quoted one.
 };
 
 /// The channel is closed, at any point in its life, and should be opened again at `address`. If that is empty, the
@@ -188,6 +193,8 @@ struct Redirect {
   Channel channel = 0;
   LogId log = kNoLog;
   Bytes address;
+  /// If given, the Open did nothing because this is the name's claim now. The client may quote it here at once.
+  Claim claim = kNoClaim;
 };
 
 /// Every request up to `through` that has no answer yet succeeded. For changes, this is where they take effect.

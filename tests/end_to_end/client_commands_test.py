@@ -255,24 +255,48 @@ class Operating(Case):
 
     def test_a_broker_is_retired_only_once_its_logs_have_moved(self):
         self.start("drain", "b", "--retire", "--json")
-        self.assertEqual(self.broker.reply({}), {"op": "drain", "broker": "b", "state": "draining"})
+        self.broker.reply(self.membership | {"revision": 7})
+        self.assertEqual(self.broker.reply({}), {"op": "drain", "broker": "b", "state": "draining", "revision": 7})
         self.answer_survey("a", "b")
         self.answer_survey("a", "c")
-        self.assertEqual(self.broker.reply({})["state"], "retired")
+        self.broker.reply(self.membership | {"revision": 8})
+        self.assertEqual(self.broker.reply({}), {"op": "drain", "broker": "b", "state": "retired", "revision": 8})
         self.expect(type="ack")
         self.expect_exit(0)
 
+    def test_an_order_that_another_change_overtook_is_given_again(self):
+        self.start("drain", "b", "--undo", "--json")
+        self.broker.reply(self.membership | {"revision": 7})
+        self.broker.reply({"error": {"code": "conflict", "message": "changed"}})
+        self.broker.reply(self.membership | {"revision": 9})
+        self.assertEqual(self.broker.reply({})["revision"], 9)
+        self.expect(type="ack")
+        self.expect_exit(0)
+
+    def test_a_refusal_does_not_confirm_a_revocation(self):
+        self.start("tenant", "revoke", "acme", "--json")
+        self.broker.reply(self.membership)
+        self.broker.reply({"revision": 7})
+        self.assertEqual(self.broker.reply({})["revision"], 7)
+        self.members["a"].reply({"revision": 8})
+        self.members["b"].reply({"error": {"code": "forbidden", "message": "no"}})
+        self.members["c"].reply({"error": {"code": "unauthenticated", "message": "no"}})
+        self.assertEqual(sorted(json.loads(self.weir.stdout.readline())["unconfirmed"]), ["b", "c"])
+        self.expect_exit(1)
+
     def test_recover_will_not_wipe_a_log_that_has_a_complete_copy(self):
         self.start("recover", "x", "--on", "c", "--empty", "--json")
+        self.broker.reply({"revision": 7})
         self.answer_survey("a", "b")
         self.expect(type="error", code="invalid_request")
         self.expect_exit(1)
 
     def test_recover_goes_to_the_broker_that_is_to_lead(self):
         self.start("recover", "x", "--on", "c", "--empty", "--json")
+        self.assertEqual(self.broker.reply({"revision": 7}), {"op": "placement", "log": "x"})
         self.answer_survey(None, None)
         question = self.members["c"].reply({"error": {"code": "invalid_request", "message": "x is well"}})
-        self.assertEqual(question, {"op": "recover", "log": "x", "empty": True})
+        self.assertEqual(question, {"op": "recover", "log": "x", "empty": True, "revision": 7})
         self.expect(type="error", code="invalid_request", message="x is well")
         self.expect_exit(1)
 

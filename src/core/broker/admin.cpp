@@ -4,6 +4,7 @@
 #include <boost/json.hpp>
 
 #include "core/broker/explain.h"
+#include "core/broker/order_condition.h"
 #include "core/broker/report.h"
 #include "core/broker/tenant_admin.h"
 #include "matching/filter/event.h"
@@ -39,28 +40,44 @@ json::object describe(const ClusterView& cluster) {
   return {{"revision", cluster.membership_revision}, {"logs", membership.log_count()}, {"members", std::move(members)}};
 }
 
-void drain(const json::object& request, MembershipWatcher& membership_watcher, Reply reply) {
+void drain(const json::object& request, const ClusterView& cluster, MembershipWatcher& membership_watcher,
+           Reply reply) {
   const std::string state = text(request, "state");
   if (state != "draining" && state != "active" && state != "retired")
     return reply(outcome({Code::invalid_request, "state must be draining, active or retired"}));
-  const auto change = [state](Member& member) {
+  const auto change = [state, request, &cluster](Member& member) {
     member.draining = state != "active";
-    member.retired = state == "retired";
+    member.retired = state == "retired" || (member.retired && state == "draining");
+    return check_revision(request, cluster.membership_revision, "the membership");
   };
   membership_watcher.update(text(request, "broker"), change, [reply](const Error& error) { reply(outcome(error)); });
 }
 
-void recover(const json::object& request, Roles& roles, Reply reply) {
+/// Reads the placement of the log that the request names afresh, and then replies with what `answer` returns.
+void with_placement(const json::object& request, Roles& roles, Reply reply,
+                    std::function<std::string(LogId, const Placement&)> answer) {
   const Membership& membership = roles.services.context.cluster.membership;
   std::uint32_t log = 0;
   while (log < membership.log_count() && membership.name_of(LogId{log}) != text(request, "log")) ++log;
   if (log == membership.log_count())
     return reply(outcome({Code::invalid_request, "there is no log named " + text(request, "log")}));
-  // The operator's command applies to one placement only, so read the current one first. This broker may not have it.
-  const bool empty = request.contains("empty") && request.at("empty") == true;
   roles.services.placements.read(LogId{log}, [=, &roles](bool reached) {
-    reply(outcome(reached ? roles.logs.replica(LogId{log})->force(empty)
-                          : Error{Code::unavailable, "etcd did not answer"}));
+    reply(reached ? answer(LogId{log}, roles.services.placements.of(LogId{log}))
+                  : outcome({Code::unavailable, "etcd did not answer"}));
+  });
+}
+
+void placement(const json::object& request, Roles& roles, Reply reply) {
+  with_placement(request, roles, std::move(reply), [](LogId, const Placement& present) {
+    return json::serialize(json::object{{"revision", present.revision}});
+  });
+}
+
+void recover(const json::object& request, Roles& roles, Reply reply) {
+  const bool empty = request.contains("empty") && request.at("empty") == true;
+  with_placement(request, roles, std::move(reply), [=, &roles](LogId log, const Placement& present) {
+    const Error outdated = check_revision(request, present.revision, "the log's placement");
+    return outcome(outdated.code == Code::ok ? roles.logs.replica(log)->force(empty) : outdated);
   });
 }
 
@@ -154,7 +171,8 @@ void answer_operator(std::string_view question, directory::Guard& directory, Mem
     const Result<json::object> hop = explain(request, *roles);
     return reply(hop ? json::serialize(*hop) : outcome(hop.error()));
   }
-  if (op == "drain") return drain(request, membership_watcher, std::move(reply));
+  if (op == "drain") return drain(request, roles->services.context.cluster, membership_watcher, std::move(reply));
+  if (op == "placement") return placement(request, *roles, std::move(reply));
   if (op == "recover") return recover(request, *roles, std::move(reply));
   if (op != "membership") return reply(outcome({Code::invalid_request, "unknown op: " + op}));
   if (request.contains("cached") && request.at("cached") == true)

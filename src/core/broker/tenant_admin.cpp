@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "core/broker/order_condition.h"
 #include "core/tenant/credential.h"
 
 namespace weir {
@@ -120,6 +121,11 @@ Error apply(Tenant& tenant, const json::object& request) {
   return action == "revoke" ? revoke(tenant, request) : invalid("unknown action: " + action);
 }
 
+Directory::Revision revision_of(const Accounts& accounts, const std::string& name) {
+  const auto known = accounts.find(name);
+  return known == accounts.end() ? 0 : known->second.revision;
+}
+
 }  // namespace
 
 void administer_tenants(const json::object& request, TenantRegistry& tenants, const Accounts& accounts,
@@ -136,9 +142,15 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
     if (error.code != Code::ok) return reply(error);
     reply(json::object{});
   };
-  if (action == "refresh")
-    return tenants.refresh(name, [finish](bool reached) { finish(reached ? Error{} : kUnreachable); });
-  const auto edit = [request, name](Tenant& tenant) {
+  if (action == "refresh") {
+    return tenants.refresh(name, [&accounts, name, reply](bool reached) {
+      if (!reached) return reply(kUnreachable);
+      reply(json::object{{"revision", revision_of(accounts, name)}});
+    });
+  }
+  const auto edit = [&accounts, request, name](Tenant& tenant) {
+    if (Error outdated = check_revision(request, revision_of(accounts, name), "the tenant"); outdated.code != Code::ok)
+      return outdated;
     const Error error = apply(tenant, request);
     const bool is_lockout = name == kOperator && (tenant.hashes.empty() || !tenant.rights.administer);
     return error.code == Code::ok && is_lockout ? invalid("the operator must keep a credential, and administer")

@@ -71,14 +71,15 @@ void MembershipWatcher::refresh(std::function<void(bool)> done) {
   });
 }
 
-void MembershipWatcher::update(std::string name, std::function<void(Member&)> change, std::function<void(Error)> done) {
+void MembershipWatcher::update(std::string name, std::function<Error(Member&)> change,
+                               std::function<void(Error)> done) {
   refresh([=, this](bool reached) {
     const Error unreachable{Code::unavailable, "etcd did not answer"};
     if (!reached) return done(unreachable);
     Membership membership = context_.cluster.membership;
     const BrokerId id = membership.find(name);
     if (id == kNoBroker) return done({Code::invalid_request, "there is no broker named " + name});
-    change(membership.members[raw(id)]);
+    if (Error error = change(membership.members[raw(id)]); error.code != Code::ok) return done(error);
     directory_.swap(Membership::kKey, context_.cluster.membership_revision,
                     encode_directory_value(membership, context_.cluster.membership_bytes),
                     [=, this](const Directory::Answer& answer) {

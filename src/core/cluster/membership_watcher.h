@@ -19,8 +19,8 @@ class MembershipWatcher {
 
   /// Reads the membership afresh, and says whether the directory answered.
   void refresh(std::function<void(bool reached)> done);
-  /// Changes one member's entry.
-  void update(std::string name, std::function<void(Member&)> change, std::function<void(Error)> done);
+  /// Changes one member's entry, unless `change` returns an error. The ClusterView is up to date when that is called.
+  void update(std::string name, std::function<Error(Member&)> change, std::function<void(Error)> done);
 
  private:
   void apply(const Directory::Value& value);

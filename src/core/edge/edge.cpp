@@ -24,7 +24,7 @@ Edge::Edge(FlowTable& flows, Network& network, SessionRegistry::OnErased on_eras
                load_pacer_),
       crash_guard_(context_, sessions_),
       loader_(context_, upstream_, sessions_, dispatcher_, catch_up_, quotas_, load_pacer_, changes_, crash_guard_),
-      opener_(context_.telemetry, network, sessions_, crash_guard_, loader_),
+      opener_(context_.telemetry, context_.random, network, sessions_, crash_guard_, loader_),
       retention_(context_, flows.placements, upstream_, sessions_, offsets_) {}
 
 void Edge::lead(std::unique_ptr<GroupLog> log) {

@@ -4,7 +4,8 @@
 
 #include <thread>
 
-#include "admin/status/observer.h"
+#include "admin/status/fields.h"
+#include "admin/status/order.h"
 #include "base/time.h"
 #include "tools/cli/client_flags.h"
 #include "tools/cli/outcome.h"
@@ -31,8 +32,24 @@ struct DrainFlags : ClientFlags {
   double timeout_s = 600;
 };
 
-Result<json::value> set_state(const DrainFlags& flags, std::string_view state) {
-  return admin::ask(flags.options(), {{"op", "drain"}, {"broker", flags.broker}, {"state", state}}, kCommandTimeout);
+/// Returns whether the broker had been retired already.
+Result<bool> set_state(const DrainFlags& flags, std::string_view state) {
+  bool was_retired = false;
+  const auto make_order = [&](const json::value& membership) -> Result<json::object> {
+    for (const json::value& member : admin::list(membership, "members")) {
+      if (admin::text(member, "name") != flags.broker) continue;
+      was_retired = admin::flag(member, "retired");
+      if (state == "retired" && admin::field(member, "draining") == false)
+        return Error{Code::conflict, "the drain of " + flags.broker + " has been undone, so it is not retired"};
+    }
+    // A broker of an older release would take "draining" as an order to bring a retired broker back.
+    const bool stays_retired = was_retired && state == "draining";
+    return json::object{{"op", "drain"}, {"broker", flags.broker}, {"state", stays_retired ? "retired" : state}};
+  };
+  const auto reply =
+      admin::give_order(flags.options(), json::object{{"op", "membership"}}, make_order, kCommandTimeout);
+  if (!reply) return reply.error();
+  return was_retired;
 }
 
 std::string obstacle(const admin::Health& health, std::string_view name) {
@@ -58,9 +75,11 @@ Error wait_until_spare(const DrainFlags& flags) {
 
 Result<std::string> drain(const DrainFlags& flags) {
   if (flags.undo && flags.retire) return Error{Code::invalid_request, "--undo and --retire exclude each other"};
-  if (const auto reply = set_state(flags, flags.undo ? "active" : "draining"); !reply) return reply.error();
+  const Result<bool> was_retired = set_state(flags, flags.undo ? "active" : "draining");
+  if (!was_retired) return was_retired.error();
   if (flags.undo) return flags.broker + " will get its share of the logs again.";
   if (Error error = wait_until_spare(flags); error.code != Code::ok) return error;
+  if (*was_retired) return flags.broker + " had already left the cluster for good, and may be stopped.";
   if (!flags.retire) return flags.broker + " holds no logs, and may be stopped.";
   if (const auto reply = set_state(flags, "retired"); !reply) return reply.error();
   return flags.broker + " has left the cluster for good, and may be stopped.";
@@ -86,6 +105,9 @@ struct RecoverFlags : ClientFlags {
 
 Result<std::string> recover(const RecoverFlags& flags) {
   ClientOptions options = flags.options();
+  // This is read first, so that the order holds only if the log's holders have not changed since they were examined.
+  const auto placement = admin::ask(options, {{"op", "placement"}, {"log", flags.log}}, kCommandTimeout);
+  if (!placement) return placement.error();
   const admin::Health health = admin::check_cluster(options, kRecoveryCheckTimeout);
   const admin::BrokerHealth* broker = health.find(flags.broker);
   if (!broker) return no_such_broker(health, flags.broker);
@@ -96,8 +118,9 @@ Result<std::string> recover(const RecoverFlags& flags) {
         return Error{Code::invalid_request, fmt::format("{} needs no recovery: {} has a complete copy ({})", flags.log,
                                                         other.name, copy.state)};
   options.servers = {broker->client};
-  const auto reply =
-      admin::ask(options, {{"op", "recover"}, {"log", flags.log}, {"empty", flags.empty}}, kCommandTimeout);
+  json::object order{{"op", "recover"}, {"log", flags.log}, {"empty", flags.empty}};
+  order["revision"] = admin::number(*placement, "revision");
+  const auto reply = admin::ask(options, order, kCommandTimeout);
   if (!reply) return reply.error();
   return fmt::format("{} is taking over {}. weir status will tell when it has two copies.", flags.broker, flags.log);
 }
@@ -122,7 +145,13 @@ struct DeleteFlags : ClientFlags {
 
 Result<std::string> delete_session(const DeleteFlags& flags) {
   Loop loop;
-  const Error error = Client(loop, flags.options()).delete_session(flags.name, kCommandTimeout);
+  const Error error = Client(loop, flags.options()).delete_existing_session(flags.name, kCommandTimeout);
+  // This is no failure, so that a script may repeat the command.
+  if (error.code == Code::no_such_session) {
+    const bool may_lack_tenant = flags.name.find('/') == flags.name.npos;
+    return fmt::format("There is no session {}, so nothing was deleted.{}", flags.name,
+                       may_lack_tenant ? " In a secure cluster, another tenant's session is called TENANT/NAME." : "");
+  }
   if (error.code != Code::ok) return error;
   return "Session " + flags.name + " is deleted.";
 }

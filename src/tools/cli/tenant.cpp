@@ -5,9 +5,11 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value_to.hpp>
 #include <map>
+#include <set>
 
-#include "admin/status/observer.h"
+#include "admin/status/order.h"
 #include "base/time.h"
+#include "client/tls_config.h"
 #include "core/tenant/credential.h"
 #include "tools/cli/client_flags.h"
 
@@ -49,6 +51,7 @@ struct TenantFlags : ClientFlags {
       if (quota >= 0) request[field] = quota;
     return request;
   }
+  json::object refresh_request() const { return {{"op", "tenant"}, {"action", "refresh"}, {"name", name}}; }
 };
 
 TenantFlags& declare_tenant(Command& command) {
@@ -69,28 +72,49 @@ void declare_terms(Command& command, TenantFlags& flags) {
   }
 }
 
+/// Makes the change, on condition that the tenant's record is as it was just read.
+admin::Reply submit(const TenantFlags& flags, const json::object& request) {
+  const auto make_order = [&](const json::value&) { return request; };
+  return admin::give_order(flags.options(), flags.refresh_request(), make_order, kTimeout);
+}
+
 /// The credential is made here and printed once. The cluster gets only its hash.
 int issue(const TenantFlags& flags, std::string_view action) {
   const std::string credential = new_credential(flags.name), hash = hash_of(credential);
   json::object request = flags.request(action);
   request["hash"] = hash;
   request["pseudonym_key"] = hash_of(new_credential(flags.name));
-  if (const auto reply = admin::ask(flags.options(), request, kTimeout); !reply) return fail(reply.error());
+  if (const auto reply = submit(flags, request); !reply) return fail(reply.error());
   const json::object line{{"tenant", flags.name}, {"credential", credential}, {"id", hash.substr(0, 8)}};
   fmt::print("{}\n", flags.json ? json::serialize(line) : credential);
   return 0;
 }
 
+/// If the tenant that is about to be changed is the caller's own, the change may take away its credential or its right
+/// to administer. This returns the brokers that still accept both. If one of them later refuses, it has a newer record.
+/// A refusal from any other broker proves nothing, since that broker may never have accepted the caller.
+std::set<std::size_t> brokers_that_admit_the_tenant(const TenantFlags& flags, admin::Observer& cluster) {
+  std::set<std::size_t> brokers;
+  ClientOptions options = flags.options();
+  if (!client::configure_tls(options) || tenant_of(options.credential) != flags.name) return brokers;
+  const auto on_reply = [&](std::size_t index, const admin::Reply& reply) {
+    if (reply) brokers.insert(index);
+  };
+  cluster.ask_all(flags.refresh_request(), on_reply, kRefreshTimeout);
+  return brokers;
+}
+
 /// Makes every broker read the tenant's record again, and returns those that did not confirm it.
-std::vector<std::string> refresh_at_every_broker(const TenantFlags& flags, admin::Observer& cluster) {
+std::vector<std::string> refresh_at_every_broker(const TenantFlags& flags, admin::Observer& cluster,
+                                                 const std::set<std::size_t>& admitted_us) {
   std::vector<std::string> unconfirmed;
   const auto on_reply = [&](std::size_t index, const admin::Reply& reply) {
-    // A refusal also confirms it, since the credential or the right that was just taken away may be our own.
-    const bool is_confirmed =
-        reply || reply.error().code == Code::unauthenticated || reply.error().code == Code::forbidden;
+    const bool is_refused =
+        !reply && (reply.error().code == Code::unauthenticated || reply.error().code == Code::forbidden);
+    const bool is_confirmed = reply || (is_refused && admitted_us.contains(index));
     if (!is_confirmed) unconfirmed.push_back(cluster.membership().brokers[index].name);
   };
-  cluster.ask_all(flags.request("refresh"), on_reply, kRefreshTimeout);
+  cluster.ask_all(flags.refresh_request(), on_reply, kRefreshTimeout);
   return unconfirmed;
 }
 
@@ -105,8 +129,9 @@ int change(const TenantFlags& flags, std::string_view action) {
     if (const auto reply = admin::ask(flags.options(), dry_run, kTimeout); !reply) return fail(reply.error());
     request["checked"] = true;
   }
-  if (const auto reply = admin::ask(flags.options(), request, kTimeout); !reply) return fail(reply.error());
-  const auto unconfirmed = refresh_at_every_broker(flags, cluster);
+  const std::set<std::size_t> admitted_us = brokers_that_admit_the_tenant(flags, cluster);
+  if (const auto reply = submit(flags, request); !reply) return fail(reply.error());
+  const auto unconfirmed = refresh_at_every_broker(flags, cluster, admitted_us);
   if (flags.json) {
     const json::object line{{"tenant", flags.name},
                             {"unconfirmed", json::array(unconfirmed.begin(), unconfirmed.end())}};

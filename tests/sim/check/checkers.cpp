@@ -18,12 +18,15 @@ void for_each_receipt(const History& history, Visitor visit) {
 /// A restarted publisher's events follow all of its predecessor's.
 auto publish_order(const Publication& event) { return std::pair(event.incarnation, event.serial); }
 
-/// Whether another process may have taken the name. An earlier one that never had an answer counts, since its request
-/// may still be in the network.
+/// Whether another process may have taken the name. An earlier one that never had an answer counts only if it was still
+/// there when this one started. What it left in the network before that must have no effect.
 template <class Incarnations>
 bool has_rival(const Incarnations& incarnations, std::size_t index) {
-  return index + 1 < incarnations.size() || std::any_of(incarnations.begin(), incarnations.begin() + index,
-                                                        [](const Incarnation& t) { return t.opened == kNotYet; });
+  const auto was_still_opening = [&](const Incarnation& earlier) {
+    return earlier.opened == kNotYet && earlier.left > incarnations[index].started;
+  };
+  return index + 1 < incarnations.size() ||
+         std::any_of(incarnations.begin(), incarnations.begin() + index, was_still_opening);
 }
 
 template <class Incarnations>

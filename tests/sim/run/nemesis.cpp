@@ -2,6 +2,8 @@
 
 #include <boost/json.hpp>
 
+#include "tests/sim/nodes/stranding.h"
+
 namespace weir::sim {
 
 Nemesis::Nemesis(Cluster& cluster, Workload& workload)
@@ -20,7 +22,7 @@ Nemesis::Nemesis(Cluster& cluster, Workload& workload)
       KIND(drain_briefly, 1),      KIND(cut_anyhow, 4),        KIND(stall_links, 4),
       KIND(back_up_disk, 1),       KIND(hung_disk, 3),         KIND(crawling_disk, 2),
       KIND(all_disks_stall, 1),    KIND(stop_confirming, 2),   KIND(rebuild_etcd, 1),
-      KIND(short_of_memory, 2),
+      KIND(short_of_memory, 2),    KIND(strand_opens, 4),
   };
 #undef KIND
   const unsigned share = random_.one_of({20, 50, 100});
@@ -322,6 +324,28 @@ Nemesis::Undo Nemesis::stall_links() {
 Nemesis::Undo Nemesis::cut_client() {
   Host& host = *client_host().host;
   return cut({&host}, random_.percent(50) ? cluster_.hosts_other_than(host) : std::vector{&victim().host()});
+}
+
+/// Names change hands while some of the Opens that ask for them are held up, to arrive seconds later.
+Nemesis::Undo Nemesis::strand_opens() {
+  SimNetwork& network = cluster_.network();
+  const auto left = std::make_shared<std::uint64_t>(random_.between(1, 4));
+  network.strands = [this, &network, left](Socket& from, Bytes bytes) {
+    const bool is_client = std::ranges::count(workload_.client_hosts(), from.host, &Workload::ClientHost::host) > 0;
+    if (!is_client || *left == 0 || !first_open_in(bytes) || !random_.percent(40)) return false;
+    --*left;
+    world_.count("network.open_stranded");
+    world_.note("nemesis", "strands an Open from {} to {}", from.host->name, from.peer->host->name);
+    undo_after(random_.scaled(500ms, 9s), [&network, &from] { network.release(from); });
+    return true;
+  };
+  workload_.usurp_one();
+  workload_.reopen_one();
+  workload_.revive();
+  return [this, left] {
+    *left = 0;
+    workload_.revive();
+  };
 }
 
 Nemesis::Undo Nemesis::reset_connections() {

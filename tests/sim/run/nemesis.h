@@ -51,6 +51,7 @@ class Nemesis {
   Undo cut_anyhow();
   Undo stall_links();
   Undo cut_client();
+  Undo strand_opens();
   Undo reset_connections();
   Undo delay_host();
   Undo jump_clock();

@@ -55,6 +55,12 @@ void SimNetwork::reset(Socket& socket) {
   }
 }
 
+void SimNetwork::release(Socket& socket) {
+  socket.stranded = socket.peer->stranded = false;
+  arrive(*socket.peer);
+  arrive(socket);
+}
+
 std::vector<Socket*> SimNetwork::open_sockets() {
   std::vector<Socket*> open;
   for (Socket& socket : sockets_)
@@ -95,6 +101,7 @@ void SimNetwork::transmit(Socket& socket) {
   const std::size_t used = reader_starved ? 0 : std::min(socket.peer->window_used, window);
   Bytes bytes = socket.unsent.view().substr(0, window - used);
   if (bytes.empty()) return;
+  if (strands && !socket.stranded && strands(socket, bytes)) socket.stranded = socket.peer->stranded = true;
   const std::size_t first_part = world_.random().percent(10) ? world_.random().below(bytes.size()) : 0;
   if (first_part) send(socket, Packet::data, bytes.substr(0, first_part));
   send(socket, Packet::data, bytes.substr(first_part));
@@ -134,7 +141,8 @@ void SimNetwork::send(Socket& from, Packet::Kind kind, Bytes bytes) {
 }
 
 void SimNetwork::arrive(Socket& socket) {
-  while (!socket.stuck && !socket.inbound.empty() && socket.inbound.front().arrival <= world_.now()) {
+  while (!socket.stuck && !socket.stranded && !socket.inbound.empty() &&
+         socket.inbound.front().arrival <= world_.now()) {
     if (!passes(*socket.peer->host, *socket.host)) {
       socket.stuck = true;
       stuck_.push_back(&socket);

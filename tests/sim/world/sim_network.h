@@ -41,6 +41,7 @@ struct Socket {
   std::size_t window_used = 0;  ///< The bytes in `inbound` and `received`.
   int handshakes_left = 0;      ///< At the calling end: round trips still to make before data may be sent.
   bool connected = false, input_paused = false, peer_closed = false, close_sent = false, stuck = false;
+  bool stranded = false;  ///< Nothing arrives here until the connection is released.
 };
 
 /// The simulated network between hosts: ordered byte streams with delay and flow control. A cut link stalls a stream
@@ -81,6 +82,10 @@ class SimNetwork {
   /// Breaks the connection. Both ends see it close, and some of what was on its way is lost.
   void reset(Socket& socket);
   std::vector<Socket*> open_sockets();
+  /// If set, it sees the bytes that a socket is about to send, and says whether the connection is to be stranded: it
+  /// carries nothing either way until release(), though its owner may give up or die, and other connections work.
+  std::function<bool(Socket& from, Bytes bytes)> strands;
+  void release(Socket& socket);
   /// If set, may alter each frame just before it is read. TCP does no such thing: this is for fuzzing.
   std::function<void(std::string& frame)> tamper;
 

@@ -94,6 +94,9 @@ void NameResolver::route(ChannelKey key, const wire::Open& open) {
     if (!limits_.allow_reopening(connections_.account_of(key.connection), open)) return redirect(key, log);
     return open_or_redirect(key, open, log, {});
   }
+  // The name has been deleted since the client heard of it, so only a client that is still there may create it again.
+  if (log != kNoLog && !open.erase && wire::is_held(open.claim))
+    return wire::write(network_.output(key.connection), wire::Redirect{key.channel, log, {}, wire::kUnclaimed});
   if (log != kNoLog && open.role == wire::Role::subscriber) channels_.at(key.connection).group = log;
   // A session has no use for an advertisement, so none is kept in memory while its request waits.
   const Bytes advertisement = open.role == wire::Role::publisher ? open.advertisement : Bytes();
@@ -172,6 +175,8 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
   const wire::Open open = request.open();
   const bool is_unbound = answer.reached && answer.value.bytes.empty();
   if (is_unbound && request.over_limit.code != Code::ok) return refuse(key, request.over_limit);
+  if (is_unbound && open.erase && open.claim == wire::kUnclaimed)
+    return refuse(key, {Code::no_such_session, "there is no session of that name"});
   if (is_unbound && open.erase) return refuse(key, {Code::session_deleted, "the session was deleted"});
   if (!answer.reached) return redirect(key, kNoLog);
   const auto stored = read_directory_value<NameBinding>(directory_, key_of(open.role, open.name), answer.value.bytes);

@@ -4,9 +4,14 @@
 
 namespace weir {
 
-SessionOpener::SessionOpener(Telemetry& telemetry, Network& network, SessionRegistry& sessions, CrashGuard& crash_guard,
-                             FilterLoader& loader)
-    : telemetry_(telemetry), network_(network), sessions_(sessions), crash_guard_(crash_guard), loader_(loader) {}
+SessionOpener::SessionOpener(Telemetry& telemetry, std::mt19937_64& random, Network& network, SessionRegistry& sessions,
+                             CrashGuard& crash_guard, FilterLoader& loader)
+    : telemetry_(telemetry),
+      random_(random),
+      network_(network),
+      sessions_(sessions),
+      crash_guard_(crash_guard),
+      loader_(loader) {}
 
 void SessionOpener::open(LogId log, ChannelKey channel_key, const wire::Open& open, NameBinding binding) {
   if (sessions_.find(channel_key)) return;
@@ -17,7 +22,7 @@ void SessionOpener::open(LogId log, ChannelKey channel_key, const wire::Open& op
   crash_guard_.log_crash_reports();
   group.flush();  // This brings the session table up to date.
   const SessionTable::Session* record = group.session_table().find(open.name);
-  if (open.erase) return erase(session, record, binding);
+  if (open.erase) return erase(session, record, open, binding);
   if (record && !may_open(session, *record, open)) return;
   if (!record && open.resuming) return sessions_.end(session, reason_for_absence(session));
 
@@ -28,25 +33,30 @@ void SessionOpener::open(LogId log, ChannelKey channel_key, const wire::Open& op
   }
   if (record) crash_guard_.on_load_begun(session, group.session_table().at(number));
   const std::uint64_t entitlement = session.account ? session.account->tenant.entitlement_version : 0;
-  group.write(SessionTable::SessionOpened{number, open.name, open.instance, binding.revision, entitlement});
+  const NameHolder next = (record ? record->holder() : NameHolder{}).after(open, random_);
+  group.write(
+      SessionTable::SessionOpened{number, open.name, open.instance, binding.revision, entitlement, next.stored_claim});
   if (!record && binding.predates_loss) {
     group.write(SessionTable::Ended{number, Code::data_lost});
     sessions_.end(session, end_reason(Code::data_lost));
     return group.flush();
   }
-  group.when_saved([this, session = SessionRef(&session), client_has = open.answered, is_resuming = open.resuming] {
-    finish(*session, client_has, is_resuming);
-  });
+  const wire::Claim claim = open.claim == wire::kNoClaim ? wire::kNoClaim : next.claim();
+  group.when_saved([this, session = SessionRef(&session), client_has = open.answered, is_resuming = open.resuming,
+                    claim] { finish(*session, client_has, is_resuming, claim); });
   group.flush();
   group.attach(session, number);
 }
 
-void SessionOpener::erase(Session& session, const SessionTable::Session* record, NameBinding binding) {
+void SessionOpener::erase(Session& session, const SessionTable::Session* record, const wire::Open& open,
+                          NameBinding binding) {
   SessionGroup& group = *session.group;
+  if (record && !check_claim(session, *record, open)) return group.flush();
   if (Session* holder = record ? group.attached(record->number) : nullptr)
     sessions_.end(*holder, end_reason(Code::session_deleted));
   sessions_.erase(group, record, session.name, record ? record->binding : binding.revision);
-  sessions_.end(session, end_reason(Code::session_deleted));
+  const bool was_absent = !record && !binding.predates_loss && open.claim == wire::kUnclaimed;
+  sessions_.end(session, end_reason(was_absent ? Code::no_such_session : Code::session_deleted));
   group.flush();
 }
 
@@ -56,11 +66,27 @@ bool SessionOpener::may_open(Session& session, const SessionTable::Session& reco
     return false;
   }
   if (session.account && !check_entitlement(session, record)) return false;
-  if (open.resuming && record.instance != open.instance) {
+  return check_claim(session, record, open) && crash_guard_.admit(session, record);
+}
+
+bool SessionOpener::check_claim(Session& session, const SessionTable::Session& record, const wire::Open& open) {
+  const NameHolder holder = record.holder();
+  const NameHolder::Verdict verdict = holder.judge(open);
+  if (verdict == NameHolder::Verdict::obey) return true;
+  if (verdict == NameHolder::Verdict::fenced) {
     sessions_.end(session, end_reason(Code::fenced));
-    return false;
+  } else if (verdict == NameHolder::Verdict::other_life) {
+    sessions_.end(session, open.erase ? end_reason(Code::session_deleted) : reason_for_absence(session));
+  } else if (!open.erase) {
+    sessions_.redirect(session, holder.claim());
+  } else {
+    // A deletion keeps to the first life that it is told of, so it must not hear of one from a deposed primary.
+    session.group->when_saved([this, session = SessionRef(&session), claim = holder.claim()] {
+      if (session->state != Session::State::gone) sessions_.redirect(*session, claim);
+    });
+    sessions_.stop(session);
   }
-  return crash_guard_.admit(session, record);
+  return false;
 }
 
 /// A session lives under one entitlement. Under another, a replay would bring events that it was never entitled to, or
@@ -86,10 +112,12 @@ void SessionOpener::displace(Session& holder, const wire::Open& open) {
   sessions_.end(holder, end_reason(Code::fenced));
 }
 
-void SessionOpener::finish(Session& session, std::uint64_t client_has, bool is_resuming) {
+void SessionOpener::finish(Session& session, std::uint64_t client_has, bool is_resuming, wire::Claim claim) {
   if (session.state != Session::State::opening) return;
-  wire::write(network_.output(session.connection->id),
-              wire::Opened{session.channel, session.group->id(), session.record().outcomes.taken});
+  wire::write(network_.output(session.connection->id), wire::Opened{.channel = session.channel,
+                                                                    .log = session.group->id(),
+                                                                    .taken = session.record().outcomes.taken,
+                                                                    .claim = claim});
   loader_.start(session, client_has, is_resuming);
 }
 

@@ -6,9 +6,9 @@ namespace weir {
 
 /// Answers a client's request to open or delete a session. The Edge owns it.
 ///
-/// It checks the request against the session's record, takes the session from whoever has it open, and logs which
-/// process now holds it. The client is answered only when that is saved, so a deposed primary can never open a session.
-/// The FilterLoader then takes over.
+/// It checks the request against the session's record (see NameHolder), takes the session from whoever has it open, and
+/// logs which process now holds it. The client is answered only when that is saved, so a deposed primary can never open
+/// a session. The FilterLoader then takes over.
 class SessionOpener {
  public:
   /// The directory's binding from a session's name to its group.
@@ -17,23 +17,25 @@ class SessionOpener {
     bool predates_loss = false;  ///< It was made before the group's log was lost and restarted from nothing.
   };
 
-  SessionOpener(Telemetry& telemetry, Network& network, SessionRegistry& sessions, CrashGuard& crash_guard,
-                FilterLoader& loader);
+  SessionOpener(Telemetry& telemetry, std::mt19937_64& random, Network& network, SessionRegistry& sessions,
+                CrashGuard& crash_guard, FilterLoader& loader);
 
   /// The group must be accepting. The binding matters only for a name that the group does not know. A request on a
   /// channel that is in use is ignored.
   void open(LogId group, ChannelKey channel_key, const wire::Open& open, NameBinding binding);
 
  private:
-  void erase(Session& session, const SessionTable::Session* record, NameBinding binding);
-  // If one of these two returns false, it has ended or redirected the session.
+  void erase(Session& session, const SessionTable::Session* record, const wire::Open& open, NameBinding binding);
+  // If one of these three returns false, it has ended or redirected the session.
   bool may_open(Session& session, const SessionTable::Session& record, const wire::Open& open);
+  bool check_claim(Session& session, const SessionTable::Session& record, const wire::Open& open);
   bool check_entitlement(Session& session, const SessionTable::Session& record);
   void displace(Session& holder, const wire::Open& open);
-  void finish(Session& session, std::uint64_t client_has, bool is_resuming);
+  void finish(Session& session, std::uint64_t client_has, bool is_resuming, wire::Claim claim);
   Error reason_for_absence(const Session& session) const;
 
   Telemetry& telemetry_;
+  std::mt19937_64& random_;
   Network& network_;
   SessionRegistry& sessions_;
   CrashGuard& crash_guard_;

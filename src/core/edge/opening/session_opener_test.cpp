@@ -41,7 +41,7 @@ struct OpeningTest : ChangesFixture {
 
   CrashGuard crash_guard{context, sessions};
   FilterLoader loader{context, upstream, sessions, dispatcher, catch_up, quotas, load_pacer, changes, crash_guard};
-  SessionOpener opener{context.telemetry, clients, sessions, crash_guard, loader};
+  SessionOpener opener{context.telemetry, context.random, clients, sessions, crash_guard, loader};
 };
 
 TEST_F(OpeningTest, ANewSessionIsOpenedOnceTheLogIsSavedAndIsLiveAfterAFence) {

@@ -20,6 +20,8 @@ Error end_reason(Code code) {
       return {code, "another process has opened this session"};
     case Code::session_deleted:
       return {code, "the session was deleted"};
+    case Code::no_such_session:
+      return {code, "there is no session of that name"};
     default:
       return {code, std::string(name_of(code))};
   }
@@ -132,8 +134,8 @@ void SessionRegistry::remove(Session& session) {
   session.connection->sessions.edit().erase(session.channel);
 }
 
-void SessionRegistry::redirect(Session& session) {
-  wire::write(network_.output(session.connection->id), wire::Redirect{session.channel, session.group->id()});
+void SessionRegistry::redirect(Session& session, wire::Claim claim) {
+  wire::write(network_.output(session.connection->id), wire::Redirect{session.channel, session.group->id(), {}, claim});
   remove(session);
 }
 

@@ -62,7 +62,8 @@ class SessionRegistry {
   /// Removes the session at once, without a word to the client.
   void remove(Session& session);
   /// Removes the session, and tells the client to look for its group's primary and open it again.
-  void redirect(Session& session);
+  /// With a claim, the client opens it again here, and quotes that.
+  void redirect(Session& session, wire::Claim claim = wire::kNoClaim);
   /// Records that the session can never be resumed, and ends it if it is open.
   void end_permanently(SessionGroup& group, const SessionTable::Session& record, Code code);
   /// Erases the record, if there is one, and reports the name to OnErased once that is saved.

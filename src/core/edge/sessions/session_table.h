@@ -8,6 +8,7 @@
 #include "core/log/state_machine.h"
 #include "matching/filter/cost.h"
 #include "protocol/channel_key.h"
+#include "protocol/name_holder.h"
 #include "protocol/stored_records.h"
 
 namespace weir {
@@ -38,6 +39,9 @@ class SessionTable : public StateMachine {
     Cost cost;  ///< The cost of all its filters, so that its tenant can be charged without compiling them.
     std::uint32_t failed_loads = 0;  ///< Attempts in a row to load it that were begun and not ended. See Quarantine.
     bool is_reported = false;        ///< A broker has crashed or hung in one of its filters.
+    wire::Claim claim = wire::kNoClaim;
+
+    NameHolder holder() const { return {instance, claim}; }
   };
 
   enum class Note : std::uint8_t {
@@ -58,10 +62,11 @@ class SessionTable : public StateMachine {
   /// A process opened the session, which is made if it is new.
   struct SessionOpened {
     static constexpr auto kType = Note::session_opened;
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
     Number session;
     Bytes name;
     std::uint64_t instance, binding, entitlement;
+    wire::Claim claim = wire::kNoClaim;
   };
   /// Sets the offsets that the following OffsetsReached notes refer to.
   struct CurrentOffsets {

@@ -5,6 +5,7 @@
 #include "core/log/state_machine.h"
 #include "matching/filter/term.h"
 #include "protocol/channel_key.h"
+#include "protocol/name_holder.h"
 #include "protocol/stored_records.h"
 
 namespace weir {
@@ -40,11 +41,12 @@ class PublisherTable : public StateMachine {
   /// A process opened the name.
   struct PublisherOpened {
     static constexpr auto kType = Note::publisher_opened;
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
     Bytes name;
     std::uint64_t instance;
     std::uint64_t least_id;  ///< For a name that is new here.
     Bytes tenant;            ///< Whose quota such a name counts against.
+    wire::Claim claim = wire::kNoClaim;
   };
   struct RequestsTaken {
     static constexpr auto kType = Note::requests_taken;
@@ -65,7 +67,7 @@ class PublisherTable : public StateMachine {
   };
 
   struct Publisher {
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
     std::uint64_t instance = 0;  ///< Identifies the process that holds the name.
     std::uint64_t id_base = 0;   ///< An event's ID is this plus the number of its request.
     /// Subscribers may have seen events with IDs up to this one, even if the log has since lost them.
@@ -73,6 +75,9 @@ class PublisherTable : public StateMachine {
     Epoch claimed_in = 0;
     Outcomes outcomes;
     std::string tenant;
+    wire::Claim claim = wire::kNoClaim;
+
+    NameHolder holder() const { return {instance, claim}; }
   };
   /// Only in a snapshot: all that is known of one publisher.
   struct PublisherState {

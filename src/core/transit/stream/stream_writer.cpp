@@ -58,11 +58,17 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
   append();  // Append what has been gathered, so that the publisher table is up to date.
 
   const PublisherTable::Publisher* known = publisher_table_.find(open.name);
-  // A publisher that has had more answers than the table records was fenced out, and then a late copy of its first Open
-  // took the name back.
-  if (open.resuming && (!known || known->instance != open.instance || open.answered > known->outcomes.taken)) {
-    const Error why = known ? Error{Code::fenced, "another process is publishing under this name"}
-                            : Error{Code::data_lost, "the stream that held this publisher was lost"};
+  const NameHolder present = known ? known->holder() : NameHolder{};
+  const NameHolder::Verdict verdict = known ? present.judge(open) : NameHolder::Verdict::obey;
+  if (verdict == NameHolder::Verdict::outdated)
+    return wire::write(network_.output(key.connection),
+                       wire::Redirect{key.channel, replica_.id(), {}, present.claim()});
+  // A publisher that has had more answers than the table records was fenced out, and then a late copy of an
+  // unconditional Open took the name back.
+  if (open.resuming && (!known || verdict != NameHolder::Verdict::obey || open.answered > known->outcomes.taken)) {
+    const bool is_lost = !known || verdict == NameHolder::Verdict::other_life;
+    const Error why = is_lost ? Error{Code::data_lost, "the stream that held this publisher was lost"}
+                              : Error{Code::fenced, "another process is publishing under this name"};
     // A deposed primary would come to the same conclusion wrongly, so we answer only once an entry has been saved.
     channels_[key] = {};  // If we have been deposed, this channel is redirected with the others.
     return append([this, key, why] { end(key, why); });
@@ -77,12 +83,14 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
     }
   }
   advertise(channel.advertisement);
+  const NameHolder next = present.after(open, context_.random);
+  if (open.claim != wire::kNoClaim) channel.claim = next.claim();
   channels_[key] = std::move(channel);
   const bool is_sole_holder = channels_by_name_.emplace(open.name, key).second;
   WEIR_CHECK(is_sole_holder);
   const std::uint64_t least_id = std::uint64_t{replica_.placement().reset_count} << kIdBitsBetweenResets;
   wire::write(notes_, PublisherTable::PublisherOpened{open.name, open.instance, least_id,
-                                                      account ? Bytes(account->name) : Bytes()});
+                                                      account ? Bytes(account->name) : Bytes(), next.stored_claim});
   append([this, key] { finish_opening(key); });
 }
 
@@ -120,7 +128,7 @@ void StreamWriter::finish_opening(ChannelKey key) {
   channel.ids_possibly_seen = publisher.ids_possibly_seen;
   channel.taken = publisher.outcomes.taken;
   wire::write(network_.output(key.connection),
-              wire::Opened{key.channel, replica_.id(), channel.taken, channel.id_base, channel.name});
+              wire::Opened{key.channel, replica_.id(), channel.taken, channel.id_base, channel.name, channel.claim});
   answer(key, channel.taken);
 }
 

@@ -52,6 +52,7 @@ class StreamWriter {
     std::uint64_t id_base = 0, ids_possibly_seen = 0;  ///< See PublisherTable::Publisher.
     std::uint64_t taken = 0;                           ///< The number of the last request that was accepted or refused.
     std::uint64_t answered = 0;                        ///< The number of the last request that was answered.
+    wire::Claim claim = wire::kNoClaim;                ///< For its Opened.
   };
   using Channels = std::map<ChannelKey, Channel>;
   /// Whether events have free disk space, may use the space that is reserved for resent events, or must be refused.

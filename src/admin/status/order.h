@@ -1,0 +1,18 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+
+#include "admin/status/observer.h"
+
+namespace weir::admin {
+
+/// Returns the order to give in the state that was read, or the reason to give none.
+using MakeOrder = std::function<Result<boost::json::object>(const boost::json::value& state)>;
+
+/// Changes something in the directory by compare-and-swap. It asks `question`, whose reply has a "revision", and gives
+/// an order that holds for that revision only. A copy of the order that is held up in the network therefore cannot undo
+/// a later one. If another change comes between the two steps, it starts again. Each request has `timeout`.
+Reply give_order(const ClientOptions& cluster, const boost::json::value& question, const MakeOrder& make_order,
+                 Timeout timeout);
+
+}  // namespace weir::admin

@@ -1,0 +1,40 @@
+#pragma once
+
+// Opening or deleting a name is a compare-and-swap, so that a request which was held up in the network cannot undo
+// what has happened since it was sent. docs/wire.md describes the exchange.
+
+#include <cstdint>
+
+#include "base/split_mix.h"
+
+namespace weir::wire {
+
+/// Stands for one process's tenure of a publisher's or a session's name. The low half is drawn at random whenever the
+/// name passes to another process. The high half is drawn when the name is created, and so tells its lives apart.
+using Claim = std::uint64_t;
+
+/// In an Open, this means that the request is unconditional. Anywhere else, it means that no claim is given.
+inline constexpr Claim kNoClaim = 0;
+/// The claim of a name that does not exist.
+inline constexpr Claim kUnclaimed = 1;
+
+inline constexpr Claim kLifeBits = 0xffff'ffff'0000'0000;
+
+constexpr bool is_held(Claim claim) { return claim > kUnclaimed; }
+
+/// Whether the name was deleted and created again between the two claims.
+constexpr bool are_of_different_lives(Claim one, Claim other) {
+  return is_held(one) && is_held(other) && (one & kLifeBits) != (other & kLifeBits);
+}
+
+/// Returns the claim of the next process to hold a name.
+template <class Random>
+Claim next_claim(Claim present, Random& random) {
+  // Clients see claims, so two draws are mixed to hide the state of the generator.
+  Claim drawn = SplitMix::scramble(random());
+  drawn ^= random();
+  drawn |= kUnclaimed + 1;
+  return is_held(present) ? (present & kLifeBits) | (drawn & ~kLifeBits) : drawn;
+}
+
+}  // namespace weir::wire

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "protocol/client_messages.h"
+
+namespace weir {
+
+/// What a log records of the process that holds a name. Streams and session groups judge an Open by the same rule.
+struct NameHolder {
+  enum class Verdict : std::uint8_t {
+    obey,
+    outdated,    ///< The sender has not seen the present claim. It is told that, and may ask again if it is alive.
+    fenced,      ///< The sender had the name, and another process has taken it.
+    other_life,  ///< What the sender meant is gone, and the name has been created again.
+  };
+
+  std::uint64_t instance = 0;
+  wire::Claim stored_claim = wire::kNoClaim;  ///< There is none in a record that an older release wrote.
+
+  wire::Claim claim() const {
+    return stored_claim == wire::kNoClaim ? instance | (wire::kUnclaimed + 1) : stored_claim;
+  }
+
+  Verdict judge(const wire::Open& open) const {
+    const bool is_other_life = wire::are_of_different_lives(open.claim, stored_claim);
+    if (open.erase && is_other_life) return Verdict::other_life;
+    if (!open.resuming)
+      return open.claim == wire::kNoClaim || open.claim == claim() ? Verdict::obey : Verdict::outdated;
+    if (open.instance != instance) return Verdict::fenced;
+    // A late copy of this same process's first Open may have created the name again.
+    if (is_other_life) return Verdict::other_life;
+    const bool has_changed_hands =
+        wire::is_held(open.claim) && wire::is_held(stored_claim) && open.claim != stored_claim;
+    return has_changed_hands ? Verdict::fenced : Verdict::obey;
+  }
+
+  /// Returns the holder once the Open has been obeyed. The holder of a new name starts as NameHolder{}.
+  template <class Random>
+  NameHolder after(const wire::Open& open, Random& random) const {
+    if (instance == open.instance) return *this;
+    return {open.instance, wire::next_claim(instance == 0 ? wire::kUnclaimed : claim(), random)};
+  }
+};
+
+}  // namespace weir

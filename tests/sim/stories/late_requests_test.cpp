@@ -1,0 +1,213 @@
+// A request is stranded in the network, and arrives after its sender has given up on it and others have acted.
+
+#include <boost/json.hpp>
+
+#include "tests/sim/nodes/stranding.h"
+#include "tests/sim/stories/secure_cluster.h"
+#include "tests/sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+using testing::HasSubstr;
+
+/// A process that takes a name sends its broker two Opens: one to learn the claim, and one that quotes it. The
+/// parameter says which of them is stranded.
+class LateOpen : public Story, public testing::WithParamInterface<int> {
+ protected:
+  void strand_open(App& from, Machine& to) {
+    cluster->network().strands = [this, &from, &to, seen = 0](Socket& socket, Bytes bytes) mutable {
+      if (socket.host != &from.host() || socket.peer->host != &to.host() || !first_open_in(bytes)) return false;
+      if (++seen != GetParam()) return false;
+      stranded = &socket;
+      return true;
+    };
+  }
+  void until_stranded() {
+    until([&] { return stranded != nullptr; }, "an Open to be stranded");
+  }
+  void let_it_arrive() {
+    cluster->network().release(*stranded);
+    pass(1s);
+  }
+  /// Unlike a kill, this never loses what the process had written to its sockets.
+  void give_up(Actor& actor) {
+    until_stranded();
+    actor.drop();
+  }
+
+  Socket* stranded = nullptr;
+};
+
+INSTANTIATE_TEST_SUITE_P(FirstOrSecond, LateOpen, testing::Values(1, 2));
+
+TEST_P(LateOpen, OfADeletionDoesNotEraseTheNextSessionOfThatName) {
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& old = subscriber();
+  old.close();
+  ending_of(old);
+  App& command = app_near("b5");
+  strand_open(command, edge());
+  Subscriber& deletion = command.subscriber(old.life());
+  deletion.erase();
+  until_stranded();
+  EXPECT_EQ(ending_of(deletion), Code::closed);
+
+  Subscriber& fresh = subscriber();
+  ASSERT_EQ(fresh.broker(), edge().name());
+  acknowledged(fresh.subscribe(1, topic_is("red")));
+  fresh.close();
+  ending_of(fresh);
+  const Publication& event = acknowledged(pub.publish({"red"}));
+  let_it_arrive();
+  until_received(successor(fresh), event);
+}
+
+TEST_P(LateOpen, OfADeletionThatWasGivenUpDoesNotEraseASessionThatHasBeenOpenedSince) {
+  begin();
+  Subscriber& first = subscriber();
+  acknowledged(first.subscribe(1, topic_is("red")));
+  App& command = app_near("b5");
+  strand_open(command, edge());
+  Subscriber& deletion = command.subscriber(cluster->new_session("desk"));
+  deletion.erase();
+  give_up(deletion);
+
+  Subscriber& second = successor(first);
+  let_it_arrive();
+  ASSERT_FALSE(second.left());
+  acknowledged(second.unsubscribe(1));
+}
+
+TEST_P(LateOpen, DoesNotGiveAFencedPublisherItsNameBack) {
+  begin();
+  publisher().drop();
+  App& app = app_near("a1");
+  strand_open(app, primary());
+  Publisher& first = app.publisher("feed");
+  until_stranded();
+  acknowledged(first.publish({"red"}));
+
+  Publisher& standby = publisher();
+  let_it_arrive();
+  ASSERT_FALSE(standby.left());
+  acknowledged(standby.publish({"red"}));
+  EXPECT_EQ(ending_of(first), Code::fenced);
+}
+
+TEST_P(LateOpen, OfAPublisherThatHasGoneDoesNotFenceItsSuccessor) {
+  begin();
+  publisher().drop();
+  App& app = app_near("a1");
+  strand_open(app, primary());
+  give_up(app.publisher("feed"));
+
+  Publisher& next = publisher();
+  let_it_arrive();
+  ASSERT_FALSE(next.left());
+  acknowledged(next.publish({"red"}));
+}
+
+TEST_P(LateOpen, OfASubscriberThatHasGoneDoesNotFenceItsSuccessor) {
+  begin();
+  Subscriber& first = subscriber();
+  first.drop();
+  App& app = app_near("b5");
+  strand_open(app, edge());
+  give_up(app.subscriber(first.life()));
+
+  Subscriber& next = successor(first);
+  let_it_arrive();
+  ASSERT_FALSE(next.left());
+  acknowledged(next.subscribe(1, topic_is("red")));
+}
+
+TEST_P(LateOpen, DoesNotHideFromItsSenderThatTheSessionWasDeleted) {
+  begin();
+  Subscriber& first = subscriber();
+  first.life().may_end_with = Code::session_deleted;
+  acknowledged(first.subscribe(1, topic_is("red")));
+  first.drop();
+  App& app = app_near("b5");
+  strand_open(app, edge());
+  Subscriber& second = app.subscriber(first.life());
+  until_stranded();
+  until([&] { return second.opened(); }, "the session to open");
+
+  app.pause();
+  for (Socket* socket : cluster->network().open_sockets())
+    if (socket->host == &app.host() && socket != stranded) cluster->network().reset(*socket);
+  Subscriber& deletion = app_near("b5").subscriber(first.life());
+  deletion.erase();
+  EXPECT_EQ(ending_of(deletion), Code::closed);
+  let_it_arrive();
+  app.resume();
+  EXPECT_EQ(ending_of(second), Code::session_deleted);
+}
+
+/// Asks the question, and returns the order with the revision in the reply added to it.
+std::string conditional(Cluster& cluster, Machine& broker, const std::string& question, const std::string& order) {
+  boost::json::object whole = boost::json::parse(order).as_object();
+  whole["revision"] = boost::json::parse(cluster.ask(broker, question)).at("revision");
+  return boost::json::serialize(whole);
+}
+
+TEST(LateTenantOrder, DoesNotUndoALaterOneEvenIfThatLeftTheTermsAsTheyWere) {
+  SecureCluster secure;
+  secure.add_tenant("acme", R"(,"entitlement":"venue = 'north'")");
+  Cluster& cluster = secure.cluster();
+  Machine& broker = cluster.machine("a1");
+  const std::string refresh = R"({"op":"tenant","action":"refresh","name":"acme"})";
+  const std::string widen = R"({"op":"tenant","action":"set","name":"acme","entitlement":"venue = 'south'"})";
+  const std::string late = conditional(cluster, broker, refresh, widen);
+
+  secure.set_terms("acme", R"(,"entitlement":"venue = 'north'")");
+  EXPECT_THAT(cluster.ask(broker, late), HasSubstr("conflict"));
+  EXPECT_THAT(cluster.ask(broker, R"({"op":"tenant","action":"list"})"), HasSubstr("north"));
+  EXPECT_EQ(cluster.ask(broker, conditional(cluster, broker, refresh, widen)), "{}");
+}
+
+using LateOrder = Story;
+const std::string kMembership = R"({"op":"membership"})";
+
+TEST_F(LateOrder, ToDrainDoesNotUndoALaterOne) {
+  begin();
+  const std::string late =
+      conditional(*cluster, edge(), kMembership, R"({"op":"drain","broker":"a4","state":"draining"})");
+  command(edge(), late);
+  command(edge(), R"({"op":"drain","broker":"a4","state":"active"})");
+  EXPECT_THAT(cluster->ask(relay(), late), HasSubstr("conflict"));
+  EXPECT_THAT(cluster->ask(relay(), kMembership), testing::Not(HasSubstr(R"("draining":true)")));
+}
+
+TEST_F(LateOrder, ToDrainLeavesARetiredBrokerRetired) {
+  begin();
+  command(edge(), R"({"op":"drain","broker":"a4","state":"retired"})");
+  drain(broker("a4"));
+  EXPECT_THAT(cluster->ask(relay(), kMembership), HasSubstr(R"("retired":true)"));
+}
+
+TEST_F(LateOrder, ToStartALogAfreshDoesNotWipeItInALaterOutage) {
+  begin();
+  Publisher& pub = publisher("feed", "a3");
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  const std::string late = conditional(*cluster, relay(), R"({"op":"placement","log":"stream-0"})",
+                                       R"({"op":"recover","log":"stream-0","empty":true})");
+  kill_for_good(primary());
+  const Publication& event = acknowledged(pub.publish({"red"}));
+  until_replicated();
+
+  Machine &leader = holder(kStream, "primary"), &follower = holder(kStream, "backup");
+  leader.crash();
+  follower.crash();
+  pass(3s);
+  EXPECT_THAT(cluster->ask(relay(), late), HasSubstr("conflict"));
+  leader.start();
+  follower.start();
+  until_received(sub, event);
+}
+
+}  // namespace
+}  // namespace weir::sim
