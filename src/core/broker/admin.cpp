@@ -3,6 +3,7 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/json.hpp>
 
+#include "base/text.h"
 #include "core/broker/explain.h"
 #include "core/broker/order_condition.h"
 #include "core/broker/report.h"
@@ -125,7 +126,7 @@ Result<json::object> explain(const json::object& request, Roles& roles) {
   if (number(request, "stream") >= roles.services.context.cluster.membership.shape.streams)
     return Error{Code::invalid_request, "there is no such stream"};
   const ExplainQuery query{event, flow::Stream(number(request, "stream")),
-                           Summary::EntryId(number(request, "first_entry"))};
+                           Summary::EntryId(number(request, "first_entry")), number(request, "first_selector")};
   if (!request.contains("flow")) return explain_at_edge(roles, query, session);
   return explain_at_parent(roles, query, text(request, "child"), number(request, "flow"));
 }
@@ -169,7 +170,8 @@ void answer_operator(std::string_view question, directory::Guard& directory, Mem
   if (op == "tenant") return tenants(request, *roles, std::move(reply));
   if (op == "explain") {
     const Result<json::object> hop = explain(request, *roles);
-    return reply(hop ? json::serialize(*hop) : outcome(hop.error()));
+    // The answer quotes filters, which may hold any bytes, and may have been cut in the middle of a character.
+    return reply(hop ? as_utf8(json::serialize(*hop)) : outcome(hop.error()));
   }
   if (op == "drain") return drain(request, roles->services.context.cluster, membership_watcher, std::move(reply));
   if (op == "placement") return placement(request, *roles, std::move(reply));
