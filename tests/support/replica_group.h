@@ -11,11 +11,11 @@
 
 namespace weir {
 
-/// Three brokers that have nothing but a Replica of one stream. Their network, disks and directory are in memory, and
+/// A few brokers that have nothing but a Replica of one stream. Their network, disks and directory are in memory, and
 /// nothing happens in them at random: each step() delivers all that was sent, and then gives each broker one turn.
 class ReplicaGroup {
  public:
-  static constexpr std::uint32_t kBrokers = 3;
+  static constexpr std::uint32_t kBrokers = 3, kMostBrokers = 4;
   static constexpr LogId kLog{0};
 
   /// A state machine whose state is the text of all its entries. An exclamation mark counts as malformed.
@@ -71,7 +71,9 @@ class ReplicaGroup {
     std::vector<std::string_view> states;  ///< Every state that the replica has been seen in, in order.
     std::vector<bool> leadership;          ///< What `on_leading` has been called with.
     bool does_disk_hang = false;
-    bool is_paused = false;  ///< It takes no input and has no turns.
+    std::size_t link_backlog = 0;  ///< What each of its links claims to have queued.
+    std::size_t other_writes = 0;  ///< How many bytes other logs write to its journal in each turn.
+    bool is_paused = false;        ///< It takes no input and has no turns.
 
    private:
     ConnectionId dial(std::string_view address) override {
@@ -82,7 +84,7 @@ class ReplicaGroup {
       return near;
     }
     Buffer& output(ConnectionId connection) override { return ends_[connection].unsent; }
-    std::size_t backlog(ConnectionId) const override { return 0; }
+    std::size_t backlog(ConnectionId) const override { return link_backlog; }
     void pause_input(ConnectionId, bool) override {}
     void close(ConnectionId connection) override { ends_.erase(connection); }
 
@@ -139,6 +141,9 @@ class ReplicaGroup {
       answer_requests();
       if (!does_disk_hang && disk_.asked > journal_.flushed()) journal_.on_flushed(disk_.asked);
 
+      if (other_writes)
+        journal_.release(journal_.write({Record::Kind::entry, LogId{1}, 0, 1, 0, std::string(other_writes, 'x')}));
+
       peers_.work();
       replica->work();
       work();
@@ -193,6 +198,11 @@ class ReplicaGroup {
   }
   void kill(BrokerId broker) { processes_[raw(broker)].reset(); }
   void erase_disk(BrokerId broker) { disks_[raw(broker)].files.clear(); }
+  /// Adds a fourth broker to the membership. It has yet to be started.
+  void add_broker() {
+    membership_.members.push_back({.name = std::to_string(kBrokers), .peer_address = std::to_string(kBrokers)});
+    ++membership_revision_;
+  }
   void drain(BrokerId broker) {
     membership_.members[raw(broker)].draining = true;
     ++membership_revision_;
@@ -230,8 +240,8 @@ class ReplicaGroup {
   Membership membership_;
   std::uint64_t membership_revision_ = 1, starts_ = 0, connections_ = 0;
   std::map<std::string, Directory::Value> directory_;
-  std::array<MemoryDisk, kBrokers> disks_;
-  std::array<std::unique_ptr<Process>, kBrokers> processes_;
+  std::array<MemoryDisk, kMostBrokers> disks_;
+  std::array<std::unique_ptr<Process>, kMostBrokers> processes_;
 };
 
 }  // namespace weir

@@ -144,7 +144,8 @@ void BrokerHealth::take_report(const Result<json::value>& reply) {
   for (const json::value& copy : list(report, "logs")) {
     copies.push_back({text(copy, "log"), text(copy, "role"), text(copy, "partner"), text(copy, "state"),
                       number(copy, "epoch"), flag(copy, "complete"), flag(copy, "in_sync"),
-                      number(copy, "entries_kept"), text(copy, "learner")});
+                      number(copy, "entries_kept"), text(copy, "learner"), number(copy, "head"), number(copy, "saved"),
+                      flag(copy, "recoverable"), flag(copy, "fetching")});
   }
 }
 
@@ -162,6 +163,7 @@ Health Health::from_membership(const Result<json::value>& reply) {
     return health;
   }
   health.logs = number(*reply, "logs");
+  health.log_names = sentences(*reply, "log_names");
   health.membership_revision = number(*reply, "revision");
   for (const json::value& member : list(*reply, "members")) {
     health.brokers.push_back({text(member, "name"), text(member, "client"), text(member, "http"),
@@ -194,6 +196,9 @@ void Health::judge() {
     logs_in_sync += flaw.empty();
     if (!flaw.empty()) problems.push_back({Problem::About::log, std::string(log), fmt::format("{}: {}", log, flaw)});
   }
+  for (const std::string& log : log_names)
+    if (!claims.contains(log))
+      problems.push_back({Problem::About::log, log, log + ": no broker that answered has a copy"});
   if (claims.size() != logs) {
     const std::string text = fmt::format("the brokers that answered hold {} logs, not {}", claims.size(), logs);
     problems.push_back({Problem::About::log, "", text});

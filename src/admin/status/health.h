@@ -15,6 +15,9 @@ struct LogCopy {
   bool complete = false, in_sync = false;
   std::uint64_t entries_kept = 0;
   std::string learner;  ///< The broker that this one is preparing to become a holder, if any.
+  std::uint64_t head = 0, saved = 0;
+  bool recoverable = false;  ///< As far as its broker knows, it has all that was acknowledged.
+  bool fetching = false;     ///< It lacks older entries, which some broker in reach may yet supply.
 
   bool holds_role() const { return role == "primary" || role == "backup"; }
 };
@@ -48,6 +51,7 @@ struct Problem {
 /// caller makes it with from_membership(), gives each broker its report, and then calls judge() once.
 struct Health {
   std::uint64_t logs = 0;  ///< How many there should be.
+  std::vector<std::string> log_names;
   std::uint64_t logs_in_sync = 0;
   std::uint64_t membership_revision = 0;
   std::vector<BrokerHealth> brokers;

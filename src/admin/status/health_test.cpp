@@ -109,6 +109,12 @@ TEST_F(ClusterHealth, ALogThatNobodyHoldsIsMissed) {
   EXPECT_THAT(first_problem(), HasSubstr("1 logs, not 2"));
 }
 
+TEST_F(ClusterHealth, ALogThatNobodyHoldsIsNamed) {
+  membership.at("logs") = 2;
+  membership.as_object()["log_names"] = json::array{field_of_copy("a", "log"), "sessions-d-0"};
+  EXPECT_THAT(first_problem(), HasSubstr("sessions-d-0: no broker"));
+}
+
 TEST_F(ClusterHealth, ABrokerCanBeSparedOnlyIfTheRestIsWholeWithoutIt) {
   EXPECT_FALSE(judged().can_spare("b"));
   EXPECT_TRUE(judged().can_spare("c"));

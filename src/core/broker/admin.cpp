@@ -36,7 +36,13 @@ json::object describe(const ClusterView& cluster) {
                        {"draining", member.draining},
                        {"retired", member.retired}});
   }
-  return {{"revision", cluster.membership_revision}, {"logs", membership.log_count()}, {"members", std::move(members)}};
+  json::array log_names;
+  for (std::uint32_t log = 0; log < membership.log_count(); ++log)
+    log_names.emplace_back(membership.name_of(LogId{log}));
+  return {{"revision", cluster.membership_revision},
+          {"logs", membership.log_count()},
+          {"log_names", std::move(log_names)},
+          {"members", std::move(members)}};
 }
 
 void drain(const json::object& request, MembershipWatcher& membership_watcher, Reply reply) {

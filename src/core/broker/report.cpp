@@ -27,6 +27,9 @@ json::array logs_of(Roles& roles) {
                     {"in_sync", status.settled},
                     {"state", status.state},
                     {"head", local_log.head()},
+                    {"saved", local_log.saved()},
+                    {"recoverable", replica->flaw_in_copy().empty()},
+                    {"fetching", replica->is_fetching_history()},
                     {"trimmed", local_log.trimmed()},
                     {"snapshot_bytes", local_log.snapshot_bytes()},
                     {"entries_kept", local_log.end() - local_log.after(local_log.trimmed())}});

@@ -15,21 +15,46 @@ void Backfill::work(std::array<BrokerId, 2> holders) {
   const LogServices& services = storage_.services();
   const LocalLog& local_log = storage_.local_log();
   if (local_log.is_complete() || services.peers.is_alive(asked_) || !services.context.clock.due(ask_again_at_)) return;
-  // Wait while much is unflushed, so that old entries do not delay the flushing of new ones.
-  if (services.journal.unflushed_bytes() > 8 * services.context.settings.chunk_bytes) return;
-  if (services.peers.disk_of(holders[0]).is_slow() && !services.peers.disk_of(holders[1]).is_slow())
-    std::swap(holders[0], holders[1]);
-  for (const BrokerId holder : holders) {
-    const auto refusal = std::ranges::find(refusals_, holder, &Refusal::holder);
-    const bool just_refused = was_refused_by(holder) &&
-                              services.context.clock.now - refusal->at < services.context.settings.heartbeat_timeout;
-    if (holder == services.context.cluster.self || just_refused) continue;
-    asked_ = services.peers.reach_by_any_path(holder);
-    if (!asked_) continue;
-    asked_for_ = local_log.start();
-    WEIR_CHECK(local_log.trimmed() < local_log.start());
-    return services.peers.send(asked_, Fetch{storage_.id(), asked_for_, local_log.trimmed()});
+  if (!allowance_.may_write()) return;
+  asked_ = choose_whom_to_ask(holders);
+  if (!asked_) return;
+  asked_for_ = local_log.start();
+  WEIR_CHECK(local_log.trimmed() < local_log.start());
+  services.peers.send(asked_, Fetch{storage_.id(), asked_for_, local_log.trimmed()});
+}
+
+Link Backfill::choose_whom_to_ask(std::array<BrokerId, 2> holders) {
+  const Context& context = storage_.services().context;
+  Peers& peers = storage_.services().peers;
+  bool is_dialling = false;
+  const auto first_that_may_have_it = [&](std::vector<BrokerId> brokers) {
+    std::ranges::stable_partition(brokers, [&](BrokerId broker) { return !peers.disk_of(broker).is_slow(); });
+    for (const BrokerId broker : brokers) {
+      if (broker == context.cluster.self || !context.cluster.membership.has(broker) || was_refused_by(broker)) continue;
+      if (const Link link = peers.reach_by_any_path(broker)) return link;
+      is_dialling |= !context.cluster.membership[broker].retired && !peers.is_down(broker);
+    }
+    return Link{};
+  };
+  // If it took a search to find the last entries, the next are probably in the same place.
+  if (const Link link = first_that_may_have_it({found_on_, holders[0], holders[1]}); link || is_dialling) return link;
+
+  // Any broker may have been a backup for a while, and have the only other copy of what was saved then.
+  std::vector<BrokerId> everyone;
+  for (std::uint32_t id = 0; id < context.cluster.membership.members.size(); ++id)
+    if (!context.cluster.membership[BrokerId{id}].retired) everyone.push_back(BrokerId{id});
+  if (const Link link = first_that_may_have_it(std::move(everyone)); link || is_dialling) {
+    found_on_ = link ? link.peer : kNoBroker;
+    return link;
   }
+  found_on_ = kNoBroker;
+  sought_in_vain_ = storage_.local_log().start();
+
+  // They may be fetching too, so each is asked again from time to time, the one that refused longest ago first.
+  for (const Refusal& refusal : refusals_)
+    if (context.clock.now - refusal.at >= context.settings.heartbeat_timeout)
+      if (const Link link = peers.reach_by_any_path(refusal.holder)) return link;
+  return {};
 }
 
 bool Backfill::was_refused_by(BrokerId holder) const {
@@ -73,8 +98,10 @@ void Backfill::on(Link from, const Fetched& fetched) {
   if (local_log.is_complete()) return;
   if (fetched.trimmed <= local_log.head()) local_log.trim(fetched.trimmed);
   for (const auto& entry : fetched.entries)
-    if (entry.offset == local_log.start() && entry.previous < entry.offset && !local_log.is_complete())
+    if (entry.offset == local_log.start() && entry.previous < entry.offset && !local_log.is_complete()) {
       local_log.prepend(entry.previous, entry.body);
+      allowance_.on_written(entry.body.size());
+    }
   Context& context = storage_.services().context;
   if (fetched.is_still_reading) {
     ask_again_at_ = context.clock.now + kPauseForReading;

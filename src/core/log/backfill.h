@@ -5,6 +5,7 @@
 
 #include "core/log/messages.h"
 #include "core/log/replica_storage.h"
+#include "core/log/write_allowance.h"
 
 namespace weir {
 
@@ -15,13 +16,16 @@ class Backfill {
  public:
   explicit Backfill(ReplicaStorage& storage) : storage_(storage) {}
 
-  /// Asks the first of `holders` that is up and has not just said that it lacks the entries. A slow disk is asked last.
+  /// Asks the first of `holders` that is up and has not said that it lacks the entries, and failing those every other
+  /// broker. A slow disk is asked last.
   void work(std::array<BrokerId, 2> holders);
   void on(Link from, const replication::Fetch& fetch);
   void on(Link from, const replication::Fetched& fetched);
 
   /// Whether that broker has said that it lacks what we need next.
   bool was_refused_by(BrokerId holder) const;
+  /// Whether every broker has said so, or is down.
+  bool has_asked_everyone() const { return sought_in_vain_ == storage_.local_log().start(); }
 
  private:
   struct Refusal {
@@ -30,7 +34,13 @@ class Backfill {
     Instant at;
   };
 
+  /// Returns no link if nobody is to be asked now.
+  Link choose_whom_to_ask(std::array<BrokerId, 2> holders);
+
   ReplicaStorage& storage_;
+  WriteAllowance allowance_{storage_.services().journal, storage_.services().context.settings};
+  BrokerId found_on_ = kNoBroker;  ///< The broker that the latest search of all brokers came to.
+  Offset sought_in_vain_ = 0;
   Link asked_;
   Offset asked_for_ = 0;
   Instant ask_again_at_;

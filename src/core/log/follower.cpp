@@ -14,25 +14,35 @@ Follower::Follower(ReplicaStorage& storage, Link link, const Invite& invite, boo
 
 void Follower::on(const SnapshotPart& part) {
   if (begin_ || part.slices == 0) return storage_.services().peers.disconnect(link_, "it sent a snapshot out of turn");
+  if (part.entry_offset != 0) return add_to_tail(part);
   partial_ += part.bytes;
   if (!part.is_whole) return;
+  const std::size_t bytes = partial_.size();
   if (!storage_.receive_snapshot(std::exchange(partial_, {})))
     return storage_.services().peers.disconnect(link_, "it sent a malformed snapshot");
+  allowance_.on_written(bytes);
   slices_read_ = part.slices;
+}
+
+void Follower::add_to_tail(const SnapshotPart& part) {
+  if (part.entry_previous >= part.entry_offset || (!tail_.empty() && part.entry_previous != tail_.back().offset))
+    return storage_.services().peers.disconnect(link_, "it sent an entry out of turn");
+  if (!storage_.state_machine().can_read(part.entry_body))
+    return storage_.services().peers.disconnect(link_, "it sent a malformed entry");
+  tail_.push_back({part.entry_previous, part.entry_offset, std::string(part.entry_body)});
 }
 
 /// What has been read stays in memory until it is flushed, so the source must go no faster than our disk.
 void Follower::acknowledge_snapshot() {
   const LogServices& services = storage_.services();
-  if (slices_acknowledged_ == slices_read_ ||
-      services.journal.unflushed_bytes() > services.context.settings.unsaved_bytes)
-    return;
+  if (slices_acknowledged_ == slices_read_ || !allowance_.may_write(services.context.settings.unsaved_bytes)) return;
   slices_acknowledged_ = slices_read_;
   services.peers.send(link_, SnapshotAck{storage_.id(), replication_id_, slices_read_});
 }
 
 bool Follower::expects(const Begin& begin) const {
   if (begin_ || begin.trimmed > begin.saved || begin.saved > begin.head || !is_plausible(begin.head)) return false;
+  if (!tail_.empty()) return begin.from_snapshot && tail_.back().offset == begin.head;
   return begin.from_snapshot || (slices_read_ == 0 && begin.saved <= storage_.local_log().head());
 }
 
@@ -40,6 +50,10 @@ void Follower::on(const Begin& begin) {
   begin_ = begin;
   storage_.local_log().trim(begin.trimmed);
   storage_.local_log().note_saved(begin.saved);
+  // The tail is written before the snapshot moves the head. Otherwise our copy would for a while hang on entries that
+  // only the source has, and losing the source would lose the log.
+  for (const Fetched::Entry& entry : std::exchange(tail_, {}))
+    storage_.local_log().write_aside(entry.previous, entry.offset, entry.body);
   if (begin.from_snapshot) storage_.install_snapshot(begin.head);
 }
 

@@ -2,6 +2,7 @@
 
 #include "core/log/messages.h"
 #include "core/log/replica_storage.h"
+#include "core/log/write_allowance.h"
 
 namespace weir {
 
@@ -39,12 +40,15 @@ class Follower {
   void work();
 
  private:
+  void add_to_tail(const replication::SnapshotPart& part);
   void acknowledge_snapshot();
 
   ReplicaStorage& storage_;
   const Link link_;
   const replication::ReplicationId replication_id_, proposal_token_;
-  std::string partial_;  ///< Bytes of the snapshot that do not yet make up whole parts.
+  std::string partial_;                            ///< Bytes of the snapshot that do not yet make up whole parts.
+  std::vector<replication::Fetched::Entry> tail_;  ///< The unsaved entries that came with the snapshot.
+  WriteAllowance allowance_{storage_.services().journal, storage_.services().context.settings};
   std::uint64_t slices_read_ = 0, slices_acknowledged_ = 0;
   std::optional<replication::Begin> begin_;
   std::optional<Journal::Mark> in_sync_at_;

@@ -37,7 +37,7 @@ void HolderSelector::keep_links_open() {
       ++on_our_machine;
       continue;
     }
-    if (is_last_resort(holder))
+    if (is_last_resort(holder) || was_passed_over(holder, context_.clock.now))
       ++passed_over;
     else
       --wanted;
@@ -62,14 +62,46 @@ Link HolderSelector::choose_replacement(Instant missing_since) {
   for (std::uint32_t id = 0; id < context_.cluster.membership.members.size() && !link; ++id)
     if (const BrokerId broker{id}; broker != context_.cluster.self && context_.cluster.membership[broker].draining &&
                                    !context_.cluster.membership[broker].retired)
+      link = was_passed_over(broker, missing_since) ? Link{} : peers_.reach(broker);
+  return link ? link : longest_passed_over(missing_since);
+}
+
+/// When no other broker is left, those that have failed as learners are tried again in turn.
+Link HolderSelector::longest_passed_over(Instant missing_since) {
+  Link link;
+  for (const auto& [broker, failures] : failures_) {
+    if (!was_passed_over(broker, missing_since) || context_.cluster.membership[broker].retired) continue;
+    if (peers_.reach(broker) && (!link || failures.latest < failures_.at(link.peer).latest))
       link = peers_.reach(broker);
+  }
   return link;
+}
+
+void HolderSelector::pass_over(BrokerId broker) {
+  constexpr int kMostDoublings = 5;
+  const Instant now = context_.clock.now;
+  const Duration delay = context_.settings.failback_delay;
+  Failures& failures = failures_[broker];
+  if (now > failures.left_out_until + delay * (1 << kMostDoublings)) failures.count = 0;
+  failures.count = std::min(failures.count + 1, kMostDoublings);
+  failures.latest = now;
+  failures.left_out_until = now + delay * (1 << failures.count);
+}
+
+bool HolderSelector::was_passed_over(BrokerId broker, Instant since) const {
+  return failures_of(broker).left_out_until > since;
+}
+
+Duration HolderSelector::patience_with(Link learner) const {
+  const Duration once = context_.settings.heartbeat_timeout + 2 * peers_.round_trip(learner);
+  return once * (1 << failures_of(learner.peer).count);
 }
 
 /// Returns no link if none is up, or if it is better to wait a moment for one that is being dialled.
 Link HolderSelector::first_replacement(const std::vector<BrokerId>& candidates, Instant missing_since) {
   std::vector<BrokerId> passed_over;
   for (const BrokerId holder : candidates) {
+    if (was_passed_over(holder, missing_since)) continue;
     if (is_last_resort(holder)) {
       passed_over.push_back(holder);
       if (passed_over.size() < kMostPassedOver) continue;
@@ -98,6 +130,7 @@ BrokerId HolderSelector::find_faster_than(BrokerId slow, BrokerId except) {
   std::vector<BrokerId> elsewhere, on_our_machine;
   for (const BrokerId candidate : candidates) {
     if (candidate == context_.cluster.self || candidate == slow || candidate == except) continue;
+    if (was_passed_over(candidate, context_.clock.now)) continue;
     (shares_our_machine(candidate) ? on_our_machine : elsewhere).push_back(candidate);
   }
   if (const BrokerId faster = first_faster_than(slow, elsewhere); faster != kNoBroker) return faster;

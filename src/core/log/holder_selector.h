@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "core/log/replica_storage.h"
@@ -31,6 +32,14 @@ class HolderSelector {
   /// better.
   BrokerId find_faster_than(BrokerId slow, BrokerId except);
 
+  /// Notes that the broker has failed as a learner. It is left out of planned moves for a while, which is longer each
+  /// time, and comes last in a failover that begins meanwhile.
+  void pass_over(BrokerId broker);
+  /// Whether the broker has been left out for that reason at any time since `since`.
+  bool was_passed_over(BrokerId broker, Instant since) const;
+  /// How long a learner may go on declining. It grows each time, so that one that is merely slow succeeds in the end.
+  Duration patience_with(Link learner) const;
+
   bool shares_our_machine(BrokerId broker) const {
     return context_.cluster.layout.share_a_machine(context_.cluster.self, broker);
   }
@@ -44,13 +53,21 @@ class HolderSelector {
   bool is_draining_a_holder() const;
 
  private:
+  struct Failures {
+    int count = 0;  ///< It stops rising at a limit.
+    Instant latest, left_out_until;
+  };
+
+  Failures failures_of(BrokerId broker) const { return failures_.contains(broker) ? failures_.at(broker) : Failures{}; }
   Link first_replacement(const std::vector<BrokerId>& candidates, Instant missing_since);
+  Link longest_passed_over(Instant missing_since);
   BrokerId first_faster_than(BrokerId slow, const std::vector<BrokerId>& candidates);
 
   Context& context_;
   Peers& peers_;
   const LogId log_;
   const Placement& placement_;
+  std::map<BrokerId, Failures> failures_;
   std::vector<BrokerId> holders_;
   std::uint64_t holders_revision_ = 0;  ///< The revision of the membership that `holders_` was worked out from.
 };

@@ -62,6 +62,10 @@ class LocalLog {
   void append(Offset offset, Bytes body);
   /// Adds the entry at start().
   void prepend(Offset previous, Bytes body);
+  /// Stores an entry that leads up to a snapshot which is about to be written. That snapshot joins it to the run.
+  void write_aside(Offset previous, Offset offset, Bytes body) {
+    set_aside(write(Record::Kind::older_entry, previous, offset, body));
+  }
   /// Records the state as of `offset`, which becomes the head, and lets go of the trimmed entries.
   void write_snapshot(Offset offset, Bytes state);
   /// A large snapshot is drafted in parts, among other records: written at once, it would hold up every event for tens

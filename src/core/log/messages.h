@@ -38,14 +38,18 @@ struct Accept {
   bool is_same_process;  ///< The placement was made for this process, and not for an earlier one.
 };
 
+/// Carries either some of the state, or one of the entries (saved, head]. Those come last, oldest first, so that the
+/// follower has them all when Begin tells it to replace its copy.
 struct SnapshotPart {
   static constexpr auto kType = PeerType::snapshot_part;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8};
   LogId log;
   ReplicationId replication_id;
   Bytes bytes;
   bool is_whole;  ///< With those before it, it makes something that a machine can read (core/log/state_machine.h).
   std::uint64_t slices;  ///< How many slices of the state the source has sent, counting the one that this belongs to.
+  Offset entry_previous = 0, entry_offset = 0;  ///< Zero unless it carries an entry.
+  Bytes entry_body = {};
 };
 
 /// The follower has read so many slices, and has room for more.

@@ -106,7 +106,8 @@ std::vector<BrokerId> MovePlanner::best_holders() {
     for (const BrokerId holder : selector_.holders()) {
       if (best.size() == 2) break;
       if (!best.empty() && !may_share && context_.cluster.layout.share_a_machine(best[0], holder)) continue;
-      if ((placement_.names(holder) || peers_.is_steady(holder)) && is_fit(holder)) best.push_back(holder);
+      const bool may_join = peers_.is_steady(holder) && !selector_.was_passed_over(holder, context_.clock.now);
+      if ((placement_.names(holder) || may_join) && is_fit(holder)) best.push_back(holder);
     }
     return best;
   };

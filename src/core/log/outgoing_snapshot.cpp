@@ -29,6 +29,15 @@ void OutgoingSnapshot::add_entry(Offset offset, Bytes body) {
   send(entry.view());
 }
 
+void OutgoingSnapshot::send_tail() {
+  LocalLog& local_log = storage_.local_log();
+  for (auto entry = local_log.after(local_log.saved()); entry != local_log.end(); ++entry)
+    storage_.services().peers.send(
+        link_,
+        replication::SnapshotPart{
+            storage_.id(), replication_id_, {}, false, sent_, entry->previous, entry->offset, local_log.body(*entry)});
+}
+
 void OutgoingSnapshot::send(Bytes parts) {
   const LogServices& services = storage_.services();
   const std::size_t chunk = services.context.settings.chunk_bytes;

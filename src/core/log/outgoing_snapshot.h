@@ -21,6 +21,8 @@ class OutgoingSnapshot {
   bool work();
   /// Call it for every entry that is appended to the copy until then.
   void add_entry(Offset offset, Bytes body);
+  /// Sends the entries that are not yet saved. Call it once work() has returned true.
+  void send_tail();
   void on(const replication::SnapshotAck& ack) { acknowledged_ = std::min(ack.slices, sent_); }
 
  private:

@@ -32,6 +32,7 @@ void Replica::work() {
   else
     stand_by();
   if (learner_ && !proposal_ && context_.clock.housekeeping) replace_slow_learner();
+  if (learner_ && !proposal_ && !is<Founding>()) replace_stalled_learner();
   if (learner_ && !proposal_) advance_learner();
   if (context_.clock.housekeeping && placement_.names(context_.cluster.self)) selector_.keep_links_open();
   if (context_.clock.housekeeping) check_invariants();
@@ -188,6 +189,25 @@ void Replica::replace_slow_learner() {
   }
 }
 
+/// Passes over a learner that keeps declining, makes no progress, or cannot keep up with a log that need not move.
+void Replica::replace_stalled_learner() {
+  const Link link = learner_->replicator->link();
+  if (learner_->replicator->is_gone() && !peers_.is_alive(link)) return;  // It is replaced as any dead broker is.
+  const bool is_move_optional = backup() && !is_evacuating() && !selector_.is_draining_a_holder() &&
+                                !is_disk_nearly_full() && !selector_.shares_our_machine(placement_.backup);
+  if (!learner_watch_.has_stalled(*learner_->replicator, context_.clock.now, selector_.patience_with(link)) &&
+      !(is_move_optional && learner_->replicator->is_falling_behind()))
+    return;
+  selector_.pass_over(link.peer);
+  notice("learner_passed_over", context_.cluster.name_of(link.peer));
+  if (backup()) return drop_learner();
+  // With no backup, even this learner is better than none.
+  if (const Link next = selector_.choose_replacement(changed_at_); next && next.peer != link.peer) {
+    drop_learner();
+    add_learner(next);
+  }
+}
+
 void Replica::advance_learner() {
   const bool may_be_full = !backup() || is_evacuating() || selector_.is_draining_a_holder();
   if (learner_->replicator->is_gone() || is_learner_leaving() ||
@@ -208,15 +228,14 @@ void Replica::advance_learner() {
   }
   if (backup() && progress.round < learner_->round) return;
   if (!learner_->counts || progress.head < (is_leading() ? committed() : local_log().head())) return;
+  // After a power cut only the disks of the two named brokers are compared, so each must have all that was
+  // acknowledged. A broker that is taking over cannot tell how much of its copy was.
+  if (progress.flushed == 0 || progress.flushed < (is_leading() ? local_log().saved() : local_log().head())) return;
   // Flush our own copy first. The holder that leaves may be the only one with the log on disk, and a power cut would
   // then lose it.
   if (!is_leading() && (storage_.flushed() < local_log().head() || !storage_.is_complete_on_disk())) return;
-  if (placement_.revision == 0) {
-    // The first placement records that a first entry is saved, so that two erased disks are never mistaken for a new
-    // log.
-    if (std::min(progress.flushed, storage_.flushed()) < local_log().head()) return;
-    local_log().note_saved(local_log().head());
-  }
+  // The first placement records that a first entry is saved, so that two erased disks are never mistaken for a new log.
+  if (placement_.revision == 0) local_log().note_saved(local_log().head());
   propose(context_.cluster.self, *learner_->replicator);
 }
 
@@ -230,10 +249,12 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
   WEIR_CHECK(&partner == backup() || (learner_ && learner_->counts));
   Placement next = placement_;
   next.epoch = std::max(placement_.epoch, epoch_of(local_log().head())) + 1;
+  if (forced_reset_count()) next.epoch += kEpochsSkippedByForce;
   next.primary = primary;
   next.backup = primary == self ? other : self;
   next.replication_id = partner.proposal_token();
-  next.saved = local_log().saved();
+  next.saved = is_leading() ? local_log().saved() : local_log().head();
+  WEIR_CHECK(!learner_ || partner.progress().flushed >= next.saved);
   next.reset_count = forced_reset_count().value_or(placement_.reset_count);
   // The holder that is leaving is the best source of history besides us, unless it never got a complete copy itself.
   const BrokerId leaving = placement_.partner_of(self);

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "core/log/backfill.h"
+#include "core/log/learner_watch.h"
 #include "core/log/move_planner.h"
 #include "core/log/replica_state.h"
 #include "core/log/source_lock.h"
@@ -14,6 +15,10 @@ namespace weir {
 /// This many brokers at the top of a new log's list of holders create a Replica for it, and may found it.
 inline constexpr std::size_t kPossibleFounders = 3;
 
+/// A recovery that an operator forces skips this many epochs. The directory may have forgotten the log's last ones, and
+/// a holder that was given up may return with entries of those.
+inline constexpr Epoch kEpochsSkippedByForce = 1000;
+
 /// This broker's share in one replicated log, as its primary, its backup, a learner or a former holder. Logs owns one
 /// for each log that involves this broker, passes it messages, and calls work() in every turn. Its states and their
 /// transitions are in replica_state.h.
@@ -21,7 +26,8 @@ inline constexpr std::size_t kPossibleFounders = 3;
 /// Safety rests on two rules, and on no timeout:
 /// - An entry commits only when every broker that could be the backup holds it, by default on its disk.
 /// - A placement is proposed only by a *trusted* broker, one known to hold every committed entry, and it names a
-///   partner that is already in sync. Trust is kept only in memory, so a process is never trusted when it starts.
+///   partner that is in sync and has flushed all that was acknowledged. Trust is kept only in memory, so a process is
+///   never trusted when it starts.
 class Replica {
  public:
   /// `found` is the copy that was on the disk, if any. `on_leading` is called when this broker starts or stops leading.
@@ -40,8 +46,11 @@ class Replica {
 
   /// False unless we lead, and also while the log is being handed over.
   bool can_append() const { return is_leading() && !leading().handover; }
-  /// Whether so much is unsaved that writers should be held back.
-  bool is_congested() const { return is_leading() && leading().commits.is_congested(); }
+  /// Whether so much is unsaved, or queued for a learner, that writers should be held back.
+  bool is_congested() const {
+    return is_leading() &&
+           (leading().commits.is_congested() || (learner_ && learner_->replicator->is_falling_behind()));
+  }
   /// Whether we have had no backup for so long that clients should try another broker. It is true if we do not lead.
   bool is_stuck_without_backup() const;
   bool is_disk_nearly_full() const;
@@ -68,6 +77,10 @@ class Replica {
   /// Starts a takeover on an operator's assurance that the other copy is gone for good. The log goes on from this
   /// broker's copy, or from nothing if `empty` is set.
   Error force(bool empty);
+  /// Says why the log cannot be forced to go on from this broker's copy. It is empty if it can.
+  std::string flaw_in_copy() const;
+  /// Whether we hold the log, and lack entries that a broker in reach may yet supply.
+  bool is_fetching_history() const;
   /// Whether this broker has nothing more to do with the log.
   bool is_finished() const;
 
@@ -156,6 +169,7 @@ class Replica {
   void drop_learner();
   bool is_learner_leaving();
   void replace_slow_learner();
+  void replace_stalled_learner();
   void advance_learner();
   void propose(BrokerId primary, const Replicator& partner);
   bool directory_is_answering();
@@ -219,6 +233,7 @@ class Replica {
 
   // A change of placement that we are making. Only Founding, TakingOver and Leading make one.
   std::optional<Learner> learner_;
+  LearnerWatch learner_watch_;
   std::optional<Proposal> proposal_;
   Instant next_invite_;       ///< After a pairing has failed, we invite nobody until then.
   Instant learner_added_at_;  ///< When the first learner since `changed_at_` was invited.
@@ -227,6 +242,7 @@ class Replica {
 
   // What we remember of the sources that we have followed.
   SourceLock source_lock_;
+  Offset saved_by_partner_ = 0;  ///< The most that a restarted partner has reported as saved.
   /// For each source that has brought us into sync, the token that a placement proposed by it would carry. Such a
   /// placement makes us trusted. There may be several, because a source may die just after proposing, and the other
   /// holder may invite us before we hear the outcome. All are dropped if our copy may lack a committed entry.

@@ -89,9 +89,11 @@ void Replica::keep_backup() {
   if (const Link link = peers_.reach(placement_.backup)) {
     // Invite the backup again. If it is the same process on a new link, that needs no new epoch, and so no directory.
     if ((learner_ && learner() == link.peer) || !context_.clock.due(next_invite_)) return;
-    // A restarted backup is only a learner, so if its disk is slow it must not displace the learner that we chose
-    // instead.
-    if (learner_ && leading().backup_restarted && peers_.disk_of(link.peer).is_slow()) return;
+    // A restarted backup is only a learner, so if it is slow or has stalled it must not displace the learner that we
+    // chose instead.
+    if (learner_ && leading().backup_restarted &&
+        (peers_.disk_of(link.peer).is_slow() || selector_.was_passed_over(link.peer, changed_at_)))
+      return;
     // While we were apart, the backup may have invited our learner and replaced that learner's copy. So the progress
     // that the learner reported no longer counts.
     if (proposal_ && learner_)

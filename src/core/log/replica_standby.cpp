@@ -102,7 +102,8 @@ void Replica::report_copy(Waiting& waiting) {
   waiting.next_report = context_.clock.now + context_.settings.heartbeat;
   // This copy might be the better one once its holes are filled, so we do not report it until we have tried to fill
   // them.
-  if (is_member && !local_log().is_complete() && !backfill_.was_refused_by(recipient))
+  if (is_member && !local_log().is_complete() &&
+      !(backfill_.was_refused_by(recipient) && backfill_.has_asked_everyone()))
     return peers_.send(link, PlacementUpdate{id(), placement_});
   peers_.send(link, CopyReport{id(), placement_, local_log().head(), local_log().saved(), local_log().is_complete()});
 }
@@ -115,6 +116,7 @@ void Replica::on(Link from, const CopyReport& theirs) {
     return;
   }
   if (is_leading() || follower() || !placement_.names(self)) return;
+  saved_by_partner_ = std::max(saved_by_partner_, theirs.saved);
   if (auto* taking_over = std::get_if<TakingOver>(&state_)) taking_over->partner_restarted = true;
   if (is_trusted() || !local_log().is_complete()) return;
 
@@ -180,27 +182,41 @@ void Replica::on(Link from, const Invite& invite) {
 void Replica::on(Link from, const Begin& begin) {
   if (!follower() || !follower()->is(from, begin.replication_id)) return;
   if (!follower()->expects(begin)) return peers_.disconnect(from, "it began a pairing out of turn");
-  if (begin.from_snapshot) {
-    std::get<Following>(state_).is_trusted = false;
-    if (begin.head > kFirstEntry) notice("snapshot_installed");
-  }
+  if (begin.from_snapshot && begin.head > kFirstEntry) notice("snapshot_installed");
   follower()->on(begin);
-  if (begin.from_snapshot && !follower()->is_in_sync()) proposal_tokens_.clear();
+  if (!begin.from_snapshot || follower()->is_in_sync()) return;
+  // The source sent no tail with its snapshot, so our copy lacks committed entries until we have fetched it.
+  std::get<Following>(state_).is_trusted = false;
+  proposal_tokens_.clear();
+}
+
+std::string Replica::flaw_in_copy() const {
+  // A former holder's copy looks whole, but ends where the log went on without it.
+  if (placement_.revision != 0 && !placement_.names(context_.cluster.self))
+    return "this broker does not hold the log, which is on " + context_.cluster.name_of(placement_.primary) + " and " +
+           context_.cluster.name_of(placement_.backup);
+  const Offset saved = std::max({placement_.saved, local_log().saved(), saved_by_partner_, kFirstEntry});
+  if (!local_log().is_complete() || local_log().head() < saved) return "this broker's copy is missing saved entries";
+  return {};
+}
+
+bool Replica::is_fetching_history() const {
+  return placement_.names(context_.cluster.self) && !local_log().is_complete() && !backfill_.has_asked_everyone();
 }
 
 Error Replica::force(bool empty) {
   learn_placement(placements_.of(id()));
   if (is_leading() || follower() || proposal_ || (is_trusted() && local_log().is_complete()))
     return {Code::invalid_request, "this log is working, or is recovering by itself"};
-  if (!empty && (!local_log().is_complete() ||
-                 local_log().head() < std::max({placement_.saved, local_log().saved(), kFirstEntry})))
-    return {Code::data_lost, "this broker's copy is missing saved entries; try the other holder, or start it empty"};
+  if (const std::string flaw = flaw_in_copy(); !empty && !flaw.empty())
+    return {Code::data_lost, flaw + "; recover the log on one of its holders, or start it empty if neither is left"};
   enter<TakingOver>(Cause::forced).forced_reset_count = placement_.reset_count + empty;
   proposal_tokens_.clear();
   if (empty) {
     // The new log begins above every offset of the old one, so a reader of the old log finds that its place has been
     // trimmed.
-    const Offset fresh = offset_at(std::max(placement_.epoch, epoch_of(local_log().head())) + 1, 0);
+    const Epoch last_known = std::max(placement_.epoch, epoch_of(local_log().head()));
+    const Offset fresh = offset_at(last_known + kEpochsSkippedByForce, 0);
     local_log().trim(fresh);
     local_log().note_saved(fresh);
     storage_.install_snapshot(fresh);

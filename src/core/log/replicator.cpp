@@ -35,10 +35,21 @@ void Replicator::on(const Accept& accept) {
 
 void Replicator::on(const SnapshotAck& ack) {
   if (snapshot_) snapshot_->on(ack);
+  slices_acknowledged_ = ack.slices;
+}
+
+bool Replicator::is_link_backed_up() const {
+  const LogServices& services = storage_.services();
+  return !is_gone() && services.peers.backlog(link_) > services.context.settings.link_backlog_bytes;
+}
+
+bool Replicator::is_falling_behind() const {
+  return queued_bytes_ > storage_.services().context.settings.unsaved_bytes && is_link_backed_up();
 }
 
 void Replicator::work() {
   if (!snapshot_ || is_gone() || !snapshot_->work()) return;
+  snapshot_->send_tail();
   snapshot_.reset();
   begin(/*from_snapshot=*/true);
 }
@@ -56,6 +67,7 @@ void Replicator::begin(bool from_snapshot) {
 void Replicator::send(Offset previous, Offset offset, Bytes body) {
   WEIR_CHECK(previous < offset && offset <= storage_.local_log().head());
   if (is_gone()) return;
+  queued_bytes_ = is_link_backed_up() ? queued_bytes_ + body.size() : 0;
   if (snapshot_) snapshot_->add_entry(offset, body);
   if (begun_)
     storage_.services().peers.send(

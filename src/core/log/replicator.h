@@ -26,6 +26,9 @@ class Replicator {
   bool is_in_sync() const { return progress_.replication_id == replication_id_; }
   /// All zeros until it is in sync.
   const replication::Progress& progress() const { return progress_; }
+  std::uint64_t slices_acknowledged() const { return slices_acknowledged_; }
+  /// Whether we append faster than the link carries, and have as much queued on it as a log may have unsaved.
+  bool is_falling_behind() const;
 
   void on(const replication::Accept& accept);
   void on(const replication::Progress& progress) { progress_ = progress; }
@@ -43,6 +46,7 @@ class Replicator {
 
  private:
   void begin(bool from_snapshot);
+  bool is_link_backed_up() const;
 
   ReplicaStorage& storage_;
   const Link link_;
@@ -50,7 +54,9 @@ class Replicator {
   std::optional<OutgoingSnapshot> snapshot_;  ///< Between Accept and Begin.
   bool begun_ = false, unpaired_ = false;
   replication::Progress progress_{};
-  std::uint64_t round_sent_ = 0;
+  std::uint64_t round_sent_ = 0, slices_acknowledged_ = 0;
+  std::uint64_t queued_bytes_ =
+      0;  ///< Of the entries that were sent since the link was last found not to be backed up.
   Offset trimmed_sent_ = 0;
 };
 

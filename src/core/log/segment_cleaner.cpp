@@ -6,10 +6,8 @@ constexpr Duration kPauseBetweenChunks = 2ms;
 
 void SegmentCleaner::work() {
   if (journal_.space().sparse.empty() || context_.clock.now < next_chunk_) return;
-  // Wait while much is unflushed, so that the copies do not delay new entries. There will be another turn when the
-  // flush ends.
+  if (!allowance_.may_write()) return;  // There will be another turn when the flush ends.
   const std::uint64_t chunk_bytes = context_.settings.chunk_bytes;
-  if (journal_.unflushed_bytes() > 8 * chunk_bytes) return;
   next_chunk_ = context_.clock.now + kPauseBetweenChunks;
 
   std::vector<std::uint64_t> segments;
@@ -24,6 +22,7 @@ void SegmentCleaner::work() {
     context_.clock.wake_at(next_chunk_);
     if (!local_log_.fetch(*entry)) return;
     local_log_.rewrite(*entry);
+    allowance_.on_written(entry->location.length);
     passed = entry->offset;
     bytes += entry->location.length;
     context_.telemetry.counters.bytes_rewritten += entry->location.length;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/log/local_log.h"
+#include "core/log/write_allowance.h"
 
 namespace weir {
 
@@ -23,6 +24,7 @@ class SegmentCleaner {
   Context& context_;
   Journal& journal_;
   LocalLog& local_log_;
+  WriteAllowance allowance_{journal_, context_.settings};
   Instant next_chunk_;
 };
 

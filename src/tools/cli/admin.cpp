@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "admin/status/observer.h"
+#include "admin/status/recovery_check.h"
 #include "base/time.h"
 #include "tools/cli/client_flags.h"
 #include "tools/cli/outcome.h"
@@ -89,12 +90,9 @@ Result<std::string> recover(const RecoverFlags& flags) {
   const admin::Health health = admin::check_cluster(options, kRecoveryCheckTimeout);
   const admin::BrokerHealth* broker = health.find(flags.broker);
   if (!broker) return no_such_broker(health, flags.broker);
-  // The broker does not check the request, so one mistyped name could wipe out a healthy log.
-  for (const admin::BrokerHealth& other : health.brokers)
-    for (const admin::LogCopy& copy : other.copies)
-      if (copy.log == flags.log && copy.holds_role() && copy.complete)
-        return Error{Code::invalid_request, fmt::format("{} needs no recovery: {} has a complete copy ({})", flags.log,
-                                                        other.name, copy.state)};
+  // The broker sees only its own copy.
+  if (Error error = admin::check_recovery(health, flags.log, flags.broker, flags.empty); error.code != Code::ok)
+    return error;
   options.servers = {broker->client};
   const auto reply =
       admin::ask(options, {{"op", "recover"}, {"log", flags.log}, {"empty", flags.empty}}, kCommandTimeout);

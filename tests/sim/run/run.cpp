@@ -72,6 +72,7 @@ class Run {
     if (random_.percent(8) && spare_broker) return broken_link();
     if (random_.percent(6)) return long_path();
     if (!cluster_.plan().brokers_on_host.empty() && random_.percent(30) && lose_host()) return;
+    if (random_.percent(8)) return cut_power_in_turn();
     const auto draw = random_.below(100);
     if (draw < 20) {
       begin("damaged_disk");
@@ -216,6 +217,30 @@ class Run {
     world_.after(random_.scaled(1ms, 3 * heartbeat_timeout_), restart);
     nemesis_.fault_burst(true);
     restart();
+  }
+
+  /// The brokers lose power one at a time, so logs are caught at every stage of failing over. One disk is damaged too.
+  void cut_power_in_turn() {
+    begin("power_cut_in_turn");
+    std::vector<Machine*> machines = cluster_.machines();
+    for (Machine* machine : machines)
+      if (random_.percent(30)) machine->drive().set_slow(random_.scaled(10ms, heartbeat_timeout_));
+    for (std::size_t cut = 0; cut < machines.size(); ++cut) {
+      std::swap(machines[cut], machines[cut + random_.below(machines.size() - cut)]);
+      // The others learn at once that a broker has gone if its process dies first, as in a hasty shutdown.
+      machines[cut]->crash(any_crash());
+      machines[cut]->drive().set_slow({});
+      world_.run_for(random_.percent(40) ? random_.scaled(100us, 50ms)
+                                         : heartbeat_timeout_ * random_.between(0, 30) / 20);
+    }
+    const auto is_over = std::make_shared<bool>();
+    for (Machine* machine : machines)
+      world_.after(random_.scaled(1ms, 2 * heartbeat_timeout_), [=] {
+        if (!*is_over) machine->start();
+      });
+    damage_disk();
+    *is_over = true;
+    for (Machine* machine : machines) machine->start();
   }
 
   /// Kills one broker for ever. Its partners must stay up until they have new ones, since a second crash before then

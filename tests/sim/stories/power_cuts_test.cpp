@@ -65,17 +65,26 @@ TEST_F(PowerCut, MayLeaveEntriesOfAnEpochThatNobodyRemembers) {
   acknowledged(pub.publish({"red"}));
 }
 
-/// Found by the simulator. A new backup, whose copy was only in memory, sent a snapshot to the restarted primary. That
+/// Found by the simulator. A new backup, whose history was only in memory, sent a snapshot to the restarted primary. That
 /// replaced the only complete copy on a disk, and a power cut then kept the snapshot and lost the entries below it.
 TEST_F(PowerCut, CannotStrikeWhileTheOnlyCopyOnADiskIsBeingReplaced) {
   plan.settings.slow_disk = 60s;
   begin();
   Publisher& pub = publisher("feed", "a4");
-  acknowledged(pub.publish({"red"}));
-  replacement().drive().hang_writes(true);
+  Subscriber& absent = subscriber();
+  acknowledged(absent.subscribe(1, everything()));
+  absent.app().kill();
+  publish_bulk(pub, "red", 10);
+  // The replacement flushes enough to be named, and then gets the history only into its memory.
+  primary().drive().hang_reads(true);
   kill_for_good(backup());
-  pass(4 * plan.settings.heartbeat_timeout);
+  pass(2 * plan.settings.heartbeat_timeout);
   ASSERT_EQ(holder(kStream, "backup").name(), replacement().name());
+  ASSERT_FALSE(cluster->report().find(kStream, "backup")->complete);
+  replacement().drive().hang_writes(true);
+  primary().drive().hang_reads(false);
+  pass(2 * plan.settings.heartbeat_timeout);
+  ASSERT_TRUE(cluster->report().find(kStream, "backup")->complete);
 
   // The primary gets an entry that the backup lacks, so that it can follow the backup only from a snapshot.
   hold(primary().host(), replacement().host());
@@ -97,7 +106,7 @@ TEST_F(PowerCut, CannotStrikeWhileTheOnlyCopyOnADiskIsBeingReplaced) {
   replacement().start();
   primary().start();
   until_replicated();
-  acknowledged(last);
+  until_received(successor(absent), acknowledged(last));
 }
 
 }  // namespace
