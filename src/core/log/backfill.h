@@ -9,9 +9,9 @@
 
 namespace weir {
 
-/// Fetches the older entries that a copy lacks, newest first and a chunk at a time, and answers other brokers' requests
-/// for them. A Replica owns it. Any holder may be asked, however stale its copy is, because no offset is ever used for
-/// two different entries.
+/// Fetches the entries that a copy lacks or cannot read, newest first and a chunk at a time, and answers other brokers'
+/// requests for them. A Replica owns it. Any holder may be asked, however stale its copy is, because no offset is ever
+/// used for two different entries.
 class Backfill {
  public:
   explicit Backfill(ReplicaStorage& storage) : storage_(storage) {}
@@ -25,7 +25,7 @@ class Backfill {
   /// Whether that broker has said that it lacks what we need next.
   bool was_refused_by(BrokerId holder) const;
   /// Whether every broker has said so, or is down.
-  bool has_asked_everyone() const { return sought_in_vain_ == storage_.local_log().start(); }
+  bool has_asked_everyone() const;
 
  private:
   struct Refusal {

@@ -25,7 +25,7 @@ void Follower::on(const SnapshotPart& part) {
 }
 
 void Follower::add_to_tail(const SnapshotPart& part) {
-  if (part.entry_previous >= part.entry_offset || (!tail_.empty() && part.entry_previous != tail_.back().offset))
+  if (part.entry_previous >= part.entry_offset || (!tail_.empty() && part.entry_previous < tail_.back().offset))
     return storage_.services().peers.disconnect(link_, "it sent an entry out of turn");
   if (!storage_.state_machine().can_read(part.entry_body))
     return storage_.services().peers.disconnect(link_, "it sent a malformed entry");
@@ -42,7 +42,7 @@ void Follower::acknowledge_snapshot() {
 
 bool Follower::expects(const Begin& begin) const {
   if (begin_ || begin.trimmed > begin.saved || begin.saved > begin.head || !is_plausible(begin.head)) return false;
-  if (!tail_.empty()) return begin.from_snapshot && tail_.back().offset == begin.head;
+  if (!tail_.empty()) return begin.from_snapshot && tail_.back().offset <= begin.head;
   return begin.from_snapshot || (slices_read_ == 0 && begin.saved <= storage_.local_log().head());
 }
 
