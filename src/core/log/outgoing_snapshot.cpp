@@ -34,8 +34,9 @@ void OutgoingSnapshot::send_tail() {
   for (auto entry = local_log.after(local_log.saved()); entry != local_log.end(); ++entry) {
     const std::optional<Bytes> body = local_log.try_body(*entry);
     if (!body) continue;  // The follower will fetch it, from us once it is repaired or from another copy.
-    storage_.services().peers.send(link_, replication::SnapshotPart{storage_.id(), replication_id_, {}, false, sent_,
-                                                                    entry->previous, entry->offset, *body});
+    storage_.services().peers.send(
+        link_, replication::SnapshotPart{
+                   storage_.id(), replication_id_, {}, false, sent_, entry->previous, entry->offset, *body});
   }
 }
 

@@ -65,8 +65,9 @@ TEST_F(PowerCut, MayLeaveEntriesOfAnEpochThatNobodyRemembers) {
   acknowledged(pub.publish({"red"}));
 }
 
-/// Found by the simulator. A new backup, whose history was only in memory, sent a snapshot to the restarted primary. That
-/// replaced the only complete copy on a disk, and a power cut then kept the snapshot and lost the entries below it.
+/// Found by the simulator. A new backup, whose history was only in memory, sent a snapshot to the restarted primary.
+/// That replaced the only complete copy on a disk, and a power cut then kept the snapshot and lost the entries below
+/// it.
 TEST_F(PowerCut, CannotStrikeWhileTheOnlyCopyOnADiskIsBeingReplaced) {
   plan.settings.slow_disk = 60s;
   begin();
