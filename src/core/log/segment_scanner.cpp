@@ -13,10 +13,9 @@ constexpr char kFirstNumberKey = 1 << 3, kLastNumberKey = 5 << 3, kBodyKey = 6 <
 /// The nonce, and room for fields that a later version may add.
 constexpr std::uint64_t kMostBytesAfterBody = 64;
 
-/// Whether the fields at the start of `bytes` agree with the length in the header. This rules out nearly every place
-/// without the cost of a checksum.
-bool looks_like_a_record(Bytes bytes) {
-  if (bytes.size() <= kRecordHeaderBytes) return false;
+/// Returns where the body ends, if the fields at the start of `bytes` agree with the length in the header. This rules
+/// out nearly every place without the cost of a checksum.
+std::optional<std::uint64_t> end_of_likely_body(Bytes bytes) {
   Bytes rest = bytes.substr(kRecordHeaderBytes);
   const auto take_field = [&rest](char key) -> std::uint64_t {
     if (!rest.starts_with(key)) return 0;
@@ -28,8 +27,9 @@ bool looks_like_a_record(Bytes bytes) {
   for (char key = kFirstNumberKey; key <= kLastNumberKey; key += 8) take_field(key);
   const std::uint64_t body_bytes = std::min(take_field(kBodyKey), kLastByteOffset);
   const std::uint64_t prefix_bytes = bytes.size() - rest.size(), claimed = claimed_record_bytes(bytes);
-  if (prefix_bytes == kRecordHeaderBytes) return false;
-  return prefix_bytes + body_bytes <= claimed && claimed <= prefix_bytes + body_bytes + kMostBytesAfterBody;
+  const std::uint64_t end = prefix_bytes + body_bytes;
+  if (prefix_bytes == kRecordHeaderBytes || claimed < end || claimed > end + kMostBytesAfterBody) return std::nullopt;
+  return end;
 }
 
 }  // namespace
@@ -58,12 +58,11 @@ std::optional<Record> SegmentScanner::search_from(std::uint64_t byte_offset) {
       byte_offset += std::min(bytes.find_first_not_of('\0', kRecordHeaderBytes), bytes.size()) - kRecordHeaderBytes - 1;
       continue;
     }
-    if (!looks_like_a_record(bytes)) continue;
-    const std::uint64_t end = byte_offset + claimed_record_bytes(bytes);
-    if (nonce_ != 0 && !ends_with_nonce(end)) continue;
+    const std::optional<std::uint64_t> end_of_body = end_of_likely_body(bytes);
+    if (!end_of_body || (nonce_ != 0 && !ends_with_nonce(byte_offset + claimed_record_bytes(bytes)))) continue;
     if (const auto record = record_at(byte_offset); record && (nonce_ == 0 || record->nonce == nonce_)) return record;
     // Without a nonce to go by, stay out of the body, which a client may have written.
-    if (nonce_ == 0) byte_offset = end - 1;
+    if (nonce_ == 0) byte_offset += *end_of_body - 1;
   }
 }
 

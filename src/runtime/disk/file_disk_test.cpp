@@ -1,9 +1,13 @@
 #include "runtime/disk/file_disk.h"
 
 #include <gtest/gtest.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/mount.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <fstream>
@@ -184,6 +188,65 @@ TEST_F(FileDiskTest, ReadsStopAtTheEndOfATruncatedFileAndOtherFilesAreIgnored) {
   EXPECT_EQ(disk->segments(), std::vector<std::uint64_t>{1});
   EXPECT_EQ(disk->read(1, 2, SIZE_MAX), "23");
   EXPECT_EQ(disk->read(1, 7, 10), "");
+}
+
+TEST_F(FileDiskTest, AFailedReadIsNotTheEndOfTheSegment) {
+  std::filesystem::create_directory(folder / segment_file_name(1));  // It can be opened, but not read.
+  std::ofstream(folder / segment_file_name(1) / "content") << "so that its size is not zero";
+  open();
+  EXPECT_EQ(disk->read(1, 0, 10), std::nullopt);
+  EXPECT_EQ(disk->read(2, 0, 10), std::nullopt);
+}
+
+/// Makes every later attempt of this thread to read a folder fail.
+bool break_listings() {
+  sock_filter program[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                           BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_getdents64, 0, 1),
+                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EIO),
+                           BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  const sock_fprog filter{std::size(program), program};
+  return prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 && prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0;
+}
+
+TEST_F(FileDiskTest, AFailedListingIsNotAnEmptyFolder) {
+  bool can_break = false;
+  std::thread([&] {
+    can_break = break_listings();
+    if (!can_break) return;
+    EXPECT_THROW(SegmentWriter(std::move(*os::lock_folder(folder.path())), 4096), DiskError);
+  }).join();
+  if (!can_break) GTEST_SKIP() << "needs seccomp";
+}
+
+TEST_F(FileDiskTest, AFileThatTheListingMissedIsNeverOverwritten) {
+  SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 4096);
+  std::ofstream(folder / segment_file_name(1)) << "records";
+  RecentPages pages(0);
+  pages.append(1, "new");
+  EXPECT_EXIT(std::ignore = writer.write(pages.take_writes().at(0), false), testing::ExitedWithCode(1), "File exists");
+  EXPECT_EQ(file_of(1), "records");
+}
+
+TEST_F(FileDiskTest, AnInspectionSeesTheFilesAndNotWhatIsInMemory) {
+  const auto inspection = [this] {
+    for (;; std::this_thread::yield())
+      if (const auto ended = disk->take_inspection()) return *ended;
+  };
+  recent_bytes = 1 << 20;
+  open();
+  append(1, std::string(5000, '.') + "hello");
+  flush();
+  std::fstream(folder / segment_file_name(1)).seekp(5000) << 'j';
+  disk->inspect_bytes(1, 4999, 6);
+  EXPECT_EQ(inspection().bytes, ".jello");
+  disk->inspect_segments();
+  EXPECT_EQ(inspection().segments, std::vector<std::uint64_t>{1});
+
+  std::filesystem::remove(folder / segment_file_name(1));
+  disk->inspect_bytes(1, 0, 6);
+  EXPECT_EQ(inspection().bytes, "");
+  disk->inspect_segments();
+  EXPECT_TRUE(inspection().segments.empty());
 }
 
 TEST_F(FileDiskTest, TwoCannotShareAFolder) {

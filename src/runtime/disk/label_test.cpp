@@ -33,6 +33,11 @@ TEST_F(ALabel, OfAnotherFormatIsRefused) {
   EXPECT_THAT(refusal_of("a1"), HasSubstr("is in format 99"));
 }
 
+TEST_F(ALabel, ThatCannotBeReadIsAnError) {
+  std::filesystem::create_directory(folder / "label");  // It can be opened, but not read.
+  EXPECT_THAT(refusal_of("a1"), HasSubstr("cannot read"));
+}
+
 TEST_F(ALabel, ThatIsDamagedCountsAsNone) {
   ASSERT_FALSE(write_label(folder, {.cluster = 7, .broker = "a1"}));
   const std::string whole = *os::read_file(folder / "label");

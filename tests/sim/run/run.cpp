@@ -1,5 +1,6 @@
 #include "tests/sim/run/run.h"
 
+#include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/run/nemesis.h"
 #include "tests/sim/run/plan.h"
@@ -72,6 +73,9 @@ class Run {
     if (random_.percent(8) && spare_broker) return broken_link();
     if (random_.percent(6)) return long_path();
     if (!cluster_.plan().brokers_on_host.empty() && random_.percent(30) && lose_host()) return;
+    if (random_.percent(6)) return damage_both_holders();
+    if (random_.percent(5)) return damage_running_broker();
+    if (random_.percent(4)) return fail_reads();
     const auto draw = random_.below(100);
     if (draw < 20) {
       begin("damaged_disk");
@@ -216,6 +220,78 @@ class Run {
     world_.after(random_.scaled(1ms, 3 * heartbeat_timeout_), restart);
     nemesis_.fault_burst(true);
     restart();
+  }
+
+  /// Both holders of a log stop, and return with bad records. No entry is damaged on both disks.
+  void damage_both_holders() {
+    const ClusterReport report = cluster_.report();
+    const ClusterReport::Copy* primary = report.find(random_.pick(report.logs).first, "primary");
+    if (!primary) return;
+    begin("both_holders_damaged");
+    const std::array holders{&cluster_.machine(primary->broker), &cluster_.machine(primary->partner)};
+    for (Machine* holder : holders) holder->crash(any_crash());
+    std::set<std::pair<LogId, Offset>> spoiled;
+    for (Machine* holder : holders) {
+      std::vector<StoredRecord> records = records_on(holder->drive());
+      std::erase_if(records, [](const StoredRecord& record) { return !record.is_entry(); });
+      for (auto times = random_.between(1, 6); times > 0 && !records.empty(); --times) {
+        // The newest records matter most, and most of the old ones have been trimmed.
+        const StoredRecord& record = records[records.size() - random_.scaled(std::size_t{1}, records.size())];
+        if (!spoiled.emplace(record.log, record.offset).second) continue;
+        world_.note(holder->name(), "DISK SPOILS entry {} of log {}", record.offset, raw(record.log));
+        spoil(holder->drive(), record, random_);
+      }
+    }
+    for (Machine* holder : holders) {
+      world_.run_for(random_.scaled(1ms, 2 * heartbeat_timeout_));
+      holder->start();
+    }
+    if (random_.percent(50)) nemesis_.fault_burst(true);
+  }
+
+  /// A running broker's records are damaged, or its files deleted. It must find that out by itself.
+  void damage_running_broker() {
+    begin("running_broker_damaged");
+    Machine& machine = any_machine();
+    Drive& drive = machine.drive();
+    const std::vector<StoredRecord> records = records_on(drive);
+    const bool deletes = random_.percent(40);
+    std::set<std::uint64_t> segments;
+    for (auto times = random_.scaled(1, 30); times > 0 && !records.empty(); --times) {
+      const StoredRecord& record = random_.pick(records);
+      if (!segments.insert(record.location.segment).second) continue;
+      world_.note(machine.name(), "DISK {} segment {}", deletes ? "LOSES" : "SPOILS", record.location.segment);
+      if (deletes)
+        drive.delete_file(record.location.segment);
+      else
+        spoil(drive, record, random_);
+    }
+    const BrokerProcess* process = &machine.process();
+    if (random_.percent(30)) nemesis_.fault_burst(true);
+    nemesis_.heal();
+    world_.run_for(2s);  // The folder is listed once a second.
+    await("repair", [&] {
+      const auto is_there = [&](std::uint64_t segment) { return drive.files().contains(segment); };
+      const bool has_restarted = &machine.process() != process;
+      return has_restarted || std::ranges::none_of(segments, is_there) ? ""
+                                                                       : machine.name() + " keeps a damaged segment";
+    });
+  }
+
+  /// Any number of disks fail every read for a while, and some of their brokers restart meanwhile.
+  void fail_reads() {
+    begin("read_errors");
+    for (Machine* machine : cluster_.machines()) {
+      if (random_.percent(30)) continue;
+      world_.note(machine->name(), "DISK FAILS TO READ");
+      machine->drive().fail_reads(true);
+      if (random_.percent(50)) machine->crash(any_crash());
+      machine->start();
+    }
+    if (random_.percent(50)) nemesis_.fault_burst(true);
+    world_.run_for(random_.scaled(10ms, 8s));
+    for (Machine* machine : cluster_.machines()) machine->drive().fail_reads(false);
+    world_.run_for(200ms);  // Each broker that has exited starts again.
   }
 
   /// Kills one broker for ever. Its partners must stay up until they have new ones, since a second crash before then

@@ -57,10 +57,12 @@ void Drive::damage(Damage damage) {
 }
 
 void Drive::flip_bit(std::uint64_t segment, std::uint64_t byte_offset) {
+  if (on_damage) on_damage();
   files_.at(segment).at(byte_offset) ^= static_cast<char>(1 << world_.random().below(8));
 }
 
 void Drive::delete_file(std::uint64_t segment) {
+  if (on_damage) on_damage();
   files_.erase(segment);
   deleted_.insert(segment);
 }

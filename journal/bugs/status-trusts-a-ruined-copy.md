@@ -1,0 +1,17 @@
+# Status trusted a ruined copy, and a bad record aborted the broker
+
+**How it showed.** A bit flipped in a running backup's files, or they were deleted. `weir status` went on exiting 0. When the primary was
+lost, the backup took over, read the bad record and aborted, and the stream stayed down.
+
+**Cause.** Nothing read a backup's files or checked that they were there. `Journal::read` treated a bad record as a broken invariant.
+
+**Fix.** A scrubber lists the folder once a second, and reads the journal back past every cache (`core/log/scrubber.h`). Whatever it or
+a reader finds wrong marks the segment as damaged. Each log then writes what it needs of that segment again, and fetches the unreadable
+entries from another copy (`core/log/repairer.h`). Until that is flushed, status calls the copy incomplete. A reader waits for the repair.
+
+**Test.** `DamagedDisk.ABackupRepairsAFlippedBitSoThatThePrimaryMayBeLost`, `.ABackupWritesDeletedFilesAgain`,
+`.StatusDoesNotCallACopyCompleteUntilItIsRepaired`, `.APrimaryThatReadsABadRecordForASessionFetchesItAndGoesOn`,
+`OnBothHolders.ABadRecordInDifferentPlacesIsRepairedWhileTheyRun`, and the simulator's round that damages a running broker.
+
+**Cost.** Each broker has one more thread, and reads up to 8 MiB a second from its disk. A pass takes two minutes for each GiB that the
+broker keeps, and status cannot know of a flipped bit until the pass has reached it. A repair writes a whole segment again.

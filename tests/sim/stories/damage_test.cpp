@@ -1,0 +1,190 @@
+// Disks that fail to read, flip bits or lose files. Whatever is intact on either holder must reach its subscribers.
+
+#include "tests/sim/nodes/journal_contents.h"
+#include "tests/sim/nodes/status.h"
+#include "tests/sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+/// A session is away, and the stream keeps forty events for it in several segments.
+class DamagedDisk : public Story {
+ protected:
+  void store_events() {
+    begin();
+    absent = &subscriber("absent");
+    acknowledged(absent->subscribe(1, everything()));
+    absent->app().kill();
+    serials = publish_bulk(publisher(), "red", 40);
+  }
+  void expect_every_event() {
+    Subscriber& back = successor(*absent);
+    until([&] { return back.received().size() >= serials.size(); }, "every event");
+    EXPECT_EQ(back.received(), serials);
+  }
+
+  /// The record of the event with that index.
+  static StoredRecord record_of(Machine& machine, std::size_t event) {
+    std::vector<StoredRecord> records = records_on(machine.drive());
+    std::erase_if(records,
+                  [](const StoredRecord& record) { return !record.is_entry() || record.location.length < 1000; });
+    return records.at(event);
+  }
+  void spoil_event(Machine& machine, std::size_t event) {
+    spoil(machine.drive(), record_of(machine, event), world.random());
+  }
+  static void delete_files(Machine& machine) {
+    while (!machine.drive().files().empty()) machine.drive().delete_file(machine.drive().files().begin()->first);
+  }
+  void until_noticed(Machine& machine) {
+    cluster->on_notice = [this, &machine](Machine& who, std::string_view what) {
+      has_noticed |= &who == &machine && what == "journal_damaged";
+    };
+    until([this] { return has_noticed; }, "the damage to be noticed");
+  }
+
+  Subscriber* absent = nullptr;
+  std::vector<std::uint64_t> serials;
+  bool has_noticed = false;
+};
+
+TEST_F(DamagedDisk, ReadErrorsAsBothHoldersStartChangeNothing) {
+  store_events();
+  for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
+  const auto before = primary().drive().files();
+  for (Machine* holder : {&primary(), &backup()}) {
+    holder->drive().fail_reads(true);
+    holder->start();
+  }
+  pass(2s);
+  EXPECT_TRUE(primary().drive().files() == before);
+  for (Machine* holder : {&primary(), &backup()}) holder->drive().fail_reads(false);
+  expect_every_event();
+}
+
+/// The parameter has the events that are damaged on the primary and on the backup.
+class OnBothHolders : public DamagedDisk, public testing::WithParamInterface<std::pair<int, int>> {};
+INSTANTIATE_TEST_SUITE_P(, OnBothHolders,
+                         testing::Values(std::pair(3, 8), std::pair(8, 3), std::pair(20, 21), std::pair(2, 37),
+                                         std::pair(38, 39), std::pair(39, 38)));
+
+TEST_P(OnBothHolders, ABadRecordInDifferentPlacesLosesNothingAtARestart) {
+  store_events();
+  for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
+  spoil_event(primary(), GetParam().first);
+  spoil_event(backup(), GetParam().second);
+  for (Machine* holder : {&primary(), &backup()}) holder->start();
+  until_replicated();
+  expect_every_event();
+}
+
+TEST_P(OnBothHolders, ABadRecordInDifferentPlacesIsRepairedWhileTheyRun) {
+  store_events();
+  spoil_event(primary(), GetParam().first);
+  spoil_event(backup(), GetParam().second);
+  pass(15s);
+  until_replicated();
+  kill_for_good(primary());
+  expect_every_event();
+}
+
+TEST_F(DamagedDisk, BadRecordsInASessionGroupLoseNoFilter) {
+  begin();
+  Subscriber& sub = subscriber();
+  for (int id = 1; id <= 6; ++id) acknowledged(sub.subscribe(id, topic_is(fmt::format("topic{}", id))));
+  sub.app().kill();
+  const std::array holders{&edge(), &broker("b1")};
+  for (Machine* holder : holders) holder->crash(Crash::power_cut);
+  for (const int which : {0, 1}) {
+    Drive& drive = holders[which]->drive();
+    for (const auto& [segment, bytes] : drive.files())
+      if (const std::size_t at = bytes.find(which ? "topic2" : "topic4"); at != Bytes::npos)
+        drive.flip_bit(segment, at);
+    holders[which]->start();
+  }
+  until_replicated();
+  Subscriber& back = successor(sub);
+  Publisher& pub = publisher();
+  for (int id = 1; id <= 6; ++id) until_received(back, pub.publish({fmt::format("topic{}", id)}));
+}
+
+TEST_F(DamagedDisk, ALogWaitsIfASavedEntryIsDamagedOnBothHolders) {
+  store_events();
+  for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
+  for (Machine* holder : {&primary(), &backup()}) {
+    holder->drive().back_up();
+    spoil_event(*holder, 35);
+    holder->start();
+  }
+  pass(10s);
+  EXPECT_FALSE(status_of(*cluster, 1s).healthy());
+  backup().crash();
+  backup().drive().damage(Damage::rolled_back);
+  backup().start();
+  expect_every_event();
+}
+
+TEST_F(DamagedDisk, ABackupRepairsAFlippedBitSoThatThePrimaryMayBeLost) {
+  store_events();
+  spoil_event(backup(), 10);
+  until_noticed(backup());
+  until_replicated();
+  kill_for_good(primary());
+  expect_every_event();
+}
+
+TEST_F(DamagedDisk, ABackupWritesDeletedFilesAgain) {
+  store_events();
+  delete_files(backup());
+  until_noticed(backup());
+  pass(1s);
+  until_replicated();
+  for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
+  primary().drive().damage(Damage::emptied);
+  for (Machine* holder : {&primary(), &backup()}) holder->start();
+  expect_every_event();
+}
+
+TEST_F(DamagedDisk, StatusDoesNotCallACopyCompleteUntilItIsRepaired) {
+  plan.settings.slow_disk = 1h;
+  store_events();
+  primary().drive().hang_reads(true);
+  spoil_event(backup(), 10);
+  until_noticed(backup());
+  pass(5s);
+  EXPECT_FALSE(cluster->report().find(kStream, "backup")->complete);
+  EXPECT_FALSE(status_of(*cluster, 1s).healthy());
+  primary().drive().hang_reads(false);
+  until_replicated();
+  expect_every_event();
+}
+
+TEST_F(DamagedDisk, APrimaryThatReadsABadRecordForASessionFetchesItAndGoesOn) {
+  store_events();
+  const BrokerProcess* process = &primary().process();
+  spoil_event(primary(), 10);
+  expect_every_event();
+  EXPECT_EQ(&primary().process(), process);
+}
+
+TEST_F(DamagedDisk, AnEntryThatNoCopyCanSupplyDoesNotHoldUpTheRepairOfOthers) {
+  store_events();
+  const StoredRecord lost = record_of(primary(), 5);
+  backup().drive().back_up();
+  spoil_event(backup(), 5);
+  primary().drive().delete_file(lost.location.segment);
+  pass(25s);
+  std::set<Offset> on_disk;
+  for (const StoredRecord& record : records_on(primary().drive()))
+    if (record.is_entry() && record.log == lost.log) on_disk.insert(record.offset);
+  EXPECT_THAT(on_disk, testing::IsSupersetOf({lost.offset - 2, lost.offset - 1, lost.offset + 1, lost.offset + 2}));
+  EXPECT_FALSE(status_of(*cluster, 1s).healthy());
+
+  backup().crash();
+  backup().drive().damage(Damage::rolled_back);
+  backup().start();
+  expect_every_event();
+}
+
+}  // namespace
+}  // namespace weir::sim
