@@ -76,6 +76,7 @@ struct Core::Parts {
   void finish_closing(Channel& channel);
   void leave_unless_listening(Channel& channel);
   void destroy(Channel& channel);
+  void announce_checkpoint();
   void send_confirmations();
 
   Instant now;
@@ -101,7 +102,10 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
   const auto type = static_cast<wire::ClientType>(frame.front());
   if (!link.welcomed && type != wire::ClientType::welcome && type != wire::ClientType::ended) return false;
   if (!link.parts.empty() && type != wire::ClientType::part) return false;
-  if (type == wire::ClientType::deliveries) return inbox.deliver(link, frame.substr(1));
+  if (type == wire::ClientType::deliveries) {
+    announce_checkpoint();  // Otherwise it could not be confirmed until these events had been handled too.
+    return inbox.deliver(link, frame.substr(1));
+  }
   bool is_valid = false;
   wire::dispatch<wire::Answered, wire::Checkpoint, wire::Heartbeat, wire::Refused, wire::Welcome, wire::Opened,
                  wire::Redirect, wire::Ended, wire::Reply, wire::Part>(
@@ -276,6 +280,15 @@ void Core::Parts::destroy(Channel& channel) {
   channels.extract(channel.serial());
 }
 
+void Core::Parts::announce_checkpoint() {
+  if (announced == received) return;
+  announced = received;
+  if (on_checkpoint)
+    on_checkpoint(received);
+  else
+    confirmed = received;
+}
+
 void Core::Parts::send_confirmations() {
   for (const auto& link : links.all()) {
     auto& waiting = link->unconfirmed;
@@ -313,13 +326,7 @@ Instant Core::end_turn() {
                          Parts::Loss::timed_out);
   }
   while (Link* link = parts.links.find_overdue(now)) parts.finder.on_overdue(*link);
-  if (parts.announced != parts.received) {
-    parts.announced = parts.received;
-    if (parts.on_checkpoint)
-      parts.on_checkpoint(parts.received);
-    else
-      confirm(parts.received);
-  }
+  parts.announce_checkpoint();
   parts.admin_requests.run(now);
   parts.advance_dirty_channels();
   parts.send_confirmations();

@@ -257,6 +257,17 @@ class BufferingApplication : public CoreFixture {
   std::vector<Checkpoint> checkpoints;
 };
 
+TEST_F(BufferingApplication, HearsOfACheckpointBeforeTheEventsThatFollowIt) {
+  session();
+  open_at_a();
+  Buffer frames;
+  wire::write(frames, wire::Checkpoint{1});
+  write_deliveries(frames, {"p", 1, event.bytes()}, {{1, {7}}});
+  after_event = [&] { EXPECT_EQ(checkpoints.size(), 1u); };
+  harness.feed("a", frames.view());
+  EXPECT_EQ(told(), Lines{"s gets p:1 for 7"});
+}
+
 TEST_F(BufferingApplication, NothingIsConfirmedBeyondWhatItHasFinished) {
   session();
   open_at_a();

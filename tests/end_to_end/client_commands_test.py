@@ -6,6 +6,7 @@ import socket
 import struct
 import subprocess
 import sys
+import time
 import unittest
 
 HELLO, OPEN, PUBLISH, CHANGE, CONFIRM, CLOSE, ASK = range(1, 8)
@@ -75,10 +76,10 @@ class Case(unittest.TestCase):
         signal.alarm(PATIENCE)
         self.broker = Broker(self)
 
-    def start(self, *arguments):
+    def start(self, *arguments, stdin=subprocess.PIPE):
         self.weir = self.enterContext(subprocess.Popen(
             [WEIR, *arguments], env=os.environ | {"WEIR_SERVER": self.broker.address},
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
+            stdin=stdin, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
         self.addCleanup(self.weir.kill)
 
     def write(self, text):
@@ -130,6 +131,37 @@ class Pub(Case):
         self.expect_exit(1)
 
 
+class FailingInput(Case):
+    def start_on_a_connection(self, *arguments):
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            self.source = self.enterContext(socket.create_connection(listener.getsockname()))
+            self.start(*arguments, stdin=self.enterContext(listener.accept()[0]))
+        self.broker.open()
+
+    def reset(self):
+        self.source.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self.source.close()
+
+    def test_pub_answers_the_whole_lines_and_fails(self):
+        self.start_on_a_connection("pub", "--json")
+        self.source.sendall(b'{"a": 1}\n{"a": 2}')
+        self.broker.expect(PUBLISH)
+        self.reset()
+        self.broker.say(ANSWERED, 1, 1)
+        self.expect(type="ack")
+        self.expect(type="fatal", code="io_error")
+        self.expect_exit(1)
+
+    def test_sub_fails(self):
+        self.start_on_a_connection("sub", "--json", "--session", "s", "--stdin")
+        self.expect(type="status")
+        self.reset()
+        self.broker.expect(CLOSE)
+        self.broker.say(ENDED, 1, CLOSED, "")
+        self.expect(type="fatal", code="io_error")
+        self.expect_exit(1)
+
+
 class Sub(Case):
     def open(self, *arguments):
         self.start("sub", "--json", *arguments)
@@ -160,6 +192,16 @@ class Sub(Case):
         self.assertEqual(self.broker.expect(CLOSE), b"\x01\x01")
         self.broker.say(ENDED, 1, CLOSED, "")
         self.expect_exit(0)
+
+    def test_goes_on_closing_while_events_come_and_fails_if_it_gives_up(self):
+        self.open("--session", "s")
+        self.weir.terminate()
+        self.broker.expect(CLOSE)
+        for number in range(1, 31):  # This takes longer than it would wait for a silent broker.
+            self.broker.deliver(number)
+            self.expect(id=f"p:{number}")
+            time.sleep(0.1)
+        self.expect_exit(1)
 
     def test_never_confirms_what_it_could_not_print(self):
         self.open("--session", "s")

@@ -255,8 +255,8 @@ class CatchUpFixture : public DeliveryFixture {
     dispatcher.end_turn();
   }
 
-  CatchUp catch_up{
-      flows, upstream, sessions, dispatcher, offsets, backlogs, [this](Session& session) { on_progress(session); }};
+  CatchUp catch_up{flows,   upstream, sessions,    dispatcher,
+                   offsets, backlogs, checkpoints, [this](Session& session) { on_progress(session); }};
 };
 
 /// Adds the quotas and the ChangePipeline.

@@ -17,7 +17,7 @@ Edge::Edge(FlowTable& flows, Network& network, SessionRegistry::OnErased on_eras
       offsets_(upstream_, context_.cluster.membership.shape.streams),
       backlogs_(context_.settings, context_.clock, network, sessions_),
       checkpoints_(context_.settings, context_.clock, network, sessions_, dispatcher_, offsets_),
-      catch_up_(flows, upstream_, sessions_, dispatcher_, offsets_, backlogs_,
+      catch_up_(flows, upstream_, sessions_, dispatcher_, offsets_, backlogs_, checkpoints_,
                 std::bind_front(&ChangePipeline::wake, &changes_)),
       quotas_(context_, sessions_, dispatcher_, load_pacer_),
       changes_(context_, network, upstream_, sessions_, dispatcher_, offsets_, checkpoints_, catch_up_, quotas_,
@@ -99,6 +99,7 @@ void Edge::consume(const flow::Batch& batch) {
 void Edge::deliver_live() {
   const bool is_complete = dispatcher_.deliver_live();
   catch_up_.after_live_delivery(is_complete);
+  for (ClientConnection* connection : dispatcher_.written()) checkpoints_.send_if_much_was_delivered(*connection);
 }
 
 bool Edge::has_much_to_deliver() const {

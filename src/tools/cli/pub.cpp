@@ -68,8 +68,10 @@ class Pub {
                                                                 name_of(answer.code), answer.message);
   }
 
-  void on_ended(const Ending& ending) {
+  void on_ended(Ending ending) {
     ended_ = true;
+    if (ending.error.code == Code::closed && terminal_.input_error().code != Code::ok)
+      ending.error = terminal_.input_error();
     if (ending.error.code == Code::closed) return;
     all_saved_ = false;
     if (flags_.json) return jsonl::write_line(terminal_.output(), ending);

@@ -17,7 +17,7 @@ struct SubFlags : ClientFlags {
   std::vector<std::string> filters;
 };
 
-/// How long to wait for the session to close. It is durable, so giving up early loses nothing.
+/// How long to wait for the session to close while nothing arrives. It is durable, so giving up loses nothing.
 constexpr Duration kCloseTimeout = 2s;
 
 /// Tags that say where a change came from.
@@ -61,10 +61,13 @@ class Sub {
         discard();
       }
       if (terminal_.interrupted()) leave();
-      const Duration left = leave_by_ - std::chrono::steady_clock::now();
-      if (finished_ || left <= 0s) return status_;
+      const Instant now = std::chrono::steady_clock::now();
+      // A session closes only once all that the broker has queued is printed, which may take long.
+      if (std::exchange(has_progressed_, false) && leave_by_ != kNever) leave_by_ = now + kCloseTimeout;
+      if (!finished_ && now >= leave_by_) give_up_closing();
+      if (finished_) return terminal_.flush() ? status_ : 1;
       feed();
-      terminal_.wait(loop_, flags_.from_stdin && session_.ready(), left);
+      terminal_.wait(loop_, flags_.from_stdin && session_.ready(), leave_by_ - now);
     }
   }
 
@@ -83,6 +86,7 @@ class Sub {
   void feed() {
     while (session_.ready()) {
       const auto line = terminal_.next_line();
+      if (!line && terminal_.input_error().code != Code::ok) leave();
       if (!line) return;
       jsonl::ChangeLine change = jsonl::read_change(line->text);
       if (line->too_long) change.error = {Code::filter_too_large, "the line is too long"};
@@ -104,6 +108,14 @@ class Sub {
       session_.close(Timeout::zero());
   }
 
+  /// That is a failure if the next run may repeat events, or if the outcome of a change is unknown. The session can
+  /// still go on without a gap, so there is no `fatal` line.
+  void give_up_closing() {
+    on_ended({{Code::closed, {}}});
+    if (temporary() || (printed_ == 0 && session_.unanswered() == 0)) return;
+    status_ = fail({Code::unavailable, "the session could not be closed, so the next run may print some events again"});
+  }
+
   /// Called when an event cannot be printed. Nothing is confirmed from here on, so the next process gets that event.
   void discard() {
     discarding_ = true;
@@ -117,6 +129,7 @@ class Sub {
       jsonl::write_line(terminal_.output(), delivery);
     else
       write_for_people(terminal_.output(), delivery);
+    has_progressed_ = true;
     if (++printed_ == flags_.count) leave();
   }
 
@@ -127,6 +140,7 @@ class Sub {
       malformed_.pop_front();
     }
     if (discarding_) return;
+    has_progressed_ = true;
     if (flags_.json) return jsonl::write_line(terminal_.output(), change);
 
     if (answer.tag == kArgument && answer.code == Code::duplicate_subscription) {
@@ -157,8 +171,10 @@ class Sub {
       print_note(status, was_lost_);
   }
 
-  void on_ended(const Ending& ending) {
+  void on_ended(Ending ending) {
     finished_ = true;
+    if (ending.error.code == Code::closed && terminal_.input_error().code != Code::ok)
+      ending.error = terminal_.input_error();
     if (ending.error.code == Code::closed) return;
     status_ = 1;
     if (flags_.json) return jsonl::write_line(terminal_.output(), ending);
@@ -174,7 +190,7 @@ class Sub {
   std::deque<jsonl::ChangeLine> malformed_;  ///< Malformed lines that wait for their answers, in order.
   std::uint64_t printed_ = 0;
   Instant leave_by_ = kNever;
-  bool was_lost_ = false, discarding_ = false, finished_ = false;
+  bool was_lost_ = false, discarding_ = false, finished_ = false, has_progressed_ = false;
   int status_ = 0;
 };
 

@@ -5,7 +5,9 @@
 #include <sys/eventfd.h>
 #include <unistd.h>
 
+#include <climits>
 #include <csignal>
+#include <system_error>
 
 namespace weir::cli {
 namespace {
@@ -24,6 +26,13 @@ void on_signal(int) {
   ::eventfd_write(signal_eventfd, 1);
   ::alarm(kSecondsToExit);  // In case we are stuck writing to a reader that has stopped.
   errno = saved;
+}
+
+void on_alarm(int) {
+  constexpr std::string_view kMessage = "weir: gave up closing, because the output is not being read\n";
+  pollfd errors{STDERR_FILENO, POLLOUT};  // It may be the same pipe.
+  if (::poll(&errors, 1, 0) > 0) std::ignore = ::write(STDERR_FILENO, kMessage.data(), kMessage.size());
+  ::_exit(1);
 }
 
 }  // namespace
@@ -47,13 +56,23 @@ std::optional<Terminal::Line> Terminal::next_line() {
 void Terminal::read_input() {
   const ssize_t count = ::read(STDIN_FILENO, input_.room(kReadBytes), kReadBytes);
   if (count > 0) return input_.commit(count);
-  at_end_ = count == 0 || (errno != EINTR && errno != EAGAIN);
+  if (count < 0 && (errno == EINTR || errno == EAGAIN)) return;
+  at_end_ = true;
+  if (count == 0) return;
+  input_error_ = {Code::io_error, "cannot read the input: " + std::generic_category().message(errno)};
+  const std::size_t whole_lines = input_.view().rfind('\n') + 1;  // With no newline this is 0.
+  input_.commit_to(input_.data() + whole_lines);
+  searched_ = 0;
+  too_long_ &= whole_lines > 0;
 }
 
 bool Terminal::flush() {
   for (Bytes rest = output_; !rest.empty() && !output_broken_;) {
-    const ssize_t count = ::write(STDOUT_FILENO, rest.data(), rest.size());
+    // After a signal the writes are small, so that a slow reader can be told from one that has stopped.
+    const ssize_t count =
+        ::write(STDOUT_FILENO, rest.data(), signalled ? std::min<std::size_t>(rest.size(), PIPE_BUF) : rest.size());
     if (count >= 0) {
+      if (signalled) ::alarm(kSecondsToExit);
       rest.remove_prefix(count);
     } else if (errno == EAGAIN) {
       pollfd writable{STDOUT_FILENO, POLLOUT};
@@ -72,6 +91,8 @@ void Terminal::catch_signals() {
   action.sa_handler = on_signal;
   action.sa_flags = SA_RESETHAND;
   for (const int number : {SIGINT, SIGTERM}) ::sigaction(number, &action, nullptr);
+  action.sa_handler = on_alarm;
+  ::sigaction(SIGALRM, &action, nullptr);
 }
 
 bool Terminal::interrupted() const { return signalled; }

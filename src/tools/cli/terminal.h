@@ -21,12 +21,16 @@ class Terminal {
   std::optional<Line> next_line();
   bool input_finished() const { return at_end_ && input_.empty() && !too_long_; }
 
+  /// Why the input ended, unless it simply came to its end. A line that the failure cut short is dropped.
+  const Error& input_error() const { return input_error_; }
+
   /// What is waiting to be printed.
   std::string& output() { return output_; }
   /// Writes output() out. After one failure it always returns false.
   bool flush();
 
-  /// Makes SIGINT and SIGTERM set interrupted(). A second signal, or a few seconds, end the process regardless.
+  /// Makes SIGINT and SIGTERM set interrupted(). After that, a second signal ends the process, and so do a few seconds
+  /// in which nothing could be printed.
   void catch_signals();
   bool interrupted() const;
 
@@ -39,6 +43,7 @@ class Terminal {
   Buffer input_;
   std::size_t searched_ = 0;  ///< So many bytes of input are known to hold no newline.
   bool at_end_ = false, too_long_ = false;
+  Error input_error_;
   std::string output_;
   bool output_broken_ = false;
 };

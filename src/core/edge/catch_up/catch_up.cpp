@@ -35,16 +35,27 @@ std::uint64_t entries_behind(const Offsets& sent, const Offsets& now) {
   return entries;
 }
 
+/// The end of the shortest run of whole entries that begins at `first` and has at least so many bytes.
+std::size_t end_of_entries(const flow::EventList& events, std::size_t first, std::size_t least_bytes) {
+  std::size_t end = first;
+  for (std::size_t bytes = 0; end < events.size(); ++end) {
+    if (end > first && bytes >= least_bytes && events[end].offset != events[end - 1].offset) break;
+    bytes += events[end].publication.event.size();
+  }
+  return end;
+}
+
 }  // namespace
 
 CatchUp::CatchUp(FlowTable& flows, const Upstream& upstream, SessionRegistry& sessions, Dispatcher& dispatcher,
-                 LiveOffsets& offsets, const Backlogs& backlogs, OnProgress on_progress)
+                 LiveOffsets& offsets, const Backlogs& backlogs, Checkpoints& checkpoints, OnProgress on_progress)
     : flows_(flows),
       upstream_(upstream),
       sessions_(sessions),
       dispatcher_(dispatcher),
       offsets_(offsets),
       backlogs_(backlogs),
+      checkpoints_(checkpoints),
       on_progress_(std::move(on_progress)),
       catch_up_buffer_(flows.context.settings.catch_up_buffer_bytes, flows.context.settings.chunk_bytes / 8) {}
 
@@ -387,14 +398,26 @@ void CatchUp::deliver(ReplayGroup& replay_group, const flow::Batch& batch) {
   deliver_slice(replay_group);
 }
 
+/// A checkpoint can stand only between two entries, since all the events of an entry have the same offset.
+bool CatchUp::deliver_entries(ReplayGroup& replay_group) {
+  ReplayGroup::Batch& batch = replay_group.batch;
+  const std::size_t end = end_of_entries(batch.events, batch.next, checkpoints_.spacing_bytes());
+  batch.next = dispatcher_.deliver_replayed(batch.events, batch.next, batch.stream, replay_group.cursor,
+                                            batch.long_searches, end);
+  for (const SessionRef& session : dispatcher_.take_overflowed()) drop_from_replay(*session);
+  if (batch.next < end) return false;
+  Offset& cursor = replay_group.cursor[batch.stream];
+  cursor = end == batch.events.size() ? batch.to : std::max(cursor, batch.events[end - 1].offset);
+  for (ClientConnection* connection : dispatcher_.written()) checkpoints_.send_if_much_was_delivered(*connection);
+  return true;
+}
+
 void CatchUp::deliver_slice(ReplayGroup& replay_group) {
   ReplayGroup::Batch& batch = replay_group.batch;
-  batch.next =
-      dispatcher_.deliver_replayed(batch.events, batch.next, batch.stream, replay_group.cursor, batch.long_searches);
-  for (const SessionRef& session : dispatcher_.take_overflowed()) drop_from_replay(*session);
+  bool has_time = deliver_entries(replay_group);
+  while (has_time && batch.next < batch.events.size()) has_time = deliver_entries(replay_group);
   replay_group.last_delivery = flows_.context.clock.now;
   const bool is_finished = batch.next == batch.events.size();
-  if (is_finished) replay_group.cursor[batch.stream] = batch.to;
   if (is_finished && !replay_group.is_within_batch) return;
   replay_group.is_within_batch = !is_finished;
   for (const SessionRef& member : replay_group.members) {

@@ -5,6 +5,7 @@
 #include "core/edge/catch_up/catch_up_buffer.h"
 #include "core/edge/catch_up/replay_scheduler.h"
 #include "core/edge/delivery/backlogs.h"
+#include "core/edge/delivery/checkpoints.h"
 #include "core/edge/delivery/dispatcher.h"
 #include "core/edge/delivery/live_offsets.h"
 
@@ -28,7 +29,7 @@ class CatchUp {
   using OnProgress = std::function<void(Session&)>;
 
   CatchUp(FlowTable& flows, const Upstream& upstream, SessionRegistry& sessions, Dispatcher& dispatcher,
-          LiveOffsets& offsets, const Backlogs& backlogs, OnProgress on_progress);
+          LiveOffsets& offsets, const Backlogs& backlogs, Checkpoints& checkpoints, OnProgress on_progress);
 
   // ---- A session's beginning and end ----
 
@@ -136,6 +137,8 @@ class CatchUp {
   void read_catch_up_buffer(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget);
   void deliver(ReplayGroup& replay_group, const flow::Batch& batch);
   void deliver_slice(ReplayGroup& replay_group);
+  /// Delivers the next few whole entries of the batch. Returns false if the turn's time ran out first.
+  bool deliver_entries(ReplayGroup& replay_group);
   void resume_batch(ReplayGroup& replay_group);
   void trim_catch_up_buffer();
 
@@ -145,6 +148,7 @@ class CatchUp {
   Dispatcher& dispatcher_;
   LiveOffsets& offsets_;
   const Backlogs& backlogs_;
+  Checkpoints& checkpoints_;
   const OnProgress on_progress_;
   OffsetVector delivered_;  ///< The edge's offsets after the last delivery of live events.
   std::vector<SessionRef> waiting_;

@@ -58,6 +58,30 @@ TEST_F(CatchUpTest, EachMemberOfAReplayGroupIsSentOnlyWhatItLacks) {
   EXPECT_THAT(clients.read(kOtherClient), ElementsAre("event 101 to 1:8", "event 102 to 1:8"));
 }
 
+TEST_F(CatchUpTest, AReaderThatConfirmsPartOfAReplayedBatchHasThatPartSaved) {
+  context.settings.chunk_bytes = 1024;
+  catch_up.fall_behind(*session, offsets.current());
+  const std::string event(Event().set("x", 1).set_payload(std::string(200, 'p')).bytes());
+  flow::EventWriter writer;
+  wire::Dictionary dictionary;
+  for (std::uint64_t number = 1; number <= 6; ++number) {  // Two entries of three events each.
+    const wire::Publication publication{"publisher", number, event};
+    writer.add({head + (number + 2) / 3, publication, dictionary.of(publication)});
+  }
+  send_batch({.to = head + 2, .events = writer.view()});
+  catch_up.after_live_delivery(dispatcher.deliver_live());
+  replay();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 1 to 1:7", "event 2 to 1:7", "event 3 to 1:7", "checkpoint 1",
+                                                 "event 4 to 1:7", "event 5 to 1:7", "event 6 to 1:7", "checkpoint 2"));
+
+  struct : Checkpoints::Listener {
+    void on_batch_confirmed(Session&, const OffsetVector&) override {}
+  } no_changes;
+  checkpoints.confirm(kClient, 1, no_changes);
+  save();
+  EXPECT_THAT(*session->record().cursor, ElementsAre(kFirstHead + 1));
+}
+
 TEST_F(CatchUpTest, AsksThePrimaryForWhatCameBeforeTheBuffer) {
   deliver(1);
   catch_up.fall_behind(*session, offset_vector_at({kFirstHead}));

@@ -11,6 +11,18 @@ using Kind = CheckpointItem::Kind;
 constexpr Duration kLeastBetweenRoutineCheckpoints = 3ms;
 /// This many refusals may stay in a session's record until its next change.
 constexpr std::size_t kRefusalsNotWorthACheckpoint = 32;
+/// A connection with more sessions gets fewer checkpoints for its bytes, since each has an item for every session.
+constexpr std::size_t kFewSessions = 8;
+/// These bound the memory of a client that reads and never confirms. They cover a backlog of 32 MiB.
+constexpr std::size_t kMostUnconfirmed = 1000, kMostUnconfirmedItems = 8192;
+
+/// Such a client is not sent another routine checkpoint merely because time has passed. Unconfirmed change batches do
+/// not count, or a client that keeps changing one session's filters would never have the others' offsets stored.
+bool has_unconfirmed_routine_item(const ClientConnection& connection) {
+  return std::ranges::any_of(connection.checkpoints().unconfirmed, [](const ClientConnection::SentCheckpoint& sent) {
+    return std::ranges::count(sent.items, Kind::routine, &CheckpointItem::kind) > 0;
+  });
+}
 
 }  // namespace
 
@@ -39,18 +51,24 @@ void Checkpoints::add_routine_items() {
   for (auto next = connections.upper_bound(last_routine_); next_routine_ <= clock_.now; ++next) {
     if (next == connections.end()) next = connections.begin();
     last_routine_ = next->first;
-    add_routine_items(next->second);
+    if (!has_unconfirmed_routine_item(next->second)) add_routine_items(next->second);
     next_routine_ += spacing;
   }
 }
 
+void Checkpoints::send_if_much_was_delivered(ClientConnection& connection) {
+  if (connection.output().bytes_since_routine < spacing_bytes()) return;
+  const std::size_t sessions = connection.sessions().size(), unconfirmed = connection.checkpoints().unconfirmed.size();
+  if (connection.output().bytes_since_routine < spacing_bytes() * sessions / kFewSessions) return;
+  if (unconfirmed >= kMostUnconfirmed || unconfirmed * sessions >= kMostUnconfirmedItems) return;
+  add_routine_items(connection);
+  if (connection.checkpoints().next.empty()) return;
+  dispatcher_.take_unconfirmed(connection);
+  write(connection);
+}
+
 void Checkpoints::add_routine_items(ClientConnection& connection) {
-  // A client that has not confirmed its last routine checkpoint is not sent another. Unconfirmed change batches do not
-  // count, or a client that keeps changing one session's filters would never have the others' offsets stored.
-  const auto has_routine_item = [](const ClientConnection::SentCheckpoint& checkpoint) {
-    return std::ranges::count(checkpoint.items, Kind::routine, &CheckpointItem::kind) > 0;
-  };
-  if (std::ranges::any_of(connection.checkpoints().unconfirmed, has_routine_item)) return;
+  dispatcher_.note_routine_checkpoint(connection);
   for (const auto& [channel, session] : connection.sessions()) weir::prefetch(session.get());
   connection.checkpoints.edit().next.reserve(connection.sessions().size());
   for (const auto& [channel, session] : connection.sessions()) {
@@ -81,16 +99,21 @@ void Checkpoints::forget_refusals(Session& session, std::uint64_t heard) {
     note_refusal(session);  // There have been later changes, so ask again after those.
 }
 
+void Checkpoints::write(ClientConnection& connection) {
+  ClientConnection::CheckpointQueue& queue = connection.checkpoints.edit();
+  queue.must_send = false;
+  ++queue.last_number;
+  queue.unconfirmed.push_back({queue.last_number, std::exchange(queue.next, {}), clock_.now});
+  wire::write(network_.output(connection.id), wire::Checkpoint{queue.last_number});
+}
+
 void Checkpoints::send(Listener& listener) {
   for (const ConnectionId id : to_send_) {
     ClientConnection* connection = sessions_.find(id);
-    if (!connection) continue;
+    if (!connection || connection->checkpoints().next.empty()) continue;
     ClientConnection::CheckpointQueue& queue = connection->checkpoints.edit();
     if (dispatcher_.take_unconfirmed(*connection) || queue.must_send) {
-      queue.must_send = false;
-      ++queue.last_number;
-      queue.unconfirmed.push_back({queue.last_number, std::exchange(queue.next, {}), clock_.now});
-      wire::write(network_.output(id), wire::Checkpoint{queue.last_number});
+      write(*connection);
       continue;
     }
     // Nothing has been delivered since the last checkpoint, so its confirmation will do, even if it has already come.

@@ -28,6 +28,12 @@ class Checkpoints {
   void add(Session& session, CheckpointItem::Kind kind, OffsetVector offsets);
   /// Adds routine items for the connections whose turn has come, so that a session resumes near where it stopped.
   void add_routine_items();
+  /// Sends a routine checkpoint at once if much has been delivered on the connection since the last. Events may be
+  /// written far ahead of a slow reader, which would otherwise have nothing to confirm until it had read them all.
+  /// Every live batch so far must have been delivered.
+  void send_if_much_was_delivered(ClientConnection& connection);
+  /// About how many bytes of events come between two such checkpoints, on a connection with few sessions.
+  std::size_t spacing_bytes() const { return settings_.chunk_bytes / 4; }
   /// Says that the session's record has refusals of changes, which can be dropped once the client has heard them.
   void note_refusal(Session& session) { session.was_refused.edit() = true; }
   /// Sends a checkpoint on each connection that has new items. Items that need no new proof are acted on at once.
@@ -37,6 +43,7 @@ class Checkpoints {
 
  private:
   void add_routine_items(ClientConnection& connection);
+  void write(ClientConnection& connection);
   void ask_if_refusals_were_heard(Session& session);
   void forget_refusals(Session& session, std::uint64_t heard);
   void prefetch(const std::vector<CheckpointItem>& items) const;

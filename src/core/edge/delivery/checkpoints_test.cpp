@@ -44,6 +44,21 @@ TEST_F(CheckpointsTest, StoresOnlyTheOffsetsThatTheClientHasConfirmed) {
   EXPECT_EQ(stored(), 101u);
 }
 
+TEST_F(CheckpointsTest, FollowTheBytesDeliveredButDoNotPileUpWithoutLimit) {
+  context.settings.chunk_bytes = 16 << 10;
+  const auto deliver_many = [&](int count) {
+    for (; count > 0; --count) {
+      deliver(1);
+      checkpoints.send_if_much_was_delivered(*session->connection);
+      clients.read(kClient);
+    }
+    return session->connection->checkpoints().unconfirmed.size();
+  };
+  EXPECT_EQ(deliver_many(10), 0u);
+  EXPECT_GE(deliver_many(1000), 5u);
+  EXPECT_EQ(deliver_many(150'000), 1000u);
+}
+
 TEST_F(CheckpointsTest, NeedsNoConfirmationToPassEventsThatWereNotDelivered) {
   deliver(0);
   routine_round();

@@ -23,6 +23,12 @@ constexpr std::size_t most_recipient_bytes(std::size_t ids) { return (3 + ids) *
   *to = 0;
   return to + 1;
 }
+
+void end_frame(ClientConnection::Output& output) {
+  const std::size_t bytes = output.buffer->size() - output.frame_start;
+  output.bytes_since_routine = std::min<std::size_t>(output.bytes_since_routine + bytes, UINT32_MAX);
+  wire::end_frame(*output.buffer, output.frame_start, wire::ClientType::deliveries);
+}
 }  // namespace
 
 static_assert(kNoVersion == KeyCounts::kNoFilter);
@@ -168,7 +174,7 @@ void Dispatcher::begin_frame(ClientConnection& connection) {
   if (state.frame_start == ClientConnection::kNoFrame)
     open_frames_.push_back(&connection);
   else
-    wire::end_frame(out, state.frame_start, wire::ClientType::deliveries);
+    end_frame(state);
   state.frame_start = wire::begin_frame(out, wire::ClientType::deliveries);
   state.delta_encoder = {};
 }
@@ -270,11 +276,11 @@ const Session* Dispatcher::session_at_work() const {
 
 /// Events are matched in groups, because most of the index is out of the cache and the misses can then overlap.
 template <class Deliver>
-std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t first, Deliver&& deliver) {
+std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t first, std::size_t end, Deliver&& deliver) {
   MatchingWork& work = is_replaying_ ? replay_.work : live_.work;
   wants_only_some = is_replaying_;  // Nearly every session wants live events, so there it is not worth asking.
-  while (first < events.size() && !must_stop()) {
-    const std::size_t count = std::min(group_size_, events.size() - first);
+  while (first < end && !must_stop()) {
+    const std::size_t count = std::min(group_size_, end - first);
     for (std::size_t at = 0; at < count; ++at) bodies_[at] = events[first + at].publication.event;
     index_.match(std::span(bodies_).first(count), found_, this);
     const std::size_t matched = found_.events();
@@ -302,7 +308,7 @@ std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t firs
 void Dispatcher::end_frames() {
   for (ClientConnection* connection : open_frames_) {
     ClientConnection::Output& output = connection->output.edit();
-    wire::end_frame(*output.buffer, output.frame_start, wire::ClientType::deliveries);
+    end_frame(output);
     output.frame_start = ClientConnection::kNoFrame;
   }
   open_frames_.clear();
@@ -344,7 +350,8 @@ bool Dispatcher::deliver_live() {
     while (!in.empty() && events_.bytes() < kSliceBytes)
       events_.add({.from = in.fixed<Offset>(), .events = in.sized_bytes()});
     arrived += events_.size();
-    dispatch(events_, 0, [&](const flow::Event& event, Session& session) { deliver_live(session, event); });
+    dispatch(events_, 0, events_.size(),
+             [&](const flow::Event& event, Session& session) { deliver_live(session, event); });
   }
   end_frames();
   events_.clear();
@@ -366,7 +373,7 @@ void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared) {
 }
 
 std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
-                                         const Offsets& cursor, LongSearchResults& results) {
+                                         const Offsets& cursor, LongSearchResults& results, std::size_t end) {
   WEIR_CHECK(gathered_.empty());
   replaying_.cursor = &cursor;
   replaying_.results = &results;
@@ -374,13 +381,14 @@ std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::siz
   is_replaying_ = must_deliver_one_ = true;
   work_limit_ = replay_work_limit_;
   bytes_left_ = bytes_per_turn();
-  const std::size_t next = dispatch(events, first, [&](const flow::Event& event, Session& session) {
-    if (session.progress().replayed != &cursor || session.matching().has_overflowed ||
-        event.offset <= (*session.progress().sent)[stream])
-      return;
-    collect(session, Phase::leaving, ids_);
-    send(session, event, collected());
-  });
+  const std::size_t next =
+      dispatch(events, first, std::min(end, events.size()), [&](const flow::Event& event, Session& session) {
+        if (session.progress().replayed != &cursor || session.matching().has_overflowed ||
+            event.offset <= (*session.progress().sent)[stream])
+          return;
+        collect(session, Phase::leaving, ids_);
+        send(session, event, collected());
+      });
   end_frames();
   replay_.bytes += bytes_per_turn() - bytes_left_;
   context_.telemetry.counters.events_replayed += next - first;

@@ -81,9 +81,9 @@ class Dispatcher final : private CheckObserver {
   /// of `replay_groups`. `is_shared` says that it has sessions of several tenants.
   void begin_replay(std::size_t replay_groups, bool is_shared);
   /// Sends one stream's events, from the one with the index `first`, to the sessions whose `replayed` is `cursor`.
-  /// Returns the index of the first that is left for a later turn.
+  /// It stops before the index `end`. Returns the index of the first that is left for a later call.
   std::size_t deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
-                               const Offsets& cursor, LongSearchResults& results);
+                               const Offsets& cursor, LongSearchResults& results, std::size_t end = SIZE_MAX);
   /// Charges tenants for this turn's matching, and tells the LoadShedder of those that have had more than their share.
   void charge_tenants();
 
@@ -101,6 +101,7 @@ class Dispatcher final : private CheckObserver {
   bool take_unconfirmed(ClientConnection& connection) {
     return std::exchange(connection.output.edit().has_unconfirmed, false);
   }
+  void note_routine_checkpoint(ClientConnection& connection) { connection.output.edit().bytes_since_routine = 0; }
   /// The connections written to in this turn.
   const std::vector<ClientConnection*>& written() const { return written_; }
   void forget(ClientConnection& connection);
@@ -135,7 +136,7 @@ class Dispatcher final : private CheckObserver {
   /// Calls deliver(event, session) for each session with a match, whose list of matches is then ready. Returns the
   /// index of the first event that there was no time or room for.
   template <class Deliver>
-  std::size_t dispatch(const flow::EventList& events, std::size_t first, Deliver&& deliver);
+  std::size_t dispatch(const flow::EventList& events, std::size_t first, std::size_t end, Deliver&& deliver);
   bool must_stop() const;
   bool rests_from_clearing();
   Work most_work_of_a_replay() const;

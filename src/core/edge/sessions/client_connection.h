@@ -36,7 +36,8 @@ struct alignas(64) ClientConnection {
     std::uint64_t last_event = 0;        ///< The Dispatcher's number for the last event that was written.
     std::size_t frame_start = kNoFrame;  ///< Where in `buffer` the frame begins that events are being added to.
     wire::DeltaEncoder delta_encoder;
-    bool has_unconfirmed = false;  ///< Something has been delivered since the last checkpoint.
+    bool has_unconfirmed = false;           ///< Something has been delivered since the last checkpoint.
+    std::uint32_t bytes_since_routine = 0;  ///< How much has been delivered since the last routine checkpoint.
     Instant written_at;
   };
   static_assert(sizeof(Output) == 64);
