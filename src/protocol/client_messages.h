@@ -8,6 +8,7 @@
 // and after reopening the channel sends again whatever is still unanswered. The broker remembers outcomes, so a
 // request sent twice takes effect once.
 
+#include "protocol/claim.h"
 #include "protocol/frame.h"
 #include "protocol/versions.h"
 #include "weir/error.h"
@@ -33,6 +34,7 @@ enum class ClientType : std::uint8_t {
   ended,
   reply,
   heartbeat,
+  part,
 };
 
 /// Chosen by the client, and not reused on a connection, not even when a channel is opened again after a Redirect.
@@ -101,6 +103,9 @@ struct Open {
   std::uint64_t answered = 0;  ///< The client has the outcomes of all requests up to this one.
   Bytes advertisement;         ///< A publisher's selector that all its events satisfy. It may be empty.
   bool erase = false;          ///< Delete the session instead of opening it. Answered by Ended{session_deleted}.
+  /// The name's claim as the client last heard it, or kUnclaimed if it has heard none. The request displaces or deletes
+  /// nothing unless that is still the name's claim.
+  Claim claim = kNoClaim;
 };
 
 struct Publish {
@@ -119,7 +124,8 @@ struct Publish {
   }
 };
 
-enum class Op : std::uint8_t { subscribe, modify, unsubscribe };
+/// `ensure` is `modify` if the id is live, and otherwise `subscribe`.
+enum class Op : std::uint8_t { subscribe, modify, unsubscribe, ensure };
 
 struct Change {
   static constexpr auto kType = ClientType::change;
@@ -178,6 +184,7 @@ struct Opened {
   std::uint64_t taken = 0;    ///< The broker has all requests up to this one. The client sends the rest.
   std::uint64_t id_base = 0;  ///< A publisher's request n is the event NAME:(id_base + n).
   Bytes id_name;  ///< That NAME, which in a secure cluster may be a pseudonym. If empty, it is the opened name.
+  Claim claim = kNoClaim;  ///< This process's claim, for its later Opens. It is given only if the Open quoted one.
 };
 
 /// The channel is closed, at any point in its life, and should be opened again at `address`. If that is empty, the
@@ -188,6 +195,8 @@ struct Redirect {
   Channel channel = 0;
   LogId log = kNoLog;
   Bytes address;
+  /// If given, the Open did nothing because this is the name's claim now. The client may quote it here at once.
+  Claim claim = kNoClaim;
 };
 
 /// Every request up to `through` that has no answer yet succeeded. For changes, this is where they take effect.
@@ -245,5 +254,36 @@ struct Heartbeat {
   static constexpr std::size_t kRequiredFields = 1;
   std::uint8_t unused = 0;
 };
+
+/// A piece of a broker's frame that is longer than kMaxClientFrameBytes. The pieces follow one another with nothing
+/// between them, and together they are that frame without its length.
+struct Part {
+  static constexpr auto kType = ClientType::part;
+  static constexpr std::size_t kRequiredFields = 2;
+  std::uint64_t bytes_to_follow = 0;  ///< How much of the frame is in later parts.
+  Bytes bytes;
+};
+
+/// Replaces the frame that begins at `start`, and is the last in `out`, with Part frames.
+[[gnu::cold, gnu::noinline]] inline void split_into_parts(Buffer& out, std::size_t start) {
+  constexpr std::size_t kPartBytes = 1 << 20;
+  const std::string whole(out.view().substr(start + kLengthBytes));
+  out.commit_to(out.data() + start);
+  for (Bytes rest = whole; !rest.empty();) {
+    const Bytes piece = rest.substr(0, kPartBytes);
+    rest.remove_prefix(piece.size());
+    const std::size_t part_start = begin_frame(out, Part::kType);
+    encode(out, Part{rest.size(), piece});
+    end_frame(out, part_start);
+  }
+}
+
+/// Every frame for a client ends here, so none is longer than a client may read.
+inline void end_frame(Buffer& out, std::size_t start, ClientType type) {
+  if (out.size() - start - kLengthBytes > kMaxClientFrameBytes && type >= ClientType::welcome) [[unlikely]]
+    split_into_parts(out, start);
+  else
+    end_frame(out, start);
+}
 
 }  // namespace weir::wire

@@ -1,6 +1,7 @@
 #include "core/log/backfill.h"
 
 #include <algorithm>
+#include <boost/range/adaptor/reversed.hpp>
 
 #include "base/check.h"
 
@@ -13,50 +14,84 @@ constexpr Duration kPauseForReading = 2ms;
 
 void Backfill::work(std::array<BrokerId, 2> holders) {
   const LogServices& services = storage_.services();
-  const LocalLog& local_log = storage_.local_log();
-  if (local_log.is_complete() || services.peers.is_alive(asked_) || !services.context.clock.due(ask_again_at_)) return;
-  // Wait while much is unflushed, so that old entries do not delay the flushing of new ones.
-  if (services.journal.unflushed_bytes() > 8 * services.context.settings.chunk_bytes) return;
-  if (services.peers.disk_of(holders[0]).is_slow() && !services.peers.disk_of(holders[1]).is_slow())
-    std::swap(holders[0], holders[1]);
-  for (const BrokerId holder : holders) {
-    const auto refusal = std::ranges::find(refusals_, holder, &Refusal::holder);
-    const bool just_refused = was_refused_by(holder) &&
-                              services.context.clock.now - refusal->at < services.context.settings.heartbeat_timeout;
-    if (holder == services.context.cluster.self || just_refused) continue;
-    asked_ = services.peers.reach_by_any_path(holder);
-    if (!asked_) continue;
-    asked_for_ = local_log.start();
-    WEIR_CHECK(local_log.trimmed() < local_log.start());
-    return services.peers.send(asked_, Fetch{storage_.id(), asked_for_, local_log.trimmed()});
+  const std::optional<LocalLog::Hole> hole = storage_.local_log().wanted();
+  if (!hole || services.peers.is_alive(asked_) || !services.context.clock.due(ask_again_at_)) return;
+  if (!allowance_.may_write()) return;
+  asked_ = choose_whom_to_ask(holders);
+  if (!asked_) return;
+  asked_for_ = hole->newest;
+  WEIR_CHECK(hole->after < hole->newest);
+  services.peers.send(asked_, Fetch{storage_.id(), hole->newest, hole->after});
+}
+
+bool Backfill::has_asked_everyone() const {
+  const std::optional<LocalLog::Hole> hole = storage_.local_log().wanted();
+  return hole && sought_in_vain_ == hole->newest;
+}
+
+Link Backfill::choose_whom_to_ask(std::array<BrokerId, 2> holders) {
+  const Context& context = storage_.services().context;
+  Peers& peers = storage_.services().peers;
+  bool is_dialling = false;
+  const auto first_that_may_have_it = [&](std::vector<BrokerId> brokers) {
+    std::ranges::stable_partition(brokers, [&](BrokerId broker) { return !peers.disk_of(broker).is_slow(); });
+    for (const BrokerId broker : brokers) {
+      if (broker == context.cluster.self || !context.cluster.membership.has(broker) || was_refused_by(broker)) continue;
+      if (const Link link = peers.reach_by_any_path(broker)) return link;
+      is_dialling |= !context.cluster.membership[broker].retired && !peers.is_down(broker);
+    }
+    return Link{};
+  };
+  // If it took a search to find the last entries, the next are probably in the same place.
+  if (const Link link = first_that_may_have_it({found_on_, holders[0], holders[1]}); link || is_dialling) return link;
+
+  // Any broker may have been a backup for a while, and have the only other copy of what was saved then.
+  std::vector<BrokerId> everyone;
+  for (std::uint32_t id = 0; id < context.cluster.membership.members.size(); ++id)
+    if (!context.cluster.membership[BrokerId{id}].retired) everyone.push_back(BrokerId{id});
+  if (const Link link = first_that_may_have_it(std::move(everyone)); link || is_dialling) {
+    found_on_ = link ? link.peer : kNoBroker;
+    return link;
   }
+  found_on_ = kNoBroker;
+  sought_in_vain_ = storage_.local_log().wanted()->newest;
+
+  // They may be fetching too, so each is asked again from time to time, the one that refused longest ago first.
+  for (const Refusal& refusal : refusals_)
+    if (context.clock.now - refusal.at >= context.settings.heartbeat_timeout)
+      if (const Link link = peers.reach_by_any_path(refusal.holder)) return link;
+  return {};
 }
 
 bool Backfill::was_refused_by(BrokerId holder) const {
   const auto refusal = std::ranges::find(refusals_, holder, &Refusal::holder);
-  return refusal != refusals_.end() && refusal->offset == storage_.local_log().start();
+  const std::optional<LocalLog::Hole> hole = storage_.local_log().wanted();
+  return refusal != refusals_.end() && hole && refusal->offset == hole->newest;
 }
 
 void Backfill::on(Link from, const Fetch& fetch) {
   LocalLog& local_log = storage_.local_log();
   Fetched reply{storage_.id(), local_log.trimmed()};
-  if (local_log.passes_through(fetch.offset)) {
+  // Entries that we have set aside will do too. They may be cut off from our head by damage of our own.
+  if (const EntryIndex* run = local_log.run_with(fetch.offset)) {
     std::size_t bytes = 0;
-    auto entry = local_log.after(fetch.offset);
-    for (Offset next = fetch.offset; next > std::max(local_log.start(), fetch.trimmed) &&
-                                     bytes < storage_.services().context.settings.chunk_bytes;) {
+    auto entry = run->after(fetch.offset);
+    for (Offset next = fetch.offset;
+         next > std::max(run->start(), fetch.trimmed) && bytes < storage_.services().context.settings.chunk_bytes;) {
       if (!local_log.fetch(*--entry)) {
         reply.is_still_reading = reply.entries.empty();
         break;
       }
       WEIR_CHECK(entry->offset == next);  // The run has no hole.
-      reply.entries.push_back({entry->previous, entry->offset, std::string(local_log.body(*entry))});
+      const std::optional<Bytes> body = local_log.try_body(*entry);
+      if (!body) break;
+      reply.entries.push_back({entry->previous, entry->offset, std::string(*body)});
       bytes += entry->location.length;
       next = entry->previous;
     }
     // Prefetch older entries for the next requests. These go backward through the log, and the disk reads only forward
     // by itself.
-    const std::ptrdiff_t older = entry - local_log.after(0), coming = kRepliesAhead * reply.entries.size();
+    const std::ptrdiff_t older = entry - run->begin(), coming = kRepliesAhead * reply.entries.size();
     if (coming > 0) local_log.fetch(*(entry - std::min(older, coming)));
   }
   storage_.services().peers.send(from, reply);
@@ -70,11 +105,11 @@ void Backfill::on(Link from, const Fetched& fetched) {
   asked_ = {};
   LocalLog& local_log = storage_.local_log();
   // We may be the primary by now, and then no other broker may tell us what is saved or trimmed.
-  if (local_log.is_complete()) return;
-  if (fetched.trimmed <= local_log.head()) local_log.trim(fetched.trimmed);
-  for (const auto& entry : fetched.entries)
-    if (entry.offset == local_log.start() && entry.previous < entry.offset && !local_log.is_complete())
-      local_log.prepend(entry.previous, entry.body);
+  if (!local_log.is_complete() && fetched.trimmed <= local_log.head()) local_log.trim(fetched.trimmed);
+  for (const auto& entry : fetched.entries) local_log.fill(entry.previous, entry.offset, entry.body);
+  for (const auto& entry : boost::adaptors::reverse(fetched.entries))
+    local_log.replace(entry.previous, entry.offset, entry.body);
+  for (const auto& entry : fetched.entries) allowance_.on_written(entry.body.size());
   Context& context = storage_.services().context;
   if (fetched.is_still_reading) {
     ask_again_at_ = context.clock.now + kPauseForReading;

@@ -17,6 +17,8 @@ constexpr Offset kFirstEntry = offset_at(0, 1);
 void Replica::stand_by() {
   const BrokerId self = context_.cluster.self;
   if (follower() && follower()->is_gone()) on_source_lost();
+  // In the other states a source or a learner may have been told where our head is.
+  if (is<Waiting>()) storage_.advance();
   if (follower() || placement_.names(self))
     backfill_.work({follower() ? follower()->link().peer : placement_.partner_of(self), placement_.former});
   if (auto* following = std::get_if<Following>(&state_)) return follow(*following);
@@ -102,9 +104,14 @@ void Replica::report_copy(Waiting& waiting) {
   waiting.next_report = context_.clock.now + context_.settings.heartbeat;
   // This copy might be the better one once its holes are filled, so we do not report it until we have tried to fill
   // them.
-  if (is_member && !local_log().is_complete() && !backfill_.was_refused_by(recipient))
-    return peers_.send(link, PlacementUpdate{id(), placement_});
-  peers_.send(link, CopyReport{id(), placement_, local_log().head(), local_log().saved(), local_log().is_complete()});
+  if (is_member && may_fill_a_hole_from(recipient)) return peers_.send(link, PlacementUpdate{id(), placement_});
+  const LocalLog& ours = local_log();
+  peers_.send(link, CopyReport{id(), placement_, ours.head(), ours.saved(), ours.is_complete(), ours.furthest()});
+}
+
+bool Replica::may_fill_a_hole_from(BrokerId partner) const {
+  const bool is_cut_off = !local_log().is_complete() || local_log().furthest() > local_log().head();
+  return is_cut_off && local_log().wanted() && !(backfill_.was_refused_by(partner) && backfill_.has_asked_everyone());
 }
 
 void Replica::on(Link from, const CopyReport& theirs) {
@@ -115,8 +122,15 @@ void Replica::on(Link from, const CopyReport& theirs) {
     return;
   }
   if (is_leading() || follower() || !placement_.names(self)) return;
+  saved_by_partner_ = std::max(saved_by_partner_, theirs.saved);
   if (auto* taking_over = std::get_if<TakingOver>(&state_)) taking_over->partner_restarted = true;
   if (is_trusted() || !local_log().is_complete()) return;
+
+  // Damage may have cut later entries off from either head. We compare only once we have tried to reach them.
+  storage_.advance();
+  if (may_fill_a_hole_from(from.peer)) return;
+  if (theirs.furthest > theirs.head && is_plausible(theirs.furthest)) local_log().aim_for(theirs.furthest);
+  if (may_fill_a_hole_from(from.peer)) return;
 
   // Both holders have restarted. Every acknowledged entry reached both disks, and at most one disk may have failed, so
   // the longer copy has them all. Each side makes this comparison for itself.
@@ -180,27 +194,41 @@ void Replica::on(Link from, const Invite& invite) {
 void Replica::on(Link from, const Begin& begin) {
   if (!follower() || !follower()->is(from, begin.replication_id)) return;
   if (!follower()->expects(begin)) return peers_.disconnect(from, "it began a pairing out of turn");
-  if (begin.from_snapshot) {
-    std::get<Following>(state_).is_trusted = false;
-    if (begin.head > kFirstEntry) notice("snapshot_installed");
-  }
+  if (begin.from_snapshot && begin.head > kFirstEntry) notice("snapshot_installed");
   follower()->on(begin);
-  if (begin.from_snapshot && !follower()->is_in_sync()) proposal_tokens_.clear();
+  if (!begin.from_snapshot || follower()->is_in_sync()) return;
+  // The source did not send the whole tail with its snapshot, so we may lack committed entries until we fetch it.
+  std::get<Following>(state_).is_trusted = false;
+  proposal_tokens_.clear();
+}
+
+std::string Replica::flaw_in_copy() const {
+  // A former holder's copy looks whole, but ends where the log went on without it.
+  if (placement_.revision != 0 && !placement_.names(context_.cluster.self))
+    return "this broker does not hold the log, which is on " + context_.cluster.name_of(placement_.primary) + " and " +
+           context_.cluster.name_of(placement_.backup);
+  const Offset saved = std::max({placement_.saved, local_log().saved(), saved_by_partner_, kFirstEntry});
+  if (!local_log().is_complete() || local_log().head() < saved) return "this broker's copy is missing saved entries";
+  return {};
+}
+
+bool Replica::is_fetching_history() const {
+  return placement_.names(context_.cluster.self) && !local_log().is_complete() && !backfill_.has_asked_everyone();
 }
 
 Error Replica::force(bool empty) {
   learn_placement(placements_.of(id()));
   if (is_leading() || follower() || proposal_ || (is_trusted() && local_log().is_complete()))
     return {Code::invalid_request, "this log is working, or is recovering by itself"};
-  if (!empty && (!local_log().is_complete() ||
-                 local_log().head() < std::max({placement_.saved, local_log().saved(), kFirstEntry})))
-    return {Code::data_lost, "this broker's copy is missing saved entries; try the other holder, or start it empty"};
+  if (const std::string flaw = flaw_in_copy(); !empty && !flaw.empty())
+    return {Code::data_lost, flaw + "; recover the log on one of its holders, or start it empty if neither is left"};
   enter<TakingOver>(Cause::forced).forced_reset_count = placement_.reset_count + empty;
   proposal_tokens_.clear();
   if (empty) {
     // The new log begins above every offset of the old one, so a reader of the old log finds that its place has been
     // trimmed.
-    const Offset fresh = offset_at(std::max(placement_.epoch, epoch_of(local_log().head())) + 1, 0);
+    const Epoch last_known = std::max(placement_.epoch, epoch_of(local_log().head()));
+    const Offset fresh = offset_at(last_known + kEpochsSkippedByForce, 0);
     local_log().trim(fresh);
     local_log().note_saved(fresh);
     storage_.install_snapshot(fresh);

@@ -18,12 +18,15 @@ void for_each_receipt(const History& history, Visitor visit) {
 /// A restarted publisher's events follow all of its predecessor's.
 auto publish_order(const Publication& event) { return std::pair(event.incarnation, event.serial); }
 
-/// Whether another process may have taken the name. An earlier one that never had an answer counts, since its request
-/// may still be in the network.
+/// Whether another process may have taken the name. An earlier one that never had an answer counts only if it was still
+/// there when this one started. What it left in the network before that must have no effect.
 template <class Incarnations>
 bool has_rival(const Incarnations& incarnations, std::size_t index) {
-  return index + 1 < incarnations.size() || std::any_of(incarnations.begin(), incarnations.begin() + index,
-                                                        [](const Incarnation& t) { return t.opened == kNotYet; });
+  const auto was_still_opening = [&](const Incarnation& earlier) {
+    return earlier.opened == kNotYet && earlier.left > incarnations[index].started;
+  };
+  return index + 1 < incarnations.size() ||
+         std::any_of(incarnations.begin(), incarnations.begin() + index, was_still_opening);
 }
 
 template <class Incarnations>
@@ -41,11 +44,12 @@ void check_endings(const std::string& name, const Incarnations& incarnations, st
   }
 }
 
-/// This is the exception that docs/promises.md states. An event that is delivered but not yet saved is lost if both its
-/// holders crash and every disk that had it is damaged too, and its publisher then sends it again. Returns the last
-/// logical time at which it was sent again after such faults, or zero if it never was.
+/// This is the exception that docs/promises.md states for `flushes_before_delivery` below 2. There is none at the
+/// default. An event that is delivered but not yet saved is lost if both its holders crash and every disk that had it
+/// is damaged too, and its publisher then sends it again. Returns the last logical time at which it was sent again
+/// after such faults, or zero if it never was.
 LogicalTime resent_after_loss(const Publication& event, const History& history) {
-  if (event.resent.empty()) return 0;
+  if (event.resent.empty() || history.flushes_before_delivery >= 2) return 0;
   const LogicalTime resent = event.resent.back();
   std::set<std::string_view> crashed, lost_it;
   for (const Fault& crash : history.crashes)

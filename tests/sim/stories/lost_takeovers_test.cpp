@@ -142,7 +142,8 @@ TEST(LostRevocation, WasNeverReportedAsDone) {
   cluster.heal({&cluster.etcd().host()}, {&cluster.machine("a2").host(), &cluster.machine("a3").host()});
   secure.world().run_for(5s);
   Machine& other = cluster.machine("a2");
-  ASSERT_EQ(cluster.ask(other, R"({"op":"tenant","action":"refresh","name":"acme"})"), "{}");
+  ASSERT_THAT(cluster.ask(other, R"({"op":"tenant","action":"refresh","name":"acme"})"),
+              testing::StartsWith(R"({"revision":)"));
   const std::string tenants = cluster.ask(other, R"({"op":"tenant","action":"list"})");
   const bool is_revoked = tenants.find(R"("credentials":[])") != tenants.npos;
   EXPECT_EQ(was_done, is_revoked);

@@ -35,16 +35,27 @@ std::uint64_t entries_behind(const Offsets& sent, const Offsets& now) {
   return entries;
 }
 
+/// The end of the shortest run of whole entries that begins at `first` and has at least so many bytes.
+std::size_t end_of_entries(const flow::EventList& events, std::size_t first, std::size_t least_bytes) {
+  std::size_t end = first;
+  for (std::size_t bytes = 0; end < events.size(); ++end) {
+    if (end > first && bytes >= least_bytes && events[end].offset != events[end - 1].offset) break;
+    bytes += events[end].publication.event.size();
+  }
+  return end;
+}
+
 }  // namespace
 
 CatchUp::CatchUp(FlowTable& flows, const Upstream& upstream, SessionRegistry& sessions, Dispatcher& dispatcher,
-                 LiveOffsets& offsets, const Backlogs& backlogs, OnProgress on_progress)
+                 LiveOffsets& offsets, const Backlogs& backlogs, Checkpoints& checkpoints, OnProgress on_progress)
     : flows_(flows),
       upstream_(upstream),
       sessions_(sessions),
       dispatcher_(dispatcher),
       offsets_(offsets),
       backlogs_(backlogs),
+      checkpoints_(checkpoints),
       on_progress_(std::move(on_progress)),
       catch_up_buffer_(flows.context.settings.catch_up_buffer_bytes, flows.context.settings.chunk_bytes / 8) {}
 
@@ -53,6 +64,7 @@ CatchUp::CatchUp(FlowTable& flows, const Upstream& upstream, SessionRegistry& se
 void CatchUp::expect(Session& session, bool is_resuming) {
   Session::Progress& progress = session.progress.edit();
   progress.sent = session.logged();
+  progress.has_gap = has_gap(progress.sent);
   progress.is_ahead_of_sent = is_resuming;
   if (!has_failed_over(session)) return;
   // Its replay may come from the primaries. An edge usually has no links to those, and a link to a far site takes two
@@ -74,7 +86,7 @@ void CatchUp::join(Session& session) {
 void CatchUp::make_live(Session& session) {
   Session::Progress& progress = session.progress.edit();
   WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
-  WEIR_CHECK(!progress.replayed && !session.matching().is_holding && session.batch_size() == 0);
+  WEIR_CHECK(!progress.has_gap && !progress.replayed && !session.matching().is_holding && session.batch_size() == 0);
   session.state = State::live;
   progress.is_ahead_of_sent = false;
   progress.joined = nullptr;
@@ -83,8 +95,12 @@ void CatchUp::make_live(Session& session) {
   on_progress_(session);
 }
 
-void CatchUp::end_for_lost_events(Session& session) {
-  sessions_.end_permanently(*session.group, session.record(), Code::data_lost);
+void CatchUp::stop_at_gap(Session& session, flow::Stream stream) {
+  Session::Progress& progress = session.progress.edit();
+  Offsets sent = *progress.sent;
+  sent[stream] = kStoppedAtGap;
+  progress.sent = offset_vector_at(std::move(sent));
+  progress.has_gap = true;
 }
 
 // ---- Falling behind ----
@@ -93,8 +109,7 @@ void CatchUp::on_live_batch(const flow::Batch& batch) {
   if (batch.lost) {
     for (const auto& [id, connection] : sessions_.connections())
       for (const auto& [channel, session] : connection.sessions())
-        if ((session->state == State::live && session->progress().sent) || session->progress().replayed)
-          end_for_lost_events(*session);
+        if (session->state == State::live && session->may_be_owed_events()) fall_behind_live(*session);
   }
   if (waiting_.empty() && replay_groups_.empty()) return;
   catch_up_buffer_.add(batch);
@@ -168,7 +183,7 @@ void CatchUp::drop_from_replay(Session& session) { fall_behind_partly_sent(sessi
 /// Most sessions that are behind are live again in a moment, and get there sooner if their changes wait until then.
 bool CatchUp::awaits_barrier(const Session& session) const {
   const Session::Changes& changes = session.changes();
-  if (changes.wants_to_close) return true;
+  if (changes.wants_to_close || session.progress().has_gap) return true;
   const Context& context = flows_.context;
   return changes.admitted && context.clock.now - changes.pending.front().arrived >= 4 * context.settings.checkpoint;
 }
@@ -372,7 +387,8 @@ void CatchUp::deliver(ReplayGroup& replay_group, const flow::Batch& batch) {
   WEIR_CHECK(batch.from <= replay_group.cursor[batch.stream] && replay_group.cursor[batch.stream] < batch.to);
   if (batch.lost)
     for (const SessionRef& member : replay_group.members)
-      if (replay_group.has(member) && (*member->progress().sent)[batch.stream] < batch.to) end_for_lost_events(*member);
+      if (replay_group.has(member) && (*member->progress().sent)[batch.stream] < batch.to)
+        stop_at_gap(*member, batch.stream);
   replay_group.batch.stream = batch.stream;
   replay_group.batch.to = batch.to;
   replay_group.batch.next = 0;
@@ -382,14 +398,26 @@ void CatchUp::deliver(ReplayGroup& replay_group, const flow::Batch& batch) {
   deliver_slice(replay_group);
 }
 
+/// A checkpoint can stand only between two entries, since all the events of an entry have the same offset.
+bool CatchUp::deliver_entries(ReplayGroup& replay_group) {
+  ReplayGroup::Batch& batch = replay_group.batch;
+  const std::size_t end = end_of_entries(batch.events, batch.next, checkpoints_.spacing_bytes());
+  batch.next = dispatcher_.deliver_replayed(batch.events, batch.next, batch.stream, replay_group.cursor,
+                                            batch.long_searches, end);
+  for (const SessionRef& session : dispatcher_.take_overflowed()) drop_from_replay(*session);
+  if (batch.next < end) return false;
+  Offset& cursor = replay_group.cursor[batch.stream];
+  cursor = end == batch.events.size() ? batch.to : std::max(cursor, batch.events[end - 1].offset);
+  for (ClientConnection* connection : dispatcher_.written()) checkpoints_.send_if_much_was_delivered(*connection);
+  return true;
+}
+
 void CatchUp::deliver_slice(ReplayGroup& replay_group) {
   ReplayGroup::Batch& batch = replay_group.batch;
-  batch.next =
-      dispatcher_.deliver_replayed(batch.events, batch.next, batch.stream, replay_group.cursor, batch.long_searches);
-  for (const SessionRef& session : dispatcher_.take_overflowed()) drop_from_replay(*session);
+  bool has_time = deliver_entries(replay_group);
+  while (has_time && batch.next < batch.events.size()) has_time = deliver_entries(replay_group);
   replay_group.last_delivery = flows_.context.clock.now;
   const bool is_finished = batch.next == batch.events.size();
-  if (is_finished) replay_group.cursor[batch.stream] = batch.to;
   if (is_finished && !replay_group.is_within_batch) return;
   replay_group.is_within_batch = !is_finished;
   for (const SessionRef& member : replay_group.members) {
@@ -478,6 +506,11 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
   for (const SessionRef& member : replay_group.members) {
     if (!replay_group.has(member)) continue;
     WEIR_CHECK(member->state == State::catching_up);
+    if (member->progress().has_gap) {
+      fall_behind(*member, offsets_.reached(*member));
+      on_progress_(*member);
+      continue;
+    }
     member->progress.edit().replayed = nullptr;
     member->progress.edit().sent = reached;
     make_live(*member);
