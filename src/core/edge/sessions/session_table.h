@@ -9,6 +9,7 @@
 #include "core/log/state_machine.h"
 #include "matching/filter/cost.h"
 #include "protocol/channel_key.h"
+#include "protocol/name_holder.h"
 #include "protocol/stored_records.h"
 
 namespace weir {
@@ -40,6 +41,9 @@ class SessionTable : public StateMachine {
     /// The brokers that have begun to load it since that last succeeded, and are not known to have survived.
     std::vector<Incarnation> unfinished_loads;
     std::optional<Incarnation> reported_by;  ///< The broker that has crashed or hung in one of its filters.
+    wire::Claim claim = wire::kNoClaim;
+
+    NameHolder holder() const { return {instance, claim}; }
   };
 
   enum class Note : std::uint8_t {
@@ -60,10 +64,11 @@ class SessionTable : public StateMachine {
   /// A process opened the session, which is made if it is new.
   struct SessionOpened {
     static constexpr auto kType = Note::session_opened;
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
     Number session;
     Bytes name;
     std::uint64_t instance, binding, entitlement;
+    wire::Claim claim = wire::kNoClaim;
   };
   /// Sets the offsets that the following OffsetsReached notes refer to.
   struct CurrentOffsets {

@@ -1,0 +1,52 @@
+#include "base/text.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+
+namespace weir {
+
+std::size_t character_length(std::string_view text) {
+  if (text.empty()) return 0;
+  const auto byte = [&](std::size_t index) { return static_cast<std::uint8_t>(text[index]); };
+  const std::size_t length = std::countl_one(byte(0));
+  if (length == 0) return 1;
+  if (length < 2 || length > 4 || length > text.size()) return 0;
+  std::uint32_t point = byte(0) & (0x7f >> length);
+  for (std::size_t index = 1; index < length; ++index) {
+    if (byte(index) >> 6 != 2) return 0;
+    point = point << 6 | (byte(index) & 0x3f);
+  }
+  constexpr std::uint32_t kLeast[] = {0, 0, 0x80, 0x800, 0x10000};
+  const bool surrogate = point >= 0xd800 && point <= 0xdfff;
+  return point >= kLeast[length] && point <= 0x10ffff && !surrogate ? length : 0;
+}
+
+std::string as_utf8(std::string_view text) {
+  std::string result;
+  while (!text.empty()) {
+    const std::size_t length = character_length(text);
+    result += length == 0 ? "\ufffd" : text.substr(0, length);
+    text.remove_prefix(std::max<std::size_t>(length, 1));
+  }
+  return result;
+}
+
+std::string printable(std::string_view text) {
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  std::string result;
+  while (!text.empty()) {
+    const std::size_t length = character_length(text);
+    const std::string_view character = text.substr(0, std::max<std::size_t>(length, 1));
+    text.remove_prefix(character.size());
+    const bool is_control = character < " " || (character >= "\x7f" && character < "\u00a0");
+    if (length != 0 && !is_control) {
+      result += character;
+      continue;
+    }
+    for (const std::uint8_t byte : character) result += {'\\', 'x', kDigits[byte >> 4], kDigits[byte & 15]};
+  }
+  return result;
+}
+
+}  // namespace weir
