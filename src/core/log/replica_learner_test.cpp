@@ -97,9 +97,18 @@ TEST_F(Learner, IsPassedOverInAFailoverIfItKeepsDeclining) {
 }
 
 TEST_F(Learner, IsPassedOverInADrainIfItKeepsDeclining) {
-  make_decline(third);
+  // A planned move goes only to a broker whose link has been up for a while.
+  group[first].work = [this] {
+    for (const BrokerId broker : {third, fourth}) group[first].peers().reach(broker);
+  };
+  group.run_for(5s);
   group.drain(second);
-  EXPECT_TRUE(settles_on(first, fourth));
+  std::vector<BrokerId> others = group.holders();
+  std::erase(others, first);
+  make_decline(others.at(0));
+  group.run_for(500ms);
+  ASSERT_TRUE(replica(first).placement().names(second));
+  EXPECT_TRUE(group.run_until([&] { return replica(first).placement().names(others.at(1)); }));
 }
 
 TEST_F(Learner, IsTriedAgainIfThereIsNoOther) {

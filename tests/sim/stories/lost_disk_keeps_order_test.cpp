@@ -75,13 +75,13 @@ TEST_F(ADiskIsLostAsItsPartnerCrashes, AndASubscriberThatIsCatchingUpMissesNothi
   pass(100ms);
   Subscriber& next = successor(sub);
   until([&] { return !next.received().empty(); }, "the replay to begin");
-  hold(edge().host(), next.app().host());
+  next.app().pause_reading(true);
   const Publication& last = pub.publish({"red"});
   owed.push_back(last.serial);
   pass(100ms);
   lose_what_only_the_backup_has_flushed();
   acknowledged(last);
-  release_all();
+  next.app().pause_reading(false);
 
   until_received(next, last);
   pass(1s);
