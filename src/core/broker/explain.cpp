@@ -70,17 +70,19 @@ json::object describe_subscription(const SessionTable::Session& record, wire::Su
   return {{"id", id}, {"filter", std::string(selector.substr(0, kMostSelectorBytesShown)).append(ellipsis)}};
 }
 
-/// Evaluates the session's stored selectors. It adds the nearest miss to `hop`, and returns those that accept the
-/// event. The index could not answer that for a session that is not connected, because its filters are not in it.
+/// Evaluates a slice of the session's stored selectors. It adds the nearest miss to `hop`, and returns those that
+/// accept the event. The index could not answer that for a session that is not connected, because its filters are not
+/// in it.
 std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const SessionTable::Session& record,
-                                                 const Account* account, EventView event) {
+                                                 const Account* account, const ExplainQuery& query) {
+  const EventView event = query.event;
   std::vector<wire::SubscriptionId> accepting;
   Nearest nearest(event);
   std::size_t bytes = 0, examined = 0;
   for (const auto& [id, selector] : record.selectors) {
     if (bytes > kMostSelectorBytesRead) break;
+    if (examined++ < query.first_selector) continue;
     bytes += selector.size();
-    ++examined;
     const auto filter = account ? account->entitlement.confine(selector) : Filter::parse(selector);
     if (!filter) continue;
     if (filter->accepts(event)) accepting.push_back(id);
@@ -88,6 +90,8 @@ std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const Sessio
       if (nearest.consider(term)) hop["nearest"] = describe_subscription(record, id);
   }
   if (nearest.term() && !nearest.accepts()) hop["nearest"].as_object()["unmet"] = to_text(nearest.unmet());
+  if (const auto [sets, ranges, gap] = nearest.distance(); nearest.term())
+    hop["nearest"].as_object()["distance"] = json::array{sets, ranges, gap};
   hop["examined"] = examined;
   return accepting;
 }
@@ -129,9 +133,11 @@ Result<json::object> explain_at_edge(Roles& roles, const ExplainQuery& query, st
                    {"state", record->ended == Code::ok ? state_of(attached) : name_of(record->ended)},
                    {"subscriptions", record->selectors.size()}};
   const Account* account = roles.services.context.tenants.accounts.owner_of(session);
-  std::vector<wire::SubscriptionId> accepting = read_selectors(hop, *record, account, event);
-  if (attached && attached->is_active() && attached->state > Session::State::joining)
-    accepting = roles.edge.dispatcher().accepting(*attached, event.bytes());
+  std::vector<wire::SubscriptionId> accepting = read_selectors(hop, *record, account, query);
+  const bool is_indexed = attached && attached->is_active() && attached->state > Session::State::joining;
+  if (is_indexed) accepting = roles.edge.dispatcher().accepting(*attached, event.bytes());
+  if (!is_indexed && accepting.empty() && hop.at("examined") != record->selectors.size())
+    hop["next_selector"] = hop.at("examined").as_uint64();
   std::ranges::sort(accepting);
   json::array matches;
   for (const wire::SubscriptionId id : accepting)

@@ -6,6 +6,7 @@
 
 #include "admin/jsonl/read.h"
 #include "admin/status/fields.h"
+#include "base/text.h"
 #include "gateway/stomp/attributes.h"
 #include "tools/cli/client_flags.h"
 
@@ -24,9 +25,9 @@ void print_for_people(const boost::json::value& explanation) {
     const std::string role = text(hop, "role") == "stream" ? text(explanation, "stream") : text(hop, "role");
     const char* mark = !flag(hop, "reached") ? "    " : flag(hop, "passes") ? "pass" : "STOP";
     fmt::print("{}  {} on {} (site {}){} {}\n", mark, role, text(hop, "broker"), number(hop, "site"),
-               flag(hop, "reached") ? "" : ", which it does not reach,", text(hop, "verdict"));
+               flag(hop, "reached") ? "" : ", which it does not reach,", printable(text(hop, "verdict")));
     for (const boost::json::value& reason : list(hop, "reasons"))
-      fmt::print("        {}\n", reason.as_string().c_str());
+      fmt::print("        {}\n", printable(reason.as_string()));
   }
   const std::string outcome = text(explanation, "outcome");
   fmt::print("\nPublished now, the event would {}.\n", outcome == "delivered" ? "be delivered"

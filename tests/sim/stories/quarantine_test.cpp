@@ -26,7 +26,8 @@ class InterruptedLoads : public Story {
       Machine& loader = holder("sessions-b5-0", "primary");
       bool is_asked = false;
       loader.on_client_frame = [&](Bytes frame) {
-        is_asked |= frame.starts_with(static_cast<char>(wire::ClientType::open));
+        // The first Open only learns the name's claim.
+        wire::dispatch<wire::Open>(frame, [&](const wire::Open& open) { is_asked |= wire::is_held(open.claim); });
       };
       App& app = app_near(loader.name());
       app.subscriber(first->life());
