@@ -143,6 +143,11 @@ ClientOptions as_own_client(const Config& config, const net::TcpNetwork::Options
           .source_host = network.source ? network.source->address().host : ""};
 }
 
+/// A secure cluster needs none, since a foreign page has no credential.
+std::optional<WebPolicy> web_policy_for(const Config& config) {
+  return config.security ? std::nullopt : std::optional(WebPolicy(config.broker.address.host));
+}
+
 gateway::Options gateway_options(const Config& config, const net::TcpNetwork::Options& network,
                                  gateway::Options::Authenticate authenticate) {
   return {.broker = config.broker.name,
@@ -150,7 +155,8 @@ gateway::Options gateway_options(const Config& config, const net::TcpNetwork::Op
           .tls = network.tls.for_clients,
           .authenticate = std::move(authenticate),
           .most_descriptors = files_for_stomp(),
-          .most_bytes = memory_for_stomp(config.tuning)};
+          .most_bytes = memory_for_stomp(config.tuning),
+          .web_policy = web_policy_for(config)};
 }
 
 /// Peers take a broker for dead `heartbeat_timeout` after its last heartbeat, so a stall has to be reported well before
@@ -182,6 +188,7 @@ class BrokerProcess final : public loop::Protocol {
         crash_reporter_(reporter_options(config.tuning, network, broker_)),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config, network)),
+        web_policy_(web_policy_for(config)),
         http_(std::bind_front(&BrokerProcess::answer_http, this)),
         gateway_(gateway_options(config, network, std::bind_front(&BrokerProcess::authenticate, this)), stomp_metrics_),
         acceptor_(listeners(resources, network.tls), acceptor_options(config.tuning, loop_.network(), stomp_metrics_),
@@ -217,6 +224,8 @@ class BrokerProcess final : public loop::Protocol {
   /// Runs on the HTTP server's thread. The request is never copied, since an unauthenticated client may have made it
   /// large.
   void answer_http(http::Server::Request request, http::Server::Respond respond) {
+    if (web_policy_ && !web_policy_->admits(request.host, request.origin))
+      return respond({403, std::string(WebPolicy::kRefusal)});
     loop_.post([this, respond, shared = std::make_shared<const http::Server::Request>(std::move(request))] {
       endpoints_.answer(shared, respond);
     });
@@ -258,6 +267,7 @@ class BrokerProcess final : public loop::Protocol {
   Broker broker_;
   CrashReporter crash_reporter_;
   Endpoints endpoints_;
+  const std::optional<WebPolicy> web_policy_;
   http::Server http_;
   gateway::Gateway gateway_;
   accept::Acceptor acceptor_;  ///< Last, because it passes connections to the others.

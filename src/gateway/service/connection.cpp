@@ -63,6 +63,7 @@ Connection::Connection(SharedState& shared, accept::BySource::Id id, accept::Acc
   ++shared_.metrics.connections;
   shared_.unauthenticated.add(source_, id_);
   set_supervisor(*this);
+  if (shared_.options.web_policy) protocol_.transport().restrict_pages(*shared_.options.web_policy);
   protocol_.on_received(accepted.bytes, now);
   wake();
 }

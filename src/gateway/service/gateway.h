@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "gateway/service/unreachable_brokers.h"
+#include "protocol/web_policy.h"
 #include "runtime/accept/acceptor.h"
 #include "weir/client_options.h"
 
@@ -28,6 +29,7 @@ struct Options {
   tls::Context tls;       ///< For STOMP clients, if the cluster is secure.
   Authenticate authenticate;
   std::size_t most_descriptors = 0, most_bytes = 0;
+  std::optional<WebPolicy> web_policy;  ///< If the cluster has no security.
 };
 
 /// Serves STOMP on its own thread. The broker process owns it. It reaches the cluster only through native clients, so

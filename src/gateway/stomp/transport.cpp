@@ -26,7 +26,7 @@ void Transport::upgrade() {
   const std::size_t end = head.find(kBlankLine);
   if (end == Bytes::npos && head.size() < kUnauthenticatedLimits.head_bytes) return;
   const Bytes request = end == Bytes::npos ? head : head.substr(0, end + kBlankLine.size());
-  const websocket::Handshake handshake = websocket::answer_upgrade(request);
+  const websocket::Handshake handshake = websocket::answer_upgrade(request, web_policy_);
   framed_.consume(request.size());
   write([&] { output_.append(handshake.response); });
   if (handshake.accepted) {

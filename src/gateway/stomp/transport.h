@@ -10,6 +10,8 @@ class Transport {
  public:
   // ---- Toward the socket ----
 
+  /// Call it before any input. The policy must outlive the transport.
+  void restrict_pages(const WebPolicy& policy) { web_policy_ = &policy; }
   void on_received(Bytes bytes);
   /// The client will send no more, though it may still be reading.
   void on_hung_up() { has_hung_up_ = true; }
@@ -51,6 +53,7 @@ class Transport {
   template <class Writer>
   void write(const Writer& writer);
 
+  const WebPolicy* web_policy_ = nullptr;
   Kind kind_ = Kind::unknown;
   Buffer framed_, input_, output_;
   websocket::Unframer unframer_;

@@ -36,7 +36,7 @@ Handshake refusal() {
 
 }  // namespace
 
-Handshake answer_upgrade(Bytes text) {
+Handshake answer_upgrade(Bytes text, const WebPolicy* policy) {
   beast::http::request_parser<beast::http::empty_body> parser;
   parser.header_limit(text.size() + 1);
   beast::error_code failure;
@@ -46,6 +46,10 @@ Handshake answer_upgrade(Bytes text) {
   if (failure || !beast::websocket::is_upgrade(request) || key.size() != kKeyBytes ||
       request[field::sec_websocket_version] != "13")
     return refusal();
+  if (policy && !policy->admits(request[field::host], request[field::origin])) {
+    return {.response = fmt::format("HTTP/1.1 403 Forbidden\r\nConnection: close\r\nContent-Length: {}\r\n\r\n{}",
+                                    WebPolicy::kRefusal.size(), WebPolicy::kRefusal)};
+  }
 
   beast::websocket::detail::sec_ws_accept_type proof;
   beast::websocket::detail::make_sec_ws_accept(proof, key);

@@ -7,7 +7,7 @@
 #include <optional>
 #include <string>
 
-#include "base/buffer.h"
+#include "protocol/web_policy.h"
 
 namespace weir::stomp::websocket {
 
@@ -21,8 +21,8 @@ struct Handshake {
   std::string response;
 };
 
-/// Answers an HTTP request, given up to and including its blank line.
-Handshake answer_upgrade(Bytes request);
+/// Answers an HTTP request, given up to and including its blank line. Without a policy any page may connect.
+Handshake answer_upgrade(Bytes request, const WebPolicy* policy = nullptr);
 
 void write(Buffer& out, Opcode opcode, Bytes payload);
 /// As text if it is UTF-8, which is what browsers' libraries expect, and otherwise as binary.

@@ -133,6 +133,8 @@ class Server::Connection : public std::enable_shared_from_this<Connection> {
     Request request{std::string(message.method_string()), target.substr(0, mark),
                     target.substr(std::min(mark + 1, target.size())), std::move(message.body()),
                     credential_in(std::string(message[beast::http::field::authorization]))};
+    request.host = message[beast::http::field::host];
+    request.origin = message[beast::http::field::origin];
     request.on_authenticated = [io = state_.io, weak = weak_from_this()] {
       asio::post(*io, [weak] {
         if (const auto self = weak.lock()) self->count_as_authenticated();

@@ -18,6 +18,7 @@ class Server {
     std::string credential;  ///< A bearer token, or the password of basic authentication.
     /// For the handler to call, from any thread, once it has accepted the credential.
     std::function<void()> on_authenticated;
+    std::string host, origin;  ///< Those header fields.
   };
   struct Response {
     int status = 200;

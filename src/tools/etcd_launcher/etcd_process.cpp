@@ -33,6 +33,11 @@ std::vector<std::string> command_for(const Config& config, const Bootstrap& boot
                      {side + "cert-file=" + files->certificate.string(), side + "key-file=" + files->key.string(),
                       side + "trusted-ca-file=" + files->authority.string(), side + "client-cert-auth=true"});
     }
+  } else {
+    // By default etcd shows its answers to any web page, and answers under any name that a page's owner points at it.
+    command.push_back("--cors=https://no-page.invalid:443");
+    command.push_back(
+        fmt::format("--host-whitelist=localhost,127.0.0.1,{},{}", config.self.client.host, for_clients.host));
   }
   if (config.force_new_cluster) command.push_back("--force-new-cluster");
   command.insert(command.end(), config.options.begin(), config.options.end());

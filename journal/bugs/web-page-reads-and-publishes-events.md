@@ -1,0 +1,19 @@
+# A web page could read and publish events
+
+**How it showed.** Any page open in a browser on the machine could use STOMP over WebSocket, the console and etcd of a cluster
+without security.
+
+**Cause.** Such a cluster relied on listening only on loopback, which a browser lets any page reach. Nothing looked at the Origin
+or Host of a request.
+
+**Fix.** A `WebPolicy` judges both fields on the HTTP and WebSocket ports. etcd is started so that it shows its answers to no
+page, and answers only under its own names. **One part is still open:** etcd carries out a simple POST from any page, and only
+hides the answer, so a page can still write to it blindly.
+
+**Test.** `WebPolicy.*` and `tests/end_to_end/web_pages_test.py`.
+
+**Cost.** Without security, a broker's HTTP port must be asked for by address or by its configured host, and a page that uses
+STOMP must be served from loopback or that host.
+
+**What failed.** etcd 3.4 cannot refuse a request by its Origin. It can be made to answer only under a Host that no browser can
+send, but that also shuts out `curl` and every other tool that operators and the fault tests use on it.

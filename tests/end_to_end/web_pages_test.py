@@ -1,0 +1,33 @@
+"""A cluster without security serves no foreign web page, though a browser lets any page reach loopback."""
+
+import http.client
+import unittest
+
+from harness import WeirTest
+
+EVIL = {"Origin": "https://evil.example"}
+UPGRADE = {"Upgrade": "websocket", "Connection": "Upgrade", "Sec-WebSocket-Version": "13",
+           "Sec-WebSocket-Key": "AAAAAAAAAAAAAAAAAAAAAA=="}
+
+
+class WebPages(WeirTest):
+    def ask(self, address, path, headers, body=None):
+        connection = http.client.HTTPConnection(address, timeout=60)
+        self.addCleanup(connection.close)
+        connection.request("POST" if body else "GET", path, body, headers)
+        return connection.getresponse()
+
+    def test_a_foreign_page_reads_nothing(self):
+        self.up("--brokers", 2, "--sites", 1)
+        stomp, web, etcd = self.brokers["a1"]["stomp"], self.brokers["a1"]["http"], self.etcd[0]["client"]
+        self.assertEqual(self.ask(stomp, "/", UPGRADE | {"Origin": "http://localhost:3000"}).status, 101)
+        self.assertEqual(self.ask(stomp, "/", UPGRADE | EVIL).status, 403)
+        self.assertEqual(self.ask(web, "/status", EVIL).status, 403)
+        self.assertEqual(self.ask(web, "/status", {"Host": "evil.example"}).status, 403)
+        keys = '{"key": "AA==", "range_end": "AA=="}'
+        self.assertIsNone(self.ask(etcd, "/v3/kv/range", EVIL, keys).getheader("Access-Control-Allow-Origin"))
+        self.assertNotEqual(self.ask(etcd, "/v3/kv/range", {"Host": "evil.example"}, keys).status, 200)
+
+
+if __name__ == "__main__":
+    unittest.main()
