@@ -71,6 +71,11 @@ were at every member afterwards, and no member needed a second start.
 An earlier copy is only behind, and is kept, if the present leader has never heard from that member. A rejoin takes about five seconds here because
 etcd adds no member until its links to the others have been up for that long.
 
+## Founding again
+
+Each founding has a random token, so that a member of an earlier etcd does not fit into a later one
+([why](bugs/etcd-forks-when-a-member-returns.md)). Going on from a single member's data was [removed](bugs/force-new-cluster-never-recovers.md).
+
 ## What is left
 
 With no majority to ask, an old disk cannot be told from one that is behind, and refusing to vote would keep etcd from starting after

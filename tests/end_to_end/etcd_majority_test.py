@@ -1,6 +1,7 @@
 """What a starting etcd member does when the others have no majority, or have one that has gone back in time."""
 
 import shutil
+import signal
 import unittest
 
 from etcd_harness import ALL, EtcdTest
@@ -35,23 +36,24 @@ class WithoutAMajority(EtcdTest):
         self.start("etcd-1")
         self.await_serving(*ALL)
 
-    def test_an_operator_may_go_on_from_the_only_member_with_data(self):
+    def test_a_member_of_an_earlier_etcd_is_refused_and_stops_and_then_rejoins(self):
         self.found()
-        self.crash("etcd-1")
-        self.start("etcd-1")  # Forcing keeps only what the member's disk knows to be committed, and this sees to that.
-        self.await_serving(*ALL)
-        self.crash("etcd-1")
-        forced = [*self.members["etcd-1"]["command"], "--force-new-cluster"]
-        self.await_serving("etcd-2")
-        self.assertIn("the other members are working", weir(*forced[1:]).stderr)
-
-        self.crash("etcd-2", "etcd-3")
-        for name in ("etcd-2", "etcd-3"):
+        self.processes["etcd-3"].send_signal(signal.SIGSTOP)
+        self.crash("etcd-1", "etcd-2")
+        for name in ("etcd-1", "etcd-2"):
             shutil.rmtree(self.disk(name))
-        self.start("etcd-2", "etcd-3")
-        self.processes["etcd-1"] = self.spawn(*forced)
-        self.await_serving(*ALL)
-        self.assert_is_back("etcd-2")
+        self.written = {}
+        self.start("etcd-1", "etcd-2")
+        self.write("etcd-1", "second")
+        self.processes["etcd-3"].send_signal(signal.SIGCONT)
+        self.await_output("etcd-3", "etcd_shut_out")
+        self.processes["etcd-3"].wait()
+        self.start("etcd-3")
+        self.assert_is_back("etcd-3")
+
+    def test_a_member_without_security_does_not_listen_beyond_loopback(self):
+        (self.folder / "open.toml").write_text(f'name = "open"\nhost = "127.8.0.1"\nlisten = "192.0.2.1"\nport = {self.port}\ndata = "open"')
+        self.assertIn("without security", weir("etcd", "--config", self.folder / "open.toml").stderr)
 
     def test_two_of_three_found_a_new_etcd_and_the_third_joins_later(self):
         self.start("etcd-3", "etcd-1")

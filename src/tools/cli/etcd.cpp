@@ -7,7 +7,7 @@ namespace {
 
 struct Arguments {
   std::string config, data, program;
-  bool force_new_cluster = false;
+  bool insecure = false;
 };
 
 int run(const Arguments& arguments) {
@@ -15,7 +15,7 @@ int run(const Arguments& arguments) {
   if (!config) return fail(config.error());
   if (!arguments.data.empty()) config->data = arguments.data;
   if (!arguments.program.empty()) config->program = arguments.program;
-  config->force_new_cluster = arguments.force_new_cluster;
+  config->insecure |= arguments.insecure;
   return fail(launcher::launch(*config));
 }
 
@@ -24,8 +24,7 @@ const Registration registration("etcd", "Run one etcd member, rejoining the othe
   command.option("--config", arguments.config, "Its configuration, in TOML").required().value_name("FILE");
   command.option("--data-dir", arguments.data, "Keep its data here, whatever the file says").value_name("DIR");
   command.option("--etcd", arguments.program, "The etcd program, whatever the file says").value_name("PATH");
-  command.flag("--force-new-cluster", arguments.force_new_cluster,
-               "For one start, when the others have lost their data: go on from this member's");
+  command.flag("--insecure", arguments.insecure, "Listen beyond loopback even if the file sets up no security");
   command.examples("weir etcd --config /etc/weir/etcd/etcd-1.toml");
   command.run([&] { return run(arguments); });
 });

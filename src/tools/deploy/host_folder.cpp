@@ -85,11 +85,14 @@ Job HostFolder::broker_job(const server::BrokerSpec& broker, const std::string& 
 
 Job HostFolder::etcd_job(const launcher::Member& member, const std::string& listen_host,
                          const RunOptions& options) const {
-  return {member.name,
+  Job job{member.name,
           member.client.host,
-          {os::own_program(), "etcd", "--config", etcd_file(member.name),
-           "--data-dir=" + (options.data / member.name).string(), "--etcd=" + options.etcd_program},
+          {os::own_program(), "etcd", "--config", etcd_file(member.name)},
           {{listen_host, member.client.port}, {listen_host, member.peer().port}}};
+  if (options.security == Inventory::Security::none) job.command.push_back("--insecure");
+  job.command.push_back("--data-dir=" + (options.data / member.name).string());
+  job.command.push_back("--etcd=" + options.etcd_program);
+  return job;
 }
 
 }  // namespace weir::deploy

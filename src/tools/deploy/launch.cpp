@@ -25,7 +25,7 @@ std::optional<Error> check_ports(const std::vector<Job>& jobs) {
   return std::nullopt;
 }
 
-/// Refuses to listen beyond loopback without security. A broker would refuse by itself, but etcd would not.
+/// Refuses to listen beyond loopback without security. Each process would refuse too, but be restarted for ever.
 std::optional<Error> check_exposure(Inventory::Security security, const std::vector<Job>& jobs) {
   if (security != Inventory::Security::loopback) return std::nullopt;
   for (const Job& job : jobs) {

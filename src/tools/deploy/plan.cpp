@@ -36,6 +36,15 @@ bool share_memory(const server::BrokerSpec& one, const server::BrokerSpec& other
   return one.machine == other.machine || (is_local(one) && is_local(other));
 }
 
+/// The founders' file lists every broker of the newest plan, because a broker with an empty disk must know of all that
+/// may have data before it founds a cluster. The shape, which ends the file, stays as it was first planned.
+std::string with_shape_of(std::string_view earlier, std::string_view newest) {
+  constexpr std::string_view kShape = "\n[shape]";
+  const std::size_t shape = earlier.find(kShape);
+  if (shape == earlier.npos) return std::string(newest);
+  return std::string(newest.substr(0, newest.find(kShape))).append(earlier.substr(shape));
+}
+
 json::object describe(const Job& job, std::uint32_t site, const std::map<std::string, int>& pids) {
   json::object entry{{"name", job.name}, {"site", site}, {"host", job.host}};
   if (pids.contains(job.name)) entry["pid"] = pids.at(job.name);
@@ -86,8 +95,9 @@ std::optional<Error> Plan::write() const {
     const auto earlier = read(folder_);
     if (!earlier) return earlier.error();
     if (auto error = check_against(*earlier)) return error;
-    founders = os::read_file(folder_ / kFoundersFile);
-    if (!founders) return founders.error();
+    const Result<std::string> earlier_founders = os::read_file(folder_ / kFoundersFile);
+    if (!earlier_founders) return earlier_founders.error();
+    founders = with_shape_of(*earlier_founders, *founders);
     if (folders_ == Folders::one_for_each_host) remove_what_has_moved(*earlier);
   }
   const auto tls_files = [this](const std::string& name, const os::Address& address) {
@@ -212,6 +222,7 @@ std::string Plan::etcd_file(std::size_t index) const {
   for (std::size_t other = 0; other < inventory_.etcd.size(); ++other)
     if (other != index) config.others.push_back({inventory_.name_of_etcd(other), inventory_.etcd[other].client});
   if (is_secure()) config.security = HostFolder("..").tls_files(name);
+  config.insecure = inventory_.security == Inventory::Security::none;
   return to_toml(config);
 }
 

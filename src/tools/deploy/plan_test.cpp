@@ -33,14 +33,16 @@ TEST(Plan, EachBrokerReadsItsPlaceAndHasItsOwnSitesEtcdFirst) {
   EXPECT_EQ(read_broker_file(folder / "hosts/10.3.0.1/brokers/c2.toml")->broker.address.text(), "10.3.0.1:7410");
 }
 
-TEST(Plan, ABrokerAddedLaterIsNoFounder) {
+TEST(Plan, ABrokerAddedLaterMustAnswerBeforeAClusterIsFoundedAndTheShapeStays) {
   const os::ScratchFolder folder;
   ASSERT_FALSE(Plan(*inventory_of(three_sites("'w1'")), folder.path()).write());
-  ASSERT_FALSE(Plan(*inventory_of(three_sites("'w1', 'w2'")), folder.path()).write());
+  const Shape shape = read_broker_file(folder / "hosts/w1/brokers/west-1.toml")->founders.shape;
+  ASSERT_FALSE(Plan(*inventory_of(three_sites("'w{1..30}'")), folder.path()).write());
   const auto added = read_broker_file(folder / "hosts/w2/brokers/west-2.toml");
   ASSERT_TRUE(added);
-  EXPECT_EQ(added->founders.members.size(), 6);
-  EXPECT_EQ(added->founders.find("west-2"), kNoBroker);
+  EXPECT_EQ(added->founders.members.size(), 35);
+  EXPECT_EQ(to_toml(added->founders.shape), to_toml(shape));
+  EXPECT_NE(read_broker_file(folder / "hosts/w1/brokers/west-1.toml")->founders.find("west-2"), kNoBroker);
 }
 
 TEST(Plan, RefusesAChangeThatWouldRenameABrokerOrMoveEtcd) {

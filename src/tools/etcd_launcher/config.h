@@ -28,8 +28,7 @@ struct Config {
   std::string program = "etcd";
   std::vector<std::string> options;  ///< Passed on to etcd.
   std::optional<tls::Files> security;
-  /// The operator states that the other members' data is gone, and that this member is to go on as the only one.
-  bool force_new_cluster = false;
+  bool insecure = false;  ///< It may listen beyond loopback although it has no security.
 
   std::string url_of(const os::Address& address) const { return (security ? "https://" : "http://") + address.text(); }
 };

@@ -53,8 +53,16 @@ Presence presence_in(int status, std::string_view body) {
   if (body == kSaysEmpty) return Presence::empty;
   if (body == kSaysDamaged) return Presence::damaged;
   const auto members = members_in(body);
-  const bool is_new = members && !members->empty() && std::ranges::none_of(*members, &ListedMember::has_served);
-  return is_new ? Presence::empty : Presence::has_data;
+  return members && has_never_served(*members) ? Presence::empty : Presence::has_data;
+}
+
+/// Notes what a member without data has answered.
+void note_empty(Survey& survey, const std::string& name, std::string_view body, const std::string& own_url) {
+  if (survey.first_empty.empty() || name < survey.first_empty) survey.first_empty = name;
+  for (const ListedMember& listed : members_in(body).value_or(std::vector<ListedMember>{})) {
+    if (listed.peer_url != own_url || (survey.proposal && survey.proposal->from < name)) continue;
+    survey.proposal = {name, listed.name.substr(std::min(listed.name.find(kTokenMark), listed.name.size())), listed.id};
+  }
 }
 
 /// Parses /debug/vars, which has one variable on each line. Returns null unless the member believes that it leads.
@@ -92,7 +100,12 @@ Survey EtcdApi::survey() {
   Survey survey;
   std::vector<http::Client::Request> questions;
   for (const Member& other : config_.others) questions.push_back({other.peer(), "/members", "", timeout_});
-  for (const Reply& reply : ask_all(questions)) survey.others.push_back(presence_in(reply.status, reply.body));
+  for (const Reply& reply : ask_all(questions)) {
+    const std::string& name = config_.others[survey.others.size()].name;
+    survey.others.push_back(presence_in(reply.status, reply.body));
+    if (survey.others.back() == Presence::empty)
+      note_empty(survey, name, reply.body, config_.url_of(config_.self.peer()));
+  }
 
   std::vector<std::size_t> running;
   questions.clear();

@@ -24,7 +24,7 @@ std::vector<std::string> command_for(const Config& config, const Bootstrap& boot
                                    "--listen-peer-urls=" + config.url_of({config.listen_host, peer.port}),
                                    "--initial-advertise-peer-urls=" + config.url_of(peer),
                                    "--initial-cluster=" + bootstrap.members,
-                                   "--initial-cluster-token=" + config.cluster,
+                                   "--initial-cluster-token=" + config.cluster + bootstrap.token,
                                    fmt::format("--initial-cluster-state={}", bootstrap.is_new ? "new" : "existing")};
   if (const auto& files = config.security) {
     // Members and brokers alike must show a certificate from the cluster's authority.
@@ -34,7 +34,6 @@ std::vector<std::string> command_for(const Config& config, const Bootstrap& boot
                       side + "trusted-ca-file=" + files->authority.string(), side + "client-cert-auth=true"});
     }
   }
-  if (config.force_new_cluster) command.push_back("--force-new-cluster");
   command.insert(command.end(), config.options.begin(), config.options.end());
   return command;
 }
@@ -65,10 +64,11 @@ std::vector<std::string> environment_reporting_to(int socket) {
 
 }  // namespace
 
-Bootstrap Bootstrap::found(const Config& config) {
+/// Until a member has served, etcd lists it under the name given here. That is how the others learn the token.
+Bootstrap Bootstrap::found(const Config& config, const std::string& token) {
   std::string members = config.self.name + '=' + config.url_of(config.self.peer());
-  for (const Member& other : config.others) members += ',' + other.name + '=' + config.url_of(other.peer());
-  return {members, true};
+  for (const Member& other : config.others) members += ',' + other.name + token + '=' + config.url_of(other.peer());
+  return {members, true, token};
 }
 
 Bootstrap Bootstrap::resume(const Config& config) { return {found(config).members, false}; }

@@ -10,8 +10,9 @@ namespace weir::launcher {
 struct Bootstrap {
   std::string members;  ///< NAME=PEER_URL, with commas between.
   bool is_new = false;
+  std::string token;  ///< The IDs of a new etcd and of its members follow from this.
 
-  static Bootstrap found(const Config& config);
+  static Bootstrap found(const Config& config, const std::string& token = "");
   static Bootstrap join(const Config& config, const Leader& leader);
   /// Restarts a member that has data.
   static Bootstrap resume(const Config& config);

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <limits>
+#include <random>
 #include <thread>
 #include <utility>
 
@@ -12,6 +13,7 @@
 #include "runtime/os/process.h"
 #include "tools/etcd_launcher/etcd_api.h"
 #include "tools/etcd_launcher/etcd_process.h"
+#include "tools/etcd_launcher/watchdog.h"
 
 namespace weir::launcher {
 namespace {
@@ -32,6 +34,7 @@ constexpr Duration kLongestTrial = 60s;
 constexpr Duration kRetryDamaged = 30s, kRepeatLog = 10s;
 /// A process that has been killed keeps its ports and locks until its last thread has left the kernel.
 constexpr Duration kPredecessorWait = 10s;
+constexpr int kMostFailedJoins = 5;
 
 /// Discarded data is moved to one of these folders. There are two, so that the files of an unfinished start never
 /// overwrite the data of a voting member.
@@ -40,6 +43,11 @@ constexpr const char* kLeftOver = "left-over";
 
 Instant now() { return Instant::clock::now(); }
 void wait_a_moment() { std::this_thread::sleep_for(kPoll); }
+
+std::string random_token() {
+  std::random_device random;
+  return fmt::format("{}{:08x}{:08x}", kTokenMark, random(), random());
+}
 
 /// An HTTP server that answers every request with status 503 and the same text, until it is destroyed.
 class Announcement {
@@ -114,7 +122,6 @@ class Launcher {
 
   /// Returns once it is safe to start etcd, and says how.
   Result<Bootstrap> prepare() {
-    if (config_.force_new_cluster) return check_force();
     while (!ready_) {
       const std::optional<LogEnd> log = read_log_end(config_.data);
       if (auto error = log ? check_data(*log) : start_empty()) return *error;
@@ -123,15 +130,8 @@ class Launcher {
   }
 
  private:
-  enum class Outcome { healthy, failed, differs, interrupted };
+  enum class Outcome { healthy, failed, differs, interrupted, has_rival };
   enum class Keys { agree, differ, unknown };
-
-  Result<Bootstrap> check_force() {
-    if (!read_log_end(config_.data)) return Error{Code::invalid_request, "this member has no data to go on from"};
-    if (await_election())
-      return Error{Code::invalid_request, "the other members are working, and forcing would make a second etcd"};
-    return Bootstrap::resume(config_);
-  }
 
   std::optional<Error> check_data(const LogEnd& log) {
     const std::optional<Leader> leader = await_election();
@@ -139,6 +139,7 @@ class Launcher {
       if (const auto flaw = flaw_in(log, *leader, own_url_)) return give_up_data(*leader, *flaw);
     }
     const Outcome outcome = run_trial(Bootstrap::resume(config_), log.member, leader.has_value());
+    if (outcome == Outcome::has_rival) return move_data_to(kLeftOver);
     if (outcome == Outcome::healthy) ready_ = Bootstrap::resume(config_);
     if (outcome == Outcome::healthy || outcome == Outcome::interrupted) return std::nullopt;
     if (outcome == Outcome::failed && !starts_on_an_empty_folder())
@@ -187,18 +188,17 @@ class Launcher {
     if (auto error = move_data_to(kLeftOver)) return error;
     const auto leader = await_admission();
     if (!leader) return leader.error();
-    if (!*leader) {
-      ready_ = Bootstrap::found(config_);
-      return std::nullopt;
-    }
+    if (!*leader) return std::nullopt;
     const Outcome outcome = run_trial(Bootstrap::join(config_, **leader), (*leader)->find(own_url_)->id, true);
-    if (outcome == Outcome::failed) return Error{Code::unavailable, "etcd exited while it was joining the others"};
+    // etcd refuses to join one that was founded a moment ago and has not yet agreed on its version.
+    if (outcome == Outcome::failed && ++failed_joins_ == kMostFailedJoins)
+      return Error{Code::unavailable, "etcd exited while it was joining the others"};
     if (outcome == Outcome::healthy) ready_ = Bootstrap::resume(config_);
     return std::nullopt;
   }
 
   /// Waits until a leader lists us as a member that has never had any data. Returns no leader if we are to found a new
-  /// etcd.
+  /// etcd, and sets `ready_` for that.
   Result<std::optional<Leader>> await_admission() {
     const auto announcement = announce(config_, as_server_, kSaysEmpty);
     if (!announcement) return announcement.error();
@@ -206,7 +206,11 @@ class Launcher {
       const Survey survey = api_.survey();
       const std::optional<Duration> wait = survey.wait_before_founding();
       all_empty_since = wait ? std::min(all_empty_since, now()) : kNever;
-      if (wait && now() - all_empty_since >= *wait) return std::optional<Leader>();
+      const bool has_token = survey.proposal || survey.is_our_turn_to_propose(config_.self.name);
+      if (wait && now() - all_empty_since >= *wait && has_token) {
+        ready_ = Bootstrap::found(config_, survey.proposal ? survey.proposal->token : random_token());
+        return std::optional<Leader>();
+      }
       if (!survey.leader) {
         report_waiting("with no data, until a majority of the members is working or has no data either");
         continue;
@@ -240,6 +244,9 @@ class Launcher {
       const Survey survey = api_.survey();
       const std::optional<Leader>& leader = survey.leader;
       if (!leader) {
+        if (own_list && has_never_served(*own_list) && !trial.has_reached_majority() &&
+            survey.has_rival_proposal(config_.self.name, member))
+          return Outcome::has_rival;
         if (!survey.is_anyone_serving) advanced_at = clock.read();
         if (!trial.has_reached_majority()) deadline = clock.read() + kLongestTrial;
         if (!is_voter || clock.read() <= leader_awaited_until) continue;
@@ -341,11 +348,23 @@ class Launcher {
   const tls::Context as_server_;
   EtcdApi api_;
   std::optional<Bootstrap> ready_;
+  int failed_joins_ = 0;
   Instant next_report_ = now() + 2s;
 };
 
 Result<tls::Context> tls_for(const Config& config, tls::Context::Side side) {
   return config.security ? tls::Context::load(side, *config.security) : tls::Context();
+}
+
+std::optional<Error> check_exposure(const Config& config) {
+  if (config.security || config.insecure) return std::nullopt;
+  const auto endpoint = os::Endpoint::resolve({config.listen_host, config.self.client.port});
+  if (!endpoint) return endpoint.error();
+  if (endpoint->is_loopback()) return std::nullopt;
+  return Error{Code::invalid_config,
+               "refusing to listen on " + config.listen_host +
+                   " without security, where anyone could read and change the cluster's metadata: "
+                   "add a [security] table (weir plan makes one), or give --insecure"};
 }
 
 Result<Bootstrap> prepare(const Config& config) {
@@ -363,11 +382,18 @@ Result<Bootstrap> prepare(const Config& config) {
 }  // namespace
 
 Error launch(Config config) {
+  if (auto error = check_exposure(config)) return *error;
   const auto program = os::find_program(config.program);
   if (!program) return {Code::invalid_config, fmt::format("cannot find the program '{}'", config.program)};
   config.program = *program;
   const Result<Bootstrap> bootstrap = prepare(config);
-  return bootstrap ? become_etcd(config, *bootstrap) : bootstrap.error();
+  if (!bootstrap) return bootstrap.error();
+  if (!config.others.empty()) {
+    const auto tls = tls_for(config, tls::Context::Side::client);
+    if (!tls) return tls.error();
+    start_watchdog(config, *tls);
+  }
+  return become_etcd(config, *bootstrap);
 }
 
 }  // namespace weir::launcher

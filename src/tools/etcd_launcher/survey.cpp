@@ -29,7 +29,17 @@ std::optional<Duration> Survey::wait_before_founding() const {
   const auto empty = std::ranges::count(others, Presence::empty);
   const auto unreachable = std::ranges::count(others, Presence::unreachable);
   if (empty + unreachable < std::ssize(others) || empty + 1 < majority_with(others)) return std::nullopt;
-  return unreachable == 0 ? kRecheckWait : kWaitForTheRest;
+  return unreachable == 0 || proposal ? kRecheckWait : kWaitForTheRest;
+}
+
+bool Survey::is_our_turn_to_propose(const std::string& own_name) const { return !proposal && own_name < first_empty; }
+
+bool Survey::has_rival_proposal(const std::string& own_name, std::uint64_t own_id) const {
+  return proposal && proposal->from < own_name && proposal->our_id != own_id;
+}
+
+bool has_never_served(const std::vector<ListedMember>& members) {
+  return !members.empty() && std::ranges::none_of(members, &ListedMember::has_served);
 }
 
 std::optional<std::string> flaw_in(const LogEnd& log, const Leader& leader, const std::string& own_peer_url) {

@@ -40,18 +40,37 @@ struct Leader {
   const ListedMember* find(const std::string& peer_url) const;
 };
 
+/// A token begins with this, which no member's name contains.
+inline constexpr char kTokenMark = '.';
+
+/// Another member runs an etcd that has never had a majority, and is waiting for us to found it together.
+struct Proposal {
+  std::string from;   ///< That member's name.
+  std::string token;  ///< Drawn at random for each founding, so that no member of an earlier etcd fits into this one.
+  std::uint64_t our_id = 0;
+};
+
 /// The result of asking every other member once.
 struct Survey {
   std::vector<Presence> others;
   std::optional<Leader> leader;
-  bool is_anyone_serving = false;  ///< Another member answers clients, as it does once it has been in a majority.
+  bool is_anyone_serving = false;    ///< Another member answers clients, as it does once it has been in a majority.
+  std::optional<Proposal> proposal;  ///< That of the member whose name sorts first, if there are several.
+  std::string first_empty;           ///< The name that sorts first among the others that have no data, if any.
 
   /// Whether enough of the others are running to elect a leader without us.
   bool others_can_elect() const;
   /// Returns how long the survey must stay like this before a member with no data may help to found a new etcd. Returns
   /// nothing if it must not, because some member has data or too few are known to have none.
   std::optional<Duration> wait_before_founding() const;
+  /// Whether it is for us to draw the token. The other founders wait for our proposal then.
+  bool is_our_turn_to_propose(const std::string& own_name) const;
+  /// Whether a member that has never been in a majority must give up its own attempt to found an etcd for another's.
+  bool has_rival_proposal(const std::string& own_name, std::uint64_t own_id) const;
 };
+
+/// Whether these are the members of an etcd that has never had a majority, as far as the one that lists them knows.
+bool has_never_served(const std::vector<ListedMember>& members);
 
 /// Returns why this Raft log is unfit for the leader's cluster, or nothing if it shows no fault. The member must
 /// have been stopped since before the leader was asked.

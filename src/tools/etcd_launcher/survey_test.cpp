@@ -24,6 +24,17 @@ TEST(Founding, IsRuledOutByAnyMemberWithData) {
   EXPECT_FALSE(wait_with({empty, empty, empty, has_data}));
 }
 
+TEST(Founding, TakesTheTokenOfTheMemberWhoseNameSortsFirst) {
+  Survey survey{.others = {empty, empty}, .first_empty = "b"};
+  EXPECT_TRUE(survey.is_our_turn_to_propose("a"));
+  EXPECT_FALSE(survey.is_our_turn_to_propose("c"));
+  survey.proposal = {.from = "b", .our_id = 7};
+  EXPECT_FALSE(survey.is_our_turn_to_propose("a"));
+  EXPECT_FALSE(survey.has_rival_proposal("c", 7));
+  EXPECT_TRUE(survey.has_rival_proposal("c", 8));
+  EXPECT_FALSE(survey.has_rival_proposal("a", 8));
+}
+
 TEST(AnElection, IsAwaitedOnlyIfTheOthersCanHoldOne) {
   EXPECT_TRUE((Survey{{has_data, has_data}}.others_can_elect()));
   EXPECT_FALSE((Survey{{has_data, empty}}.others_can_elect()));

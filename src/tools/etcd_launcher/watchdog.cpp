@@ -1,0 +1,58 @@
+#include "tools/etcd_launcher/watchdog.h"
+
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "runtime/os/process.h"
+#include "tools/etcd_launcher/etcd_api.h"
+
+namespace weir::launcher {
+namespace {
+
+constexpr Duration kBetweenChecks = 1s;
+
+/// Zero if that member does not answer, or does not list ours.
+std::uint64_t our_id_in(const std::optional<std::vector<ListedMember>>& members, const Config& config) {
+  if (!members) return 0;
+  const auto ours = std::ranges::find(*members, config.url_of(config.self.peer()), &ListedMember::peer_url);
+  return ours == members->end() ? 0 : ours->id;
+}
+
+bool is_shut_out(EtcdApi& api, const Config& config) {
+  const auto own_list = api.members_at(config.self);
+  const std::uint64_t own_id = our_id_in(own_list, config);
+  const auto disagrees = [&](const Member& other) {
+    const std::uint64_t id = our_id_in(api.members_at(other), config);
+    return id != 0 && id != own_id;
+  };
+  if (own_id == 0 || std::ranges::none_of(config.others, disagrees)) return false;
+  // The member that disagrees may be the one that is out of date.
+  const Survey survey = api.survey();
+  if (survey.leader) return our_id_in(survey.leader->members, config) != own_id;
+  return has_never_served(*own_list) && survey.has_rival_proposal(config.self.name, own_id);
+}
+
+}  // namespace
+
+void start_watchdog(const Config& config, const tls::Context& tls) {
+  const pid_t member = getpid();
+  const pid_t child = fork();
+  if (child < 0) os::log("etcd_unwatched", os::last_error("cannot start a process").message);
+  if (child != 0) return;
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  EtcdApi api(config, tls);
+  while (getppid() == member) {
+    std::this_thread::sleep_for(kBetweenChecks);
+    if (!is_shut_out(api, config)) continue;
+    os::log("etcd_shut_out",
+            config.self.name + " stops, because the others have founded a new etcd; start it again to rejoin");
+    kill(member, SIGKILL);
+  }
+  _exit(0);
+}
+
+}  // namespace weir::launcher
