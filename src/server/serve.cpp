@@ -238,7 +238,13 @@ class BrokerProcess final : public loop::Protocol {
       must_restart_ = true;
       loop_.stop();
     };
-    return {labelled, label, refuse, restart};
+    const auto give_way = [this](const std::string& why) {
+      failure_ = {
+          Code::invalid_config,
+          why + "; leave this one off, or to move the broker back here, stop that one and empty this data folder"};
+      loop_.stop();
+    };
+    return {labelled, label, refuse, restart, give_way};
   }
 
   loop::EventLoop loop_;

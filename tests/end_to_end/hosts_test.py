@@ -78,6 +78,9 @@ class Placement(HostsTest):
     def test_status_fails_while_copies_share_a_host_although_there_is_another(self):
         self.make_plan([HOSTS[0], HOSTS[0], HOSTS[1]])
         self.start_node(HOSTS[0])
+        other = self.start_node(HOSTS[1])  # No cluster is founded without it.
+        self.await_health()
+        stop(other)
         asked = lambda: weir("status", "--server", self.brokers["a1"]["client"], "--json").stdout
         wait_until(lambda: f"losing the host {HOSTS[0]} would be unsafe" in asked(), "status to name the host")
         self.start_node(HOSTS[1])

@@ -31,7 +31,17 @@ struct Broker::Parts {
         placements(context.clock, context.cluster, directory),
         add_to_report(std::move(options.add_to_report)),
         inspect_directory(std::move(options.inspect_directory)),
-        next_housekeeping(now) {}
+        next_housekeeping(now) {
+    membership_watcher.owner = {
+        .last_enrolment = [this] { return directory.last_enrolment(); },
+        .on_enrolled = [this](Enrolment enrolment) { directory.local_copy().set_enrolment(enrolment); },
+        .on_replaced =
+            [this](const Member& holder) { directory.stop_as_replaced("the one at " + holder.client_address); },
+        .on_enrolment_lost = [this] { directory.restart_broker("etcd has lost its entry in the membership"); }};
+    peers.on_replaced = [this](BrokerId told_by) {
+      directory.stop_as_replaced("one that " + context.cluster.name_of(told_by) + " knows of");
+    };
+  }
 
   /// The directory's entries for the names in this broker's logs, once all of those have been read.
   std::optional<directory::Entries> names() {

@@ -28,9 +28,10 @@ struct NewKnownWrite {
 };
 
 /// The first message on a connection. It is read before a version has been agreed, so it may only ever gain fields.
+/// It is also the last message to a process that has been replaced, which learns so from it.
 struct Greeting {
   static constexpr auto kType = wire::PeerType::greeting;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
   Bytes magic;
   wire::Version oldest_version = 0, newest_version = 0;  ///< Of the peer protocol, that the sender speaks.
   BrokerId from = kNoBroker, to = kNoBroker;
@@ -42,6 +43,8 @@ struct Greeting {
   std::uint64_t incarnation = 0, spare_bytes = 0, cluster = 0;
   DiskHealth disk;
   NewKnownWrite known;
+  /// The sender's Member::tenure, and the latest that it knows of for the receiver's name.
+  std::uint32_t tenure = 0, receivers_tenure = 0;
 
   wire::VersionRange versions() const { return {oldest_version, newest_version}; }
 };

@@ -9,7 +9,7 @@
 namespace weir {
 
 struct Member {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9};
   std::string name;
   std::uint32_t site = 0;
   std::string peer_address;    ///< HOST:PORT at which other brokers reach it.
@@ -19,6 +19,18 @@ struct Member {
   bool retired = false;   ///< Drained and gone for good: it no longer counts as down.
   /// Brokers with the same name here run on one machine, and so may fail together. Empty: it has a machine to itself.
   std::string machine;
+  /// Rises whenever the name passes to a process at another address. It is the name's fencing token: a process of an
+  /// earlier tenure has been replaced, and nobody may deal with it.
+  std::uint32_t tenure = 0;
+};
+
+/// The tenure in which a broker last enrolled, as its disk records it.
+struct Enrolment {
+  static constexpr int kFieldNumbers[] = {1, 2};
+  std::uint64_t cluster = 0;  ///< Membership::identity, or zero if the disk records none.
+  std::uint32_t tenure = 0;
+
+  friend bool operator==(const Enrolment&, const Enrolment&) = default;
 };
 
 /// How many sites, streams, lanes and session groups a cluster has. It is fixed when the cluster is created, so that

@@ -34,10 +34,12 @@ void MembershipWatcher::enrol(const Directory::Value& current) {
   auto membership = current.revision ? decode_directory_value<Membership>(current.bytes) : founders_;
   if (!membership || membership->members.empty()) return;  // The founding brokers have not started yet.
   if (!current.revision) membership->identity = context_.random();
+  if (stop_if_replaced(*membership)) return;
   if (const BrokerId id = membership->find(self_.name); id == kNoBroker) {
     membership->members.push_back(self_);
   } else {  // The same broker at a new address. It keeps its site, which other brokers' roles depend on.
     Member& listed = membership->members[raw(id)];
+    if (listed.peer_address != self_.peer_address) ++listed.tenure;
     listed.peer_address = self_.peer_address;
     listed.client_address = self_.client_address;
     listed.http_address = self_.http_address;
@@ -51,13 +53,33 @@ void MembershipWatcher::enrol(const Directory::Value& current) {
                   });
 }
 
+/// An empty disk may take a name, and so may the present holder's disk when it is moved to a new address.
+bool MembershipWatcher::stop_if_replaced(const Membership& membership) {
+  const BrokerId id = membership.find(self_.name);
+  if (id == kNoBroker || membership[id].peer_address == self_.peer_address) return false;
+  const Enrolment last = owner.last_enrolment();
+  const std::uint32_t listed = membership[id].tenure;
+  // Two processes get the same tenure if etcd loses the first one's write.
+  const bool is_replaced =
+      last.cluster == membership.identity && (enrolled() ? listed >= last.tenure : listed > last.tenure);
+  if (is_replaced) owner.on_replaced(membership[id]);
+  return is_replaced;
+}
+
 void MembershipWatcher::apply(const Directory::Value& value) {
   auto membership = read_directory_value<Membership>(directory_, Membership::kKey, value.bytes);
   if (!membership || value.revision <= context_.cluster.membership_revision) return;
   // A running broker never changes clusters: it would bring the old one's logs into the new one.
-  if (enrolled() ? membership->identity != context_.cluster.membership.identity : !is_listed(*membership, self_))
-    return;
-  context_.cluster.self = membership->find(self_.name);
+  if (enrolled() && membership->identity != context_.cluster.membership.identity) return;
+  if (stop_if_replaced(*membership)) return;
+  const BrokerId id = membership->find(self_.name);
+  if (!enrolled()) {
+    if (!is_listed(*membership, self_)) return;
+    context_.cluster.self = id;
+    owner.on_enrolled({membership->identity, (*membership)[id].tenure});
+  } else if (id != context_.cluster.self || (*membership)[id].tenure != context_.cluster.membership[id].tenure) {
+    return owner.on_enrolment_lost();
+  }
   context_.cluster.membership = std::move(*membership);
   context_.cluster.membership_revision = value.revision;
   context_.cluster.membership_bytes = value.bytes;

@@ -8,8 +8,22 @@ namespace weir {
 
 /// Keeps the ClusterView up to date with the directory's membership, and adds this broker to that. The Broker owns it.
 /// The membership is one key, so that a thousand brokers starting together cost one write and one watch each.
+///
+/// A name has one holder. A process that enrols at a new address begins a new tenure, which ends the last one. A disk
+/// from a tenure that has ended cannot take the name back, although it may be used at the present holder's address.
 class MembershipWatcher {
  public:
+  /// What the watcher needs from the rest of the broker.
+  struct Owner {
+    std::function<Enrolment()> last_enrolment = [] { return Enrolment{}; };
+    std::function<void(Enrolment)> on_enrolled = [](Enrolment) {};
+    /// The name belongs to another process now. This one must stop.
+    std::function<void(const Member& holder)> on_replaced = [](const Member&) {};
+    /// etcd has lost the write with which this process enrolled. It must start again.
+    std::function<void()> on_enrolment_lost = [] {};
+  };
+  Owner owner;
+
   /// `founders` becomes the membership if the directory has none yet.
   MembershipWatcher(Context& context, Directory& directory, Member self, Membership founders);
 
@@ -24,6 +38,7 @@ class MembershipWatcher {
 
  private:
   void apply(const Directory::Value& value);
+  bool stop_if_replaced(const Membership& membership);
   void enrol(const Directory::Value& current);
 
   Context& context_;

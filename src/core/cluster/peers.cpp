@@ -157,6 +157,8 @@ Buffer& Peers::output(Slot& state) {
 }
 
 void Peers::set_known_write(const KnownWrite& write, Store::Revision confirmed) {
+  // A tenure that a rebuild did not put back was lost with etcd's writes, and its holder must enrol again.
+  if (write.generation != known_write_.generation) greeted_tenures_.clear();
   known_write_ = write;
   confirmed_ = confirmed;
   ++known_write_changes_;
@@ -207,7 +209,9 @@ void Peers::greet(ConnectionId connection, Path path, BrokerId via) {
                                                     slot(context_.cluster.self).spare_bytes,
                                                     context_.cluster.membership.identity,
                                                     disk_of(context_.cluster.self),
-                                                    {known_write_, confirmed_}});
+                                                    {known_write_, confirmed_},
+                                                    latest_tenure(context_.cluster.self),
+                                                    latest_tenure(path.peer)});
 }
 
 void Peers::on_accepted(ConnectionId connection) { connections_[connection] = {}; }
@@ -238,6 +242,10 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   if (wire::dispatch<NewKnownWrite>(
           frame, [this](const NewKnownWrite& known) { on_known_write(known.write, known.confirmed); }))
     return {};
+  const auto on_dismissal = [&](const Greeting& greeting) {
+    if (accept_tenures(connection, path, greeting)) fail(connection, "it greeted us twice");
+  };
+  if (wire::dispatch<Greeting>(frame, on_dismissal)) return {};
   const bool was_heartbeat = wire::dispatch<Heartbeat>(frame, [&](const Heartbeat& heartbeat) {
     state.round_trip.on_received(heartbeat.stamps, context_.clock.now);
     note_spare_bytes(state, heartbeat.spare_bytes);
@@ -269,6 +277,7 @@ void Peers::on_greeting(ConnectionId connection, const Greeting& greeting, Bytes
       (!is_inbound && (peer != expected.peer || path.is_proxied != expected.is_proxied)))
     return fail(connection, "it is not who we expected");
   if (!wire::highest_common(wire::kPeerVersions, greeting.versions())) return refuse_incompatible(connection, greeting);
+  if (!accept_tenures(connection, path, greeting)) return;
 
   Slot& state = slot(path);
   if (context_.cluster.self < peer) {
@@ -322,6 +331,7 @@ void Peers::establish(ConnectionId connection, Path path, const Greeting& greeti
            .round_trip = RoundTrip(round_trip),
            .failing_since = state.failing_since,
            .incarnation = greeting.incarnation,
+           .tenure = greeting.tenure,
            .since = context_.clock.now,
            .heard_at = context_.clock.now,
            .wanted_at = state.wanted_at,
@@ -331,6 +341,40 @@ void Peers::establish(ConnectionId connection, Path path, const Greeting& greeti
   state.disk = greeting.disk;
   on_known_write(greeting.known.write, greeting.known.confirmed);
   send_heartbeat(state, /*is_answer=*/true);
+}
+
+std::uint32_t Peers::latest_tenure(BrokerId broker) const {
+  const Membership& membership = context_.cluster.membership;
+  const auto greeted = greeted_tenures_.find(broker);
+  return std::max(membership.has(broker) ? membership[broker].tenure : 0,
+                  greeted == greeted_tenures_.end() ? 0 : greeted->second);
+}
+
+/// Closes the connection, and returns false, if the process at either end has been replaced. A new tenure is taken on
+/// the peer's word, because this broker may need that peer as a witness before it can read the membership.
+bool Peers::accept_tenures(ConnectionId connection, Path path, const Greeting& greeting) {
+  if (greeting.receivers_tenure > latest_tenure(context_.cluster.self)) {
+    on_replaced(path.peer);
+    fail(connection, "it says that this broker has been replaced");
+    return false;
+  }
+  if (greeting.tenure < latest_tenure(path.peer)) {
+    greet(connection, path, greeting.via);
+    fail(connection, "it has been replaced");
+    return false;
+  }
+  if (greeting.tenure > latest_tenure(path.peer)) greeted_tenures_[path.peer] = greeting.tenure;
+  for (const bool is_proxied : {false, true})
+    if (slot(Path{path.peer, is_proxied}).established != connection) dismiss_if_replaced({path.peer, is_proxied});
+  return true;
+}
+
+/// The old process is told why, or it would take this broker for dead and try to go on without it.
+void Peers::dismiss_if_replaced(Path path) {
+  const Slot& state = slot(path);
+  if (!raw(state.established) || state.tenure >= latest_tenure(path.peer)) return;
+  greet(state.established, path, state.via);
+  fail(state.established, "it has been replaced");
 }
 
 void Peers::refuse_other_cluster(ConnectionId connection, const Greeting& greeting) {
@@ -482,6 +526,7 @@ void Peers::expire_handshakes(Path path, Slot& state) {
 void Peers::check_path(Path path, Slot& state) {
   const Instant now = context_.clock.now;
   expire_handshakes(path, state);
+  dismiss_if_replaced(path);
   if (!raw(state.established)) {
     if (now - state.wanted_at <= kIdleTimeout) return;
     // What we knew is too old to act on.

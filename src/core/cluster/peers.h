@@ -33,6 +33,9 @@ struct Link {
 /// two brokers have several connections, the broker with the lower id chooses which becomes their link.
 ///
 /// While their direct link is broken, a pair may have a second, proxied link through a third broker.
+///
+/// A broker's id stands for one process at a time. Once a later tenure of a name is known, from the membership or from
+/// a greeting, the links to any earlier holder are closed, and it gets no more.
 class Peers {
  public:
   Peers(Context& context, Network& network);
@@ -106,6 +109,9 @@ class Peers {
   void tell_known_write(Link link) { output(link); }
   std::function<void(const KnownWrite& theirs, Store::Revision confirmed)> on_known_write = [](auto&&...) {};
 
+  /// That peer knows of a later holder of this broker's name.
+  std::function<void(BrokerId told_by)> on_replaced = [](BrokerId) {};
+
   std::function<void(const CrashReport&)> on_crash_report = [](const CrashReport&) {};
 
   Buffer& output(Link link);
@@ -154,6 +160,7 @@ class Peers {
     RoundTrip round_trip;
     Instant failing_since = kNever;  ///< Its first failure since it was last steady.
     std::uint64_t incarnation = 0;
+    std::uint32_t tenure = 0;  ///< Of the process at the other end of the one that is established.
     bool down = false, is_redialling = false;
     Instant since, heard_at, heartbeat_sent_at, wanted_at, wanted_by_peer_at, dialled_at, redial_at;
     Duration own_delay{};                ///< For how much of the time since `heard_at` this broker was itself delayed.
@@ -187,6 +194,9 @@ class Peers {
   void on_greeting(ConnectionId connection, const Greeting& greeting, Bytes frame);
   void start_proxying(ConnectionId connection, Greeting greeting, Bytes frame);
   void establish(ConnectionId connection, Path path, const Greeting& greeting);
+  std::uint32_t latest_tenure(BrokerId broker) const;
+  bool accept_tenures(ConnectionId connection, Path path, const Greeting& greeting);
+  void dismiss_if_replaced(Path path);
   void refuse_other_cluster(ConnectionId connection, const Greeting& greeting);
   void refuse_incompatible(ConnectionId connection, const Greeting& greeting);
   Buffer& output(Slot& slot);
@@ -214,6 +224,7 @@ class Peers {
   Instant redial_on_close_until_;  ///< Peers may have timed us out during a stall.
   Instant next_other_cluster_notice_;
   std::map<BrokerId, Incompatible> incompatible_;
+  std::map<BrokerId, std::uint32_t> greeted_tenures_;  ///< Those that were ahead of the membership when they came.
   KnownWrite known_write_;
   Store::Revision confirmed_ = 0;
   std::uint64_t known_write_changes_ = 0;

@@ -31,6 +31,8 @@ void Guard::work() {
     unconfirmed_.expire(context_.clock.now);
     local_.compact(context_.settings.segment_bytes);
   }
+  if (has_been_in_use_ && local_.is_any_membership_on_disk() && !std::exchange(has_reported_joining_, true))
+    runtime_.on_joined(local_.header().identity);
   poll_.send_replies();
   if (state_ == State::rebuilding) return rebuild_->work();
   keep_polling();

@@ -13,12 +13,14 @@ namespace weir::directory {
 /// What the guard needs from whoever runs the broker.
 struct Runtime {
   std::optional<std::uint64_t> cluster;  ///< The identity of the cluster that the disk has served, if any.
-  /// Hears the cluster's identity before the broker writes any log for it.
+  /// Hears the cluster's identity, once the journal has its membership.
   std::function<void(std::uint64_t cluster)> on_joined = [](std::uint64_t) {};
   /// etcd holds another cluster than the one that the disk has served. The broker will not start.
   std::function<void()> on_foreign_etcd = [] {};
   /// The broker holds values in memory that the cluster does not share. It does nothing more, and must be made anew.
   std::function<void()> on_must_restart = [] {};
+  /// Another process has taken this broker's name. This one does nothing more, and must exit.
+  std::function<void(std::string why)> on_replaced = [](std::string) {};
 };
 
 /// Implements the Directory, which never goes back in time, on top of etcd, which does if it is restored from a backup
@@ -59,6 +61,11 @@ class Guard final : public Directory, private Rebuild::Owner {
   void work();
   /// Once this is true, the broker must neither send nor take any frame.
   bool must_restart() const { return must_restart_; }
+  void restart_broker(std::string_view why);
+  /// `by` finishes the sentence "This broker has been replaced by ...".
+  void stop_as_replaced(const std::string& by);
+  /// The tenure that this broker's disk belongs to.
+  Enrolment last_enrolment() const;
 
   // ---- For operators ----
 
@@ -66,7 +73,8 @@ class Guard final : public Directory, private Rebuild::Owner {
   /// Null unless the directory is being rebuilt.
   const Rebuild* rebuild() const { return rebuild_.get(); }
   /// Rebuilds the directory even if nothing is known to be wrong with it, and retires those brokers if they are not
-  /// done when all others are. Returns false if this broker may not begin a rebuild yet.
+  /// done when all others are. Returns false if this broker may not begin a rebuild yet. If the cluster has yet to be
+  /// founded, that is done without them.
   bool order_rebuild(std::set<std::string> without);
   /// Why the directory cannot be used although etcd answers. Empty if there is no such reason.
   std::string trouble() const;
@@ -123,7 +131,13 @@ class Guard final : public Directory, private Rebuild::Owner {
   void begin_using();
   void begin_rebuilding();
   void enter(State state);
-  void restart_broker(std::string_view why);
+
+  // Founding a cluster (guard_founding.cpp).
+  bool may_found() const;
+  std::vector<BrokerId> absent_founders() const;
+  void found(const RootCheck& check);
+  std::string trouble_with_founding() const;
+  bool on_empty_etcd() override;
 
   // Polls and witnesses (guard_polls.cpp).
   bool is_polling() const { return is_enrolled() && (state_ == State::checking || announced_); }
@@ -136,6 +150,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   void keep_witnesses();
   void swap_witnesses(const Witnesses& next);
   std::vector<std::string> names_of(const std::vector<BrokerId>& brokers) const;
+  static std::string listed(const std::vector<std::string>& names);
   std::string trouble_with_poll() const;
 
   std::optional<Entries> names() override { return names_(); }
@@ -157,8 +172,11 @@ class Guard final : public Directory, private Rebuild::Owner {
 
   State state_ = State::starting;
   bool has_started_ = false, has_been_in_use_ = false, is_etcd_foreign_ = false, must_restart_ = false;
-  std::uint64_t interruptions_ = 0;  ///< The highest count in any answer so far.
-  std::uint64_t rebuilds_ = 0;       ///< Rises when one begins or ends, which voids all operations in flight.
+  bool has_reported_joining_ = false;
+  bool is_founding_ = false;  ///< etcd had no root when it was last read, and this broker knew of no cluster.
+  std::set<std::string> founding_without_;  ///< An operator has said that these have no data to wait for.
+  std::uint64_t interruptions_ = 0;         ///< The highest count in any answer so far.
+  std::uint64_t rebuilds_ = 0;              ///< Rises when one begins or ends, which voids all operations in flight.
 
   bool is_reading_root_ = false;  ///< Or swapping it. There is one such request at a time.
   RootCheck last_root_check_;

@@ -11,14 +11,14 @@ namespace {
 
 constexpr std::string_view kStaleMembership = "it got its membership from an etcd that had lost writes";
 
-std::string listed(const std::vector<std::string>& names) {
+}  // namespace
+
+std::string Guard::listed(const std::vector<std::string>& names) {
   constexpr std::size_t kMostListed = 10;
   if (names.size() <= kMostListed) return fmt::format("{}", fmt::join(names, ", "));
   return fmt::format("{} and {} more", fmt::join(names.begin(), names.begin() + kMostListed, ", "),
                      names.size() - kMostListed);
 }
-
-}  // namespace
 
 /// The journal has been loaded by the first turn.
 void Guard::start() {
@@ -71,13 +71,10 @@ Store::Done Guard::expect_root(const RootCheck& check) {
 void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
   // An interruption begins a new poll, so there has been none since the poll that this ends began.
   bool ends_poll = check.finished_poll == poll_.number();
+  is_founding_ = answer.value.revision == 0 && !check.knew_cluster;
   if (answer.value.revision == 0) {
     if (check.knew_cluster) return begin_rebuilding();
-    // The cluster is being founded. It gets a root once enough of its founders have found each other.
-    if (ends_poll && state_ == State::checking) {
-      const Root root{context_.cluster.membership.identity, 0, true, ideal_witnesses(context_.cluster.membership)};
-      return store_.swap(Root::kKey, 0, encode_directory_value(root), required(), expect_root(check));
-    }
+    if (ends_poll && state_ == State::checking && may_found() && absent_founders().empty()) return found(check);
   } else {
     const std::optional<Root> root = read_directory_value<Root>(*this, Root::kKey, answer.value.bytes);
     if (!local_.header().has_cluster) {
@@ -107,7 +104,7 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
       for (const Watch& watch : watches_) start_watch(watch);
     }
     begin_checking();
-  } else if (ends_poll && state_ == State::checking) {
+  } else if (ends_poll && state_ == State::checking && !is_founding_) {
     begin_using();
   } else if (ends_poll && announced_) {
     note_confirmed(*announced_);
@@ -122,10 +119,7 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
 }
 
 void Guard::begin_using() {
-  if (!has_been_in_use_) {
-    has_been_in_use_ = true;
-    runtime_.on_joined(local_.header().identity);
-  }
+  has_been_in_use_ = true;
   // The membership with which this broker enrolled was read before any check, and so was not remembered then.
   local_.remember(Membership::kKey, {context_.cluster.membership_bytes, context_.cluster.membership_revision});
   enter(State::in_use);
@@ -139,6 +133,10 @@ void Guard::begin_rebuilding() {
 }
 
 bool Guard::order_rebuild(std::set<std::string> without) {
+  if (is_founding_ && !local_.header().has_cluster) {
+    founding_without_ = std::move(without);
+    return true;
+  }
   // A rebuild can end only if some broker has a membership to write, and in a new cluster there may be none that has.
   if (local_.is_any_membership_on_disk()) begin_rebuilding();
   if (rebuild_) rebuild_->go_without(std::move(without));
@@ -186,6 +184,20 @@ void Guard::restart_broker(std::string_view why) {
   runtime_.on_must_restart();
 }
 
+void Guard::stop_as_replaced(const std::string& by) {
+  if (std::exchange(must_restart_, true)) return;
+  const std::string why = fmt::format("the broker {} has been replaced by {}", name_, by);
+  context_.telemetry.notice("broker_replaced", why);
+  runtime_.on_replaced(why);
+}
+
+/// A folder that has served a cluster but records no tenure counts as of the first, so that damage cannot make a
+/// replaced broker look like a new one.
+Enrolment Guard::last_enrolment() const {
+  const Enrolment& recorded = local_.header().enrolment;
+  return recorded.cluster != 0 ? recorded : Enrolment{runtime_.cluster.value_or(0)};
+}
+
 void Guard::set_unreadable(const std::string& key, bool is_unreadable) {
   constexpr std::size_t kMostKeys = 100;
   if (!is_unreadable)
@@ -204,7 +216,7 @@ std::string Guard::trouble() const {
     if (rebuild_->waiting_for().empty()) return text;
     return fmt::format("{}; they are waiting for {} (see weir rebuild-etcd)", text, listed(rebuild_->waiting_for()));
   }
-  return trouble_with_poll();
+  return is_founding_ && is_enrolled() ? trouble_with_founding() : trouble_with_poll();
 }
 
 }  // namespace weir::directory

@@ -46,7 +46,8 @@ void Guard::keep_polling() {
   if (is_enrolled() && witnesses_.current.empty())
     witnesses_.current = {{ideal_witnesses(context_.cluster.membership).all()}};
   if (state_ == State::in_use) start_or_stop_confirming();
-  if (is_polling()) poll_.ask(witnesses_);
+  if (is_polling()) poll_.ask(witnesses_.all());
+  if (is_polling() && may_found()) poll_.ask(absent_founders());
   // This is how a broker soon learns that it has been made a witness.
   if (poll_.take_was_asked() && !witnesses_.includes(context_.cluster.self)) next_root_check_ = {};
   if (is_enrolled() && keeper_.is_review_due(witnesses_))

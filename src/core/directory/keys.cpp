@@ -25,8 +25,9 @@ std::string prefix_of(std::uint64_t generation) {
   return generation == 0 ? "" : fmt::format("{}{}/", kGenerationKeys, generation);
 }
 
-std::string done_key(std::uint64_t generation, std::string_view broker) {
-  return fmt::format("{}done/{}", prefix_of(generation), broker);
+std::string done_key(std::uint64_t generation, std::string_view broker, std::uint32_t tenure) {
+  const std::string key = fmt::format("{}done/{}", prefix_of(generation), broker);
+  return tenure == 0 ? key : fmt::format("{}/{}", key, tenure);
 }
 
 std::string stored_as_new(std::string_view bytes) { return bytes.empty() ? "" : stored(0, bytes); }

@@ -26,8 +26,9 @@ struct Root {
 /// for an earlier generation does no harm.
 std::string prefix_of(std::uint64_t generation);
 
-/// The key that a broker writes when it has put all that it knows into a generation.
-std::string done_key(std::uint64_t generation, std::string_view broker);
+/// The key that a broker writes when it has put all that it knows into a generation. It names the tenure, so that a
+/// process that has been replaced cannot speak for its successor.
+std::string done_key(std::uint64_t generation, std::string_view broker, std::uint32_t tenure = 0);
 
 /// What to store for an ordinary write. Empty bytes stay empty, since they delete the key.
 std::string stored_as_new(std::string_view bytes);

@@ -1,7 +1,6 @@
 #include "core/directory/local_copy.h"
 
 #include "base/check.h"
-#include "core/cluster/membership.h"
 #include "protocol/stored_records.h"
 
 namespace weir::directory {
@@ -33,6 +32,17 @@ void LocalCopy::set_cluster(std::uint64_t identity) {
   if (header_.has_cluster) return;
   header_.has_cluster = true;
   header_.identity = identity;
+  write({.header = header_});
+}
+
+void LocalCopy::forget_cluster() {
+  header_ = {.enrolment = header_.enrolment};
+  forget_values();
+}
+
+void LocalCopy::set_enrolment(Enrolment enrolment) {
+  if (header_.enrolment == enrolment) return;
+  header_.enrolment = enrolment;
   write({.header = header_});
 }
 

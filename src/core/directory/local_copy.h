@@ -3,6 +3,7 @@
 #include <map>
 
 #include "core/cluster/known_write.h"
+#include "core/cluster/membership.h"
 #include "core/log/journal.h"
 #include "ports/directory.h"
 
@@ -18,11 +19,12 @@ class LocalCopy {
   static constexpr LogId kLog{raw(kNoLog) - 1};
 
   struct Header {
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
     bool has_cluster = false;
     std::uint64_t identity = 0;
     KnownWrite newest;
     std::uint64_t contributed_to = 0;  ///< The last generation into which this broker put all that it knew.
+    Enrolment enrolment;
   };
   /// The body of one journal record.
   struct Update {
@@ -50,6 +52,9 @@ class LocalCopy {
   std::size_t snapshot_bytes() const { return snapshot_bytes_; }
 
   void set_cluster(std::uint64_t identity);
+  /// Makes this the copy of a broker that has never seen a cluster.
+  void forget_cluster();
+  void set_enrolment(Enrolment enrolment);
   void set_newest(const KnownWrite& newest);
   /// Once the journal is on disk up to this mark, a restart would find the present newest write, or a newer.
   Journal::Mark newest_write_mark() const { return newest_write_mark_; }

@@ -10,8 +10,8 @@ void PeerPoll::begin(Purpose purpose) {
 }
 
 /// If this broker is a witness, it asks itself like any other.
-void PeerPoll::ask(const Witnesses& witnesses) {
-  for (const BrokerId broker : witnesses.all()) {
+void PeerPoll::ask(const std::vector<BrokerId>& brokers) {
+  for (const BrokerId broker : brokers) {
     if (has_replied(broker)) continue;
     // Usually enough reply without the few that cannot be reached, so proxied links are a last resort.
     const bool is_late = clock_.due(began_ + settings_.heartbeat);

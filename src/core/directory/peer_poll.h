@@ -41,7 +41,7 @@ class PeerPoll {
   /// Rises with every poll, and is never zero.
   std::uint64_t number() const { return number_; }
   /// Asks whoever has not been asked on its present link. Call it in every turn until has_enough_replies().
-  void ask(const Witnesses& witnesses);
+  void ask(const std::vector<BrokerId>& brokers);
   bool has_enough_replies(const Witnesses& witnesses) const;
   /// Whether it has taken so long that an operator should be told.
   bool is_overdue() const { return clock_.now - began_ >= settings_.failback_delay; }

@@ -23,8 +23,8 @@ void Rebuild::work() {
   // Each read of the root leads to one further step, so a step that fails is tried again after the next read.
   if (attempt.in_flight > 0) return;
   const Duration heartbeat = context_.settings.heartbeat;
-  next_root_read_ =
-      context_.clock.now + (attempt.is_done ? routine_interval(context_.cluster.membership, heartbeat) : heartbeat);
+  next_root_read_ = context_.clock.now +
+                    (!attempt.done_as.empty() ? routine_interval(context_.cluster.membership, heartbeat) : heartbeat);
   get(Root::kKey, [this](const Store::Answer& answer) { on_root(answer.value); });
 }
 
@@ -62,6 +62,7 @@ void Rebuild::swap(std::string key, Store::Revision expected, std::string bytes,
 }
 
 void Rebuild::on_root(const Store::Value& stored) {
+  if (stored.revision == 0 && !owner_.on_empty_etcd()) return;
   const std::uint64_t cluster = local_.header().identity, next = local_.header().newest.generation + 1;
   const std::optional<Root> root = stored.revision ? decode_directory_value<Root>(stored.bytes) : Root{cluster};
   if (!root || root->cluster != cluster) return owner_.on_foreign_root();
@@ -102,15 +103,22 @@ void Rebuild::on_membership(const Store::Value& stored, Store::Revision root_rev
   const Directory::Value value = value_from(attempt_->generation, stored);
   auto membership = decode_directory_value<Membership>(value.bytes);
   if (!membership) return;  // This broker's disk is empty, and no other broker has got this far.
-  if (attempt_->is_done)
+  if (const std::string key = own_done_key(*membership); key == attempt_->done_as)
     wait_for_others(std::move(*membership), stored, root_revision);
   else
-    finish_own_part();
+    finish_own_part(key);
   owner_.on_membership(value);
 }
 
+/// A broker that cannot enrol yet has no logs if it gets this far, and speaks for the listed holder of its name.
+std::string Rebuild::own_done_key(const Membership& membership) const {
+  const Membership& own = context_.cluster.self == kNoBroker ? membership : context_.cluster.membership;
+  const BrokerId id = own.find(name_);
+  return done_key(attempt_->generation, name_, id == kNoBroker ? 0 : own[id].tenure);
+}
+
 /// A broker needs the membership to read its logs, so the name bindings may have to wait for a later read of the root.
-void Rebuild::finish_own_part() {
+void Rebuild::finish_own_part(const std::string& key) {
   Attempt& attempt = *attempt_;
   if (!attempt.has_queued_names) {
     std::optional<Entries> names = owner_.names();
@@ -128,15 +136,20 @@ void Rebuild::finish_own_part() {
   attempt.disk_deadline = std::min(attempt.disk_deadline, context_.clock.now + context_.settings.failback_delay);
   if (!local_.is_contribution_on_disk() && context_.clock.now < attempt.disk_deadline) return;
   next_root_read_ = {};
-  swap(done_key(attempt.generation, name_), 0, "done", [this](const Store::Answer&) { attempt_->is_done = true; });
+  swap(key, 0, "done", [this, key](const Store::Answer&) { attempt_->done_as = key; });
 }
 
 /// The "done" keys that count here were read before this membership was. So no broker can still add a member to it.
 void Rebuild::wait_for_others(Membership membership, const Store::Value& stored, Store::Revision root_revision) {
   Attempt& attempt = *attempt_;
   attempt.waiting_for.clear();
-  for (const Member& member : membership.members)
-    if (!member.retired && !attempt.done.contains(member.name)) attempt.waiting_for.push_back(member.name);
+  std::vector<std::string> awaited_keys;
+  for (const Member& member : membership.members) {
+    const std::string key = done_key(attempt.generation, member.name, member.tenure);
+    if (member.retired || attempt.done.contains(key)) continue;
+    attempt.waiting_for.push_back(member.name);
+    awaited_keys.push_back(key);
+  }
 
   if (attempt.waiting_for.empty()) {
     // The old witnesses have no say in this, because every broker knows of the rebuild.
@@ -154,9 +167,9 @@ void Rebuild::wait_for_others(Membership membership, const Store::Value& stored,
     return swap(prefix_of(attempt.generation) + Membership::kKey, stored.revision, stored_as_restored(next),
                 [](const Store::Answer&) {});
   }
-  for (const std::string& name : attempt.waiting_for) {
-    get(done_key(attempt.generation, name), [this, name](const Store::Answer& answer) {
-      if (answer.value.revision != 0) attempt_->done.insert(name);
+  for (const std::string& key : awaited_keys) {
+    get(key, [this, key](const Store::Answer& answer) {
+      if (answer.value.revision != 0) attempt_->done.insert(key);
     });
   }
 }

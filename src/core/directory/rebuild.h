@@ -30,6 +30,8 @@ class Rebuild {
     /// The entries for the publishers and sessions in this broker's logs, or nothing if they cannot be read yet.
     virtual std::optional<Entries> names() = 0;
     virtual void on_foreign_root() = 0;
+    /// etcd has no root. Returns whether this broker has enough of its cluster to begin a rebuild.
+    virtual bool on_empty_etcd() = 0;
     /// A later generation than this broker's has been completed.
     virtual void on_generation(std::uint64_t generation) = 0;
     /// The root now stops every broker that reads it.
@@ -62,9 +64,10 @@ class Rebuild {
     Store::WriteId newest;
     std::deque<Entries::value_type> unwritten;
     std::size_t in_flight = 0;
-    bool has_queued_names = false, is_done = false;
+    bool has_queued_names = false;
+    std::string done_as;             ///< The "done" key that this broker has written, if any.
     Instant disk_deadline = kNever;  ///< Until when step 3 waits for this broker's own disk.
-    std::set<std::string> done;      ///< The brokers whose "done" keys have been seen.
+    std::set<std::string> done;      ///< The "done" keys that have been seen.
     std::vector<std::string> waiting_for;
   };
   using Then = std::function<void(const Store::Answer&)>;
@@ -77,7 +80,8 @@ class Rebuild {
   void join(std::uint64_t generation);
   void write_entry(Entries::value_type entry);
   void on_membership(const Store::Value& stored, Store::Revision root_revision);
-  void finish_own_part();
+  std::string own_done_key(const Membership& membership) const;
+  void finish_own_part(const std::string& key);
   void wait_for_others(Membership membership, const Store::Value& stored, Store::Revision root_revision);
 
   Context& context_;

@@ -77,6 +77,19 @@ Machine& Cluster::join(std::uint32_t site) {
   return machine;
 }
 
+Machine& Cluster::replace(Machine& old) {
+  old.gone = old.is_replaced = true;
+  // To the cluster, this is a crash and the loss of a disk.
+  old.on_crash();
+  old.drive().on_damage();
+  Member member = old.member();
+  for (std::string* address : {&member.peer_address, &member.client_address, &member.http_address})
+    address->insert(0, "new-");
+  Machine& machine = add_machine(member);
+  machine.start();
+  return machine;
+}
+
 std::vector<Machine*> Cluster::machines() {
   std::vector<Machine*> present;
   for (Machine& machine : machines_)
@@ -87,7 +100,7 @@ std::vector<Machine*> Cluster::machines() {
 std::vector<std::string> Cluster::dead_for_good() const {
   std::vector<std::string> names;
   for (const Machine& machine : machines_)
-    if (machine.gone) names.push_back(machine.name());
+    if (machine.gone && !machine.is_replaced) names.push_back(machine.name());
   return names;
 }
 
@@ -98,7 +111,8 @@ std::vector<Machine*> Cluster::on_host_of(const Machine& machine) {
 }
 
 Machine& Cluster::machine(std::string_view name) {
-  const auto found = std::ranges::find(machines_, name, &Machine::name);
+  const auto found =
+      std::ranges::find_if(machines_, [name](const Machine& one) { return one.name() == name && !one.is_replaced; });
   WEIR_CHECK(found != machines_.end());
   return *found;
 }
@@ -106,7 +120,7 @@ Machine& Cluster::machine(std::string_view name) {
 App& Cluster::start_app(Host& host, Machine& first) {
   std::vector<std::string> servers{first.member().client_address};
   for (const Member& member : founders_.members)
-    if (member.name != first.name()) servers.push_back(member.client_address);
+    if (member.name != first.name()) servers.push_back(machine(member.name).member().client_address);
   return apps_.emplace_back(network_, host, history_, std::move(servers));
 }
 
@@ -149,7 +163,8 @@ ClusterReport Cluster::report() {
       machine->process().ask(R"({"op":"report"})", [=](std::string report) { (*reports)[machine->name()] = report; });
   world_.run_for(100us);
 
-  ClusterReport report{.expected_logs = plan_.shape.streams + machines_.size() * plan_.shape.groups_per_broker};
+  const std::size_t members = std::ranges::count(machines_, false, &Machine::is_replaced);
+  ClusterReport report{.expected_logs = plan_.shape.streams + members * plan_.shape.groups_per_broker};
   for (Machine* machine : machines()) {
     report.host_of[machine->name()] = machine->member().machine;
     const auto reply = reports->find(machine->name());

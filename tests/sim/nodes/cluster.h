@@ -32,14 +32,16 @@ class Cluster {
 
   /// The machines that are not gone.
   std::vector<Machine*> machines();
-  /// The names of the machines that are gone.
+  /// The names of the machines that are gone and have not been replaced.
   std::vector<std::string> dead_for_good() const;
-  bool has_lost_a_broker() const { return std::ranges::any_of(machines_, &Machine::gone); }
+  bool has_lost_a_broker() const { return !dead_for_good().empty(); }
   Machine& machine(std::string_view name);
   /// The machines that are not gone and share a host with `machine`, itself included.
   std::vector<Machine*> on_host_of(const Machine& machine);
   /// Starts a broker that the membership does not have yet.
   Machine& join(std::uint32_t site);
+  /// Starts a machine with that one's name, a new address and an empty disk. The old one is left as it is.
+  Machine& replace(Machine& old);
 
   /// Starts an application that knows every founder's address, and tries `first` first.
   App& start_app(Host& host, Machine& first);

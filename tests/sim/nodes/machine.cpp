@@ -52,6 +52,11 @@ void Machine::start() {
       start();
     });
   };
+  options_.runtime.on_replaced = [this, life = processes_.size() + 1](const std::string&) {
+    network_.world().after(1ms, [this, life] {
+      if (life == processes_.size()) crash();
+    });
+  };
   processes_.push_back(std::make_unique<BrokerProcess>(network_, host_, drive_, etcd_, options_));
   process().on_client_frame = [this](Bytes frame) {
     if (on_client_frame) on_client_frame(frame);

@@ -67,6 +67,7 @@ class Machine {
   std::vector<std::function<void()>> on_next_memory_reading;
   std::uint64_t memory_in_use = 0;  ///< The memory use that its processes are told of.
   bool gone = false;                ///< Dead for good, or retired: nobody should wait for it.
+  bool is_replaced = false;         ///< It is gone, and another machine has its name.
 
  private:
   SimNetwork& network_;

@@ -109,6 +109,7 @@ class Run {
       return;
     }
     if (draw >= 84 && spare_broker) return failing_disk();
+    if (draw >= 60 && draw < 67) return replace_broker();
     if (draw < 60) {
       begin("join");
       cluster_.join(random_.below(cluster_.plan().shape.sites));
@@ -228,6 +229,37 @@ class Run {
       nemesis_.fault_burst(false);
     else
       world_.run_for(heartbeat_timeout_);
+  }
+
+  /// A broker is dead or frozen, and is replaced at a new address. Then the old one boots or wakes, and must exit.
+  void replace_broker() {
+    begin("replaced");
+    Machine& old = any_machine();
+    const bool is_frozen = random_.percent(60);
+    world_.note(old.name(), "{} AND IS REPLACED", is_frozen ? "FREEZES" : "DIES");
+    if (is_frozen)
+      old.process().pause();
+    else
+      old.crash(any_crash());
+    world_.run_for(random_.scaled(1ms, 3 * heartbeat_timeout_));
+    Machine& successor = cluster_.replace(old);
+    const auto has_enrolled = [&] {
+      const std::string reply = cluster_.ask(successor, R"({"op":"membership","cached":true})");
+      return reply.find("members") == reply.npos ? "the replacement has not enrolled" : "";
+    };
+    if (!await("replacement", has_enrolled)) return;
+    world_.run_for(random_.scaled(10us, 3 * heartbeat_timeout_));
+    if (random_.percent(40) && !recover()) return;
+    world_.note(old.name(), "THE OLD ONE RETURNS");
+    if (is_frozen)
+      old.process().resume();
+    else
+      old.start();
+    if (random_.percent(50)) {
+      nemesis_.fault_burst(true);
+      nemesis_.heal();
+    }
+    await("replacement", [&] { return old.up() ? "the broker that was replaced is still running" : ""; });
   }
 
   /// A host loses its power and the disks of all its brokers, and returns empty or never. Does nothing, and returns

@@ -1,4 +1,4 @@
-// Two clusters that have the same names and addresses.
+// Two clusters that have the same names and addresses, and two processes that have the same name.
 
 #include "tests/sim/stories/story.h"
 
@@ -19,6 +19,32 @@ class Identity : public Story {
     }
   }
 
+  /// Does as an operator who is sure that those brokers have no data.
+  void found_without(Machine& asked, const std::string& names) {
+    pass(1s);
+    cluster->ask(asked, R"({"op":"rebuild","replace":0,"without":[)" + names + "]}");
+    until([&] { return cluster->etcd().keys().contains("root"); }, "a new cluster");
+  }
+
+  /// Replaces the stream's primary, which must be out of action, and returns its successor.
+  Machine& replace_primary() {
+    pass(2s);
+    Machine& successor = cluster->replace(primary());
+    until([&] { return cluster->report().roles_of("a1") > 0; }, "the replacement to get logs");
+    pass(5s);
+    until_replicated();
+    return successor;
+  }
+
+  void expect_to_exit_unnoticed(Machine& old) {
+    count_notices();
+    pass(5s);
+    EXPECT_FALSE(old.up());
+    EXPECT_TRUE(primary().up());
+    EXPECT_EQ(said["a1"]["broker_replaced"], 1);
+    for (auto& [broker, counts] : said) EXPECT_EQ(counts["took_over"] + counts["backup_replaced"], 0) << broker;
+  }
+
   std::map<std::string, std::map<std::string, int>> said;  ///< By broker, then by kind.
 };
 
@@ -37,6 +63,7 @@ TEST_F(Identity, ANewClusterTakesNothingFromAnOldOneThatIsSlowToStop) {
   cluster->etcd().lose_data();
   count_notices();
   start_empty(others);
+  found_without(primary(), '"' + straggler.name() + '"');
   pass(10s);
   EXPECT_EQ(said[straggler.name()]["peer_up"], 0);
   EXPECT_EQ(said[straggler.name()]["foreign_peer"], 1);
@@ -67,6 +94,7 @@ TEST_F(Identity, RunningBrokersDoNotFollowEtcdIntoAnotherCluster) {
   pass(100ms);
   cluster->etcd().lose_data();
   start_empty(founders);
+  found_without(replacement(), R"("a1","a2","a4")");
   pass(2s);
   release_all();
   pass(8s);
@@ -75,6 +103,110 @@ TEST_F(Identity, RunningBrokersDoNotFollowEtcdIntoAnotherCluster) {
   EXPECT_EQ(said[replacement().name()]["foreign_peer"], 1);
   EXPECT_THAT(cluster->ask(primary(), R"({"op":"drain","broker":"b2","state":"draining"})"),
               testing::HasSubstr("error"));
+}
+
+TEST_F(Identity, EmptyBrokersFoundNoClusterWhileAFounderThatMayHaveDataIsSilent) {
+  plan.brokers_in_site = {3};
+  plan.brokers_on_host = {{2, 1}};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_replicated();
+  Subscriber& sub = subscriber("desk", "a1");
+  acknowledged(sub.subscribe(1, everything()));
+  sub.close();
+  until([&] { return sub.left(); });
+  const Publication& owed = acknowledged(publisher("feed", "a1").publish({"red"}));
+
+  broker("a3").process().pause();
+  cluster->etcd().lose_data();
+  start_empty({&broker("a1"), &broker("a2")});
+  pass(60s);
+  ASSERT_FALSE(cluster->etcd().keys().contains("root"));
+  EXPECT_THAT(cluster->ask(broker("a1"), R"({"op":"membership"})"), testing::HasSubstr("no reply from a3"));
+  broker("a3").process().resume();
+  until_received(app_near("a1").subscriber(sub.life()), owed);
+}
+
+TEST_F(Identity, AClusterFormsAfterAPowerCutAndALossOfEtcdWhileItIsFounded) {
+  cluster.emplace(world, plan);
+  for (Machine* machine : cluster->machines()) machine->drive().hang_writes(true);
+  pass(1s);
+  for (Machine* machine : cluster->machines()) {
+    lose_unflushed(*machine);
+    machine->drive().hang_writes(false);
+  }
+  primary().start();
+  pass(1s);
+  cluster->etcd().lose_data();
+  pass(1s);
+  for (Machine* machine : cluster->machines()) machine->start();
+  until_replicated();
+}
+
+TEST_F(Identity, AReplacedBrokerThatBootsExits) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  Machine& old = primary();
+  old.crash();
+  replace_primary();
+  for (int boots = 0; boots < 2; ++boots) {
+    said.clear();
+    old.start();
+    expect_to_exit_unnoticed(old);
+  }
+}
+
+TEST_F(Identity, AReplacedBrokerThatWakesExitsEvenIfItCannotReachEtcd) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  Machine& old = primary();
+  old.process().pause();
+  replace_primary();
+  cluster->cut({&old.host()}, {&cluster->etcd().host()});
+  old.process().resume();
+  expect_to_exit_unnoticed(old);
+}
+
+TEST_F(Identity, ABrokerThatIsReplacedWhileItRunsGivesWay) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  Machine& old = primary();
+  cluster->cut({&old.host()}, {&cluster->etcd().host()});
+  replace_primary();
+  EXPECT_FALSE(old.up());
+}
+
+TEST_F(Identity, AClientFollowsAClusterWhoseBrokersAreAllReplacedInTurn) {
+  plan.brokers_in_site = {2};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_replicated();
+  Publisher& pub = publisher("feed", "a1");
+  for (const char* name : {"a2", "a1"}) {
+    broker(name).crash();
+    cluster->replace(broker(name));
+    pass(2s);
+    until_replicated();
+  }
+  acknowledged(pub.publish({"red"}));
+}
+
+TEST_F(Identity, AReplacedBrokerCannotEndARebuildInItsSuccessorsPlace) {
+  begin();
+  Machine& old = primary();
+  old.crash();
+  Machine& successor = replace_primary();
+  successor.process().pause();
+  for (Machine* machine : cluster->machines()) cluster->cut({&machine->host()}, {&old.host(), &cluster->etcd().host()});
+  cluster->etcd().lose_data();
+  old.start();
+  until([&] { return cluster->etcd().keys().contains("generation-1/done/a1"); }, "the old one to do its part");
+  release_all();
+  pass(5s);
+  EXPECT_FALSE(old.up());
+  EXPECT_THAT(cluster->ask(edge(), R"({"op":"membership"})"), testing::HasSubstr("waiting for a1"));
+  successor.process().resume();
+  until_replicated();
 }
 
 }  // namespace

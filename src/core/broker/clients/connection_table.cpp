@@ -4,13 +4,24 @@
 #include "protocol/client_messages.h"
 
 namespace weir {
+namespace {
+
+/// Addresses are compared, not ids, because a broker that is replaced keeps its id.
+std::vector<std::string> addresses_of_neighbours(const ClusterView& cluster) {
+  std::vector<std::string> addresses;
+  for (const BrokerId neighbour : cluster.layout.neighbours(cluster.self))
+    addresses.push_back(cluster.membership[neighbour].client_address);
+  return addresses;
+}
+
+}  // namespace
 
 ConnectionTable::ConnectionTable(Context& context, Network& network, OnClosed on_closed)
     : context_(context),
       network_(network),
       on_closed_(std::move(on_closed)),
       proxy_(context, network, [this](ConnectionId caller) { clients_.erase(caller); }),
-      neighbours_(context.cluster.layout.neighbours(context.cluster.self)) {}
+      neighbours_(addresses_of_neighbours(context.cluster)) {}
 
 ConnectionTable::Client& ConnectionTable::admit(ConnectionId connection, Identity identity) {
   // A client without an account may do anything, so a secure cluster must never admit one.
@@ -81,7 +92,7 @@ void ConnectionTable::announce_new_neighbours() {
   const ClusterView& cluster = context_.cluster;
   if (neighbours_revision_ == cluster.membership_revision) return;
   neighbours_revision_ = cluster.membership_revision;
-  std::vector<BrokerId> neighbours = cluster.layout.neighbours(cluster.self);
+  std::vector<std::string> neighbours = addresses_of_neighbours(cluster);
   if (neighbours == neighbours_) return;
   neighbours_ = std::move(neighbours);
   for (const auto& [connection, client] : clients_)

@@ -80,7 +80,7 @@ class ConnectionTable {
   const OnClosed on_closed_;
   Table clients_;
   ClientProxy proxy_;
-  std::vector<BrokerId> neighbours_;       ///< Those that clients were last told of.
+  std::vector<std::string> neighbours_;    ///< Those that clients were last told of.
   std::uint64_t neighbours_revision_ = 0;  ///< The revision of the membership that they were last compared with.
 };
 
