@@ -76,6 +76,7 @@ struct Core::Parts {
   void finish_closing(Channel& channel);
   void leave_unless_listening(Channel& channel);
   void destroy(Channel& channel);
+  void announce_checkpoint();
   void send_confirmations();
 
   Instant now;
@@ -101,7 +102,10 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
   const auto type = static_cast<wire::ClientType>(frame.front());
   if (!link.welcomed && type != wire::ClientType::welcome && type != wire::ClientType::ended) return false;
   if (!link.parts.empty() && type != wire::ClientType::part) return false;
-  if (type == wire::ClientType::deliveries) return inbox.deliver(link, frame.substr(1));
+  if (type == wire::ClientType::deliveries) {
+    announce_checkpoint();  // Otherwise it could not be confirmed until these events had been handled too.
+    return inbox.deliver(link, frame.substr(1));
+  }
   bool is_valid = false;
   wire::dispatch<wire::Answered, wire::Checkpoint, wire::Heartbeat, wire::Refused, wire::Welcome, wire::Opened,
                  wire::Redirect, wire::Ended, wire::Reply, wire::Part>(
@@ -174,7 +178,10 @@ bool Core::Parts::handle(Link& link, const wire::Ended& ended) {
     // If we have yet to ask for the session to be deleted, this ends only the earlier channel, and we still have to
     // ask.
     if (channel->intent() == Intent::erase && !channel->search.erasing) return true;
-    const bool was_requested = channel->search.erasing && error.code == Code::session_deleted;
+    const bool was_requested =
+        channel->search.erasing && (error.code == Code::session_deleted || error.code == Code::no_such_session);
+    // If the session was seen, another of our own Opens may be what deleted it.
+    channel->search.found_no_session = error.code == Code::no_such_session && !wire::is_held(channel->search.claim);
     end(*channel, was_requested ? Error{Code::closed, "the session is deleted"} : error);
   }
   return true;
@@ -266,6 +273,8 @@ void Core::Parts::leave_unless_listening(Channel& channel) {
   if (channel.intent() == Intent::erase) {
     if (channel.search.erasing) return;  // It has left already, and its pending Opens ask for the deletion.
     channel.search.erasing = true;
+    // A claim that was heard while opening may have come from a deposed primary.
+    if (!channel.search.ever_opened) channel.search.claim = wire::kUnclaimed;
   }
   finder.stop(channel);
 }
@@ -274,6 +283,15 @@ void Core::Parts::destroy(Channel& channel) {
   if (auto* session = dynamic_cast<SessionChannel*>(&channel)) inbox.remove(session->listener());
   // The channel's callbacks may own other channels, so it is taken out of the map before it is destroyed.
   channels.extract(channel.serial());
+}
+
+void Core::Parts::announce_checkpoint() {
+  if (announced == received) return;
+  announced = received;
+  if (on_checkpoint)
+    on_checkpoint(received);
+  else
+    confirmed = received;
 }
 
 void Core::Parts::send_confirmations() {
@@ -313,13 +331,7 @@ Instant Core::end_turn() {
                          Parts::Loss::timed_out);
   }
   while (Link* link = parts.links.find_overdue(now)) parts.finder.on_overdue(*link);
-  if (parts.announced != parts.received) {
-    parts.announced = parts.received;
-    if (parts.on_checkpoint)
-      parts.on_checkpoint(parts.received);
-    else
-      confirm(parts.received);
-  }
+  parts.announce_checkpoint();
   parts.admin_requests.run(now);
   parts.advance_dirty_channels();
   parts.send_confirmations();
