@@ -33,7 +33,8 @@ wire::Open Channel::open_message() const {
           .resuming = search.ever_opened,
           .log = search.log,
           .answered = outbox_.answered(),
-          .claim = search.claim};
+          .claim = search.claim,
+          .rank = identity_.rank};
 }
 
 bool Channel::on_opened(const wire::Opened& opened) {

@@ -28,6 +28,7 @@ class Channel {
   struct Identity {
     std::uint64_t serial = 0;    ///< Orders the channels of one core.
     std::uint64_t instance = 0;  ///< See wire::Open.
+    wire::Rank rank = wire::kNoRank;
   };
 
   virtual ~Channel() = default;

@@ -23,7 +23,7 @@ struct Core::Parts {
     for (const std::string& address : options.forwarders) book.learn(address);
   }
 
-  Channel::Identity new_identity() { return {++last_serial, random.next() | 1}; }
+  Channel::Identity new_identity() { return {++last_serial, random.next() | 1, rank}; }
   std::string random_name(Bytes prefix) { return fmt::format("{}-{:012x}", prefix, random.next() >> 16); }
 
   template <class Kind>
@@ -85,6 +85,7 @@ struct Core::Parts {
   DirtyChannels dirty_channels, channels_in_progress;
   std::map<std::uint64_t, std::unique_ptr<Channel>> channels;
   std::uint64_t last_serial = 0;
+  wire::Rank rank = wire::kNoRank;
   bool pause_wanted = false;
 
   std::function<void(Checkpoint)> on_checkpoint;
@@ -355,6 +356,8 @@ SessionChannel& Core::open_session(SessionOptions options) {
   return parts_->adopt(std::make_unique<SessionChannel>(std::move(options), temporary, parts_->inbox,
                                                         parts_->new_identity(), parts_->dirty_channels));
 }
+
+void Core::set_rank(wire::Rank rank) { parts_->rank = rank; }
 
 void Core::release(Channel& channel) { channel.set_intent(Intent::release); }
 

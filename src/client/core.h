@@ -38,6 +38,8 @@ class Core {
   /// A channel lasts, also after it has ended, until release() or the end of the core.
   PublisherChannel& open_publisher(PublisherOptions options);
   SessionChannel& open_session(SessionOptions options);
+  /// Gives this rank (see wire::Open) to the channels that are opened from now on.
+  void set_rank(wire::Rank rank);
   /// Drops the channel abruptly. It makes no more callbacks, and must not be used again.
   void release(Channel& channel);
 

@@ -5,8 +5,10 @@
 namespace weir {
 
 /// The prefixes of the directory's keys for name bindings. These are the only keys that a client can cause to be
-/// written.
+/// created without bound.
 inline constexpr std::string_view kSessionKeys = "sessions/", kPublisherKeys = "publishers/";
+/// Each broker has one key with this prefix, which it writes in order to get a rank for a client.
+inline constexpr std::string_view kRankKeys = "ranks/";
 
 /// Once etcd has been rebuilt, every key in it begins with this, the number of its generation and a slash.
 inline constexpr std::string_view kGenerationKeys = "generation-";

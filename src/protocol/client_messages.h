@@ -89,6 +89,11 @@ struct Forward {
 
 enum class Role : std::uint8_t { publisher, subscriber };
 
+/// Orders the processes that may want one name, whenever their Opens arrive. Only the STOMP gateway uses ranks, for the
+/// connections of a client-id.
+using Rank = std::uint64_t;
+inline constexpr Rank kNoRank = 0;
+
 /// Answered by Opened, Redirect or Ended. Requests wait for Opened.
 struct Open {
   static constexpr auto kType = ClientType::open;
@@ -105,6 +110,7 @@ struct Open {
   /// The name's claim as the client last heard it, or kUnclaimed if it has heard none. The request displaces or deletes
   /// nothing unless that is still the name's claim.
   Claim claim = kNoClaim;
+  Rank rank = kNoRank;  ///< If it has one, the request is fenced once a higher rank has opened the name.
 };
 
 struct Publish {

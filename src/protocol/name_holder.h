@@ -9,12 +9,13 @@ struct NameHolder {
   enum class Verdict : std::uint8_t {
     obey,
     outdated,    ///< The sender has not seen the present claim. It is told that, and may ask again if it is alive.
-    fenced,      ///< The sender had the name, and another process has taken it.
+    fenced,      ///< The sender had the name and another process has taken it, or it is outranked.
     other_life,  ///< What the sender meant is gone, and the name has been created again.
   };
 
   std::uint64_t instance = 0;
   wire::Claim stored_claim = wire::kNoClaim;  ///< There is none in a record that an older release wrote.
+  wire::Rank rank = wire::kNoRank;            ///< The highest that has held the name.
 
   wire::Claim claim() const {
     return stored_claim == wire::kNoClaim ? instance | (wire::kUnclaimed + 1) : stored_claim;
@@ -23,6 +24,7 @@ struct NameHolder {
   Verdict judge(const wire::Open& open) const {
     const bool is_other_life = wire::are_of_different_lives(open.claim, stored_claim);
     if (open.erase && is_other_life) return Verdict::other_life;
+    if (open.rank != wire::kNoRank && open.rank < rank) return Verdict::fenced;
     if (!open.resuming)
       return open.claim == wire::kNoClaim || open.claim == claim() ? Verdict::obey : Verdict::outdated;
     if (open.instance != instance) return Verdict::fenced;
@@ -36,8 +38,9 @@ struct NameHolder {
   /// Returns the holder once the Open has been obeyed. The holder of a new name starts as NameHolder{}.
   template <class Random>
   NameHolder after(const wire::Open& open, Random& random) const {
-    if (instance == open.instance) return *this;
-    return {open.instance, wire::next_claim(instance == 0 ? wire::kUnclaimed : claim(), random)};
+    if (instance == open.instance) return {instance, stored_claim, std::max(rank, open.rank)};
+    return {open.instance, wire::next_claim(instance == 0 ? wire::kUnclaimed : claim(), random),
+            std::max(rank, open.rank)};
   }
 };
 

@@ -138,11 +138,12 @@ ClientOptions as_own_client(const Config& config, const net::TcpNetwork::Options
 }
 
 gateway::Options gateway_options(const Config& config, const net::TcpNetwork::Options& network,
-                                 gateway::Options::Authenticate authenticate) {
+                                 gateway::Options::Authenticate authenticate, gateway::Options::IssueRank issue_rank) {
   return {.broker = config.broker.name,
           .cluster = as_own_client(config, network),
           .tls = network.tls.for_clients,
           .authenticate = std::move(authenticate),
+          .issue_rank = std::move(issue_rank),
           .most_descriptors = files_for_stomp(),
           .most_bytes = memory_for_stomp(config.tuning)};
 }
@@ -177,7 +178,9 @@ class BrokerProcess final : public loop::Protocol {
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config, network)),
         http_(std::bind_front(&BrokerProcess::answer_http, this)),
-        gateway_(gateway_options(config, network, std::bind_front(&BrokerProcess::authenticate, this)), stomp_metrics_),
+        gateway_(gateway_options(config, network, std::bind_front(&BrokerProcess::authenticate, this),
+                                 std::bind_front(&BrokerProcess::issue_rank, this)),
+                 stomp_metrics_),
         acceptor_(listeners(resources, network.tls), acceptor_options(loop_.network(), stomp_metrics_),
                   acceptor_metrics_) {}
 
@@ -221,6 +224,11 @@ class BrokerProcess final : public loop::Protocol {
       on_started();
       broker_.authenticate(credential, [done](Result<Rights> rights) { done(rights ? Error{} : rights.error()); });
     });
+  }
+
+  /// Runs on the gateway's thread.
+  void issue_rank(std::function<void(Result<std::uint64_t>)> done) {
+    loop_.post([this, done = std::move(done)] { broker_.issue_rank(done); });
   }
 
   directory::Runtime runtime_for_directory(const Config& config, std::optional<std::uint64_t> labelled) {

@@ -70,11 +70,10 @@ class History:
 
 
 def is_passing(code, frames, starts):
-    """A connection that was given up may wake and take the name from its successor, and a broker that has not reached
-    etcd cannot let anyone in."""
+    """A broker that has not reached etcd cannot let anyone in."""
     first = frames[0].message
     if code != "unavailable" or first["command"] != "ERROR":
-        return code == "fenced"
+        return False
     # A broker that has just started knows no credentials yet, and limits how many it looks up in etcd.
     is_just_after_a_start = any(0 <= frames[0].at - start.at < 5 for start in starts)
     return "etcd" in first["body"] or (is_just_after_a_start and "too many credentials" in first["body"])

@@ -333,6 +333,29 @@ class Failover(StompTest):
         self.assertEqual(resumed, list(range(resumed[0], 200)))
         self.assertEqual(numbers(bystander.messages(200)), list(range(200)))
 
+    def test_a_connection_that_was_given_up_cannot_undo_what_its_successor_did(self):
+        self.up()
+        identity = {"client-id": "desk"}
+        sender, subscriber = self.call("a1", headers=identity), self.call("a1", headers=identity)
+        successor = self.call("b1", headers=identity)
+        successor.subscribe("/topic/n", "n < 10", **DURABLE)
+        seen = successor.send("/topic/n", n="1")
+        sender.wire.send("/topic/n", "", n="0", receipt="r")  # As if these two frames had been held up on their way.
+        subscriber.wire.subscribe("/topic/n", "1", headers=DURABLE | {"selector": "n > 10", "receipt": "r"})
+        self.assertEqual([late.next().headers.get("code") for late in (sender, subscriber)], ["fenced", "fenced"])
+        seen += successor.send("/topic/n", n="2")
+        self.assertEqual(numbers(seen + successor.messages(2 - len(seen))), [1, 2])
+
+    @unittest.expectedFailure  # A session's rank is deleted with it.
+    def test_a_connection_that_was_given_up_cannot_bring_back_what_its_successor_deleted(self):
+        self.up(2, 1)
+        late, successor = (self.call(via, headers={"client-id": "desk"}) for via in ("a1", "a2"))
+        successor.subscribe("/topic/n", **DURABLE)
+        successor.wire.unsubscribe("1", headers=DURABLE | {"receipt": "r"})
+        successor.until_receipt()
+        late.wire.subscribe("/topic/n", "1", headers=DURABLE | {"receipt": "r"})
+        self.assertEqual(late.next().headers.get("code"), "fenced")
+
     def test_what_was_still_in_a_killed_brokers_socket_comes_again(self):
         self.up()
         with connect(self.brokers["b1"]["stomp"]) as line:

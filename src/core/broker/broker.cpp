@@ -175,6 +175,11 @@ void Broker::ask(std::string_view json, std::function<void(std::string)> reply) 
                   parts_->add_to_report, std::move(reply));
 }
 
+void Broker::issue_rank(std::function<void(Result<std::uint64_t>)> done) {
+  if (!parts_->roles) return done(kNotEnrolled);
+  parts_->roles->rank_issuer.request(std::move(done));
+}
+
 void Broker::authenticate(std::string credential, std::function<void(Result<Rights>)> done) {
   if (!parts_->context.tenants.is_secure()) return done(Rights{true, true, true, true});
   if (!parts_->roles) return done(kNotEnrolled);

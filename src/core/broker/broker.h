@@ -68,6 +68,9 @@ class Broker {
   /// client protocol. Call it within a turn.
   void authenticate(std::string credential, std::function<void(Result<Rights>)> done);
 
+  /// Gets a rank (see wire::Open) for a STOMP connection, in a later turn. Call it within a turn.
+  void issue_rank(std::function<void(Result<std::uint64_t>)> done);
+
   /// The session whose filter the broker is working on just now, if any. A signal handler on its thread may call this.
   std::optional<Suspect> suspect() const;
   /// Rises whenever it begins or finishes a filter. Such a handler may call this too, and once there has been a

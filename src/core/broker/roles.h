@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/broker/clients/rank_issuer.h"
 #include "core/broker/front_end.h"
 #include "core/broker/health_check.h"
 #include "core/broker/usage_aggregator.h"
@@ -26,6 +27,8 @@ struct Roles {
   FrontEnd front_end;
   HealthCheck health_check;
   UsageAggregator usage_aggregator{services.context, services.peers, services.placements};
+  RankIssuer rank_issuer{directory, services.context.cluster.membership[services.context.cluster.self].name,
+                         services.context.clock.now};
 
  private:
   void attach(Link from, const flow::Attach& attach);

@@ -190,7 +190,7 @@ Instant Connection::track_delivery(Instant now) {
 bool Connection::linger(Instant now) {
   over_at_ = std::min(over_at_, now);
   close_at_ = std::max(over_at_, acknowledged_at_) + kLinger;
-  if (!protocol_.has_failed()) {
+  if (tenant_ && !protocol_.has_failed()) {
     if (has_to_write() || acknowledged_bytes_ < socket_bytes_) close_at_ += stomp::kSlowReaderTimeout;
     close_at_ = std::max(close_at_, heard_at_ + std::max(kLinger, protocol_.allowed_silence()));
   }

@@ -16,6 +16,8 @@ class Connection final : public client::Reactor::Actor,
   struct Owner {
     /// Must arrange for on_auth_result() to be called, unless the connection has been destroyed by then.
     std::function<void(const std::string& credential)> authenticate;
+    /// Must arrange for `done` to be called, on the same condition.
+    std::function<void(const stomp::Environment::OnRank& done)> issue_rank;
     /// Must arrange for the connection to be destroyed.
     std::function<void()> on_over;
   };
@@ -48,6 +50,7 @@ class Connection final : public client::Reactor::Actor,
   void charge();
 
   void authenticate(const std::string& credential, std::function<void(const Error&)> done) override;
+  void issue_rank(OnRank done) override { owner_.issue_rank(done); }
   Result<std::unique_ptr<stomp::NativeClient>> dial(ClientOptions options) override;
   void wake() override { shared_.reactor->wake(*this); }
   Error check_room_to_keep(std::size_t bytes) override { return check_room(0, bytes); }

@@ -90,6 +90,7 @@ class Gateway::Loop final : public client::Reactor::Actor {
     ++shared_.metrics.accepted;
     const Id id = ++last_id_;
     const Connection::Owner owner{.authenticate = std::bind_front(&Loop::authenticate, this, id),
+                                  .issue_rank = std::bind_front(&Loop::issue_rank, this, id),
                                   .on_over = std::bind_front(&Loop::remove, this, id)};
     connections_.emplace(id, std::make_unique<Connection>(shared_, id, accepted, now, owner));
     if (shared_.unauthenticated.size() <= shared_.most_unauthenticated) return;
@@ -106,6 +107,14 @@ class Gateway::Loop final : public client::Reactor::Actor {
         if (found == connections_.end()) return;
         if (result.code == Code::ok) credentials_.add(id, credential);
         found->second->on_auth_result(result);
+      });
+    });
+  }
+
+  void issue_rank(Id id, const stomp::Environment::OnRank& done) {
+    shared_.options.issue_rank([this, id, done](Result<std::uint64_t> rank) {
+      inbox_.post([this, id, done, rank] {
+        if (connections_.contains(id)) done(rank);
       });
     });
   }

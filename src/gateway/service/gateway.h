@@ -22,16 +22,19 @@ struct Options {
   /// credential, and otherwise when etcd has answered.
   using Authenticate =
       std::function<void(std::string credential, std::function<void()> on_started, std::function<void(Error)> done)>;
+  /// Asks the broker for a rank (see wire::Open). It too may call back on any thread.
+  using IssueRank = std::function<void(std::function<void(Result<std::uint64_t>)> done)>;
 
   std::string broker;     ///< The name of the broker that it runs in.
   ClientOptions cluster;  ///< How to reach that broker as a native client.
   tls::Context tls;       ///< For STOMP clients, if the cluster is secure.
   Authenticate authenticate;
+  IssueRank issue_rank;
   std::size_t most_descriptors = 0, most_bytes = 0;
 };
 
 /// Serves STOMP on its own thread. The broker process owns it. It reaches the cluster only through native clients, so
-/// it needs nothing from the broker but the checking of credentials.
+/// it needs nothing from the broker but ranks and the checking of credentials.
 class Gateway {
  public:
   Gateway(Options options, Metrics& metrics);

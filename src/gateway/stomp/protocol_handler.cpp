@@ -126,7 +126,7 @@ Result<Step> ProtocolHandler::connect(const Frame& frame) {
   const auto heartbeats = Heartbeats::negotiate(frame.find("heart-beat").value_or("0,0"), now_);
   if (!heartbeats)
     return Error{Code::protocol_error, "heart-beat must be two numbers of milliseconds, such as 1000,1000"};
-  if (is_admitted_) {
+  if (is_admitted_ && (!place_ || client_.rank != wire::kNoRank)) {
     // This holds back a client that connects anew faster than its SENDs are saved.
     if (place_ && !place_->is_first() && now_ < handover_deadline()) return Step::wait;
     send_connected(*version, *heartbeats);
@@ -144,11 +144,10 @@ Result<Step> ProtocolHandler::connect(const Frame& frame) {
   }
   if (!is_authenticated_ || native_client_) return Step::wait;
 
-  if (!client_.client_id.empty())
-    place_.emplace(client_.environment.send_order(), client_.client_id, [this] { client_.environment.wake(); });
   auto native = client_.dial();
   if (!native) return native.error();
   native_client_ = std::move(*native);
+  if (!client_.client_id.empty()) take_place();
   // A broker answers no request, even an invalid one, until it is ready and has room for the tenant. So any reply shows
   // that the client can be admitted.
   native_client_->core().ask("{}", kConnectTimeout, [this](Result<std::string> reply) {
@@ -160,6 +159,18 @@ Result<Step> ProtocolHandler::connect(const Frame& frame) {
     }
   });
   return Step::wait;
+}
+
+/// The place orders the connections of a client-id at this gateway, and the rank orders them across the cluster.
+void ProtocolHandler::take_place() {
+  place_.emplace(client_.environment.send_order(), client_.client_id, [this] { client_.environment.wake(); });
+  client_.environment.issue_rank([this](Result<wire::Rank> rank) {
+    if (stage_ != Stage::authenticating) return;
+    if (!rank) return client_.fail(rank.error());
+    client_.rank = *rank;
+    native_client_->core().set_rank(*rank);
+    client_.environment.wake();
+  });
 }
 
 void ProtocolHandler::send_connected(Version version, const Heartbeats& heartbeats) {

@@ -46,6 +46,7 @@ class ProtocolHandler {
   std::size_t partial_frame_bytes() const { return decoder_.partial_bytes() + client_.transport.input().size(); }
   Result<Step> handle(const Frame& frame, const Receipt& receipt);
   Result<Step> connect(const Frame& frame);
+  void take_place();
   void send_connected(Version version, const Heartbeats& heartbeats);
   Result<Step> send(const Frame& frame, const Receipt& receipt);
   void open_publisher();

@@ -25,6 +25,8 @@ struct Gateway {
   Instant now{1h};
   SendOrder order;
   Lines returned_names;
+  bool is_etcd_slow = false;
+  Environment::OnRank on_rank;  ///< Kept here while etcd is slow.
 };
 
 /// One connection. The test plays both its STOMP client and the cluster.
@@ -126,6 +128,10 @@ class Caller final : private Environment {
   Result<std::unique_ptr<NativeClient>> dial(ClientOptions options) override {
     options.servers = {std::string(kBroker)};
     return std::unique_ptr<NativeClient>(std::make_unique<Client>(std::move(options), clients_));
+  }
+  void issue_rank(OnRank done) override {
+    if (!gateway_.is_etcd_slow) return done(wire::Rank{1});
+    gateway_.on_rank = std::move(done);
   }
   void wake() override {}
   std::string borrow_name() override { return "borrowed"; }
@@ -285,6 +291,21 @@ TEST_F(Stomp, AnEarlierConnectionThatNeverStopsSendingIsEndedOnceWhatItReadIsSav
   EXPECT_EQ(first.read(), (Lines{"CONNECTED ", "RECEIPT r", "ERROR fenced"}));
   second.turn();
   EXPECT_THAT(second.heard(0), ElementsAre(StartsWith("open 1 stomp:desk")));
+}
+
+TEST_F(Stomp, ConnectedWaitsForARankWhichEveryOpenThenCarries) {
+  gateway.is_etcd_slow = true;
+  Caller caller(gateway), anonymous(gateway, "accept-version:1.2");
+  EXPECT_EQ(anonymous.read(), Lines{"CONNECTED "});
+  EXPECT_THAT(caller.read(), IsEmpty());
+  gateway.on_rank(wire::Rank{42});
+  caller.send("SEND\ndestination:d");
+  caller.send("SUBSCRIBE\nid:1\ndestination:*\nactivemq.subscriptionName:s");
+  caller.send("UNSUBSCRIBE\nactivemq.subscriptionName:t");
+  EXPECT_EQ(caller.read(), Lines{"CONNECTED "});
+  EXPECT_EQ(caller.heard(0), Lines{"open 1 stomp:desk rank 42"});
+  EXPECT_EQ(caller.heard(1), Lines{"open 1 stomp:desk:s rank 42"});
+  EXPECT_EQ(caller.heard(2), Lines{"open 1 stomp:desk:t erase rank 42"});
 }
 
 TEST_F(Stomp, SendsThatAreStillBeingSavedAreNotTimedOut) {

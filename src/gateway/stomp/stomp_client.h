@@ -31,10 +31,15 @@ enum class Counter : std::uint8_t { event_taken, message_sent, error_sent };
 /// What a ProtocolHandler needs from outside itself. gateway::Connection implements it.
 class Environment {
  public:
+  using OnRank = std::function<void(Result<wire::Rank>)>;
+
   virtual ~Environment() = default;
 
   /// Identifies the tenant, before any resources are spent on it. `done` may be called at once, or between turns.
   virtual void authenticate(const std::string& /*credential*/, std::function<void(const Error&)> done) { done({}); }
+  /// Gets a rank that is higher than that of every connection, at any broker, that has been sent CONNECTED. `done` may
+  /// be called at once, or between turns.
+  virtual void issue_rank(OnRank done) { done(wire::Rank{1}); }
   /// Creates a native client, adding the cluster's address to `options`. Fails if there is no room for another.
   virtual Result<std::unique_ptr<NativeClient>> dial(ClientOptions options) = 0;
   /// Asks for ProtocolHandler::advance() to be called soon.
@@ -85,6 +90,7 @@ class StompClient {
   Transport transport;
   Version version = Version::v1_0;
   std::string client_id, credential;
+  wire::Rank rank = wire::kNoRank;  ///< Its place among the connections of its client-id, if it has one.
   /// The memory reserved for subscriptions, and for pending receipts.
   std::uint64_t kept_bytes = 0, receipt_bytes = 0;
   /// Where in the transport's output the last frame ends. Only heartbeats follow it.

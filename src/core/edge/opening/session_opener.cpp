@@ -34,8 +34,8 @@ void SessionOpener::open(LogId log, ChannelKey channel_key, const wire::Open& op
   if (record) crash_guard_.on_load_begun(session, group.session_table().at(number));
   const std::uint64_t entitlement = session.account ? session.account->tenant.entitlement_version : 0;
   const NameHolder next = (record ? record->holder() : NameHolder{}).after(open, random_);
-  group.write(
-      SessionTable::SessionOpened{number, open.name, open.instance, binding.revision, entitlement, next.stored_claim});
+  group.write(SessionTable::SessionOpened{number, open.name, open.instance, binding.revision, entitlement,
+                                          next.stored_claim, next.rank});
   if (!record && binding.predates_loss) {
     group.write(SessionTable::Ended{number, Code::data_lost});
     sessions_.end(session, end_reason(Code::data_lost));

@@ -83,6 +83,22 @@ TEST_F(OpeningTest, ANewProcessFencesTheOldOneWhichCannotResume) {
   EXPECT_THAT(clients.read(kOtherClient), ElementsAre("opened after 0"));
 }
 
+TEST_F(OpeningTest, ALowerRankNeitherOpensNorDeletesASession) {
+  open(kClient, {.instance = 1, .rank = 20});
+  save();
+  for (const bool erase : {false, true}) {
+    open(kOtherClient, {.instance = 2, .erase = erase, .rank = 10});
+    save();
+    EXPECT_THAT(clients.read(kOtherClient), ElementsAre("ended fenced"));
+  }
+  EXPECT_THAT(clients.read(kClient), ElementsAre("opened after 0"));
+
+  open(kOtherClient, {.instance = 3});  // A process without a rank may take it, and does not lower its rank.
+  save();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("ended fenced"));
+  EXPECT_EQ(log->table.find("s")->rank, 20u);
+}
+
 TEST_F(OpeningTest, DeletingASessionEndsItAndReleasesItsName) {
   open(kClient, {.instance = 1});
   save();

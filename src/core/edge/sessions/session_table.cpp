@@ -22,6 +22,7 @@ void SessionTable::apply(const SessionOpened& note) {
   Session& session = found->second;
   if (is_new) by_name_.emplace(session.name, by_number_[note.session] = &session);
   session.claim = note.claim;
+  session.rank = note.rank;
   // A new process numbers its changes from one again.
   if (std::exchange(session.instance, note.instance) != note.instance) session.outcomes = {};
 }
@@ -103,8 +104,8 @@ std::size_t SessionTable::divide_snapshot(Bytes parts, std::size_t bytes) const 
 void SessionTable::restate(Buffer& out, const Session& session) {
   const Number number = session.number;
   wire::write(out, Erased{number});  // This discards whatever entries within the snapshot have built of it.
-  wire::write(
-      out, SessionOpened{number, session.name, session.instance, session.binding, session.entitlement, session.claim});
+  wire::write(out, SessionOpened{number, session.name, session.instance, session.binding, session.entitlement,
+                                 session.claim, session.rank});
   wire::write(out, RequestsTaken{number, session.outcomes.taken, 0});
   for (const Refusal& refusal : session.outcomes.refusals) wire::write(out, Refused{number, refusal});
   wire::write(out, FilterCost{number, session.cost});

@@ -40,8 +40,9 @@ class SessionTable : public StateMachine {
     std::uint32_t failed_loads = 0;  ///< Attempts in a row to load it that were begun and not ended. See Quarantine.
     bool is_reported = false;        ///< A broker has crashed or hung in one of its filters.
     wire::Claim claim = wire::kNoClaim;
+    wire::Rank rank = wire::kNoRank;
 
-    NameHolder holder() const { return {instance, claim}; }
+    NameHolder holder() const { return {instance, claim, rank}; }
   };
 
   enum class Note : std::uint8_t {
@@ -62,11 +63,12 @@ class SessionTable : public StateMachine {
   /// A process opened the session, which is made if it is new.
   struct SessionOpened {
     static constexpr auto kType = Note::session_opened;
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
     Number session;
     Bytes name;
     std::uint64_t instance, binding, entitlement;
     wire::Claim claim = wire::kNoClaim;
+    wire::Rank rank = wire::kNoRank;
   };
   /// Sets the offsets that the following OffsetsReached notes refer to.
   struct CurrentOffsets {

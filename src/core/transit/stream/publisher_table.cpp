@@ -63,6 +63,7 @@ void PublisherTable::apply(Epoch epoch, const PublisherOpened& note) {
     publisher.ids_possibly_seen = std::max(publisher.ids_possibly_seen, last_id + wire::kMaxUnansweredEvents);
   publisher.claimed_in = epoch;
   publisher.claim = note.claim;
+  publisher.rank = note.rank;
   if (publisher.instance == note.instance) return;
   publisher.instance = note.instance;
   publisher.id_base = std::max(last_id, publisher.ids_possibly_seen);

@@ -41,12 +41,13 @@ class PublisherTable : public StateMachine {
   /// A process opened the name.
   struct PublisherOpened {
     static constexpr auto kType = Note::publisher_opened;
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
     Bytes name;
     std::uint64_t instance;
     std::uint64_t least_id;  ///< For a name that is new here.
     Bytes tenant;            ///< Whose quota such a name counts against.
     wire::Claim claim = wire::kNoClaim;
+    wire::Rank rank = wire::kNoRank;
   };
   struct RequestsTaken {
     static constexpr auto kType = Note::requests_taken;
@@ -67,7 +68,7 @@ class PublisherTable : public StateMachine {
   };
 
   struct Publisher {
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8};
     std::uint64_t instance = 0;  ///< Identifies the process that holds the name.
     std::uint64_t id_base = 0;   ///< An event's ID is this plus the number of its request.
     /// Subscribers may have seen events with IDs up to this one, even if the log has since lost them.
@@ -76,8 +77,9 @@ class PublisherTable : public StateMachine {
     Outcomes outcomes;
     std::string tenant;
     wire::Claim claim = wire::kNoClaim;
+    wire::Rank rank = wire::kNoRank;
 
-    NameHolder holder() const { return {instance, claim}; }
+    NameHolder holder() const { return {instance, claim, rank}; }
   };
   /// Only in a snapshot: all that is known of one publisher.
   struct PublisherState {

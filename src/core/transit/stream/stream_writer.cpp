@@ -60,12 +60,19 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
   const PublisherTable::Publisher* known = publisher_table_.find(open.name);
   const NameHolder present = known ? known->holder() : NameHolder{};
   const NameHolder::Verdict verdict = known ? present.judge(open) : NameHolder::Verdict::obey;
+  if (!open.resuming &&
+      !handovers_.may_take(open.name, open.rank, {present.rank, active_until(open.name)}, context_.clock.now)) {
+    // A name that the stream does not know would have its binding written again each time that the process asks.
+    if (!known) note_holder(open.name, present.after({.instance = open.instance}, context_.random), account);
+    append();
+    return wire::write(network_.output(key.connection), wire::Redirect{key.channel, replica_.id()});
+  }
   if (verdict == NameHolder::Verdict::outdated)
     return wire::write(network_.output(key.connection),
                        wire::Redirect{key.channel, replica_.id(), {}, present.claim()});
   // A publisher that has had more answers than the table records was fenced out, and then a late copy of an
   // unconditional Open took the name back.
-  if (open.resuming && (!known || verdict != NameHolder::Verdict::obey || open.answered > known->outcomes.taken)) {
+  if (verdict != NameHolder::Verdict::obey || (open.resuming && (!known || open.answered > known->outcomes.taken))) {
     const bool is_lost = !known || verdict == NameHolder::Verdict::other_life;
     const Error why = is_lost ? Error{Code::data_lost, "the stream that held this publisher was lost"}
                               : Error{Code::fenced, "another process is publishing under this name"};
@@ -88,10 +95,24 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
   channels_[key] = std::move(channel);
   const bool is_sole_holder = channels_by_name_.emplace(open.name, key).second;
   WEIR_CHECK(is_sole_holder);
-  const std::uint64_t least_id = std::uint64_t{replica_.placement().reset_count} << kIdBitsBetweenResets;
-  wire::write(notes_, PublisherTable::PublisherOpened{open.name, open.instance, least_id,
-                                                      account ? Bytes(account->name) : Bytes(), next.stored_claim});
+  note_holder(open.name, next, account);
   append([this, key] { finish_opening(key); });
+}
+
+void StreamWriter::note_holder(Bytes name, const NameHolder& holder, const Account* account) {
+  const std::uint64_t least_id = std::uint64_t{replica_.placement().reset_count} << kIdBitsBetweenResets;
+  wire::write(notes_,
+              PublisherTable::PublisherOpened{name, holder.instance, least_id, account ? Bytes(account->name) : Bytes(),
+                                              holder.stored_claim, holder.rank});
+}
+
+/// Until when the process that has the name open counts as still publishing.
+Instant StreamWriter::active_until(std::string_view name) const {
+  const auto holder = channels_by_name_.find(name);
+  if (holder == channels_by_name_.end()) return {};
+  const Channel& channel = channels_.at(holder->second);
+  const bool awaits_us = !channel.is_open || channel.answered < channel.taken || queue_.has_frames(holder->second);
+  return awaits_us ? kNever : channel.answered_at + Handovers::kSilence;
 }
 
 /// Widens the stream's advertisement to cover a publisher's. If that would exceed the limits, or the publisher has no
@@ -291,6 +312,7 @@ void StreamWriter::answer(ChannelKey key, std::uint64_t through) {
   WEIR_CHECK(channel.is_open && publisher && through <= channel.taken);
   publisher->outcomes.answer(network_.output(key.connection), key.channel, channel.answered, through);
   channel.answered = through;
+  channel.answered_at = context_.clock.now;
 }
 
 void StreamWriter::close(ChannelKey key, const wire::Close& close) {
@@ -368,6 +390,7 @@ void StreamWriter::work() {
   if (replica_.can_append()) append();
   if (replica_.is_stuck_without_backup()) redirect_all();
   if (!paused_.empty()) resume_input();
+  if (context_.clock.housekeeping) handovers_.expire(context_.clock.now);
 }
 
 }  // namespace weir

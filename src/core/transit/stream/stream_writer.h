@@ -3,6 +3,7 @@
 #include <set>
 
 #include "core/log/append_queue.h"
+#include "core/transit/stream/handovers.h"
 #include "core/transit/stream/publish_queue.h"
 #include "core/transit/stream/publisher_table.h"
 #include "matching/filter/filter.h"
@@ -53,11 +54,14 @@ class StreamWriter {
     std::uint64_t taken = 0;                           ///< The number of the last request that was accepted or refused.
     std::uint64_t answered = 0;                        ///< The number of the last request that was answered.
     wire::Claim claim = wire::kNoClaim;                ///< For its Opened.
+    Instant answered_at;                               ///< When it was opened, or last answered.
   };
   using Channels = std::map<ChannelKey, Channel>;
   /// Whether events have free disk space, may use the space that is reserved for resent events, or must be refused.
   enum class DiskSpace { plenty, reserve, none };
 
+  void note_holder(Bytes name, const NameHolder& holder, const Account* account);
+  Instant active_until(std::string_view name) const;
   void advertise(const std::optional<Filter>& advertisement);
   void finish_opening(ChannelKey key);
   void finish_closing(ChannelKey key);
@@ -86,6 +90,7 @@ class StreamWriter {
   Channels channels_;
   std::map<std::string, ChannelKey, std::less<>> channels_by_name_;  ///< Has every channel that has a name.
   PublishQueue queue_;
+  Handovers handovers_;
   std::set<ChannelKey> paused_;     ///< Channels with so much in the queue that their connections are not read.
   std::uint64_t reserve_used_ = 0;  ///< The bytes of resent events that were accepted since a disk became full.
   Instant uncongested_at_ = context_.clock.now;

@@ -96,6 +96,44 @@ TEST_F(StreamWriterTest, AnswersOnlyOnceEventsAreOnBothDisks) {
   }
 }
 
+TEST_F(StreamWriterTest, ALowerRankNeverTakesAName) {
+  open(kFirst, {.instance = 1, .rank = 20});
+  run_for(Handovers::kShortestWait);
+  ASSERT_THAT(open(kFirst, {.instance = 1, .rank = 20}), ElementsAre("opened after 0"));
+  EXPECT_THAT(open(kSecond, {.instance = 2, .rank = 10}), ElementsAre("ended fenced"));
+  publish(kFirst, 1, {reading(1)});
+  EXPECT_THAT(replies_to(kFirst), ElementsAre("answered 1"));
+  writer->close(kFirst, {});
+  EXPECT_THAT(open(kSecond, {.instance = 2, .rank = 10}), ElementsAre("ended fenced"));
+}
+
+TEST_F(StreamWriterTest, RankedProcessesTakeANameInTurn) {
+  constexpr ChannelKey kThird{ConnectionId{3}, 1};
+  const wire::Open first{.instance = 1, .rank = 10}, second{.instance = 2, .rank = 11},
+      third{.instance = 3, .rank = 30};
+  // The first one's Open has been overtaken.
+  EXPECT_THAT(open(kSecond, second), ElementsAre("redirected"));
+  EXPECT_THAT(open(kThird, third), ElementsAre("redirected"));
+  EXPECT_THAT(open(kFirst, first), ElementsAre("redirected"));
+  run_for(Handovers::kShortestWait);
+  EXPECT_THAT(open(kSecond, second), ElementsAre("redirected"));
+  ASSERT_THAT(open(kFirst, first), ElementsAre("opened after 0"));
+
+  EXPECT_THAT(open(kSecond, second), ElementsAre("redirected"));
+  publish(kFirst, 1, {reading(1)});
+  EXPECT_THAT(replies_to(kFirst), ElementsAre("answered 1"));
+  writer->close(kFirst, {});
+  EXPECT_THAT(open(kThird, third), ElementsAre("redirected"));
+  EXPECT_THAT(open(kSecond, second), ElementsAre("opened after 0"));
+
+  // A holder that has gone quiet is not waited for.
+  run_for(Handovers::kSilence / 2);
+  EXPECT_THAT(open(kThird, third), ElementsAre("redirected"));
+  run_for(Handovers::kSilence / 2);
+  EXPECT_THAT(open(kThird, third), ElementsAre("opened after 0"));
+  EXPECT_THAT(replies_to(kSecond), ElementsAre("ended fenced"));
+}
+
 TEST_F(StreamWriterTest, PutsTheEventsOfOneTurnInOneEntry) {
   open(kFirst, {.instance = 1});
   const Offset head = primary.replica->local_log().head();
