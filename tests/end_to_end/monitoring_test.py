@@ -70,6 +70,16 @@ class Top(WeirTest):
             wait_until(lambda: re.search(r"gone-fishing +a1 +away", weir(*command, "--server", server).stdout), command)
 
 
+class ExplainInANewCluster(WeirTest):
+    def test_it_is_right_about_an_event_that_nobody_has_advertised(self):
+        self.up("--brokers", 3)
+        self.subscribe("a1", "first", "n = 1")
+        self.await_health()
+        for n, outcome in ((1, "delivered"), (2, "stopped")):
+            result = weir("explain", "--server", self.server, "--session", "first", "--json", json.dumps({"n": n}))
+            self.assertEqual(json.loads(result.stdout)["outcome"], outcome)
+
+
 class Explain(WeirTest):
     def setUp(self):
         super().setUp()
@@ -120,6 +130,23 @@ class Explain(WeirTest):
         stop(self.subscribe("a1", "absent", "n = 1").process)
         wait_until(lambda: self.explain("absent", {"n": 1})["outcome"] == "kept", "the session to be away")
         self.assertEqual(self.explain("absent", {"n": 2})["outcome"], "stopped")
+
+    def test_it_is_right_about_an_absent_session_whose_filters_take_several_questions_to_read(self):
+        many = self.resume("a1", "many")
+        changes = [{"op": "subscribe", "id": n, "filter": f"room = '{n:0200}'"} for n in range(400)]
+        print(*map(json.dumps, changes), sep="\n", file=many.process.stdin, flush=True)
+        self.assertEqual({many.next()["type"] for _ in changes}, {"ack"})
+        stop(many.process)
+        wait_until(lambda: self.explain("many", {"room": f"{0:0200}"})["outcome"] == "kept", "the session to be away")
+        self.assertEqual(self.explain("many", {"room": f"{399:0200}"})["outcome"], "kept")
+        missed = self.explain("many", {"room": "attic"})
+        self.assertEqual((missed["outcome"], missed["hops"][-1]["examined"]), ("stopped", 400))
+
+    def test_it_is_right_about_a_filter_with_accents_and_prints_no_terminal_escapes(self):
+        self.subscribe("a1", "odd", "city IN ('Bern', '\x1b[2Jx" + "\u00e9" * 600 + "')")
+        printed = self.ask("odd", {"city": "Bern"}).stdout
+        self.assertRegex(printed, r"(?s)\\x1b\[2J.*would be delivered")
+        self.assertNotIn("\x1b", printed)
 
     def test_it_says_which_name_it_does_not_know(self):
         self.subscribe("a1", "known", "n = 1")

@@ -27,6 +27,9 @@ json::array logs_of(Roles& roles) {
                     {"in_sync", status.settled},
                     {"state", status.state},
                     {"head", local_log.head()},
+                    {"saved", local_log.saved()},
+                    {"recoverable", replica->flaw_in_copy().empty()},
+                    {"fetching", replica->is_fetching_history()},
                     {"trimmed", local_log.trimmed()},
                     {"snapshot_bytes", local_log.snapshot_bytes()},
                     {"entries_kept", local_log.end() - local_log.after(local_log.trimmed())}});
@@ -90,7 +93,7 @@ std::set<std::string> quarantined_at(Roles& roles) {
   std::set<std::string> names;
   for (const auto& [log, group] : roles.edge.groups())
     for (const auto& [number, record] : group.session_table().sessions())
-      if (record.is_reported && record.ended == Code::ok) names.insert(record.name);
+      if (record.reported_by && record.ended == Code::ok) names.insert(record.name);
   for (const auto& [name, end] : roles.edge.quarantine().sessions())
     if (roles.services.context.clock.now < end) names.insert(name);
   return names;
