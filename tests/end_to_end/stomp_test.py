@@ -348,7 +348,7 @@ class Failover(StompTest):
 
     @unittest.expectedFailure  # A session's rank is deleted with it.
     def test_a_connection_that_was_given_up_cannot_bring_back_what_its_successor_deleted(self):
-        self.up(2, 1)
+        self.up("--brokers", 2, "--sites", 1)
         late, successor = (self.call(via, headers={"client-id": "desk"}) for via in ("a1", "a2"))
         successor.subscribe("/topic/n", **DURABLE)
         successor.wire.unsubscribe("1", headers=DURABLE | {"receipt": "r"})

@@ -102,7 +102,7 @@ class Caller final : private Environment {
     send(fmt::format("SUBSCRIBE\nid:{}\ndestination:*\nack:{}{}", id, ack, durable));
     const std::size_t client = clients_.size() - 1;
     say(client, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
-    say(client, wire::Answered{1, name.empty() ? 1u : 2u});
+    say(client, wire::Answered{1, 1});
     heard(client);
     read();
     return client;

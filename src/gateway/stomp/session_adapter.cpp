@@ -50,10 +50,8 @@ void SessionAdapter::keep(SubscriptionId number, Subscription subscription) {
 SubscriptionId SessionAdapter::subscribe(Subscription subscription, Bytes filter, Receipt receipt) {
   const SubscriptionId number = ++last_number_;
   keep(number, std::move(subscription));
-  // A durable subscription may or may not exist. After both requests it does, with this filter, and there was no gap.
-  if (is_durable()) change(ChangeOp::subscribe, number, filter, {.may_exist = true});
-  change(is_durable() ? ChangeOp::modify : ChangeOp::subscribe, number, filter,
-         {client_.reserve_receipt(std::move(receipt))});
+  // A durable subscription may or may not exist. Afterwards it does, with this filter, and there was no gap.
+  change(is_durable() ? ChangeOp::ensure : ChangeOp::subscribe, number, filter, std::move(receipt));
   return number;
 }
 
@@ -61,23 +59,23 @@ void SessionAdapter::replace(SubscriptionId number, std::string destination, Byt
   Subscription replaced = subscription(number);
   replaced.destination = std::move(destination);
   keep(number, std::move(replaced));
-  change(ChangeOp::modify, number, filter, {client_.reserve_receipt(std::move(receipt))});
+  change(ChangeOp::modify, number, filter, std::move(receipt));
 }
 
 void SessionAdapter::unsubscribe(SubscriptionId number, Receipt receipt) {
   // Messages go on for as long as a receipt is due, which will say that the client has had them.
   if (!receipt && subscriptions_.at(number).receipts_due == 0) subscriptions_.erase(number);
-  change(ChangeOp::unsubscribe, number, {}, {client_.reserve_receipt(std::move(receipt))});
+  change(ChangeOp::unsubscribe, number, {}, std::move(receipt));
 }
 
-void SessionAdapter::change(ChangeOp op, SubscriptionId number, Bytes filter, Change change) {
+void SessionAdapter::change(ChangeOp op, SubscriptionId number, Bytes filter, Receipt receipt) {
   const Queued queued = session().change(op, number, filter);
   WEIR_CHECK(queued == Queued::yes);
-  if (change.pending.receipt) {
+  if (receipt) {
     ++receipts_due_;
     ++subscriptions_.at(number).receipts_due;
   }
-  changes_.push_back(std::move(change));
+  changes_.push_back(client_.reserve_receipt(std::move(receipt)));
 }
 
 void SessionAdapter::detach(Receipt receipt, bool is_listening) {
@@ -215,17 +213,15 @@ void SessionAdapter::forward(const DeliveryQueue::Copy& copy) {
 }
 
 void SessionAdapter::on_answer(ChangeOp op, SubscriptionId number, const Error& outcome) {
-  const Change change = std::move(changes_.front());
+  const PendingReceipt change = std::move(changes_.front());
   changes_.pop_front();
-  if (change.pending.receipt) {
+  if (change.receipt) {
     --receipts_due_;
     --subscriptions_.at(number).receipts_due;
   }
   if (op == ChangeOp::unsubscribe) subscriptions_.erase(number);
   if (has_dropped_ && outcome.code == Code::ok) return;
-  if (!change.may_exist) return client_.answer(change.pending.receipt, outcome.code, outcome.message);
-  if (outcome.code != Code::duplicate_subscription && outcome.code != Code::ok)
-    client_.fail(outcome, changes_.front().pending.receipt);
+  client_.answer(change.receipt, outcome.code, outcome.message);
 }
 
 void SessionAdapter::on_ended(const Ending& ending) {

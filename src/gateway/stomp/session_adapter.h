@@ -70,10 +70,6 @@ class SessionAdapter {
   bool awaits_reader() const;
 
  private:
-  struct Change {
-    PendingReceipt pending;
-    bool may_exist = false;
-  };
   struct Kept {
     Subscription subscription;
     MemoryReservation reservation;
@@ -92,7 +88,7 @@ class SessionAdapter {
     native_client_->wake();
     return *session_;
   }
-  void change(ChangeOp op, SubscriptionId number, Bytes filter, Change change);
+  void change(ChangeOp op, SubscriptionId number, Bytes filter, Receipt receipt);
   void keep(SubscriptionId number, Subscription subscription);
   bool is_large_frame_arriving() const;
   void update_pause();
@@ -113,7 +109,7 @@ class SessionAdapter {
   client::SessionChannel* session_ = nullptr;
   std::map<SubscriptionId, Kept> subscriptions_;
   SubscriptionId last_number_ = 0;
-  std::deque<Change> changes_;           ///< Unanswered, in order.
+  std::deque<PendingReceipt> changes_;   ///< Unanswered, in order.
   MemoryReservation dedup_reservation_;  ///< For the native client's table of what it has had from each publisher.
   DeliveryQueue queue_;
   std::deque<Deferred> deferred_;
