@@ -73,10 +73,12 @@ class Run {
     if (random_.percent(8) && spare_broker) return broken_link();
     if (random_.percent(6)) return long_path();
     if (!cluster_.plan().brokers_on_host.empty() && random_.percent(30) && lose_host()) return;
-    if (random_.percent(6)) return damage_both_holders();
+    // With `acknowledge_before_flush`, a crash of both holders is documented to lose events.
+    const bool may_crash_both_holders = !cluster_.plan().settings.acknowledge_before_flush;
+    if (random_.percent(6) && may_crash_both_holders) return damage_both_holders();
     if (random_.percent(5)) return damage_running_broker();
     if (random_.percent(4)) return fail_reads();
-    if (random_.percent(8)) return cut_power_in_turn();
+    if (random_.percent(8) && may_crash_both_holders) return cut_power_in_turn();
     const auto draw = random_.below(100);
     if (draw < 20) {
       begin("damaged_disk");
