@@ -149,11 +149,12 @@ std::optional<WebPolicy> web_policy_for(const Config& config) {
 }
 
 gateway::Options gateway_options(const Config& config, const net::TcpNetwork::Options& network,
-                                 gateway::Options::Authenticate authenticate) {
+                                 gateway::Options::Authenticate authenticate, gateway::Options::IssueRank issue_rank) {
   return {.broker = config.broker.name,
           .cluster = as_own_client(config, network),
           .tls = network.tls.for_clients,
           .authenticate = std::move(authenticate),
+          .issue_rank = std::move(issue_rank),
           .most_descriptors = files_for_stomp(),
           .most_bytes = memory_for_stomp(config.tuning),
           .web_policy = web_policy_for(config)};
@@ -190,7 +191,9 @@ class BrokerProcess final : public loop::Protocol {
                    as_own_client(config, network)),
         web_policy_(web_policy_for(config)),
         http_(std::bind_front(&BrokerProcess::answer_http, this)),
-        gateway_(gateway_options(config, network, std::bind_front(&BrokerProcess::authenticate, this)), stomp_metrics_),
+        gateway_(gateway_options(config, network, std::bind_front(&BrokerProcess::authenticate, this),
+                                 std::bind_front(&BrokerProcess::issue_rank, this)),
+                 stomp_metrics_),
         acceptor_(listeners(resources, network.tls), acceptor_options(config.tuning, loop_.network(), stomp_metrics_),
                   acceptor_metrics_) {}
 
@@ -239,6 +242,11 @@ class BrokerProcess final : public loop::Protocol {
     });
   }
 
+  /// Runs on the gateway's thread.
+  void issue_rank(std::function<void(Result<std::uint64_t>)> done) {
+    loop_.post([this, done = std::move(done)] { broker_.issue_rank(done); });
+  }
+
   directory::Runtime runtime_for_directory(const Config& config, std::optional<std::uint64_t> labelled) {
     const auto label = [&config, labelled](std::uint64_t cluster) {
       if (labelled) return;
@@ -254,7 +262,13 @@ class BrokerProcess final : public loop::Protocol {
       must_restart_ = true;
       loop_.stop();
     };
-    return {labelled, label, refuse, restart};
+    const auto give_way = [this](const std::string& why) {
+      failure_ = {
+          Code::invalid_config,
+          why + "; leave this one off, or to move the broker back here, stop that one and empty this data folder"};
+      loop_.stop();
+    };
+    return {labelled, label, refuse, restart, give_way};
   }
 
   loop::EventLoop loop_;
