@@ -8,10 +8,15 @@ lost, the backup took over, read the bad record and aborted, and the stream stay
 **Fix.** A scrubber lists the folder once a second, and reads the journal back past every cache (`core/log/scrubber.h`). Whatever it or
 a reader finds wrong marks the segment as damaged. Each log then writes what it needs of that segment again, and fetches the unreadable
 entries from another copy (`core/log/repairer.h`). Until that is flushed, status calls the copy incomplete. A reader waits for the repair.
+If the other holder is lost first, `weir recover` gives up only the entries that nobody has, and sessions that reach one are told `data_lost`.
 
 **Test.** `DamagedDisk.ABackupRepairsAFlippedBitSoThatThePrimaryMayBeLost`, `.ABackupWritesDeletedFilesAgain`,
 `.StatusDoesNotCallACopyCompleteUntilItIsRepaired`, `.APrimaryThatReadsABadRecordForASessionFetchesItAndGoesOn`,
-`OnBothHolders.ABadRecordInDifferentPlacesIsRepairedWhileTheyRun`, and the simulator's round that damages a running broker.
+`OnBothHolders.ABadRecordInDifferentPlacesIsRepairedWhileTheyRun`, `OnTheOnlyCopy.*`, and the simulator's round that damages a running broker.
 
 **Cost.** Each broker has one more thread, and reads up to 8 MiB a second from its disk. A pass takes two minutes for each GiB that the
 broker keeps, and status cannot know of a flipped bit until the pass has reached it. A repair writes a whole segment again.
+Older versions cannot read the note that marks an entry as given up, so upgrade every broker before giving one up.
+
+**What failed.** A session that meets an entry which was given up is not sent the intact events after it. Its stored offsets can say that it
+has stopped at a gap, but not that it has passed one, so a failover of its edge would make the gap silent.

@@ -68,6 +68,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.stream_log.Advertised", PublisherTable::Advertised{});
   visit("weir.stream_log.PublisherState", PublisherTable::PublisherState{});
   visit("weir.stream_log.AppliedEntry", PublisherTable::AppliedEntry{});
+  visit("weir.stream_log.EventsLost", PublisherTable::EventsLost{});
   visit("weir.journal.Record", Record{});
   visit("weir.journal.Update", directory::LocalCopy::Update{});
   visit("weir.directory.Root", directory::Root{});

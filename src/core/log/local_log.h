@@ -112,6 +112,11 @@ class LocalLog {
   /// Moves the head to furthest() if no entry up to there is missing. Returns whether it moved.
   bool advance();
 
+  /// Whether the entry at start() is missing from among entries of its own epoch, so that its predecessor is known.
+  bool can_skip_start() const;
+  /// Puts `placeholder` in the place of the newest entry that is wanted(), and returns true, if that can be done.
+  bool skip_wanted(Bytes placeholder);
+
   /// Whether a record that this copy needs lies in a damaged segment.
   bool is_damaged() const;
   /// Whether some of those records can be let go of, or moved, only after a new snapshot.

@@ -51,6 +51,24 @@ bool LocalLog::advance() {
   return true;
 }
 
+bool LocalLog::can_skip_start() const {
+  // An epoch has one primary, so all its entries lie on one branch, and their offsets count up by one.
+  return !is_complete() && std::ranges::any_of(other_branches_, [this](const Run& run) {
+    const Iterator older = run.after(offset_at(epoch_of(start()), 0));
+    return older != run.end() && older->offset < start();
+  });
+}
+
+bool LocalLog::skip_wanted(Bytes placeholder) {
+  if (can_skip_start()) {
+    prepend(start() - 1, placeholder);
+    return true;
+  }
+  if (!is_complete() || !unreadable_ || !run_.contains(unreadable_->newest)) return false;
+  replace(after(unreadable_->newest - 1)->previous, unreadable_->newest, placeholder);
+  return !unreadable_;
+}
+
 bool LocalLog::is_snapshot_damaged() const {
   const auto is_damaged = [this](Location location) { return journal_.is_damaged(location); };
   return is_damaged(trimmed_record_) || std::ranges::any_of(snapshot_, is_damaged);

@@ -8,6 +8,7 @@ constexpr std::uint64_t kChunksAtOnce = 4;
 void Repairer::work() {
   if (!local_log_.is_damaged()) {
     if (std::exchange(is_under_way_, false)) written_ = journal_.written();
+    is_stuck_ = false;
     local_log_.set_unreadable({});
     passed_ = not_found_ = 0;
     return;
@@ -17,6 +18,7 @@ void Repairer::work() {
     if (context_.clock.now < give_up_at_) return;
     // An entry that no copy can supply must not hold up the repair of the others.
     not_found_ = asked_for->newest;
+    is_stuck_ = true;
     local_log_.set_unreadable({});
   }
   if (written_ <= journal_.flushed() && context_.clock.now >= next_attempt_) copy_entries();

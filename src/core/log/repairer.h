@@ -17,6 +17,8 @@ class Repairer {
 
   /// Whether a restart could find something missing from this copy.
   bool is_repairing() const { return is_under_way_ || local_log_.is_damaged() || written_ > journal_.flushed(); }
+  /// Whether this repair has asked for an entry in vain.
+  bool is_stuck() const { return is_stuck_; }
   /// Call it in every turn that has time for housekeeping.
   void work();
 
@@ -27,7 +29,7 @@ class Repairer {
   Context& context_;
   Journal& journal_;
   LocalLog& local_log_;
-  bool is_under_way_ = false;
+  bool is_under_way_ = false, is_stuck_ = false;
   Journal::Mark written_ = 0;  ///< The end of what has been written for the repair so far.
   Offset passed_ = 0;          ///< The damaged entries up to this one must wait for the next attempt.
   Offset not_found_ = 0;       ///< The latest entry that we asked for in vain.

@@ -33,6 +33,7 @@ void Replica::work() {
     stand_by();
   if (learner_ && !proposal_ && context_.clock.housekeeping) replace_slow_learner();
   if (learner_ && !proposal_ && !is<Founding>()) replace_stalled_learner();
+  if (may_skip_lost_entries_) skip_lost_entries();
   if (learner_ && !proposal_) advance_learner();
   if (context_.clock.housekeeping && placement_.names(context_.cluster.self)) selector_.keep_links_open();
   if (context_.clock.housekeeping) check_invariants();
@@ -324,7 +325,8 @@ Replica::Status Replica::status() const {
   }
   if (storage_.is_repairing()) {
     status.complete = status.settled = false;
-    status.state = "repairing damage on its disk";
+    status.state = storage_.is_repair_stuck() ? "damaged, and no copy in reach can repair it; see weir recover"
+                                              : "repairing damage on its disk";
   }
   return status;
 }

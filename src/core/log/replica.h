@@ -75,7 +75,8 @@ class Replica {
   }
   void work();
   /// Starts a takeover on an operator's assurance that the other copy is gone for good. The log goes on from this
-  /// broker's copy, or from nothing if `empty` is set.
+  /// broker's copy, or from nothing if `empty` is set. Entries of a stream's history that are damaged here, and that
+  /// nobody else has, are given up. That is all that happens if we lead already.
   Error force(bool empty);
   /// Says why the log cannot be forced to go on from this broker's copy. It is empty if it can.
   std::string flaw_in_copy() const;
@@ -157,6 +158,7 @@ class Replica {
   const Follower* follower() const { return is<Following>() ? &std::get<Following>(state_).follower : nullptr; }
   bool is_evacuating() const { return is_leading() && leading().evacuation; }
   std::optional<std::uint32_t> forced_reset_count() const;
+  void skip_lost_entries();
   void check_invariants() const;
 
   // Changes of placement (replica.cpp).
@@ -231,6 +233,7 @@ class Replica {
   HolderSelector selector_{storage_, placement_};
   MovePlanner planner_{storage_, placement_, selector_};
   replica_state::Any state_;
+  bool may_skip_lost_entries_ = false;  ///< An operator has said that the copies which are out of reach are gone.
 
   // A change of placement that we are making. Only Founding, TakingOver and Leading make one.
   std::optional<Learner> learner_;

@@ -208,26 +208,34 @@ std::string Replica::flaw_in_copy() const {
     return "this broker does not hold the log, which is on " + context_.cluster.name_of(placement_.primary) + " and " +
            context_.cluster.name_of(placement_.backup);
   const Offset saved = std::max({placement_.saved, local_log().saved(), saved_by_partner_, kFirstEntry});
-  if (!local_log().is_complete() || local_log().head() < saved) return "this broker's copy is missing saved entries";
+  const bool has_history =
+      local_log().is_complete() || (local_log().can_skip_start() && !state_machine().placeholder().empty());
+  if (!has_history || local_log().head() < saved) return "this broker's copy is missing saved entries";
   return {};
 }
 
 bool Replica::is_fetching_history() const {
-  return placement_.names(context_.cluster.self) && !local_log().is_complete() && !backfill_.has_asked_everyone();
+  const bool lacks_entries = local_log().wanted() && !storage_.is_repair_stuck();
+  return placement_.names(context_.cluster.self) && lacks_entries && !backfill_.has_asked_everyone();
 }
 
 Error Replica::force(bool empty) {
   learn_placement(placements_.of(id()));
+  if (is_leading() && !empty && storage_.is_repair_stuck()) {
+    may_skip_lost_entries_ = true;
+    return {};
+  }
   if (is_leading() || follower() || proposal_ || (is_trusted() && local_log().is_complete()))
     return {Code::invalid_request, "this log is working, or is recovering by itself"};
   if (const std::string flaw = flaw_in_copy(); !empty && !flaw.empty())
     return {Code::data_lost, flaw + "; recover the log on one of its holders, or start it empty if neither is left"};
   enter<TakingOver>(Cause::forced).forced_reset_count = placement_.reset_count + empty;
   proposal_tokens_.clear();
+  may_skip_lost_entries_ = !empty;
   if (empty) {
     // The new log begins above every offset of the old one, so a reader of the old log finds that its place has been
     // trimmed.
-    const Epoch last_known = std::max(placement_.epoch, epoch_of(local_log().head()));
+    const Epoch last_known = std::max(placement_.epoch, epoch_of(local_log().furthest()));
     const Offset fresh = offset_at(last_known + kEpochsSkippedByForce, 0);
     local_log().trim(fresh);
     local_log().note_saved(fresh);
@@ -235,6 +243,17 @@ Error Replica::force(bool empty) {
   }
   notice("recovery_forced", empty ? "from nothing" : "from this copy");
   return {};
+}
+
+/// Gives up one entry at a time, and each only after every broker in reach has been asked for it.
+void Replica::skip_lost_entries() {
+  const Bytes placeholder = state_machine().placeholder();
+  const bool has_holes = !local_log().is_complete() || storage_.is_repair_stuck();
+  may_skip_lost_entries_ = has_holes && !placeholder.empty() && (is_leading() || is<TakingOver>());
+  if (!may_skip_lost_entries_ || !backfill_.has_asked_everyone()) return;
+  if (!local_log().skip_wanted(placeholder)) return;
+  notice("entry_given_up");
+  context_.clock.wake_at(context_.clock.now);
 }
 
 bool Replica::is_finished() const {

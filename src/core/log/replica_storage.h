@@ -49,6 +49,8 @@ class ReplicaStorage {
   void advance();
   /// Whether damage has been found in this copy since the broker started, and is not yet repaired on disk.
   bool is_repairing() const { return repairer_.is_repairing(); }
+  /// Whether that repair needs an entry which no other copy has supplied.
+  bool is_repair_stuck() const { return repairer_.is_stuck(); }
   /// The newest entry that is on this disk.
   Offset flushed() const { return flushed_; }
   /// Whether a restart would find no hole below the head.

@@ -31,6 +31,8 @@ class StateMachine {
   /// cannot be read stops the broker (protocol/stored_records.h).
   virtual bool can_read(Bytes entry) const = 0;
   virtual void apply(Offset offset, Bytes entry) = 0;
+  /// The entry that stands in the log's history for one that no copy can supply. It is empty if there can be none.
+  virtual Bytes placeholder() const { return {}; }
 
   /// Adds the next part of a snapshot to `out`, and returns true after the last.
   virtual bool write_snapshot_part(Buffer& out, Cursor& cursor) const = 0;

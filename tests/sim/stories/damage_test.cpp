@@ -1,5 +1,6 @@
 // Disks that fail to read, flip bits or lose files. Whatever is intact on either holder must reach its subscribers.
 
+#include "admin/status/recovery_check.h"
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
@@ -164,7 +165,38 @@ TEST_F(DamagedDisk, APrimaryThatReadsABadRecordForASessionFetchesItAndGoesOn) {
   const BrokerProcess* process = &primary().process();
   spoil_event(primary(), 10);
   expect_every_event();
-  EXPECT_EQ(&primary().process(), process);
+  EXPECT_TRUE(process->alive());
+}
+
+/// The parameter says whether the survivor restarts before the operator acts.
+class OnTheOnlyCopy : public DamagedDisk, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, OnTheOnlyCopy, testing::Bool());
+
+TEST_P(OnTheOnlyCopy, AnOperatorCanGiveUpTheBadRecordsAndKeepTheRest) {
+  store_events();
+  absent->life().may_end_with = Code::data_lost;
+  for (const std::size_t event : {20, 11, 10}) spoil_event(backup(), event);
+  kill_for_good(primary());
+  pass(20s);
+  if (GetParam()) {
+    backup().crash();
+    replacement().crash();
+    backup().start();
+    replacement().start();
+    pass(5s);
+  }
+  const admin::Health health = status_of(*cluster, 1s);
+  EXPECT_FALSE(health.healthy());
+  EXPECT_EQ(admin::check_recovery(health, kStream, backup().name(), /*empty=*/false).message, "");
+  command(backup(), R"({"op":"recover","log":"stream-0"})");
+  until_replicated();
+
+  // The new backup has all that was left.
+  kill_for_good(holder(kStream, "primary"));
+  Subscriber& back = successor(*absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_EQ(back.received(), std::vector(serials.begin(), serials.begin() + 10));
+  acknowledged(publisher("later", "a4").publish({"red"}));
 }
 
 TEST_F(DamagedDisk, AnEntryThatNoCopyCanSupplyDoesNotHoldUpTheRepairOfOthers) {

@@ -30,6 +30,17 @@ bool PublisherTable::advertises(const Term& term) const {
   return std::ranges::any_of(terms_, [&](const Term& advertised) { return covers(advertised, term); });
 }
 
+Bytes PublisherTable::placeholder() const {
+  static const std::string entry = [] {
+    Buffer notes, body;
+    wire::write(notes, EventsLost{});
+    body.append_varint(notes.size());
+    body.append(notes.view());
+    return std::string(body.view());
+  }();
+  return entry;
+}
+
 bool PublisherTable::can_read(Bytes entry) const {
   if (entry.empty()) return true;
   Reader in(entry);

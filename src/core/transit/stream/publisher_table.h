@@ -35,7 +35,8 @@ class PublisherTable : public StateMachine {
     refused,
     advertised,
     publisher_state,
-    applied_entry
+    applied_entry,
+    events_lost
   };
 
   /// A process opened the name.
@@ -64,6 +65,13 @@ class PublisherTable : public StateMachine {
     static constexpr auto kType = Note::advertised;
     static constexpr int kFieldNumbers[] = {1};
     Bytes term;
+  };
+
+  /// The only note of an entry that stands for one which an operator has given up.
+  struct EventsLost {
+    static constexpr auto kType = Note::events_lost;
+    static constexpr int kFieldNumbers[] = {1};
+    bool by_operator = true;
   };
 
   struct Publisher {
@@ -112,13 +120,14 @@ class PublisherTable : public StateMachine {
   std::unique_ptr<StateMachine> make_empty() const override { return std::make_unique<PublisherTable>(); }
   bool can_read(Bytes entry) const override;
   void apply(Offset offset, Bytes entry) override;
+  Bytes placeholder() const override;
   /// A snapshot is one Advertised note, and then any number of PublisherState and AppliedEntry notes.
   bool write_snapshot_part(Buffer& out, Cursor& cursor) const override;
   void write_snapshot_entry(Buffer& out, Offset offset, Bytes entry) const override;
   void read_snapshot(Bytes parts) override;
 
  private:
-  using EntryNotes = wire::NoteReader<RequestsTaken, PublisherOpened, Refused, Advertised>;
+  using EntryNotes = wire::NoteReader<RequestsTaken, PublisherOpened, Refused, Advertised, EventsLost>;
   using SnapshotNotes = wire::NoteReader<PublisherState, AppliedEntry, Advertised>;
 
   void apply_notes(Epoch epoch, Bytes notes);
@@ -130,6 +139,7 @@ class PublisherTable : public StateMachine {
   void apply(Epoch, const RequestsTaken& note);
   void apply(Epoch, const Refused& refused);
   void apply(Epoch, const Advertised& advertised);
+  void apply(Epoch, const EventsLost&) {}
 
   void release(const Publisher& publisher, std::uint64_t refusal_bytes);
 

@@ -82,7 +82,7 @@ void StreamSender::read_for(const std::vector<StreamChild*>& children, Offset li
   LocalLog& local_log = replica_.local_log();
   for (StreamChild* child : children) downstream_.add_recipient(*child, !is_filtered(*child));
   std::size_t bytes = 0;
-  Offset cursor = children.front()->cursor;
+  Offset cursor = children.front()->cursor, lost_through = 0;
   for (auto next = local_log.after(cursor); bytes < context_.settings.chunk_bytes; ++next) {
     if (next == local_log.end() || next->offset > limit) {
       cursor = limit;
@@ -92,6 +92,10 @@ void StreamSender::read_for(const std::vector<StreamChild*>& children, Offset li
     const std::optional<Bytes> body = local_log.fetch(entry) ? local_log.try_body(entry) : std::nullopt;
     if (!body) {
       limit = cursor;  // The entry is being read from disk or repaired, and either will bring another turn.
+      break;
+    }
+    if (*body == publisher_table_.placeholder()) {
+      lost_through = entry.offset;
       break;
     }
     Reader in(StreamEntry::read(*body).events);
@@ -108,6 +112,7 @@ void StreamSender::read_for(const std::vector<StreamChild*>& children, Offset li
   for (StreamChild* child : children) {
     child->cursor = cursor;
     child->scanned_bytes += bytes;
+    if (lost_through) send_loss(*child, lost_through);
   }
   if (cursor < limit) context_.clock.wake_at(context_.clock.now);
 }
@@ -139,6 +144,12 @@ void StreamSender::send(StreamChild& child, bool lost) {
   if (child.until && child.credit > 0) --child.credit;
 }
 
+void StreamSender::send_loss(StreamChild& child, Offset through) {
+  if (child.cursor != child.sent) send(child);
+  child.cursor = through;
+  send(child, /*lost=*/true);
+}
+
 void StreamSender::work() {
   downstream_.work();
   handle_deferred();
@@ -154,11 +165,8 @@ void StreamSender::work() {
     }
     place_markers(child);
     if ((child.cursor == 0 && !child.until) || !can_send_to(child)) continue;
-    if (const Offset trimmed = replica_.local_log().trimmed(); child.cursor < std::min(trimmed, limit_of(child))) {
-      if (child.cursor != child.sent) send(child);
-      child.cursor = std::min(trimmed, limit_of(child));
-      send(child, true);
-    }
+    if (const Offset trimmed = std::min(replica_.local_log().trimmed(), limit_of(child)); child.cursor < trimmed)
+      send_loss(child, trimmed);
     if (child.cursor >= limit_of(child))
       flush(child);
     else if (child.until)

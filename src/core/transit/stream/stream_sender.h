@@ -56,6 +56,8 @@ class StreamSender : public Parent {
   void advance_replays(std::vector<StreamChild*>& replays);
   void flush(StreamChild& child);
   void send(StreamChild& child, bool lost = false);
+  /// Tells the child that the events from its cursor up to that offset are gone.
+  void send_loss(StreamChild& child, Offset through);
   void trim();
   void announce_shortage();
 
