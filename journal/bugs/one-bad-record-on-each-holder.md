@@ -15,8 +15,9 @@ before it, so such a snapshot is ignored.
 **Test.** `OnBothHolders.ABadRecordInDifferentPlacesLosesNothingAtARestart`, `DamagedDisk.BadRecordsInASessionGroupLoseNoFilter`,
 `DamagedDisk.ALogWaitsIfASavedEntryIsDamagedOnBothHolders`, `JournalTest.*`, and the simulator's round that damages both holders.
 
-**Cost.** Each record is up to six bytes longer, and `CopyReport` has a new field. Older versions ignore both. A start reads each segment's
+**Cost.** Each record is up to six bytes longer, and `CopyReport` and `Fetched` have a new field each. Older versions ignore them. A start reads each segment's
 file to its end. A log whose saved entry is intact on no disk now waits for an operator, where it used to go on in silence.
 
 **What failed.** The search first skipped a bad record by the length in its header. A flipped bit in that length then hid the next
-record too.
+record too. And a holder at first tried only to reach its newest entry. The simulator lost an unsaved entry just below that, and saved entries
+further down were then never applied. A holder now falls back to the newest entry below such a hole that either copy has.

@@ -14,6 +14,7 @@ constexpr Duration kPauseForReading = 2ms;
 
 void Backfill::work(std::array<BrokerId, 2> holders) {
   const LogServices& services = storage_.services();
+  lower_target(holders[0]);
   const std::optional<LocalLog::Hole> hole = storage_.local_log().wanted();
   if (!hole || services.peers.is_alive(asked_) || !services.context.clock.due(ask_again_at_)) return;
   if (!allowance_.may_write()) return;
@@ -22,6 +23,17 @@ void Backfill::work(std::array<BrokerId, 2> holders) {
   asked_for_ = hole->newest;
   WEIR_CHECK(hole->after < hole->newest);
   services.peers.send(asked_, Fetch{storage_.id(), hole->newest, hole->after});
+}
+
+/// An entry that nobody has may never have been saved, and must not keep us from the saved ones below it.
+void Backfill::lower_target(BrokerId partner) {
+  Context& context = storage_.services().context;
+  LocalLog& local_log = storage_.local_log();
+  if (!local_log.wants_to_advance() || !was_refused_by(partner) || !has_asked_everyone()) return;
+  if (context.clock.now < lower_target_at_) return;
+  local_log.lower_target(std::ranges::find(refusals_, partner, &Refusal::holder)->newest_below);
+  if (local_log.has_tried_every_target()) lower_target_at_ = context.clock.now + context.settings.heartbeat_timeout;
+  context.clock.wake_at(context.clock.now);
 }
 
 bool Backfill::has_asked_everyone() const {
@@ -94,6 +106,7 @@ void Backfill::on(Link from, const Fetch& fetch) {
     const std::ptrdiff_t older = entry - run->begin(), coming = kRepliesAhead * reply.entries.size();
     if (coming > 0) local_log.fetch(*(entry - std::min(older, coming)));
   }
+  if (reply.entries.empty()) reply.newest_below = local_log.newest_below(fetch.offset);
   storage_.services().peers.send(from, reply);
 }
 
@@ -117,7 +130,7 @@ void Backfill::on(Link from, const Fetched& fetched) {
   }
   if (!fetched.entries.empty() || fetched.is_still_reading) return;
   std::erase_if(refusals_, [&](const Refusal& refusal) { return refusal.holder == from.peer; });
-  refusals_.push_back({from.peer, asked_for_, context.clock.now});
+  refusals_.push_back({from.peer, asked_for_, context.clock.now, fetched.newest_below});
 }
 
 }  // namespace weir

@@ -32,8 +32,10 @@ class Backfill {
     BrokerId holder;
     Offset offset;
     Instant at;
+    Offset newest_below;
   };
 
+  void lower_target(BrokerId partner);
   /// Returns no link if nobody is to be asked now.
   Link choose_whom_to_ask(std::array<BrokerId, 2> holders);
 
@@ -43,7 +45,7 @@ class Backfill {
   Offset sought_in_vain_ = 0;
   Link asked_;
   Offset asked_for_ = 0;
-  Instant ask_again_at_;
+  Instant ask_again_at_, lower_target_at_;
   std::vector<Refusal> refusals_;
 };
 

@@ -90,8 +90,7 @@ void LocalLog::restore(const Record& record, Location location) {
 
 void LocalLog::end_restoring() {
   abandon_draft();
-  reached_ = furthest_;
-  find_hole_above_head();
+  set_target(furthest_);
   advance();
   drop_other_branches();
 }

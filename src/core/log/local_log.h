@@ -109,7 +109,16 @@ class LocalLog {
   void fill(Offset previous, Offset offset, Bytes body);
   /// Raises furthest().
   void aim_for(Offset offset);
-  /// Moves the head to furthest() if no entry up to there is missing. Returns whether it moved.
+  /// Whether wanted() is a hole above the head.
+  bool wants_to_advance() const { return is_complete() && furthest_ > head_ && reached_ > head_; }
+  /// Says that nobody has that hole's entry. The entries below it may still be within reach, so the next target is the
+  /// newest of them that is here, or `elsewhere`. If there is none, the target is furthest() again.
+  void lower_target(Offset elsewhere);
+  /// Whether that has happened since anything was last gained.
+  bool has_tried_every_target() const { return has_tried_every_target_ && wants_to_advance(); }
+  /// The newest entry below that offset, on any branch, or zero.
+  Offset newest_below(Offset offset) const;
+  /// Moves the head to the target if no entry up to there is missing. Returns whether it moved.
   bool advance();
 
   /// Whether the entry at start() is missing from among entries of its own epoch, so that its predecessor is known.
@@ -157,6 +166,7 @@ class LocalLog {
   void rejoin() { rejoin(trimmed_); }
   void rejoin(Offset down_to);
   bool has_overtaken_an_entry(const Record& end, Location location) const;
+  void set_target(Offset offset);
   void find_hole_above_head();
   void move(const Entry& entry, Bytes body);
   bool is_snapshot_damaged() const;
@@ -172,9 +182,10 @@ class LocalLog {
   const LogId log_;
   Offset head_ = 0, trimmed_ = 0, trimmed_on_disk_ = 0, saved_ = 0, snapshot_offset_ = 0;
   Offset furthest_ = 0;
-  /// While furthest() is beyond the head: how far back the entries that have been set aside lead from there. If that is
-  /// below the head, they belong to another branch, and cannot be applied here.
-  Offset reached_ = 0;
+  /// While furthest() is beyond the head: the entry that we are trying to bring the head to, and how far back the
+  /// entries that have been set aside lead from there. If that is below the head, they belong to another branch.
+  Offset target_ = 0, reached_ = 0;
+  bool has_tried_every_target_ = false;
   Offset head_of_draft_ = 0;  ///< While restoring: what the head was when the draft's latest part was written.
   std::optional<Hole> unreadable_;
   Offset out_of_order_to_ = 0;              ///< Entries after this one lie in the journal in their own order.

@@ -9,7 +9,7 @@ namespace weir {
 
 std::optional<LocalLog::Hole> LocalLog::wanted() const {
   if (!is_complete()) return Hole{trimmed_, start()};
-  if (furthest_ > head_ && reached_ > head_) return Hole{head_, reached_};
+  if (wants_to_advance()) return Hole{head_, reached_};
   return unreadable_;
 }
 
@@ -19,12 +19,35 @@ void LocalLog::fill(Offset previous, Offset offset, Bytes body) {
   if (furthest_ <= head_ || reached_ <= head_ || offset != reached_) return;
   // A restart takes the latest record of the kind `entry` for the furthest.
   set_aside(write(offset == furthest_ ? Record::Kind::entry : Record::Kind::older_entry, previous, offset, body));
+  has_tried_every_target_ = false;
   find_hole_above_head();
 }
 
 void LocalLog::aim_for(Offset offset) {
   if (offset <= furthest()) return;
-  furthest_ = reached_ = offset;
+  furthest_ = offset;
+  has_tried_every_target_ = false;
+  set_target(offset);
+}
+
+void LocalLog::lower_target(Offset elsewhere) {
+  const Offset next = std::max(newest_below(reached_), elsewhere < reached_ ? elsewhere : 0);
+  has_tried_every_target_ |= next <= head_;
+  set_target(next > head_ ? next : furthest_);
+}
+
+Offset LocalLog::newest_below(Offset offset) const {
+  const auto newest_in = [offset](const Run& run) -> Offset {
+    if (run.empty() || run.front().offset >= offset) return 0;
+    return (run.after(offset - 1) - 1)->offset;
+  };
+  Offset newest = newest_in(run_);
+  for (const Run& run : other_branches_) newest = std::max(newest, newest_in(run));
+  return newest;
+}
+
+void LocalLog::set_target(Offset offset) {
+  target_ = reached_ = offset;
   find_hole_above_head();
 }
 
@@ -37,8 +60,8 @@ void LocalLog::find_hole_above_head() {
 }
 
 bool LocalLog::advance() {
-  if (furthest_ <= head_ || reached_ != head_) return false;
-  const Offset old_head = std::exchange(head_, furthest_);
+  if (furthest_ <= head_ || target_ <= head_ || reached_ != head_) return false;
+  const Offset old_head = std::exchange(head_, target_);
   Run applied = std::exchange(run_, {});
   rejoin(old_head);
   Run duplicates;
@@ -48,6 +71,8 @@ bool LocalLog::advance() {
   if (!duplicates.empty()) other_branches_.push_back(std::move(duplicates));
   rejoin();
   drop_other_branches();
+  has_tried_every_target_ = false;
+  set_target(furthest_);
   return true;
 }
 

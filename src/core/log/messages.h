@@ -159,7 +159,7 @@ struct Fetch {
 
 struct Fetched {
   static constexpr auto kType = PeerType::fetched;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 9};
   struct Entry {
     static constexpr int kFieldNumbers[] = {1, 2, 3};
     Offset previous, offset;
@@ -169,6 +169,7 @@ struct Fetched {
   Offset trimmed;
   std::vector<Entry> entries;  ///< Newest first. Empty if the holder does not have them, or is still reading them.
   bool is_still_reading;       ///< It has them, but its disk has not delivered the first yet. Ask again.
+  Offset newest_below = 0;     ///< If it does not have them: the newest entry that it has below the one asked for.
 };
 
 template <class Handler>

@@ -110,8 +110,8 @@ void Replica::report_copy(Waiting& waiting) {
 }
 
 bool Replica::may_fill_a_hole_from(BrokerId partner) const {
-  const bool is_cut_off = !local_log().is_complete() || local_log().furthest() > local_log().head();
-  return is_cut_off && local_log().wanted() && !(backfill_.was_refused_by(partner) && backfill_.has_asked_everyone());
+  if (!local_log().is_complete()) return !backfill_.was_refused_by(partner) || !backfill_.has_asked_everyone();
+  return local_log().wants_to_advance() && !local_log().has_tried_every_target();
 }
 
 void Replica::on(Link from, const CopyReport& theirs) {
@@ -215,7 +215,8 @@ std::string Replica::flaw_in_copy() const {
 }
 
 bool Replica::is_fetching_history() const {
-  const bool lacks_entries = local_log().wanted() && !storage_.is_repair_stuck();
+  const bool lacks_entries =
+      local_log().wanted() && !storage_.is_repair_stuck() && !local_log().has_tried_every_target();
   return placement_.names(context_.cluster.self) && lacks_entries && !backfill_.has_asked_everyone();
 }
 

@@ -89,6 +89,25 @@ TEST_P(OnBothHolders, ABadRecordInDifferentPlacesIsRepairedWhileTheyRun) {
   expect_every_event();
 }
 
+/// Found by the simulator. Each copy went for the newest entry, which could not be reached, and so neither got further.
+TEST_F(DamagedDisk, AnUnsavedEntryThatIsLostDoesNotHideTheSavedOnesBeforeIt) {
+  store_events();
+  Publisher& late = publisher("late");
+  hold(primary().host(), backup().host());
+  for (int unsaved = 0; unsaved < 2; ++unsaved) {
+    late.publish({.topic = "red", .payload_bytes = 1000});
+    pass(20ms);
+  }
+  for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
+  reset_link(primary(), backup());
+  release_all();
+  for (const std::size_t event : {40, 38}) spoil_event(primary(), event);
+  spoil_event(backup(), 39);
+  for (Machine* holder : {&primary(), &backup()}) holder->start();
+  until_replicated();
+  until_received(successor(*absent), acknowledged(late.publish({"red"})));
+}
+
 TEST_F(DamagedDisk, BadRecordsInASessionGroupLoseNoFilter) {
   begin();
   Subscriber& sub = subscriber();
