@@ -91,6 +91,7 @@ TEST_P(OnBothHolders, ABadRecordInDifferentPlacesIsRepairedWhileTheyRun) {
 
 /// Found by the simulator. Each copy went for the newest entry, which could not be reached, and so neither got further.
 TEST_F(DamagedDisk, AnUnsavedEntryThatIsLostDoesNotHideTheSavedOnesBeforeIt) {
+  plan.settings.segment_bytes = 1 << 20;  // So there is no snapshot, and every hole lies above the head.
   store_events();
   Publisher& late = publisher("late");
   hold(primary().host(), backup().host());
