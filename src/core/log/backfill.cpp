@@ -34,7 +34,8 @@ Link Backfill::choose_whom_to_ask(std::array<BrokerId, 2> holders) {
   Peers& peers = storage_.services().peers;
   bool is_dialling = false;
   const auto first_that_may_have_it = [&](std::vector<BrokerId> brokers) {
-    std::ranges::stable_partition(brokers, [&](BrokerId broker) { return !peers.disk_of(broker).is_slow(); });
+    std::stable_partition(brokers.begin(), brokers.end(),
+                          [&](BrokerId broker) { return !peers.disk_of(broker).is_slow(); });
     for (const BrokerId broker : brokers) {
       if (broker == context.cluster.self || !context.cluster.membership.has(broker) || was_refused_by(broker)) continue;
       if (const Link link = peers.reach_by_any_path(broker)) return link;
