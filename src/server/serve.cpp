@@ -16,6 +16,7 @@
 #include "runtime/os/files.h"
 #include "runtime/os/memory.h"
 #include "runtime/os/process.h"
+#include "server/certificate_expiry.h"
 #include "server/crash_reporter.h"
 #include "server/endpoints.h"
 #include "server/security.h"
@@ -121,14 +122,19 @@ std::uint64_t random_number() {
 }
 
 BrokerOptions broker_options(const Config& config, const loop::EventLoop& loop, const accept::Metrics& acceptor,
-                             const gateway::Metrics& stomp, directory::Runtime runtime, etcd::EtcdStore& store) {
+                             const gateway::Metrics& stomp, directory::Runtime runtime, etcd::EtcdStore& store,
+                             const tls::Context& tls) {
+  const auto add_to_report = [&loop, &acceptor, &stomp, tls](boost::json::object& report) {
+    add_runtime_metrics(loop, acceptor, stomp, report);
+    if (tls) add_certificate_expiry(tls.validity_left(), report);
+  };
   return {.self = config.broker.member(),
           .founders = config.founders,
           .settings = with_memory_limit(config.tuning),
           .seed = random_number(),
           .notice = os::log,
           .operator_hash = config.security ? config.security->operator_hash : "",
-          .add_to_report = std::bind_front(add_runtime_metrics, std::cref(loop), std::cref(acceptor), std::cref(stomp)),
+          .add_to_report = add_to_report,
           .runtime = std::move(runtime),
           .inspect_directory = std::bind_front(&etcd::EtcdStore::inspect, &store),
           .read_memory = std::bind_front(memory_for_shedding, std::cref(stomp), std::cref(acceptor))};
@@ -184,7 +190,7 @@ class BrokerProcess final : public loop::Protocol {
         store_({config.etcd, "/weir/" + config.cluster + "/", network.source,
                 std::bind_front(&loop::EventLoop::post, &loop_), os::log, network.tls.as_client, random_number()}),
         broker_(broker_options(config, loop_, acceptor_metrics_, stomp_metrics_, runtime_for_directory(config, cluster),
-                               store_),
+                               store_, network.tls.as_client),
                 loop_.network(), disk_, store_, Instant::clock::now()),
         crash_reporter_(reporter_options(config.tuning, network, broker_)),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),

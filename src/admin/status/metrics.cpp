@@ -180,6 +180,9 @@ std::string metrics_of(const json::value& report) {
         list(report, "risks").size());
   gauge("draining", "1 if this broker is handing on its logs.", flag(report, "draining"));
   gauge("uptime_seconds", "Time since this process started.", number(report, "uptime_ms") / 1e3);
+  if (const json::value& certificates = field(report, "certificates"); certificates.is_object())
+    gauge("certificate_validity_seconds", "Time until the first of its certificates expires.",
+          number(certificates, "seconds_left"));
   const json::array& slowest = list(report, "slowest");
   gauge("session_lag_seconds", "How far behind the slowest session here is.",
         slowest.empty() ? 0 : number(slowest.front(), "lag_ms") / 1e3);

@@ -263,6 +263,19 @@ void note_shared_machines(Roles& roles, Findings& findings) {
     findings.risks.push_back("losing the host " + machine + " would be unsafe, since it has both copies of " + logs);
 }
 
+/// See docs/promises.md for why two hosts cannot do better.
+void note_two_hosts(const ClusterView& cluster, Findings& findings) {
+  const std::vector<Member>& members = cluster.membership.members;
+  if (std::ranges::find(members, false, &Member::draining) - members.begin() != raw(cluster.self)) return;
+  std::set<std::string> hosts;
+  for (const Member& member : members)
+    if (!member.retired) hosts.insert(member.machine.empty() ? member.name : member.machine);
+  if (hosts.size() == 2)
+    findings.warnings.emplace_back(
+        "the brokers are on only two hosts: losing one loses no data, but may stop the other until an operator says "
+        "that it is gone; it takes brokers on three hosts to fail over unaided");
+}
+
 /// The reason that a copy ought to move is reported separately. This tells the operator why it has not moved.
 void note_logs_without_room(Roles& roles, Findings& findings) {
   for (const auto& [log, replica] : roles.logs.replicas())
@@ -275,6 +288,7 @@ void note_logs_without_room(Roles& roles, Findings& findings) {
 Findings findings_of(Roles& roles) {
   Findings findings;
   note_shared_machines(roles, findings);
+  note_two_hosts(roles.services.context.cluster, findings);
   note_logs_without_room(roles, findings);
   for (std::string& refusal : roles.services.peers.incompatible_peers())
     findings.problems.push_back(std::move(refusal));

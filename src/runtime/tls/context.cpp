@@ -55,6 +55,26 @@ Result<Context> Context::load(Side side, const Files& files) {
   return context;
 }
 
+std::chrono::seconds Context::validity_left() const {
+  std::chrono::seconds least = std::chrono::seconds::max();
+  const auto consider = [&least](const X509* certificate) {
+    int days = 0, seconds = 0;
+    if (certificate && ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(certificate)) == 1)
+      least = std::min(least, std::chrono::days(days) + std::chrono::seconds(seconds));
+  };
+  consider(SSL_CTX_get0_certificate(native_.get()));
+  // While authorities are being changed the file has several, and the one that lasts longest is the one that counts.
+  STACK_OF(X509)* const authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(native_.get()));
+  const X509* latest = nullptr;
+  for (int index = 0; index < sk_X509_num(authorities); ++index) {
+    const X509* authority = sk_X509_value(authorities, index);
+    if (!latest || ASN1_TIME_compare(X509_get0_notAfter(authority), X509_get0_notAfter(latest)) > 0) latest = authority;
+  }
+  consider(latest);
+  sk_X509_pop_free(authorities, X509_free);
+  return least;
+}
+
 SSL* Context::begin(const std::string& host) const {
   SSL* ssl = SSL_new(native_.get());
   WEIR_CHECK(ssl);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <memory>
 
@@ -29,6 +30,9 @@ class Context {
   static Result<Context> load(Side side, const Files& files);
 
   explicit operator bool() const { return native_ != nullptr; }
+
+  /// How long is left until the first of our own certificate and those of the authority expires. It may be negative.
+  std::chrono::seconds validity_left() const;
 
   /// Creates OpenSSL's state for one connection, which the caller must free. A client names the `host` that it expects.
   ssl_st* begin(const std::string& host = {}) const;

@@ -75,6 +75,14 @@ TEST_F(TlsTest, AServerRefusesAHelloThatAnnouncesAGreatLengthHoweverItIsSplit) {
   }
 }
 
+TEST_F(TlsTest, AContextKnowsWhenItsFirstCertificateExpires) {
+  const auto days_left = [](const Context& context) {
+    return std::chrono::ceil<std::chrono::days>(context.validity_left()).count();
+  };
+  EXPECT_EQ(days_left(context(Side::mutual_server, &ours_)), 730);
+  EXPECT_EQ(days_left(context(Side::client, nullptr)), 3650);
+}
+
 TEST(HandshakeLimit, SeesASecondHelloInTls13AndIgnoresWhatTls12Encrypts) {
   using namespace std::string_literals;
   const std::string change_cipher_spec = "\x14\x03\x03\x00\x01\x01"s, record = "\x16\x03\x03\x00\x04\x01\x01\xff\xb8"s;

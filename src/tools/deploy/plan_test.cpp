@@ -164,7 +164,8 @@ TEST(Inventory, WarnsOfEveryHostThatCannotBeSpared) {
   const auto warnings = [](const std::string& text) { return warnings_about(*inventory_of(text)); };
   EXPECT_THAT(warnings("site = [{name = 'a', brokers = ['h{1..3}', 'h{1..3}']}]"), ElementsAre());
   EXPECT_THAT(warnings("site = [{name = 'a', brokers = ['h', 'h']}]"), ElementsAre(HasSubstr("cannot be kept apart")));
-  EXPECT_THAT(warnings("site = [{name = 'a', brokers = ['h1', 'h2']}]"), ElementsAre(HasSubstr("no majority")));
+  EXPECT_THAT(warnings("site = [{name = 'a', brokers = ['h1', 'h2']}]"),
+              ElementsAre(HasSubstr("only two hosts"), HasSubstr("no majority")));
   EXPECT_THAT(warnings(three_sites("'w1', 'w2'")), ElementsAre(HasSubstr("site c has only the host 10.3.0.1")));
 }
 

@@ -19,6 +19,11 @@ std::vector<std::string> warnings_about(const Inventory& inventory) {
   }
 
   std::vector<std::string> warnings;
+  if (machines.size() == 2) {
+    warnings.emplace_back(
+        "the brokers are on only two hosts. Losing one loses no data, but may stop the other until an operator says "
+        "that it is gone. It takes brokers on three hosts to fail over unaided.");
+  }
   for (std::size_t site = 0; site < inventory.sites.size(); ++site) {
     if (machines_in_site[site].size() > 1) continue;
     warnings.push_back(

@@ -49,6 +49,14 @@ TEST_F(SharedHosts, CopiesStayApartWhileABrokerDiesAndReturns) {
   }
 }
 
+TEST_F(SharedHosts, TwoHostsGetAWarningUntilThereIsAThird) {
+  begin_with(2);
+  EXPECT_THAT(reports(), HasSubstr("only two hosts"));
+  cluster->join(0);
+  pass(5s);
+  EXPECT_THAT(reports(), testing::Not(HasSubstr("only two hosts")));
+}
+
 TEST_F(SharedHosts, CopiesStayApartWhileABrokerDrainsAndComesBack) {
   begin_with(2);
   set_state("a1", "draining");

@@ -101,6 +101,15 @@ std::size_t SessionTable::divide_snapshot(Bytes parts, std::size_t bytes) const 
   return parts.size() - rest.size();
 }
 
+SessionTable::Number SessionTable::unused_number() const {
+  if (sessions().empty()) return 1;
+  if (const Number highest = sessions_.rbegin()->first; highest < std::numeric_limits<Number>::max())
+    return highest + 1;
+  Number lowest = 1;
+  for (auto used = sessions_.begin(); used != sessions_.end() && used->first == lowest; ++used) ++lowest;
+  return lowest;
+}
+
 void SessionTable::restate(Buffer& out, const Session& session) {
   const Number number = session.number;
   wire::write(out, Erased{number});  // This discards whatever entries within the snapshot have built of it.

@@ -143,7 +143,8 @@ class SessionTable : public StateMachine {
   const std::map<Number, Session>& sessions() const { return current().sessions_; }
   const Session& at(Number number) const { return *current().by_number_.at(number); }
   const Session* find(std::string_view name) const;
-  Number unused_number() const { return sessions().empty() ? 1 : sessions_.rbegin()->first + 1; }
+  /// One more than the highest in use, or if there is no such number, the lowest that is free. It is never zero.
+  Number unused_number() const;
 
   std::unique_ptr<StateMachine> make_empty() const override { return std::make_unique<SessionTable>(); }
   bool can_read(Bytes entry) const override;

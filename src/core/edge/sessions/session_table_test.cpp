@@ -88,6 +88,15 @@ TEST(SessionTable, ALargeSessionIsWrittenInPartsWhileItChanges) {
   }
 }
 
+TEST(SessionTable, UsesNumbersAgainOnceTheyHaveRunOut) {
+  Buffer notes;
+  wire::write(notes, SessionTable::SessionOpened{1, "first", 7});
+  wire::write(notes, SessionTable::SessionOpened{0xffffffff, "last", 7});
+  SessionTable table;
+  table.apply(1, notes.view());
+  EXPECT_EQ(table.unused_number(), 2u);
+}
+
 TEST(SessionTable, ASnapshotKeepsASessionsCostAndFailedLoads) {
   Buffer notes, snapshot;
   wire::write(notes, SessionTable::SessionOpened{1, "s", 7});
