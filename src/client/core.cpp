@@ -330,6 +330,8 @@ Instant Core::end_turn() {
     parts.on_link_failed(*link, {Code::unavailable, link->welcomed ? "the broker went silent" : "no answer"},
                          Parts::Loss::timed_out);
   }
+  while (Link* link = parts.links.find_stalled(now))
+    parts.on_link_failed(*link, {Code::unavailable, "our packets do not reach the broker"}, Parts::Loss::timed_out);
   while (Link* link = parts.links.find_overdue(now)) parts.finder.on_overdue(*link);
   parts.announce_checkpoint();
   parts.admin_requests.run(now);

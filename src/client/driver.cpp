@@ -203,6 +203,11 @@ Duration Driver::round_trip(ConnectionId id) const {
   return connection ? connection->socket.round_trip() : Duration{};
 }
 
+Duration Driver::unacknowledged_for(ConnectionId id) const {
+  const Connection* connection = find(id);
+  return connection ? connection->socket.unacknowledged_for() : Duration{};
+}
+
 void Driver::pause_input(ConnectionId id, bool paused) {
   if (Connection* connection = find(id)) connection->paused = paused;
 }

@@ -66,6 +66,7 @@ class Driver final : public Reactor::Actor, private Network {
   std::size_t backlog(ConnectionId id) const override;
   std::size_t partial_bytes(ConnectionId id) const override;
   Duration round_trip(ConnectionId id) const override;
+  Duration unacknowledged_for(ConnectionId id) const override;
   void pause_input(ConnectionId id, bool paused) override;
   void close(ConnectionId id) override;
 

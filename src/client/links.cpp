@@ -14,6 +14,9 @@ constexpr Duration kBetweenDirectTrials = 3s, kSteadyAfter = 3s;
 constexpr std::size_t kMostTrials = 3;  ///< For one address at a time.
 constexpr Duration kLeastSilence = 10ms;
 constexpr std::size_t kMostWaitingBytes = 16 << 10;
+constexpr std::size_t kPaddedHelloBytes = 4000;  ///< A first frame may have 4 KiB.
+/// How long TCP may resend in vain on a short path, and how often it is asked.
+constexpr Duration kStalledAfter = 1s, kBetweenStallChecks = 500ms;
 
 Link* Links::in_use(std::string_view address) const {
   for (const auto& link : links_) {
@@ -24,26 +27,36 @@ Link* Links::in_use(std::string_view address) const {
 
 Link& Links::to(const std::string& address, Instant now) {
   if (Link* link = in_use(address)) return *link;
-  Link& link = dial(address, /*via=*/{}, now);
+  Link& link = dial(address, /*via=*/{}, /*is_trial=*/false, now);
   link.overdue_at = now + kWelcomeOverdueAfter;
   return link;
 }
 
-Link& Links::dial(std::string_view address, std::string_view via, Instant now) {
+Link& Links::dial(std::string_view address, std::string_view via, bool is_trial, Instant now) {
   Link& link = *links_.emplace_back(std::make_unique<Link>());
   link.address = address;
   link.via = via;
+  link.is_trial = is_trial;
   link.connection = network_.dial(via.empty() ? address : via);
   link.dialled_at = now;
   link.liveness_timer.restart(now, kWelcomeTimeout);
   if (paused_) network_.pause_input(link.connection, true);
   const auto hello = wire::Hello::offering(wire::kClientVersions, credential_);
-  if (via.empty()) {
-    send(link, hello);
-  } else {
+  if (!via.empty()) {
     send(link, wire::Forward::of(hello, address));
+  } else if (is_trial || book_.failed_last_time(address)) {
+    send_padded(link, hello);
+  } else {
+    send(link, hello);
   }
   return link;
+}
+
+void Links::send_padded(Link& link, wire::Hello hello) {
+  const std::string padding(kPaddedHelloBytes - std::min(credential_.size(), kPaddedHelloBytes), '\0');
+  hello.padding = padding;
+  hello.wanted_padding = wire::kMaxWelcomePadding;
+  send(link, hello);
 }
 
 void Links::note_needed(std::string_view address, Instant now) {
@@ -58,7 +71,7 @@ void Links::note_needed(std::string_view address, Instant now) {
     return candidate == address || candidate == book_.host_broker() || std::ranges::any_of(links_, goes_that_way);
   });
   if (proxy.has_failed_recently) return;
-  dial(address, proxy.address, now).is_trial = true;
+  dial(address, proxy.address, /*is_trial=*/true, now);
   may_have_trials_ = true;
 }
 
@@ -100,7 +113,7 @@ Links::List Links::review_trials(Instant now) {
     if (link.is_trial || link.via.empty() || now < link.next_direct_trial) continue;
     if (link.unused_since != kNever) continue;  // The trial could long outlast a link that is about to be closed.
     link.next_direct_trial = now + kBetweenDirectTrials;
-    if (count_trials(link.address) == 0) dial(link.address, /*via=*/{}, now).is_trial = true;
+    if (count_trials(link.address) == 0) dial(link.address, /*via=*/{}, /*is_trial=*/true, now);
   }
   return replaced;
 }
@@ -183,6 +196,18 @@ Link* Links::find_silent(Instant now) {
     if (partial_bytes != 0 && partial_bytes != link->partial_bytes) link->liveness_timer.heard(now);
     link->partial_bytes = partial_bytes;
     if (link->liveness_timer.expired(now)) return link.get();
+  }
+  return nullptr;
+}
+
+/// This needs no timer. Either the broker's heartbeats cause turns, or the link is found to be silent.
+Link* Links::find_stalled(Instant now) {
+  if (paused_) return nullptr;
+  for (const auto& link : links_) {
+    if (!link->welcomed || now < link->next_stall_check) continue;
+    link->next_stall_check = now + kBetweenStallChecks;
+    const Duration waited = network_.unacknowledged_for(link->connection);
+    if (waited >= kStalledAfter && waited >= link->liveness_timer.limit() + 4 * round_trip(*link)) return link.get();
   }
   return nullptr;
 }

@@ -30,6 +30,7 @@ class LivenessTimer {
     due_ = now + limit_ / 2;
   }
   Instant due() const { return due_; }
+  Duration limit() const { return limit_; }
 
   bool expired(Instant now) {
     if (now < due_) return false;
@@ -67,7 +68,8 @@ struct Link {
   std::size_t admin_requests = 0;  ///< How many are using it.
   std::size_t partial_bytes = 0;   ///< How much of a frame had arrived at the liveness timer's last check.
   std::vector<Unconfirmed> unconfirmed;
-  std::string parts;  ///< What has arrived of a frame that the broker has split.
+  std::string parts;         ///< What has arrived of a frame that the broker has split.
+  Instant next_stall_check;  ///< When to ask again whether TCP is getting our own bytes through.
   Instant unused_since = kNever;
 
   Buffer waiting;  ///< Lingering requests. They go with whatever is written next, or else at `waiting_until`.
@@ -88,6 +90,9 @@ struct Link {
 /// There may also be *trials*, which test another path. While a broker that is needed does not answer, trials go
 /// through proxies, and the first to be welcomed comes into use. While a proxied link is in use, trials are direct, and
 /// one comes into use when it has lasted a few seconds.
+///
+/// A path may lose only large packets, and so carry a Welcome and heartbeats but no work. After a failure, the Hello
+/// and the Welcome of a direct link are therefore padded. Such a path then looks as broken as it is.
 class Links {
  public:
   Links(Network& network, AddressBook& book, std::string credential, ProxyPolicy::OnUnreachable on_unreachable)
@@ -129,6 +134,8 @@ class Links {
   Link* find_overdue(Instant now);
   /// A link whose broker has been quiet for too long, if there is one.
   Link* find_silent(Instant now);
+  /// A link on which TCP has been resending in vain, though the broker may still be heard, if there is one.
+  Link* find_stalled(Instant now);
   /// Writes requests that have lingered long enough, closes links that have long been unused, and returns when the
   /// links next need a turn.
   Instant end_turn(Instant now);
@@ -138,7 +145,8 @@ class Links {
 
  private:
   Link* in_use(std::string_view address) const;
-  Link& dial(std::string_view address, std::string_view via, Instant now);
+  Link& dial(std::string_view address, std::string_view via, bool is_trial, Instant now);
+  void send_padded(Link& link, wire::Hello hello);
   std::size_t count_trials(std::string_view address) const;
   void end_trials(std::string_view address);
   Link* find_successful_trial(Instant now) const;

@@ -96,6 +96,15 @@ Duration Socket::round_trip() const {
   return std::chrono::microseconds(info.tcpi_rtt);
 }
 
+/// The time since the last acknowledgement would not do, because every heartbeat repeats an old one. But TCP doubles
+/// its time-out whenever it resends in vain, so the earlier time-outs add up to nearly the present one.
+Duration Socket::unacknowledged_for() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(fd_, IPPROTO_TCP, TCP_INFO, &info, &size) != 0 || info.tcpi_state != TCP_ESTABLISHED) return {};
+  return std::chrono::microseconds(info.tcpi_rto - (info.tcpi_rto >> std::min<int>(info.tcpi_retransmits, 31)));
+}
+
 Socket::Received Socket::receive(Buffer& scratch) {
   constexpr std::size_t kMost = 256 << 10;
   scratch.clear();

@@ -28,6 +28,8 @@ class Socket {
 
   /// As the kernel has measured it. Zero until it is connected.
   Duration round_trip() const;
+  /// See Network::unacknowledged_for().
+  Duration unacknowledged_for() const;
 
   struct Received {
     Bytes bytes;

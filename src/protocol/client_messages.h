@@ -52,6 +52,8 @@ inline constexpr std::size_t kMaxEventsInAFrame = 65'536;
 /// A client starts no Publish while this many bytes of the channel's events are unanswered. A broker can then keep all
 /// that a slowed publisher sends, and go on reading the connection for its other channels.
 inline constexpr std::size_t kPublishWindowBytes = 4 << 20;
+/// This is more than one packet, even where jumbo frames are used.
+inline constexpr std::uint32_t kMaxWelcomePadding = 10'000;
 
 // ---- From the client ----
 
@@ -63,6 +65,9 @@ struct Hello {
   Version version = kClientVersions.oldest;  ///< The oldest that the client speaks.
   Bytes credential;
   Version later_versions = 0;  ///< How many versions after `version` it speaks too.
+  /// These two test whether the path carries full packets. The first asks for that much padding in the Welcome.
+  std::uint32_t wanted_padding = 0;
+  Bytes padding;
 
   static Hello offering(VersionRange versions, Bytes credential) {
     return {kClientMagic, versions.oldest, credential, versions.newest - versions.oldest};
@@ -173,6 +178,7 @@ struct Welcome {
   std::uint32_t silence_ms = 0;   ///< The client should give up on this broker if it is silent for this long.
   std::vector<Bytes> neighbours;  ///< Client addresses of some other brokers, nearest first.
   Version version = 1;            ///< The highest that both sides speak. All later frames are of this version.
+  Bytes padding;                  ///< As much as the Hello asked for, up to kMaxWelcomePadding.
 };
 
 /// The channel is open. Refused and Answered follow for any outcomes that the client has not yet heard.

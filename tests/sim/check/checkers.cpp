@@ -19,14 +19,16 @@ void for_each_receipt(const History& history, Visitor visit) {
 auto publish_order(const Publication& event) { return std::pair(event.incarnation, event.serial); }
 
 /// Whether another process may have taken the name. An earlier one that never had an answer counts only if it was still
-/// there when this one started. What it left in the network before that must have no effect.
+/// there when this one started. What it left in the network before that must have no effect. A later one counts only if
+/// it started before this one had ended.
 template <class Incarnations>
 bool has_rival(const Incarnations& incarnations, std::size_t index) {
   const auto was_still_opening = [&](const Incarnation& earlier) {
     return earlier.opened == kNotYet && earlier.left > incarnations[index].started;
   };
-  return index + 1 < incarnations.size() ||
-         std::any_of(incarnations.begin(), incarnations.begin() + index, was_still_opening);
+  const bool has_successor =
+      index + 1 < incarnations.size() && incarnations[index + 1].started < incarnations[index].left;
+  return has_successor || std::any_of(incarnations.begin(), incarnations.begin() + index, was_still_opening);
 }
 
 template <class Incarnations>

@@ -112,16 +112,17 @@ void Nemesis::break_one_link() {
       if (is_in_use) pairs.insert(pairs.end(), 20, {client_host.host, &machine->host()});
     }
   const auto [one, other] = random_.pick(pairs);
-  if (random_.percent(70)) {
-    undos_.push_back(cut({one}, {other}));
-    // Real TCP soon stops sending to a client whose acknowledgements are lost, and the simulated network does not. That
-    // silence is how a client notices. Brokers need no such help, because each of them listens for the other.
-    if (std::ranges::count(workload_.client_hosts(), one, &Workload::ClientHost::host)) {
-      network.cut(*other, *one);
-      undos_.push_back([&network, broker = other, client = one] { network.heal(*broker, *client); });
-    }
+  if (std::ranges::count(workload_.client_hosts(), one, &Workload::ClientHost::host) && random_.percent(35)) {
+    const bool outward = random_.percent(75), inward = !outward || random_.percent(67);
+    world_.count("fault.large_packets_lost");
+    world_.note("nemesis", "loses large packets {} {}-{} {}", one->name, inward ? "<" : "", outward ? ">" : "",
+                other->name);
+    if (outward) network.lose_large_packets(*one, *other);
+    if (inward) network.lose_large_packets(*other, *one);
+    undos_.push_back([&network] { network.stop_losing_large_packets(); });
     return;
   }
+  if (random_.percent(70)) return undos_.push_back(cut({one}, {other}));
   const bool both_ways = random_.percent(60);
   world_.note("nemesis", "refuses calls {} {}-> {}", one->name, both_ways ? "<" : "", other->name);
   network.refuse(*one, *other);
@@ -332,11 +333,16 @@ Nemesis::Undo Nemesis::strand_opens() {
   const auto left = std::make_shared<std::uint64_t>(random_.between(1, 4));
   network.strands = [this, &network, left](Socket& from, Bytes bytes) {
     const bool is_client = std::ranges::count(workload_.client_hosts(), from.host, &Workload::ClientHost::host) > 0;
-    if (!is_client || *left == 0 || !first_open_in(bytes) || !random_.percent(40)) return false;
+    const std::optional<wire::Open> open = is_client && *left > 0 ? first_open_in(bytes) : std::nullopt;
+    if (!open || !random_.percent(40)) return false;
     --*left;
     world_.count("network.open_stranded");
     world_.note("nemesis", "strands an Open from {} to {}", from.host->name, from.peer->host->name);
-    undo_after(random_.scaled(500ms, 9s), [&network, &from] { network.release(from); });
+    const Duration delay = random_.scaled(500ms, 9s);
+    undo_after(delay, [&network, &from] { network.release(from); });
+    world_.after(random_.between(0ns, delay), [this, name = std::string(open->name)] {
+      if (is_in_burst_) workload_.hand_over(name);
+    });
     return true;
   };
   workload_.usurp_one();

@@ -89,6 +89,7 @@ bool Workload::has_trouble(const Session& session) {
   const SimNetwork& network = cluster_.network();
   const auto is_cut_from = [&](Machine* machine) {
     return network.is_cut(host, machine->host()) || network.is_cut(machine->host(), host) ||
+           network.is_narrow(host, machine->host()) || network.is_narrow(machine->host(), host) ||
            (network.is_refused(host, machine->host()) && session.subscriber->broker().empty());
   };
   // A long path counts only if it leads to its own broker, or it is looking for one, and only against a time limit of
@@ -162,6 +163,21 @@ void Workload::usurp_one() {
     session.maybe_live.insert(1);
     first->modify(1, draw_filter(random_));
   });
+}
+
+void Workload::hand_over(const std::string& name) {
+  ClientHost& client_host = random_.pick(client_hosts_);
+  if (!running_ || !client_host.app->alive()) return;
+  const auto replace = [&](auto& holder, Actor* present) {
+    if (!present || !present->active()) return;
+    if (!present->opened() || random_.percent(50)) present->drop();
+    holder.client_host = &client_host;
+    open(holder);
+  };
+  for (PublisherSlot& slot : publishers_)
+    if (slot.name == name) replace(slot, slot.publisher);
+  for (Session& session : sessions_)
+    if (session.life->name == name && !session.life->over) replace(session, session.subscriber);
 }
 
 void Workload::erase_one() {

@@ -34,6 +34,8 @@ class Workload {
   void reopen_one();
   /// A second process takes one name while the first still has it.
   void usurp_one();
+  /// Starts another process under that name. The present one leaves, or is fenced out.
+  void hand_over(const std::string& name);
   /// One session is deleted, and a new one begun.
   void erase_one();
   /// For a while, one application is sent more than it can read, so that its sessions fall behind.

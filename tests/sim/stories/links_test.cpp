@@ -208,6 +208,23 @@ TEST_P(ClientLink, IsProxiedForAClientThatIsASecondAway) {
 
 INSTANTIATE_TEST_SUITE_P(Links, ClientLink, testing::Values(Break::dropped, Break::dropped_one_way, Break::refused));
 
+TEST_F(Links, OneThatLosesOnlyAClientsLargePacketsIsAvoidedUntilItIsMended) {
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  cluster->network().lose_large_packets(pub.app().host(), primary().host());
+  cluster->network().lose_large_packets(edge().host(), sub.app().host());
+  until_received(sub, acknowledged(pub.publish({.topic = "red", .payload_bytes = 2000})));
+  for (int second = 0; second < 30; ++second) {
+    pass(1s);
+    ASSERT_EQ(count("proxied_clients"), 2);
+  }
+
+  release_all();
+  EXPECT_TRUE(world.run_until([&] { return count("proxied_clients") == 0; }, 20s, 100ms));
+}
+
 /// Found by the simulator. Each holder's invitation used to arrive before the other had finished with the same broker.
 TEST_F(Links, TwoHoldersDoNotKeepTakingAFarLearnerFromEachOther) {
   plan.brokers_in_site = {2, 1};

@@ -146,6 +146,12 @@ Duration Process::round_trip(ConnectionId connection) const {
   return socket && socket->connected ? 2 * SimNetwork::distance(*socket->host, *socket->peer->host) : Duration{};
 }
 
+Duration Process::unacknowledged_for(ConnectionId connection) const {
+  const Socket* socket = find(connection);
+  if (!socket || !socket->peer->stuck || socket->peer->inbound.empty()) return {};
+  return network_.world().now() - socket->peer->inbound.front().arrival;
+}
+
 void Process::pause_input(ConnectionId connection, bool paused) {
   Socket* socket = find(connection);
   if (socket && std::exchange(socket->input_paused, paused) && !paused) wake();

@@ -60,6 +60,7 @@ class Process : public Network {
   std::size_t backlog(ConnectionId connection) const override;
   std::size_t partial_bytes(ConnectionId connection) const override;
   Duration round_trip(ConnectionId connection) const override;
+  Duration unacknowledged_for(ConnectionId connection) const override;
   void pause_input(ConnectionId connection, bool paused) override;
   void close(ConnectionId connection) override;
 

@@ -24,7 +24,13 @@ void SimNetwork::refuse(const Host& from, const Host& to) {
     if (socket->host == &from && socket->peer->host == &to) reset(*socket);
 }
 
+void SimNetwork::stop_losing_large_packets() {
+  narrow_.clear();
+  retransmit();
+}
+
 void SimNetwork::heal_all() {
+  narrow_.clear();
   stop_refusing();
   cuts_.clear();
   retransmit();
@@ -38,7 +44,7 @@ void SimNetwork::set_power(Host& host, bool on) {
 // Each connection has a timer of its own, so old packets on one can arrive well after new ones on another.
 void SimNetwork::retransmit() {
   std::erase_if(stuck_, [this](Socket* socket) {
-    if (!passes(*socket->peer->host, *socket->host)) return false;
+    if (!reaches(*socket)) return false;
     world_.after(world_.random().scaled(1ms, 300ms), [this, socket] {
       socket->stuck = false;
       arrive(*socket);
@@ -140,10 +146,17 @@ void SimNetwork::send(Socket& from, Packet::Kind kind, Bytes bytes) {
   world_.after(arrival - world_.now(), [this, &to] { arrive(to); });
 }
 
+bool SimNetwork::reaches(const Socket& socket) const {
+  constexpr std::size_t kLargestSmallPacket = 1400;
+  const Host &from = *socket.peer->host, &to = *socket.host;
+  const bool is_large = !socket.inbound.empty() && socket.inbound.front().bytes.size() > kLargestSmallPacket;
+  return passes(from, to) && !(is_large && is_narrow(from, to));
+}
+
 void SimNetwork::arrive(Socket& socket) {
   while (!socket.stuck && !socket.stranded && !socket.inbound.empty() &&
          socket.inbound.front().arrival <= world_.now()) {
-    if (!passes(*socket.peer->host, *socket.host)) {
+    if (!reaches(socket)) {
       socket.stuck = true;
       stuck_.push_back(&socket);
       return;

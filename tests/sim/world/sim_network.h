@@ -71,12 +71,16 @@ class SimNetwork {
   /// Stops what `from` sends to `to`, until heal() has been called as many times as cut().
   void cut(const Host& from, const Host& to) { ++cuts_[{&from, &to}]; }
   void heal(const Host& from, const Host& to);
+  /// Loses the large packets that `from` sends to `to`, as a wrong MTU does. A connection stalls at its first.
+  void lose_large_packets(const Host& from, const Host& to) { narrow_.insert({&from, &to}); }
+  void stop_losing_large_packets();
   /// Resets the connections between the two, and refuses every call that `from` makes to `to`, as a firewall might.
   void refuse(const Host& from, const Host& to);
   void stop_refusing() { refusals_.clear(); }
   void heal_all();
   void set_power(Host& host, bool on);
   bool is_cut(const Host& from, const Host& to) const { return cuts_.contains({&from, &to}); }
+  bool is_narrow(const Host& from, const Host& to) const { return narrow_.contains({&from, &to}); }
   bool is_refused(const Host& from, const Host& to) const { return refusals_.contains({&from, &to}); }
   bool passes(const Host& from, const Host& to) const { return to.powered && !cuts_.contains({&from, &to}); }
   /// Breaks the connection. Both ends see it close, and some of what was on its way is lost.
@@ -108,6 +112,8 @@ class SimNetwork {
   };
 
   void send(Socket& from, Socket::Packet::Kind kind, Bytes bytes = {});
+  /// Whether the first of the packets that are on their way to the socket gets through.
+  bool reaches(const Socket& socket) const;
   void arrive(Socket& socket);
   void accept(Socket& socket);
   void shake_hands(Socket& socket);
@@ -119,7 +125,7 @@ class SimNetwork {
   std::deque<Socket> sockets_;  ///< Kept for the whole run, so that nothing dangles.
   std::vector<Socket*> stuck_;
   std::map<std::pair<const Host*, const Host*>, int> cuts_;
-  std::set<std::pair<const Host*, const Host*>> refusals_;
+  std::set<std::pair<const Host*, const Host*>> refusals_, narrow_;
   std::map<std::string, Listener, std::less<>> listeners_;
 };
 

@@ -24,7 +24,7 @@ void Authenticator::authenticate(ConnectionId connection, const wire::Hello& hel
   if (hello.magic != wire::kClientMagic || !wire::highest_common(wire::kClientVersions, hello.versions()))
     return connections_.close_for_protocol_error(
         connection, "this broker speaks " + wire::kClientVersions.text() + " of Weir's client protocol");
-  connections_.set_versions(connection, hello.versions());
+  connections_.note_hello(connection, hello);
   if (!registry_) return admit(connection, {}, hello.credential, proxy_target);
   if (Account* account = registry_->recognise(hello.credential))
     return check_tenant(connection, *account, hello.credential, proxy_target);

@@ -46,6 +46,8 @@ void ConnectionTable::send_welcome(ConnectionId connection) {
   for (const BrokerId neighbour : cluster.layout.neighbours(cluster.self))
     welcome.neighbours.push_back(cluster.membership[neighbour].client_address);
   welcome.version = wire::highest_common(wire::kClientVersions, clients_.at(connection).versions).value();
+  const std::string padding(std::exchange(clients_.at(connection).wanted_padding, 0), '\0');
+  welcome.padding = padding;
   wire::write(network_.output(connection), welcome);
 }
 

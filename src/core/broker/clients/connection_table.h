@@ -25,6 +25,7 @@ class ConnectionTable {
     bool is_proxied = false;
     bool skips_heartbeat = false;                         ///< At the next call of send_heartbeats().
     wire::VersionRange versions = wire::kClientVersions;  ///< Those that its Hello offered.
+    std::uint32_t wanted_padding = 0;                     ///< For its first Welcome.
   };
   using Table = boost::unordered_flat_map<ConnectionId, Client>;
   /// Called when a connection that was not proxied has closed, whichever side closed it.
@@ -33,9 +34,11 @@ class ConnectionTable {
   ConnectionTable(Context& context, Network& network, OnClosed on_closed);
 
   void on_accepted(ConnectionId connection) { clients_[connection] = {}; }
-  /// This broker must speak at least one of them.
-  void set_versions(ConnectionId connection, wire::VersionRange versions) {
-    clients_.at(connection).versions = versions;
+  /// This broker must speak at least one of the versions that it offers.
+  void note_hello(ConnectionId connection, const wire::Hello& hello) {
+    Client& client = clients_.at(connection);
+    client.versions = hello.versions();
+    client.wanted_padding = std::min(hello.wanted_padding, wire::kMaxWelcomePadding);
   }
   void on_closed(ConnectionId connection);
 
