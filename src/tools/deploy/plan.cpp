@@ -36,6 +36,15 @@ bool share_memory(const server::BrokerSpec& one, const server::BrokerSpec& other
   return one.machine == other.machine || (is_local(one) && is_local(other));
 }
 
+/// The founders' file lists every broker of the newest plan, because a broker with an empty disk must know of all that
+/// may have data before it founds a cluster. The shape, which ends the file, stays as it was first planned.
+std::string with_shape_of(std::string_view earlier, std::string_view newest) {
+  constexpr std::string_view kShape = "\n[shape]";
+  const std::size_t shape = earlier.find(kShape);
+  if (shape == earlier.npos) return std::string(newest);
+  return std::string(newest.substr(0, newest.find(kShape))).append(earlier.substr(shape));
+}
+
 json::object describe(const Job& job, std::uint32_t site, const std::map<std::string, int>& pids) {
   json::object entry{{"name", job.name}, {"site", site}, {"host", job.host}};
   if (pids.contains(job.name)) entry["pid"] = pids.at(job.name);
@@ -90,8 +99,9 @@ std::optional<Error> Plan::write() const {
     earlier = *read_earlier;
   }
   const bool has_founders = earlier || !os::is_absent(folder_ / kFoundersFile);
-  const Result<std::string> founders = has_founders ? os::read_file(folder_ / kFoundersFile) : founders_file();
-  if (!founders) return founders.error();
+  const Result<std::string> earlier_founders = has_founders ? os::read_file(folder_ / kFoundersFile) : std::string();
+  if (!earlier_founders) return earlier_founders.error();
+  const std::string founders = with_shape_of(*earlier_founders, founders_file());
   const Result<Secrets::Keys> keys =
       is_secure() ? secrets().read_or_make(inventory_.cluster, !earlier) : Secrets::Keys{};
   if (!keys) return keys.error();
@@ -103,7 +113,7 @@ std::optional<Error> Plan::write() const {
   if (is_secure())
     if (auto error = secrets().issue_all(*keys, inventory_, tls_files)) return error;
 
-  std::vector<std::pair<fs::path, std::string>> files{{folder_ / kFoundersFile, *founders}};
+  std::vector<std::pair<fs::path, std::string>> files{{folder_ / kFoundersFile, founders}};
   const std::set<std::string> founding = founding_hosts();
   for (const auto& broker : inventory_.brokers) {
     files.emplace_back(folder_for(broker.address).broker_file(broker.name),
@@ -116,7 +126,7 @@ std::optional<Error> Plan::write() const {
     for (const auto& [machine, contents] : hosts()) {
       const HostFolder host = HostFolder::in_plan(folder_, machine);
       files.emplace_back(host.contents_file(), to_toml(contents));
-      if (founding.contains(machine)) files.emplace_back(host.founders_file(), *founders);
+      if (founding.contains(machine)) files.emplace_back(host.founders_file(), founders);
     }
   }
   files.emplace_back(folder_ / kInventoryFile, to_toml(inventory_));  // Last, since it marks the plan as made.
@@ -225,6 +235,7 @@ std::string Plan::etcd_file(std::size_t index) const {
   for (std::size_t other = 0; other < inventory_.etcd.size(); ++other)
     if (other != index) config.others.push_back({inventory_.name_of_etcd(other), inventory_.etcd[other].client});
   if (is_secure()) config.security = HostFolder("..").tls_files(name);
+  config.insecure = inventory_.security == Inventory::Security::none;
   return to_toml(config);
 }
 
