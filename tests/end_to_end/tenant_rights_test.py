@@ -129,9 +129,10 @@ class Isolation(TenantTest):
         self.assertEqual([other.events(1) for other in others], [[{"n": 2}]] * 6)
         with acting_as(self.rival):
             for name in ("algo", "acme/algo"):
-                result = weir("session", "delete", name, "--server", self.server)
-                self.assertEqual(result.returncode, 0)
-                self.assertIn("nothing was deleted", result.stdout)
+                for outcome in ("is deleted", "nothing was deleted"):  # The first time, it has one of its own.
+                    result = weir("session", "delete", name, "--server", self.server)
+                    self.assertEqual(result.returncode, 0)
+                    self.assertIn(outcome, result.stdout)
         self.publish("a1", [{"n": 1}])
         self.assertEqual(victim.events(2), [{"n": 1}] * 2)
         self.assertEqual(weir("session", "delete", "acme/algo", "--server", self.server).returncode, 0)

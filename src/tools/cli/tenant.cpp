@@ -107,14 +107,23 @@ std::set<std::size_t> brokers_that_admit_the_tenant(const TenantFlags& flags, ad
 /// Makes every broker read the tenant's record again, and returns those that did not confirm it.
 std::vector<std::string> refresh_at_every_broker(const TenantFlags& flags, admin::Observer& cluster,
                                                  const std::set<std::size_t>& admitted_us) {
-  std::vector<std::string> unconfirmed;
+  const auto confirms = [&](std::size_t index, const admin::Reply& reply) {
+    if (reply) return true;
+    const bool is_refused = reply.error().code == Code::unauthenticated || reply.error().code == Code::forbidden;
+    return is_refused && admitted_us.contains(index);
+  };
+  std::set<std::size_t> doubtful;
   const auto on_reply = [&](std::size_t index, const admin::Reply& reply) {
-    const bool is_refused =
-        !reply && (reply.error().code == Code::unauthenticated || reply.error().code == Code::forbidden);
-    const bool is_confirmed = reply || (is_refused && admitted_us.contains(index));
-    if (!is_confirmed) unconfirmed.push_back(cluster.membership().brokers[index].name);
+    if (!confirms(index, reply)) doubtful.insert(index);
   };
   cluster.ask_all(flags.refresh_request(), on_reply, kRefreshTimeout);
+  std::vector<std::string> unconfirmed;
+  for (const std::size_t index : doubtful) {
+    const admin::BrokerHealth& broker = cluster.membership().brokers[index];
+    // A broker closes a tenant's connections when it hears of new terms, and ours may have been one of them.
+    if (admitted_us.contains(index) && confirms(index, cluster.ask(broker, flags.refresh_request()))) continue;
+    unconfirmed.push_back(broker.name);
+  }
   return unconfirmed;
 }
 
