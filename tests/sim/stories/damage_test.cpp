@@ -16,7 +16,8 @@ class DamagedDisk : public Story {
     absent = &subscriber("absent");
     acknowledged(absent->subscribe(1, everything()));
     absent->app().kill();
-    serials = publish_bulk(publisher(), "red", 40);
+    feed = &publisher();
+    serials = publish_bulk(*feed, "red", 40);
   }
   void expect_every_event() {
     Subscriber& back = successor(*absent);
@@ -44,6 +45,7 @@ class DamagedDisk : public Story {
     until([this] { return has_noticed; }, "the damage to be noticed");
   }
 
+  Publisher* feed = nullptr;
   Subscriber* absent = nullptr;
   std::vector<std::uint64_t> serials;
   bool has_noticed = false;
@@ -93,10 +95,9 @@ TEST_P(OnBothHolders, ABadRecordInDifferentPlacesIsRepairedWhileTheyRun) {
 TEST_F(DamagedDisk, AnUnsavedEntryThatIsLostDoesNotHideTheSavedOnesBeforeIt) {
   plan.settings.segment_bytes = 1 << 20;  // So there is no snapshot, and every hole lies above the head.
   store_events();
-  Publisher& late = publisher("late");
   hold(primary().host(), backup().host());
   for (int unsaved = 0; unsaved < 2; ++unsaved) {
-    late.publish({.topic = "red", .payload_bytes = 1000});
+    feed->publish({.topic = "red", .payload_bytes = 1000});
     pass(20ms);
   }
   for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
@@ -106,7 +107,7 @@ TEST_F(DamagedDisk, AnUnsavedEntryThatIsLostDoesNotHideTheSavedOnesBeforeIt) {
   spoil_event(backup(), 39);
   for (Machine* holder : {&primary(), &backup()}) holder->start();
   until_replicated();
-  until_received(successor(*absent), acknowledged(late.publish({"red"})));
+  until_received(successor(*absent), acknowledged(feed->publish({"red"})));
 }
 
 TEST_F(DamagedDisk, BadRecordsInASessionGroupLoseNoFilter) {
