@@ -1,5 +1,7 @@
 // Disks that fail to read, flip bits or lose files. Whatever is intact on either holder must reach its subscribers.
 
+#include <gtest/gtest-spi.h>
+
 #include "admin/status/recovery_check.h"
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
@@ -218,6 +220,20 @@ TEST_P(OnTheOnlyCopy, AnOperatorCanGiveUpTheBadRecordsAndKeepTheRest) {
   EXPECT_EQ(ending_of(back), Code::data_lost);
   EXPECT_EQ(back.received(), std::vector(serials.begin(), serials.begin() + 10));
   acknowledged(publisher("later", "a4").publish({"red"}));
+}
+
+/// This shows a known issue, so its last check is expected to fail. A session stops at the first entry that was given
+/// up, although the later ones are intact.
+TEST_F(DamagedDisk, ASessionIsNotYetSentTheEventsAfterAnEntryThatWasGivenUp) {
+  store_events();
+  absent->life().may_end_with = Code::data_lost;
+  spoil_event(backup(), 10);
+  kill_for_good(primary());
+  pass(20s);
+  command(backup(), R"({"op":"recover","log":"stream-0"})");
+  Subscriber& back = successor(*absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(back.received().size(), serials.size() - 1), "received");
 }
 
 TEST_F(DamagedDisk, AnEntryThatNoCopyCanSupplyDoesNotHoldUpTheRepairOfOthers) {
