@@ -76,7 +76,8 @@ class ExplainInANewCluster(WeirTest):
         self.subscribe("a1", "first", "n = 1")
         self.await_health()
         for n, outcome in ((1, "delivered"), (2, "stopped")):
-            result = weir("explain", "--server", self.server, "--session", "first", "--json", json.dumps({"n": n}))
+            result = weir("explain", "--server", self.brokers["a1"]["client"], "--session", "first", "--json",
+                          json.dumps({"n": n}))
             self.assertEqual(json.loads(result.stdout)["outcome"], outcome)
 
 

@@ -1,5 +1,7 @@
 // Disks that fail to read, flip bits or lose files. Whatever is intact on either holder must reach its subscribers.
 
+#include <gtest/gtest-spi.h>
+
 #include "admin/status/recovery_check.h"
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
@@ -16,7 +18,8 @@ class DamagedDisk : public Story {
     absent = &subscriber("absent");
     acknowledged(absent->subscribe(1, everything()));
     absent->app().kill();
-    serials = publish_bulk(publisher(), "red", 40);
+    feed = &publisher();
+    serials = publish_bulk(*feed, "red", 40);
   }
   void expect_every_event() {
     Subscriber& back = successor(*absent);
@@ -44,6 +47,7 @@ class DamagedDisk : public Story {
     until([this] { return has_noticed; }, "the damage to be noticed");
   }
 
+  Publisher* feed = nullptr;
   Subscriber* absent = nullptr;
   std::vector<std::uint64_t> serials;
   bool has_noticed = false;
@@ -93,10 +97,9 @@ TEST_P(OnBothHolders, ABadRecordInDifferentPlacesIsRepairedWhileTheyRun) {
 TEST_F(DamagedDisk, AnUnsavedEntryThatIsLostDoesNotHideTheSavedOnesBeforeIt) {
   plan.settings.segment_bytes = 1 << 20;  // So there is no snapshot, and every hole lies above the head.
   store_events();
-  Publisher& late = publisher("late");
   hold(primary().host(), backup().host());
   for (int unsaved = 0; unsaved < 2; ++unsaved) {
-    late.publish({.topic = "red", .payload_bytes = 1000});
+    feed->publish({.topic = "red", .payload_bytes = 1000});
     pass(20ms);
   }
   for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
@@ -106,7 +109,7 @@ TEST_F(DamagedDisk, AnUnsavedEntryThatIsLostDoesNotHideTheSavedOnesBeforeIt) {
   spoil_event(backup(), 39);
   for (Machine* holder : {&primary(), &backup()}) holder->start();
   until_replicated();
-  until_received(successor(*absent), acknowledged(late.publish({"red"})));
+  until_received(successor(*absent), acknowledged(feed->publish({"red"})));
 }
 
 TEST_F(DamagedDisk, BadRecordsInASessionGroupLoseNoFilter) {
@@ -217,6 +220,20 @@ TEST_P(OnTheOnlyCopy, AnOperatorCanGiveUpTheBadRecordsAndKeepTheRest) {
   EXPECT_EQ(ending_of(back), Code::data_lost);
   EXPECT_EQ(back.received(), std::vector(serials.begin(), serials.begin() + 10));
   acknowledged(publisher("later", "a4").publish({"red"}));
+}
+
+/// This shows a known issue, so its last check is expected to fail. A session stops at the first entry that was given
+/// up, although the later ones are intact.
+TEST_F(DamagedDisk, ASessionIsNotYetSentTheEventsAfterAnEntryThatWasGivenUp) {
+  store_events();
+  absent->life().may_end_with = Code::data_lost;
+  spoil_event(backup(), 10);
+  kill_for_good(primary());
+  pass(20s);
+  command(backup(), R"({"op":"recover","log":"stream-0"})");
+  Subscriber& back = successor(*absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(back.received().size(), serials.size() - 1), "received");
 }
 
 TEST_F(DamagedDisk, AnEntryThatNoCopyCanSupplyDoesNotHoldUpTheRepairOfOthers) {
