@@ -10,6 +10,9 @@ inline constexpr std::string_view kSessionKeys = "sessions/", kPublisherKeys = "
 /// Each broker has one key with this prefix, which it writes in order to get a rank for a client.
 inline constexpr std::string_view kRankKeys = "ranks/";
 
+/// The prefixes of the keys for the placements of streams and of session groups.
+inline constexpr std::string_view kStreamKeys = "streams/", kGroupKeys = "groups/";
+
 /// Once etcd has been rebuilt, every key in it begins with this, the number of its generation and a slash.
 inline constexpr std::string_view kGenerationKeys = "generation-";
 

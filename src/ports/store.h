@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <vector>
 
 namespace weir {
 
@@ -54,6 +55,15 @@ class Store {
 
   /// Writes `bytes` if the key's revision is `expected`. Empty bytes delete the key.
   virtual void swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) = 0;
+
+  struct Page {
+    bool reached = false;
+    bool has_more = false;
+    std::vector<std::pair<std::string, Value>> values;  ///< In the order of their keys.
+  };
+  /// Reads the first few keys that sort after `after` and before `end`. The page does not show whether the store has
+  /// gone back.
+  virtual void list(std::string after, std::string end, std::function<void(const Page&)> done) = 0;
 
   /// Reports every key under `prefix`, now and after each write, for ever. It may lag, repeat itself and skip values
   /// that were overwritten. Deletions are not reported. After the store has gone back, it reports every key again.

@@ -219,11 +219,23 @@ std::string Health::move_toward(std::string_view name) const {
 bool Health::can_spare(std::string_view name) const {
   const BrokerHealth* broker = find(name);
   return broker && std::ranges::none_of(broker->copies, &LogCopy::holds_role) && !problem_apart_from(name) &&
-         move_toward(name).empty();
+         move_toward(name).empty() && !is_needed_as_witness(name);
+}
+
+bool Health::is_needed_as_witness(std::string_view name) const {
+  const BrokerHealth* witness = find(name);
+  return witness && witness->up && std::ranges::any_of(brokers, [name](const BrokerHealth& broker) {
+           return !broker.retired && std::ranges::count(sentences(broker.report, "draining_witnesses"), name) > 0;
+         });
 }
 
 const Problem* Health::problem_apart_from(std::string_view broker) const {
+  const BrokerHealth* leaving = find(broker);
   for (const Problem& problem : problems) {
+    // Another broker's absence is no reason to keep one that is down too, nor if it is leaving as well. Any log that is
+    // short of a copy has a problem of its own.
+    const BrokerHealth* other = problem.about == Problem::About::broker ? find(problem.subject) : nullptr;
+    if (other && !other->up && (other->draining || (leaving && !leaving->up))) continue;
     const bool is_about_a_broker = problem.about == Problem::About::broker || problem.about == Problem::About::finding;
     if (problem.about != Problem::About::risk && !(is_about_a_broker && problem.subject == broker)) return &problem;
   }

@@ -72,9 +72,11 @@ struct Health {
   /// Whether some broker knows a later membership than the one that this check used.
   bool has_outdated_membership() const;
 
-  /// Whether the broker may be stopped for good: it holds no log, none is moving to it, and no other broker has a
-  /// problem.
+  /// Whether the broker may be stopped for good: it holds no log, none is moving to it, it is not needed as a witness,
+  /// and no other broker has a problem.
   bool can_spare(std::string_view broker) const;
+  /// Whether it is up, and some broker still counts on it as a witness although it is draining.
+  bool is_needed_as_witness(std::string_view name) const;
   /// The first problem that stopping this broker would not put an end to, other than a risk. Null if there is none.
   const Problem* problem_apart_from(std::string_view broker) const;
 

@@ -136,6 +136,23 @@ TEST_F(ClusterHealth, ABrokerCannotBeSparedWhileALogMayBeOnItsWayThere) {
   EXPECT_TRUE(judged().can_spare("c"));
 }
 
+TEST_F(ClusterHealth, ABrokerCannotBeSparedWhileAnyOtherCountsOnItAsAWitness) {
+  reports["b"]["draining_witnesses"] = json::array{"c"};
+  EXPECT_FALSE(judged().can_spare("c"));
+}
+
+TEST_F(ClusterHealth, ADeadBrokerHoldsUpOnlyTheDrainOfALiveOneAndOnlyUntilItIsDrainedItself) {
+  json::object& dead = membership.at("members").at(3).as_object();
+  dead["retired"] = false;
+  EXPECT_FALSE(judged().can_spare("c"));
+  dead["draining"] = true;
+  EXPECT_TRUE(judged().can_spare("c"));
+  dead["draining"] = false;
+  reports.erase("c");
+  EXPECT_TRUE(judged().can_spare("c"));
+  EXPECT_TRUE(judged().can_spare("d"));
+}
+
 TEST_F(ClusterHealth, ARiskIsUnhealthyButDoesNotHoldUpADrain) {
   reports["a"]["risks"] = json::array{"an etcd member is dead"};
   EXPECT_EQ(first_problem(), "a: an etcd member is dead");

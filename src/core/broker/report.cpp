@@ -329,6 +329,7 @@ json::object report_of(Roles& roles, HealthCheck::Number check) {
           {"site", self.site},
           {"ready", logs_are_settled && roles.edge.upstream().is_attached()},
           {"draining", self.draining},
+          {"draining_witnesses", json::value_from(roles.directory.draining_witnesses())},
           {"incarnation", std::to_string(roles.services.peers.incarnation())},
           {"check_unfinished", !roles.health_check.has_finished(check)},
           {"membership_revision", context.cluster.membership_revision},

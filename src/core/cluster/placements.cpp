@@ -1,22 +1,22 @@
 #include "core/cluster/placements.h"
+#include "ports/name_keys.h"
 #include "protocol/directory_value.h"
 
 #include <charconv>
 
 namespace weir {
 namespace {
-constexpr std::string_view kStreams = "streams/", kGroups = "groups/";
 constexpr Duration kLeastSpacing = 10ms, kMostSpacing = 200ms;
 }  // namespace
 
 std::string Placements::key_of(const Membership& membership, LogId log) {
-  return std::string(membership.is_stream(log) ? kStreams : kGroups) + std::to_string(raw(log));
+  return std::string(membership.is_stream(log) ? kStreamKeys : kGroupKeys) + std::to_string(raw(log));
 }
 
 void Placements::watch_streams() {
-  directory_.watch(std::string(kStreams), [this](const std::string& key, const Directory::Value& value) {
+  directory_.watch(std::string(kStreamKeys), [this](const std::string& key, const Directory::Value& value) {
     std::uint32_t number = 0;
-    if (std::from_chars(key.data() + kStreams.size(), key.data() + key.size(), number).ec == std::errc{})
+    if (std::from_chars(key.data() + kStreamKeys.size(), key.data() + key.size(), number).ec == std::errc{})
       learn(LogId{number}, value);
   });
 }

@@ -27,6 +27,7 @@ void Guard::work() {
   if (!has_started_) start();
   for (const auto& callback : std::exchange(next_turn_, {})) callback();
   if (context_.clock.housekeeping) {
+    unsent_.expire(context_.clock.now);
     unchecked_.expire(context_.clock.now);
     unconfirmed_.expire(context_.clock.now);
     local_.compact(context_.settings.segment_bytes);
@@ -47,12 +48,22 @@ bool Guard::fail_if_unusable(Done& done) {
   return true;
 }
 
+/// A broker reports the end of a rebuild one round trip before it can use etcd. What is asked meanwhile waits for that.
+void Guard::send_later(std::function<void()> send, Done done) {
+  unsent_.add(context_.clock.now, 0, [send = std::move(send), done = std::move(done)](bool is_usable) {
+    if (!is_usable) return done({});
+    send();
+  });
+}
+
 void Guard::get(std::string key, Done done) {
+  if (is_just_rebuilt()) return send_later([=, this] { get(key, done); }, done);
   if (fail_if_unusable(done)) return;
   store_.get(prefix_of(generation()) + key, required(), when_usable(key, std::move(done)));
 }
 
 void Guard::swap(std::string key, Revision expected, std::string bytes, Done done) {
+  if (is_just_rebuilt()) return send_later([=, this] { swap(key, expected, bytes, done); }, done);
   if (fail_if_unusable(done)) return;
   expect_change();
   const std::string stored_key = prefix_of(generation()) + key;

@@ -81,6 +81,8 @@ class Guard final : public Directory, private Rebuild::Owner {
   /// Why the witnesses tolerate fewer failures than they should. It is empty if there is no such reason, and at every
   /// broker but the one in charge of replacing them.
   std::string risk() const;
+  /// The brokers that are draining, but may not be stopped yet because they are still needed as witnesses.
+  std::vector<std::string> draining_witnesses() const;
 
  private:
   enum class State {
@@ -108,6 +110,8 @@ class Guard final : public Directory, private Rebuild::Owner {
 
   // Operations (guard.cpp).
   bool is_enrolled() const { return context_.cluster.self != kNoBroker; }
+  bool is_just_rebuilt() const { return state_ == State::starting && has_been_in_use_; }
+  void send_later(std::function<void()> send, Done done);
   bool fail_if_unusable(Done& done);
   const Store::WriteId& required() const { return local_.header().newest.write; }
   Store::Done validated(Then then);
@@ -192,6 +196,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   Store::Revision wanted_ = 0;                ///< This broker polls until `confirmed_` has reached it.
   std::optional<Store::Revision> announced_;  ///< What the poll under way will confirm.
 
+  HeldAnswers unsent_;       ///< Operations that wait for the first read of the root after a rebuild.
   HeldAnswers unchecked_;    ///< They came after an interruption.
   HeldAnswers unconfirmed_;  ///< They depend on a write that was not known to be confirmed when they were asked for.
   std::vector<std::function<void()>> next_turn_;  ///< Callbacks that may not run inside the call that caused them.

@@ -53,6 +53,7 @@ void Guard::enter(State state) {
   announced_.reset();
   unconfirmed_.release_all(false);
   unchecked_.release_all(state == State::in_use);
+  unsent_.release_all(state == State::checking);
 }
 
 void Guard::begin_checking() {

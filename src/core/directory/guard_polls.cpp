@@ -136,6 +136,18 @@ std::string Guard::trouble_with_poll() const {
                      fmt::join(names, " --without "));
 }
 
+std::vector<std::string> Guard::draining_witnesses() const {
+  const Membership& membership = context_.cluster.membership;
+  const auto stays = [&](BrokerId broker) { return !membership.has(broker) || !membership[broker].draining; };
+  // If no broker can take a witness's place, it stays one, and may go as long as the rest can do without it.
+  const bool are_few =
+      std::ranges::count(membership.members, false, &Member::draining) < std::ptrdiff_t{kFewestTolerantWitnesses};
+  if (are_few && witnesses_.can_check(stays)) return {};
+  std::vector<BrokerId> draining = witnesses_.all();
+  std::erase_if(draining, stays);
+  return names_of(draining);
+}
+
 std::string Guard::risk() const {
   const Membership& membership = context_.cluster.membership;
   const auto is_known = [&membership](BrokerId witness) { return membership.has(witness); };

@@ -8,6 +8,9 @@ namespace weir::directory {
 namespace {
 /// Enough to fill the transactions that the etcd client keeps in flight.
 constexpr std::size_t kMostInFlight = 240;
+/// The values of a "done" key.
+constexpr const char* kDone = "done";
+constexpr const char* kDoneAndIntact = "done, and etcd had lost nothing";
 }  // namespace
 
 Rebuild::Rebuild(Context& context, Store& store, LocalCopy& local, std::string name, Owner& owner)
@@ -19,7 +22,9 @@ void Rebuild::work() {
   if (!context_.clock.due(next_root_read_)) return;
   Attempt& attempt = *attempt_;
   for (; !attempt.unwritten.empty() && attempt.in_flight < kMostInFlight; attempt.unwritten.pop_front())
-    write_entry(std::move(attempt.unwritten.front()));
+    write_entry(std::move(attempt.unwritten.front()), /*is_carried=*/false);
+  for (; !attempt.uncarried.empty() && attempt.in_flight < kMostInFlight; attempt.uncarried.pop_front())
+    write_entry(std::move(attempt.uncarried.front()), /*is_carried=*/true);
   // Each read of the root leads to one further step, so a step that fails is tried again after the next read.
   if (attempt.in_flight > 0) return;
   const Duration heartbeat = context_.settings.heartbeat;
@@ -85,14 +90,15 @@ void Rebuild::join(std::uint64_t generation) {
 }
 
 /// Most values are known to many brokers, so it reads first: in etcd a read costs far less than a swap that fails.
-void Rebuild::write_entry(Entries::value_type entry) {
+void Rebuild::write_entry(Entries::value_type entry, bool is_carried) {
   const std::string key = prefix_of(attempt_->generation) + entry.first;
-  const auto try_again = [this, entry] { attempt_->unwritten.push_back(entry); };
+  const auto try_again = [=, this] { (is_carried ? attempt_->uncarried : attempt_->unwritten).push_back(entry); };
   const auto on_swapped = [try_again](const Store::Answer& answer) {
     if (!answer.swapped) try_again();
   };
   const auto on_read = [=, this](const Store::Answer& answer) {
-    if (value_from(attempt_->generation, answer.value).revision >= entry.second.revision) return;
+    const Directory::Value present = value_from(attempt_->generation, answer.value);
+    if (present.revision >= entry.second.revision || (is_carried && !should_carry(entry, present))) return;
     store_.swap(key, answer.value.revision, stored_as_restored(entry.second), attempt_->newest,
                 expect_answer(on_swapped, try_again));
   };
@@ -136,7 +142,19 @@ void Rebuild::finish_own_part(const std::string& key) {
   attempt.disk_deadline = std::min(attempt.disk_deadline, context_.clock.now + context_.settings.failback_delay);
   if (!local_.is_contribution_on_disk() && context_.clock.now < attempt.disk_deadline) return;
   next_root_read_ = {};
-  swap(key, 0, "done", [this, key](const Store::Answer&) { attempt_->done_as = key; });
+  write_done_key(key);
+}
+
+/// Nothing else is in flight, so the read that may be refused shares its transaction with no other step.
+void Rebuild::write_done_key(const std::string& key) {
+  const auto is_intact = std::make_shared<bool>();
+  const Store::Done write = expect_answer([=, this](const Store::Answer&) {
+    swap(key, 0, *is_intact ? kDoneAndIntact : kDone, [this, key](const Store::Answer&) { attempt_->done_as = key; });
+  });
+  store_.get(Root::kKey, local_.header().newest.write, [is_intact, write](Store::Answer answer) {
+    *is_intact = !std::exchange(answer.lacks_required, false);
+    write(answer);
+  });
 }
 
 /// The "done" keys that count here were read before this membership was. So no broker can still add a member to it.
@@ -154,8 +172,10 @@ void Rebuild::wait_for_others(Membership membership, const Store::Value& stored,
   if (attempt.waiting_for.empty()) {
     // The old witnesses have no say in this, because every broker knows of the rebuild.
     const Root complete{local_.header().identity, attempt.generation, true, ideal_witnesses(membership)};
-    return swap(Root::kKey, root_revision, encode_directory_value(complete),
-                [this](const Store::Answer& answer) { on_root(answer.value); });
+    return carry_over(membership, [=, this] {
+      swap(Root::kKey, root_revision, encode_directory_value(complete),
+           [this](const Store::Answer& answer) { on_root(answer.value); });
+    });
   }
   const auto is_given_up = [this](const std::string& name) { return given_up_.contains(name); };
   if (std::ranges::all_of(attempt.waiting_for, is_given_up)) {
@@ -169,7 +189,9 @@ void Rebuild::wait_for_others(Membership membership, const Store::Value& stored,
   }
   for (const std::string& key : awaited_keys) {
     get(key, [this, key](const Store::Answer& answer) {
-      if (answer.value.revision != 0) attempt_->done.insert(key);
+      if (answer.value.revision == 0) return;
+      attempt_->done.insert(key);
+      attempt_->has_lost_writes |= answer.value.bytes != kDoneAndIntact;
     });
   }
 }

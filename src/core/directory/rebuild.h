@@ -17,8 +17,9 @@ using Entries = std::vector<std::pair<std::string, Directory::Value>>;
 ///
 ///  1. It marks the root as incomplete at the next generation, unless another has. That stops all other brokers too.
 ///  2. It writes every value that it knows, unless etcd has a newer one for that key by then.
-///  3. It writes its "done" key.
-///  4. When every broker on the new membership is done or retired, it marks the root as complete.
+///  3. It writes its "done" key, which says whether etcd still had the newest write that this broker knew of.
+///  4. When every broker on the new membership is done or retired, it sees that the names and placements of the old
+///     generation are carried over, and then marks the root as complete.
 ///
 /// No broker uses the directory between its steps 1 and 4, so the new generation has all that any of them acted on.
 /// Every step may be repeated. If etcd may have gone back again meanwhile, the broker begins again at step 1.
@@ -69,6 +70,11 @@ class Rebuild {
     Instant disk_deadline = kNever;  ///< Until when step 3 waits for this broker's own disk.
     std::set<std::string> done;      ///< The "done" keys that have been seen.
     std::vector<std::string> waiting_for;
+    bool has_lost_writes = false;  ///< Some "done" key says so.
+    std::deque<Entries::value_type> uncarried;
+    std::string carried_to;         ///< The last key of the old generation that this broker has queued.
+    std::string others_carried_to;  ///< The same for all brokers, when this one last looked.
+    Instant carry_at = kNever;      ///< When this broker takes that task over, unless it moves on by then.
   };
   using Then = std::function<void(const Store::Answer&)>;
 
@@ -78,11 +84,17 @@ class Rebuild {
 
   void on_root(const Store::Value& stored);
   void join(std::uint64_t generation);
-  void write_entry(Entries::value_type entry);
+  void write_entry(Entries::value_type entry, bool is_carried);
   void on_membership(const Store::Value& stored, Store::Revision root_revision);
   std::string own_done_key(const Membership& membership) const;
   void finish_own_part(const std::string& key);
   void wait_for_others(Membership membership, const Store::Value& stored, Store::Revision root_revision);
+  void write_done_key(const std::string& key);
+
+  // Step 4 (rebuild_carry_over.cpp).
+  void carry_over(const Membership& membership, std::function<void()> when_done);
+  void carry_page_after(const std::string& key);
+  bool should_carry(const Entries::value_type& old, const Directory::Value& present) const;
 
   Context& context_;
   Store& store_;

@@ -37,9 +37,12 @@ bool WitnessKeeper::is_fit(BrokerId broker) {
   return context_.clock.now - since >= context_.settings.heartbeat && peers_.reach_by_any_path(broker);
 }
 
-/// A broker that is still being dialled is neither fit nor lost.
+/// A broker that is still being dialled is neither fit nor lost. One that is draining is usually lost, as it may be
+/// stopped at any moment.
 bool WitnessKeeper::is_lost(BrokerId broker) {
-  if (context_.cluster.membership[broker].retired) return true;
+  const Membership& membership = context_.cluster.membership;
+  if (membership[broker].retired) return true;
+  if (membership[broker].draining && std::ranges::count(possible_witnesses(membership), broker) == 0) return true;
   return !is_fit(broker) && (peers_.is_down(broker) || has_slow_disk(broker));
 }
 

@@ -89,6 +89,13 @@ std::vector<BrokerId> possible_witnesses(const Membership& membership) {
   std::vector<BrokerId> brokers;
   for (std::uint32_t id = 0; id < membership.members.size(); ++id)
     if (!membership.members[id].retired) brokers.push_back(BrokerId{id});
+  const auto is_draining = [&](BrokerId broker) { return membership[broker].draining; };
+  const std::size_t in_service = brokers.size() - std::ranges::count_if(brokers, is_draining);
+  if (in_service < 2) return brokers;  // No drain can finish, since every log needs two holders.
+  const auto first_draining = std::ranges::find_if(brokers, is_draining);
+  const BrokerId third =
+      in_service < kFewestTolerantWitnesses && first_draining != brokers.end() ? *first_draining : kNoBroker;
+  std::erase_if(brokers, [&](BrokerId broker) { return is_draining(broker) && broker != third; });
   return brokers;
 }
 

@@ -7,6 +7,9 @@
 
 namespace weir::directory {
 
+/// With fewer, a check needs every witness.
+inline constexpr std::size_t kFewestTolerantWitnesses = 3;
+
 using BrokerTest = std::function<bool(BrokerId)>;
 
 /// A few brokers, and the rule for how many of them must reply to a poll. At least half *confirm* a write, and more
@@ -58,7 +61,7 @@ Tolerance tolerance_of(const Membership& membership, const WitnessSet& set);
 /// Whether `one` tolerates more than `other`, or else is larger, or else is spread more evenly over the sites.
 bool is_better(const Membership& membership, const WitnessSet& one, const WitnessSet& other);
 
-/// Every broker that is not retired.
+/// Every broker that is in service. If there are just two, one that is draining is added, which they can do without.
 std::vector<BrokerId> possible_witnesses(const Membership& membership);
 
 /// Orders the candidates round-robin by site, and so that no host appears twice before all have appeared once.

@@ -35,6 +35,17 @@ void EtcdStore::on_finished(std::vector<Operation> operations, std::vector<Answe
   });
 }
 
+void EtcdStore::list(std::string after, std::string end, std::function<void(const Page&)> done) {
+  auto report = [this, shared = std::make_shared<decltype(done)>(std::move(done))](int status, std::string_view body) {
+    Page page = status == 200 ? read_page(body) : Page{};
+    for (auto& [key, value] : page.values) key.erase(0, options_.prefix.size());
+    options_.post([shared, page = std::move(page)] { (*shared)(page); });
+  };
+  http_.run([this, request = page_request(options_.prefix + after, options_.prefix + end), report = std::move(report)] {
+    http_.send({members_[members_.current()], "/v3/kv/range", request, 10s}, report);
+  });
+}
+
 void EtcdStore::watch(std::string prefix, std::function<void(const std::string& key, const Value&)> changed) {
   auto report = [this, shared = std::make_shared<decltype(changed)>(std::move(changed))](Changes changes) {
     for (auto& [key, value] : changes.values) key.erase(0, options_.prefix.size());

@@ -11,6 +11,7 @@
 #include <csignal>
 #include <future>
 
+#include "runtime/http/server.h"
 #include "tests/support/scratch_folder.h"
 
 namespace weir::etcd {
@@ -197,6 +198,49 @@ TEST_F(EtcdStoreTest, CarriesOnWhileEachMemberInTurnIsFrozenAndThenOneIsKilled) 
     EXPECT_TRUE(run_until([&] { return seen.contains(key); })) << key;
     kill(pids[victim], SIGCONT);
   }
+}
+
+TEST_F(EtcdStoreTest, AWatchLeavesAMemberThatNamesALeaderButAppliesNothing) {
+  start(1);
+  // As one whose disk hangs, it reports a leader and serves nothing.
+  http::Server hung([](const http::Server::Request& request, const http::Server::Respond& respond) {
+    if (request.path != "/v3/maintenance/status") return respond({503, ""});
+    respond({200, R"({"header": {"revision": "1"}, "leader": "7"})"});
+  });
+  auto socket = os::listen_on({"127.0.0.1", 0});
+  members.insert(members.begin(), os::local_address(*socket));
+  std::vector<accept::Listener> listeners;
+  listeners.push_back(hung.listener(std::move(*socket), {}));
+  accept::Metrics metrics;
+  const accept::Acceptor acceptor(std::move(listeners), {.capacity = [] { return std::size_t{128}; }}, metrics);
+
+  connect(1000);
+  watch("log/");
+  write("log/1", "written");
+  EXPECT_TRUE(run_until([&] { return seen.contains("log/1"); }));
+}
+
+TEST_F(EtcdStoreTest, ListsARangeOfKeysInPages) {
+  start(1);
+  int written = 0;
+  const std::function<void(int)> put = [&](int n) {
+    store->swap(fmt::format("sessions/{}", n), 0, "x", {}, [&, n](const Answer& answer) {
+      if (!answer.reached) return put(n);
+      ++written;
+    });
+  };
+  for (int n = 1000; n < 3500; ++n) put(n);
+  ASSERT_TRUE(run_until([&] { return written == 2500; }));
+  std::vector<std::string> keys{"sessions/1000"};
+  for (bool has_more = true; has_more;) {
+    std::optional<Store::Page> page;
+    store->list(keys.back(), "sessions/3499", [&](const Store::Page& answer) { page = answer; });
+    ASSERT_TRUE(run_until([&] { return page.has_value(); }));
+    for (const auto& [key, value] : page->values) keys.push_back(key);
+    has_more = page->has_more || !page->reached;
+  }
+  EXPECT_EQ(keys.size(), 2499);
+  EXPECT_EQ(keys.back(), "sessions/3498");
 }
 
 TEST_F(EtcdStoreTest, AWatchMissesNothingThatWasCompactedWhileItsMemberWasFrozen) {

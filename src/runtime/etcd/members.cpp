@@ -23,6 +23,7 @@ Duration Members::timeout() const {
 }
 
 void Members::keep_checking() {
+  due_ = std::exchange(shown_at_last_round_, latest_.revision);
   check();
   ++rounds_;
   if (rounds_ % kRoundsBetweenReturns == 0 && current_ != 0 && failures_in_a_row_ == 0) try_nearest();
@@ -42,11 +43,16 @@ void Members::check() {
 void Members::probe(std::size_t index, std::function<void(bool works)> done) {
   // This does not queue behind writes, so a busy member is not taken for a dead one.
   http_.send({addresses_[index], "/v3/maintenance/status", "{}", timeout()},
-             [this, index, done = std::move(done)](int status, std::string_view body) {
-               const bool works = status == 200 && has_leader(body);
+             [this, index, due = due_, done = std::move(done)](int status, std::string_view body) {
+               const bool works = status == 200 && has_leader(body) && !lags(index, applied_revision(body), due);
                if (!works) interruptions_.note_failure(index);
                done(works);
              });
+}
+
+/// Revisions fall when etcd goes back in time, so none counts that is above the latest.
+bool Members::lags(std::size_t index, std::uint64_t applied, std::uint64_t due) const {
+  return index != latest_.by && applied < std::min(due, latest_.revision);
 }
 
 void Members::on_checked(bool works) {

@@ -8,8 +8,9 @@
 namespace weir::etcd {
 
 /// Tracks the nearest etcd member that works, by checking its status every second. A watch is silent both when nothing
-/// changes and when its member is frozen or partitioned, and these checks tell the two apart. EtcdStore owns it, and it
-/// runs on the HTTP client's thread.
+/// changes and when its member is frozen or partitioned, and these checks tell the two apart. A member
+/// whose disk hangs still answers them, so it must also have applied what the others had a second ago. EtcdStore owns
+/// it, and it runs on the HTTP client's thread.
 class Members {
  public:
   using Notice = std::function<void(std::string_view what, std::string_view detail)>;
@@ -23,6 +24,9 @@ class Members {
   /// Any code that sends a request to a member must record the outcome here.
   Interruptions& interruptions() { return interruptions_; }
 
+  /// Records the newest write that an answer from that member has shown.
+  void note_revision(std::size_t member, std::uint64_t revision) { latest_ = {member % size(), revision}; }
+
   /// How long the last check that was answered took.
   Duration round_trip() const { return round_trip_; }
   /// How long a working member may take over a simple request, on a connection that has yet to be made.
@@ -34,6 +38,12 @@ class Members {
   void check();
 
  private:
+  struct Shown {
+    std::size_t by = 0;
+    std::uint64_t revision = 0;
+  };
+
+  bool lags(std::size_t index, std::uint64_t applied, std::uint64_t due) const;
   void probe(std::size_t index, std::function<void(bool works)> done);
   void on_checked(bool works);
   void try_nearest();
@@ -45,6 +55,8 @@ class Members {
   std::function<void()> moved_;
   std::size_t current_ = 0, failures_in_a_row_ = 0, rounds_ = 0;
   Duration round_trip_{};
+  Shown latest_;
+  std::uint64_t shown_at_last_round_ = 0, due_ = 0;  ///< `latest_` at the last regular check, and at the one before.
   bool checking_ = false;
   Interruptions interruptions_;
 };

@@ -177,6 +177,8 @@ std::optional<Outcome> read_transaction(std::string_view response, const Writer&
 
 bool has_leader(std::string_view response) { return number(field(parse(response), "leader")) != 0; }
 
+Store::Revision applied_revision(std::string_view response) { return revision_of(parse(response)); }
+
 std::string alarm_in(std::string_view response) {
   constexpr std::string_view kLabel = "alarm:";  // As in "memberID:123 alarm:NOSPACE ".
   const json::value whole = parse(response);
@@ -197,6 +199,18 @@ std::optional<Changes> read_range(std::string_view response) {
   if (changes.through == 0) return std::nullopt;
   for (const json::value& pair : list(field(whole, "kvs"))) add(changes, pair);
   return changes;
+}
+
+std::string page_request(const std::string& after, const std::string& end) {
+  constexpr int kKeysInPage = 2000;
+  return fmt::format(R"({{"key":"{}","range_end":"{}","limit":{}}})", to_base64(after + '\0'), to_base64(end),
+                     kKeysInPage);
+}
+
+Store::Page read_page(std::string_view response) {
+  std::optional<Changes> changes = read_range(response);
+  if (!changes) return {};
+  return {.reached = true, .has_more = is_true(field(parse(response), "more")), .values = std::move(changes->values)};
 }
 
 std::string watch_request(const std::string& prefix, Store::Revision after) {

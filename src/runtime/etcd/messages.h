@@ -43,6 +43,8 @@ std::optional<Outcome> read_transaction(std::string_view response, const Writer&
 
 /// Reads the response to /v3/maintenance/status.
 bool has_leader(std::string_view response);
+/// Reads the same response. Returns the revision up to which that member has applied etcd's log.
+Store::Revision applied_revision(std::string_view response);
 /// Reads the same response. Returns the name of an alarm, such as "NOSPACE", or nothing if there is none.
 std::string alarm_in(std::string_view response);
 
@@ -57,6 +59,9 @@ std::string failing_swap_request(const std::string& key);
 /// Asks for all keys under `prefix`.
 std::string range_request(const std::string& prefix);
 std::optional<Changes> read_range(std::string_view response);
+
+std::string page_request(const std::string& after, const std::string& end);
+Store::Page read_page(std::string_view response);
 
 std::string watch_request(const std::string& prefix, Store::Revision after);
 /// Yields nothing if the watch has ended, as when the revisions that it needed were compacted away.

@@ -87,6 +87,7 @@ void Transactions::send_batch(std::vector<Operation> operations) {
     auto outcome = read_transaction(response, batch->writer, batch->operations);
     if (!outcome) return false;
     last_responder_ = member;
+    members_.note_revision(member, outcome->answers.front().newest.revision);
     const std::uint64_t interruptions = members_.interruptions().note_answer(member, outcome->raft_term);
     if (outcome->is_writer_stale) {
       batch->finished = true;

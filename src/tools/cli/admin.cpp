@@ -59,6 +59,7 @@ std::string obstacle(const admin::Health& health, std::string_view name) {
   if (roles > 0) return fmt::format("{} still holds {} logs", name, roles);
   if (const admin::Problem* problem = health.problem_apart_from(name)) return problem->text;
   if (std::string move = health.move_toward(name); !move.empty()) return move;
+  if (health.is_needed_as_witness(name)) return fmt::format("{} is still a witness", name);
   return no_such_broker(health, name).message;
 }
 

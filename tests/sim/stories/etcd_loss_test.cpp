@@ -2,6 +2,7 @@
 
 #include "core/directory/keys.h"
 #include "protocol/directory_value.h"
+#include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -263,6 +264,43 @@ TEST_F(EtcdLoss, ARebuildWaitsForADeadBrokerUntilAnOperatorGivesItUp) {
   command(edge(), R"({"op":"rebuild","replace":0,"without":["a1"]})");
   until_rebuilt();
   expect_names_to_be_known();
+}
+
+TEST_F(EtcdLoss, ARebuildKeepsTheNamesAndPlacementsOfLogsWhoseHoldersAreAllGone) {
+  begin();
+  subscriber("desk", "b5").close();
+  App& app = app_near("b1");
+  std::vector<Publisher*> publishers;
+  for (int n = 0; n < 100; ++n) publishers.push_back(&app.publisher(fmt::format("feed{}", n)));
+  pass(2s);
+  for (Publisher* pub : publishers) pub->close();
+  pass(1s);
+  const auto before = etcd().keys();
+  for (const char* name : {"b1", "b5"}) kill_for_good(broker(name));
+  command(primary(), R"({"op":"rebuild","replace":0,"without":["b1","b5"]})");
+  until([&] { return generations() > 0; }, "a rebuild");
+
+  ASSERT_TRUE(before.contains("sessions/desk"));
+  for (const auto& [key, value] : before)
+    EXPECT_TRUE(key == directory::Root::kKey || etcd().keys().contains("generation-1/" + key)) << key;
+  pass(2s);  // Until the other brokers have heard too.
+  recover_stuck_logs(/*empty=*/true);
+}
+
+TEST_F(EtcdLoss, BrokersThatWereDrainedMayAllBeStoppedAtOnce) {
+  plan.brokers_in_site = {8};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  begin();
+  const std::vector<std::string> names{"a1", "a2", "a3"};  // Three of the five witnesses.
+  for (const std::string& name : names) {
+    command(broker("a8"), fmt::format(R"({{"op":"drain","broker":"{}","state":"draining"}})", name));
+    until([&] { return cluster->report().roles_of(name) == 0; }, "the drain");
+    for (int checks = 0; !status_of(*cluster, 1s).can_spare(name); ++checks, pass(100ms)) ASSERT_LT(checks, 300);
+  }
+  for (const std::string& name : names) kill_for_good(broker(name));
+  acknowledged(publisher("feed", "a8").publish({"red"}));
+  kill_for_good(holder(kStream, "primary"));
+  until_replicated();
 }
 
 TEST_F(EtcdLoss, JustAfterABrokerWasGivenUpLeavesAMembershipThatCanStillBeChanged) {

@@ -41,6 +41,22 @@ void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, W
   process_.world().after(500ms, [this, done] { process_.post([done] { done({}); }); });
 }
 
+void Etcd::Client::list(std::string after, std::string end, std::function<void(const Page&)> done) {
+  constexpr std::size_t kKeysInPage = 40;  // So that a small cluster needs several.
+  ++etcd_.requests_;
+  const auto page = std::make_shared<Page>();
+  const auto operation = [=, &etcd = etcd_] {
+    const auto& keys = etcd.contents_.keys;
+    auto key = keys.upper_bound(after);
+    for (; key != keys.end() && key->first < end && page->values.size() < kKeysInPage; ++key)
+      page->values.push_back(*key);
+    page->has_more = key != keys.end() && key->first < end;
+    page->reached = true;
+    return Answer{.reached = true};
+  };
+  etcd_.request(process_, operation, [page, done](const Answer& answer) { done(answer.reached ? *page : Page{}); });
+}
+
 void Etcd::Client::watch(std::string prefix, Changed changed) {
   etcd_.schedule(etcd_.watches_.emplace_back(Watch{&process_, std::move(prefix), std::move(changed)}));
 }

@@ -57,6 +57,7 @@ class Etcd {
     Client(Etcd& etcd, Process& process) : etcd_(etcd), process_(process) {}
     void get(std::string key, WriteId required, Done done) override;
     void swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) override;
+    void list(std::string after, std::string end, std::function<void(const Page&)> done) override;
     void watch(std::string prefix, Changed changed) override;
 
    private:
