@@ -13,3 +13,11 @@ exception at that setting, which seven simulated runs in eight now use.
 
 **Cost.** Delivery waits for the slower of two flushes instead of the faster. A disk that hangs now holds up deliveries as well
 as acknowledgements, until the log has left it. No format changes.
+
+It was measured with `bench/load/run nine --seconds 10`, which is full load on 9 brokers. The builds ran alternately, on a machine that
+other work kept fully busy, so the figures are rough. The new build has other fixes too. No run had a wrong delivery.
+
+| Delivery, in ms | Median, three runs | 99th percentile, three runs |
+|---|---|---|
+| 6f17164, one flush | 8.2, 16.9, 10.8 | 16, 82, 30 |
+| Two flushes | 11.3, 24.6, 10.8 | 27, 82, 30 |
