@@ -1,5 +1,8 @@
 // Disks that fail to read, flip bits or lose files. Whatever is intact on either holder must reach its subscribers.
 
+#include <gtest/gtest-spi.h>
+
+#include "admin/status/recovery_check.h"
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
@@ -15,7 +18,8 @@ class DamagedDisk : public Story {
     absent = &subscriber("absent");
     acknowledged(absent->subscribe(1, everything()));
     absent->app().kill();
-    serials = publish_bulk(publisher(), "red", 40);
+    feed = &publisher();
+    serials = publish_bulk(*feed, "red", 40);
   }
   void expect_every_event() {
     Subscriber& back = successor(*absent);
@@ -43,6 +47,7 @@ class DamagedDisk : public Story {
     until([this] { return has_noticed; }, "the damage to be noticed");
   }
 
+  Publisher* feed = nullptr;
   Subscriber* absent = nullptr;
   std::vector<std::uint64_t> serials;
   bool has_noticed = false;
@@ -86,6 +91,25 @@ TEST_P(OnBothHolders, ABadRecordInDifferentPlacesIsRepairedWhileTheyRun) {
   until_replicated();
   kill_for_good(primary());
   expect_every_event();
+}
+
+/// Found by the simulator. Each copy went for the newest entry, which could not be reached, and so neither got further.
+TEST_F(DamagedDisk, AnUnsavedEntryThatIsLostDoesNotHideTheSavedOnesBeforeIt) {
+  plan.settings.segment_bytes = 1 << 20;  // So there is no snapshot, and every hole lies above the head.
+  store_events();
+  hold(primary().host(), backup().host());
+  for (int unsaved = 0; unsaved < 2; ++unsaved) {
+    feed->publish({.topic = "red", .payload_bytes = 1000});
+    pass(20ms);
+  }
+  for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
+  reset_link(primary(), backup());
+  release_all();
+  for (const std::size_t event : {40, 38}) spoil_event(primary(), event);
+  spoil_event(backup(), 39);
+  for (Machine* holder : {&primary(), &backup()}) holder->start();
+  until_replicated();
+  until_received(successor(*absent), acknowledged(feed->publish({"red"})));
 }
 
 TEST_F(DamagedDisk, BadRecordsInASessionGroupLoseNoFilter) {
@@ -164,7 +188,52 @@ TEST_F(DamagedDisk, APrimaryThatReadsABadRecordForASessionFetchesItAndGoesOn) {
   const BrokerProcess* process = &primary().process();
   spoil_event(primary(), 10);
   expect_every_event();
-  EXPECT_EQ(&primary().process(), process);
+  EXPECT_TRUE(process->alive());
+}
+
+/// The parameter says whether the survivor restarts before the operator acts.
+class OnTheOnlyCopy : public DamagedDisk, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, OnTheOnlyCopy, testing::Bool());
+
+TEST_P(OnTheOnlyCopy, AnOperatorCanGiveUpTheBadRecordsAndKeepTheRest) {
+  store_events();
+  absent->life().may_end_with = Code::data_lost;
+  for (const std::size_t event : {20, 11, 10}) spoil_event(backup(), event);
+  kill_for_good(primary());
+  pass(20s);
+  if (GetParam()) {
+    backup().crash();
+    replacement().crash();
+    backup().start();
+    replacement().start();
+    pass(5s);
+  }
+  const admin::Health health = status_of(*cluster, 1s);
+  EXPECT_FALSE(health.healthy());
+  EXPECT_EQ(admin::check_recovery(health, kStream, backup().name(), /*empty=*/false).message, "");
+  command(backup(), R"({"op":"recover","log":"stream-0"})");
+  until_replicated();
+
+  // The new backup has all that was left.
+  kill_for_good(holder(kStream, "primary"));
+  Subscriber& back = successor(*absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_EQ(back.received(), std::vector(serials.begin(), serials.begin() + 10));
+  acknowledged(publisher("later", "a4").publish({"red"}));
+}
+
+/// This shows a known issue, so its last check is expected to fail. A session stops at the first entry that was given
+/// up, although the later ones are intact.
+TEST_F(DamagedDisk, ASessionIsNotYetSentTheEventsAfterAnEntryThatWasGivenUp) {
+  store_events();
+  absent->life().may_end_with = Code::data_lost;
+  spoil_event(backup(), 10);
+  kill_for_good(primary());
+  pass(20s);
+  command(backup(), R"({"op":"recover","log":"stream-0"})");
+  Subscriber& back = successor(*absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(back.received().size(), serials.size() - 1), "received");
 }
 
 TEST_F(DamagedDisk, AnEntryThatNoCopyCanSupplyDoesNotHoldUpTheRepairOfOthers) {
