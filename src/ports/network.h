@@ -21,6 +21,9 @@ inline Duration allowed_silence(Duration heartbeat_timeout, Duration round_trip)
 /// Whether a connection carries the traffic of another broker or of a client.
 enum class Port { peer, client };
 
+/// Names a set of client connections that share one part of the time for reading. Each connection starts in group 0.
+using InputGroup = std::uint32_t;
+
 /// The connections of a broker or a client, as ordered byte streams. The runtime and the simulator implement it. No
 /// method calls back into its caller.
 class Network {
@@ -54,6 +57,12 @@ class Network {
   /// Stops or resumes reporting the connection's frames, from the next one on. This applies back-pressure to the
   /// sender.
   virtual void pause_input(ConnectionId connection, bool paused) = 0;
+
+  /// The time for reading from clients and handling their frames is shared equally among groups.
+  virtual void set_input_group(ConnectionId, InputGroup) {}
+
+  /// For how long the connection has had input that waits for its turn to be read.
+  virtual Duration input_delay(ConnectionId) const { return {}; }
 
   /// Events are waiting for what comes next on this connection, so it should cut short the rest after this turn.
   virtual void expedite(ConnectionId) {}

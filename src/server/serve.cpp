@@ -121,7 +121,7 @@ std::uint64_t random_number() {
   return std::uint64_t{random()} << 32 | random();
 }
 
-BrokerOptions broker_options(const Config& config, const loop::EventLoop& loop, const accept::Metrics& acceptor,
+BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, const accept::Metrics& acceptor,
                              const gateway::Metrics& stomp, directory::Runtime runtime, etcd::EtcdStore& store,
                              const tls::Context& tls) {
   const auto add_to_report = [&loop, &acceptor, &stomp, tls](boost::json::object& report) {
@@ -137,7 +137,8 @@ BrokerOptions broker_options(const Config& config, const loop::EventLoop& loop, 
           .add_to_report = add_to_report,
           .runtime = std::move(runtime),
           .inspect_directory = std::bind_front(&etcd::EtcdStore::inspect, &store),
-          .read_memory = std::bind_front(memory_for_shedding, std::cref(stomp), std::cref(acceptor))};
+          .read_memory = std::bind_front(memory_for_shedding, std::cref(stomp), std::cref(acceptor)),
+          .work_clock = &loop.work_clock()};
 }
 
 /// Options for a native client inside this process. It uses the broker's source address, so that a firewall treats the

@@ -20,6 +20,8 @@ class FakeClients : public NullPorts {
     return unread.contains(connection) ? unread.at(connection) : 0;
   }
 
+  Duration input_delay(ConnectionId) const override { return delay_of_input; }
+
   /// Returns what has been sent since the last call. "event 101 to 1:7 2:7,8" names channels and their subscriptions.
   std::vector<std::string> read(ConnectionId connection) {
     lines_.clear();
@@ -36,6 +38,7 @@ class FakeClients : public NullPorts {
   }
 
   std::map<ConnectionId, std::size_t> unread;
+  Duration delay_of_input{};
 
  private:
   static std::string text_of(const wire::Opened& message) { return fmt::format("opened after {}", message.taken); }
@@ -61,6 +64,14 @@ class FakeClients : public NullPorts {
 
   std::map<ConnectionId, Buffer> outputs_;
   std::vector<std::string> lines_;
+};
+
+/// A clock by which every piece of work takes the same time.
+struct FakeWorkClock : WorkClock {
+  explicit FakeWorkClock(Duration each) : each(each) {}
+  Duration read() override { return total += each; }
+
+  Duration each, total{};
 };
 
 /// A session group's log that saves its entries only when the test says so.
@@ -106,8 +117,9 @@ class EdgeEnvironment : public testing::Test, protected TestBroker {
   }
 
   /// Sends the edge an event with one attribute, `x`. Its number is its offset, so the first is 101.
-  void publish(std::int64_t x) {
-    const std::string event(Event().set("x", x).bytes());
+  void publish(std::int64_t x) { publish_event(Event().set("x", x)); }
+  void publish_event(const Event& content) {
+    const std::string event(content.bytes());
     const wire::Publication publication{"publisher", head + 1, event};
     flow::EventWriter writer;
     writer.add({head + 1, publication, wire::Dictionary().of(publication)});

@@ -22,6 +22,7 @@ struct FakeNetwork : Network {
   std::size_t backlog(ConnectionId connection) const override { return backlogs[connection]; }
   Duration unacknowledged_for(ConnectionId connection) const override { return unacknowledged[connection]; }
   void pause_input(ConnectionId connection, bool is_paused) override { paused[connection] = is_paused; }
+  void set_input_group(ConnectionId connection, InputGroup group) override { input_groups[connection] = group; }
   void close(ConnectionId connection) override { closed.insert(connection); }
 
   std::uint64_t last_id = 0;
@@ -30,6 +31,7 @@ struct FakeNetwork : Network {
   mutable std::map<ConnectionId, std::size_t> backlogs;
   mutable std::map<ConnectionId, Duration> unacknowledged;
   std::map<ConnectionId, bool> paused;
+  std::map<ConnectionId, InputGroup> input_groups;
   std::set<ConnectionId> closed;
 };
 

@@ -13,6 +13,7 @@
 #include "ports/disk.h"
 #include "ports/network.h"
 #include "ports/store.h"
+#include "ports/work_clock.h"
 #include "weir/error.h"
 
 namespace weir {
@@ -34,6 +35,8 @@ struct BrokerOptions {
   InspectDirectory inspect_directory;  ///< May be null.
   /// How many bytes the process is using. It is called once in each heartbeat, if there is a `memory_limit`.
   std::function<std::uint64_t()> read_memory;
+  /// Work counts as what this measures, if that is more than its estimate. It may be null, and must outlive the broker.
+  WorkClock* work_clock = nullptr;
   double least_share_to_shed = LoadShedder::kLeastShare;  ///< Only the simulator changes it.
 };
 

@@ -7,6 +7,7 @@
 #include "core/cluster/telemetry.h"
 #include "core/cluster/tenancy.h"
 #include "core/cluster/turn_clock.h"
+#include "ports/work_clock.h"
 
 namespace weir {
 
@@ -20,6 +21,7 @@ struct Context {
   Tenancy tenants{.failback_delay = settings.failback_delay};
   Telemetry telemetry{.clock = clock};
   std::mt19937_64 random;
+  WorkClock* work_clock = nullptr;  ///< See BrokerOptions.
 
   /// Returns whether work that can wait should do so. If it should, there will soon be another turn.
   bool puts_off() {

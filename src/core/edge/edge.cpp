@@ -25,7 +25,7 @@ Edge::Edge(FlowTable& flows, Network& network, SessionRegistry::OnErased on_eras
       crash_guard_(context_, flows.peers, sessions_),
       loader_(context_, upstream_, sessions_, dispatcher_, catch_up_, quotas_, load_pacer_, changes_, crash_guard_),
       opener_(context_.telemetry, context_.random, network, sessions_, crash_guard_, loader_),
-      retention_(context_, flows.placements, upstream_, sessions_, offsets_) {}
+      retention_(context_, network, flows.placements, upstream_, sessions_, offsets_) {}
 
 void Edge::lead(std::unique_ptr<GroupLog> log) {
   const LogId group = log->id();

@@ -31,9 +31,8 @@ void Uplink::forget_summary() {
 }
 
 void Uplink::change(Summary::EntryId entry, const Term* term, Bytes encoded) {
-  const auto is_wanted = [&](const Term& region) { return region.constraints.empty() || overlaps(region, *term); };
   if (entry >= sent_.size()) sent_.resize(2 * entry + 1);
-  if (term && std::ranges::any_of(regions_, is_wanted)) {
+  if (term && may_overlap_any(regions_, *term)) {
     changes_.append(encoded);
     sent_[entry] = true;
   } else if (sent_[entry]) {

@@ -31,7 +31,7 @@ class Uplink : public ChildEnd {
   /// The latest fence whose summary the parent is sure to have used for this batch. A primary is the stream's only
   /// parent, so it cannot be behind any fence that has passed.
   virtual flow::FenceNumber covered_by(const flow::Batch&) { return std::numeric_limits<flow::FenceNumber>::max(); }
-  /// From now on, only entries that overlap one of the regions are sent.
+  /// From now on, only entries that may overlap one of the regions are sent.
   void set_regions(std::vector<Term> regions) { regions_ = std::move(regions); }
   void send_entry(Summary::EntryId entry, const Term& term);
   /// Call after attaching to a new parent, which has none of the entries.

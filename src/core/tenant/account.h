@@ -24,7 +24,9 @@ struct Account {
       loading;  ///< Of this broker's time: for matching its filters, and for compiling and indexing them.
   /// Its filters have made every session here fall behind, so until then its work in replays is charged to `matching`.
   Instant pays_for_replays_until;
-  RateLimiter indexing;  ///< Limits how fast changes are put into the index. It has the rate of `loading`.
+  Work prepaid_for_replays = 0;  ///< What it has already been charged for events that were left to a replay.
+  RateLimiter advertising;       ///< Of this broker's time for compiling its advertisements, at the rate of `loading`.
+  RateLimiter indexing;          ///< Limits how fast changes are put into the index. It has the rate of `loading`.
   /// Both use the quota of lookups. They are separate so that a backlog of new names cannot slow the tenant's failover.
   RateLimiter lookups, placement_reads;
   RateLimiter reopening;                 ///< Of names that are held here. Other brokers are not told of it.

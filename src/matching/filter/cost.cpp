@@ -116,24 +116,17 @@ void Footprint::add_steps(Bytes steps) {
   }
 }
 
-/// Only the pieces between two % are searched for, and together they read the string once.
 void Footprint::add_pattern(Bytes pattern) {
   check_work_ += pattern.size();
-  std::size_t scans = 0;
   const std::size_t last = pattern.rfind(kAnyRun);
   for (std::size_t at = pattern.find(kAnyRun); at < last;) {
     const std::size_t next = pattern.find(kAnyRun, at + 1);
     const Bytes piece = pattern.substr(at + 1, next - at - 1);
     at = next;
     check_work_ += kWorkOfAStep;
-    if (piece.find(kAnyCharacter) == Bytes::npos) {
-      scans = std::max<std::size_t>(scans, 1);
-    } else {
-      check_work_ += kWorkToPrepareASearch * search_words(piece);
-      scans = std::max(scans, 2 * search_words(piece));
-    }
+    if (piece.find(kAnyCharacter) != Bytes::npos) check_work_ += kWorkToPrepareASearch * search_words(piece);
   }
-  scans_ += scans;
+  scans_ += scans_for(pattern);
 }
 
 Cost Footprint::cost(std::size_t text_bytes) const {

@@ -61,6 +61,7 @@ bool implies(const Constraint& narrow, const Constraint& wide) {
 bool excludes(const Constraint& a, const Constraint& b) {
   if (a.dimension == b.dimension) {
     if (a.dimension.facet == Facet::infix) return false;
+    if (b.is_set() && b.keys.size() < a.keys.size()) return all_admitted(b.keys, a, false);
     if (a.is_set()) return all_admitted(a.keys, b, false);
     if (b.is_set()) return all_admitted(b.keys, a, false);
     return a.interval.high < b.interval.low || b.interval.high < a.interval.low;
@@ -70,6 +71,16 @@ bool excludes(const Constraint& a, const Constraint& b) {
   // Untyped text can be a string and also a number, or a string and also a boolean.
   if (type_needed(a) == Facet::text) return no_reading_holds(a, b);
   return type_needed(b) != Facet::text || no_reading_holds(b, a);
+}
+
+/// At most how many keys excludes() looks up, where reading one as a string counts as several.
+std::size_t steps_to_compare(const Constraint& a, const Constraint& b) {
+  constexpr std::size_t kStepsToReadAString = 4;
+  if (a.dimension == b.dimension)
+    return a.is_set() && b.is_set() ? std::min(a.keys.size(), b.keys.size()) : a.keys.size() + b.keys.size();
+  if (is_presence(a) || is_presence(b)) return 1;
+  const auto strings = [](const Constraint& set) { return set.dimension.facet == Facet::text ? set.keys.size() : 0; };
+  return 1 + kStepsToReadAString * (strings(a) + strings(b));
 }
 
 Interval span_of(const Constraint& constraint) {
@@ -92,6 +103,26 @@ bool overlaps(const Term& a, const Term& b) {
     for (const Constraint& of_b : on_attribute(b, of_a))
       if (excludes(of_a, of_b)) return false;
   return true;
+}
+
+bool may_overlap_any(std::span<const Term> regions, const Term& term) {
+  constexpr std::size_t kLeastSteps = 512, kStepsForAKey = 8;
+  std::size_t steps = kLeastSteps;
+  for (const Constraint& constraint : term.constraints) steps += kStepsForAKey * constraint.keys.size();
+  const auto spend = [&](std::size_t needed) {
+    if (needed > steps) return false;
+    steps -= needed;
+    return true;
+  };
+  const auto is_apart = [&](const Term& region) {
+    for (const Constraint& of_region : region.constraints) {
+      if (!spend(1)) return false;
+      for (const Constraint& of_term : on_attribute(term, of_region))
+        if (spend(steps_to_compare(of_region, of_term)) && excludes(of_region, of_term)) return true;
+    }
+    return false;
+  };
+  return !std::ranges::all_of(regions, is_apart);
 }
 
 Term hull(const Term& a, const Term& b) {

@@ -112,6 +112,8 @@ void Filter::terms(std::vector<Term>& terms) const {
 
 Bytes Filter::encoded_terms() const { return parts_of(code_.get()).terms; }
 
+Bytes Filter::remainder() const { return parts_of(code_.get()).remainder; }
+
 void Filter::prefetch_long_remainder() const {
   const Bytes remainder = parts_of(code_.get()).remainder;
   weir::prefetch(remainder.data(), std::min(remainder.size(), 2 * kUsualBytes));

@@ -43,6 +43,9 @@ class Filter {
   /// The same, one after another as encode_term() lays them out.
   Bytes encoded_terms() const;
 
+  /// The remainder, as a program (program.h).
+  Bytes remainder() const;
+
   /// Whether the terms also accept nothing else.
   bool terms_are_exact() const;
 

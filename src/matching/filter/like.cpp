@@ -2,6 +2,7 @@
 
 #include <string.h>
 
+#include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 
@@ -83,6 +84,18 @@ bool ends_with(Bytes piece, Bytes text, std::size_t from) {
 }
 
 }  // namespace
+
+std::size_t scans_for(Bytes pattern) {
+  std::size_t scans = 0;
+  const std::size_t last = pattern.rfind(kAnyRun);
+  for (std::size_t at = pattern.find(kAnyRun); at < last;) {
+    const std::size_t next = pattern.find(kAnyRun, at + 1);
+    const Bytes piece = pattern.substr(at + 1, next - at - 1);
+    at = next;
+    scans = std::max(scans, piece.find(kAnyCharacter) == kNone ? 1 : 2 * search_words(piece));
+  }
+  return scans;
+}
 
 bool like(Bytes text, Bytes pattern) {
   std::size_t run = pattern.find(kAnyRun);

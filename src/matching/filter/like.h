@@ -14,4 +14,8 @@ bool like(Bytes text, Bytes pattern);
 /// How many machine words of state it takes to search for a piece of a pattern that has kAnyCharacter in it.
 inline std::size_t search_words(Bytes piece) { return (piece.size() + 63) / 64; }
 
+/// The work of like() for each byte of the text. Only the pieces between two kAnyRun are searched for, and together
+/// they read the text once.
+std::size_t scans_for(Bytes pattern);
+
 }  // namespace weir

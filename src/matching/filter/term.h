@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <limits>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -54,6 +55,10 @@ bool covers(const Term& wide, const Term& narrow);
 
 /// False only if no event is accepted by both. May err toward true.
 bool overlaps(const Term& a, const Term& b);
+
+/// False only if `term` overlaps none of `regions`. Its work is in proportion to the size of `term`, however large the
+/// regions are: if that is not enough to tell, it is true.
+bool may_overlap_any(std::span<const Term> regions, const Term& term);
 
 /// A term that covers both: their shared dimensions, with sets united and intervals stretched.
 Term hull(const Term& a, const Term& b);

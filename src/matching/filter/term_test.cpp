@@ -35,6 +35,7 @@ TEST(Term, NoEventContradictsCoversOverlapsOrHull) {
     ASSERT_TRUE(covers(both, a) && covers(both, b));
     ASSERT_TRUE(decodes(a) && decodes(both));
     const bool a_covers = covers(a, b), overlap = overlaps(a, b);
+    ASSERT_EQ(may_overlap_any({&a, 1}, b), overlap);
     covered += a_covers;
     apart += !overlap;
     const Filter filter = Filter::of(both);
@@ -55,6 +56,18 @@ TEST(Term, SeesAcrossTheFacetsOfOneAttribute) {
   EXPECT_FALSE(overlaps(term("k BETWEEN 'A' AND 'F'"), term("k = 'K'")));
   EXPECT_FALSE(overlaps(term("x = 'one'"), term("x > 1")));
   EXPECT_FALSE(overlaps(term("x > 1"), term("x <= 1")));
+}
+
+TEST(Term, LargeRegionsAreSearchedButNeverReadThrough) {
+  std::string list = "k IN ('a'";
+  for (int n = 0; n < 30'000; ++n) list += ",'a" + std::to_string(n) + "'";
+  const std::vector<Term> regions(4, term(list + ")"));
+  EXPECT_TRUE(may_overlap_any(regions, term("k = 'a77'")));
+  EXPECT_FALSE(may_overlap_any(regions, term("k = 'b'")));
+  EXPECT_FALSE(overlaps(regions[0], term("k > 1")));
+  EXPECT_TRUE(may_overlap_any(regions, term("k > 1"))) << "only reading every key could rule that out";
+  EXPECT_TRUE(may_overlap_any(std::vector(1000, term("k = 'a'")), term("k = 'b'")));
+  EXPECT_FALSE(may_overlap_any({}, Term{}));
 }
 
 TEST(Term, RefusesInvalidBytes) {

@@ -47,6 +47,8 @@ void assign_anchor(Layout& layout, std::span<const Use> uses) {
   if (layout.keyed) layout.anchor->anchored.push_back(&layout);
 }
 
+bool has_origin(const Use& use) { return use.origin != 0; }
+
 bool is_placing(Role role) { return role != Role::key && role != Role::ticked; }
 
 bool serves(const Layout& layout, std::span<const Use> uses) {
@@ -93,7 +95,13 @@ Layout& Catalog::layout(std::span<const Use> uses) {
   return *latest_;
 }
 
-Layout& Catalog::find_or_add_layout(std::span<const Use> uses) {
+bool Catalog::has_room_for(std::span<const Use> uses) {
+  if (layouts_with_origins_ < kMaxLayoutsWithOrigins || std::ranges::none_of(uses, has_origin)) return true;
+  write_signature(uses);
+  return by_signature_.find(signature_.view()) != by_signature_.end();
+}
+
+void Catalog::write_signature(std::span<const Use> uses) {
   signature_.clear();
   for (const auto [dimension, role, origin] : uses) {
     signature_.append_fixed(origin);
@@ -102,6 +110,10 @@ Layout& Catalog::find_or_add_layout(std::span<const Use> uses) {
                                                         static_cast<std::uint8_t>(dimension->attribute.size())});
     signature_.append(dimension->attribute);
   }
+}
+
+Layout& Catalog::find_or_add_layout(std::span<const Use> uses) {
+  write_signature(uses);
   const auto found = by_signature_.find(signature_.view());
   return found != by_signature_.end() ? *found->second : add_layout(uses);
 }
@@ -123,6 +135,7 @@ Layout& Catalog::add_layout(std::span<const Use> uses) {
     layout.axes.push_back(&acquire(use));
     layout.roles.push_back(use.role);
   }
+  layouts_with_origins_ += std::ranges::any_of(uses, has_origin);
   layout.first_columns.resize(uses.size());
   assign_columns(layout, screen_indexes_[layout.id], uses);
   assign_anchor(layout, uses);
@@ -130,6 +143,7 @@ Layout& Catalog::add_layout(std::span<const Use> uses) {
 }
 
 void Catalog::forget(Layout& layout) {
+  layouts_with_origins_ -= std::ranges::any_of(layout.axes, [](const Axis* axis) { return axis->origin != 0; });
   if (layout.keyed) std::erase(layout.anchor->anchored, &layout);
   for (std::size_t i = 0; i < layout.axes.size(); ++i) release(*layout.axes[i], layout.roles[i]);
   latest_ = nullptr;

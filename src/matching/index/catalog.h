@@ -136,6 +136,9 @@ class Catalog {
   ~Catalog() { everywhere_.destroy(); }
 
   Layout& layout(std::span<const Use> uses);
+  /// Origins multiply the layouts of one form of filter, and each layout has trees of its own, so only so many layouts
+  /// may have any. If this is false, set the origins to zero. Matching is just as exact without them.
+  bool has_room_for(std::span<const Use> uses);
   Layout& operator[](LayoutId id) const { return *layouts_[id]; }
   ScreenIndexes screen_indexes(LayoutId id) const { return screen_indexes_[id]; }
   /// For a layout that has no trees left.
@@ -158,10 +161,13 @@ class Catalog {
   std::uint64_t version() const { return version_; }
 
  private:
+  static constexpr std::size_t kMaxLayoutsWithOrigins = 1024;
+
   template <class T>
   using ByName = boost::unordered_flat_map<std::string, T, KeyedHash, std::equal_to<>>;
 
   std::span<const std::unique_ptr<Axis>> axes_of(Bytes name) const;
+  void write_signature(std::span<const Use> uses);
   Layout& find_or_add_layout(std::span<const Use> uses);
   Layout& add_layout(std::span<const Use> uses);
   Axis& acquire(const Use& use);
@@ -179,6 +185,7 @@ class Catalog {
   Bucket everywhere_;
   Buffer signature_;
   std::uint64_t version_ = 1;
+  std::size_t layouts_with_origins_ = 0;
 };
 
 /// Where a key lies when a set is held in columns. Numbers are themselves. Strings of up to three bytes get positions

@@ -154,7 +154,7 @@ void EventReader::read_infixes(const Axis& axis, Bytes text, std::size_t event) 
   infixes_.clear();
   for (std::size_t at = 0, length = axis.dimension.length; at + length <= text.size(); ++at)
     if (const auto cursor = axis.keyed.start_sifting(text_key({&text[at], length})); cursor.passes_sieve())
-      infixes_.push_back(cursor.key);
+      if (infixes_.empty() || infixes_.back() != cursor.key) infixes_.push_back(cursor.key);
   std::ranges::sort(infixes_);
   infixes_.erase(std::unique(infixes_.begin(), infixes_.end()), infixes_.end());
   for (const Key key : infixes_) key_lookups_.push({axis.keyed.start(key), static_cast<std::uint8_t>(event)});

@@ -56,7 +56,7 @@ class Index {
 
   /// The same for up to Matches::kMaxEvents. Their cache misses overlap, so prefer this.
   /// With an observer it may match only the first few (see Matches::events()): it stops when the observer says so, or
-  /// after at least one event if there are very many matches.
+  /// after at least one event if there are very many matches, or very much of the index has to be read.
   void match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer = nullptr);
 
   std::size_t size() const;

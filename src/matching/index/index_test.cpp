@@ -343,5 +343,36 @@ TEST(Index, SurvivesDamagedEvents) {
   EXPECT_EQ(matches(index, sound.bytes()), before);
 }
 
+TEST(Index, NarrowBandsDoNotGiveEachFilterOfAFormATreeOfItsOwn) {
+  struct Walked : CheckObserver {
+    bool on_check(std::uint32_t, Work, std::size_t) override { return true; }
+    void on_walk(std::uint32_t, Work more) override { work += more; }
+    Verdict run_long_check(std::uint32_t, const LongCheck&, std::size_t) override { return Verdict::stop; }
+    bool wants(std::uint32_t) const override { return true; }
+    Work work = 0;
+  } walked;
+  const char* const bands[] = {"10 AND 10.000001", "100 AND 100.00001", "1000 AND 1000.0001", "10000 AND 10000.001",
+                               "1 AND 2"};
+  Index index;
+  constexpr std::uint32_t kFilters = 5 * 5 * 5 * 5 * 5 * 5;
+  for (std::uint32_t tag = 0; tag < kFilters; ++tag) {
+    std::string selector = "k = 'HOT'";
+    for (std::uint32_t n = 0, digits = tag; n < 6; ++n, digits /= 5)
+      selector += " AND a" + std::to_string(n) + " BETWEEN " + bands[digits % 5];
+    index.add(*Filter::parse(selector), tag);
+  }
+  Event event;
+  event.set("k", "HOT");
+  const Bytes bytes = event.bytes();
+  Matches found;
+  for (int n = 0; n < 100; ++n) index.match({&bytes, 1}, found, &walked);
+  EXPECT_THAT(walked.work / 100, testing::AllOf(testing::Gt(0u), testing::Lt(kFilters / 2)));
+
+  for (int n = 0; n < 6; ++n) event.set("a" + std::to_string(n), 10000.0005);
+  EXPECT_THAT(matches(index, event.bytes()), ElementsAre(kFilters / 4 * 3));
+  event.set("a0", 10000.0011);
+  EXPECT_THAT(matches(index, event.bytes()), IsEmpty());
+}
+
 }  // namespace
 }  // namespace weir

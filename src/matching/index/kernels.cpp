@@ -36,7 +36,7 @@ template <class Isa>
 void search_inner(const Pool& pool, Search& search) {
   const Probe* probes = search.probes.begin();
   Prefetcher ahead(pool, probes);
-  for (std::size_t next = 0; next < search.inner.size(); ++next) {
+  for (std::size_t next = 0; next < search.inner.size() && !search.has_too_many_visits(); ++next) {
     ahead.advance(search.inner.begin(), search.inner.size(), next);
     const auto [node, probe] = search.inner[next];
     const float* columns = columns_of(pool, node);
@@ -56,6 +56,7 @@ void search(const Pool& pool, Search& search) {
   Prefetcher ahead(pool, probes);
   ahead.advance(search.leaves.begin(), search.leaves.size(), 0);
   search_inner<Isa>(pool, search);
+  if (search.has_too_many_visits()) return;
 
   const std::span<const Visit> leaves(search.leaves.begin(), search.leaves.size());
   Hit* hit = search.hits.room(leaves.size());

@@ -38,6 +38,9 @@ struct Search {
   Scratch<Probe> probes;
   Scratch<Visit> inner, leaves;
   Scratch<Hit> hits;
+  std::size_t most_visits = SIZE_MAX;  ///< A search that needs more is left unfinished.
+
+  bool has_too_many_visits() const { return inner.size() + leaves.size() > most_visits; }
 };
 
 /// The inner loops, compiled once for each instruction set. All give the same results, to the bit.

@@ -61,23 +61,35 @@ void prefetch_first(std::span<const Tree> trees) {
 
 void Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer) {
   observer_ = observer;
-  count_ = events.size();
   std::ranges::copy(events, events_.begin());
-  reader_.read(std::span(events_).first(count_));
-  probe_unkeyed(catalog_.everywhere());
-  for (Axis* axis : reader_.axes()) probe_unkeyed(axis->unkeyed);
-  probe_keyed();
-  kernels_.search(pool_, search_);
+  for (count_ = events.size(); !walk(); count_ = std::max<std::size_t>(count_ / 8, 1)) clear();
   if (!catalog_.balloted().empty()) test_ticks();
   break_ties();
   collect(matches);
   check_candidates(matches);
   matches.events_ = count_;
+  clear();
+}
+
+void Lookup::clear() {
   reader_.clear();
   search_.probes.clear();
   search_.inner.clear();
   search_.leaves.clear();
   search_.hits.clear();
+}
+
+bool Lookup::walk() {
+  meter_.begin(observer_, /*may_give_up=*/count_ > 1);
+  reader_.read(std::span(events_).first(count_));
+  probe_unkeyed(catalog_.everywhere());
+  for (Axis* axis : reader_.axes()) probe_unkeyed(axis->unkeyed);
+  probe_keyed();
+  search_.most_visits = meter_.visits_left();
+  if (!meter_.has_given_up()) kernels_.search(pool_, search_);
+  if (meter_.has_given_up() || search_.has_too_many_visits()) return false;
+  meter_.add_visits(search_);
+  return true;
 }
 
 // This writes the probe and its visit even if the event is outside the bounding box, because a branch on that would
@@ -111,10 +123,12 @@ void Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserve
 }
 
 void Lookup::probe_unkeyed(Bucket& bucket) {
+  if (!meter_.add_trees(bucket.trees(), count_)) return;
   for (const Tree& tree : bucket.trees()) {
     EventSet open;
     open.admit(catalog_[tree.layout], tree.box, count_);
     open.for_each([&](std::size_t event) { probe(tree, event); });
+    if (!meter_.has_room_for(search_.probes.size())) return;
   }
 }
 
@@ -130,9 +144,10 @@ void Lookup::probe_keyed() {
   for (std::size_t i = 0; i < key_lookups.size(); ++i) {
     if (const std::span<const Tree> trees = buckets[i]->trees(); trees.size() < Screen::kFewestTrees)
       for (const Tree& tree : trees) probe(tree, key_lookups[i].event);
-    else
+    else if (meter_.add_trees(trees, /*events=*/1))
       for (const Tree* tree : screen_.pass(trees, reader_.axes(), key_lookups[i].event))
         probe(*tree, key_lookups[i].event);
+    if (!meter_.has_room_for(search_.probes.size())) return;
   }
 }
 
@@ -158,6 +173,8 @@ void Lookup::break_ties() {
     end += hit.tied != 0;
   }
   end = std::remove_if(first, end, [&](const Hit* hit) { return is_unrounded(search_.probes[hit->visit.probe]); });
+
+  meter_.add_ties({first, end});
 
   for (const Hit* hit : std::span(first, end)) {
     const Probe& probe = search_.probes[hit->visit.probe];
@@ -221,13 +238,11 @@ inline Verdict Lookup::check(const Record& record, std::size_t event) {
   const Work work = footprint.work_to_check(is_long ? 0 : bytes);
   if (!may_check(record.tag, work, event)) return Verdict::stop;
   if (is_long) {
-    const Verdict verdict = observer_->before_long_check(record.tag, footprint.work_to_check(bytes) - work, event);
-    if (verdict != Verdict::run) return verdict;
+    const LongCheck long_check(record.check, events_[event], record.recheck == Record::Recheck::remainder);
+    return observer_->run_long_check(record.tag, long_check, event);
   }
   const CheckObserver::Marker::Step step(observer_->check_marker, record.tag);
-  const bool accepts = record.passes_recheck(events_[event]);
-  if (is_long) observer_->after_long_check(record.tag, event, accepts);
-  return accepts ? Verdict::accept : Verdict::reject;
+  return record.passes_recheck(events_[event]) ? Verdict::accept : Verdict::reject;
 }
 
 // Some of the collected tags are the handles of candidate entries. This replaces each with its filter's tag if the

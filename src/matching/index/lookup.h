@@ -10,6 +10,7 @@
 #include "matching/index/matches.h"
 #include "matching/index/records.h"
 #include "matching/index/screen.h"
+#include "matching/index/walk_meter.h"
 
 namespace weir::match {
 
@@ -24,6 +25,9 @@ class Lookup {
   void match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer);
 
  private:
+  /// Finds the hits of the first `count_` events. Returns false if that is too much work to do at once.
+  bool walk();
+  void clear();
   void probe_unkeyed(Bucket& bucket);
   void probe_keyed();
   void probe(const Tree& tree, std::size_t event);
@@ -42,6 +46,7 @@ class Lookup {
   const Kernels& kernels_;
   EventReader reader_;
   Screen screen_;
+  WalkMeter meter_{pool_, records_};
   CheckObserver* observer_ = nullptr;
   std::int64_t until_sample_ = 0;  ///< The work that is left before the observer is next told.
   SplitMix sampling_{0};

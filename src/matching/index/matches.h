@@ -5,7 +5,7 @@
 #include <span>
 
 #include "base/step_marker.h"
-#include "matching/filter/cost.h"
+#include "matching/filter/long_check.h"
 #include "matching/index/scratch.h"
 
 namespace weir {
@@ -15,7 +15,7 @@ class Lookup;
 }
 
 /// A *check* is a run of a filter that the index cannot decide by itself. The caller of Index::match implements this
-/// interface to learn what checks cost, and to stop matching early.
+/// interface to learn what checks and the walk through the index cost, and to stop matching early.
 class CheckObserver {
  public:
   /// Reports a sample of the checks, as a profiler would, so that the figures are right on average and cost very
@@ -23,11 +23,14 @@ class CheckObserver {
   /// index. If this returns false, that event and the later ones are left unmatched.
   virtual bool on_check(std::uint32_t tag, Work work, std::size_t event) = 0;
 
-  enum class Verdict { run, accept, reject, stop };
-  /// Is called before every check that searches a string longer than kAssumedStringBytes. on_check() leaves out the
-  /// `extra` work of reading that string. The observer may answer in place of the filter, or stop matching as above.
-  virtual Verdict before_long_check(std::uint32_t tag, Work extra, std::size_t event) = 0;
-  virtual void after_long_check(std::uint32_t tag, std::size_t event, bool accepts) = 0;
+  /// Reports a sample of the walk through the index, in the same way. `tag` is that of a filter in a tree or a node
+  /// that was read, whether or not it matched.
+  virtual void on_walk(std::uint32_t tag, Work work) = 0;
+
+  enum class Verdict { accept, reject, stop };
+  /// A check that searches a string longer than kAssumedStringBytes is left to the observer, and on_check() leaves out
+  /// the work of reading that string. The observer may answer in place of the filter, or stop matching as above.
+  virtual Verdict run_long_check(std::uint32_t tag, const LongCheck& check, std::size_t event) = 0;
 
   /// While `wants_only_some` is set, this is asked before every check. A filter that is not wanted is not run, and does
   /// not match. Asking counts as much work as a match.

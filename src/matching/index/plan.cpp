@@ -47,6 +47,8 @@ void Plan::make(const Term& term, Catalog& catalog) {
   may_repeat = anchor && anchor->dimension.facet == Facet::infix;
   choose_ticked(term, anchor, catalog);
   assign_roles(term, anchor, catalog);
+  if (!catalog.has_room_for(uses_))
+    for (Use& use : uses_) use.origin = 0;
   layout = &catalog.layout(uses_);
   rows.assign(1, ExactRow{});
   for (std::size_t i = 0; i < used_.size(); ++i) {

@@ -54,6 +54,10 @@ Summary::Member MergedSummary::enqueue(QueuedChange change) {
   return member;
 }
 
+void MergedSummary::prepare_to_add() {
+  if (queued_.size() + 1 == kMaxQueued) apply_queued();
+}
+
 void MergedSummary::apply_queued() {
   for (const QueuedChange& change : queued_) prefetch(&members_[change.member]);
   for (QueuedChange& change : queued_) {

@@ -29,6 +29,7 @@ class MergedSummary final : public Summary {
  public:
   explicit MergedSummary(const Tuning& tuning = {});
 
+  void prepare_to_add() override;
   Member add(const Filter& filter) override;
   Member add(const Term& term) override;
   void replace(Member member, const Term& term) override;

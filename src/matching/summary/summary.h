@@ -35,6 +35,9 @@ class Summary {
 
   virtual ~Summary() = default;
 
+  /// A summary may queue changes and apply many at once. This does so now if the next change would, so that whoever
+  /// makes that change is not held to account for the others.
+  virtual void prepare_to_add() {}
   /// Adds a subscription's filter. The summary keeps what it needs of it.
   virtual Member add(const Filter& filter) = 0;
   /// Adds an entry of a child's summary.

@@ -7,6 +7,7 @@
 #include "base/duration_histogram.h"
 #include "runtime/loop/pacer.h"
 #include "runtime/loop/strain.h"
+#include "runtime/loop/thread_work_clock.h"
 #include "runtime/net/tcp_network.h"
 
 namespace weir::loop {
@@ -29,6 +30,8 @@ class EventLoop {
 
   net::TcpNetwork& network() { return network_; }
   const net::TcpNetwork& network() const { return network_; }
+  /// Only the loop's thread may read it.
+  WorkClock& work_clock() { return work_clock_; }
   const Strain& strain() const { return strain_; }
   const DurationHistogram& turns() const { return turns_; }
 
@@ -52,6 +55,7 @@ class EventLoop {
   net::TcpNetwork network_;
   Pacer pacer_;
   Strain strain_;
+  ThreadWorkClock work_clock_;
   Instant last_turn_ended_ = Instant::clock::now();
   std::vector<pollfd> awaited_;
   bool is_early_ = false;  ///< The latest turn ran early because events were waiting for its input.

@@ -290,6 +290,45 @@ TEST_F(EventLoopTest, AFloodingClientDoesNotStarveAnother) {
   EXPECT_LT(frames[flood_in].size(), 10'000);
 }
 
+TEST_F(EventLoopTest, AGroupWithManyConnectionsDoesNotMakeAnotherWaitForAllOfThem) {
+  constexpr int kCrowd = 40;
+  start({.client_read_budget = 0us});
+  std::vector<std::pair<ConnectionId, ConnectionId>> crowd;
+  for (int n = 0; n < kCrowd; ++n) crowd.push_back(connect());
+  ConnectionId modest, modest_in;
+  std::tie(modest, modest_in) = connect();
+  for (const auto& [out, in] : crowd) {
+    network().set_input_group(in, 1);
+    network().pause_input(in, true);
+    network().output(out).append(framed("flood"));
+  }
+  network().set_input_group(modest_in, 2);
+  network().pause_input(modest_in, true);
+  network().output(modest).append(framed("me too"));
+  ASSERT_TRUE(run_until([&] { return network().backlog(modest) == 0; }));
+  for (int n = 0; n < 10; ++n) settle();
+
+  for (const auto& [out, in] : crowd) network().pause_input(in, false);
+  network().pause_input(modest_in, false);
+  EXPECT_GT(network().input_delay(modest_in), 0s);
+  int ahead = 0;
+  frame_hook = [&](ConnectionId id, Bytes) { ahead += id != modest_in; };
+  ASSERT_TRUE(run_until([&] { return !frames[modest_in].empty(); }));
+  EXPECT_LT(ahead, kCrowd / 2);
+}
+
+TEST_F(EventLoopTest, FramesThatAReadHadNoTimeForComeInLaterTurnsAndBeforeTheClose) {
+  start({.longest_client_read = 0us});
+  ConnectionId out, in;
+  std::tie(out, in) = connect();
+  network().output(out).append(framed("a") + framed("b") + framed("c"));
+  network().close(out);
+  ASSERT_TRUE(run_until([&] { return !frames[in].empty(); }));
+  EXPECT_LT(frames[in].size(), 3);
+  ASSERT_TRUE(run_until([&] { return closed.contains(in); }));
+  EXPECT_EQ(frames[in], (std::vector<std::string>{"a", "b", "c"}));
+}
+
 TEST_F(EventLoopTest, ClientsBeyondTheLimitAreRefused) {
   start({.most_connections = 2});
   connect();
@@ -311,6 +350,15 @@ TEST_F(EventLoopTest, RunsEveryTaskThatOtherThreadsPost) {
   const std::jthread one(post_many), other(post_many);
   loop->run(*this);
   EXPECT_EQ(done, 40'000);
+}
+
+TEST(ThreadWorkClock, RunsOnlyWhileItsThreadDoes) {
+  ThreadWorkClock clock;
+  const Duration before = clock.read();
+  std::this_thread::sleep_for(200ms);
+  const Duration after = clock.read();
+  EXPECT_LT(after - before, 100ms);
+  while (clock.read() - after < 1ms) continue;
 }
 
 TEST(Pacer, LetsAFewTurnsThroughAfterARestAndThenKeepsThePace) {

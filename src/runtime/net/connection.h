@@ -19,6 +19,9 @@ struct Connection {
 
   std::size_t with_socket_writer = 0;  ///< Bytes handed to the SocketWriter, which precede `output`.
 
+  InputGroup input_group = 0;
+  Instant queued_to_read_at;
+
   bool readable = false;  ///< There may be input or an end of stream that epoll will not report again.
   bool writable = false;  ///< The kernel took all of the last write, or has since announced room.
   bool hung_up = false;   ///< The other side will send no more.

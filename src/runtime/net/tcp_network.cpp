@@ -182,6 +182,15 @@ void TcpNetwork::pause_input(ConnectionId id, bool paused) {
   queue_to_read(*connection);
 }
 
+void TcpNetwork::set_input_group(ConnectionId id, InputGroup group) {
+  if (Connection* connection = find(id)) connection->input_group = group;
+}
+
+Duration TcpNetwork::input_delay(ConnectionId id) const {
+  const Connection* connection = find(id);
+  return connection && connection->queued_to_read ? Instant::clock::now() - connection->queued_to_read_at : Duration{};
+}
+
 /// Every request adds a reply to the output, so a client that is not reading its replies is not read either.
 bool TcpNetwork::is_input_suspended(const Connection& connection) const {
   return connection.paused || (connection.port == Port::client && connection.backlog() > options_.most_unread_bytes);
@@ -192,7 +201,8 @@ void TcpNetwork::queue_to_read(Connection& connection) {
       is_input_suspended(connection) ? connection.broken : connection.readable || connection.unreported;
   if (has_input && !connection.queued_to_read) {
     connection.queued_to_read = true;
-    to_read_[raw(connection.port)].push_back(connection.id);
+    connection.queued_to_read_at = Instant::clock::now();
+    to_read_[raw(connection.port)].push({connection.id, connection.input_group});
   }
 }
 
@@ -206,15 +216,18 @@ void TcpNetwork::report_input(Receiver& receiver, bool from_clients) {
 }
 
 void TcpNetwork::read_queued(Port port, Receiver& receiver, Instant stop) {
-  auto& queue = to_read_[raw(port)];
+  ReadQueue& queue = to_read_[raw(port)];
+  Instant now = Instant::clock::now();
   for (std::size_t left = queue.size(); left > 0; --left) {
-    Connection* connection = find(queue.front());
-    queue.pop_front();
+    const auto [id, group] = queue.pop();
+    Connection* connection = find(id);
     if (!connection) continue;
     connection->queued_to_read = false;
     read(*connection, receiver);
+    const Instant began = std::exchange(now, Instant::clock::now());
+    queue.charge(group, now - began);
     if (!connection->closed) queue_to_read(*connection);
-    if (stop != kNever && Instant::clock::now() >= stop) return;
+    if (now >= stop) return;
   }
 }
 
@@ -238,24 +251,27 @@ void TcpNetwork::read(Connection& connection, Receiver& receiver) {
     ++counters_.reads;
     counters_.bytes_read += bytes.size() - before;
   }
-  if (!report_frames(connection, bytes, receiver)) {
+  bool is_out_of_time = false;
+  if (!report_frames(connection, bytes, receiver, is_out_of_time)) {
     ++counters_.dropped_for_bad_input;
     return drop(connection, receiver);
   }
-  connection.unreported = is_input_suspended(connection) && !bytes.empty();
+  connection.unreported = (is_out_of_time || is_input_suspended(connection)) && !bytes.empty();
   if (shared) connection.input.append(bytes.view());
   if (connection.input.empty()) connection.input.release();
 }
 
 /// Consumes the frames that it reports. Returns false if the bytes after them cannot be a valid frame.
-bool TcpNetwork::report_frames(Connection& connection, Buffer& bytes, Receiver& receiver) {
+bool TcpNetwork::report_frames(Connection& connection, Buffer& bytes, Receiver& receiver, bool& is_out_of_time) {
   const std::size_t limit = connection.port == Port::peer ? wire::kMaxPeerFrameBytes : wire::kMaxClientFrameBytes;
   Bytes rest = bytes.view(), frame;
   auto split = wire::Split::incomplete;
-  while (!is_input_suspended(connection) && !connection.closed) {
+  const Instant stop = connection.port == Port::peer ? kNever : Instant::clock::now() + options_.longest_client_read;
+  while (!is_input_suspended(connection) && !connection.closed && !is_out_of_time) {
     split = wire::split_frame(rest, frame, limit);
     if (split != wire::Split::frame) break;
     receiver.on_frame(connection.id, frame);
+    is_out_of_time = stop != kNever && Instant::clock::now() >= stop;
   }
   bytes.consume(bytes.size() - rest.size());
   return split != wire::Split::garbage;

@@ -10,6 +10,7 @@
 #include "runtime/net/client_pace.h"
 #include "runtime/net/connection.h"
 #include "runtime/net/poller.h"
+#include "runtime/net/read_queue.h"
 #include "runtime/net/socket_writer.h"
 #include "runtime/net/tls_contexts.h"
 #include "runtime/os/inbox.h"
@@ -29,7 +30,7 @@ class Receiver {
 
 /// Implements Network over TCP. EventLoop owns it, and only the loop's thread may call it, except where a method says
 /// otherwise. In a turn it serves peers before clients, and limits how much it reads from each connection, so that no
-/// connection can starve another.
+/// connection can starve another. Clients are read in the order of a ReadQueue, so that no tenant can either.
 class TcpNetwork final : public Network {
  public:
   struct Options {
@@ -40,6 +41,8 @@ class TcpNetwork final : public Network {
     /// A turn stops reading from clients after this long, and the next turn starts with those that it missed. New
     /// connections may take half as long again.
     Duration client_read_budget = 2ms;
+    /// After this long on one client's frames, the rest of what has been read waits for the connection's next turn.
+    Duration longest_client_read = 20ms;
     Duration client_pace = 12ms;  ///< Least time between writes to clients, when there are many to write to.
     Duration most_extra_client_rest = 100ms;  ///< Added when the machine cannot keep up with those writes.
     std::size_t socket_writer_writes = 12;
@@ -83,6 +86,8 @@ class TcpNetwork final : public Network {
   std::size_t partial_bytes(ConnectionId connection) const override;
   Duration unacknowledged_for(ConnectionId connection) const override;
   void pause_input(ConnectionId connection, bool paused) override;
+  void set_input_group(ConnectionId connection, InputGroup group) override;
+  Duration input_delay(ConnectionId connection) const override;
   void expedite(ConnectionId connection) override;
   void send_to_peers() override { write_queued(Port::peer); }
   void close(ConnectionId connection) override;
@@ -105,7 +110,7 @@ class TcpNetwork final : public Network {
   void queue_to_read(Connection& connection);
   void read_queued(Port port, Receiver& receiver, Instant stop);
   void read(Connection& connection, Receiver& receiver);
-  bool report_frames(Connection& connection, Buffer& bytes, Receiver& receiver);
+  bool report_frames(Connection& connection, Buffer& bytes, Receiver& receiver, bool& is_out_of_time);
   void drop(Connection& connection, Receiver& receiver);
   void on_tls_failure(const Connection& connection);
 
@@ -130,7 +135,7 @@ class TcpNetwork final : public Network {
   std::uint64_t serial_ = 0;
   std::atomic<std::size_t> connections_ = 0;
 
-  std::array<std::deque<ConnectionId>, 2> to_read_;   ///< By port.
+  std::array<ReadQueue, 2> to_read_;                  ///< By port.
   std::array<std::vector<Connection*>, 2> to_write_;  ///< By port.
   std::vector<int> expedited_sockets_;
   Buffer shared_input_, discarded_;

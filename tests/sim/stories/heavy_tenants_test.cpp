@@ -127,6 +127,23 @@ TEST_F(AHeavyTenant, CatchesUpOnLongStringsEvenIfOthersLikeItFellBehindAtTheSame
   secure.until([&] { return notices["caught_up"] == 4; }, "every tenant to catch up");
 }
 
+TEST_F(AHeavyTenant, MustWaitOnceItsAdvertisementsHaveTakenItsShareOfTime) {
+  for (const char* tenant : {"acme", "rival"}) open(tenant, Role::subscriber, "desk");
+  secure.world().run_for(2s);
+  const std::string advertisement = "n = 1" + std::string(400'000, ' ');
+  RawConnection& connection = secure.connect("acme");
+  for (wire::Channel channel = 1; channel <= 40; ++channel) {
+    connection.send(wire::Open{.channel = channel,
+                               .role = Role::publisher,
+                               .name = "feed" + std::to_string(channel),
+                               .instance = 1,
+                               .advertisement = advertisement});
+    secure.world().run_for(10ms);
+  }
+  secure.world().run_for(1s);
+  EXPECT_GT(notices["reopening_throttled"], 0);
+}
+
 TEST_F(AHeavyTenant, CannotSaveUpLargeChangesAndHaveThemIndexedAheadOfAnothers) {
   RawChannel honest = open("rival", Role::subscriber, "desk");
   RawConnection& connection = secure.connect("acme");

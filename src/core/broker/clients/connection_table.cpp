@@ -30,6 +30,8 @@ ConnectionTable::Client& ConnectionTable::admit(ConnectionId connection, Identit
   WEIR_CHECK(!client.is_admitted);
   client.identity = std::move(identity);
   client.is_admitted = true;
+  if (const Account* account = client.identity.account)
+    network_.set_input_group(connection, input_groups_.try_emplace(account, input_groups_.size() + 1).first->second);
   return client;
 }
 

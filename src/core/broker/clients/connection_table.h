@@ -82,6 +82,7 @@ class ConnectionTable {
   Network& network_;
   const OnClosed on_closed_;
   Table clients_;
+  std::map<const Account*, InputGroup> input_groups_;  ///< Each tenant has its own.
   ClientProxy proxy_;
   std::vector<std::string> neighbours_;    ///< Those that clients were last told of.
   std::uint64_t neighbours_revision_ = 0;  ///< The revision of the membership that they were last compared with.

@@ -68,5 +68,12 @@ TEST_F(ConnectionTableTest, WelcomesClientsAgainOnlyWhenTheNeighboursChange) {
   EXPECT_EQ(sent(proxied), "");
 }
 
+TEST_F(ConnectionTableTest, EachTenantsConnectionsShareOneInputGroup) {
+  const ConnectionId first = connect(acme), proxied = connect_through_proxy(acme), other = connect(rival);
+  EXPECT_EQ(network.input_groups[first], network.input_groups[proxied]);
+  EXPECT_NE(network.input_groups[first], network.input_groups[other]);
+  EXPECT_NE(network.input_groups[first], InputGroup{}) << "that is the group of callers who have not authenticated";
+}
+
 }  // namespace
 }  // namespace weir

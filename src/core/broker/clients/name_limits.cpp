@@ -39,6 +39,12 @@ bool NameLimits::allow_reopening(Account* account, const wire::Open& open) {
   return false;
 }
 
+bool NameLimits::allow_advertising(const Account* account, const wire::Open& open) {
+  if (!account || open.advertisement.empty() || account->advertising.allowed_at() <= context_.clock.now) return true;
+  context_.telemetry.notice("reopening_throttled", account->name);
+  return false;
+}
+
 void NameLimits::recount_if_changed() {
   Accounts& accounts = context_.tenants.accounts;
   const std::uint64_t fingerprint = counts_.fingerprint(accounts.size());

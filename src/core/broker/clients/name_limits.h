@@ -36,6 +36,8 @@ class NameLimits {
   /// Charges the tenant for opening a name that its log already knows, or returns false if it does that too often.
   /// Reopening needs no lookup in the directory, but it does add an entry to the log.
   bool allow_reopening(Account* account, const wire::Open& open);
+  /// Returns false if the Open has an advertisement, and compiling the tenant's others has used its share of time.
+  bool allow_advertising(const Account* account, const wire::Open& open);
 
   /// Brings every account's usage up to date, unless the logs are as they were at the last call.
   void recount_if_changed();

@@ -90,6 +90,7 @@ bool NameResolver::is_log_for(wire::Role role, LogId log) const {
 void NameResolver::route(ChannelKey key, const wire::Open& open) {
   const LogId log = is_log_for(open.role, open.log) ? open.log : logs_.find(open.role, open.name);
   if (log != kNoLog && !logs_.leads(log)) return redirect(key, log);
+  if (!limits_.allow_advertising(connections_.account_of(key.connection), open)) return redirect(key, log);
   if (log != kNoLog && (open.resuming || logs_.knows(log, open.name))) {
     if (!limits_.allow_reopening(connections_.account_of(key.connection), open)) return redirect(key, log);
     return open_or_redirect(key, open, log, {});

@@ -361,6 +361,7 @@ std::unique_ptr<Summary> CatchUp::ReplayGroup::summarise(const Settings& setting
   for (const SessionRef& member : members) {
     if (!has(member)) continue;
     for (const auto& [id, selector] : member->record().selectors) {
+      made->prepare_to_add();
       const LoadMarker::Step step(marker, member.get());
       if (const auto filter = Filter::parse(selector)) made->add(*filter);
     }

@@ -183,8 +183,10 @@ void ChangePipeline::admit(int& budget) {
     const std::size_t last = std::min(changes.pending.size(), changes.admitted + kMostAdmissionsInARow);
     for (; changes.admitted < last && budget > 0; ++changes.admitted) {
       Change& change = changes.pending[changes.admitted];
+      dispatcher_.prepare_to_add();
+      Stopwatch stopwatch(context_.work_clock);
       const Cost cost = admit(*session, change);
-      budget -= quotas_.charge_for_loading(*session, cost) + change.selector.size() / 256;
+      budget -= quotas_.charge_for_loading(*session, cost, stopwatch.lap()) + change.selector.size() / 256;
     }
     awaiting_fence_.emplace_back(upstream_.request_fence(), session);
     if (context_.settings.planted.acknowledge_covered_change_locally) wake(*session);
@@ -313,9 +315,11 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
     bytes += change.selector.size() + change.error.message.size();
     if (change.adds != kNoVersion) {
       const LoadMarker::Step step(dispatcher_.load_marker(), &session);
+      Stopwatch stopwatch(context_.work_clock);
       dispatcher_.index(change.adds, change.filter, Phase::entering, change.replaces);
       change.filter = {};
-      const Work to_load = dispatcher_.forms().work_to_load(session.account, dispatcher_.cost(change.adds));
+      const Work to_load =
+          std::max(dispatcher_.forms().work_to_load(session.account, dispatcher_.cost(change.adds)), stopwatch.lap());
       const int extra = share_of_turn(to_load) - 1;
       work += to_load;
       budget -= extra;

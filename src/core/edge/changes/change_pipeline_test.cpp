@@ -152,5 +152,18 @@ TEST_F(ChangePipelineTest, AMarkerIsDroppedOnceEveryQueueHasMoved) {
   EXPECT_EQ(marker->use_count(), 1u);
 }
 
+TEST_F(ChangePipelineTest, ChangesThatTakeLongerThanEstimatedEndTheTurnAndAreChargedToTheirTenant) {
+  Account tenant{.tenant = {.quotas = kDefaultQuotas}};
+  session->account = &tenant;
+  context.tenants.accounts.has_several_in_use = true;
+  FakeWorkClock slow(1ms);
+  context.work_clock = &slow;
+  for (int id = 0; id < 50; ++id) request(Op::unsubscribe, id);
+  work();
+  EXPECT_EQ(session->changes().admitted, 1u);
+  EXPECT_EQ(tenant.loading.allowed_at(0s), context.clock.now + Account::price_of_work(1'000'000));
+  session->account = nullptr;
+}
+
 }  // namespace
 }  // namespace weir

@@ -240,32 +240,74 @@ bool Dispatcher::wants(std::uint32_t version) const {
   return is_served && !session.matching().has_overflowed;
 }
 
-/// A search is left out if its session would not be sent the event anyway, so a tenant that has fallen behind through
-/// long strings costs the live events no more than short strings would.
-Dispatcher::Verdict Dispatcher::before_long_check(std::uint32_t version, Work extra, std::size_t event) {
-  if (!wants(version)) return Verdict::reject;
-  Session& session = *versions_[version].session;
-  if (is_replaying_ && event == 0) {
-    if (const auto accepts = replaying_.results->find(event_ - replaying_.first_event, version))
-      return *accepts ? Verdict::accept : Verdict::reject;
-  }
-  TurnTotals& totals = is_replaying_ ? replay_ : live_;
-  const Work live_share = context_.settings.matching_per_turn / 1ns / LongSearchShares::kShares;
-  if (totals.long_searches.is_used_up(session.account, is_replaying_ ? replaying_.share : live_share)) {
-    // The tenant has had its share. A replay for that tenant alone can wait for the next turn. Live events and shared
-    // replays cannot, so the session falls behind.
-    if (is_replaying_ && !replaying_.is_shared) return Verdict::stop;
-    session.delivery.edit().needs_own_replay = true;
-    overflow(session);
-    return Verdict::reject;
-  }
-  totals.long_searches.add(session.account, extra);
-  return Verdict::run;
+void Dispatcher::on_walk(std::uint32_t version, Work work) {
+  if (versions_[version].phase == Phase::retired) walk_of_retired_ += work;
+  (is_replaying_ ? replay_ : live_).work.add(account_of(version), work);
 }
 
-/// Matching resumes at the event where it stopped, so only results for the first event of a group need be remembered.
-void Dispatcher::after_long_check(std::uint32_t version, std::size_t event, bool accepts) {
-  if (is_replaying_ && event == 0) replaying_.results->add(event_ - replaying_.first_event, version, accepts);
+/// A search is left out if its session would not be sent the event anyway, so a tenant that has fallen behind through
+/// long strings costs the live events no more than short strings would.
+Dispatcher::Verdict Dispatcher::run_long_check(std::uint32_t version, const LongCheck& check, std::size_t event) {
+  if (has_deferred_ && event > 0) return Verdict::stop;
+  if (!wants(version)) return Verdict::reject;
+  // Matching resumes at the event where it stopped, so only progress on the first event of a group need be remembered.
+  const std::size_t in_batch = event_ - replaying_.first_event;
+  LongCheck::Progress afresh;
+  LongCheck::Progress& progress = is_replaying_ && event == 0 ? replaying_.results->of(in_batch, version) : afresh;
+  if (advance(version, check, progress)) return *progress.accepts ? Verdict::accept : Verdict::reject;
+
+  // The tenant has had its share. A replay for that tenant alone can wait for the next turn. Live events and shared
+  // replays cannot, so the session falls behind.
+  if (is_replaying_ && !replaying_.is_shared) {
+    if (event > 0) return Verdict::stop;
+    replaying_.results->deferred(in_batch).push_back({version, check});
+    has_deferred_ = true;
+    return Verdict::reject;  // match() discards this group's matches.
+  }
+  Session& session = *versions_[version].session;
+  session.delivery.edit().needs_own_replay = true;
+  overflow(session);
+  return Verdict::reject;
+}
+
+bool Dispatcher::advance(Version version, const LongCheck& check, LongCheck::Progress& progress) {
+  constexpr Work kWorkOfASlice = 500'000;
+  const Account* account = versions_[version].session->account;
+  LongSearchShares& shares = (is_replaying_ ? replay_ : live_).long_searches;
+  const Work live_share = context_.settings.matching_per_turn / 1ns / LongSearchShares::kShares;
+  Stopwatch stopwatch(context_.work_clock);
+  while (!progress.accepts && !shares.is_used_up(account, is_replaying_ ? replaying_.share : live_share)) {
+    const Marker::Step step(check_marker, version);
+    const Work estimated = check.advance(progress, kWorkOfASlice), measured = stopwatch.lap();
+    shares.add(account, std::max(estimated, measured));
+    measured_long_checks_ += measured;
+  }
+  return progress.accepts.has_value();
+}
+
+bool Dispatcher::finish_deferred_checks(Bytes event) {
+  const std::size_t in_batch = event_ - replaying_.first_event;
+  for (auto& deferred = replaying_.results->deferred(in_batch); !deferred.empty(); deferred.pop_back()) {
+    const auto& [version, check] = deferred.back();
+    if (wants(version) && !advance(version, check.on(EventView(event)), replaying_.results->of(in_batch, version)))
+      return false;
+  }
+  return true;
+}
+
+/// Time that the estimates have missed still counts toward the end of the turn. Nothing says whose filters took it, so
+/// no tenant is charged. Only half of the measured time counts, since a busy machine's processors and caches are
+/// slower.
+std::size_t Dispatcher::match(std::span<const Bytes> events, MatchingWork& work) {
+  if (is_replaying_ && !finish_deferred_checks(events.front())) return 0;
+  has_deferred_ = false;
+  const Work before = work.total();
+  measured_long_checks_ = 0;
+  Stopwatch stopwatch(context_.work_clock);
+  index_.match(events, found_, this);
+  const Work measured = (stopwatch.lap() - measured_long_checks_) / 2, estimated = work.total() - before;
+  if (measured > estimated) work.add(nullptr, measured - estimated);
+  return has_deferred_ ? 0 : found_.events();
 }
 
 const Session* Dispatcher::session_at_work() const {
@@ -282,8 +324,7 @@ std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t firs
   while (first < end && !must_stop()) {
     const std::size_t count = std::min(group_size_, end - first);
     for (std::size_t at = 0; at < count; ++at) bodies_[at] = events[first + at].publication.event;
-    index_.match(std::span(bodies_).first(count), found_, this);
-    const std::size_t matched = found_.events();
+    const std::size_t matched = match(std::span(bodies_).first(count), work);
     group_size_ = std::clamp<std::size_t>(matched < count ? matched : 2 * group_size_, 1, bodies_.size());
     if (matched == 0) break;
     for (const Version version : found_.all()) weir::prefetch(&versions_[version]);
@@ -449,6 +490,25 @@ bool Dispatcher::rests_from_clearing() {
          !context_.clock.due(next_clearing_);
 }
 
+/// Every session is waiting for these versions to leave the index, so that comes before the rest of their clearing.
+void Dispatcher::clear_index_first() {
+  constexpr std::size_t kTogether = 16;
+  const Work most = context_.settings.matching_per_turn / 1ns;
+  Stopwatch stopwatch(context_.work_clock);
+  for (Work work = 0; work < most && retired_out_of_index_ < retired_.size();) {
+    const std::size_t count = std::min(kTogether, retired_.size() - retired_out_of_index_);
+    const std::span<const Version> some = std::span(retired_).subspan(retired_out_of_index_, count);
+    prefetch_index(some);
+    for (const Version version : some) {
+      if (versions_[version].handle != kNone) index_.remove(std::exchange(versions_[version].handle, kNone));
+      work += std::max(cost(version).work_to_load() / 4, stopwatch.lap());
+      ++retired_out_of_index_;
+      if (work >= most) break;
+    }
+  }
+  context_.clock.wake_at(context_.clock.now);
+}
+
 void Dispatcher::end_turn() {
   WEIR_CHECK(open_frames_.empty());
   for (ClientConnection* connection : written_) connection->output.edit().buffer = nullptr;
@@ -456,9 +516,11 @@ void Dispatcher::end_turn() {
   // Retired filters are still matched until they are cleared away, so clearing gets as much time as matching took.
   constexpr Work kLeastWork = 2'000'000;
   const Work matching = std::exchange(work_since_clearing_, 0);
+  if (std::exchange(walk_of_retired_, 0) > std::max(kLeastWork, matching / 2)) return clear_index_first();
   if (matching < kLeastWork && (rests_from_clearing() || context_.puts_off())) return;
   constexpr std::size_t kTogether = 16;
   Work work = 0;
+  Stopwatch stopwatch(retired_.empty() ? nullptr : context_.work_clock);
   for (std::size_t done = 0; !retired_.empty(); retired_.pop_back(), ++done) {
     if (work > std::max(kLeastWork, matching)) {
       has_cleared_a_large_filter_ = work > 2 * kLeastWork;
@@ -467,10 +529,12 @@ void Dispatcher::end_turn() {
     if (done % kTogether == 0) prefetch_index(std::span(retired_).last(std::min(kTogether, retired_.size())));
     const Version version = retired_.back();
     WEIR_CHECK(versions_[version].phase == Phase::retired);
-    work += forms_.work_to_load(forms_.remove(version), cost(version));
+    const Work estimated = forms_.work_to_load(forms_.remove(version), cost(version));
     remove_from_summary(version);
     if (versions_[version].handle != kNone) index_.remove(versions_[version].handle);
     free_.push_back(version);
+    retired_out_of_index_ = std::min(retired_out_of_index_, retired_.size() - 1);
+    work += std::max(estimated, stopwatch.lap());
   }
 }
 

@@ -15,7 +15,7 @@ namespace weir {
 /// The edge's hot path. It holds every version of every filter, matches events against them exactly, and writes each
 /// event once to each connection, with a list of the sessions on it that want it. The Edge owns it.
 ///
-/// A turn is bounded both in estimated work and in bytes written. A replay that reaches a bound goes on in the next
+/// A turn is bounded both in work and in bytes written. A replay that reaches a bound goes on in the next
 /// turn. Live events cannot wait, so they are dropped, and the caller must make the sessions that missed them fall
 /// behind.
 ///
@@ -36,6 +36,8 @@ class Dispatcher final : private CheckObserver {
 
   // ---- Filters ----
 
+  /// Call it before the time and the blame for the next add_to_summary() begin to count. See Summary.
+  void prepare_to_add() { summary_.prepare_to_add(); }
   /// Creates a version in the phase `unindexed`.
   Version add_to_summary(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost,
                          Version replaces = kNoVersion);
@@ -142,8 +144,15 @@ class Dispatcher final : private CheckObserver {
   Work most_work_of_a_replay() const;
   bool on_check(std::uint32_t version, Work work, std::size_t event) override;
   bool wants(std::uint32_t version) const override;
-  Verdict before_long_check(std::uint32_t version, Work extra, std::size_t event) override;
-  void after_long_check(std::uint32_t version, std::size_t event, bool accepts) override;
+  void on_walk(std::uint32_t version, Work work) override;
+  Verdict run_long_check(std::uint32_t version, const LongCheck& check, std::size_t event) override;
+  /// Goes on with the check while the tenant has time for it. Returns whether it has finished.
+  bool advance(Version version, const LongCheck& check, LongCheck::Progress& progress);
+  /// Returns whether none is left.
+  bool finish_deferred_checks(Bytes event);
+  /// Returns how many of the events it has matched, into `found_`.
+  std::size_t match(std::span<const Bytes> events, MatchingWork& work);
+  void clear_index_first();
   Account* account_of(Version version) const;
   std::int64_t bytes_per_turn() const;
   bool overflows(Session& session, const flow::Event& event);
@@ -185,8 +194,12 @@ class Dispatcher final : private CheckObserver {
   bool must_deliver_one_ = false;  ///< A replay delivers at least one event in a turn, so that it makes progress.
   Work work_limit_ = 0, replay_work_limit_ = 0;
   std::int64_t replay_bytes_limit_ = 0;
-  std::int64_t bytes_left_ = 0;  ///< What this delivery may still write before connections are limited to a share.
+  std::int64_t bytes_left_ = 0;    ///< What this delivery may still write before connections are limited to a share.
+  Work measured_long_checks_ = 0;  ///< In the group of events that is being matched.
+  bool has_deferred_ = false;      ///< Some check of that group's first event is unfinished.
   Work work_since_clearing_ = 0;
+  Work walk_of_retired_ = 0;                 ///< The part of that which went on walking past retired versions.
+  std::size_t retired_out_of_index_ = 0;     ///< So many at the front of `retired_` have left the index.
   bool has_cleared_a_large_filter_ = false;  ///< In the previous turn.
   Instant next_clearing_;
   /// The replay group that is being delivered to.

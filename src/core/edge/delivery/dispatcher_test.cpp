@@ -52,5 +52,70 @@ TEST_F(DispatcherTest, ARetiredVersionMatchesNothingAndIsClearedAtTheEndOfTheTur
   EXPECT_EQ(session->delivery().loaded, Cost{});
 }
 
+TEST_F(DispatcherTest, TimeThatNoEstimateCoversStillEndsTheTurn) {
+  FakeWorkClock slow(1s);
+  context.work_clock = &slow;
+  add_filter(*session, 7, "x > 5");
+  for (int n = 0; n < 1000; ++n) publish(0);
+  EXPECT_FALSE(dispatcher.deliver_live());
+  dispatcher.end_turn();
+}
+
+TEST_F(DispatcherTest, FiltersThatJustMissEndTheTurnAndAreChargedToTheirTenant) {
+  Account heavy{.tenant = {.quotas = kDefaultQuotas}}, light{.tenant = {.quotas = kDefaultQuotas}};
+  const SessionRef other = add_session("other", {kOtherClient, 1});
+  session->account = &heavy;
+  other->account = &light;
+  context.settings.matching_per_turn = 5ms;
+  for (int id = 0; id < 20'000; ++id) add_filter(*session, id, "x > 100");
+  for (int id = 0; id < 1000; ++id) add_filter(*other, id, "x > 200");
+  for (int n = 0; n < 128; ++n) publish(100);
+  EXPECT_FALSE(dispatcher.deliver_live()) << "even one group of events is too much";
+  dispatcher.charge_tenants();
+  EXPECT_GT(heavy.pays_for_replays_until, context.clock.now);
+  EXPECT_LT(light.pays_for_replays_until, context.clock.now);
+  dispatcher.end_turn();
+
+  for (Version version = 0; version < 20'000; ++version) dispatcher.retire(version);
+  for (int n = 0; n < 128; ++n) publish(100);
+  EXPECT_FALSE(dispatcher.deliver_live());
+  dispatcher.charge_tenants();
+  dispatcher.end_turn();
+  EXPECT_LT(dispatcher.size(), 11'000u) << "once they are retired, they leave the index before anything else is done";
+  while (dispatcher.size() > 1000) dispatcher.end_turn();
+  session->account = other->account = nullptr;
+}
+
+TEST_F(DispatcherTest, OneFiltersSearchesOfALongStringAreSpreadOverTheTurnsOfAReplay) {
+  context.settings.matching_per_turn = 4ms;
+  std::string patterns = "s LIKE '%a_b%'";
+  for (int n = 0; n < 100; ++n) patterns += fmt::format(" OR s LIKE '%a_{}%'", n);
+  add_filter(*session, 7, patterns + " OR s LIKE '%a_a%'");
+  const std::string event(Event().set("s", std::string(50'000, 'a')).bytes());
+  publish_event(Event().set("s", std::string(50'000, 'a')));
+  EXPECT_TRUE(dispatcher.deliver_live());
+  ASSERT_THAT(dispatcher.take_overflowed(), ElementsAre(session));
+
+  const wire::Publication publication{"publisher", head, event};
+  flow::EventWriter writer;
+  writer.add({head, publication, wire::Dictionary().of(publication)});
+  flow::EventList events = flow::EventList::for_clients();
+  events.add({.from = head - 1, .to = head, .events = writer.view()});
+  const Offsets cursor{head - 1};
+  as_owner(session->progress).replayed = &cursor;
+  as_owner(session->progress).sent = offset_vector_at(cursor);
+  LongSearchResults results;
+  int turns = 0;
+  for (std::size_t next = 0; next == 0 && turns < 1000; ++turns) {
+    dispatcher.begin_replay(1, /*is_shared=*/false);
+    next = dispatcher.deliver_replayed(events, 0, 0, cursor, results);
+    dispatcher.charge_tenants();
+    dispatcher.end_turn();
+  }
+  EXPECT_THAT(turns, testing::AllOf(testing::Gt(10), testing::Lt(100)));
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 101 to 1:7"));
+  as_owner(session->progress).replayed = nullptr;
+}
+
 }  // namespace
 }  // namespace weir

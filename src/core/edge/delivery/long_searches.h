@@ -1,9 +1,9 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <optional>
 
 #include "core/edge/sessions/session.h"
+#include "matching/filter/long_check.h"
 
 namespace weir {
 
@@ -34,29 +34,39 @@ class LongSearchShares {
   Work total_ = 0;
 };
 
-/// Remembers the results of the long searches in one event of a replayed batch, so that an event that is too much for
+/// Remembers how far the long checks of one event of a replayed batch have got, so that an event that is too much for
 /// one turn gets further in the next. Each replay group owns one, and clears it for each batch. The filters of the
 /// group's sessions do not change within a batch, so the results stay true.
 class LongSearchResults {
  public:
-  std::optional<bool> find(std::size_t event, Version version) const {
-    const auto found = results_.find(version);
-    if (event != event_ || found == results_.end()) return std::nullopt;
-    return found->second;
-  }
-
-  /// Also forgets the results for any other event.
-  void add(std::size_t event, Version version, bool accepts) {
+  /// Also forgets the results for any other event. The reference is good until the next call.
+  LongCheck::Progress& of(std::size_t event, Version version) {
     if (event != event_) clear();
     event_ = event;
-    results_[version] = accepts;
+    return results_[version];
   }
 
-  void clear() { results_.clear(); }
+  /// A check of the present event that there was no time to finish. The index need not read the event again, which
+  /// takes long too, until all of these have finished.
+  struct Deferred {
+    Version version;
+    LongCheck check;
+  };
+  std::vector<Deferred>& deferred(std::size_t event) {
+    if (event != event_) clear();
+    event_ = event;
+    return deferred_;
+  }
+
+  void clear() {
+    results_.clear();
+    deferred_.clear();
+  }
 
  private:
   std::size_t event_ = 0;
-  boost::unordered_flat_map<Version, bool> results_;
+  boost::unordered_flat_map<Version, LongCheck::Progress> results_;
+  std::vector<Deferred> deferred_;
 };
 
 }  // namespace weir

@@ -18,12 +18,12 @@ TEST_F(LongSearchTest, EachTenantHasItsOwnShareOfLongSearchesAndResultsHoldForOn
   EXPECT_TRUE(shares.is_used_up(&light, 10));
 
   LongSearchResults results;
-  results.add(3, 7, true);
-  EXPECT_EQ(results.find(3, 7), true);
-  EXPECT_EQ(results.find(4, 7), std::nullopt);
-  results.add(4, 8, false);
-  EXPECT_EQ(results.find(4, 7), std::nullopt);
-  EXPECT_EQ(results.find(4, 8), false);
+  results.of(3, 7).accepts = true;
+  EXPECT_EQ(results.of(3, 7).accepts, true);
+  EXPECT_EQ(results.of(4, 7).accepts, std::nullopt);
+  results.of(4, 8).accepts = false;
+  EXPECT_EQ(results.of(4, 7).accepts, std::nullopt);
+  EXPECT_EQ(results.of(4, 8).accepts, false);
 }
 
 }  // namespace

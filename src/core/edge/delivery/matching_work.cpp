@@ -34,9 +34,14 @@ std::vector<Account*> MatchingWork::charge_tenants(Instant now) {
     // A small part may come from a single sample, which is too little evidence to blame a tenant.
     const bool used_up_the_turn = matched_ < arrived_ && work >= total_ / 4;
     const Work for_each_event = work / (matched_ + 1);
+    const Work done = work;
     if (used_up_the_turn) work = for_each_event * arrived_;
     const bool is_the_cause = used_up_the_turn && for_each_event > kMostOrdinaryWork;
-    if (is_the_cause) account->pays_for_replays_until = now + kReplaysChargedFor;
+    if (is_the_cause) {
+      if (now >= account->pays_for_replays_until) account->prepaid_for_replays = 0;
+      account->prepaid_for_replays += work - std::min(work, done);
+      account->pays_for_replays_until = now + kReplaysChargedFor;
+    }
     const bool is_suspect = now < account->pays_for_replays_until;
     if (charge_beyond_share(*account, work, now) && is_suspect) to_blame.push_back(account);
   }
@@ -48,7 +53,9 @@ std::vector<Account*> MatchingWork::charge_for_replays(Work most, bool is_broker
   std::vector<Account*> to_blame;
   for (const auto& [account, work] : parts_) {
     const bool pays = is_broker_shared && now < account->pays_for_replays_until;
-    if ((pays && charge_beyond_share(*account, work, now)) || work > most) to_blame.push_back(account);
+    const Work prepaid = std::min(work, account->prepaid_for_replays);
+    account->prepaid_for_replays -= prepaid;
+    if ((pays && charge_beyond_share(*account, work - prepaid, now)) || work > most) to_blame.push_back(account);
   }
   clear();
   return to_blame;

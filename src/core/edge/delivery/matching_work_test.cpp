@@ -96,5 +96,12 @@ TEST_F(AfterASmallBurst, ALaterReplayIsFree) {
   EXPECT_EQ(replay(true), Tenants{});
 }
 
+TEST_F(AfterASmallBurst, TheEventsThatWereLeftAreNotPaidForTwice) {
+  const Instant allowed_at = heavy.matching.allowed_at();
+  work.add(&heavy, 100'000'000);
+  EXPECT_EQ(work.charge_for_replays(160'000'000, /*is_broker_shared=*/true, now), Tenants{});
+  EXPECT_EQ(heavy.matching.allowed_at(), allowed_at);
+}
+
 }  // namespace
 }  // namespace weir

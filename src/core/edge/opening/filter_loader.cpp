@@ -61,6 +61,8 @@ FilterLoader::Outcome FilterLoader::load(Session& session, int& budget) {
   for (; next != selectors.end(); ++next) {
     if (budget <= 0) return Outcome::out_of_budget;
     if (load_pacer_.must_wait(session, context_.clock.now)) return Outcome::paced;
+    dispatcher_.prepare_to_add();
+    Stopwatch stopwatch(context_.work_clock);
     const LoadMarker::Step step(dispatcher_.load_marker(), &session);
     const auto filter = session.compile(next->selector);
     if (!filter) {
@@ -69,8 +71,8 @@ FilterLoader::Outcome FilterLoader::load(Session& session, int& budget) {
       return Outcome::ended;
     }
     const Cost cost = filter->footprint().cost(next->selector.size());
-    budget -= quotas_.charge_for_loading(session, cost);
     changes_.add_stored_filter(session, next->id, *filter, cost);
+    budget -= quotas_.charge_for_loading(session, cost, stopwatch.lap());
   }
   return Outcome::loaded;
 }

@@ -140,9 +140,9 @@ void QuotaKeeper::refund_version(const Session& session, Version version) {
   context_.tenants.accounts.has_unreported_usage = true;
 }
 
-int QuotaKeeper::charge_for_loading(const Session& session, Cost cost) {
+int QuotaKeeper::charge_for_loading(const Session& session, Cost cost, Work measured) {
   bytes_loaded_ += cost.bytes;
-  const Work work = dispatcher_.forms().work_to_load(session.account, cost);
+  const Work work = std::max(dispatcher_.forms().work_to_load(session.account, cost), measured);
   if (context_.tenants.accounts.has_several_in_use) load_pacer_.charge(session, work, context_.clock.now);
   return share_of_turn(work);
 }

@@ -32,7 +32,8 @@ class QuotaKeeper {
   void refund_version(const Session& session, Version version);
 
   /// Charges for the time taken to compile and index a filter. Returns how much of a turn's budget that uses.
-  int charge_for_loading(const Session& session, Cost cost);
+  /// `measured` is the time that it really took, which counts if it is more than the estimate.
+  int charge_for_loading(const Session& session, Cost cost, Work measured);
   /// The estimated size of all the filters that have been compiled here so far.
   std::uint64_t bytes_loaded() const { return bytes_loaded_; }
   /// The session's stored filters are all loaded, so they count from now on in place of the cost in its record.

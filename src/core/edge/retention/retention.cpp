@@ -26,9 +26,10 @@ std::uint64_t entries_between(const OffsetVector& cursor, const Offsets& edge) {
 
 }  // namespace
 
-Retention::Retention(Context& context, Placements& placements, Upstream& upstream, SessionRegistry& sessions,
-                     LiveOffsets& offsets)
+Retention::Retention(Context& context, const Network& network, Placements& placements, Upstream& upstream,
+                     SessionRegistry& sessions, LiveOffsets& offsets)
     : context_(context),
+      network_(network),
       placements_(placements),
       upstream_(upstream),
       sessions_(sessions),
@@ -153,10 +154,13 @@ bool Retention::is_waiting_for_client(const Session& session, const GroupState& 
   if (connection.checkpoints().unconfirmed.empty()) return false;
   // A replay stands still while a change batch is open, so a long run of batches, each confirmed a little late, also
   // counts as waiting for the client.
-  if (session.is_behind() && session.batch_size() && connection.unread_at() < state.began) return true;
+  const Duration input_delay = network_.input_delay(connection.id);
+  const bool is_being_read = connection.unread_at() < state.began && input_delay < context_.settings.heartbeat;
+  if (session.is_behind() && session.batch_size() && is_being_read) return true;
   // While we were not reading the connection, its confirmation may have been waiting in it.
   const Instant since = std::max(connection.checkpoints().unconfirmed.front().sent_at, connection.unread_at());
-  return context_.clock.now - since >= context_.settings.watermark_interval + context_.settings.heartbeat_timeout;
+  return context_.clock.now - input_delay - since >=
+         context_.settings.watermark_interval + context_.settings.heartbeat_timeout;
 }
 
 /// A new process may need the directory to find its session. That is checked only when the session's end may be near.

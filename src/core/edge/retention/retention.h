@@ -18,8 +18,8 @@ namespace weir {
 /// or in which clients were turned away.
 class Retention {
  public:
-  Retention(Context& context, Placements& placements, Upstream& upstream, SessionRegistry& sessions,
-            LiveOffsets& offsets);
+  Retention(Context& context, const Network& network, Placements& placements, Upstream& upstream,
+            SessionRegistry& sessions, LiveOffsets& offsets);
 
   void on_shortage(flow::Stream stream, const Shortage& shortage);
   void forget(LogId group) { groups_.erase(group); }
@@ -80,6 +80,7 @@ class Retention {
   void report_low_watermark(SessionGroup& group, const GroupState& state, const OffsetVector& edge);
 
   Context& context_;
+  const Network& network_;
   Placements& placements_;
   Upstream& upstream_;
   SessionRegistry& sessions_;

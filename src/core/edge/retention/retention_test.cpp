@@ -39,7 +39,7 @@ struct RetentionTest : DeliveryFixture {
 
   FakeDirectory directory;
   Placements answered_placements{context.clock, context.cluster, directory};
-  Retention retention{context, answered_placements, upstream, sessions, offsets};
+  Retention retention{context, clients, answered_placements, upstream, sessions, offsets};
   std::optional<Shortage> shortage;
 };
 
@@ -93,6 +93,22 @@ TEST_F(RetentionTest, ASessionThatHoldsBackAStreamThatIsShortOfRoomIsAtRiskAndTh
   shortage->trim_now = kFirstHead + 1;
   run_for(2s);
   EXPECT_EQ(fate_of("absent"), Code::session_expired);
+}
+
+TEST_F(RetentionTest, ASessionIsNotBlamedWhileItsConfirmationMayBeWaitingToBeRead) {
+  context.settings.session_limit = 10s;
+  const SessionRef session = add_session("present");
+  group->write(SessionTable::FilterPut{session->number(), 7, "x = 0"});
+  group->write_offsets(*session, offsets.current());
+  add_filter(*session, 7, "x = 0");
+  save();
+  run_for(1s);
+  as_owner(session->connection->checkpoints).unconfirmed.emplace_back().sent_at = context.clock.now;
+  for (clients.delay_of_input = 1s; clients.delay_of_input < 60s; clients.delay_of_input += 1s) run_for(1s);
+  EXPECT_EQ(fate_of("present"), Code::ok);
+  clients.delay_of_input = {};
+  run_for(30s);
+  EXPECT_EQ(fate_of("present"), Code::session_expired);
 }
 
 }  // namespace

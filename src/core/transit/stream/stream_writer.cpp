@@ -43,7 +43,9 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
   Channel channel{std::string(open.name), account};
   channel.answered = open.answered;
   if (!open.advertisement.empty()) {
+    Stopwatch stopwatch(context_.work_clock);
     auto filter = Filter::parse(open.advertisement);
+    charge_for_advertising(account, std::max(cost_of_text(open.advertisement.size()).work_to_load(), stopwatch.lap()));
     if (!filter) return end(key, filter.error());
     if (account && account->has_time_quota() && is_too_costly_to_check(*filter))
       return end(key, {Code::quota_exceeded, "the advertisement takes too much work to check against every event"});
@@ -89,7 +91,9 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
       end(holder->second, {Code::fenced, "another process is publishing under this name"});
     }
   }
+  Stopwatch stopwatch(context_.work_clock);
   advertise(channel.advertisement);
+  charge_for_advertising(account, stopwatch.lap());
   const NameHolder next = present.after(open, context_.random);
   if (open.claim != wire::kNoClaim) channel.claim = next.claim();
   channels_[key] = std::move(channel);
@@ -97,6 +101,11 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
   WEIR_CHECK(is_sole_holder);
   note_holder(open.name, next, account);
   append([this, key] { finish_opening(key); });
+}
+
+void StreamWriter::charge_for_advertising(Account* account, Work work) const {
+  if (account && account->has_time_quota() && context_.tenants.accounts.has_several_in_use)
+    account->advertising.charge(Account::price_of_work(work), context_.clock.now);
 }
 
 void StreamWriter::note_holder(Bytes name, const NameHolder& holder, const Account* account) {

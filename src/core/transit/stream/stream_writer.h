@@ -62,6 +62,7 @@ class StreamWriter {
 
   void note_holder(Bytes name, const NameHolder& holder, const Account* account);
   Instant active_until(std::string_view name) const;
+  void charge_for_advertising(Account* account, Work work) const;
   void advertise(const std::optional<Filter>& advertisement);
   void finish_opening(ChannelKey key);
   void finish_closing(ChannelKey key);

@@ -1,0 +1,30 @@
+#include "runtime/net/read_queue.h"
+
+#include <gtest/gtest.h>
+
+namespace weir::net {
+namespace {
+
+TEST(ReadQueue, GroupsGetEqualTimeWhateverTheirConnectionsAndSaveNoneWhileIdle) {
+  ReadQueue queue;
+  std::map<InputGroup, Duration> used;
+  const auto run = [&](int reads) {
+    used.clear();
+    for (; reads > 0; --reads) {
+      const ReadQueue::Item item = queue.pop();
+      const Duration time = item.group == 1 ? 10ms : 1ms;
+      used[item.group] += time;
+      queue.charge(item.group, time);
+      queue.push(item);
+    }
+  };
+  for (std::uint64_t id = 1; id <= 900; ++id) queue.push({ConnectionId{id}, 1});
+  run(1000);
+  queue.push({ConnectionId{901}, 2});
+  run(1100);
+  EXPECT_NEAR(used[1] / 1ms, 1000, 20);
+  EXPECT_NEAR(used[2] / 1ms, 1000, 20);
+}
+
+}  // namespace
+}  // namespace weir::net
