@@ -16,6 +16,7 @@
 #include "runtime/os/files.h"
 #include "runtime/os/memory.h"
 #include "runtime/os/process.h"
+#include "server/certificate_expiry.h"
 #include "server/crash_reporter.h"
 #include "server/endpoints.h"
 #include "server/security.h"
@@ -121,14 +122,19 @@ std::uint64_t random_number() {
 }
 
 BrokerOptions broker_options(const Config& config, const loop::EventLoop& loop, const accept::Metrics& acceptor,
-                             const gateway::Metrics& stomp, directory::Runtime runtime, etcd::EtcdStore& store) {
+                             const gateway::Metrics& stomp, directory::Runtime runtime, etcd::EtcdStore& store,
+                             const tls::Context& tls) {
+  const auto add_to_report = [&loop, &acceptor, &stomp, tls](boost::json::object& report) {
+    add_runtime_metrics(loop, acceptor, stomp, report);
+    if (tls) add_certificate_expiry(tls.validity_left(), report);
+  };
   return {.self = config.broker.member(),
           .founders = config.founders,
           .settings = with_memory_limit(config.tuning),
           .seed = random_number(),
           .notice = os::log,
           .operator_hash = config.security ? config.security->operator_hash : "",
-          .add_to_report = std::bind_front(add_runtime_metrics, std::cref(loop), std::cref(acceptor), std::cref(stomp)),
+          .add_to_report = add_to_report,
           .runtime = std::move(runtime),
           .inspect_directory = std::bind_front(&etcd::EtcdStore::inspect, &store),
           .read_memory = std::bind_front(memory_for_shedding, std::cref(stomp), std::cref(acceptor))};
@@ -143,6 +149,11 @@ ClientOptions as_own_client(const Config& config, const net::TcpNetwork::Options
           .source_host = network.source ? network.source->address().host : ""};
 }
 
+/// A secure cluster needs none, since a foreign page has no credential.
+std::optional<WebPolicy> web_policy_for(const Config& config) {
+  return config.security ? std::nullopt : std::optional(WebPolicy(config.broker.address.host));
+}
+
 gateway::Options gateway_options(const Config& config, const net::TcpNetwork::Options& network,
                                  gateway::Options::Authenticate authenticate, gateway::Options::IssueRank issue_rank) {
   return {.broker = config.broker.name,
@@ -151,7 +162,8 @@ gateway::Options gateway_options(const Config& config, const net::TcpNetwork::Op
           .authenticate = std::move(authenticate),
           .issue_rank = std::move(issue_rank),
           .most_descriptors = files_for_stomp(),
-          .most_bytes = memory_for_stomp(config.tuning)};
+          .most_bytes = memory_for_stomp(config.tuning),
+          .web_policy = web_policy_for(config)};
 }
 
 /// Peers take a broker for dead `heartbeat_timeout` after its last heartbeat, so a stall has to be reported well before
@@ -178,11 +190,12 @@ class BrokerProcess final : public loop::Protocol {
         store_({config.etcd, "/weir/" + config.cluster + "/", network.source,
                 std::bind_front(&loop::EventLoop::post, &loop_), os::log, network.tls.as_client, random_number()}),
         broker_(broker_options(config, loop_, acceptor_metrics_, stomp_metrics_, runtime_for_directory(config, cluster),
-                               store_),
+                               store_, network.tls.as_client),
                 loop_.network(), disk_, store_, Instant::clock::now()),
         crash_reporter_(reporter_options(config.tuning, network, broker_)),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config, network)),
+        web_policy_(web_policy_for(config)),
         http_(std::bind_front(&BrokerProcess::answer_http, this)),
         gateway_(gateway_options(config, network, std::bind_front(&BrokerProcess::authenticate, this),
                                  std::bind_front(&BrokerProcess::issue_rank, this)),
@@ -220,6 +233,8 @@ class BrokerProcess final : public loop::Protocol {
   /// Runs on the HTTP server's thread. The request is never copied, since an unauthenticated client may have made it
   /// large.
   void answer_http(http::Server::Request request, http::Server::Respond respond) {
+    if (web_policy_ && !web_policy_->admits(request.host, request.origin))
+      return respond({403, std::string(WebPolicy::kRefusal)});
     loop_.post([this, respond, shared = std::make_shared<const http::Server::Request>(std::move(request))] {
       endpoints_.answer(shared, respond);
     });
@@ -272,6 +287,7 @@ class BrokerProcess final : public loop::Protocol {
   Broker broker_;
   CrashReporter crash_reporter_;
   Endpoints endpoints_;
+  const std::optional<WebPolicy> web_policy_;
   http::Server http_;
   gateway::Gateway gateway_;
   accept::Acceptor acceptor_;  ///< Last, because it passes connections to the others.
