@@ -31,6 +31,8 @@ class Disk {
   /// Creates the segment if it is new. Once a higher segment has been appended to, lower ones no longer are.
   virtual void append(std::uint64_t segment, Buffer bytes) = 0;
 
+  /// While appends are waiting for free space, a removal overtakes them. So whatever replaces the segment's contents
+  /// must have been flushed already.
   virtual void remove(std::uint64_t segment) = 0;
 
   /// Makes everything that has been appended so far durable (fsync), and then calls the broker's on_flushed() with the

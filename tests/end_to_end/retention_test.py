@@ -8,6 +8,7 @@ import hostile_client_test as raw
 from harness import http_get, stop, wait_until, weir
 
 SMALL_DISKS = ("--set", "retention_bytes=4MiB", "--set", "segment_bytes=64KiB", "--set", "watermark_interval=100ms")
+END_SESSIONS = ("--set", "when_full=end-sessions")
 BATCH = [{"n": 1, "$payload": "x" * 10_000}] * 5
 
 
@@ -65,7 +66,7 @@ class Room(RetentionTest):
         self.await_health()
 
     def test_the_oldest_absent_session_is_named_and_then_ended_and_no_publish_is_refused(self):
-        self.start()
+        self.start(*END_SESSIONS)
         self.leave("oldest")
         self.publish_until_warned("oldest")
         self.leave("younger")
@@ -78,7 +79,7 @@ class Room(RetentionTest):
         self.assertEqual(len(self.resume("a1", "younger").events(missed)), missed)
 
     def test_history_that_a_new_backup_has_fetched_is_freed_oldest_first_too(self):
-        self.up("--brokers", 3, "--sites", 1, "--streams", 1, *SMALL_DISKS)
+        self.up("--brokers", 3, "--sites", 1, "--streams", 1, *SMALL_DISKS, *END_SESSIONS)
         self.await_health()
         self.leave("oldest")
         for _ in range(16):
@@ -108,8 +109,8 @@ class Room(RetentionTest):
         self.assertEqual(self.resume("a1", "oldest").next()["code"], "session_expired")
         self.assertEqual(len(self.resume("a1", "younger").events(missed)), missed)
 
-    def test_an_operator_may_have_publishes_refused_instead(self):
-        self.start("--set", "when_full=refuse-publishes")
+    def test_by_default_publishes_are_refused_instead(self):
+        self.start()
         self.leave("absent")
         saved = self.publish_until_warned("absent")
         lines = "".join(json.dumps(event) + "\n" for event in BATCH)

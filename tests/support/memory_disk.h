@@ -23,10 +23,10 @@ struct MemoryDisk : Disk {
   void append(std::uint64_t segment, Buffer bytes) override { files[segment] += bytes.view(); }
   void remove(std::uint64_t segment) override { files.erase(segment); }
   void flush(std::uint64_t token) override { asked = token; }
-  std::uint64_t free_bytes() const override { return is_full ? 0 : ~0ull; }
+  std::uint64_t free_bytes() const override { return is_full ? 128 << 20 : ~0ull; }
 
   std::map<std::uint64_t, std::string> files;
-  bool is_full = false;
+  bool is_full = false;  ///< Only half of the default reserve is free.
   std::uint64_t asked = 0;  ///< The token of the latest flush.
 };
 

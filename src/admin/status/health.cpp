@@ -5,6 +5,7 @@
 #include <map>
 
 #include "admin/status/fields.h"
+#include "admin/status/room_to_fail_over.h"
 
 namespace weir::admin {
 namespace {
@@ -70,6 +71,8 @@ void judge_room_to_fail_over(Health& health) {
         fmt::format("no third broker has room to fail over to: the disk is nearly full on {}", fmt::join(full, ", "));
     health.problems.push_back({Problem::About::risk, "", text});
   }
+  for (const std::string& text : losses_without_room(health.brokers))
+    health.problems.push_back({Problem::About::risk, "", text});
 }
 
 std::string flaw_in(const Claim& claim, const Claim& other) {
@@ -144,7 +147,7 @@ void BrokerHealth::take_report(const Result<json::value>& reply) {
   for (const json::value& copy : list(report, "logs")) {
     copies.push_back({text(copy, "log"), text(copy, "role"), text(copy, "partner"), text(copy, "state"),
                       number(copy, "epoch"), flag(copy, "complete"), flag(copy, "in_sync"),
-                      number(copy, "entries_kept"), text(copy, "learner")});
+                      number(copy, "entries_kept"), text(copy, "learner"), number(copy, "history_bytes")});
   }
 }
 

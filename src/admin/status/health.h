@@ -15,6 +15,7 @@ struct LogCopy {
   bool complete = false, in_sync = false;
   std::uint64_t entries_kept = 0;
   std::string learner;  ///< The broker that this one is preparing to become a holder, if any.
+  std::uint64_t history_bytes = 0;
 
   bool holds_role() const { return role == "primary" || role == "backup"; }
 };

@@ -29,6 +29,7 @@ json::array logs_of(Roles& roles) {
                     {"head", local_log.head()},
                     {"trimmed", local_log.trimmed()},
                     {"snapshot_bytes", local_log.snapshot_bytes()},
+                    {"history_bytes", local_log.history_bytes()},
                     {"entries_kept", local_log.end() - local_log.after(local_log.trimmed())}});
   }
   return logs;
@@ -276,6 +277,8 @@ Findings findings_of(Roles& roles) {
   for (std::string& refusal : roles.services.peers.incompatible_peers())
     findings.problems.push_back(std::move(refusal));
   if (roles.services.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
+  if (roles.services.journal.is_exhausted())
+    findings.warnings.push_back("it has no room even to log refusals, so its streams' publishers wait for an answer");
   // A disk counts as slow for some seconds after it has become quick again, and nothing waits for it then.
   const DiskHealth disk = roles.services.journal.disk_health();
   if (disk.is_slow() && disk.latency() >= roles.services.context.settings.slow_disk)
@@ -330,6 +333,7 @@ json::object report_of(Roles& roles, HealthCheck::Number check) {
           {"check_unfinished", !roles.health_check.has_finished(check)},
           {"membership_revision", context.cluster.membership_revision},
           {"uptime_ms", (context.clock.now - context.clock.started) / 1ms},
+          {"room_for_history", roles.services.journal.room_for_history()},
           {"problems", json::value_from(findings.problems)},
           {"risks", json::value_from(findings.risks)},
           {"warnings", json::value_from(findings.warnings)},

@@ -88,6 +88,8 @@ class Peers {
   std::uint64_t spare_bytes(BrokerId peer) const { return slots_[raw(peer)].spare_bytes; }
   /// Whether it is linked, and has lately had nothing to spare.
   bool is_full(BrokerId peer) const;
+  /// Whether spare_bytes() is recent, as it is while we are linked to that peer.
+  bool has_told_its_room(BrokerId peer) const { return raw(peer) < slots_.size() && raw(slots_[raw(peer)].established); }
   /// Whether it has had room for too short a time to be sent logs that need not move. That time is `failback_delay` at
   /// first, and doubles whenever it is full again soon afterwards.
   bool may_fill_again(BrokerId peer) const;

@@ -39,7 +39,7 @@ struct Settings {
   Duration session_limit = kNoTimeLimit;    ///< A session away or behind for longer, by its own fault, is ended.
   Duration temporary_session_limit = 5min;  ///< The same, for a session whose name starts with `~`.
   /// What gives way when the events kept for sessions would fill a disk: "end-sessions" or "refuse-publishes".
-  std::string when_full = "end-sessions";
+  std::string when_full = "refuse-publishes";
   std::uint64_t retention_bytes = ~std::uint64_t{0};  ///< A broker whose journal is this large counts as full.
   /// So does one whose logs' entries take this much memory. Zero is a sixth of `memory_limit`.
   std::uint64_t log_index_bytes = 0;

@@ -25,7 +25,7 @@ Edge::Edge(FlowTable& flows, Network& network, SessionRegistry::OnErased on_eras
       crash_guard_(context_, sessions_),
       loader_(context_, upstream_, sessions_, dispatcher_, catch_up_, quotas_, load_pacer_, changes_, crash_guard_),
       opener_(context_.telemetry, network, sessions_, crash_guard_, loader_),
-      retention_(context_, flows.placements, upstream_, sessions_, offsets_) {}
+      retention_(context_, flows.placements, upstream_, sessions_, offsets_, crash_guard_.quarantine()) {}
 
 void Edge::lead(std::unique_ptr<GroupLog> log) {
   sessions_.add_group(std::move(log), std::bind_front(&ChangePipeline::on_batches_saved, &changes_));

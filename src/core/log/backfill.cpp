@@ -59,7 +59,19 @@ void Backfill::on(Link from, const Fetch& fetch) {
     const std::ptrdiff_t older = entry - local_log.after(0), coming = kRepliesAhead * reply.entries.size();
     if (coming > 0) local_log.fetch(*(entry - std::min(older, coming)));
   }
+  if (!reply.entries.empty()) reply.history_bytes = local_log.history_bytes();
   storage_.services().peers.send(from, reply);
+}
+
+bool Backfill::has_room_for(const Fetched& fetched) const {
+  const LocalLog& local_log = storage_.local_log();
+  // The unsaved entries are few, and the log cannot go on until we have them.
+  if (fetched.entries.empty() || local_log.start() > local_log.saved()) return true;
+  // The two copies are sized at different moments, and ours may have other branches, so this is only an estimate.
+  std::uint64_t chunk = 0;
+  for (const auto& entry : fetched.entries) chunk += entry.body.size();
+  const std::uint64_t missing = fetched.history_bytes - std::min(fetched.history_bytes, local_log.history_bytes());
+  return std::max(missing, chunk) <= storage_.services().journal.room_for_history();
 }
 
 void Backfill::on(Link from, const Fetched& fetched) {
@@ -72,10 +84,17 @@ void Backfill::on(Link from, const Fetched& fetched) {
   // We may be the primary by now, and then no other broker may tell us what is saved or trimmed.
   if (local_log.is_complete()) return;
   if (fetched.trimmed <= local_log.head()) local_log.trim(fetched.trimmed);
+  Context& context = storage_.services().context;
+  if (!local_log.is_complete() && !has_room_for(fetched)) {
+    if (!lacks_room())
+      context.telemetry.notice("no_room_for_history", context.cluster.membership.name_of(storage_.id()));
+    stopped_at_ = local_log.start();
+    ask_again_at_ = context.clock.now + context.settings.heartbeat_timeout;
+    return;
+  }
   for (const auto& entry : fetched.entries)
     if (entry.offset == local_log.start() && entry.previous < entry.offset && !local_log.is_complete())
       local_log.prepend(entry.previous, entry.body);
-  Context& context = storage_.services().context;
   if (fetched.is_still_reading) {
     ask_again_at_ = context.clock.now + kPauseForReading;
     context.clock.wake_at(ask_again_at_);

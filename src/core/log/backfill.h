@@ -11,6 +11,9 @@ namespace weir {
 /// Fetches the older entries that a copy lacks, newest first and a chunk at a time, and answers other brokers' requests
 /// for them. A Replica owns it. Any holder may be asked, however stale its copy is, because no offset is ever used for
 /// two different entries.
+///
+/// A history that would not fit on the disk is not fetched, since a part of it would be of no use and would only fill
+/// the disk. We ask again from time to time, because the log may be trimmed or room be made.
 class Backfill {
  public:
   explicit Backfill(ReplicaStorage& storage) : storage_(storage) {}
@@ -22,6 +25,8 @@ class Backfill {
 
   /// Whether that broker has said that it lacks what we need next.
   bool was_refused_by(BrokerId holder) const;
+  /// Whether the copy stays incomplete for want of room.
+  bool lacks_room() const { return stopped_at_ == storage_.local_log().start() && !storage_.local_log().is_complete(); }
 
  private:
   struct Refusal {
@@ -30,7 +35,10 @@ class Backfill {
     Instant at;
   };
 
+  bool has_room_for(const replication::Fetched& fetched) const;
+
   ReplicaStorage& storage_;
+  Offset stopped_at_ = 0;  ///< Where the copy started when there was last no room for the rest.
   Link asked_;
   Offset asked_for_ = 0;
   Instant ask_again_at_;

@@ -47,6 +47,16 @@ std::uint64_t EntryIndex::bytes_within(std::uint64_t segment) const {
   return bytes;
 }
 
+std::uint64_t EntryIndex::bytes_through(Offset offset) const {
+  std::uint64_t bytes = 0;
+  const auto partial = range_after(offset);
+  for (auto range = ranges_.begin(); range != partial; ++range) bytes += range->bytes;
+  if (partial == ranges_.end()) return bytes;
+  for (Iterator entry(*this, partial->number), last = after(offset); entry != last; ++entry)
+    bytes += entry->location.length;
+  return bytes;
+}
+
 Offset EntryIndex::end_of_oldest(std::uint64_t bytes) const {
   if (bytes == 0) return 0;
   auto range = ranges_.begin();

@@ -59,6 +59,8 @@ class EntryIndex {
   bool contains(Offset offset) const;
   /// The bytes of all entries that lie in that segment or an earlier one.
   std::uint64_t bytes_within(std::uint64_t segment) const;
+  /// The bytes of all entries up to that offset.
+  std::uint64_t bytes_through(Offset offset) const;
   /// The entry with which the oldest entries add up to so many bytes. Zero if no bytes are asked for.
   Offset end_of_oldest(std::uint64_t bytes) const;
   /// The earliest segment that has an entry beyond that offset.

@@ -84,7 +84,9 @@ void Follower::work() {
                           has_tail_on_disk && storage_.is_complete_on_disk(),
                           services.journal.is_nearly_full(),
                           storage_.shortage(),
-                          intent_};
+                          intent_,
+                          services.journal.is_exhausted(),
+                          lacks_room_};
   if (progress == reported_) return;
   // The source commits and acknowledges on this report, so it must not claim more than we hold, or less than the last.
   WEIR_CHECK(progress.flushed <= progress.head);

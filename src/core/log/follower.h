@@ -36,6 +36,7 @@ class Follower {
 
   /// Sets the intent that the next Progress message carries.
   void set_intent(replication::Intent intent) { intent_ = intent; }
+  void set_lacks_room(bool lacks_room) { lacks_room_ = lacks_room; }
   void work();
 
  private:
@@ -51,6 +52,7 @@ class Follower {
   std::uint64_t round_ = 0;
   bool unpaired_ = false;
   replication::Intent intent_ = replication::Intent::none;
+  bool lacks_room_ = false;
   replication::Progress reported_{};
 };
 

@@ -37,7 +37,7 @@ void HolderSelector::keep_links_open() {
       ++on_our_machine;
       continue;
     }
-    if (is_last_resort(holder))
+    if (is_last_resort(holder) || is_too_small(holder))
       ++passed_over;
     else
       --wanted;
@@ -70,7 +70,7 @@ Link HolderSelector::choose_replacement(Instant missing_since) {
 Link HolderSelector::first_replacement(const std::vector<BrokerId>& candidates, Instant missing_since) {
   std::vector<BrokerId> passed_over;
   for (const BrokerId holder : candidates) {
-    if (is_last_resort(holder)) {
+    if (is_last_resort(holder) || is_too_small(holder)) {
       passed_over.push_back(holder);
       if (passed_over.size() < kMostPassedOver) continue;
       break;
@@ -80,9 +80,11 @@ Link HolderSelector::first_replacement(const std::vector<BrokerId>& candidates, 
     if (!peers_.is_down(holder) && !context_.clock.due(missing_since + context_.settings.heartbeat)) return {};
   }
   // Prefer a disk that has recovered from being slow, then a full one, and then the fastest of those that are slow.
+  // One that is too small for the history can still save new entries, so the log goes on.
   const auto drawback = [this](BrokerId broker) {
     const DiskHealth disk = peers_.disk_of(broker);
-    return std::pair(disk.is_slow() ? 1 + std::uint64_t{disk.latency_ms} : 0, peers_.is_full(broker));
+    return std::tuple(disk.is_slow() ? 1 + std::uint64_t{disk.latency_ms} : 0, is_too_small(broker),
+                      peers_.is_full(broker));
   };
   return passed_over.empty() ? Link{} : peers_.reach(std::ranges::min(passed_over, {}, drawback));
 }
@@ -122,13 +124,46 @@ BrokerId HolderSelector::first_faster_than(BrokerId slow, const std::vector<Brok
   std::size_t tried = 0;
   for (const BrokerId candidate : candidates) {
     if (peers_.reach(candidate) && is_worth_leaving(slow, candidate)) {
-      if (!is_last_resort(candidate)) return candidate;
-      BrokerId& first_of_its_kind = peers_.is_full(candidate) ? full : lately_slow;
+      const bool lacks_room = peers_.is_full(candidate) || is_too_small(candidate);
+      if (!lacks_room && !is_last_resort(candidate)) return candidate;
+      BrokerId& first_of_its_kind = lacks_room ? full : lately_slow;
       if (first_of_its_kind == kNoBroker) first_of_its_kind = candidate;
     }
     if (!peers_.is_down(candidate) && ++tried == kMostCandidates) break;
   }
   return lately_slow == kNoBroker && would_a_full_one_do ? full : lately_slow;
+}
+
+void HolderSelector::note_copy(BrokerId broker, std::uint64_t history_bytes) {
+  former_copies_[broker] = {history_bytes, context_.clock.now};
+}
+
+std::uint64_t HolderSelector::bytes_kept_by(BrokerId broker) const {
+  const auto copy = former_copies_.find(broker);
+  const bool is_known =
+      copy != former_copies_.end() && context_.clock.now - copy->second.heard_at < context_.settings.heartbeat_timeout;
+  return is_known ? copy->second.history_bytes : 0;
+}
+
+bool HolderSelector::is_too_small(BrokerId broker) const {
+  if (placement_.names(broker) || !peers_.has_told_its_room(broker)) return false;
+  return storage_.local_log().bytes() > peers_.spare_bytes(broker) + bytes_kept_by(broker);
+}
+
+BrokerId HolderSelector::find_roomier() {
+  const std::uint64_t history_bytes = storage_.local_log().history_bytes();
+  const bool may_share = !can_reach_a_machine_besides(context_.cluster.self);
+  BrokerId nearly_complete = kNoBroker;
+  for (const BrokerId holder : holders()) {
+    if (placement_.names(holder) || (shares_our_machine(holder) && !may_share)) continue;
+    if (!peers_.reach(holder) || !peers_.is_steady(holder) || !peers_.disk_of(holder).is_healthy()) continue;
+    if (!is_too_small(holder)) return holder;
+    // A former holder that lacks only a little may use its reserve for that.
+    if (const std::uint64_t kept = bytes_kept_by(holder);
+        kept > 0 && history_bytes <= kept + context_.settings.disk_reserve_bytes / 2)
+      nearly_complete = holder;
+  }
+  return nearly_complete;
 }
 
 bool HolderSelector::can_reach_a_machine_besides(BrokerId broker) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "core/log/replica_storage.h"
@@ -16,6 +17,7 @@ class HolderSelector {
   HolderSelector(const ReplicaStorage& storage, const Placement& placement)
       : context_(storage.services().context),
         peers_(storage.services().peers),
+        storage_(storage),
         log_(storage.id()),
         placement_(placement) {}
 
@@ -31,6 +33,11 @@ class HolderSelector {
   /// better.
   BrokerId find_faster_than(BrokerId slow, BrokerId except);
 
+  /// Returns the best broker to replace a backup that has no room for the log's history, or kNoBroker.
+  BrokerId find_roomier();
+  /// A former holder has said that it still has so much of the history, which it therefore needs no room for.
+  void note_copy(BrokerId broker, std::uint64_t history_bytes);
+
   bool shares_our_machine(BrokerId broker) const {
     return context_.cluster.layout.share_a_machine(context_.cluster.self, broker);
   }
@@ -44,13 +51,23 @@ class HolderSelector {
   bool is_draining_a_holder() const;
 
  private:
+  struct FormerCopy {
+    std::uint64_t history_bytes;
+    Instant heard_at;
+  };
+
+  std::uint64_t bytes_kept_by(BrokerId broker) const;
+  /// Whether that broker, which is not a holder, is known to have too little room for a copy.
+  bool is_too_small(BrokerId broker) const;
   Link first_replacement(const std::vector<BrokerId>& candidates, Instant missing_since);
   BrokerId first_faster_than(BrokerId slow, const std::vector<BrokerId>& candidates);
 
   Context& context_;
   Peers& peers_;
+  const ReplicaStorage& storage_;
   const LogId log_;
   const Placement& placement_;
+  std::map<BrokerId, FormerCopy> former_copies_;
   std::vector<BrokerId> holders_;
   std::uint64_t holders_revision_ = 0;  ///< The revision of the membership that `holders_` was worked out from.
 };

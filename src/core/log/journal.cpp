@@ -136,6 +136,11 @@ void Journal::release(Location location) {
 }
 
 void Journal::release(std::uint64_t segment, std::uint64_t count) {
+  replaced_at_[segment] = written_;
+  discard(segment, count);
+}
+
+void Journal::discard(std::uint64_t segment, std::uint64_t count) {
   std::uint64_t& live_records = live_records_.at(segment);
   WEIR_CHECK(live_records >= count);  // Otherwise a segment that is still needed could be removed.
   live_records -= count;
@@ -147,7 +152,14 @@ void Journal::retire_if_unused(std::uint64_t segment) {
   const auto found = live_records_.find(segment);
   if (found == live_records_.end() || found->second > 0) return;
   live_records_.erase(found);
-  awaiting_removal_.emplace_back(segment, written_);
+  const auto replaced = replaced_at_.extract(segment);
+  const Mark own_end = std::min(written_, end_of({segment + 1}));
+  awaiting_removal_.emplace_back(segment, std::max(own_end, replaced ? replaced.mapped() : 0));
+}
+
+std::uint64_t Journal::free_bytes() const {
+  const std::uint64_t on_disk = disk_.free_bytes();
+  return on_disk - std::min(on_disk, unflushed_bytes());
 }
 
 void Journal::pass_to_disk() {
@@ -170,13 +182,17 @@ void Journal::probe_idle_disk() {
 
 void Journal::work() {
   WEIR_CHECK(flushed_ <= requested_ && requested_ <= written_);
-  for (; !awaiting_removal_.empty() && awaiting_removal_.front().second <= flushed_; awaiting_removal_.pop_front()) {
-    disk_.remove(awaiting_removal_.front().first);
-    budget_.remove_segment(awaiting_removal_.front().first);
-  }
+  std::erase_if(awaiting_removal_, [this](const auto& awaiting) {
+    const auto [segment, mark] = awaiting;
+    if (mark > flushed_) return false;
+    disk_.remove(segment);
+    budget_.remove_segment(segment);
+    return true;
+  });
+  budget_.note_free_bytes(free_bytes());
   if (context_.clock.now >= next_assessment_) {
     next_assessment_ = context_.clock.now + context_.settings.watermark_interval;
-    budget_.assess(disk_.free_bytes(), live_records_);
+    budget_.assess(free_bytes(), live_records_);
   }
   // Only one flush is under way at a time. Whatever is written meanwhile shares the next (group commit).
   if (requested_ < written_ && flushed_ == requested_) begin_flush();

@@ -38,7 +38,7 @@ struct Location {
 
 /// The broker's write-ahead log: one sequence of checksummed records to which all its logs are written, so that they
 /// share each flush (fsync). The Broker owns it. It is divided into segments. A segment is removed once every record in
-/// it has been released, and everything that was written before that is on disk.
+/// it has been released, and whatever replaces those records is on disk.
 class Journal {
  public:
   /// A point in the journal. All before it is on disk once flushed() has reached it.
@@ -63,6 +63,8 @@ class Journal {
   void release(Location location);
   /// Does the same for `count` records of one segment.
   void release(std::uint64_t segment, std::uint64_t count);
+  /// Releases records that nothing replaces. Their space is freed without a flush, and so even on a full disk.
+  void discard(std::uint64_t segment, std::uint64_t count);
   /// Says that `bytes` of that segment are being released while their log still needs an earlier segment.
   void note_gap(std::uint64_t segment, std::uint64_t bytes) { budget_.add_gap(segment, bytes); }
 
@@ -77,7 +79,13 @@ class Journal {
   bool is_in_use(std::uint64_t segment) const { return live_records_.contains(segment); }
   std::size_t segment_count() const { return live_records_.size(); }
   /// How much more may be written before publishes are refused.
-  std::uint64_t spare_bytes() const { return budget_.spare_bytes(disk_.free_bytes()); }
+  std::uint64_t spare_bytes() const { return budget_.spare_bytes(free_bytes()); }
+  /// How much history a copy of a log may lack, for this broker to fetch it.
+  std::uint64_t room_for_history() const { return budget_.room_for_history(free_bytes()); }
+  /// Whether the broker is full, and refusals have had their share of the reserve too.
+  bool is_exhausted() const { return budget_.is_exhausted(free_bytes()); }
+  /// Says how much of the log's history is here only because its usual holder failed.
+  void set_inherited(LogId log, SpaceBudget::Amount amount) { budget_.set_inherited(log, amount); }
   /// Which segments must be removed to stay well below that limit.
   const SpaceBudget::Assessment& space() const { return budget_.assessment(); }
   /// It rises each time that space() has been worked out afresh.
@@ -103,6 +111,8 @@ class Journal {
 
  private:
   static Mark end_of(Location location) { return location.segment << 32 | (location.byte_offset + location.length); }
+  /// What will be free once all that has been written is on disk.
+  std::uint64_t free_bytes() const;
   void load_segment(const std::function<void(const Record&, Location)>& found);
   void begin_flush();
   void watch_disk();
@@ -121,6 +131,7 @@ class Journal {
   bool is_this_flush_urgent_ = false;
   bool is_next_flush_urgent_ = false;
   std::map<std::uint64_t, std::uint64_t> live_records_;          ///< By segment.
+  std::map<std::uint64_t, Mark> replaced_at_;  ///< By segment: where what replaces its released records ends.
   std::deque<std::pair<std::uint64_t, Mark>> awaiting_removal_;  ///< Segments, each with the flush that it waits for.
   SpaceBudget budget_{context_.settings};
   Instant next_assessment_;

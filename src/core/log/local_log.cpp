@@ -31,6 +31,11 @@ std::uint64_t LocalLog::bytes() const {
   return sum;
 }
 
+SpaceBudget::Amount LocalLog::kept_through(Offset offset) const {
+  if (offset <= trimmed_) return {};
+  return {run_.bytes_through(offset) - run_.bytes_through(trimmed_), std::uint64_t(after(offset) - after(trimmed_))};
+}
+
 Offset LocalLog::trim_to_free(std::uint64_t segment) const {
   if (segment == 0) return 0;
   const Offset last = run_.end_of_oldest(run_.bytes_within(segment));
@@ -205,8 +210,17 @@ void LocalLog::rejoin() {
   }
 }
 
+void LocalLog::trim_other_branches() {
+  for (Run& run : other_branches_) {
+    if (run.last() <= trimmed_on_disk_) release(run);
+    for (; !run.empty() && run.front().offset <= trimmed_on_disk_; run.pop_front()) release(run.front());
+  }
+  std::erase_if(other_branches_, [](const Run& run) { return run.empty(); });
+}
+
 void LocalLog::drop_other_branches() {
-  if (!is_complete() || other_branches_.empty()) return;
+  if (other_branches_.empty()) return;
+  if (!is_complete()) return trim_other_branches();
   // After a restart these include the trimmed history that is still on disk, and the spare one of each rewritten pair.
   const std::optional<std::uint64_t> first_needed = run_.first_segment_after(trimmed_);
   for (Run& run : other_branches_) {
@@ -288,16 +302,21 @@ void LocalLog::release(std::vector<Location>& records) {
   records.clear();
 }
 
+void LocalLog::abandon_draft() {
+  for (const Location& part : std::exchange(draft_, {})) journal_.discard(part.segment, 1);
+}
+
 void LocalLog::discard() {
-  release(run_);
-  for (Run& run : other_branches_) release(run);
-  other_branches_.clear();
+  other_branches_.push_back(std::exchange(run_, {}));
+  for (const Run& run : std::exchange(other_branches_, {}))
+    run.for_each_segment(
+        [this](std::uint64_t segment, std::uint64_t count, std::uint64_t) { journal_.discard(segment, count); });
   cache_.clear();
-  cached_bytes_ = 0;
-  release(snapshot_);
+  for (const Location& record : std::exchange(snapshot_, {})) journal_.discard(record.segment, 1);
   abandon_draft();
-  adopt_trimmed_record({});
-  snapshot_bytes_ = 0;
+  if (const Location record = std::exchange(trimmed_record_, {}); record.segment) journal_.discard(record.segment, 1);
+  cached_bytes_ = snapshot_bytes_ = entry_bytes_ = 0;
+  out_of_order_to_ = 0;
   head_ = trimmed_ = trimmed_on_disk_ = saved_ = snapshot_offset_ = 0;
 }
 

@@ -45,6 +45,12 @@ class LocalLog {
   std::size_t snapshot_bytes() const { return snapshot_bytes_; }
   /// What a new copy would take on disk.
   std::uint64_t bytes() const;
+  /// The same, without the snapshot.
+  std::uint64_t history_bytes() const { return bytes() - snapshot_bytes_; }
+  /// What the entries that have not been trimmed take, up to that one.
+  SpaceBudget::Amount kept_through(Offset offset) const;
+  /// The newest entry that may have been fetched as history.
+  Offset fetched_to() const { return out_of_order_to_; }
   /// How far the log must be trimmed to free as many bytes as it has in that segment and all before it. Zero if it has
   /// been. Those are the very same entries, unless history was fetched.
   Offset trim_to_free(std::uint64_t segment) const;
@@ -68,7 +74,7 @@ class LocalLog {
   /// of milliseconds. The parts mean nothing until end_draft() makes them the snapshot as of `offset`.
   void add_to_draft(Bytes part);
   void end_draft(Offset offset);
-  void abandon_draft() { release(draft_); }
+  void abandon_draft();
   /// Records how far the log is trimmed. Without that, a restart would take what was trimmed since the snapshot, and
   /// never fetched, for a hole.
   void write_trimmed();
@@ -110,8 +116,10 @@ class LocalLog {
   void adopt_trimmed_record(Location location);
   void set_aside(const Entry& entry);
   void rejoin();
-  /// Does nothing until the copy is complete, because until then any branch may be needed.
+  /// Until the copy is complete any branch may be needed, so only their trimmed entries go. Those of an old copy could
+  /// otherwise take the room that the new one needs.
   void drop_other_branches();
+  void trim_other_branches();
   void release_trimmed();
   void release(const Entry& entry);
   void release(Run& run);

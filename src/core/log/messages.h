@@ -96,7 +96,7 @@ enum class Intent : std::uint8_t {
 /// Sent only by a follower that is in sync.
 struct Progress {
   static constexpr auto kType = PeerType::progress;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 20, 21};
   LogId log;
   ReplicationId replication_id;
   Offset head, flushed;
@@ -104,6 +104,8 @@ struct Progress {
   bool complete, disk_nearly_full;
   Shortage shortage;
   Intent intent;
+  bool disk_exhausted = false;  ///< It has no room even for refusals.
+  bool lacks_room = false;      ///< It has stopped fetching the log's history, which would not fit.
 
   friend bool operator==(const Progress&, const Progress&) = default;
 };
@@ -129,11 +131,12 @@ struct PlacementUpdate {
 /// primary.
 struct CopyReport {
   static constexpr auto kType = PeerType::copy_report;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 20};
   LogId log;
   Placement placement;
   Offset head, saved;
   bool complete;
+  std::uint64_t history_bytes = 0;  ///< Room that a new copy there would not need again.
 };
 
 /// Tells a former holder that the log has two complete copies elsewhere, so that it may discard its own.
@@ -154,7 +157,7 @@ struct Fetch {
 
 struct Fetched {
   static constexpr auto kType = PeerType::fetched;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 20};
   struct Entry {
     static constexpr int kFieldNumbers[] = {1, 2, 3};
     Offset previous, offset;
@@ -164,6 +167,7 @@ struct Fetched {
   Offset trimmed;
   std::vector<Entry> entries;  ///< Newest first. Empty if the holder does not have them, or is still reading them.
   bool is_still_reading;       ///< It has them, but its disk has not delivered the first yet. Ask again.
+  std::uint64_t history_bytes = 0;  ///< The size of all the entries that the holder keeps.
 };
 
 template <class Handler>

@@ -19,10 +19,14 @@ Replica::Replica(LogServices& services, LogId id, std::unique_ptr<LocalLog> foun
       latest_known_(placements_.of(id)),
       storage_(services, id, std::move(found), std::move(state_machine)),
       on_leading_(std::move(on_leading)),
-      changed_at_(context_.clock.now) {}
+      changed_at_(context_.clock.now) {
+  // We cannot tell why an earlier process fetched history, and no session may be ended on a guess.
+  storage_.set_inherited_to(local_log().fetched_to());
+}
 
 void Replica::work() {
   if (latest_known_.revision > placement_.revision) adopt_placement(latest_known_);
+  note_inherited_history();
   storage_.work();
   for (Replicator* paired : {backup(), learners_replicator()})
     if (paired) paired->work();
@@ -35,6 +39,18 @@ void Replica::work() {
   if (learner_ && !proposal_) advance_learner();
   if (context_.clock.housekeeping && placement_.names(context_.cluster.self)) selector_.keep_links_open();
   if (context_.clock.housekeeping) check_invariants();
+}
+
+/// A learner fetches its history before a planned move, and a backup only after a failure. That history is inherited,
+/// unless the layout wants the log here anyway.
+void Replica::note_inherited_history() {
+  Offset offset = storage_.inherited_to();
+  if (!local_log().is_complete() && placement_.names(context_.cluster.self))
+    offset = std::max(offset, local_log().start());
+  if (offset == 0) return;
+  const std::vector<BrokerId>& holders = selector_.holders();
+  const bool is_at_home = std::ranges::find(holders, context_.cluster.self) - holders.begin() < 2;
+  storage_.set_inherited_to(is_at_home || offset <= local_log().trimmed() ? 0 : offset);
 }
 
 bool Replica::is_trusted() const {
@@ -189,7 +205,12 @@ void Replica::replace_slow_learner() {
 }
 
 void Replica::advance_learner() {
-  const bool may_be_full = !backup() || is_evacuating() || selector_.is_draining_a_holder();
+  if (backup() && !is_evacuating() && learner_->replicator->progress().lacks_room) {
+    next_invite_ = context_.clock.now + context_.settings.failback_delay;
+    return drop_learner();
+  }
+  const bool may_be_full =
+      !backup() || is_evacuating() || selector_.is_draining_a_holder() || backup()->progress().lacks_room;
   if (learner_->replicator->is_gone() || is_learner_leaving() ||
       (learner_->replicator->progress().disk_nearly_full && !may_be_full)) {
     next_invite_ = context_.clock.now + context_.settings.heartbeat / 4;
@@ -295,12 +316,14 @@ Replica::Status Replica::status() const {
     status.settled = backup() && !backup()->is_gone() && backup()->progress().complete &&
                      !(learner_ && learner_->counts) && !proposal_ && !leading().handover;
     status.state = status.settled ? "leading" : backup() ? "waiting for the backup's copy" : "looking for a backup";
+    if (backup() && backup()->progress().lacks_room) status.state = "the backup has no room for the history";
   } else if (follower()) {
     status.settled = is_trusted() && follower()->is_settled() && !follower()->is_gone();
     status.state = status.settled ? "following" : "catching up";
   } else {
     status.state = status.complete ? "taking over" : "waiting for the other copy";
   }
+  if (backfill_.lacks_room()) status.state = "no room for the history";
   return status;
 }
 

@@ -45,6 +45,8 @@ class Replica {
   /// Whether we have had no backup for so long that clients should try another broker. It is true if we do not lead.
   bool is_stuck_without_backup() const;
   bool is_disk_nearly_full() const;
+  /// Whether a holder has no room even for refusals.
+  bool is_disk_exhausted() const;
   /// How far the log's two holders need it trimmed.
   Shortage shortage() const;
   /// Calls `saved` once the entry may be acknowledged, unless we stop leading first.
@@ -169,6 +171,7 @@ class Replica {
   void keep_proposed_learner();
   void commit();
   void rebalance();
+  void replace_backup_without_room();
   void hand_over();
   void leave_slow_disk();
   void begin_evacuation();
@@ -181,6 +184,8 @@ class Replica {
   void take_over(const TakingOver& taking_over);
   void found_log();
   void report_copy(Waiting& waiting);
+  void send_copy_report(Link link);
+  void note_inherited_history();
   bool follows_another_than(BrokerId source) const;
   bool may_accept(Link from, const replication::Invite& invite) const;
 

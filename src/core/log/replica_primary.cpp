@@ -51,10 +51,14 @@ bool Replica::is_disk_nearly_full() const {
   return storage_.services().journal.is_nearly_full() || (backup() && backup()->progress().disk_nearly_full);
 }
 
+bool Replica::is_disk_exhausted() const {
+  return storage_.services().journal.is_exhausted() || (backup() && backup()->progress().disk_exhausted);
+}
+
 Shortage Replica::shortage() const {
   Shortage shortage = worse_of(storage_.shortage(), backup() ? backup()->progress().shortage : Shortage{});
   // The log is moving off the full disk, which will make room without ending any session.
-  if (learner_ && is_disk_nearly_full()) shortage.trim_now = 0;
+  if (learner_ && is_disk_nearly_full() && !learner_->replicator->progress().lacks_room) shortage.trim_now = 0;
   return shortage;
 }
 
@@ -69,8 +73,11 @@ void Replica::lead() {
   if (only_backup_is_missing && context_.cluster.membership.is_stream(id())) peers_.expedite(backup()->link());
   if (!proposal_) leave_slow_disk();
   if (leading().handover) return hand_over();
-  if (context_.clock.housekeeping && !learner_ && !leading().evacuation && !proposal_ && backup()->progress().complete)
+  if (!context_.clock.housekeeping || learner_ || leading().evacuation || proposal_) return;
+  if (backup()->progress().complete)
     rebalance();
+  else if (backup()->progress().lacks_room)
+    replace_backup_without_room();
 }
 
 void Replica::keep_backup() {
@@ -145,6 +152,12 @@ void Replica::rebalance() {
   if (!planner_.is_backup_ready_to_lead() || !directory_is_answering()) return;
   leading().handover.emplace();
   if (step.kind == Kind::make_way) planner_.on_making_way();
+}
+
+/// The backup goes on saving new entries until the learner has a complete copy.
+void Replica::replace_backup_without_room() {
+  if (context_.clock.now < next_invite_) return;
+  if (const BrokerId roomier = selector_.find_roomier(); roomier != kNoBroker) add_learner(roomier);
 }
 
 void Replica::hand_over() {

@@ -46,6 +46,7 @@ void Replica::follow(Following& following) {
     peers_.reach(follower.link().peer);
     follower.set_intent(planner_.intent_if_leading());
   }
+  follower.set_lacks_room(backfill_.lacks_room());
   follower.work();
   if (!follower.is_in_sync()) return;
   proposal_tokens_[follower.link().peer] = follower.proposal_token();
@@ -56,6 +57,10 @@ void Replica::follow(Following& following) {
 
 void Replica::take_over(const TakingOver& taking_over) {
   WEIR_CHECK(!proposal_);
+  // With no room for the history we can never take over, so a partner that has restarted must. Its disk has all that
+  // was committed, because the disk of a backup without the history does not count for that.
+  if (backfill_.lacks_room() && taking_over.partner_restarted && context_.clock.housekeeping)
+    if (const Link link = peers_.reach_by_any_path(placement_.partner_of(context_.cluster.self))) send_copy_report(link);
   // Wait until our copy is complete on disk, because our snapshot may replace the partner's copy, which may be the only
   // other complete one. The takeover could not be proposed before this flush anyway.
   if (learner_ || !storage_.is_complete_on_disk()) return;
@@ -102,15 +107,21 @@ void Replica::report_copy(Waiting& waiting) {
   waiting.next_report = context_.clock.now + context_.settings.heartbeat;
   // This copy might be the better one once its holes are filled, so we do not report it until we have tried to fill
   // them.
-  if (is_member && !local_log().is_complete() && !backfill_.was_refused_by(recipient))
+  if (is_member && !local_log().is_complete() && !backfill_.was_refused_by(recipient) && !backfill_.lacks_room())
     return peers_.send(link, PlacementUpdate{id(), placement_});
-  peers_.send(link, CopyReport{id(), placement_, local_log().head(), local_log().saved(), local_log().is_complete()});
+  send_copy_report(link);
+}
+
+void Replica::send_copy_report(Link link) {
+  peers_.send(link, CopyReport{id(), placement_, local_log().head(), local_log().saved(), local_log().is_complete(),
+                               local_log().history_bytes()});
 }
 
 void Replica::on(Link from, const CopyReport& theirs) {
   const BrokerId self = context_.cluster.self;
   if (theirs.placement.revision < placement_.revision) return peers_.send(from, PlacementUpdate{id(), placement_});
   if (!placement_.names(from.peer)) {
+    selector_.note_copy(from.peer, theirs.history_bytes);
     if (is_leading() && status().settled) peers_.send(from, DiscardCopy{id(), placement_});
     return;
   }

@@ -65,6 +65,8 @@ void ReplicaStorage::abandon_incoming_snapshot() {
 void ReplicaStorage::discard() {
   WEIR_CHECK(!incoming_);
   local_log_->discard();
+  inherited_to_ = 0;
+  note_inherited();
   state_machine_ = state_machine_->make_empty();
   draft_.reset();
   complete_at_.reset();
@@ -109,9 +111,17 @@ bool ReplicaStorage::wants_snapshot() {
 void ReplicaStorage::assess_shortage() {
   if (assessed_ == services_.journal.assessments()) return;
   assessed_ = services_.journal.assessments();
+  note_inherited();
   const SpaceBudget::Assessment& space = services_.journal.space();
-  shortage_ = {local_log_->trim_to_free(space.remove_soon), local_log_->trim_to_free(space.remove_now)};
+  shortage_ = {local_log_->trim_to_free(space.remove_soon), local_log_->trim_to_free(space.worth_a_session)};
   if (shortage_.trim_soon) shortage_.used_percent = space.used_percent;
+}
+
+void ReplicaStorage::set_inherited_to(Offset offset) {
+  // History comes fast, so while it is being fetched the next assessment must not go by an old figure.
+  const bool has_changed = std::exchange(inherited_to_, offset) != offset;
+  if (has_changed || (offset != 0 && noted_start_ != local_log_->start())) note_inherited();
+  noted_start_ = local_log_->start();
 }
 
 void ReplicaStorage::compact() {

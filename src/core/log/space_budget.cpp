@@ -64,6 +64,31 @@ std::uint64_t SpaceBudget::spare_bytes(std::uint64_t free_bytes) const {
   return less_or_zero(room(free_bytes), bytes_);
 }
 
+std::uint64_t SpaceBudget::last_of_reserve() const {
+  return std::min(settings_.disk_reserve_bytes / 4, 4 * settings_.segment_bytes);
+}
+
+std::uint64_t SpaceBudget::room_for_history(std::uint64_t free_bytes) const {
+  free_bytes = std::min(free_bytes, kLargestDisk);
+  // A holder that returns to a full cluster lacks only a little, which may therefore come out of the reserve.
+  const std::uint64_t a_little = std::min(settings_.disk_reserve_bytes / 2, less_or_zero(free_bytes, last_of_reserve()));
+  return std::max(less_or_zero(free_bytes, settings_.disk_reserve_bytes), a_little);
+}
+
+void SpaceBudget::note_free_bytes(std::uint64_t free_bytes) {
+  if (spare_bytes(free_bytes) > 0)
+    bytes_when_full_.reset();
+  else
+    bytes_when_full_ = std::min(bytes_when_full_.value_or(bytes_), bytes_);
+}
+
+bool SpaceBudget::is_exhausted(std::uint64_t free_bytes) const {
+  if (spare_bytes(free_bytes) > 0) return false;
+  // Refusals may take half of what was free when the broker became full, and at most half of the reserve.
+  const std::uint64_t taken = less_or_zero(bytes_, bytes_when_full_.value_or(bytes_));
+  return free_bytes < last_of_reserve() || taken > std::min(free_bytes, settings_.disk_reserve_bytes / 2);
+}
+
 std::uint64_t SpaceBudget::room_to_plan_for() const {
   const auto recent_end = readings_.begin() + std::min<std::size_t>(kTicksToSettle + 1, readings_.size());
   const std::uint64_t latest = readings_.front().room;
@@ -91,6 +116,9 @@ void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t,
   assessment_.used_percent = std::min<std::uint64_t>(percent_of_budget(bytes_, records_), 1000);
   if (assessment_.used_percent < 50) return;
 
+  Amount inherited;
+  for (const auto& [log, amount] : inherited_)
+    inherited = {inherited.bytes + amount.bytes, inherited.records + amount.records};
   std::uint64_t bytes = 0, records = 0;
   for (const auto& [number, segment] : boost::adaptors::reverse(segments_)) {
     const auto live = live_records.find(number);
@@ -106,6 +134,9 @@ void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t,
     const std::uint64_t percent = is_being_written ? 0 : percent_of_budget(bytes, records);
     if (percent >= 50 && !assessment_.remove_soon) assessment_.remove_soon = number;
     if (percent >= 100 && !assessment_.remove_now) assessment_.remove_now = number;
+    if (percent >= 100 && !assessment_.worth_a_session &&
+        percent_of_budget(less_or_zero(bytes, inherited.bytes), less_or_zero(records, inherited.records)) >= 100)
+      assessment_.worth_a_session = number;
   }
   std::ranges::reverse(assessment_.sparse);
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -14,6 +15,10 @@ namespace weir {
 ///
 /// Two things run out: the disk, or `retention_bytes` of it, and the memory that indexes the records. The budget stops
 /// short of either by a margin, so that there is time to end sessions and trim before publishes are refused.
+///
+/// A disk with no free byte cannot save the progress that would let it be trimmed. So everything that can grow without
+/// end has a limit: events and long histories stop at the reserve, and refusals and short histories within it. What is
+/// left is for sessions' progress, snapshots and changes of holder.
 class SpaceBudget {
  public:
   /// The memory that a live record takes in the index of its log: eight bytes, and their share of the containers'.
@@ -23,6 +28,10 @@ class SpaceBudget {
   /// first.
   static constexpr std::size_t kSegmentsCleanedAtOnce = 2;
 
+  struct Amount {
+    std::uint64_t bytes = 0, records = 0;
+  };
+
   /// Segments are named rather than amounts, so that asking again before a trim has taken effect asks for no more.
   struct Assessment {
     std::uint64_t remove_soon = 0;  ///< The newest segment that lies beyond half of the budget, or zero.
@@ -31,6 +40,8 @@ class SpaceBudget {
     /// The segments, in rising order, whose live records are to be written again elsewhere, since that frees enough.
     /// The two segments above are chosen as if that had been done. There are none below half of the budget.
     std::vector<std::uint64_t> sparse = {};
+    /// What `remove_now` would be without the history that failovers have brought here. No session is to blame for that.
+    std::uint64_t worth_a_session = 0;
 
     bool is_up_to_a_sparse_one(std::uint64_t segment) const { return !sparse.empty() && segment <= sparse.back(); }
 
@@ -50,6 +61,15 @@ class SpaceBudget {
 
   /// How much more may be written before publishes are refused, if the disk has that much free.
   std::uint64_t spare_bytes(std::uint64_t free_bytes) const;
+
+  /// A copy of a log that lacks no more history than this may fetch it. Only the disk itself limits that, since a second
+  /// copy matters more than `retention_bytes`.
+  std::uint64_t room_for_history(std::uint64_t free_bytes) const;
+  /// Whether nothing more may be written for publishers, not even their refusals.
+  bool is_exhausted(std::uint64_t free_bytes) const;
+  /// Call it in every turn, so that it is known how much has been written since the broker became full.
+  void note_free_bytes(std::uint64_t free_bytes);
+  void set_inherited(LogId log, Amount amount) { inherited_[log] = amount; }
 
   /// What the journal has grown by in the last sixty ticks, which is a minute by default.
   std::uint64_t recent_growth() const { return readings_.empty() ? 0 : grown_ - readings_.back().grown; }
@@ -78,6 +98,8 @@ class SpaceBudget {
 
   std::uint64_t most_index_bytes() const;
   std::uint64_t most_records() const;
+  /// The end of the reserve, which only what frees space may use.
+  std::uint64_t last_of_reserve() const;
   std::uint64_t room(std::uint64_t free_bytes) const;
   /// The latest reading of room, or more if that may be too low, or may soon cease to matter.
   std::uint64_t room_to_plan_for() const;
@@ -85,6 +107,8 @@ class SpaceBudget {
   const Settings& settings_;
   std::map<std::uint64_t, Segment> segments_;
   std::uint64_t bytes_ = 0, records_ = 0, grown_ = 0, removed_ = 0, assessments_ = 0;
+  std::optional<std::uint64_t> bytes_when_full_;  ///< The least that the journal has had since it became full.
+  std::map<LogId, Amount> inherited_;
   std::deque<Reading> readings_;  ///< Newest first.
   Assessment assessment_;
 };

@@ -44,6 +44,11 @@ void FileDisk::flush(std::uint64_t token) {
 }
 
 void FileDisk::remove(std::uint64_t segment) {
+  reader_.forget(segment);  // A file that is open keeps its space.
+  {
+    const std::lock_guard lock(removals_mutex_);
+    removals_to_do_.insert(segment);
+  }
   // Pending appends may hold the data that replaces this segment, so the removal must wait for them.
   if (executor_ == Executor::none && appends_.empty()) return post_removal(segment);
   next_.removals.push_back(segment);
@@ -54,8 +59,15 @@ void FileDisk::post_removal(std::uint64_t segment) {
   recent_.forget(segment);
   reader_.forget(segment);
   worker_.post([this, segment] {
-    if (!gave_up_) writer_.remove(segment);
+    if (!gave_up_) remove_now(segment);
   });
+}
+
+void FileDisk::remove_now(std::uint64_t segment) {
+  writer_.remove(segment);
+  free_bytes_ = writer_.free_bytes();
+  const std::lock_guard lock(removals_mutex_);
+  removals_to_do_.erase(segment);
 }
 
 void FileDisk::begin_batch() {
@@ -84,6 +96,7 @@ void FileDisk::post_batch_to_thread() {
   executor_ = Executor::thread;
   worker_.post([this] {
     for (const Write& write : current_.writes) gave_up_ = gave_up_ || !write_when_there_is_room(write);
+    free_bytes_ = writer_.free_bytes();  // Only these batches take more space.
     ready_ = gave_up_ ? SegmentWriter::Space{} : writer_.ready_space();
     thread_is_done_ = true;
     eventfd_write(event_fd_, 1);
@@ -117,6 +130,10 @@ bool FileDisk::write_when_there_is_room(const Write& write) {
   writer_.free_spare_space();
   while (!writer_.write(write, current_.is_busy)) {
     if (stopping_) return false;
+    std::unique_lock lock(removals_mutex_);
+    const std::set<std::uint64_t> removals = removals_to_do_;
+    lock.unlock();
+    for (const std::uint64_t segment : removals) remove_now(segment);
     std::this_thread::sleep_for(50ms);
   }
   os::log("disk_writable", "writes go on");

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <mutex>
+#include <set>
+
 #include "ports/disk.h"
 #include "runtime/disk/aio_writer.h"
 #include "runtime/disk/segment_reader.h"
@@ -12,7 +15,7 @@ namespace weir::disk {
 ///
 /// Requests are gathered into a batch, and one batch is in progress at a time. The usual batch is a single write into
 /// space that is already allocated, which goes to the kernel's AIO. Any other batch goes to a worker thread. While the
-/// disk is full, all requests wait in order.
+/// disk is full, writes wait in order, and removals go ahead of them.
 class FileDisk final : public Disk {
  public:
   struct Options {
@@ -52,7 +55,8 @@ class FileDisk final : public Disk {
   bool has_batch_ended();
   void post_removal(std::uint64_t segment);
 
-  // These two run on the worker thread.
+  // These run on the worker thread.
+  void remove_now(std::uint64_t segment);
   bool write_when_there_is_room(const Write& write);
   void do_housekeeping();
 
@@ -70,6 +74,8 @@ class FileDisk final : public Disk {
 
   std::atomic<bool> thread_is_done_ = false, stopping_ = false;
   bool gave_up_ = false;
+  std::mutex removals_mutex_;
+  std::set<std::uint64_t> removals_to_do_;  ///< All that were asked for and have not been done, wherever they wait.
   std::atomic<std::uint64_t> free_bytes_;
   std::optional<AioWriter> aio_;
   Worker worker_;

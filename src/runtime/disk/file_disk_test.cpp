@@ -79,6 +79,33 @@ class FileDiskTest : public testing::Test {
     EXPECT_TRUE(file_of(1).starts_with(small + large + "end"));
   }
 
+  void fill_the_disk_and_remove_a_segment() {
+    open();
+    append(1, std::string(12 << 20, 'o'));
+    flush();
+    append(2, std::string(14 << 20, 'n'));
+    disk->flush(++asked);
+    while (disk->free_bytes() != 0) std::this_thread::sleep_for(1ms);
+    disk->remove(1);
+    await_flush();
+  }
+
+  /// Runs `scenario` in a process that has a small disk of its own.
+  void on_a_small_disk(const std::function<void()>& scenario) {
+    constexpr int kCannotMount = 77;
+    const pid_t child = fork();
+    if (child == 0) {
+      if (!mount_small_disk()) _exit(kCannotMount);
+      alarm(60);
+      scenario();
+      _exit(HasFailure());
+    }
+    int status = 0;
+    waitpid(child, &status, 0);
+    if (WIFEXITED(status) && WEXITSTATUS(status) == kCannotMount) GTEST_SKIP() << "needs a mount namespace";
+    EXPECT_EQ(status, 0);
+  }
+
   os::ScratchFolder folder;
   os::Descriptor event_fd{eventfd(0, 0)};
   std::size_t recent_bytes = 0;
@@ -192,18 +219,11 @@ TEST_F(FileDiskTest, TwoCannotShareAFolder) {
 }
 
 TEST_F(FileDiskTest, AFullDiskDelaysWritesAndLosesNone) {
-  constexpr int kCannotMount = 77;
-  const pid_t child = fork();
-  if (child == 0) {
-    if (!mount_small_disk()) _exit(kCannotMount);
-    alarm(60);
-    fill_the_disk_and_free_it();
-    _exit(HasFailure());
-  }
-  int status = 0;
-  waitpid(child, &status, 0);
-  if (WIFEXITED(status) && WEXITSTATUS(status) == kCannotMount) GTEST_SKIP() << "needs a mount namespace";
-  EXPECT_EQ(status, 0);
+  on_a_small_disk([this] { fill_the_disk_and_free_it(); });
+}
+
+TEST_F(FileDiskTest, ARemovalOvertakesWritesThatWaitForRoom) {
+  on_a_small_disk([this] { fill_the_disk_and_remove_a_segment(); });
 }
 
 }  // namespace

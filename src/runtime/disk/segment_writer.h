@@ -47,6 +47,7 @@ class SegmentWriter {
   /// Deletes spare files that are old or take too much space, and restores the ballast. It should be called regularly.
   /// Returns the free bytes on the disk.
   std::uint64_t do_housekeeping(Instant now);
+  std::uint64_t free_bytes() const;
 
  private:
   struct Spare {
@@ -58,14 +59,13 @@ class SegmentWriter {
   void allocate(std::uint64_t bytes, bool is_busy);
   void sync_folder();
   void delete_oldest_spare();
-  std::uint64_t free_bytes() const;
 
   os::Descriptor folder_;
   const std::uint64_t segment_bytes_;
   std::vector<std::uint64_t> found_;
   std::deque<Spare> spares_;
-  /// An unlinked file that reserves some space. Removals wait behind appends, so a full disk can be emptied only if a
-  /// little more can still be written.
+  /// An unlinked file that reserves some space. A trimmed segment goes only once a snapshot has replaced it, so a disk
+  /// that other files have filled can give it up only if a little more can still be written.
   os::Descriptor ballast_;
 
   os::Descriptor file_;

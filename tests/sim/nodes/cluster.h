@@ -16,6 +16,7 @@ struct ClusterPlan {
   /// For each site, how many brokers its first host has, its second, and so on, starting over when the list runs out.
   /// The brokers of a site that is not listed have a host each.
   std::vector<std::vector<std::uint32_t>> brokers_on_host;
+  std::optional<std::uint64_t> disk_bytes;  ///< The size of every broker's disk, if that is small enough to matter.
 };
 
 /// A simulated cluster. It owns the network, etcd, the brokers' machines, the applications and their history. Brokers

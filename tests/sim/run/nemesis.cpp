@@ -381,6 +381,8 @@ Nemesis::Undo Nemesis::full_disk() {
   Drive& drive = victim().drive();
   cluster_.history().disk_was_full = true;
   drive.set_full(true);
+  // Half of the time no byte is left, and flushes wait. The clock decides that, which takes no random draw.
+  if (cluster_.world().now() / 1us % 2 == 0) drive.set_free(0);
   return [&drive] { drive.set_full(false); };
 }
 

@@ -79,17 +79,28 @@ ClusterPlan draw_plan(Random& random) {
   if (random.percent(35))
     while (plan.brokers_on_host.size() < plan.brokers_in_site.size())
       plan.brokers_on_host.push_back(draw_hosts(random));
-  if (random.percent(20)) plan.settings.when_full = "refuse-publishes";
+  plan.settings.when_full = random.percent(20) ? "refuse-publishes" : "end-sessions";
   if (random.percent(8))
     plan.settings.retention_bytes = plan.settings.segment_bytes * random.scaled(8, 64) + (32 << 10);
   if (random.percent(3))
     plan.settings.log_index_bytes = SpaceBudget::kIndexBytesPerRecord * random.scaled(2000, 20'000);
+  // These reuse draws too. The disks are really this small, and a flush that does not fit waits.
+  if (plan.network.jitter.count() % 10 == 0 && !has_little_room(plan)) {
+    const std::uint64_t segment = plan.settings.segment_bytes;
+    plan.settings.disk_reserve_bytes = 16 * segment + (512 << 10);
+    plan.disk_bytes = plan.settings.disk_reserve_bytes + segment * (8 + plan.network.in_site.count() % 16) + (32 << 10);
+    plan.settings.when_full = plan.flush_time.count() % 2 ? "refuse-publishes" : "end-sessions";
+  }
   return plan;
+}
+
+std::uint64_t room_of(const ClusterPlan& plan) {
+  return plan.disk_bytes ? *plan.disk_bytes - plan.settings.disk_reserve_bytes : plan.settings.retention_bytes;
 }
 
 bool has_little_room(const ClusterPlan& plan) {
   const Settings ample;
-  return plan.settings.retention_bytes < ample.retention_bytes ||
+  return room_of(plan) < ample.retention_bytes ||
          plan.settings.log_index_bytes != ample.log_index_bytes;
 }
 
@@ -111,12 +122,12 @@ std::string describe(const ClusterPlan& plan) {
   const Settings& s = plan.settings;
   return fmt::format(
       "brokers {}, {} streams, {} lanes, {} groups each, {} summaries, fan-out {}; silence {:.3}s, settle {:.3}s, "
-      "session limit {:.3}s, when full {}; bytes: retention {}, index {}, segment {}, cache {}, unsaved {}, chunk {}, "
+      "session limit {:.3}s, when full {}; bytes: retention {}, disk {}, index {}, segment {}, cache {}, unsaved {}, chunk {}, "
       "link {}, client {}, edge {}, hold {}, "
       "window {}",
       fmt::join(plan.brokers_in_site, "+"), plan.shape.streams, plan.shape.lanes, plan.shape.groups_per_broker,
       s.summary_policy, s.relay_fanout, seconds(s.heartbeat_timeout), seconds(s.failback_delay),
-      seconds(s.session_limit), s.when_full, s.retention_bytes, s.log_index_bytes, s.segment_bytes, s.cache_bytes,
+      seconds(s.session_limit), s.when_full, s.retention_bytes, plan.disk_bytes.value_or(0), s.log_index_bytes, s.segment_bytes, s.cache_bytes,
       s.unsaved_bytes, s.chunk_bytes, s.link_backlog_bytes, s.client_backlog_bytes, s.edge_backlog_bytes, s.hold_bytes,
       plan.network.window_bytes);
 }

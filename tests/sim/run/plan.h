@@ -7,6 +7,8 @@ namespace weir::sim {
 /// Draws a cluster of any shape, with limits so small that what is rare in production is common.
 ClusterPlan draw_plan(Random& random);
 
+/// How large a broker's journal may become before it is full.
+std::uint64_t room_of(const ClusterPlan& plan);
 /// Whether the brokers may become full without any fault of their disks.
 bool has_little_room(const ClusterPlan& plan);
 /// Whether the plan lets a session of the workload expire.

@@ -275,7 +275,7 @@ class Run {
 
   /// Whether each log with both copies on one host fits on no other, because of its own filters or those stored there.
   bool filters_keep_copies_together(const ClusterReport& report) {
-    const std::uint64_t room = cluster_.plan().settings.retention_bytes;
+    const std::uint64_t room = room_of(cluster_.plan());
     for (const auto& [log, copies] : report.logs) {
       const ClusterReport::Copy* primary = report.find(log, "primary");
       if (!primary || !report.host_of.contains(primary->partner)) continue;
@@ -625,7 +625,7 @@ class Run {
 
   /// A snapshot is on the disk twice while it is being replaced, so filters need only half of the room to fill it.
   bool filters_fill_a_broker(const ClusterReport& report) const {
-    return report.most_session_bytes_on_a_full_broker() > cluster_.plan().settings.retention_bytes / 2;
+    return report.most_session_bytes_on_a_full_broker() > room_of(cluster_.plan()) / 2;
   }
 
   bool waiting_publishers_were_told_to_await_room(LogicalTime sent_by) {

@@ -22,7 +22,8 @@ class SilentRound {
 
   std::optional<Violation> play() {
     std::optional<Violation> violation = judge();
-    for (Machine* machine : cluster_.machines()) machine->drive().make_roomy();
+    if (!cluster_.plan().disk_bytes)
+      for (Machine* machine : cluster_.machines()) machine->drive().make_roomy();
     cluster_.network().set_window(cluster_.plan().network.window_bytes);
     client_.leave();
     return violation;

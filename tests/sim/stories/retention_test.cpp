@@ -16,6 +16,8 @@ class Retention : public Story {
  protected:
   static constexpr std::uint64_t kRoom = 1 << 20;
 
+  Retention() { plan.settings.when_full = "end-sessions"; }
+
   Subscriber& reader(std::string name, std::string_view near = "b5") {
     Subscriber& sub = subscriber(std::move(name), near);
     acknowledged(sub.subscribe(1, topic_is("red")));
@@ -444,6 +446,24 @@ TEST_F(Retention, EndsNoSessionThatHasNoFilters) {
   ASSERT_TRUE(again.active());
   acknowledged(again.subscribe(1, topic_is("red")));
   until_received(again, pub.publish({"red"}));
+}
+
+class WithoutFilters : public Retention, public testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(, WithoutFilters, testing::Values("end-sessions", "refuse-publishes"));
+
+TEST_P(WithoutFilters, AnOpenSessionWhoseClientHasStalledIsNeitherEndedNorFillsTheDisks) {
+  plan.settings.when_full = GetParam();
+  begin();
+  shrink_all();
+  Publisher& pub = publisher();
+  Subscriber& idle = reader("idle");
+  acknowledged(idle.unsubscribe(1));
+  idle.app().set_confirming(false);
+  fill(pub, 150);
+  idle.app().set_confirming(true);
+  ASSERT_TRUE(idle.active());
+  acknowledged(idle.subscribe(1, topic_is("red")));
+  until_received(idle, pub.publish({"red"}));
 }
 
 TEST_F(Retention, CountsTheMemoryThatIndexesTheLogs) {

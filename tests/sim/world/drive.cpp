@@ -16,12 +16,13 @@ void Drive::unmount(bool power_lost) {
   ++mounts_;
   busy_until_ = slowed_until_ = {};
   hung_flush_.reset();
-  has_hung_read_ = false;
+  has_hung_read_ = has_run_out_ = false;
   if (!unflushed_.empty()) world_.count("disk.unflushed_writes_at_crash");
   unflushed_.resize(power_lost && random.percent(50) ? 0 : random.below(unflushed_.size() + 1));
   for (Write& write : unflushed_) {
     const bool spoiled = (power_lost || &write == &unflushed_.back()) && random.percent(30);
     if (spoiled && write.removal) continue;
+    if (write.bytes.size() > free_bytes()) break;
     if (spoiled) tear(write);
     perform(write);
   }
@@ -109,10 +110,24 @@ void Drive::flush(std::uint64_t token) {
                          crawl_for_each_flush_ + crawl_for_each_kib_ * bytes / 1024;
   busy_until_ = std::max(busy_until_, world_.now() + takes);
   if (extra_flush_time_ + crawl_for_each_flush_ + crawl_for_each_kib_ > Duration{}) slowed_until_ = busy_until_;
-  const Flush flush{token, flushed_writes_ + unflushed_.size()};
-  world_.after(busy_until_ - world_.now(), [this, flush, mount = mounts_] {
+  end_flush_after(busy_until_ - world_.now(), {token, flushed_writes_ + unflushed_.size()});
+}
+
+void Drive::end_flush_after(Duration delay, Flush flush) {
+  world_.after(delay, [this, flush, mount = mounts_] {
     if (mount == mounts_) end_flush(flush);
   });
+}
+
+bool Drive::has_room_for(Flush flush) {
+  std::uint64_t bytes = 0;
+  for (std::uint64_t write = flushed_writes_; write < flush.through; ++write)
+    bytes += unflushed_[write - flushed_writes_].bytes.size();
+  if (bytes <= free_bytes()) return true;
+  // Removals overtake the writes that wait for room.
+  for (const Write& write : unflushed_)
+    if (write.removal) perform(write);
+  return bytes <= free_bytes();
 }
 
 void Drive::end_flush(Flush flush) {
@@ -120,6 +135,9 @@ void Drive::end_flush(Flush flush) {
     hung_flush_ = flush;
     return;
   }
+  const bool had_run_out = std::exchange(has_run_out_, !has_room_for(flush));
+  if (has_run_out_ && !had_run_out) world_.count("disk.ran_out");
+  if (has_run_out_) return end_flush_after(50ms, flush);
   for (; flushed_writes_ < flush.through; ++flushed_writes_, unflushed_.pop_front()) perform(unflushed_.front());
   flushed_(flush.token);
 }

@@ -14,7 +14,9 @@ enum class Damage { emptied, rolled_back, truncated, bits_flipped, segment_missi
 /// ports/disk.h allows.
 class Drive : public Disk {
  public:
-  Drive(World& world, Duration flush_time) : world_(world), flush_time_(flush_time) {}
+  /// `reserve_bytes` is the broker's setting `disk_reserve_bytes`.
+  Drive(World& world, Duration flush_time, std::uint64_t reserve_bytes = 0)
+      : world_(world), flush_time_(flush_time), reserve_bytes_(reserve_bytes) {}
 
   /// Attaches a process that is starting. `flushed` is called whenever one of its flushes ends.
   void mount(std::function<void(std::uint64_t token)> flushed);
@@ -36,8 +38,10 @@ class Drive : public Disk {
   void hang_writes(bool hung);
   /// While reads hang fetch() never succeeds.
   void hang_reads(bool hung);
+  /// Other files keep the free space down to this. A flush that needs more than is free waits until it fits.
   void set_free(std::uint64_t bytes) { free_bytes_ = bytes; }
-  void set_full(bool full) { set_free(full ? 0 : kPlenty); }
+  /// Other files take all the room, and half of the broker's reserve.
+  void set_full(bool full) { set_free(full ? reserve_bytes_ / 2 : kPlenty); }
   /// From now on, what is free falls and rises with what is stored.
   void set_capacity(std::uint64_t bytes) { capacity_ = bytes; }
   void make_roomy() { capacity_.reset(); }
@@ -51,6 +55,8 @@ class Drive : public Disk {
   bool holds(Bytes bytes) const;
   std::uint64_t used_bytes() const;
   std::size_t segment_count() const;
+  /// Whether a flush is waiting for free space.
+  bool has_run_out() const { return has_run_out_; }
   /// How often read() was called while reads hung. Each call would have stopped a real broker's event loop.
   std::uint64_t blocking_reads() const { return blocking_reads_; }
 
@@ -80,15 +86,18 @@ class Drive : public Disk {
     std::uint64_t through;  ///< How many writes, since the drive was made, are on disk once it has ended.
   };
 
+  void end_flush_after(Duration delay, Flush flush);
   void end_flush(Flush flush);
+  bool has_room_for(Flush flush);
   void perform(const Write& write);
   bool is_being_removed(std::uint64_t segment) const;
   void tear(Write& write);
 
   World& world_;
   Duration flush_time_, extra_flush_time_{}, busy_until_{}, slowed_until_{};
+  const std::uint64_t reserve_bytes_;
   Duration crawl_for_each_flush_{}, crawl_for_each_kib_{};
-  bool writes_hang_ = false, reads_hang_ = false, has_hung_read_ = false;
+  bool writes_hang_ = false, reads_hang_ = false, has_hung_read_ = false, has_run_out_ = false;
   std::optional<Flush> hung_flush_;  ///< The latest flush that is being held back.
   std::uint64_t blocking_reads_ = 0;
   std::uint64_t free_bytes_ = kPlenty;

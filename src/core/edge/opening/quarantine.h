@@ -21,12 +21,17 @@ class Quarantine {
 
   /// Whether a session may be loaded now, given what the log says of it. The first refusal starts its quarantine.
   bool admits(const std::string& session, std::uint32_t failed_loads, Instant now, bool is_reported = false) {
-    const Duration length = is_reported ? after_report_ : after_failed_loads_;
+    const Duration length = length_for(failed_loads, is_reported);
     const Instant end = length == kNoTimeLimit ? kNever : now + length;
     const bool is_suspect = is_reported || failed_loads >= kFailedLoads;
     if (is_suspect && now < ends_.try_emplace(session, end).first->second) return false;
     ends_.erase(session);
     return true;
+  }
+
+  /// For how long a session of which the log says so would be kept out, from its first attempt to open.
+  Duration length_for(std::uint32_t failed_loads, bool is_reported) const {
+    return is_reported ? after_report_ : failed_loads >= kFailedLoads ? after_failed_loads_ : Duration{};
   }
 
   bool holds(const std::string& session, Instant now) const {

@@ -102,6 +102,8 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& 
   if (takes_more_work && cost.work > kMaxWorkOfAFilter) return too_expensive(cost.work);
   if (const auto* shed = context_.tenants.shedder.find(tenant_of(session.account)); shed && takes_more_bytes)
     return {Code::quota_exceeded, shed->reason()};
+  if (takes_more_bytes && session.group->log().is_disk_exhausted())
+    return {Code::disk_full, "a disk that holds this session is full; `weir status` says what fills it"};
   if (!session.account) return {};
 
   Account& account = *session.account;

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kTimeToReturn = 10s;
 /// A session that has been at fault for fewer rounds counts as keeping up, and is not ended to make room.
 constexpr int kRoundsToFallBehind = 10;
+/// A tenant that stays too heavy for its broker's memory for longer than this is to blame for its sessions' absence.
+constexpr Duration kLongestExcuseForShedding = 10min;
 constexpr std::size_t kMostSessionsNamed = 3;
 
 std::uint64_t entries_between(const OffsetVector& cursor, const Offsets& edge) {
@@ -27,12 +29,13 @@ std::uint64_t entries_between(const OffsetVector& cursor, const Offsets& edge) {
 }  // namespace
 
 Retention::Retention(Context& context, Placements& placements, Upstream& upstream, SessionRegistry& sessions,
-                     LiveOffsets& offsets)
+                     LiveOffsets& offsets, const Quarantine& quarantine)
     : context_(context),
       placements_(placements),
       upstream_(upstream),
       sessions_(sessions),
       offsets_(offsets),
+      quarantine_(quarantine),
       last_work_(context_.clock.now),
       last_review_(context_.clock.now) {}
 
@@ -61,8 +64,7 @@ void Retention::work() {
   // Clients give up on a broker that has been silent for so long.
   const bool was_stalled = context_.clock.now - last_work_ > settings.heartbeat_timeout;
   last_work_ = context_.clock.now;
-  // Without security all clients are shed together, so none is to blame. A tenant that is shed by name is to blame, or
-  // it could hold the disks for ever.
+  // Without security all clients are shed together, so none is to blame.
   const bool are_all_shed = context_.tenants.shedder.is_unloaded(tenant_of(nullptr));
   for (const auto& [id, group] : groups)
     groups_[id].is_disrupted |= was_stalled || are_all_shed || !group.is_accepting();
@@ -85,7 +87,11 @@ void Retention::review(SessionGroup& group, GroupState& state, const OffsetVecto
   group.flush();  // This brings the session table up to date.
   state.is_disrupted |=
       context_.clock.now - state.began > 2 * settings.watermark_interval + 6 * settings.heartbeat_timeout;
-  if (upstream_.passed() >= state.fence && group.log().saved() >= state.head) {
+  // A distant directory is waited for, or no absence would ever be charged.
+  const bool awaits_directory = state.asks_directory && placements_.read_at(group.id()) < state.began;
+  if (awaits_directory) placements_.refresh(group.id());
+  const bool is_worth_waiting = awaits_directory && context_.clock.now - state.began < 3 * settings.heartbeat_timeout;
+  if (upstream_.passed() >= state.fence && group.log().saved() >= state.head && !is_worth_waiting) {
     end_round(group, state, edge);
     group.flush();
     begin_round(group, state);
@@ -98,12 +104,14 @@ void Retention::begin_round(SessionGroup& group, GroupState& state) {
   state.fence = group.session_table().sessions().empty() ? 0 : upstream_.request_fence();
   state.head = group.log().head();
   state.is_disrupted = false;
+  if (state.asks_directory) placements_.refresh(group.id());
 }
 
 void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVector& edge) {
   WEIR_CHECK(group.is_accepting());
   const Duration length = context_.settings.watermark_interval, elapsed = context_.clock.now - state.began;
   state.served_for = state.is_disrupted ? Duration{} : state.served_for + length;
+  state.asks_directory = false;
   const std::set<SessionTable::Number> departed = group.take_departed();
   const auto& records = group.session_table().sessions();
   // A number may have been given to a new session meanwhile, but then that has been present, and is hardly behind.
@@ -122,8 +130,10 @@ void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVe
     const bool is_served = session && session->state != Session::State::opening && session->logged();
 
     const bool was_absent = !session || has_left;
-    const bool was_turned_away =
-        was_absent && (state.is_disrupted || is_name_out_of_reach(group, state, session_state, limit));
+    const bool was_out_of_reach = was_absent && is_name_out_of_reach(group, state, limit);
+    const bool was_kept_out = was_absent && is_kept_out(record, session_state, elapsed);
+    const bool was_turned_away = was_out_of_reach || was_kept_out || (was_absent && state.is_disrupted);
+    if (session) session_state.suspect_for = {};
     session_state.grace =
         std::clamp(session_state.grace + (was_turned_away ? elapsed : -elapsed), Duration{}, kTimeToReturn);
 
@@ -133,7 +143,8 @@ void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVe
     } else {
       const bool has_had_time = session_state.has_returned || state.served_for > kTimeToReturn;
       round.was_at_fault =
-          (session && is_waiting_for_client(*session, state)) || (was_absent && !was_turned_away && has_had_time);
+          (session && (is_waiting_for_client(*session, state) || is_waiting_for_its_share(*session, state))) ||
+          (was_absent && !was_turned_away && has_had_time);
       session_state.has_returned |= session != nullptr;
     }
     round.unconfirmed = entries_between(needed, *edge);
@@ -141,6 +152,7 @@ void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVe
     round.has_advanced = needed && session_state.needed && is_short_of(*session_state.needed, *needed);
     round.lag = round.unconfirmed ? lag_of(needed) : Duration{};
     session_state.needed = needed;
+    if (is_served && round.unsent == 0) session_state.shed_for = {};
     session_state.timer.add(round);
     WEIR_CHECK(round.was_at_fault || session_state.timer.proven() == Duration{});
     if (session_state.timer.proven() >= limit) sessions_.end_permanently(group, record, Code::session_expired);
@@ -159,13 +171,36 @@ bool Retention::is_waiting_for_client(const Session& session, const GroupState& 
   return context_.clock.now - since >= context_.settings.watermark_interval + context_.settings.heartbeat_timeout;
 }
 
-/// A new process may need the directory to find its session. That is checked only when the session's end may be near.
-bool Retention::is_name_out_of_reach(const SessionGroup& group, const GroupState& state,
-                                     const SessionState& session_state, Duration limit) {
-  const Duration used = std::max(session_state.timer.away(), session_state.timer.behind());
-  if (used + kTimeToReturn < limit && shortages_.empty()) return false;
-  placements_.refresh(group.id());
-  return placements_.read_at(group.id()) < state.began - context_.settings.failback_delay;
+/// Whether the session stands still because its tenant has used up its own share of the time for loading filters. That
+/// is the tenant's doing, or it could hold the streams back for ever by keeping the broker busy.
+bool Retention::is_waiting_for_its_share(const Session& session, const GroupState& state) const {
+  if (!session.account) return false;
+  if (session.state == Session::State::joining) return session.account->loading.allowed_at() > state.began;
+  const bool holds_back = session.batch_size() && (session.is_behind() || !session.logged());
+  return holds_back && session.account->indexing.allowed_at() > state.began;
+}
+
+/// A new process may need the directory to find its session. Only a read that began in this round shows that it could
+/// have. That is checked only for a session that could be ended.
+bool Retention::is_name_out_of_reach(const SessionGroup& group, GroupState& state, Duration limit) {
+  if (limit == kNoTimeLimit && shortages_.empty()) return false;
+  state.asks_directory = true;
+  return placements_.read_at(group.id()) < state.began;
+}
+
+/// Whether this broker would refuse an absent session, for a reason that is not its tenant's doing.
+bool Retention::is_kept_out(const SessionTable::Session& record, SessionState& session_state, Duration elapsed) const {
+  // A client that has been told of its quarantine may well wait for the end of it before it asks.
+  const Duration quarantine = quarantine_.length_for(record.failed_loads, record.is_reported);
+  const bool is_suspect = session_state.suspect_for < quarantine;
+  if (is_suspect) session_state.suspect_for += elapsed;
+
+  const LoadShedder::Shed* shed =
+      context_.tenants.shedder.find(tenant_of(context_.tenants.accounts.owner_of(record.name)));
+  const bool is_shed =
+      shed && shed->cause == LoadShedder::Cause::memory && session_state.shed_for < kLongestExcuseForShedding;
+  if (is_shed) session_state.shed_for += elapsed;
+  return is_suspect || is_shed || quarantine_.holds(record.name, context_.clock.now);
 }
 
 Duration Retention::time_limit_of(const SessionTable::Session& record) const {
@@ -183,9 +218,16 @@ Duration Retention::time_limit_of(const SessionTable::Session& record) const {
 
 bool Retention::make_room(SessionGroup& group, const SessionTable::Session& record, const Offsets& needed,
                           bool may_end) {
+  Session* session = group.attached(record.number);
+  const bool is_owed_nothing = session && record.selectors.empty() && !session->batch_size();
   std::optional<Risk> risk;
   for (const auto& [stream, report] : shortages_) {
     if (stream >= needed.size()) continue;
+    // A session without filters needs its offsets only while it is open. It loses nothing by being opened again.
+    if (is_owed_nothing && needed[stream] < report.shortage.trim_soon) {
+      sessions_.redirect(*session);
+      return true;
+    }
     if (may_end && needed[stream] < report.shortage.trim_now && context_.settings.when_full == "end-sessions") {
       context_.telemetry.notice(
           "session_ended_for_room",
@@ -230,7 +272,8 @@ void Retention::add_to(Findings& findings) const {
   for (const Risk& risk : oldest)
     findings.warnings.push_back(
         fmt::format("session {} is {} s behind and keeps {} from being trimmed; a broker that holds that stream has "
-                    "used {}% of its room for events, and at 100% {}",
+                    "used {}% of its room for events, and at 100% {}; start its subscriber, or give its events up with "
+                    "`weir session delete`",
                     risk.session, risk.lag / 1s, context_.cluster.membership.name_of(LogId{risk.stream}),
                     risk.used_percent, outcome));
   if (at_risk_.size() > oldest.size())

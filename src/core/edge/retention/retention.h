@@ -2,6 +2,7 @@
 
 #include "core/cluster/findings.h"
 #include "core/edge/delivery/live_offsets.h"
+#include "core/edge/opening/quarantine.h"
 #include "core/edge/retention/fault_timer.h"
 #include "core/edge/retention/lag_history.h"
 #include "core/edge/sessions/session_registry.h"
@@ -19,7 +20,7 @@ namespace weir {
 class Retention {
  public:
   Retention(Context& context, Placements& placements, Upstream& upstream, SessionRegistry& sessions,
-            LiveOffsets& offsets);
+            LiveOffsets& offsets, const Quarantine& quarantine);
 
   void on_shortage(flow::Stream stream, const Shortage& shortage);
   void forget(LogId group) { groups_.erase(group); }
@@ -46,6 +47,8 @@ class Retention {
     /// While this is above zero, it is not ended to make room. It rises while the session is away and might not be let
     /// back in, and falls otherwise, since the longer a client has been turned away, the longer it waits to try again.
     Duration grace{};
+    Duration suspect_for{};  ///< For how long it has been away while opening it would have put it in quarantine.
+    Duration shed_for{};     ///< For how long its tenant has been unloaded for memory, since it last kept up.
   };
   struct GroupState {
     std::map<SessionTable::Number, SessionState> sessions;
@@ -55,6 +58,7 @@ class Retention {
     Instant began;
     flow::FenceNumber fence = 0;
     Offset head = 0;
+    bool asks_directory = false;  ///< Some absent session is charged only if the directory answers in the round.
     bool is_disrupted = true;  ///< The group could not serve its sessions for some of the round.
   };
   struct ShortageReport {
@@ -72,8 +76,9 @@ class Retention {
   void begin_round(SessionGroup& group, GroupState& state);
   void end_round(SessionGroup& group, GroupState& state, const OffsetVector& edge);
   bool is_waiting_for_client(const Session& session, const GroupState& state) const;
-  bool is_name_out_of_reach(const SessionGroup& group, const GroupState& state, const SessionState& session_state,
-                            Duration limit);
+  bool is_waiting_for_its_share(const Session& session, const GroupState& state) const;
+  bool is_name_out_of_reach(const SessionGroup& group, GroupState& state, Duration limit);
+  bool is_kept_out(const SessionTable::Session& record, SessionState& session_state, Duration elapsed) const;
   Duration time_limit_of(const SessionTable::Session& record) const;
   /// Ends the session if `may_end` and a stream needs that, and returns true. Otherwise it may note it as at risk.
   bool make_room(SessionGroup& group, const SessionTable::Session& record, const Offsets& needed, bool may_end);
@@ -84,6 +89,7 @@ class Retention {
   Upstream& upstream_;
   SessionRegistry& sessions_;
   LiveOffsets& offsets_;
+  const Quarantine& quarantine_;
   std::map<LogId, GroupState> groups_;
   std::map<flow::Stream, ShortageReport> shortages_;
   LagHistory history_;

@@ -39,7 +39,8 @@ struct RetentionTest : DeliveryFixture {
 
   FakeDirectory directory;
   Placements answered_placements{context.clock, context.cluster, directory};
-  Retention retention{context, answered_placements, upstream, sessions, offsets};
+  Quarantine quarantine{60s};
+  Retention retention{context, answered_placements, upstream, sessions, offsets, quarantine};
   std::optional<Shortage> shortage;
 };
 
@@ -82,7 +83,66 @@ TEST_F(RetentionTest, NoSessionExpiresWhileANewProcessCouldNotLookUpItsName) {
   EXPECT_EQ(fate_of("absent"), Code::ok);
 }
 
+TEST_F(RetentionTest, NoPartOfAnOutageOfTheDirectoryIsCharged) {
+  context.settings.session_limit = 60s;
+  add_absent_session("absent");
+  run_for(15s);
+  directory.is_up = false;
+  run_for(120s);
+  directory.is_up = true;
+  run_for(40s);
+  EXPECT_EQ(fate_of("absent"), Code::ok);
+  run_for(40s);
+  EXPECT_EQ(fate_of("absent"), Code::session_expired);
+}
+
+TEST_F(RetentionTest, TimeInQuarantineIsNotChargedButAbsenceAfterItIs) {
+  context.settings.session_limit = 15s;
+  add_absent_session("suspect");
+  group->write(SessionTable::LoadAttempts{log->table.find("suspect")->number, Quarantine::kFailedLoads});
+  run_for(65s);
+  EXPECT_EQ(fate_of("suspect"), Code::ok);
+  run_for(30s);
+  EXPECT_EQ(fate_of("suspect"), Code::session_expired);
+}
+
+TEST_F(RetentionTest, ASessionThatIsKeptOutForACrashIsNotEndedForRoom) {
+  context.settings.when_full = "end-sessions";
+  add_absent_session("suspect");
+  group->write(SessionTable::CrashReported{log->table.find("suspect")->number, true});
+  shortage = Shortage{.trim_soon = kFirstHead + 1, .trim_now = kFirstHead + 1, .used_percent = 100};
+  run_for(5min);
+  EXPECT_EQ(fate_of("suspect"), Code::ok);
+}
+
+TEST_F(RetentionTest, ATenantThatIsUnloadedForMemoryIsExcusedButNotForEver) {
+  context.settings.session_limit = 15s;
+  context.tenants.accounts["acme"].name = "acme";
+  add_absent_session("acme/desk");
+  context.tenants.shedder.on_reading({.used = 200, .limit = 100}, {{"acme", 200}}, context.clock.now);
+  ASSERT_TRUE(context.tenants.shedder.is_unloaded("acme"));
+  run_for(5min);
+  EXPECT_EQ(fate_of("acme/desk"), Code::ok);
+  run_for(6min);
+  EXPECT_EQ(fate_of("acme/desk"), Code::session_expired);
+}
+
+TEST_F(RetentionTest, TimeForWhichASessionWaitsForItsOwnTenantsShareIsCharged) {
+  context.settings.session_limit = 15s;
+  Account& account = context.tenants.accounts["acme"];
+  const SessionRef session = add_session("acme/desk");
+  group->write(SessionTable::FilterPut{session->number(), 7, "x > 0"});
+  group->write_offsets(*session, offsets.current());
+  session->state = Session::State::joining;
+  run_for(60s);
+  EXPECT_EQ(fate_of("acme/desk"), Code::ok) << "the broker is merely slow";
+  account.loading.charge(1h, context.clock.now);
+  run_for(30s);
+  EXPECT_EQ(fate_of("acme/desk"), Code::session_expired);
+}
+
 TEST_F(RetentionTest, ASessionThatHoldsBackAStreamThatIsShortOfRoomIsAtRiskAndThenEnded) {
+  context.settings.when_full = "end-sessions";
   add_absent_session("absent");
   run_for(30s);
   EXPECT_EQ(retention.sessions_at_risk(), 0u);

@@ -40,6 +40,8 @@ StreamWriter::~StreamWriter() { redirect_all(); }
 
 void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account) {
   WEIR_CHECK(is_accepting() && !open.name.empty() && !channels_.contains(key));
+  // Opening takes a log entry too. The publisher is redirected when there is room, and then asks again.
+  if (replica_.is_disk_exhausted()) return await_room(channels_[key], open.name);
   Channel channel{std::string(open.name), account};
   channel.answered = open.answered;
   if (!open.advertisement.empty()) {
@@ -125,7 +127,7 @@ void StreamWriter::finish_opening(ChannelKey key) {
 }
 
 Error StreamWriter::check_event(const Channel& channel, Bytes event, bool is_full) const {
-  if (is_full) return {Code::disk_full, "a disk that holds this stream is nearly full"};
+  if (is_full) return {Code::disk_full, "a disk that holds this stream is nearly full; `weir status` says what fills it"};
   Error error = validate_event(event);
   if (error.code == Code::ok && channel.account && !channel.account->entitlement.accepts(EventView(event)))
     return {Code::forbidden, "the event is outside the tenant's entitlement"};
@@ -238,11 +240,9 @@ void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
   const bool is_full = replica_.is_disk_nearly_full(), uses_reserve = is_full && may_have_been_seen;
   // At most `unsaved_bytes` of events can have been lost, but we cannot tell which, so the reserve is that large. Once
   // it is used up, resent events are neither accepted nor refused.
-  if (uses_reserve && reserve_used_ >= context_.settings.unsaved_bytes) {
-    context_.telemetry.notice("publisher_awaits_room", channel.name);
-    channel.awaits_room = true;
-    return;
-  }
+  if (uses_reserve && reserve_used_ >= context_.settings.unsaved_bytes) return await_room(channel, channel.name);
+  // A refusal is logged like any other answer, so it needs room too.
+  if (is_full && replica_.is_disk_exhausted()) return await_room(channel, channel.name);
   DiskSpace space = DiskSpace::plenty;
   if (is_full) space = uses_reserve ? DiskSpace::reserve : DiskSpace::none;
   const bool took_all = take(channel, publish.events, space);
@@ -254,6 +254,12 @@ void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
     end(key, {Code::protocol_error, "too many events are unanswered"});
 
   if (notes_.size() + events_.size() >= context_.settings.chunk_bytes) append();
+}
+
+/// The connection is still read, since it may carry the very confirmations that will free the room.
+void StreamWriter::await_room(Channel& channel, std::string_view name) {
+  context_.telemetry.notice("publisher_awaits_room", name);
+  channel.awaits_room = is_anybody_awaiting_room_ = true;
 }
 
 void StreamWriter::append(std::function<void()> saved) {
@@ -347,6 +353,7 @@ std::size_t StreamWriter::publishers_awaiting_room() const {
 /// Redirects the publishers whose events were dropped unanswered, so that they open again and resend them.
 void StreamWriter::redirect_those_awaiting_room() {
   reserve_used_ = 0;
+  is_anybody_awaiting_room_ = false;
   for (auto next = channels_.begin(); next != channels_.end();) {
     const auto& [key, channel] = *next++;
     if (channel.awaits_room) redirect(key);
@@ -355,7 +362,7 @@ void StreamWriter::redirect_those_awaiting_room() {
 
 void StreamWriter::work() {
   if (!replica_.is_congested()) uncongested_at_ = context_.clock.now;
-  if (reserve_used_ > 0 && !replica_.is_disk_nearly_full()) redirect_those_awaiting_room();
+  if ((reserve_used_ > 0 || is_anybody_awaiting_room_) && !replica_.is_disk_nearly_full()) redirect_those_awaiting_room();
   if (!queue_.empty()) take_queued();
   if (replica_.can_append()) append();
   if (replica_.is_stuck_without_backup()) redirect_all();

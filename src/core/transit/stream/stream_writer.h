@@ -25,7 +25,7 @@ class StreamWriter {
   bool is_accepting() const { return replica_.can_append() && !replica_.is_stuck_without_backup(); }
   const PublisherTable& publisher_table() const { return publisher_table_; }
   std::size_t publishers() const { return channels_.size(); }
-  /// How many publishers have resent events that can be neither accepted nor refused until the disks have free space.
+  /// How many publishers have requests that can be neither accepted nor refused until the disks have free space.
   std::size_t publishers_awaiting_room() const;
   /// Whether the log has had too much unsaved for longer than any flood of events could cause on healthy disks.
   bool is_stalled() const { return context_.clock.now - uncongested_at_ > context_.settings.heartbeat_timeout; }
@@ -68,6 +68,7 @@ class StreamWriter {
   void take_frame(ChannelKey key, const wire::Publish& publish);
   /// Adds each event, or its refusal, to the entry being gathered. Returns false if it had to stop short.
   bool take(Channel& channel, Bytes events, DiskSpace space);
+  void await_room(Channel& channel, std::string_view name);
   void append(std::function<void()> saved = {});
   void answer(ChannelKey key, std::uint64_t through);
   void end(ChannelKey key, const Error& why);
@@ -87,6 +88,7 @@ class StreamWriter {
   PublishQueue queue_;
   std::set<ChannelKey> paused_;     ///< Channels with so much in the queue that their connections are not read.
   std::uint64_t reserve_used_ = 0;  ///< The bytes of resent events that were accepted since a disk became full.
+  bool is_anybody_awaiting_room_ = false;
   Instant uncongested_at_ = context_.clock.now;
 
   // The entry being gathered.

@@ -1,0 +1,213 @@
+// Disks that really run out. None may be left without a free byte, and the cluster recovers once the cause has gone.
+
+#include "tests/sim/nodes/status.h"
+#include "tests/sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+/// Three brokers with small disks. Each leads one stream and backs another.
+class SmallDisks : public Story {
+ protected:
+  static constexpr std::uint64_t kRoom = 1 << 20, kReserve = 128 << 10;
+
+  SmallDisks() {
+    plan.brokers_in_site = {3};
+    plan.shape = {1, 3, 1, 1};
+    plan.settings.segment_bytes = 8 << 10;
+    plan.settings.chunk_bytes = 4 << 10;
+    plan.settings.disk_reserve_bytes = kReserve;
+    plan.disk_bytes = kReserve + kRoom;
+  }
+  void TearDown() override {
+    EXPECT_FALSE(world.counts().contains("disk.ran_out"));
+    Story::TearDown();
+  }
+
+  /// Starts the cluster, and fills its disks so far with events for a session that is away.
+  void begin_filled(std::uint64_t percent) {
+    begin();
+    cluster->history().disk_was_full = true;
+    absent = &subscriber("absent", "a2");
+    acknowledged(absent->subscribe(1, topic_is("red")));
+    absent->app().kill();
+    for (const char* near : {"a1", "a2", "a3"})
+      for (int number = 0; number < 4; ++number) pubs.push_back(&publisher(fmt::format("{}-{}", near, number), near));
+    for (std::size_t refused = 0; most_used() < kRoom * percent / 100 && refused < pubs.size(); pass(1s)) {
+      refused = 0;
+      for (Publisher* pub : pubs) refused += answered(pub->publish({.topic = "red", .payload_bytes = 1000})).refused();
+    }
+  }
+  std::uint64_t most_used() {
+    std::uint64_t most = 0;
+    for (Machine* machine : cluster->machines()) most = std::max(most, machine->drive().used_bytes());
+    return most;
+  }
+  void keep_publishing(Duration time, Duration pause) {
+    for (const Duration end = world.now() + time; world.now() < end; pass(pause))
+      for (Publisher* pub : pubs) pub->publish({"red"});
+  }
+  /// The checkers then verify that the session got all its events.
+  void expect_recovery_once_the_subscriber_is_back() {
+    Subscriber& back = app_near("a2").subscriber(absent->life());
+    until([&] { return back.opened() || back.left(); }, "the session to open");
+    ASSERT_TRUE(back.active());
+    pass(30s);
+    until_replicated();
+    for (Publisher* pub : pubs) until_received(back, acknowledged(pub->publish({"red"})));
+  }
+  void restart(const std::vector<Machine*>& machines) {
+    for (Machine* machine : machines) machine->crash(Crash::power_cut);
+    for (Machine* machine : machines) machine->start();
+    pass(10s);
+  }
+  std::vector<std::string> problems() {
+    std::vector<std::string> texts;
+    for (const admin::Problem& problem : status_of(*cluster, 6s).problems) texts.push_back(problem.text);
+    return texts;
+  }
+
+  Subscriber* absent = nullptr;
+  std::vector<Publisher*> pubs;
+};
+
+class DisksFilledTo : public SmallDisks, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Percent, DisksFilledTo, testing::Values(50, 70, 90, 110));
+
+TEST_P(DisksFilledTo, GetBothCopiesBackWhenACrashedBrokerReturns) {
+  begin_filled(GetParam());
+  broker("a1").crash();
+  keep_publishing(20s, 2s);
+  broker("a1").start();
+  pass(10s);
+  until_replicated();
+  expect_recovery_once_the_subscriber_is_back();
+}
+
+TEST_P(DisksFilledTo, RecoverWithoutABrokerThatStaysDead) {
+  begin_filled(GetParam());
+  kill_for_good(broker("a1"));
+  keep_publishing(20s, 2s);
+  expect_recovery_once_the_subscriber_is_back();
+}
+
+TEST_P(DisksFilledTo, RecoverFromAPartition) {
+  begin_filled(GetParam());
+  isolate(broker("a1"));
+  keep_publishing(20s, 2s);
+  release_all();
+  expect_recovery_once_the_subscriber_is_back();
+}
+
+TEST_P(DisksFilledTo, RecoverFromRestartsWhileABackupHasNoRoomForTheHistory) {
+  begin_filled(GetParam());
+  broker("a1").crash();
+  pass(10s);
+  for (const auto& machines : {std::vector{&broker("a2")}, {&broker("a3")}, {&broker("a2"), &broker("a3")}}) {
+    restart(machines);
+    for (Publisher* pub : pubs) answered(pub->publish({"red"}));
+  }
+  broker("a1").start();
+  expect_recovery_once_the_subscriber_is_back();
+}
+
+TEST_F(SmallDisks, MakeStatusSayBeforehandThatALogWouldHaveNowhereToGo) {
+  begin_filled(80);
+  EXPECT_THAT(problems(), Contains(HasSubstr("were lost, no broker would have room for a new copy of stream-")));
+  expect_recovery_once_the_subscriber_is_back();
+  EXPECT_THAT(problems(), testing::IsEmpty());
+}
+
+TEST_F(SmallDisks, HoldPublishersBackBeforeRefusalsHaveFilledTheReserve) {
+  begin_filled(110);
+  for (int start = 0; start < 8; ++start) {
+    keep_publishing(2s, 50ms);
+    restart(cluster->machines());
+  }
+  EXPECT_GT(cluster->report().totals["publishers_awaiting_room"], 0);
+  expect_recovery_once_the_subscriber_is_back();
+}
+
+TEST_F(SmallDisks, RefuseNewFiltersBeforeTheyHaveFilledTheReserve) {
+  begin_filled(110);
+  Subscriber& greedy = subscriber("greedy", "a1");
+  Code code = Code::ok;
+  for (SubscriptionId id = 1; id <= 200 && code == Code::ok; ++id)
+    code = answered(greedy.subscribe(id, topic_is(std::string(1000, 'x')))).code;
+  EXPECT_EQ(code, Code::disk_full);
+  acknowledged(greedy.unsubscribe(1));
+  expect_recovery_once_the_subscriber_is_back();
+}
+
+TEST_F(SmallDisks, EndNoSessionByDefault) {
+  begin_filled(110);
+  pass(5min);
+  expect_recovery_once_the_subscriber_is_back();
+}
+
+TEST_F(SmallDisks, EndNoSessionForHistoryThatAFailoverBroughtThoughTheOperatorAllowsEndingSessions) {
+  plan.settings.when_full = "end-sessions";
+  begin_filled(43);
+  broker("a1").crash();
+  keep_publishing(60s, 5s);
+  broker("a1").start();
+  pass(30s);
+  expect_recovery_once_the_subscriber_is_back();
+}
+
+/// The stream keeps about 200 kB for a session that is away.
+class LongHistory : public Story {
+ protected:
+  void SetUp() override {
+    plan.settings.segment_bytes = 8 << 10;
+    plan.settings.disk_reserve_bytes = 64 << 10;
+    begin();
+    cluster->history().disk_was_full = true;
+    absent = &subscriber();
+    acknowledged(absent->subscribe(1, topic_is("red")));
+    absent->app().kill();
+    publish_bulk(publisher(), "red", 200);
+  }
+  void TearDown() override {
+    successor(*absent);
+    Story::TearDown();
+  }
+
+  Subscriber* absent = nullptr;
+};
+
+TEST_F(LongHistory, FailsOverToABrokerWhereItFits) {
+  replacement().drive().set_capacity(plan.settings.disk_reserve_bytes + 100'000);
+  pass(1s);
+  kill_for_good(backup());
+  pass(1s);
+  EXPECT_EQ(holder(kStream, "backup").name(), "a4");
+  until_replicated();
+}
+
+TEST_F(LongHistory, MovesOnFromABackupThatIsTooSmallOnceAnotherHasRoom) {
+  for (Machine* machine : cluster->machines())
+    if (machine != &primary() && machine != &backup())
+      machine->drive().set_capacity(plan.settings.disk_reserve_bytes + 100'000);
+  pass(1s);
+  kill_for_good(backup());
+  pass(10s);
+  acknowledged(publisher("another").publish({"red"}));
+  broker("b2").drive().make_roomy();
+  until_replicated();
+  EXPECT_EQ(holder(kStream, "backup").name(), "b2");
+}
+
+TEST_F(LongHistory, IsFreedByAFormerHolderWhoseDiskHasNoFreeByte) {
+  const std::uint64_t used = backup().drive().used_bytes();
+  backup().drive().set_capacity(used / 2);
+  until([&] { return backup().drive().has_run_out(); }, "a flush to wait");
+  until([&] { return !backup().drive().has_run_out(); }, "the flush to end");
+  EXPECT_LT(backup().drive().used_bytes(), used / 2);
+}
+
+}  // namespace
+}  // namespace weir::sim
