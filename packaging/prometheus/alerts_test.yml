@@ -100,7 +100,7 @@ tests:
         alertname: WeirSessionsAtRisk
         exp_alerts:
           - exp_labels: {severity: critical, instance: b1}
-            exp_annotations: {summary: Sessions on b1 hold back a stream that is nearly out of room}
+            exp_annotations: {summary: "Sessions on b1 hold back a stream that is nearly out of room; start their subscribers, or use weir session delete"}
 
   - name: two slow changes in a hundred are too many
     interval: 1m

@@ -26,7 +26,7 @@ struct MemoryDisk : Disk {
   std::uint64_t free_bytes() const override { return is_full ? 128 << 20 : ~0ull; }
 
   std::map<std::uint64_t, std::string> files;
-  bool is_full = false;  ///< Only half of the default reserve is free.
+  bool is_full = false;     ///< Only half of the default reserve is free.
   std::uint64_t asked = 0;  ///< The token of the latest flush.
 };
 

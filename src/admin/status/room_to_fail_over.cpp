@@ -38,8 +38,9 @@ std::vector<std::string> losses_without_room(const std::vector<BrokerHealth>& br
   std::vector<std::string> sentences;
   for (const BrokerHealth& broker : brokers)
     if (const LogCopy* copy = broker.retired ? nullptr : first_without_room(broker, room))
-      sentences.push_back(fmt::format("if {} were lost, no broker would have room for a new copy of {}, which keeps {} KiB",
-                                      broker.name, copy->log, copy->history_bytes / 1024 + 1));
+      sentences.push_back(
+          fmt::format("if {} were lost, no broker would have room for a new copy of {}, which keeps {} KiB",
+                      broker.name, copy->log, copy->history_bytes / 1024 + 1));
   return sentences;
 }
 

@@ -130,8 +130,8 @@ class Journal {
   Instant flush_began_;
   bool is_this_flush_urgent_ = false;
   bool is_next_flush_urgent_ = false;
-  std::map<std::uint64_t, std::uint64_t> live_records_;          ///< By segment.
-  std::map<std::uint64_t, Mark> replaced_at_;  ///< By segment: where what replaces its released records ends.
+  std::map<std::uint64_t, std::uint64_t> live_records_;  ///< By segment.
+  std::map<std::uint64_t, Mark> replaced_at_;            ///< By segment: where what replaces its released records ends.
   std::deque<std::pair<std::uint64_t, Mark>> awaiting_removal_;  ///< Segments, each with the flush that it waits for.
   SpaceBudget budget_{context_.settings};
   Instant next_assessment_;

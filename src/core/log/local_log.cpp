@@ -249,9 +249,10 @@ bool LocalLog::wants_snapshot(std::uint64_t segment_bytes) const {
   // A snapshot keeps its own segment in use, so even an idle log must write a new one in time. Large snapshots are
   // rewritten less often, unless the journal has outgrown its room. Publishes are then refused, so no new entries would
   // prompt a snapshot.
+  const bool is_full = journal_.is_nearly_full();
   const auto is_old = [&](Location location) {
     if (is_in_the_way(location)) return true;
-    const std::uint64_t worth = location.segment <= space.remove_now ? 2 : 64;
+    const std::uint64_t worth = is_full || location.segment <= space.remove_now ? 2 : 64;
     return location.segment && journal_.segments_since(location) * segment_bytes > worth * snapshot_bytes_;
   };
   // The state may have shrunk, and then a snapshot that takes most of the room is itself what there is to free.
@@ -259,7 +260,7 @@ bool LocalLog::wants_snapshot(std::uint64_t segment_bytes) const {
       journal_.segments_since(snapshot_.back()) * segment_bytes > snapshot_bytes_ / 2)
     return true;
   // Counting segments says too little of entries that are larger than a segment, so their bytes are counted too.
-  if (journal_.space().remove_now != 0) {
+  if (is_full || space.remove_now != 0) {
     const std::uint64_t trimmed_bytes = snapshot_bytes_ + entry_bytes_ - bytes();
     if (trimmed_bytes > std::max<std::uint64_t>(segment_bytes, snapshot_bytes_ / 4)) return true;
     // What was trimmed in answer to the shortage may be fetched history, which does not lie in the oldest segments.

@@ -165,8 +165,8 @@ struct Fetched {
   };
   LogId log;
   Offset trimmed;
-  std::vector<Entry> entries;  ///< Newest first. Empty if the holder does not have them, or is still reading them.
-  bool is_still_reading;       ///< It has them, but its disk has not delivered the first yet. Ask again.
+  std::vector<Entry> entries;       ///< Newest first. Empty if the holder does not have them, or is still reading them.
+  bool is_still_reading;            ///< It has them, but its disk has not delivered the first yet. Ask again.
   std::uint64_t history_bytes = 0;  ///< The size of all the entries that the holder keeps.
 };
 

@@ -60,7 +60,8 @@ void Replica::take_over(const TakingOver& taking_over) {
   // With no room for the history we can never take over, so a partner that has restarted must. Its disk has all that
   // was committed, because the disk of a backup without the history does not count for that.
   if (backfill_.lacks_room() && taking_over.partner_restarted && context_.clock.housekeeping)
-    if (const Link link = peers_.reach_by_any_path(placement_.partner_of(context_.cluster.self))) send_copy_report(link);
+    if (const Link link = peers_.reach_by_any_path(placement_.partner_of(context_.cluster.self)))
+      send_copy_report(link);
   // Wait until our copy is complete on disk, because our snapshot may replace the partner's copy, which may be the only
   // other complete one. The takeover could not be proposed before this flush anyway.
   if (learner_ || !storage_.is_complete_on_disk()) return;

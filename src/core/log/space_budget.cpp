@@ -71,7 +71,8 @@ std::uint64_t SpaceBudget::last_of_reserve() const {
 std::uint64_t SpaceBudget::room_for_history(std::uint64_t free_bytes) const {
   free_bytes = std::min(free_bytes, kLargestDisk);
   // A holder that returns to a full cluster lacks only a little, which may therefore come out of the reserve.
-  const std::uint64_t a_little = std::min(settings_.disk_reserve_bytes / 2, less_or_zero(free_bytes, last_of_reserve()));
+  const std::uint64_t a_little =
+      std::min(settings_.disk_reserve_bytes / 2, less_or_zero(free_bytes, last_of_reserve()));
   return std::max(less_or_zero(free_bytes, settings_.disk_reserve_bytes), a_little);
 }
 

@@ -40,7 +40,8 @@ class SpaceBudget {
     /// The segments, in rising order, whose live records are to be written again elsewhere, since that frees enough.
     /// The two segments above are chosen as if that had been done. There are none below half of the budget.
     std::vector<std::uint64_t> sparse = {};
-    /// What `remove_now` would be without the history that failovers have brought here. No session is to blame for that.
+    /// What `remove_now` would be without the history that failovers have brought here. No session is to blame for
+    /// that.
     std::uint64_t worth_a_session = 0;
 
     bool is_up_to_a_sparse_one(std::uint64_t segment) const { return !sparse.empty() && segment <= sparse.back(); }
@@ -62,8 +63,8 @@ class SpaceBudget {
   /// How much more may be written before publishes are refused, if the disk has that much free.
   std::uint64_t spare_bytes(std::uint64_t free_bytes) const;
 
-  /// A copy of a log that lacks no more history than this may fetch it. Only the disk itself limits that, since a second
-  /// copy matters more than `retention_bytes`.
+  /// A copy of a log that lacks no more history than this may fetch it. Only the disk itself limits that, since a
+  /// second copy matters more than `retention_bytes`.
   std::uint64_t room_for_history(std::uint64_t free_bytes) const;
   /// Whether nothing more may be written for publishers, not even their refusals.
   bool is_exhausted(std::uint64_t free_bytes) const;

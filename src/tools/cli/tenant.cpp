@@ -155,7 +155,15 @@ void declare_add(Command command) {
 weir tenant add acme --rights publish,subscribe --entitlement "venue = 'north'" --max-subscriptions 5000)");
   command.run([&] {
     if (flags.rights.empty()) flags.rights = {"subscribe"};
-    return issue(flags, "add");
+    const int status = issue(flags, "add");
+    if (status == 0 && !flags.json && flags.quotas.at("lag_seconds") <= 0 &&
+        std::ranges::count(flags.rights, "subscribe"))
+      fmt::print(
+          stderr,
+          "Note: {} has no --max-lag. Unless the brokers set session_limit or when_full, a session that it leaves "
+          "behind can fill the disks, and every tenant's publishes are then refused.\n",
+          flags.name);
+    return status;
   });
 }
 

@@ -73,7 +73,7 @@ ClusterPlan draw_plan(Random& random) {
   plan.network.window_bytes = random.scaled(2 << 10, 256 << 10);
   plan.flush_time = random.scaled(200us, 10ms);
   // This reuses a draw that is made anyway, so that the runs of other seeds do not change.
-  if (plan.flush_time / 1us % 8 == 0) plan.settings.flushes_before_delivery = 2;
+  if (plan.flush_time / 1us % 8 == 0) plan.settings.flushes_before_delivery = 1;
   plan.network.handshakes = random.one_of({0, 1});
   plan.network.dial_timeout = random.one_of({1s, 120s});
   if (random.percent(35))
@@ -100,8 +100,7 @@ std::uint64_t room_of(const ClusterPlan& plan) {
 
 bool has_little_room(const ClusterPlan& plan) {
   const Settings ample;
-  return room_of(plan) < ample.retention_bytes ||
-         plan.settings.log_index_bytes != ample.log_index_bytes;
+  return room_of(plan) < ample.retention_bytes || plan.settings.log_index_bytes != ample.log_index_bytes;
 }
 
 bool can_expire(const ClusterPlan& plan) {
@@ -122,14 +121,15 @@ std::string describe(const ClusterPlan& plan) {
   const Settings& s = plan.settings;
   return fmt::format(
       "brokers {}, {} streams, {} lanes, {} groups each, {} summaries, fan-out {}; silence {:.3}s, settle {:.3}s, "
-      "session limit {:.3}s, when full {}; bytes: retention {}, disk {}, index {}, segment {}, cache {}, unsaved {}, chunk {}, "
+      "session limit {:.3}s, when full {}; bytes: retention {}, disk {}, index {}, segment {}, cache {}, unsaved {}, "
+      "chunk {}, "
       "link {}, client {}, edge {}, hold {}, "
       "window {}",
       fmt::join(plan.brokers_in_site, "+"), plan.shape.streams, plan.shape.lanes, plan.shape.groups_per_broker,
       s.summary_policy, s.relay_fanout, seconds(s.heartbeat_timeout), seconds(s.failback_delay),
-      seconds(s.session_limit), s.when_full, s.retention_bytes, plan.disk_bytes.value_or(0), s.log_index_bytes, s.segment_bytes, s.cache_bytes,
-      s.unsaved_bytes, s.chunk_bytes, s.link_backlog_bytes, s.client_backlog_bytes, s.edge_backlog_bytes, s.hold_bytes,
-      plan.network.window_bytes);
+      seconds(s.session_limit), s.when_full, s.retention_bytes, plan.disk_bytes.value_or(0), s.log_index_bytes,
+      s.segment_bytes, s.cache_bytes, s.unsaved_bytes, s.chunk_bytes, s.link_backlog_bytes, s.client_backlog_bytes,
+      s.edge_backlog_bytes, s.hold_bytes, plan.network.window_bytes);
 }
 
 }  // namespace weir::sim

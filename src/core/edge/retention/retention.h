@@ -59,7 +59,7 @@ class Retention {
     flow::FenceNumber fence = 0;
     Offset head = 0;
     bool asks_directory = false;  ///< Some absent session is charged only if the directory answers in the round.
-    bool is_disrupted = true;  ///< The group could not serve its sessions for some of the round.
+    bool is_disrupted = true;     ///< The group could not serve its sessions for some of the round.
   };
   struct ShortageReport {
     Shortage shortage;
@@ -78,7 +78,7 @@ class Retention {
   bool is_waiting_for_client(const Session& session, const GroupState& state) const;
   bool is_waiting_for_its_share(const Session& session, const GroupState& state) const;
   bool is_name_out_of_reach(const SessionGroup& group, GroupState& state, Duration limit);
-  bool is_kept_out(const SessionTable::Session& record, SessionState& session_state, Duration elapsed) const;
+  bool is_kept_out(const SessionTable::Session& record, SessionState& session_state) const;
   Duration time_limit_of(const SessionTable::Session& record) const;
   /// Ends the session if `may_end` and a stream needs that, and returns true. Otherwise it may note it as at risk.
   bool make_room(SessionGroup& group, const SessionTable::Session& record, const Offsets& needed, bool may_end);

@@ -123,7 +123,7 @@ TEST_F(RetentionTest, ATenantThatIsUnloadedForMemoryIsExcusedButNotForEver) {
   ASSERT_TRUE(context.tenants.shedder.is_unloaded("acme"));
   run_for(5min);
   EXPECT_EQ(fate_of("acme/desk"), Code::ok);
-  run_for(6min);
+  run_for(10min);
   EXPECT_EQ(fate_of("acme/desk"), Code::session_expired);
 }
 

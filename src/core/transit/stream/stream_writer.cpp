@@ -127,7 +127,8 @@ void StreamWriter::finish_opening(ChannelKey key) {
 }
 
 Error StreamWriter::check_event(const Channel& channel, Bytes event, bool is_full) const {
-  if (is_full) return {Code::disk_full, "a disk that holds this stream is nearly full; `weir status` says what fills it"};
+  if (is_full)
+    return {Code::disk_full, "a disk that holds this stream is nearly full; `weir status` says what fills it"};
   Error error = validate_event(event);
   if (error.code == Code::ok && channel.account && !channel.account->entitlement.accepts(EventView(event)))
     return {Code::forbidden, "the event is outside the tenant's entitlement"};
@@ -362,7 +363,8 @@ void StreamWriter::redirect_those_awaiting_room() {
 
 void StreamWriter::work() {
   if (!replica_.is_congested()) uncongested_at_ = context_.clock.now;
-  if ((reserve_used_ > 0 || is_anybody_awaiting_room_) && !replica_.is_disk_nearly_full()) redirect_those_awaiting_room();
+  if ((reserve_used_ > 0 || is_anybody_awaiting_room_) && !replica_.is_disk_nearly_full())
+    redirect_those_awaiting_room();
   if (!queue_.empty()) take_queued();
   if (replica_.can_append()) append();
   if (replica_.is_stuck_without_backup()) redirect_all();
