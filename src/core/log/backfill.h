@@ -8,9 +8,9 @@
 
 namespace weir {
 
-/// Fetches the older entries that a copy lacks, newest first and a chunk at a time, and answers other brokers' requests
-/// for them. A Replica owns it. Any holder may be asked, however stale its copy is, because no offset is ever used for
-/// two different entries.
+/// Fetches the entries that a copy lacks or cannot read, newest first and a chunk at a time, and answers other brokers'
+/// requests for them. A Replica owns it. Any holder may be asked, however stale its copy is, because no offset is ever
+/// used for two different entries.
 ///
 /// A history that would not fit on the disk is not fetched, since a part of it would be of no use and would only fill
 /// the disk. We ask again from time to time, because the log may be trimmed or room be made.

@@ -131,11 +131,12 @@ struct PlacementUpdate {
 /// primary.
 struct CopyReport {
   static constexpr auto kType = PeerType::copy_report;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 20};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 9, 20};
   LogId log;
   Placement placement;
   Offset head, saved;
   bool complete;
+  Offset furthest = 0;  ///< It is beyond the head if there are entries which damage keeps the sender from applying.
   std::uint64_t history_bytes = 0;  ///< Room that a new copy there would not need again.
 };
 

@@ -186,6 +186,7 @@ class Replica {
   void report_copy(Waiting& waiting);
   void send_copy_report(Link link);
   void note_inherited_history();
+  bool may_fill_a_hole_from(BrokerId partner) const;
   bool follows_another_than(BrokerId source) const;
   bool may_accept(Link from, const replication::Invite& invite) const;
 

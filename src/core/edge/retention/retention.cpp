@@ -191,7 +191,7 @@ bool Retention::is_name_out_of_reach(const SessionGroup& group, GroupState& stat
 /// Whether this broker would refuse an absent session, for a reason that is not its tenant's doing.
 bool Retention::is_kept_out(const SessionTable::Session& record, SessionState& session_state) const {
   // A client that has been told of its quarantine may well wait for the end of it before it asks.
-  const Duration quarantine = quarantine_.length_for(record.failed_loads, record.is_reported);
+  const Duration quarantine = quarantine_.length_for(record.unfinished_loads.size(), record.reported_by.has_value());
   const bool is_suspect = session_state.suspect_for < quarantine;
   if (is_suspect) session_state.suspect_for += context_.settings.watermark_interval;
 

@@ -99,7 +99,8 @@ TEST_F(RetentionTest, NoPartOfAnOutageOfTheDirectoryIsCharged) {
 TEST_F(RetentionTest, TimeInQuarantineIsNotChargedButAbsenceAfterItIs) {
   context.settings.session_limit = 15s;
   add_absent_session("suspect");
-  group->write(SessionTable::LoadAttempts{log->table.find("suspect")->number, Quarantine::kFailedLoads});
+  group->write(SessionTable::LoadAttempts{log->table.find("suspect")->number,
+                                          std::vector<Incarnation>(Quarantine::kFailedLoads)});
   run_for(65s);
   EXPECT_EQ(fate_of("suspect"), Code::ok);
   run_for(30s);
