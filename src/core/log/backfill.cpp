@@ -16,21 +16,51 @@ void Backfill::work(std::array<BrokerId, 2> holders) {
   const LogServices& services = storage_.services();
   const std::optional<LocalLog::Hole> hole = storage_.local_log().wanted();
   if (!hole || services.peers.is_alive(asked_) || !services.context.clock.due(ask_again_at_)) return;
-  // Wait while much is unflushed, so that old entries do not delay the flushing of new ones.
-  if (services.journal.unflushed_bytes() > 8 * services.context.settings.chunk_bytes) return;
-  if (services.peers.disk_of(holders[0]).is_slow() && !services.peers.disk_of(holders[1]).is_slow())
-    std::swap(holders[0], holders[1]);
-  for (const BrokerId holder : holders) {
-    const auto refusal = std::ranges::find(refusals_, holder, &Refusal::holder);
-    const bool just_refused = was_refused_by(holder) &&
-                              services.context.clock.now - refusal->at < services.context.settings.heartbeat_timeout;
-    if (holder == services.context.cluster.self || just_refused) continue;
-    asked_ = services.peers.reach_by_any_path(holder);
-    if (!asked_) continue;
-    asked_for_ = hole->newest;
-    WEIR_CHECK(hole->after < hole->newest);
-    return services.peers.send(asked_, Fetch{storage_.id(), hole->newest, hole->after});
+  if (!allowance_.may_write()) return;
+  asked_ = choose_whom_to_ask(holders);
+  if (!asked_) return;
+  asked_for_ = hole->newest;
+  WEIR_CHECK(hole->after < hole->newest);
+  services.peers.send(asked_, Fetch{storage_.id(), hole->newest, hole->after});
+}
+
+bool Backfill::has_asked_everyone() const {
+  const std::optional<LocalLog::Hole> hole = storage_.local_log().wanted();
+  return hole && sought_in_vain_ == hole->newest;
+}
+
+Link Backfill::choose_whom_to_ask(std::array<BrokerId, 2> holders) {
+  const Context& context = storage_.services().context;
+  Peers& peers = storage_.services().peers;
+  bool is_dialling = false;
+  const auto first_that_may_have_it = [&](std::vector<BrokerId> brokers) {
+    std::ranges::stable_partition(brokers, [&](BrokerId broker) { return !peers.disk_of(broker).is_slow(); });
+    for (const BrokerId broker : brokers) {
+      if (broker == context.cluster.self || !context.cluster.membership.has(broker) || was_refused_by(broker)) continue;
+      if (const Link link = peers.reach_by_any_path(broker)) return link;
+      is_dialling |= !context.cluster.membership[broker].retired && !peers.is_down(broker);
+    }
+    return Link{};
+  };
+  // If it took a search to find the last entries, the next are probably in the same place.
+  if (const Link link = first_that_may_have_it({found_on_, holders[0], holders[1]}); link || is_dialling) return link;
+
+  // Any broker may have been a backup for a while, and have the only other copy of what was saved then.
+  std::vector<BrokerId> everyone;
+  for (std::uint32_t id = 0; id < context.cluster.membership.members.size(); ++id)
+    if (!context.cluster.membership[BrokerId{id}].retired) everyone.push_back(BrokerId{id});
+  if (const Link link = first_that_may_have_it(std::move(everyone)); link || is_dialling) {
+    found_on_ = link ? link.peer : kNoBroker;
+    return link;
   }
+  found_on_ = kNoBroker;
+  sought_in_vain_ = storage_.local_log().wanted()->newest;
+
+  // They may be fetching too, so each is asked again from time to time, the one that refused longest ago first.
+  for (const Refusal& refusal : refusals_)
+    if (context.clock.now - refusal.at >= context.settings.heartbeat_timeout)
+      if (const Link link = peers.reach_by_any_path(refusal.holder)) return link;
+  return {};
 }
 
 bool Backfill::was_refused_by(BrokerId holder) const {
@@ -99,6 +129,7 @@ void Backfill::on(Link from, const Fetched& fetched) {
   for (const auto& entry : fetched.entries) local_log.fill(entry.previous, entry.offset, entry.body);
   for (const auto& entry : boost::adaptors::reverse(fetched.entries))
     local_log.replace(entry.previous, entry.offset, entry.body);
+  for (const auto& entry : fetched.entries) allowance_.on_written(entry.body.size());
   if (fetched.is_still_reading) {
     ask_again_at_ = context.clock.now + kPauseForReading;
     context.clock.wake_at(ask_again_at_);

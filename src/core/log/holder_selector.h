@@ -38,6 +38,14 @@ class HolderSelector {
   /// A former holder has said that it still has so much of the history, which it therefore needs no room for.
   void note_copy(BrokerId broker, std::uint64_t history_bytes);
 
+  /// Notes that the broker has failed as a learner. It is left out of planned moves for a while, which is longer each
+  /// time, and comes last in a failover that begins meanwhile.
+  void pass_over(BrokerId broker);
+  /// Whether the broker has been left out for that reason at any time since `since`.
+  bool was_passed_over(BrokerId broker, Instant since) const;
+  /// How long a learner may go on declining. It grows each time, so that one that is merely slow succeeds in the end.
+  Duration patience_with(Link learner) const;
+
   bool shares_our_machine(BrokerId broker) const {
     return context_.cluster.layout.share_a_machine(context_.cluster.self, broker);
   }
@@ -51,6 +59,10 @@ class HolderSelector {
   bool is_draining_a_holder() const;
 
  private:
+  struct Failures {
+    int count = 0;  ///< It stops rising at a limit.
+    Instant latest, left_out_until;
+  };
   struct FormerCopy {
     std::uint64_t history_bytes;
     Instant heard_at;
@@ -59,7 +71,9 @@ class HolderSelector {
   std::uint64_t bytes_kept_by(BrokerId broker) const;
   /// Whether that broker, which is not a holder, is known to have too little room for a copy.
   bool is_too_small(BrokerId broker) const;
+  Failures failures_of(BrokerId broker) const { return failures_.contains(broker) ? failures_.at(broker) : Failures{}; }
   Link first_replacement(const std::vector<BrokerId>& candidates, Instant missing_since);
+  Link longest_passed_over(Instant missing_since);
   BrokerId first_faster_than(BrokerId slow, const std::vector<BrokerId>& candidates);
 
   Context& context_;
@@ -68,6 +82,7 @@ class HolderSelector {
   const LogId log_;
   const Placement& placement_;
   std::map<BrokerId, FormerCopy> former_copies_;
+  std::map<BrokerId, Failures> failures_;
   std::vector<BrokerId> holders_;
   std::uint64_t holders_revision_ = 0;  ///< The revision of the membership that `holders_` was worked out from.
 };
