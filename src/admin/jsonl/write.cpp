@@ -3,28 +3,15 @@
 #include <charconv>
 #include <cmath>
 
+#include "base/text.h"
+
 namespace weir::jsonl {
 namespace {
-
-/// The length of the well-formed character of two bytes or more that `text` starts with, or 0.
-std::size_t multibyte_length(std::string_view text) {
-  const auto byte = [&](std::size_t index) { return static_cast<std::uint8_t>(text[index]); };
-  const std::size_t length = std::countl_one(byte(0));
-  if (length < 2 || length > 4 || length > text.size()) return 0;
-  std::uint32_t point = byte(0) & (0x7f >> length);
-  for (std::size_t index = 1; index < length; ++index) {
-    if (byte(index) >> 6 != 2) return 0;
-    point = point << 6 | (byte(index) & 0x3f);
-  }
-  constexpr std::uint32_t kLeast[] = {0, 0, 0x80, 0x800, 0x10000};
-  const bool surrogate = point >= 0xd800 && point <= 0xdfff;
-  return point >= kLeast[length] && point <= 0x10ffff && !surrogate ? length : 0;
-}
 
 void write_escaped(std::string& out, std::string_view text) {
   while (!text.empty()) {
     const auto byte = static_cast<std::uint8_t>(text.front());
-    const std::size_t length = byte < 0x80 ? 1 : multibyte_length(text);
+    const std::size_t length = byte < 0x80 ? 1 : character_length(text);
     if (length == 0) {
       out += "\\ufffd";
     } else if (length > 1) {

@@ -58,9 +58,23 @@ std::vector<double> distance_of(const json::value& summary) {
   return distance.empty() ? std::vector{HUGE_VAL} : distance;
 }
 
+/// The filters of a session that is away are not in the index, so the edge reads them, a slice for each question.
+Reply ask_until_a_selector_accepts(Observer& cluster, const BrokerHealth& broker, json::object question) {
+  Reply hop = cluster.ask(broker, question);
+  for (std::uint64_t first = 0; hop && number(*hop, "next_selector") > first;) {
+    first = number(*hop, "next_selector");
+    question["first_selector"] = first;
+    const json::value nearest = field(*hop, "nearest");
+    hop = cluster.ask(broker, question);
+    if (hop && !flag(*hop, "passes") && distance_of(nearest) < distance_of(field(*hop, "nearest")))
+      hop->as_object()["nearest"] = nearest;
+  }
+  return hop;
+}
+
 /// A broker reads only a slice of its summary for each question, so that its events never wait long.
 Reply ask_hop(Observer& cluster, const BrokerHealth& broker, json::object question) {
-  Reply hop = cluster.ask(broker, question);
+  Reply hop = ask_until_a_selector_accepts(cluster, broker, question);
   for (std::uint64_t next = hop ? number(field(*hop, "summary"), "next") : 0; next > 0;) {
     question["first_entry"] = next;
     Reply more = cluster.ask(broker, question);
@@ -108,7 +122,8 @@ void describe_forwarding(json::value& hop, const json::value& child, json::array
   }
   const bool is_stream = text(hop, "role") == "stream";
   if (is_stream && !flag(hop, "advertises")) {
-    reasons.emplace_back("no publisher on this stream advertises such an event, so entries for it are not sent here");
+    reasons.emplace_back(
+        "no publisher on this stream advertises such an event yet; one that does is sent the entries first");
   } else if (is_stream && !flag(hop, "filtered")) {
     reasons.emplace_back("everything is forwarded for a moment, while a new advertisement takes effect");
   } else if (passes != admits) {
@@ -142,6 +157,11 @@ void describe_edge(json::value& hop, std::string_view session, json::array& reas
 json::value describe_path(std::vector<json::value> hops, const ExplainRequest& request, std::uint64_t stream) {
   json::value stopped_at;
   std::ranges::reverse(hops);
+  // A parent has no entries for an event that its stream does not advertise. But nobody can publish that event until
+  // the advertisement has been widened, and the parent then forwards whatever its child wants.
+  for (std::size_t n = hops.size() - 1; !flag(hops.front(), "advertises") && n > 0; --n) {
+    if (flag(hops[n], "passes") || flag(field(hops[n], "summary"), "admits")) hops[n - 1].as_object()["passes"] = true;
+  }
   for (std::size_t n = 0; n < hops.size(); ++n) {
     json::array reasons;
     if (n + 1 < hops.size())
