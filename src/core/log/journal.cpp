@@ -128,7 +128,10 @@ bool Journal::fetch(Location location) {
 }
 
 void Journal::release(Location location) {
-  if (location.segment != 0) release(location.segment, 1);
+  if (location.segment == 0) return;
+  // A full disk cannot afford to keep a whole segment of replaced records for the sake of a stream's stray entry.
+  if (budget_.is_full()) note_gap(location.segment, location.length);
+  release(location.segment, 1);
 }
 
 void Journal::release(std::uint64_t segment, std::uint64_t count) {
@@ -157,7 +160,7 @@ void Journal::retire_if_unused(std::uint64_t segment) {
 
 std::uint64_t Journal::free_bytes() const {
   const std::uint64_t on_disk = disk_.free_bytes();
-  return on_disk - std::min(on_disk, unflushed_bytes());
+  return on_disk - std::min(on_disk, unflushed_bytes() + snapshot_bytes_);
 }
 
 void Journal::pass_to_disk() {

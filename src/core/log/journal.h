@@ -85,6 +85,11 @@ class Journal {
   std::uint64_t room_for_history() const { return budget_.room_for_history(free_bytes()); }
   /// Whether the broker is full, and refusals have had their share of the reserve too.
   bool is_exhausted() const { return budget_.is_exhausted(free_bytes()); }
+  /// Says that a log's snapshot has changed in size.
+  void note_snapshot(std::uint64_t bytes_before, std::uint64_t bytes) { snapshot_bytes_ += bytes - bytes_before; }
+  bool is_session_group(LogId log) const {
+    return !context_.cluster.membership.is_stream(log) && raw(log) < context_.cluster.membership.log_count();
+  }
   /// Says how much of the log's history is here only because its usual holder failed.
   void set_inherited(LogId log, SpaceBudget::Amount amount) { budget_.set_inherited(log, amount); }
   /// Which segments must be removed to stay well below that limit.
@@ -111,7 +116,8 @@ class Journal {
   void work();
 
  private:
-  /// What will be free once all that has been written is on disk.
+  /// What will be free once all that has been written is on disk, less the room to write each snapshot again. No log
+  /// could be trimmed without that.
   std::uint64_t free_bytes() const;
   void load_segment(const std::function<void(const Record&, Location)>& found);
   void add_to_extents(Location location);
@@ -129,6 +135,7 @@ class Journal {
   Buffer unsent_;
   Mark written_ = 0, requested_ = 0, flushed_ = 0;
   std::uint64_t bytes_written_ = 0, bytes_requested_ = 0, bytes_flushed_ = 0;
+  std::uint64_t snapshot_bytes_ = 0;  ///< Of all logs together.
   Instant flush_began_;
   bool is_this_flush_urgent_ = false;
   bool is_next_flush_urgent_ = false;

@@ -210,8 +210,9 @@ void LocalLog::adopt_snapshot(Offset offset, std::vector<Location> records) {
   WEIR_CHECK(!records.empty());
   release(snapshot_);
   snapshot_ = std::move(records);
-  snapshot_bytes_ = 0;
+  const std::size_t bytes_before = std::exchange(snapshot_bytes_, 0);
   for (const Location& record : snapshot_) snapshot_bytes_ += record.length;
+  journal_.note_snapshot(bytes_before, snapshot_bytes_);
   snapshot_offset_ = furthest_ = offset;
   adopt_trimmed_record({});
   if (offset != head_) {
@@ -333,7 +334,11 @@ void LocalLog::evict(std::size_t keep_bytes, std::size_t keep_unsaved_bytes) {
 
 void LocalLog::release(const Entry& entry) {
   entry_bytes_ -= entry.location.length;
-  journal_.release(entry.location);
+  // A stream's entries go oldest first, which leaves no gap unless we have said so.
+  if (journal_.is_session_group(log_))
+    journal_.release(entry.location);
+  else
+    journal_.release(entry.location.segment, 1);
   if (Cached* cached = find_cached(entry.location)) std::string().swap(cached->body);
 }
 
@@ -365,6 +370,7 @@ void LocalLog::discard() {
   for (const Location& record : std::exchange(snapshot_, {})) journal_.discard(record.segment, 1);
   abandon_draft();
   if (const Location record = std::exchange(trimmed_record_, {}); record.segment) journal_.discard(record.segment, 1);
+  journal_.note_snapshot(snapshot_bytes_, 0);
   cached_bytes_ = snapshot_bytes_ = entry_bytes_ = 0;
   out_of_order_to_ = 0;
   unreadable_.reset();

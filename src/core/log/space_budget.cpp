@@ -38,6 +38,11 @@ std::uint64_t SpaceBudget::recent_growth_of(LogId log) const {
   return bytes;
 }
 
+void SpaceBudget::add_gap(std::uint64_t number, std::uint64_t bytes) {
+  Segment& segment = segments_.at(number);
+  segment.gap_bytes = std::min(segment.gap_bytes + bytes, segment.bytes);
+}
+
 void SpaceBudget::remove_segment(std::uint64_t segment) {
   const auto removed = segments_.extract(segment);
   if (!removed) return;
@@ -85,9 +90,10 @@ void SpaceBudget::note_free_bytes(std::uint64_t free_bytes) {
 
 bool SpaceBudget::is_exhausted(std::uint64_t free_bytes) const {
   if (spare_bytes(free_bytes) > 0) return false;
-  // Refusals may take half of what was free when the broker became full, and at most half of the reserve.
+  // Refusals may take a third of what was free when the broker became full, and at most a third of the reserve. The
+  // next snapshots may need as much again.
   const std::uint64_t taken = less_or_zero(bytes_, bytes_when_full_.value_or(bytes_));
-  return free_bytes < last_of_reserve() || taken > std::min(free_bytes, settings_.disk_reserve_bytes / 2);
+  return free_bytes < last_of_reserve() || taken > std::min(free_bytes / 2, settings_.disk_reserve_bytes / 3);
 }
 
 std::uint64_t SpaceBudget::room_to_plan_for() const {

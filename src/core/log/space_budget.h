@@ -57,7 +57,7 @@ class SpaceBudget {
   void charge_growth(LogId log, std::uint64_t bytes);
   void release_records(std::uint64_t count) { records_ -= count; }
   /// So many bytes of that segment were released out of order: it will not be the next to go, if left to itself.
-  void add_gap(std::uint64_t segment, std::uint64_t bytes) { segments_.at(segment).gap_bytes += bytes; }
+  void add_gap(std::uint64_t segment, std::uint64_t bytes);
   void remove_segment(std::uint64_t segment);
 
   /// How much more may be written before publishes are refused, if the disk has that much free.
@@ -70,6 +70,8 @@ class SpaceBudget {
   bool is_exhausted(std::uint64_t free_bytes) const;
   /// Call it in every turn, so that it is known how much has been written since the broker became full.
   void note_free_bytes(std::uint64_t free_bytes);
+  /// Whether it was full at the last call of that.
+  bool is_full() const { return bytes_when_full_.has_value(); }
   void set_inherited(LogId log, Amount amount) { inherited_[log] = amount; }
 
   /// What the journal has grown by in the last sixty ticks, which is a minute by default.

@@ -36,10 +36,11 @@ class SmallDisks : public Story {
     absent->app().kill();
     for (const char* near : {"a1", "a2", "a3"})
       for (int number = 0; number < 4; ++number) pubs.push_back(&publisher(fmt::format("{}-{}", near, number), near));
-    for (std::size_t refused = 0; most_used() < kRoom * percent / 100 && refused < pubs.size(); pass(1s)) {
-      refused = 0;
-      for (Publisher* pub : pubs) refused += answered(pub->publish({.topic = "red", .payload_bytes = 1000})).refused();
-    }
+    const auto is_refused = [this](Publisher* pub) {
+      return answered(pub->publish({.topic = "red", .payload_bytes = 1000})).refused();
+    };
+    for (auto accepted = pubs; most_used() < kRoom * percent / 100 && !accepted.empty(); pass(1s))
+      std::erase_if(accepted, is_refused);
   }
   std::uint64_t most_used() {
     std::uint64_t most = 0;
@@ -128,6 +129,20 @@ TEST_F(SmallDisks, HoldPublishersBackBeforeRefusalsHaveFilledTheReserve) {
     restart(cluster->machines());
   }
   EXPECT_GT(cluster->report().totals["publishers_awaiting_room"], 0);
+  expect_recovery_once_the_subscriber_is_back();
+}
+
+/// Each publisher that opens adds an entry to a stream, which would keep a whole segment of the changes from going.
+TEST_F(SmallDisks, FreeWhatSessionsWriteAmongAFullStreamsEntries) {
+  begin_filled(110);
+  Subscriber& churning = subscriber("churning", "a1");
+  acknowledged(churning.subscribe(1, topic_is(std::string(1000, 'x'))));
+  for (int round = 0; round < 40; ++round) {
+    for (char letter = 'a'; letter < 'f'; ++letter)
+      acknowledged(churning.modify(1, topic_is(std::string(1000, letter))));
+    for (Publisher* pub : {pubs[0], pubs[4], pubs[8]}) EXPECT_EQ(answered(pub->publish({"red"})).code, Code::disk_full);
+    pass(2s);
+  }
   expect_recovery_once_the_subscriber_is_back();
 }
 
