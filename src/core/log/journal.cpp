@@ -130,7 +130,7 @@ bool Journal::fetch(Location location) {
 void Journal::release(Location location) {
   if (location.segment == 0) return;
   // A full disk cannot afford to keep a whole segment of replaced records for the sake of a stream's stray entry.
-  if (budget_.is_full()) note_gap(location.segment, location.length);
+  if (budget_.was_written_while_full(location.segment)) note_gap(location.segment, location.length);
   release(location.segment, 1);
 }
 

@@ -82,6 +82,7 @@ std::uint64_t SpaceBudget::room_for_history(std::uint64_t free_bytes) const {
 }
 
 void SpaceBudget::note_free_bytes(std::uint64_t free_bytes) {
+  if (!bytes_when_full_ && !segments_.empty()) segment_when_full_ = segments_.rbegin()->first;
   if (spare_bytes(free_bytes) > 0)
     bytes_when_full_.reset();
   else

@@ -18,7 +18,6 @@ class SmallDisks : public Story {
     plan.brokers_in_site = {3};
     plan.shape = {1, 3, 1, 1};
     plan.settings.segment_bytes = 8 << 10;
-    plan.settings.chunk_bytes = 4 << 10;
     plan.settings.disk_reserve_bytes = kReserve;
     plan.disk_bytes = kReserve + kRoom;
   }
