@@ -19,6 +19,7 @@ void Journal::load(const std::function<void(const Record&, Location)>& found) {
   }
   if (segment_ == 0) start_segment();
   written_ = requested_ = flushed_ = end_of({segment_});
+  budget_.note_free_bytes(free_bytes());
 }
 
 void Journal::load_segment(const std::function<void(const Record&, Location)>& found) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/range/adaptor/reversed.hpp>
+#include <utility>
 
 namespace weir {
 namespace {
@@ -82,11 +83,10 @@ std::uint64_t SpaceBudget::room_for_history(std::uint64_t free_bytes) const {
 }
 
 void SpaceBudget::note_free_bytes(std::uint64_t free_bytes) {
-  if (!bytes_when_full_ && !segments_.empty()) segment_when_full_ = segments_.rbegin()->first;
-  if (spare_bytes(free_bytes) > 0)
-    bytes_when_full_.reset();
-  else
-    bytes_when_full_ = std::min(bytes_when_full_.value_or(bytes_), bytes_);
+  const bool had_room = std::exchange(has_room_, spare_bytes(free_bytes) > 0);
+  if (has_room_) return bytes_when_full_.reset();
+  if (had_room && !segments_.empty()) segment_when_full_ = segments_.rbegin()->first;
+  bytes_when_full_ = std::min(bytes_when_full_.value_or(bytes_), bytes_);
 }
 
 bool SpaceBudget::is_exhausted(std::uint64_t free_bytes) const {

@@ -70,7 +70,7 @@ class SpaceBudget {
   bool is_exhausted(std::uint64_t free_bytes) const;
   /// Call it in every turn, so that it is known how much has been written since the broker became full.
   void note_free_bytes(std::uint64_t free_bytes);
-  bool was_written_while_full(std::uint64_t segment) const { return bytes_when_full_ && segment >= segment_when_full_; }
+  bool was_written_while_full(std::uint64_t segment) const { return bytes_when_full_ && segment > segment_when_full_; }
   void set_inherited(LogId log, Amount amount) { inherited_[log] = amount; }
 
   /// What the journal has grown by in the last sixty ticks, which is a minute by default.
@@ -110,7 +110,8 @@ class SpaceBudget {
   std::map<std::uint64_t, Segment> segments_;
   std::uint64_t bytes_ = 0, records_ = 0, grown_ = 0, removed_ = 0, assessments_ = 0;
   std::optional<std::uint64_t> bytes_when_full_;  ///< The least that the journal has had since it became full.
-  std::uint64_t segment_when_full_ = 0;
+  std::uint64_t segment_when_full_ = 0;           ///< Zero if it was full already when the broker started.
+  bool has_room_ = false;
   std::map<LogId, Amount> inherited_;
   std::deque<Reading> readings_;  ///< Newest first.
   Assessment assessment_;
