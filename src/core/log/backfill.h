@@ -37,9 +37,11 @@ class Backfill {
     BrokerId holder;
     Offset offset;
     Instant at;
+    Offset newest_below;
   };
 
   bool has_room_for(const replication::Fetched& fetched) const;
+  void lower_target(BrokerId partner);
   /// Returns no link if nobody is to be asked now.
   Link choose_whom_to_ask(std::array<BrokerId, 2> holders);
 
@@ -50,7 +52,7 @@ class Backfill {
   Offset stopped_at_ = 0;  ///< Where the copy started when there was last no room for the rest.
   Link asked_;
   Offset asked_for_ = 0;
-  Instant ask_again_at_;
+  Instant ask_again_at_, lower_target_at_;
   std::vector<Refusal> refusals_;
 };
 
