@@ -108,9 +108,7 @@ void ReplicaStorage::work() {
   if (context.clock.priority.events_first() || incoming_) return;
   // A snapshot at the head would make a restart ignore the entries beyond it.
   if (local_log_->furthest() == local_log_->head()) {
-    // On the last of the reserve, sessions could write more between two rounds of housekeeping than is left.
-    const bool is_time_to_look = context.clock.housekeeping || services_.journal.is_exhausted();
-    if (is_time_to_look && !draft_ && wants_snapshot()) draft_ = Draft{};
+    if (context.clock.housekeeping && !draft_ && wants_snapshot()) draft_ = Draft{};
     if (draft_) compact();
   }
   repairer_.work();

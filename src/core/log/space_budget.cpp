@@ -94,7 +94,9 @@ bool SpaceBudget::is_exhausted(std::uint64_t free_bytes) const {
   // Refusals may take a third of what was free when the broker became full, and at most a third of the reserve. The
   // next snapshots may need as much again.
   const std::uint64_t taken = less_or_zero(bytes_, bytes_when_full_.value_or(bytes_));
-  return free_bytes < last_of_reserve() || taken > std::min(free_bytes / 2, settings_.disk_reserve_bytes / 3);
+  // What an earlier process took is not known, so one that started full stops sooner.
+  const std::uint64_t least_free = segment_when_full_ == 0 ? 2 * last_of_reserve() : last_of_reserve();
+  return free_bytes < least_free || taken > std::min(free_bytes / 2, settings_.disk_reserve_bytes / 3);
 }
 
 std::uint64_t SpaceBudget::room_to_plan_for() const {
