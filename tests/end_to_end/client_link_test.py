@@ -21,7 +21,7 @@ class Stomp:
     def __init__(self, wire, is_websocket, headers):
         self.wire, self.input, self.is_websocket, self.unread = wire, wire.makefile("rb"), is_websocket, b""
         if is_websocket:
-            wire.sendall(b"GET / HTTP/1.1\r\nHost: weir\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+            wire.sendall(b"GET / HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
                          b"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\r\n")
             while self.input.readline().strip():
                 pass
