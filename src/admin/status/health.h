@@ -18,6 +18,7 @@ struct LogCopy {
   std::uint64_t head = 0, saved = 0;
   bool recoverable = false;  ///< As far as its broker knows, it has all that was acknowledged.
   bool fetching = false;     ///< It lacks older entries, which some broker in reach may yet supply.
+  std::uint64_t history_bytes = 0;
 
   bool holds_role() const { return role == "primary" || role == "backup"; }
 };

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/range/adaptor/reversed.hpp>
+#include <utility>
 
 namespace weir {
 namespace {
@@ -38,6 +39,11 @@ std::uint64_t SpaceBudget::recent_growth_of(LogId log) const {
   return bytes;
 }
 
+void SpaceBudget::add_gap(std::uint64_t number, std::uint64_t bytes) {
+  Segment& segment = segments_.at(number);
+  segment.gap_bytes = std::min(segment.gap_bytes + bytes, segment.bytes);
+}
+
 void SpaceBudget::remove_segment(std::uint64_t segment) {
   const auto removed = segments_.extract(segment);
   if (!removed) return;
@@ -62,6 +68,35 @@ std::uint64_t SpaceBudget::room(std::uint64_t free_bytes) const {
 std::uint64_t SpaceBudget::spare_bytes(std::uint64_t free_bytes) const {
   if (index_bytes() >= most_index_bytes()) return 0;
   return less_or_zero(room(free_bytes), bytes_);
+}
+
+std::uint64_t SpaceBudget::last_of_reserve() const {
+  return std::min(settings_.disk_reserve_bytes / 4, 4 * settings_.segment_bytes);
+}
+
+std::uint64_t SpaceBudget::room_for_history(std::uint64_t free_bytes) const {
+  free_bytes = std::min(free_bytes, kLargestDisk);
+  // A holder that returns to a full cluster lacks only a little, which may therefore come out of the reserve.
+  const std::uint64_t a_little =
+      std::min(settings_.disk_reserve_bytes / 2, less_or_zero(free_bytes, last_of_reserve()));
+  return std::max(less_or_zero(free_bytes, settings_.disk_reserve_bytes), a_little);
+}
+
+void SpaceBudget::note_free_bytes(std::uint64_t free_bytes) {
+  const bool had_room = std::exchange(has_room_, spare_bytes(free_bytes) > 0);
+  if (has_room_) return bytes_when_full_.reset();
+  if (had_room && !segments_.empty()) segment_when_full_ = segments_.rbegin()->first;
+  bytes_when_full_ = std::min(bytes_when_full_.value_or(bytes_), bytes_);
+}
+
+bool SpaceBudget::is_exhausted(std::uint64_t free_bytes) const {
+  if (spare_bytes(free_bytes) > 0) return false;
+  // Refusals may take a third of what was free when the broker became full, and at most a third of the reserve. The
+  // next snapshots may need as much again.
+  const std::uint64_t taken = less_or_zero(bytes_, bytes_when_full_.value_or(bytes_));
+  // What an earlier process took is not known, so one that started full stops sooner.
+  const std::uint64_t least_free = segment_when_full_ == 0 ? 2 * last_of_reserve() : last_of_reserve();
+  return free_bytes < least_free || taken > std::min(free_bytes / 2, settings_.disk_reserve_bytes / 3);
 }
 
 std::uint64_t SpaceBudget::room_to_plan_for() const {
@@ -91,6 +126,9 @@ void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t,
   assessment_.used_percent = std::min<std::uint64_t>(percent_of_budget(bytes_, records_), 1000);
   if (assessment_.used_percent < 50) return;
 
+  Amount inherited;
+  for (const auto& [log, amount] : inherited_)
+    inherited = {inherited.bytes + amount.bytes, inherited.records + amount.records};
   std::uint64_t bytes = 0, records = 0;
   for (const auto& [number, segment] : boost::adaptors::reverse(segments_)) {
     const auto live = live_records.find(number);
@@ -106,6 +144,9 @@ void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t,
     const std::uint64_t percent = is_being_written ? 0 : percent_of_budget(bytes, records);
     if (percent >= 50 && !assessment_.remove_soon) assessment_.remove_soon = number;
     if (percent >= 100 && !assessment_.remove_now) assessment_.remove_now = number;
+    if (percent >= 100 && !assessment_.worth_a_session &&
+        percent_of_budget(less_or_zero(bytes, inherited.bytes), less_or_zero(records, inherited.records)) >= 100)
+      assessment_.worth_a_session = number;
   }
   std::ranges::reverse(assessment_.sparse);
 }
