@@ -17,6 +17,7 @@ class HolderSelector {
   HolderSelector(const ReplicaStorage& storage, const Placement& placement)
       : context_(storage.services().context),
         peers_(storage.services().peers),
+        storage_(storage),
         log_(storage.id()),
         placement_(placement) {}
 
@@ -31,6 +32,11 @@ class HolderSelector {
   /// Returns the best broker other than `except` to take the place of `slow`, or kNoBroker if none would do much
   /// better.
   BrokerId find_faster_than(BrokerId slow, BrokerId except);
+
+  /// Returns the best broker to replace a backup that has no room for the log's history, or kNoBroker.
+  BrokerId find_roomier();
+  /// A former holder has said that it still has so much of the history, which it therefore needs no room for.
+  void note_copy(BrokerId broker, std::uint64_t history_bytes);
 
   /// Notes that the broker has failed as a learner. It is left out of planned moves for a while, which is longer each
   /// time, and comes last in a failover that begins meanwhile.
@@ -57,7 +63,14 @@ class HolderSelector {
     int count = 0;  ///< It stops rising at a limit.
     Instant latest, left_out_until;
   };
+  struct FormerCopy {
+    std::uint64_t history_bytes;
+    Instant heard_at;
+  };
 
+  std::uint64_t bytes_kept_by(BrokerId broker) const;
+  /// Whether that broker, which is not a holder, is known to have too little room for a copy.
+  bool is_too_small(BrokerId broker) const;
   Failures failures_of(BrokerId broker) const { return failures_.contains(broker) ? failures_.at(broker) : Failures{}; }
   Link first_replacement(const std::vector<BrokerId>& candidates, Instant missing_since);
   Link longest_passed_over(Instant missing_since);
@@ -65,8 +78,10 @@ class HolderSelector {
 
   Context& context_;
   Peers& peers_;
+  const ReplicaStorage& storage_;
   const LogId log_;
   const Placement& placement_;
+  std::map<BrokerId, FormerCopy> former_copies_;
   std::map<BrokerId, Failures> failures_;
   std::vector<BrokerId> holders_;
   std::uint64_t holders_revision_ = 0;  ///< The revision of the membership that `holders_` was worked out from.

@@ -65,6 +65,7 @@ Machine& Cluster::add_machine(const Member& member) {
     if (on_notice) on_notice(machines_[index], what);
   };
   Machine& machine = machines_.emplace_back(network_, etcd_, std::move(options), plan_.flush_time);
+  if (plan_.disk_bytes) machine.drive().set_capacity(*plan_.disk_bytes);
   machine.on_crash = [this, name = member.name] { history_.crashes.push_back({name, history_.latest}); };
   machine.drive().on_damage = [this, &machine] { note_lost_disk(history_, machine); };
   machine.on_client_frame = [this](Bytes frame) { note_resent_events(history_, frame); };

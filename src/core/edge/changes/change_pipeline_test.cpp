@@ -153,7 +153,8 @@ TEST_F(ChangePipelineTest, AMarkerIsDroppedOnceEveryQueueHasMoved) {
 }
 
 TEST_F(ChangePipelineTest, ChangesThatTakeLongerThanEstimatedEndTheTurnAndAreChargedToTheirTenant) {
-  Account tenant{.tenant = {.quotas = kDefaultQuotas}};
+  Account& tenant = context.tenants.accounts["acme"];
+  tenant.tenant.quotas = kDefaultQuotas;
   session->account = &tenant;
   context.tenants.accounts.has_several_in_use = true;
   FakeWorkClock slow(1ms);
@@ -162,7 +163,6 @@ TEST_F(ChangePipelineTest, ChangesThatTakeLongerThanEstimatedEndTheTurnAndAreCha
   work();
   EXPECT_EQ(session->changes().admitted, 1u);
   EXPECT_EQ(tenant.loading.allowed_at(0s), context.clock.now + Account::price_of_work(1'000'000));
-  session->account = nullptr;
 }
 
 }  // namespace
