@@ -1,0 +1,19 @@
+# Filters that just missed stalled brokers
+
+**How it showed.** A million filters `lot > 100` on a feed whose lot was 100 made each turn longer than the last, and the tenant
+was never unloaded.
+
+**Cause.** Only matches and checks counted as work. The walk through the index counted as nothing.
+
+**Fix.** `WalkMeter` counts the trees, nodes and ties of the walk, and samples whose filters they hold. A group of events whose
+walk is too long is tried again with fewer. Measured time that no estimate covers also ends the turn, though no tenant is shed for
+it. When retired filters take most of the walk, they leave the index before the rest of their clearing. A tenant is no longer
+charged twice for the events that it left to a replay.
+
+**Test.** `DispatcherTest.FiltersThatJustMiss...`, `DispatcherTest.TimeThatNoEstimateCoversStillEndsTheTurn` and
+`AfterASmallBurst.TheEventsThatWereLeftAreNotPaidForTwice`.
+
+**Cost.** Matching reads the clock twice for each group of events, and a few more nodes for its samples.
+
+**What failed.** Unloading the tenant was not enough. Its filters were still walked while they were slowly cleared, and others
+waited over 4 s.
