@@ -133,6 +133,7 @@ void Edge::release_paced() {
 /// A beat does together all the work that sends anything, so that each client, relay and backup gets one packet for it.
 /// After a beat that delivered events, the next waits for `edge_tick`. An idle edge does not wait.
 void Edge::beat() {
+  Stopwatch stopwatch(context_.work_clock);
   changes_.acknowledge();
   deliver_live();
   catch_up_.work();
@@ -151,6 +152,12 @@ void Edge::beat() {
   if (has_more) context_.clock.wake_at(context_.clock.now);
   const bool rests = !has_more && !catch_up_.is_replaying() && !dispatcher_.written().empty();
   next_beat_ = context_.clock.now + (rests ? context_.clock.priority.stretched(context_.settings.edge_tick) : 0s);
+  // A turn may have several beats, each with a budget of its own, but a long beat is its last.
+  const bool was_long = stopwatch.lap() * 1ns > context_.settings.matching_per_turn / 4;
+  if (was_long) {
+    next_beat_ = std::max(next_beat_, context_.clock.now + 1us);
+    context_.clock.wake_at(next_beat_);
+  }
 
   for (ClientConnection* connection : dispatcher_.written()) check_backlog(*connection);
   if (catch_up_.has_waiting() && !loader_.is_gathering()) catch_up_.start_replays();

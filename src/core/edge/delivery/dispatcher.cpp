@@ -419,7 +419,10 @@ std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::siz
   replaying_.cursor = &cursor;
   replaying_.results = &results;
   replaying_.first_event = event_ - first;
-  is_replaying_ = must_deliver_one_ = true;
+  is_replaying_ = true;
+  // A replay may consist of any number of short batches, so not even one event of each is certain.
+  constexpr Work kMostWorkBeyondLimit = 10'000'000;
+  must_deliver_one_ = replay_.work.total() <= replay_work_limit_ + kMostWorkBeyondLimit;
   work_limit_ = replay_work_limit_;
   bytes_left_ = bytes_per_turn();
   const std::size_t next =

@@ -86,6 +86,23 @@ TEST_F(DispatcherTest, FiltersThatJustMissEndTheTurnAndAreChargedToTheirTenant) 
   session->account = other->account = nullptr;
 }
 
+TEST_F(DispatcherTest, AReplayOfManyShortBatchesStillEndsTheTurn) {
+  FakeWorkClock slow(10ms);
+  context.work_clock = &slow;
+  const std::string event(Event().set("x", 1).bytes());
+  const wire::Publication publication{"publisher", head, event};
+  flow::EventWriter writer;
+  writer.add({head, publication, wire::Dictionary().of(publication)});
+  flow::EventList events = flow::EventList::for_clients();
+  events.add({.from = head - 1, .to = head, .events = writer.view()});
+  const Offsets cursor{head - 1};
+  LongSearchResults results;
+  dispatcher.begin_replay(1, /*is_shared=*/false);
+  std::size_t delivered = 0;
+  for (int batch = 0; batch < 100; ++batch) delivered += dispatcher.deliver_replayed(events, 0, 0, cursor, results);
+  EXPECT_THAT(delivered, testing::AllOf(testing::Gt(0u), testing::Lt(10u)));
+}
+
 TEST_F(DispatcherTest, OneFiltersSearchesOfALongStringAreSpreadOverTheTurnsOfAReplay) {
   context.settings.matching_per_turn = 4ms;
   std::string patterns = "s LIKE '%a_b%'";
