@@ -17,3 +17,5 @@ charged twice for the events that it left to a replay.
 
 **What failed.** Unloading the tenant was not enough. Its filters were still walked while they were slowly cleared, and others
 waited over 4 s.
+A replay also matched one event of every batch whatever its budget, which with many short batches made turns of seconds. That is
+now bounded too, and a long beat is the last of its turn.
