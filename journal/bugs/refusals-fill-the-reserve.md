@@ -1,0 +1,18 @@
+# Refusals used up the reserve
+
+**How it showed.** While a site was cut off, publishers went on sending to full streams. No byte was left, and the cluster stayed down
+after the partition and after a restart.
+
+**Cause.** Every refusal is a log entry, and nothing limited them.
+
+**Fix.** Refusals may take a third of the reserve. After that the stream takes nothing from publishers until there is room, and larger
+filters are refused. The connections are still read, since they carry confirmations. A full broker empties segments that hold little
+but replaced records.
+
+**Test.** `SmallDisks.HoldPublishersBack...`, `SmallDisks.RefuseNewFilters...` and `SmallDisks.FreeWhatSessionsWrite...`.
+
+**Cost.** Beyond the budget a publisher waits, and is not told `disk_full`. It waits until the broker is no longer full.
+
+**What failed.** A budget of half the reserve left no room for the next snapshots. Each restart renewed the budget, and left a segment
+that one new epoch's entry kept alive. Looking for a snapshot to write in every turn made the disk run out sooner, because the old ones
+are freed only after a flush.
