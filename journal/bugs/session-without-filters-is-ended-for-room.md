@@ -6,6 +6,6 @@
 
 **Fix.** When room is short such a session is redirected, in both modes of `when_full`. It opens again from the present.
 
-**Test.** `WithoutFilters.*`.
+**Test.** `Retention.EndsNoOpenSessionThatHasNoFilters...`.
 
 **Cost.** Its client opens the session once more.

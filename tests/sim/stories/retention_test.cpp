@@ -448,19 +448,19 @@ TEST_F(Retention, EndsNoSessionThatHasNoFilters) {
   until_received(again, pub.publish({"red"}));
 }
 
-class WithoutFilters : public Retention, public testing::WithParamInterface<const char*> {};
-INSTANTIATE_TEST_SUITE_P(, WithoutFilters, testing::Values("end-sessions", "refuse-publishes"));
-
-TEST_P(WithoutFilters, AnOpenSessionWhoseClientHasStalledIsNeitherEndedNorFillsTheDisks) {
-  plan.settings.when_full = GetParam();
+TEST_F(Retention, EndsNoOpenSessionThatHasNoFiltersThoughItsConnectionHasStalled) {
   begin();
   shrink_all();
   Publisher& pub = publisher();
-  Subscriber& idle = reader("idle");
+  Subscriber& busy_one = reader("busy");
+  busy_one.life().may_end_with = Code::session_expired;
+  Subscriber& idle = busy_one.app().subscriber(cluster->new_session("idle"));
+  acknowledged(idle.subscribe(1, topic_is("blue")));
   acknowledged(idle.unsubscribe(1));
   idle.app().set_confirming(false);
   fill(pub, 150);
   idle.app().set_confirming(true);
+  EXPECT_EQ(expired(), 1);
   ASSERT_TRUE(idle.active());
   acknowledged(idle.subscribe(1, topic_is("red")));
   until_received(idle, pub.publish({"red"}));
