@@ -51,6 +51,17 @@ void SessionOpener::open(LogId log, ChannelKey channel_key, const wire::Open& op
 void SessionOpener::erase(Session& session, const SessionTable::Session* record, const wire::Open& open,
                           NameBinding binding) {
   SessionGroup& group = *session.group;
+  // The binding is all that is left of a lost session, and has no claim. So the loss is given a record first, or a late
+  // deletion would remove the binding, and the session's owner would never be told.
+  if (!record && binding.predates_loss && open.claim != wire::kNoClaim) {
+    const SessionTable::Number number = group.session_table().unused_number();
+    const NameHolder nobody = NameHolder{}.after(open, random_);
+    group.write(
+        SessionTable::SessionOpened{number, open.name, open.instance, binding.revision, 0, nobody.stored_claim});
+    group.write(SessionTable::Ended{number, Code::data_lost});
+    group.flush();
+    record = group.session_table().find(open.name);
+  }
   if (record && !check_claim(session, *record, open)) return group.flush();
   if (Session* holder = record ? group.attached(record->number) : nullptr)
     sessions_.end(*holder, end_reason(Code::session_deleted));

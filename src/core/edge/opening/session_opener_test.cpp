@@ -116,6 +116,20 @@ TEST_F(OpeningTest, ANameThatWasBoundBeforeTheLogWasLostDoesNotStartAfreshSilent
   EXPECT_EQ(log->table.find("s")->ended, Code::data_lost);
 }
 
+TEST_F(OpeningTest, ALateDeletionDoesNotHideThatASessionWasLost) {
+  open(kClient, {.instance = 1, .erase = true, .claim = wire::kUnclaimed}, {.revision = 9, .predates_loss = true});
+  save();
+  EXPECT_THAT(erased, IsEmpty());
+  open(kOtherClient, {.instance = 2, .claim = wire::kUnclaimed});
+  save();
+  ASSERT_THAT(clients.read(kOtherClient), ElementsAre("ended data_lost"));
+
+  // A sender that is still there learns the claim, and can then delete it.
+  open(kClient, {.instance = 1, .erase = true, .claim = log->table.find("s")->claim});
+  save();
+  EXPECT_THAT(erased, ElementsAre("s"));
+}
+
 TEST_F(OpeningTest, AStoredFilterThatDoesNotCompileEndsTheSessionButKeepsItsRecord) {
   store({"x = 1", "x = "});
   open(kClient, {.instance = 1, .answered = 2});
