@@ -301,6 +301,13 @@ std::string Connection::borrow_name() {
   return name;
 }
 
+void Connection::on_sends_given_up(std::size_t count) {
+  const std::string whose = tenant_->name.empty() ? "" : tenant_->name + ": ";
+  const std::string text = fmt::format("{}{} SENDs may not have been saved", whose, count);
+  if (const auto line = shared_.given_up_log_limiter.pass(text, Instant::clock::now()))
+    os::log("stomp_sends_given_up", *line);
+}
+
 void Connection::count(stomp::Counter counter) {
   Metrics& metrics = shared_.metrics;
   switch (counter) {

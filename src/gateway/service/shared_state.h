@@ -22,7 +22,7 @@ struct SharedState {
   const std::size_t most_unauthenticated = std::min<std::size_t>(options.most_descriptors / 8, 2048);
 
   Tenants tenants{options.most_descriptors - most_unauthenticated, options.most_bytes, static_cast<bool>(options.tls)};
-  os::LogLimiter shed_log_limiter, refusal_log_limiter;
+  os::LogLimiter shed_log_limiter, refusal_log_limiter, given_up_log_limiter;
 };
 
 }  // namespace weir::gateway

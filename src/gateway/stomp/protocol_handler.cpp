@@ -267,6 +267,9 @@ Instant ProtocolHandler::check_progress() {
   const std::uint64_t progress = answered_ + (is_served ? std::min(transport().delivered(), client_.end_of_frames) : 0);
   if (progress_at_ == kNever || progress != progress_ || (waiting_ && is_send_waiting_for_place_)) progress_at_ = now_;
   progress_ = progress;
+  // Nobody is left to read an ERROR and send these again, so giving up soon would only lose them.
+  if (is_served && transport().has_hung_up() && !disconnect_receipt_ && may_hold_sends())
+    return progress_at_ + kOrphanedSendTimeout;
   return progress_at_ + (is_served && !is_superseded_ && awaits_reader() ? kSlowReaderTimeout : kCloseTimeout);
 }
 
@@ -304,6 +307,7 @@ void ProtocolHandler::finish() {
   if (!unanswered_.empty()) {
     const std::string why = fmt::format("the last {} messages may or may not have been saved", unanswered_.size());
     client_.fail({Code::unavailable, why}, disconnect_receipt_);
+    client_.environment.on_sends_given_up(unanswered_.size());
   }
   if (subscriptions_.are_unfinished())
     client_.fail({Code::unavailable, "the subscriptions did not close in time"}, disconnect_receipt_);

@@ -1,6 +1,7 @@
 #include "gateway/stomp/protocol_handler.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/support/client_harness.h"
 
@@ -25,6 +26,7 @@ struct Gateway {
   Instant now{1h};
   SendOrder order;
   Lines returned_names;
+  std::size_t sends_given_up = 0;
   bool is_etcd_slow = false;
   Environment::OnRank on_rank;  ///< Kept here while etcd is slow.
 };
@@ -134,6 +136,7 @@ class Caller final : private Environment {
     gateway_.on_rank = std::move(done);
   }
   void wake() override {}
+  void on_sends_given_up(std::size_t count) override { gateway_.sends_given_up += count; }
   std::string borrow_name() override { return "borrowed"; }
   void return_name(std::string name) override { gateway_.returned_names.push_back(std::move(name)); }
   SendOrder& send_order() override { return gateway_.order; }
@@ -246,6 +249,18 @@ TEST_F(Stomp, ALaterVersionsAckMustSayWhichOfSeveralSubscriptionsItIsFor) {
   EXPECT_TRUE(caller.protocol.has_failed());
 }
 
+/// This shows a known issue, so its last check is expected to fail.
+TEST_F(Stomp, ALateAckIsNotYetKeptFromTheNextSubscriptionWithThatId) {
+  Caller caller(gateway);
+  caller.deliver(caller.subscribe("1", "alerts", "client"), 1);
+  caller.send("UNSUBSCRIBE\nid:1");
+  const auto orders = caller.subscribe("1", "orders", "client");
+  caller.deliver(orders, 1);
+  caller.say(orders, wire::Checkpoint{7});
+  caller.send("ACK\nid:p\\c1 1");  // It is meant for the message of "alerts".
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(caller.heard(orders), IsEmpty()), "confirm");
+}
+
 TEST_F(Stomp, ChangesThatWaitForAcksNeverStopTheReadingOfThoseAcks) {
   Caller caller(gateway);
   const auto session = caller.subscribe("1", "s", "client");
@@ -308,6 +323,12 @@ TEST_F(Stomp, ConnectedWaitsForARankWhichEveryOpenThenCarries) {
   EXPECT_EQ(caller.heard(2), Lines{"open 1 stomp:desk:t erase rank 42"});
 }
 
+TEST_F(Stomp, ThePlainSubscriptionsOfAClientIdHaveNoRank) {
+  Caller caller(gateway);
+  caller.send("SUBSCRIBE\nid:1\ndestination:*");
+  EXPECT_THAT(caller.heard(1), ElementsAre(Not(testing::HasSubstr("rank"))));
+}
+
 TEST_F(Stomp, SendsThatAreStillBeingSavedAreNotTimedOut) {
   Caller caller(gateway);
   for (int count = 0; count < 3; ++count) caller.send("SEND\ndestination:d");
@@ -319,6 +340,32 @@ TEST_F(Stomp, SendsThatAreStillBeingSavedAreNotTimedOut) {
     caller.say(0, wire::Answered{1, number});
   }
   EXPECT_EQ(caller.read(), (Lines{"CONNECTED ", "RECEIPT bye"}));
+}
+
+TEST_F(Stomp, TheSendsOfAClientThatHasHungUpOutlastAnOutage) {
+  Caller caller(gateway);
+  caller.send("SEND\ndestination:d");
+  caller.protocol.transport().on_hung_up();
+  caller.turn();
+  caller.pass(2 * kCloseTimeout);
+  ASSERT_FALSE(caller.protocol.is_over());
+  caller.say(0, wire::Opened{1, kLog});
+  caller.say(0, wire::Answered{1, 1});
+  EXPECT_TRUE(caller.protocol.is_over());
+  EXPECT_EQ(gateway.sends_given_up, 0u);
+}
+
+TEST_F(Stomp, SendsThatAreGivenUpAreReportedToTheOperator) {
+  Caller fenced(gateway), stalled(gateway, "client-id:other");
+  for (Caller* caller : {&fenced, &stalled}) {
+    caller->send("SEND\ndestination:d");
+    caller->protocol.transport().on_hung_up();
+    caller->turn();
+  }
+  fenced.say(0, wire::Ended{1, Code::fenced});
+  EXPECT_EQ(gateway.sends_given_up, 1u);
+  stalled.pass(kOrphanedSendTimeout);
+  EXPECT_EQ(gateway.sends_given_up, 2u);
 }
 
 TEST_F(Stomp, ANameThatTheClusterHadNoRoomForIsNotLentAgain) {

@@ -26,6 +26,8 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
   auto native = adapter->is_durable() ? client.dial(on_checkpoint) : client.dial();
   if (!native) return native.error();
   adapter->native_client_ = std::move(*native);
+  // No other connection can want a temporary session, and with a rank it could not be deleted without etcd.
+  if (adapter->is_durable()) adapter->native_client_->core().set_rank(client.rank);
   // In a burst, all of a tenant's native clients may run before any protocol handler does, so check before each read.
   adapter->native_client_->ask_before_reading([self] {
     self->update_pause();

@@ -5,9 +5,7 @@
 namespace weir::stomp {
 
 Result<std::unique_ptr<NativeClient>> StompClient::dial(std::function<void(Checkpoint)> on_checkpoint) {
-  auto native = environment.dial({.credential = credential, .on_checkpoint = std::move(on_checkpoint)});
-  if (native) (*native)->core().set_rank(rank);
-  return native;
+  return environment.dial({.credential = credential, .on_checkpoint = std::move(on_checkpoint)});
 }
 
 void StompClient::send(Bytes frame) {

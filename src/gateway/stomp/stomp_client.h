@@ -51,6 +51,8 @@ class Environment {
   virtual bool are_buffers_full() const { return false; }
 
   virtual void count(Counter) {}
+  /// The connection has ended with this many SENDs unanswered. Its client may have gone, and so never hear of that.
+  virtual void on_sends_given_up(std::size_t /*count*/) {}
 
   /// Lends a publisher's name to a client that has no `client-id`. Names are reused because the cluster remembers each.
   virtual std::string borrow_name() = 0;

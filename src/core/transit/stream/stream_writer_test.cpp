@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/publication.h"
 #include "tests/support/test_primary.h"
@@ -132,6 +133,27 @@ TEST_F(StreamWriterTest, RankedProcessesTakeANameInTurn) {
   run_for(Handovers::kSilence / 2);
   EXPECT_THAT(open(kThird, third), ElementsAre("opened after 0"));
   EXPECT_THAT(replies_to(kSecond), ElementsAre("ended fenced"));
+}
+
+/// This shows a known issue, so its last check is expected to fail.
+TEST_F(StreamWriterTest, ALowerRankWhoseOpenIsHeldUpIsNotYetWaitedFor) {
+  open(kSecond, {.instance = 2, .rank = 20});
+  run_for(Handovers::kShortestWait);
+  open(kSecond, {.instance = 2, .rank = 20});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(open(kFirst, {.instance = 1, .rank = 10}), ElementsAre("opened after 0")),
+                          "fenced");
+}
+
+/// This shows a known issue, so its last check is expected to fail.
+TEST_F(StreamWriterTest, ALowerRankWithALongBacklogIsNotYetLeftToFinish) {
+  ASSERT_THAT(open(kFirst, {.instance = 1, .rank = 1}), ElementsAre("opened after 0"));
+  std::vector<std::string> replies{"redirected"};
+  for (std::uint64_t number = 1; number <= 20 && replies == std::vector<std::string>{"redirected"}; ++number) {
+    publish(kFirst, number, {reading(1)});
+    run_for(Handovers::kSilence / 2);
+    replies = open(kSecond, {.instance = 2, .rank = 2});
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(replies, ElementsAre("redirected")), "opened");
 }
 
 TEST_F(StreamWriterTest, PutsTheEventsOfOneTurnInOneEntry) {
