@@ -9,6 +9,9 @@ namespace weir {
 inline constexpr std::string_view kSessionKeys = "sessions/", kPublisherKeys = "publishers/";
 /// Each broker has one key with this prefix, which it writes in order to get a rank for a client.
 inline constexpr std::string_view kRankKeys = "ranks/";
+/// Each tenant has a few keys with this prefix, which list the sessions that were last deleted by a request with a
+/// rank.
+inline constexpr std::string_view kDeletedRankKeys = "deleted-ranks/";
 
 /// The prefixes of the keys for the placements of streams and of session groups.
 inline constexpr std::string_view kStreamKeys = "streams/", kGroupKeys = "groups/";
@@ -16,10 +19,10 @@ inline constexpr std::string_view kStreamKeys = "streams/", kGroupKeys = "groups
 /// Once etcd has been rebuilt, every key in it begins with this, the number of its generation and a slash.
 inline constexpr std::string_view kGenerationKeys = "generation-";
 
-/// Whether a key in the Store, of any generation, is that of a client's name.
+/// Whether a key in the Store, of any generation, is written for a client's name.
 constexpr bool is_name_key(std::string_view key) {
   if (key.starts_with(kGenerationKeys)) key.remove_prefix(key.find('/') + 1);
-  return key.starts_with(kSessionKeys) || key.starts_with(kPublisherKeys);
+  return key.starts_with(kSessionKeys) || key.starts_with(kPublisherKeys) || key.starts_with(kDeletedRankKeys);
 }
 
 }  // namespace weir

@@ -346,7 +346,6 @@ class Failover(StompTest):
         seen += successor.send("/topic/n", n="2")
         self.assertEqual(numbers(seen + successor.messages(2 - len(seen))), [1, 2])
 
-    @unittest.expectedFailure  # A session's rank is deleted with it.
     def test_a_connection_that_was_given_up_cannot_bring_back_what_its_successor_deleted(self):
         self.up("--brokers", 2, "--sites", 1)
         late, successor = (self.call(via, headers={"client-id": "desk"}) for via in ("a1", "a2"))

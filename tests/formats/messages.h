@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/broker/clients/deleted_ranks.h"
 #include "core/broker/clients/name_binding.h"
 #include "core/broker/usage_aggregator.h"
 #include "core/cluster/link_messages.h"
@@ -75,6 +76,8 @@ void for_each_message(Visit&& visit) {
   visit("weir.directory.Membership", Membership{});
   visit("weir.directory.Placement", Placement{});
   visit("weir.directory.NameBinding", NameBinding{});
+  visit("weir.directory.RankedDeletion", DeletedRanks::Deletion{});
+  visit("weir.directory.DeletedRanks", DeletedRanks{});
   visit("weir.directory.Tenant", Tenant{});
 }
 

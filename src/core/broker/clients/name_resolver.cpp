@@ -1,6 +1,7 @@
 #include "core/broker/clients/name_resolver.h"
 
 #include "base/check.h"
+#include "core/broker/clients/deleted_ranks.h"
 #include "core/broker/clients/name_binding.h"
 #include "protocol/directory_value.h"
 
@@ -87,10 +88,14 @@ bool NameResolver::is_log_for(wire::Role role, LogId log) const {
   return raw(log) < membership.log_count() && membership.is_stream(log) == (role == wire::Role::publisher);
 }
 
-void NameResolver::route(ChannelKey key, const wire::Open& open) {
+void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_checked) {
   const LogId log = is_log_for(open.role, open.log) ? open.log : logs_.find(open.role, open.name);
   if (log != kNoLog && !logs_.leads(log)) return redirect(key, log);
-  if (log != kNoLog && (open.resuming || logs_.knows(log, open.name))) {
+  const bool is_known = log != kNoLog && (open.resuming || logs_.knows(log, open.name));
+  if (open.role == wire::Role::subscriber && open.rank != wire::kNoRank && !is_rank_checked &&
+      (open.erase || !is_known))
+    return check_rank({key, open, std::string(open.name)});
+  if (is_known) {
     if (!limits_.allow_reopening(connections_.account_of(key.connection), open)) return redirect(key, log);
     return open_or_redirect(key, open, log, {});
   }
@@ -101,6 +106,43 @@ void NameResolver::route(ChannelKey key, const wire::Open& open) {
   // A session has no use for an advertisement, so none is kept in memory while its request waits.
   const Bytes advertisement = open.role == wire::Role::publisher ? open.advertisement : Bytes();
   ask_directory({key, open, std::string(open.name), std::string(advertisement)});
+}
+
+void NameResolver::check_rank(Request request, DirectoryLimiter::Operation operation) {
+  const ChannelKey key = request.key;
+  Account* const account = connections_.account_of(key.connection);
+  std::uint64_t& pending_bytes = context_.tenants.accounts.pending_bytes_of(account);
+  if (const Error error = directory_.check_backlog(account); error.code != Code::ok) return refuse(key, error);
+  if (pending_bytes > context_.most_pending_bytes()) return redirect(key, kNoLog);
+  channels_.at(key.connection).resolving.insert(key.channel);
+  const std::size_t bytes = request.bytes() + 2 * operation.bytes.size();
+  pending_bytes += bytes;
+  operation.key = DeletedRanks::key_of(tenant_of(account), request.name);
+  operation.is_wanted = [this, key] { return is_resolving(key); };
+  operation.done = [this, &pending_bytes, bytes, listed_at = operation.key,
+                    request = std::move(request)](const Directory::Answer& answer) {
+    pending_bytes -= bytes;
+    if (cancel(request.key)) on_deleted_ranks(request, listed_at, answer);
+  };
+  directory_.submit(account, std::move(operation));
+}
+
+/// A deletion goes on only once its rank is listed, so that no lower rank can create the session after it.
+void NameResolver::on_deleted_ranks(const Request& request, const std::string& key, const Directory::Answer& answer) {
+  if (!answer.reached) return redirect(request.key, kNoLog);
+  DeletedRanks listed;
+  if (!answer.value.bytes.empty()) {
+    auto stored = read_directory_value<DeletedRanks>(directory_, key, answer.value.bytes);
+    if (!stored) return redirect(request.key, kNoLog);
+    listed = std::move(*stored);
+  }
+  const wire::Open open = request.open();
+  const wire::Rank deleted_by = listed.rank_of(open.name);
+  if (open.rank < deleted_by)
+    return refuse(request.key, {Code::fenced, "a later connection of this client-id has deleted the session"});
+  if (!open.erase || open.rank == deleted_by) return route(request.key, open, /*is_rank_checked=*/true);
+  listed.note(open.name, open.rank);
+  check_rank(request, {.expected = answer.value.revision, .bytes = encode_directory_value(listed)});
 }
 
 /// Returns the log for a new name, or kNoLog for a session if this broker leads no session group.

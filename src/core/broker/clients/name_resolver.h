@@ -76,7 +76,10 @@ class NameResolver {
   };
 
   /// From here on, a name is the one that the cluster uses, which in a secure cluster is not the client's own.
-  void route(ChannelKey key, const wire::Open& open);
+  void route(ChannelKey key, const wire::Open& open, bool is_rank_checked = false);
+  /// Reads the DeletedRanks for the request's name, or does the swap in `operation`.
+  void check_rank(Request request, DirectoryLimiter::Operation operation = {});
+  void on_deleted_ranks(const Request& request, const std::string& key, const Directory::Answer& answer);
   bool is_log_for(wire::Role role, LogId log) const;
   LogId choose_log(ConnectionId connection, wire::Role role);
   void ask_directory(Request request);

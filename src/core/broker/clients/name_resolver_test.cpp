@@ -1,5 +1,6 @@
 #include "core/broker/clients/name_resolver.h"
 
+#include "core/broker/clients/deleted_ranks.h"
 #include "core/broker/clients/name_binding.h"
 #include "tests/support/front_end_fixture.h"
 
@@ -138,6 +139,43 @@ TEST_F(NameResolverTest, OnlyAnAdministratorReachesAnotherTenantsSessionAndOnlyT
   directory.answer();
   EXPECT_EQ(logs.opened.at(0).name, "rival/s");
   EXPECT_EQ(logs.opened.at(1).name, "acme/rival/s");
+}
+
+TEST_F(NameResolverTest, ALowerRankCannotCreateWhatAHigherOneHasDeleted) {
+  logs.names[kOwnGroup] = {"acme/s"};
+  open(client, {.name = "s", .erase = true, .rank = 20});
+  directory.answer();
+  ASSERT_EQ(logs.opened.size(), 1u);
+  logs.names[kOwnGroup] = {};
+
+  open(client, {.name = "s", .rank = 10});
+  directory.answer();
+  EXPECT_EQ(sent(client), "refused: fenced");
+  EXPECT_EQ(binding_of("acme/s").revision, 0u);
+  open(client, {.name = "other", .rank = 10});
+  open(client, {.name = "s", .rank = 20});
+  directory.answer();
+  EXPECT_EQ(logs.opened.size(), 3u);
+  EXPECT_EQ(acme.pending_bytes, 0u);
+}
+
+TEST_F(NameResolverTest, WithoutTheDirectoryARankOpensAKnownSessionButDoesNotDeleteIt) {
+  logs.names[kOwnGroup] = {"acme/s"};
+  directory.is_reachable = false;
+  open(client, {.name = "s", .rank = 20});
+  open(client, {.name = "s", .erase = true, .rank = 20});
+  directory.answer();
+  EXPECT_EQ(logs.opened.size(), 1u);
+  EXPECT_EQ(sent(client), "retry");
+}
+
+TEST(DeletedRanks, KeepsOnlyTheLatestDeletions) {
+  DeletedRanks listed;
+  for (wire::Rank rank = 1; rank <= DeletedRanks::kMostInAKey + 1; ++rank) listed.note(std::to_string(rank), rank);
+  listed.note("3", 99);
+  EXPECT_EQ(listed.rank_of("1"), wire::kNoRank);
+  EXPECT_EQ(listed.rank_of("2"), 2u);
+  EXPECT_EQ(listed.rank_of("3"), 99u);
 }
 
 TEST_F(NameResolverTest, ClosesAConnectionThatReusesAChannel) {
