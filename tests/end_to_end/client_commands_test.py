@@ -337,8 +337,9 @@ class Operating(Case):
         self.start("recover", "x", "--on", "c", "--empty", "--json")
         self.assertEqual(self.broker.reply({"revision": 7}), {"op": "placement", "log": "x"})
         self.answer_survey(None, None)
+        self.assertEqual(self.members["c"].reply({"revision": 8, "moment": 5}), {"op": "placement", "log": "x"})
         question = self.members["c"].reply({"error": {"code": "invalid_request", "message": "x is well"}})
-        self.assertEqual(question, {"op": "recover", "log": "x", "empty": True, "revision": 7})
+        self.assertEqual(question, {"op": "recover", "log": "x", "empty": True, "revision": 7, "moment": 5})
         self.expect(type="error", code="invalid_request", message="x is well")
         self.expect_exit(1)
 

@@ -74,16 +74,19 @@ void with_placement(const json::object& request, Roles& roles, Reply reply,
   });
 }
 
+Moment moment_of(const Roles& roles) { return {roles.services.peers.incarnation(), roles.services.context.clock.now}; }
+
 void placement(const json::object& request, Roles& roles, Reply reply) {
-  with_placement(request, roles, std::move(reply), [](LogId, const Placement& present) {
-    return json::serialize(json::object{{"revision", present.revision}});
+  with_placement(request, roles, std::move(reply), [&roles](LogId, const Placement& present) {
+    return json::serialize(json::object{{"revision", present.revision}, {"moment", moment_of(roles).to_json()}});
   });
 }
 
 void recover(const json::object& request, Roles& roles, Reply reply) {
   const bool empty = request.contains("empty") && request.at("empty") == true;
   with_placement(request, roles, std::move(reply), [=, &roles](LogId log, const Placement& present) {
-    const Error outdated = check_revision(request, present.revision, "the log's placement");
+    Error outdated = check_revision(request, present.revision, "the log's placement");
+    if (outdated.code == Code::ok) outdated = check_moment(request, moment_of(roles));
     return outcome(outdated.code == Code::ok ? roles.logs.replica(log)->force(empty) : outdated);
   });
 }

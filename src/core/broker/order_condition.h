@@ -1,8 +1,10 @@
 #pragma once
 
 #include <boost/json/object.hpp>
+#include <utility>
 
 #include "ports/directory.h"
+#include "protocol/order_lifetime.h"
 #include "weir/error.h"
 
 namespace weir {
@@ -17,6 +19,30 @@ inline Error check_revision(const boost::json::object& order, Directory::Revisio
   if (malformed) return {Code::invalid_request, "a revision is a whole number"};
   if (revision == present) return {};
   return {Code::conflict, std::string(subject) + " has changed since the command read it, so nothing was done"};
+}
+
+/// A reading of the clock of one broker's process, which only that process can interpret.
+struct Moment {
+  std::uint64_t incarnation = 0;
+  Instant time;
+
+  boost::json::object to_json() const { return {{"incarnation", incarnation}, {"ms", time.time_since_epoch() / 1ms}}; }
+};
+
+/// An order may quote a "moment" that this broker gave its sender. It then holds only for kOrderLifetime, even if no
+/// revision has changed. Call this just before the change is made.
+inline Error check_moment(const boost::json::object& order, const Moment& present) {
+  const boost::json::value* seen = order.if_contains("moment");
+  if (!seen) return {};
+  const auto field = [seen](std::string_view name) {
+    boost::json::error_code ignored;
+    const boost::json::value* value = seen->is_object() ? seen->get_object().if_contains(name) : nullptr;
+    return value ? value->to_number<std::uint64_t>(ignored) : 0;
+  };
+  const std::uint64_t age_ms = present.time.time_since_epoch() / 1ms - field("ms");
+  if (field("incarnation") == present.incarnation && std::cmp_less(age_ms, kOrderLifetime / 1ms)) return {};
+  return {Code::conflict,
+          "the order took too long to arrive, so nothing was done; give it again if it is still wanted"};
 }
 
 }  // namespace weir

@@ -8,6 +8,7 @@
 #include "admin/status/order.h"
 #include "admin/status/recovery_check.h"
 #include "base/time.h"
+#include "protocol/order_lifetime.h"
 #include "tools/cli/client_flags.h"
 #include "tools/cli/outcome.h"
 #include "tools/cli/terminal.h"
@@ -119,7 +120,14 @@ Result<std::string> recover(const RecoverFlags& flags) {
   options.servers = {broker->client};
   json::object order{{"op", "recover"}, {"log", flags.log}, {"empty", flags.empty}};
   order["revision"] = admin::number(*placement, "revision");
+  // A copy may return, or another recovery begin, while the placement stays the same. So the order must also expire.
+  const auto fresh = admin::ask(options, {{"op", "placement"}, {"log", flags.log}}, kCommandTimeout);
+  if (!fresh) return fresh.error();
+  const Instant expiry = std::chrono::steady_clock::now() + kOrderLifetime;
+  if (const json::value* moment = fresh->as_object().if_contains("moment")) order["moment"] = *moment;
   const auto reply = admin::ask(options, order, kCommandTimeout);
+  // An order that had no answer may still be on its way, and must not outlive this command.
+  if (!reply && reply.error().code == Code::unavailable) std::this_thread::sleep_until(expiry);
   if (!reply) return reply.error();
   return fmt::format("{} is taking over {}. weir status will tell when it has two copies.", flags.broker, flags.log);
 }

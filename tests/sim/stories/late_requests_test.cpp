@@ -1,5 +1,7 @@
 // A request is stranded in the network, and arrives after its sender has given up on it and others have acted.
 
+#include <gtest/gtest-spi.h>
+
 #include <boost/json.hpp>
 
 #include "tests/sim/nodes/stranding.h"
@@ -146,10 +148,35 @@ TEST_P(LateOpen, DoesNotHideFromItsSenderThatTheSessionWasDeleted) {
   EXPECT_EQ(ending_of(second), Code::session_deleted);
 }
 
+using LateFirstOpen = LateOpen;
+INSTANTIATE_TEST_SUITE_P(First, LateFirstOpen, testing::Values(1));
+
+/// This shows a known issue, so its last check is expected to fail.
+TEST_P(LateFirstOpen, IsNotYetKeptFromCreatingAnEmptySessionAfterADeletion) {
+  begin();
+  App& app = app_near("b5");
+  strand_open(app, edge());
+  Subscriber& first = app.subscriber(cluster->new_session("desk"));
+  until_stranded();
+  app.pause();  // As if its machine had died, no Close follows the Open. One that did would cancel it.
+  Subscriber& second = successor(first);
+  second.erase();
+  EXPECT_EQ(ending_of(second), Code::closed);
+  pass(1s);
+  ASSERT_FALSE(cluster->etcd().keys().contains("sessions/desk"));
+  let_it_arrive();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster->etcd().keys().contains("sessions/desk")), "sessions/desk");
+  first.drop();
+  app.resume();
+}
+
 /// Asks the question, and returns the order with the revision in the reply added to it.
-std::string conditional(Cluster& cluster, Machine& broker, const std::string& question, const std::string& order) {
+std::string conditional(Cluster& cluster, Machine& broker, const std::string& question, const std::string& order,
+                        bool is_timed = false) {
   boost::json::object whole = boost::json::parse(order).as_object();
-  whole["revision"] = boost::json::parse(cluster.ask(broker, question)).at("revision");
+  const boost::json::object seen = boost::json::parse(cluster.ask(broker, question)).as_object();
+  whole["revision"] = seen.at("revision");
+  if (is_timed && seen.contains("moment")) whole["moment"] = seen.at("moment");
   return boost::json::serialize(whole);
 }
 
@@ -207,6 +234,25 @@ TEST_F(LateOrder, ToStartALogAfreshDoesNotWipeItInALaterOutage) {
   leader.start();
   follower.start();
   until_received(sub, event);
+}
+
+TEST_F(LateOrder, ToStartALogAfreshExpiresEvenIfThePlacementStaysTheSame) {
+  begin();
+  Subscriber& absent = subscriber();
+  acknowledged(absent.subscribe(1, topic_is("red")));
+  absent.close();
+  ending_of(absent);
+  const Publication& event = acknowledged(publisher().publish({"red"}));
+  primary().crash();
+  backup().crash();
+  pass(3s);
+  const std::string late = conditional(*cluster, relay(), R"({"op":"placement","log":"stream-0"})",
+                                       R"({"op":"recover","log":"stream-0","empty":true})", /*is_timed=*/true);
+  pass(10s);  // The command has failed by now, and the operator has found that the machines can be mended.
+  EXPECT_THAT(cluster->ask(relay(), late), HasSubstr("conflict"));
+  primary().start();
+  backup().start();
+  until_received(successor(absent), event);
 }
 
 }  // namespace
