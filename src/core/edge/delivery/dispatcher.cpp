@@ -212,6 +212,11 @@ Work Dispatcher::most_work_of_a_replay() const {
   return std::max<Duration>(2 * context_.settings.matching_per_turn, 160ms) / 1ns;
 }
 
+/// Matching then has little time, since nearly all of it would go on filters that are about to leave the index.
+bool Dispatcher::is_clearing_for_a_shed_tenant() const {
+  return has_cleared_index_first_ && !context_.tenants.shedder.shed().empty();
+}
+
 bool Dispatcher::must_stop() const {
   if (!is_replaying_) return live_.work.total() > work_limit_;
   const std::int64_t bytes = replay_.bytes + bytes_per_turn() - bytes_left_;
@@ -384,7 +389,7 @@ void Dispatcher::gather_live(const flow::Batch& batch) {
 bool Dispatcher::deliver_live() {
   const std::uint64_t events = event_, matched = events_matched_;
   is_replaying_ = must_deliver_one_ = false;
-  work_limit_ = context_.settings.matching_per_turn / 1ns;
+  work_limit_ = context_.settings.matching_per_turn / 1ns / (is_clearing_for_a_shed_tenant() ? 16 : 1);
   bytes_left_ = bytes_per_turn() - live_.bytes;
   std::size_t arrived = 0;
   for (Reader in(gathered_.view()); !in.empty(); events_.clear_within_run()) {
@@ -410,6 +415,7 @@ void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared) {
   replay_.long_searches.clear();
   // A replay gets more time than the live events took, so that it gains on them.
   replay_work_limit_ = replay_.work.total() + std::min(per_turn / replay_groups, per_turn / 8 + 2 * live_.work.total());
+  if (is_clearing_for_a_shed_tenant()) replay_work_limit_ = replay_.work.total();
   replay_bytes_limit_ = replay_.bytes + bytes_per_turn() / 4 / replay_groups;
 }
 
@@ -519,7 +525,9 @@ void Dispatcher::end_turn() {
   // Retired filters are still matched until they are cleared away, so clearing gets as much time as matching took.
   constexpr Work kLeastWork = 2'000'000;
   const Work matching = std::exchange(work_since_clearing_, 0);
-  if (std::exchange(walk_of_retired_, 0) > std::max(kLeastWork, matching / 2)) return clear_index_first();
+  if (matching > 0 || retired_out_of_index_ == retired_.size())
+    has_cleared_index_first_ = std::exchange(walk_of_retired_, 0) > std::max(kLeastWork, matching / 2);
+  if (has_cleared_index_first_) return clear_index_first();
   if (matching < kLeastWork && (rests_from_clearing() || context_.puts_off())) return;
   constexpr std::size_t kTogether = 16;
   Work work = 0;

@@ -153,6 +153,7 @@ class Dispatcher final : private CheckObserver {
   /// Returns how many of the events it has matched, into `found_`.
   std::size_t match(std::span<const Bytes> events, MatchingWork& work);
   void clear_index_first();
+  bool is_clearing_for_a_shed_tenant() const;
   Account* account_of(Version version) const;
   std::int64_t bytes_per_turn() const;
   bool overflows(Session& session, const flow::Event& event);
@@ -200,6 +201,7 @@ class Dispatcher final : private CheckObserver {
   Work work_since_clearing_ = 0;
   Work walk_of_retired_ = 0;                 ///< The part of that which went on walking past retired versions.
   std::size_t retired_out_of_index_ = 0;     ///< So many at the front of `retired_` have left the index.
+  bool has_cleared_index_first_ = false;     ///< In the previous turn.
   bool has_cleared_a_large_filter_ = false;  ///< In the previous turn.
   Instant next_clearing_;
   /// The replay group that is being delivered to.
