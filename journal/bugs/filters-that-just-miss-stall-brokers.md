@@ -19,3 +19,7 @@ charged twice for the events that it left to a replay.
 waited over 4 s.
 A replay also matched one event of every batch whatever its budget, which with many short batches made turns of seconds. That is
 now bounded too, and a long beat is the last of its turn.
+
+**This is only partly fixed.** The tenant is now unloaded within a second. But on a machine with three times as much work as
+processors, others still waited from 2 to 9 s while its million filters were removed, and the broker was taken for dead. One likely cause
+is that `ChangePipeline::on_stopping` retires all of a session's filters in one turn.
