@@ -7,6 +7,8 @@ memory is returned only in whole huge pages.
 thread keeps the next 24 MiB resident while the broker is busy, and every 30 s gives back long free stretches, in whole huge
 pages, if over a fifth of the heap is free.
 
+Spare memory has since been given [a limit](bugs/freed-memory-outgrows-the-container.md), beyond which it goes back at once.
+
 ## First problem: the first touch
 
 A log of every turn on 9 brokers showed single turns of 20 to 66 ms, in the first second and the first burst, each with page

@@ -97,6 +97,14 @@ class Buffer {
   void clear() { begin_ = end_ = 0; }
   /// Clears, and gives the memory back.
   void release() { Buffer().swap(*this); }
+  /// Moves the contents to less memory if they fill under a quarter of a large allocation.
+  void release_spare() {
+    constexpr std::size_t kSmall = 64 << 10;
+    if (capacity_ <= kSmall || capacity_ <= 4 * size()) return;
+    Buffer smaller;
+    smaller.append(view());
+    swap(smaller);
+  }
 
   void swap(Buffer& other) noexcept {
     std::swap(memory_, other.memory_);

@@ -61,8 +61,7 @@ void Reactor::start_thread(const std::shared_ptr<Reactor>& reactor) {
   epoll_event event{EPOLLIN | EPOLLET,
                     {.fd = reactor->wakeup_fd_}};  // Each write is an edge, so it need never be read.
   checked(::epoll_ctl(reactor->epoll_, EPOLL_CTL_ADD, reactor->wakeup_fd_, &event), "epoll_ctl");
-  reactor->threaded_ = true;
-  reactor->thread_ = std::thread([reactor] {
+  const auto run = [reactor] {
     own_reactor = reactor.get();
     const auto stopping = [&] {
       const Lock held = reactor->lock();
@@ -70,7 +69,14 @@ void Reactor::start_thread(const std::shared_ptr<Reactor>& reactor) {
     };
     while (!stopping()) reactor->poll(kLongestSleep);
     own_reactor = nullptr;
-  });
+  };
+  reactor->threaded_ = true;
+  try {
+    reactor->thread_ = std::thread(run);
+  } catch (const std::system_error&) {
+    reactor->threaded_ = false;  // There is no thread to stop.
+    throw;
+  }
 }
 
 void Reactor::stop_thread() {

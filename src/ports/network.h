@@ -43,6 +43,11 @@ class Network {
   /// How much of a frame that is still arriving has come. On a slow link it is the only sign of life for a while.
   virtual std::size_t partial_bytes(ConnectionId) const { return 0; }
 
+  /// The memory that the connection's buffers take, which may be a few times what is in them.
+  virtual std::size_t bytes_held(ConnectionId connection) const {
+    return backlog(connection) + partial_bytes(connection);
+  }
+
   /// Returns the round trip as TCP has measured it, which does not depend on how busy the other process is. Zero if it
   /// is not known.
   virtual Duration round_trip(ConnectionId) const { return {}; }

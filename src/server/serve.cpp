@@ -12,6 +12,7 @@
 #include "runtime/disk/file_disk.h"
 #include "runtime/disk/label.h"
 #include "runtime/etcd/etcd_store.h"
+#include "runtime/heap/heap.h"
 #include "runtime/os/exit_helper.h"
 #include "runtime/os/files.h"
 #include "runtime/os/memory.h"
@@ -88,11 +89,18 @@ Settings with_memory_limit(const Tuning& tuning) {
   return settings;
 }
 
-/// The memory of the gateway and of handshakes is excluded because each has its own limit, and shedding native sessions
-/// would not free it.
-std::uint64_t memory_for_shedding(const gateway::Metrics& stomp, const accept::Metrics& acceptor) {
-  const std::uint64_t all = os::memory_in_use();
-  return all - std::min(all, stomp.held_bytes + acceptor.handshakes * accept::Acceptor::kHandshakeBytes);
+/// Free memory may stay resident up to half of the third that the limit leaves.
+std::uint64_t memory_for_spare(const Tuning& tuning) {
+  constexpr std::uint64_t kLeast = 128 << 20;
+  return std::max(with_memory_limit(tuning).memory_limit / 4, kLeast);
+}
+
+/// The memory of the gateway, of handshakes and of HTTP requests is excluded because each has its own limit, and
+/// shedding native sessions would not free it.
+std::uint64_t memory_for_shedding(const gateway::Metrics& stomp, const accept::Metrics& acceptor,
+                                  const http::Server& http) {
+  const std::uint64_t all = heap::bytes_in_use(), handshakes = acceptor.handshakes * accept::Acceptor::kHandshakeBytes;
+  return all - std::min(all, stomp.held_bytes + handshakes + http.body_bytes());
 }
 
 std::uint64_t memory_for_stomp(const Tuning& tuning) {
@@ -121,7 +129,8 @@ std::uint64_t random_number() {
 }
 
 BrokerOptions broker_options(const Config& config, const loop::EventLoop& loop, const accept::Metrics& acceptor,
-                             const gateway::Metrics& stomp, directory::Runtime runtime, etcd::EtcdStore& store) {
+                             const gateway::Metrics& stomp, directory::Runtime runtime, etcd::EtcdStore& store,
+                             std::function<std::uint64_t()> read_memory) {
   return {.self = config.broker.member(),
           .founders = config.founders,
           .settings = with_memory_limit(config.tuning),
@@ -131,7 +140,7 @@ BrokerOptions broker_options(const Config& config, const loop::EventLoop& loop, 
           .add_to_report = std::bind_front(add_runtime_metrics, std::cref(loop), std::cref(acceptor), std::cref(stomp)),
           .runtime = std::move(runtime),
           .inspect_directory = std::bind_front(&etcd::EtcdStore::inspect, &store),
-          .read_memory = std::bind_front(memory_for_shedding, std::cref(stomp), std::cref(acceptor))};
+          .read_memory = std::move(read_memory)};
 }
 
 /// Options for a native client inside this process. It uses the broker's source address, so that a firewall treats the
@@ -183,9 +192,10 @@ class BrokerProcess final : public loop::Protocol {
               {loop_.event_fd(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
         store_({config.etcd, "/weir/" + config.cluster + "/", network.source,
                 std::bind_front(&loop::EventLoop::post, &loop_), os::log, network.tls.as_client, random_number()}),
-        broker_(broker_options(config, loop_, acceptor_metrics_, stomp_metrics_, runtime_for_directory(config, cluster),
-                               store_),
-                loop_.network(), disk_, store_, Instant::clock::now()),
+        broker_(
+            broker_options(config, loop_, acceptor_metrics_, stomp_metrics_, runtime_for_directory(config, cluster),
+                           store_, [this] { return memory_for_shedding(stomp_metrics_, acceptor_metrics_, http_); }),
+            loop_.network(), disk_, store_, Instant::clock::now()),
         crash_reporter_(reporter_options(config.tuning, network, broker_)),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config, network)),
@@ -352,6 +362,7 @@ std::optional<Error> serve(const Config& config) {
   for (const int number : {SIGINT, SIGTERM, SIGALRM}) std::signal(number, on_stop_signal);
   // Otherwise a native client that acts for a STOMP client without a credential would use the process's own.
   for (const char* variable : {"WEIR_CREDENTIAL", "WEIR_CA"}) unsetenv(variable);
+  heap::limit_spare(memory_for_spare(config.tuning));
   const auto tls = prepare_security(config);
   if (!tls) return tls.error();
   for (;;) {

@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "runtime/http/server.h"
 #include "runtime/os/process.h"
+#include "runtime/os/try_thread.h"
 
 namespace weir::console {
 
@@ -20,7 +21,8 @@ template <class Service>
 class Worker {
  public:
   void post(Call call, http::Server::Respond respond) {
-    if (!thread_.joinable()) thread_ = std::jthread([this](std::stop_token stop) { run(stop); });
+    const auto start = [this] { thread_ = std::jthread([this](std::stop_token stop) { run(stop); }); };
+    if (!thread_.joinable() && !os::try_to_start_thread(start)) return respond(no_thread());
     const std::lock_guard lock(mutex_);
     if (jobs_.size() == kMaxWaiting) return respond(response_to(Error{Code::unavailable, "the console is busy"}));
     jobs_.push_back({std::move(call), std::move(respond)});
@@ -42,6 +44,10 @@ class Worker {
     return {code == Code::unavailable ? 503 : 400, boost::json::serialize(error), "application/json"};
   }
 
+  static http::Server::Response no_thread() {
+    return response_to(Error{Code::unavailable, "the broker cannot start another thread"});
+  }
+
   std::deque<Job> take_jobs(std::stop_token stop, Duration max_wait) {
     std::unique_lock lock(mutex_);
     has_jobs_.wait_for(lock, stop, max_wait, [&] { return !jobs_.empty(); });
@@ -52,8 +58,13 @@ class Worker {
     os::name_this_thread("weir-console");
     Service service;
     while (!stop.stop_requested()) {
-      for (const auto& [call, respond] : take_jobs(stop, service.maintain()))
-        respond(response_to(service.answer(call)));
+      for (const auto& [call, respond] : take_jobs(stop, service.maintain())) {
+        // A service may make a client, which has a thread of its own.
+        http::Server::Response response = no_thread();
+        const Call& asked = call;
+        (void)os::try_to_start_thread([&] { response = response_to(service.answer(asked)); });
+        respond(std::move(response));
+      }
     }
   }
 

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "runtime/disk/segment_writer.h"
+#include "runtime/os/try_thread.h"
 
 namespace weir::disk {
 namespace {
@@ -65,8 +66,9 @@ std::nullopt_t SegmentReader::fail() {
 bool SegmentReader::fetch(Piece piece, Instant now) {
   Request& request = requests_[piece];
   if (request.number == 0 || (request.number <= fetched_ && now - request.made > kAssumeCachedFor)) {
+    // Without a thread, the caller has to wait for the disk itself.
+    if (!worker_ && !os::try_to_start_thread([this] { worker_.emplace("weir-read"); })) return true;
     request = {++requested_, now};
-    if (!worker_) worker_.emplace("weir-read");
     worker_->post([this, piece] {
       bring_into_cache(folder_, piece.first, piece.second * kPieceBytes);
       ++fetched_;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <fstream>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -23,6 +24,18 @@ class Heap : public testing::Test {
     if (os::allocated_bytes() == 0) GTEST_SKIP() << "a sanitizer has brought its own allocator";
     static std::once_flag once;
     std::call_once(once, keep_what_is_freed);
+  }
+
+  /// Frees all but one in every so many of the blocks, so that no long range is free.
+  static void thin_out(std::vector<std::string>& blocks, std::size_t one_in) {
+    for (std::size_t i = 0; i < blocks.size(); ++i)
+      if (i % one_in != 0) std::string().swap(blocks[i]);
+  }
+
+  /// Runs `check` in a new process, whose heap no other test has used.
+  static void expect_in_new_process(bool (*check)()) {
+    GTEST_FLAG_SET(death_test_style, "threadsafe");
+    EXPECT_EXIT(_exit(check() ? 0 : 1), testing::ExitedWithCode(0), "");
   }
 
   static std::vector<std::string> filled(std::size_t mebibytes, std::size_t bytes_each = 100'000) {
@@ -71,6 +84,39 @@ TEST_F(Heap, StillClearsMemoryThatIsAskedForClear) {
   char* volatile block = static_cast<char*>(std::calloc(8 * kMiB, 1));
   EXPECT_EQ(std::count(block, block + 8 * kMiB, 0), 8 * kMiB);
   std::free(block);
+}
+
+TEST_F(Heap, KeepsNoMoreSpareThanItsLimitHoweverSmallThePieces) {
+  expect_in_new_process([] {
+    auto blocks = filled(400);
+    limit_spare(64 * kMiB);
+    thin_out(blocks, 10);
+    return os::resident_bytes() < 200 * kMiB && std::ranges::count(blocks[10], 'x') == std::ssize(blocks[10]);
+  });
+}
+
+TEST_F(Heap, CountsSpareMemoryThatItCannotGiveBack) {
+  expect_in_new_process([] {
+    auto blocks = filled(300, 1000);
+    limit_spare(64 * kMiB);
+    thin_out(blocks, 4);
+    return os::allocated_bytes() < 120 * kMiB && bytes_in_use() > 200 * kMiB;
+  });
+}
+
+TEST_F(Heap, TakesNoAddressSpaceToGiveBack) {
+  expect_in_new_process([] {
+    const auto mapped_pages = [] {
+      std::size_t pages = 0;
+      std::ifstream("/proc/self/statm") >> pages;
+      return pages;
+    };
+    auto blocks = filled(400);
+    thin_out(blocks, 10);
+    const std::size_t before = mapped_pages();
+    give_back_spare();
+    return mapped_pages() < before + 32 * kMiB / 4096;
+  });
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <openssl/evp.h>
 
+#include <atomic>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -45,10 +46,26 @@ std::string credential_in(const std::string& authorization) {
   return user_and_password.substr(user_and_password.find(':') + 1);
 }
 
+/// Adds some bytes to a total for as long as it lives, which may be longer than the server does.
+class BodyCharge {
+ public:
+  using Total = std::shared_ptr<std::atomic<std::uint64_t>>;
+
+  BodyCharge(Total total, std::uint64_t bytes) : total_(std::move(total)), bytes_(bytes) { *total_ += bytes_; }
+  BodyCharge(const BodyCharge&) = delete;
+  BodyCharge& operator=(const BodyCharge&) = delete;
+  ~BodyCharge() { *total_ -= bytes_; }
+
+ private:
+  const Total total_;
+  const std::uint64_t bytes_;
+};
+
 }  // namespace
 
 struct Server::State {
   Handler handler;
+  const BodyCharge::Total body_bytes = std::make_shared<std::atomic<std::uint64_t>>(0);
   accept::BySource::Id last_id = 0;
   std::map<accept::BySource::Id, std::weak_ptr<Connection>> connections;
   accept::BySource unauthenticated, authenticated;
@@ -102,6 +119,8 @@ class Server::Connection : public std::enable_shared_from_this<Connection> {
       const std::size_t known_head_bytes = head_bytes_ + (parser_->is_header_done() ? 0 : input_.size());
       if ((failure && !needs_more) || known_head_bytes > kMostHeadBytes) return close();
       if (parser_->is_header_done() && parser_->chunked()) return write({411, "a body needs a Content-Length\n"});
+      if (is_in_head && parser_->is_header_done())
+        body_charge_ = std::make_shared<BodyCharge>(state_.body_bytes, parser_->content_length().value_or(0));
       if (needs_more) break;
     }
     if (parser_->is_done()) return handle();
@@ -135,6 +154,7 @@ class Server::Connection : public std::enable_shared_from_this<Connection> {
                     credential_in(std::string(message[beast::http::field::authorization]))};
     request.host = message[beast::http::field::host];
     request.origin = message[beast::http::field::origin];
+    request.body_charge = std::move(body_charge_);
     request.on_authenticated = [io = state_.io, weak = weak_from_this()] {
       asio::post(*io, [weak] {
         if (const auto self = weak.lock()) self->count_as_authenticated();
@@ -187,6 +207,7 @@ class Server::Connection : public std::enable_shared_from_this<Connection> {
   beast::flat_buffer input_;
   std::optional<beast::http::request_parser<beast::http::string_body>> parser_;
   beast::http::response<beast::http::string_body> output_;
+  std::shared_ptr<const BodyCharge> body_charge_;
   std::uint64_t requests_ = 0;
   std::size_t head_bytes_ = 0;  ///< How much of the present request's head has been parsed.
   bool handling_ = false, is_authenticated_ = false;
@@ -210,6 +231,8 @@ void Server::State::make_room(const accept::BySource& among) {
   // An open connection always has its timer running, which keeps it alive.
   if (among.size() > kMostConnections) std::shared_ptr(connections.at(among.first_to_drop()))->close();
 }
+
+std::uint64_t Server::body_bytes() const { return *state_->body_bytes; }
 
 accept::Listener Server::listener(os::Descriptor socket, tls::Context tls) {
   return {.socket = std::move(socket),

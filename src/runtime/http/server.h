@@ -18,7 +18,8 @@ class Server {
     std::string credential;  ///< A bearer token, or the password of basic authentication.
     /// For the handler to call, from any thread, once it has accepted the credential.
     std::function<void()> on_authenticated;
-    std::string host, origin;  ///< Those header fields.
+    std::string host, origin;                 ///< Those header fields.
+    std::shared_ptr<const void> body_charge;  ///< Counts the body in body_bytes() for as long as the request is kept.
   };
   struct Response {
     int status = 200;
@@ -34,6 +35,9 @@ class Server {
 
   /// Makes a listener for an Acceptor, which hands a connection over once the head of its first request has arrived.
   accept::Listener listener(os::Descriptor socket, tls::Context tls);
+
+  /// The memory of the bodies of requests, from when their length is announced. Any thread may call this.
+  std::uint64_t body_bytes() const;
 
  private:
   struct State;

@@ -55,7 +55,8 @@ class HttpServer : public testing::Test {
   const std::string kChunked = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
 
  private:
-  Server server_{[](const Server::Request& request, const Server::Respond& respond) {
+  Server server_{[this](const Server::Request& request, const Server::Respond& respond) {
+    if (request.path == "/held") return respond({200, std::to_string(server_.body_bytes())});
     if (request.path == "/throw") throw std::runtime_error("a bug in the handler");
     respond({200, request.body});
   }};
@@ -105,6 +106,12 @@ TEST_F(HttpServer, SurvivesRequestsWithLongRunsInRandomPlaces) {
     exchange("GET / HTTP/1.1\r\n\r\n" + request);
   }
   expect_to_serve();
+}
+
+TEST_F(HttpServer, CountsABodyForAsLongAsItsRequestIsKept) {
+  const std::string request = "POST /held HTTP/1.1\r\nContent-Length: 500000\r\n\r\n" + std::string(500'000, 'b');
+  EXPECT_THAT(exchange(request).reply, EndsWith("\n500000"));
+  EXPECT_THAT(exchange("GET /held HTTP/1.1\r\n\r\n").reply, EndsWith("\n0"));
 }
 
 }  // namespace

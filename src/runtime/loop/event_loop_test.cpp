@@ -11,6 +11,7 @@
 
 #include "protocol/frame.h"
 #include "runtime/tls/certificates.h"
+#include "tests/support/no_new_threads.h"
 
 namespace weir::loop {
 namespace {
@@ -194,6 +195,36 @@ TEST_F(EventLoopTest, FramesOfAnySizeArriveWholeAndInOrderThroughPauses) {
   }));
   EXPECT_TRUE(frames[accepted[0]] == sent);
   EXPECT_EQ(network().backlog(out), 0);
+}
+
+TEST_F(EventLoopTest, AFewBytesOfInputDoNotKeepALargeBuffer) {
+  start();
+  const auto [sender, receiver] = connect();
+  network().output(sender).append(framed(std::string(4'000'000, 'x')) + '\2');
+  ASSERT_TRUE(run_until([&, id = receiver] { return frames[id].size() == 1 && network().partial_bytes(id) == 1; }));
+  EXPECT_LE(network().bytes_held(receiver), 64u << 10);
+}
+
+TEST_F(EventLoopTest, OutputIsCountedByCapacityAndShrinksAsItIsSent) {
+  start({.client_pace = 0us});
+  const auto [reader, writer] = connect();
+  for (int count = 0; count < 400; ++count) network().output(writer).append(framed(std::string(100'000, 'x')));
+  EXPECT_EQ(network().bytes_held(writer), network().output(writer).capacity());
+  ASSERT_TRUE(run_until([&, id = writer] {
+    EXPECT_LE(network().bytes_held(id), 4 * network().backlog(id) + (64 << 10));
+    return network().backlog(id) == 0;
+  }));
+}
+
+TEST_F(EventLoopTest, WritesAndDialsFailNoWorseThanAConnectionWhenNoThreadCanBeStarted) {
+  start({.client_pace = 0us, .socket_writer_writes = 1});
+  const NoNewThreads no_new_threads;
+  if (!no_new_threads.is_in_force()) GTEST_SKIP() << "a sanitizer starts threads in its own way";
+  const auto [reader, writer] = connect();
+  network().output(writer).append(framed("hello"));
+  EXPECT_TRUE(run_until([&, id = reader] { return frames[id].size() == 1; }));
+  const ConnectionId by_name = network().dial("localhost:" + std::to_string(address.port));
+  EXPECT_TRUE(run_until([&] { return closed.contains(by_name); }));
 }
 
 TEST_F(EventLoopTest, APauseHoldsBackTheVeryNextFrameAndPushesBack) {

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include "runtime/os/process.h"
+#include "runtime/os/try_thread.h"
 
 namespace weir::net {
 
@@ -16,7 +17,10 @@ SocketWriter::~SocketWriter() {
 }
 
 void SocketWriter::start_batch() {
-  if (!thread_.joinable()) thread_ = std::thread(&SocketWriter::work, this);
+  if (!thread_.joinable() && !os::try_to_start_thread([this] { thread_ = std::thread(&SocketWriter::work, this); })) {
+    for (PendingWrite& pending : batch_) write(pending);
+    return;
+  }
   std::unique_lock lock(mutex_);
   is_busy_ = true;
   lock.unlock();

@@ -54,7 +54,7 @@ class SocketWriter {
   std::mutex mutex_;
   /// An atomic's wait() is not used because it begins by yielding, which takes long on a busy machine.
   std::condition_variable wake_;
-  std::thread thread_;  ///< Started when first needed.
+  std::thread thread_;  ///< Started when first needed. Until that succeeds, start_batch() does the writing.
 };
 
 }  // namespace weir::net

@@ -245,6 +245,7 @@ void TcpNetwork::read(Connection& connection, Receiver& receiver) {
   connection.unreported = is_input_suspended(connection) && !bytes.empty();
   if (shared) connection.input.append(bytes.view());
   if (connection.input.empty()) connection.input.release();
+  if (connection.port == Port::client) connection.input.release_spare();
 }
 
 /// Consumes the frames that it reports. Returns false if the bytes after them cannot be a valid frame.

@@ -81,6 +81,7 @@ class TcpNetwork final : public Network {
   Buffer& output(ConnectionId connection) override;
   std::size_t backlog(ConnectionId connection) const override;
   std::size_t partial_bytes(ConnectionId connection) const override;
+  std::size_t bytes_held(ConnectionId connection) const override;
   Duration unacknowledged_for(ConnectionId connection) const override;
   void pause_input(ConnectionId connection, bool paused) override;
   void expedite(ConnectionId connection) override;

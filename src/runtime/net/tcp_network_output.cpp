@@ -35,6 +35,13 @@ std::size_t TcpNetwork::partial_bytes(ConnectionId id) const {
   return connection ? connection->input.size() : 0;
 }
 
+std::size_t TcpNetwork::bytes_held(ConnectionId id) const {
+  const Connection* connection = find(id);
+  if (!connection) return 0;
+  return connection->input.capacity() + connection->with_socket_writer + connection->output.capacity() +
+         (connection->tls ? connection->tls->outgoing().capacity() : 0);
+}
+
 std::size_t TcpNetwork::backlog(ConnectionId id) const {
   const Connection* connection = find(id);
   return connection ? connection->backlog() : 0;
@@ -129,6 +136,10 @@ void TcpNetwork::write(Connection& connection) {
   counters_.writes += sent > 0;
   counters_.bytes_written += sent;
   if (connection.output.empty()) pool_.put_back(std::move(connection.output));
+  if (connection.port == Port::client) {
+    connection.output.release_spare();
+    if (connection.tls) connection.tls->outgoing().release_spare();
+  }
   if (connection.closed) {
     free_slots_.push_back(slot_of(connection.id));
     slots_[free_slots_.back()].reset();

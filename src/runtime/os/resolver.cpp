@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "runtime/os/try_thread.h"
 
 namespace weir::os {
 
@@ -43,14 +44,16 @@ void Resolver::resolve(const Address& address, Done done) {
   name.waiting.push_back(std::move(done));
   if (name.waiting.size() > 1) return;
   name.asked = std::chrono::steady_clock::now();
-  // Detached, because getaddrinfo cannot be interrupted and nobody should wait for it.
-  std::thread([state = state_, address] {
+  const auto look_up = [state = state_, address] {
     const auto endpoint = Endpoint::resolve(address);
     const std::lock_guard lock(state->mutex);
     State::Name& name = state->names[address.text()];
     if (endpoint) name.endpoint = *endpoint;
     for (const Done& done : std::exchange(name.waiting, {})) done(name.endpoint);
-  }).detach();
+  };
+  // Detached, because getaddrinfo cannot be interrupted and nobody should wait for it.
+  if (try_to_start_thread([&] { std::thread(look_up).detach(); })) return;
+  for (const Done& waiting : std::exchange(name.waiting, {})) waiting(name.endpoint);
 }
 
 }  // namespace weir::os

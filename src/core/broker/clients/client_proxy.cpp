@@ -57,7 +57,7 @@ void ClientProxy::forget(ConnectionId caller) {
 std::size_t ClientProxy::onward_bytes(ConnectionId caller) const {
   if (!owns(caller)) return 0;
   const ConnectionId onward = frame_proxy_.other_side(caller);
-  return network_.backlog(onward) + network_.partial_bytes(onward);
+  return network_.bytes_held(onward);
 }
 
 std::map<BrokerId, std::size_t> ClientProxy::by_target() const {

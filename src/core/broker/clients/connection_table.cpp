@@ -113,6 +113,10 @@ void ConnectionTable::send_heartbeats(const std::function<bool(ConnectionId)>& w
   }
 }
 
+std::size_t ConnectionTable::bytes_held(ConnectionId connection) const {
+  return network_.bytes_held(connection) + proxy_.onward_bytes(connection);
+}
+
 std::size_t ConnectionTable::buffered_bytes(ConnectionId connection) const {
   return network_.backlog(connection) + network_.partial_bytes(connection) + proxy_.onward_bytes(connection);
 }

@@ -70,6 +70,8 @@ class ConnectionTable {
   const Table& all() const { return clients_; }
   /// The memory that the connection's unsent output and partly received input take, on both sides if it is proxied.
   std::size_t buffered_bytes(ConnectionId connection) const;
+  /// The memory that those bytes take.
+  std::size_t bytes_held(ConnectionId connection) const;
 
   ClientProxy& proxy() { return proxy_; }
   const ClientProxy& proxy() const { return proxy_; }

@@ -43,7 +43,7 @@ LoadShedder::Weights LoadMonitor::weigh_tenants() const {
     weights[name] += accounts.request_bytes_of(&account) + account.summary_bytes;
   // A connection that has not shown a credential yet belongs to no tenant.
   for (const auto& [connection, client] : connections_.all())
-    if (client.is_admitted) weights[tenant_of(client.identity.account)] += connections_.buffered_bytes(connection);
+    if (client.is_admitted) weights[tenant_of(client.identity.account)] += connections_.bytes_held(connection);
   return weights;
 }
 
