@@ -98,8 +98,10 @@ void NameResolver::route(ChannelKey key, const wire::Open& open) {
   if (log != kNoLog && !open.erase && wire::is_held(open.claim))
     return wire::write(network_.output(key.connection), wire::Redirect{key.channel, log, {}, wire::kUnclaimed});
   if (log != kNoLog && open.role == wire::Role::subscriber) channels_.at(key.connection).group = log;
-  // A session has no use for an advertisement, so none is kept in memory while its request waits.
-  const Bytes advertisement = open.role == wire::Role::publisher ? open.advertisement : Bytes();
+  // A session has no use for an advertisement, so none is kept in memory while its request waits. Of one that is
+  // too long, one byte too many is enough for the parser to refuse it.
+  const Bytes advertisement =
+      open.advertisement.substr(0, open.role == wire::Role::publisher ? kMaxSelectorBytes + 1 : 0);
   ask_directory({key, open, std::string(open.name), std::string(advertisement)});
 }
 
@@ -196,7 +198,13 @@ void NameResolver::rewrite_binding(const Request& request, LogId log, const Dire
   const ChannelKey key = request.key;
   channels_.at(key.connection).resolving.insert(key.channel);
   const auto is_wanted = [this, key] { return is_resolving(key); };
-  const auto done = [=, this](const Directory::Answer& answer) {
+  Account* const account = connections_.account_of(key.connection);
+  // The request goes on counting against its tenant, which keeps new ones out for as long as too many are waiting.
+  std::uint64_t& pending_bytes = context_.tenants.accounts.pending_bytes_of(account);
+  pending_bytes += request.bytes();
+  const auto done = [=, this, &pending_bytes](const Directory::Answer& answer) {
+    WEIR_CHECK(pending_bytes >= request.bytes());
+    pending_bytes -= request.bytes();
     const bool will_be_deleted = request.fields.erase && is_wanted();
     on_binding(request, answer);
     // If no session was created, nothing else would delete the binding now. One that predates the loss of its log must
@@ -204,8 +212,7 @@ void NameResolver::rewrite_binding(const Request& request, LogId log, const Dire
     if (answer.swapped && !will_be_deleted && !predates_loss)
       logs_.release_if_unused(log, request.name, answer.value.revision);
   };
-  directory_.submit(connections_.account_of(key.connection),
-                    {key_of(request.fields.role, request.name), value.revision, value.bytes, is_wanted, done});
+  directory_.submit(account, {key_of(request.fields.role, request.name), value.revision, value.bytes, is_wanted, done});
 }
 
 void NameResolver::open_new_name(ChannelKey key, const wire::Open& open, LogId log, Binding binding) {

@@ -156,5 +156,21 @@ TEST_F(NameResolverTest, AnUnloadedTenantMayDeleteASessionButNotOpenIt) {
   EXPECT_EQ(sent(client), "closed: unavailable");
 }
 
+TEST_F(NameResolverTest, AnOpenThatWaitsForTheDirectoryASecondTimeStillCounts) {
+  directory.put("publishers/p", encode_directory_value(NameBinding{kStream}));
+  acme.tenant.rights.publish = acme.tenant.rights.public_names = true;
+  const std::string advertisement(10'000, ' ');
+  resolver.open(
+      client,
+      {.channel = 1, .role = wire::Role::publisher, .name = "p", .instance = 1, .advertisement = advertisement});
+  directory.answers.front()();
+  directory.answers.pop_front();
+  ASSERT_TRUE(logs.opened.empty());
+  EXPECT_GT(acme.pending_bytes, advertisement.size());
+  directory.answer();
+  EXPECT_EQ(logs.opened.size(), 1u);
+  EXPECT_EQ(acme.pending_bytes, 0u);
+}
+
 }  // namespace
 }  // namespace weir
