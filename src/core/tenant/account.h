@@ -30,6 +30,7 @@ struct Account {
   RateLimiter reopening;                 ///< Of names that are held here. Other brokers are not told of it.
   std::uint64_t queued_event_bytes = 0;  ///< That it has published, and that wait here for a stream to take them.
   std::uint64_t pending_bytes = 0;       ///< Of its requests that are being held here.
+  std::uint64_t checkpoint_bytes = 0;    ///< Of the checkpoints that its clients have not confirmed.
   std::uint64_t summary_bytes = 0;       ///< What its filters here count for in summaries. Part of `here.filter_bytes`.
   std::uint64_t publishers_bound = 0;    ///< How many bindings this process has written for its publishers.
 
@@ -77,9 +78,13 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   std::uint64_t& queued_event_bytes_of(Account* account) {
     return account ? account->queued_event_bytes : queued_event_bytes;
   }
-  /// Both of those together.
+  std::uint64_t& checkpoint_bytes_of(Account* account) {
+    return account ? account->checkpoint_bytes : checkpoint_bytes;
+  }
+  /// All three of those together.
   std::uint64_t request_bytes_of(const Account* account) const {
-    return account ? account->pending_bytes + account->queued_event_bytes : pending_bytes + queued_event_bytes;
+    return account ? account->pending_bytes + account->queued_event_bytes + account->checkpoint_bytes
+                   : pending_bytes + queued_event_bytes + checkpoint_bytes;
   }
 
   /// When a log moves to this broker, its former primary may go on counting its sessions and publishers until this
@@ -89,7 +94,8 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   /// nobody else, so it is not held to a share of a broker's time.
   bool has_several_in_use = false;
   bool has_unreported_usage = false;  ///< Some quota or usage has changed since the other brokers were last told.
-  std::uint64_t pending_bytes = 0, queued_event_bytes = 0;  ///< Used in a cluster without security.
+  std::uint64_t pending_bytes = 0, queued_event_bytes = 0,
+                checkpoint_bytes = 0;  ///< Used in a cluster without security.
 };
 
 }  // namespace weir

@@ -24,6 +24,22 @@ constexpr std::size_t kMostChangesInABatch = 256;
 constexpr std::size_t kMostBytesInABatch = 1 << 20;
 /// A batch is also indexed in one turn, so a filter that is large once compiled counts as if its text were long.
 constexpr std::size_t kBytesForAShareOfTheTurn = 1024;
+/// A record keeps each refusal until the client has heard it. A batch adds about this many bytes of them at most, and
+/// once the record has as many, the next batch waits for a checkpoint that proves that they were heard.
+constexpr std::size_t kMostRefusalBytes = 16 << 10;
+
+std::size_t refusal_bytes(const std::string& message) { return sizeof(Refusal) + message.size(); }
+
+bool must_prove_refusals_heard(const Session& session) {
+  return session.changes().unheard_refusal_bytes >= kMostRefusalBytes;
+}
+
+/// A tenant is charged for the changes and subscriptions that it has, so the room of those that it had is given back.
+void release_spare_room(Session::Changes& changes) {
+  constexpr std::size_t kFewBuckets = 64;
+  if (changes.pending.capacity() > 4 * changes.pending.size()) changes.pending.shrink_to_fit();
+  if (changes.versions.bucket_count() > kFewBuckets + 8 * changes.versions.size()) changes.versions.rehash(0);
+}
 
 }  // namespace
 
@@ -49,6 +65,7 @@ void ChangePipeline::start(Session& session, std::uint64_t client_has) {
   const Outcomes& outcomes = session.record().outcomes;
   outcomes.answer(network_.output(session.connection->id), session.channel, client_has, outcomes.taken);
   if (!outcomes.refusals.empty()) checkpoints_.note_refusal(session);
+  for (const Refusal& refusal : outcomes.refusals) changes.unheard_refusal_bytes += refusal_bytes(refusal.message);
   changes.answered = outcomes.taken;
   changes.client_has = client_has;
 }
@@ -88,8 +105,9 @@ void ChangePipeline::on_stopping(Session& session) {
   for (const auto& [id, version] : changes.versions) dispatcher_.retire(version);
   for (const Change& change : changes.pending)
     if (change.replaces != kNoVersion) dispatcher_.retire(change.replaces);
-  changes.versions = {};
+  changes.versions.clear();
   changes.pending.clear();
+  release_spare_room(changes);
   changes.admitted = 0;
   session.batch_size.edit() = 0;
 }
@@ -215,7 +233,7 @@ Cost ChangePipeline::admit(Session& session, Change& change) {
 
   Cost cost = cost_of_text(change.selector.size());
   if (change.op == wire::Op::unsubscribe) {
-    quotas_.refund_subscription(session);
+    ++session.changes.edit().unsaved_removals;
     versions.erase(found);
   } else {
     if (exists) dispatcher_.prefetch(current);  // Its cost is needed as soon as the selector is compiled.
@@ -224,6 +242,7 @@ Cost ChangePipeline::admit(Session& session, Change& change) {
     if (filter) cost = filter->footprint().cost(change.selector.size());
     change.error = filter ? quotas_.charge(session, change, *filter, cost, current) : filter.error();
     if (change.error.code != Code::ok) return cost;
+    if (!exists && session.changes().unsaved_removals > 0) --session.changes.edit().unsaved_removals;
     change.filter = std::move(*filter);
     change.adds = dispatcher_.add_to_summary(session, change.id, change.filter, cost, current);
     if (exists)
@@ -305,12 +324,14 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
   WEIR_CHECK(session.state == State::live || session.state == State::behind);
   const std::size_t most = std::min(changes.admitted, kMostChangesInABatch);
   Work work = 0;
-  std::size_t bytes = 0;
-  while (batch_size < most && bytes < kMostBytesInABatch && changes.pending[batch_size].fence <= passed) {
+  std::size_t bytes = 0, refused_bytes = 0;
+  while (batch_size < most && bytes < kMostBytesInABatch && refused_bytes < kMostRefusalBytes &&
+         changes.pending[batch_size].fence <= passed) {
     Change& change = changes.pending[batch_size];
     ++batch_size;
     --budget;
     bytes += change.selector.size() + change.error.message.size();
+    if (change.error.code != Code::ok) refused_bytes += refusal_bytes(change.error.message);
     if (change.adds != kNoVersion) {
       const LoadMarker::Step step(dispatcher_.load_marker(), &session);
       dispatcher_.index(change.adds, change.filter, Phase::entering, change.replaces);
@@ -336,6 +357,7 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
   if (!session.logged()) changes.first_batch_at = at;
   catch_up_.note_sent(session, at);
   checkpoints_.add(session, CheckpointItem::Kind::change_batch, at);
+  if (must_prove_refusals_heard(session)) checkpoints_.insist(*session.connection);
 }
 
 void ChangePipeline::retire(Session& session, Version version) {
@@ -365,7 +387,8 @@ void ChangePipeline::on_batch_confirmed(Session& session, const OffsetVector& of
       group.write(SessionTable::FilterPut{number, change.id, change.selector});
   }
   group.write_cost(session, cost);
-  group.write(SessionTable::RequestsTaken{number, request, changes.client_has});
+  const std::uint64_t heard = must_prove_refusals_heard(session) ? changes.answered : changes.client_has;
+  group.write(SessionTable::RequestsTaken{number, request, heard});
   group.report_when_saved(session);
   group.limit_entry(context_.settings.chunk_bytes);
 }
@@ -402,13 +425,29 @@ void ChangePipeline::acknowledge(Session& session) {
     if (change.replaces != kNoVersion) retire(session, change.replaces);
     if (change.adds != kNoVersion) dispatcher_.set_phase(change.adds, Phase::steady);
   }
+  if (must_prove_refusals_heard(session)) changes.unheard_refusal_bytes = 0;
+  for (const Refusal& refusal : outcomes.refusals) changes.unheard_refusal_bytes += refusal_bytes(refusal.message);
   if (!outcomes.refusals.empty()) checkpoints_.note_refusal(session);
   outcomes.answer(network_.output(session.connection->id), session.channel, answered_before, changes.answered);
   changes.pending.erase(changes.pending.begin(), changes.pending.begin() + count);
-  // Freeing the memory lets the next change of any session reuse it while it is still in the cache.
-  if (changes.pending.empty()) std::vector<Change>().swap(changes.pending);
+  refund_saved_removals(session);
+  release_spare_room(changes);
   dispatcher_.release(session);
   wake(session);
+}
+
+/// A session may stop after any of its admitted changes, and keeps the subscriptions that it has then. So it is charged
+/// for the most that it has at any of those points.
+void ChangePipeline::refund_saved_removals(Session& session) {
+  Session::Changes& changes = session.changes.edit();
+  if (changes.unsaved_removals == 0) return;
+  std::uint32_t still_unsaved = 0;
+  for (const Change& change : std::span(changes.pending).first(changes.admitted)) {
+    if (change.error.code != Code::ok) continue;
+    if (change.op == wire::Op::unsubscribe) ++still_unsaved;
+    if (change.op == wire::Op::subscribe && still_unsaved > 0) --still_unsaved;
+  }
+  for (; changes.unsaved_removals > still_unsaved; --changes.unsaved_removals) quotas_.refund_subscription(session);
 }
 
 // ---- Scheduling ----

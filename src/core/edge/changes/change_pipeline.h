@@ -96,6 +96,7 @@ class ChangePipeline final : public Checkpoints::Listener {
   void close_if_finished(Session& session);
   void end_after_gap(Session& session);
   void acknowledge(Session& session);
+  void refund_saved_removals(Session& session);
   void retire(Session& session, Version version);
   void prefetch_current_version(const Session& session, wire::SubscriptionId id) const;
   void prefetch_admissions() const;

@@ -152,5 +152,104 @@ TEST_F(ChangePipelineTest, AMarkerIsDroppedOnceEveryQueueHasMoved) {
   EXPECT_EQ(marker->use_count(), 1u);
 }
 
+TEST_F(ChangePipelineTest, ASessionKeepsNoRoomForWhatItNoLongerHas) {
+  for (int id = 0; id < 1000; ++id) request(Op::subscribe, id, fmt::format("x = '{}'", std::string(2000, 'x')));
+  for (int round = 0; round < 100; ++round) complete();
+  for (int id = 1; id < 1000; ++id) request(Op::unsubscribe, id);
+  for (int round = 0; round < 100; ++round) complete();
+  ASSERT_EQ(session->changes().answered, requests);
+  EXPECT_LT(session->changes().versions.bucket_count(), 100u);
+  EXPECT_LT(session->record().bytes_held(), 50'000u);
+
+  for (int count = 0; count < 1000; ++count) request(Op::unsubscribe, 1);
+  work();
+  sessions.remove(*session);
+  EXPECT_EQ(session->changes().pending.capacity(), 0u);
+}
+
+TEST_F(ChangePipelineTest, RefusalsDoNotPileUpInARecordWhetherOrNotTheClientConfirms) {
+  for (int count = 0; count < 4000; ++count)
+    request(Op::subscribe, 1, std::string(70, 'a') + ' ' + std::string(70, 'b'));
+  for (int round = 0; round < 50; ++round) complete();
+  EXPECT_LT(session->record().outcomes.refusals.size(), 300u);
+  for (int round = 0; round < 200; ++round) {
+    checkpoints.confirm(kClient, session->connection->checkpoints().last_number, changes);
+    complete();
+    ASSERT_LT(session->record().outcomes.refusals.size(), 300u);
+  }
+  EXPECT_EQ(session->changes().answered, 4000u);
+  const std::size_t kept = session->record().outcomes.refusals.size();
+  sessions.remove(*session);
+  LoadShedder::Weights weights;
+  quotas.weigh_tenants(weights);
+  EXPECT_GT(weights[""], kept * 100);
+}
+
+/// The tenant may have two subscriptions, and has both in its first session, whose client has an event to confirm.
+struct ChangesAtQuotaTest : ChangePipelineTest {
+  ChangesAtQuotaTest() {
+    account.tenant.quotas.most.subscriptions = 2;
+    request_in(*first, Op::subscribe, 1);
+    request_in(*first, Op::subscribe, 2);
+    complete();
+    deliver(1);
+  }
+
+  void request_in(Session& in, Op op, wire::SubscriptionId id) {
+    changes.receive({in.connection->id, in.channel}, {.channel = in.channel,
+                                                      .number = ++numbers[&in],
+                                                      .op = op,
+                                                      .id = id,
+                                                      .selector = op == Op::subscribe ? "x = 1" : ""});
+  }
+  bool second_may_subscribe() {
+    context.clock.now += 1ms;
+    request_in(*second, Op::subscribe, 1);
+    complete();
+    return clients.read(kOtherClient).back().starts_with("answered");
+  }
+
+  Account& account = context.tenants.accounts["t"];
+  const SessionRef first = add_session("t/first", {kClient, 2}), second = add_session("t/second", {kOtherClient, 1});
+  std::map<const Session*, std::uint64_t> numbers;
+};
+
+TEST_F(ChangesAtQuotaTest, ASessionWhoseCloseIsNotConfirmedStillCounts) {
+  changes.close_gracefully(*first);
+  complete();
+  ASSERT_EQ(first->state, Session::State::ending);
+  EXPECT_FALSE(second_may_subscribe());
+}
+
+TEST_F(ChangesAtQuotaTest, ASubscriptionCountsUntilItsRemovalIsSaved) {
+  request_in(*first, Op::unsubscribe, 1);
+  complete();
+  EXPECT_FALSE(second_may_subscribe());
+  checkpoints.confirm(kClient, 1, changes);
+  complete();
+  EXPECT_TRUE(second_may_subscribe());
+}
+
+TEST_F(ChangesAtQuotaTest, ASessionMayReplaceItsOwnSubscriptionWithoutWaiting) {
+  request_in(*first, Op::unsubscribe, 1);
+  request_in(*first, Op::subscribe, 3);
+  request_in(*first, Op::subscribe, 4);
+  complete();
+  checkpoints.confirm(kClient, 1, changes);
+  complete();
+  EXPECT_EQ(clients.read(kClient).back(), "refused 5 quota_exceeded");
+  EXPECT_TRUE(first->record().selectors.find(3));
+  EXPECT_EQ(account.here.subscriptions, 2u);
+}
+
+TEST_F(ChangesAtQuotaTest, ASessionThatLeavesBeforeItsLastBatchIsAppendedCountsWithThatBatch) {
+  account.tenant.quotas.most.subscriptions = 3;
+  request_in(*first, Op::subscribe, 3);
+  complete();
+  checkpoints.confirm(kClient, 1, changes);
+  sessions.remove(*first);
+  EXPECT_FALSE(second_may_subscribe());
+}
+
 }  // namespace
 }  // namespace weir

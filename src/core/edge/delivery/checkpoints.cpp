@@ -24,6 +24,24 @@ bool has_unconfirmed_routine_item(const ClientConnection& connection) {
   });
 }
 
+/// Drops the items of sessions that have ended, which would keep those sessions in memory, and the checkpoints that
+/// then have none. The oldest checkpoint stays, to show how long the client has been silent, and so does the newest,
+/// which later items may wait for. Sweeps are so far apart that they take constant time for each item.
+void sweep(ClientConnection::CheckpointQueue& queue) {
+  constexpr std::size_t kLeastItemsBetweenSweeps = 32;
+  queue.items_until_sweep = kLeastItemsBetweenSweeps;
+  if (queue.unconfirmed.empty()) return;
+  for (ClientConnection::SentCheckpoint& sent : queue.unconfirmed) {
+    if (std::erase_if(sent.items, [](const CheckpointItem& item) { return !item.session->number(); }))
+      sent.items.shrink_to_fit();
+    queue.items_until_sweep += sent.items.size();
+  }
+  const std::uint64_t oldest = queue.unconfirmed.front().number, newest = queue.unconfirmed.back().number;
+  std::erase_if(queue.unconfirmed, [&](const ClientConnection::SentCheckpoint& sent) {
+    return sent.items.empty() && sent.number != oldest && sent.number != newest;
+  });
+}
+
 }  // namespace
 
 Checkpoints::Checkpoints(const Settings& settings, const TurnClock& clock, Network& network, SessionRegistry& sessions,
@@ -36,9 +54,13 @@ Checkpoints::Checkpoints(const Settings& settings, const TurnClock& clock, Netwo
       offsets_(offsets) {}
 
 void Checkpoints::add(Session& session, Kind kind, OffsetVector offsets) {
-  std::vector<CheckpointItem>& next = session.connection->checkpoints.edit().next;
-  if (next.empty()) to_send_.push_back(session.connection->id);
-  next.push_back({kind, &session, std::move(offsets)});
+  ClientConnection::CheckpointQueue& queue = session.connection->checkpoints.edit();
+  if (queue.next.empty()) to_send_.push_back(session.connection->id);
+  if (queue.items_until_sweep > 0) --queue.items_until_sweep;
+  // The item may be the only one of its checkpoint, and the last to refer to its session and its offsets.
+  const std::size_t bytes = 2 * sizeof(CheckpointItem) + sizeof(ClientConnection::SentCheckpoint) + sizeof(Session) +
+                            (offsets ? offsets->size() * sizeof(Offset) : 0);
+  queue.next.push_back({kind, &session, std::move(offsets), 0, {sessions_.checkpoint_bytes_of(session), bytes}});
 }
 
 /// The connections are visited in rotation, at an even pace, because visiting all at once would make one long turn.
@@ -103,8 +125,10 @@ void Checkpoints::write(ClientConnection& connection) {
   ClientConnection::CheckpointQueue& queue = connection.checkpoints.edit();
   queue.must_send = false;
   ++queue.last_number;
+  if (queue.next.capacity() > 2 * queue.next.size()) queue.next.shrink_to_fit();
   queue.unconfirmed.push_back({queue.last_number, std::exchange(queue.next, {}), clock_.now});
   wire::write(network_.output(connection.id), wire::Checkpoint{queue.last_number});
+  if (queue.items_until_sweep == 0) sweep(queue);
 }
 
 void Checkpoints::send(Listener& listener) {
@@ -124,6 +148,7 @@ void Checkpoints::send(Listener& listener) {
         queue.unconfirmed.back().items.push_back(std::move(item));
     }
     queue.next.clear();
+    if (queue.items_until_sweep == 0) sweep(queue);
   }
   to_send_.clear();
 }

@@ -26,6 +26,8 @@ class Checkpoints {
 
   /// Adds an item to the connection's next checkpoint. The session has been sent all that it is owed up to `offsets`.
   void add(Session& session, CheckpointItem::Kind kind, OffsetVector offsets);
+  /// Has the connection's next checkpoint sent even if no event has been delivered. It must have an item.
+  void insist(ClientConnection& connection) { connection.checkpoints.edit().must_send = true; }
   /// Adds routine items for the connections whose turn has come, so that a session resumes near where it stopped.
   void add_routine_items();
   /// Sends a routine checkpoint at once if much has been delivered on the connection since the last. Events may be

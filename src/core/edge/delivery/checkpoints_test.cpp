@@ -92,5 +92,24 @@ TEST_F(CheckpointsTest, IgnoresTheItemsOfASessionThatHasEnded) {
   EXPECT_THAT(confirmed, IsEmpty());
 }
 
+TEST_F(CheckpointsTest, AnUnconfirmedCheckpointDoesNotKeepSessionsThatHaveEnded) {
+  deliver(1);
+  add_batch();
+  std::vector<SessionRef> ended;
+  for (wire::Channel channel = 2; channel < 1000; ++channel) {
+    ended.push_back(add_session(fmt::format("s{}", channel), {kClient, channel}));
+    if (channel > 500) deliver(1);  // Then each item has a checkpoint of its own.
+    checkpoints.add(*ended.back(), CheckpointItem::Kind::change_batch, offsets.current());
+    checkpoints.send(*this);
+    sessions.remove(*ended.back());
+  }
+  EXPECT_LT(std::ranges::count_if(ended, [](const SessionRef& one) { return one->use_count() > 1; }), 50);
+  EXPECT_LT(session->connection->checkpoints().unconfirmed.size(), 50u);
+  EXPECT_GT(context.tenants.accounts.request_bytes_of(nullptr), 0u);
+  checkpoints.confirm(kClient, 1000, *this);
+  EXPECT_THAT(confirmed, ElementsAre(101));
+  EXPECT_EQ(context.tenants.accounts.request_bytes_of(nullptr), 0u);
+}
+
 }  // namespace
 }  // namespace weir

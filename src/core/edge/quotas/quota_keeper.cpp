@@ -5,12 +5,13 @@ namespace {
 
 constexpr std::size_t kOrdinarySelectorBytes = 4096;
 
-/// `session` is null if no client has it open.
+/// `session` is null if no client has it open. One that has stopped has retired its filters, but its record has them.
 Usage usage_of(const SessionTable::Session& record, const Session* session) {
-  const bool is_loaded = session && session->is_loaded();
+  const bool is_loaded = session && session->is_loaded() && session->is_active();
   const Cost cost = is_loaded ? session->delivery().loaded : record.cost;
   return {.sessions = 1,
-          .subscriptions = is_loaded ? session->changes().versions.size() : record.selectors.size(),
+          .subscriptions = is_loaded ? session->changes().versions.size() + session->changes().unsaved_removals
+                                     : record.selectors.size(),
           .filter_bytes = cost.bytes,
           .filter_work = cost.work};
 }
@@ -36,9 +37,14 @@ QuotaKeeper::QuotaKeeper(Context& context, const SessionRegistry& sessions, cons
 /// Sessions that are away count too, since they take memory and could all come back.
 void QuotaKeeper::count_usage() {
   counted_at_ = context_.clock.now;
-  turnover_at_count_ = sessions_.turnover();
+  // While some record is out of date, a count could be too low, so it may only raise the accounts.
+  const bool is_exact = std::ranges::none_of(
+      sessions_.groups(), [](const auto& group) { return group.second.hides_changes_of_stopped_session(); });
+  if (is_exact) turnover_at_count_ = sessions_.turnover();
+  std::vector<std::pair<Account*, Usage>> at_least;
   context_.tenants.accounts.has_unreported_usage = true;
   for (auto& [name, account] : context_.tenants.accounts) {
+    if (!is_exact) at_least.emplace_back(&account, account.here);
     account.here.sessions = account.here.subscriptions = account.here.filter_work = 0;
     account.here.filter_bytes = account.summary_bytes;
   }
@@ -46,6 +52,9 @@ void QuotaKeeper::count_usage() {
     for (const auto& [number, record] : group.session_table().sessions())
       if (Account* account = context_.tenants.accounts.owner_of(record.name))
         account->here += usage_of(record, group.attached(number));
+  for (const auto& [account, least] : at_least)
+    for (const Resource& resource : {kSubscriptions, kFilterBytes, kFilterWork})
+      account->here.*resource.amount = std::max(account->here.*resource.amount, least.*resource.amount);
 }
 
 Error QuotaKeeper::check_room(const Account& account, const Resource& resource, std::uint64_t more) {
@@ -55,18 +64,20 @@ Error QuotaKeeper::check_room(const Account& account, const Resource& resource, 
   return has_room() ? Error{} : account.refusal(resource);
 }
 
-/// A session that is away holds only the text of its filters. One that is being loaded counts in full already, so that
+/// A session that is away holds only its record. One that is being loaded counts in full already, so that
 /// lighter tenants are not shed to make room for it.
 void QuotaKeeper::weigh_tenants(LoadShedder::Weights& weights) const {
   for (const auto& [id, group] : sessions_.groups()) {
     for (const auto& [number, record] : group.session_table().sessions()) {
       auto& weight = weights[tenant_of(context_.tenants.accounts.owner_of(record.name))];
+      std::uint64_t bytes = record.bytes_held();
       if (const Session* session = group.attached(number)) {
         const Session::Delivery& delivery = session->delivery();
-        weight += sizeof(Session) + std::max(delivery.loaded.bytes, record.cost.bytes) + delivery.held.size();
-      } else {
-        weight += record.selectors.text_bytes();
+        // The cost of a filter includes its text in the record.
+        bytes = std::max({bytes, delivery.loaded.bytes, record.cost.bytes});
+        bytes += sizeof(Session) + delivery.held.capacity();
       }
+      weight += bytes;
     }
   }
 }
@@ -106,7 +117,9 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& 
 
   Account& account = *session.account;
   context_.tenants.accounts.has_unreported_usage = true;
-  if (is_new)
+  // Changes are saved in order, so a new subscription can take the place of one that its own session is removing.
+  const bool is_one_more = is_new && session.changes().unsaved_removals == 0;
+  if (is_one_more)
     if (Error error = check_room(account, kSubscriptions, 1); error.code != Code::ok) return error;
   if (account.has_time_quota() && !dispatcher_.forms().has_room(account, filter)) return too_many_forms(account);
   // A client that never confirms could pile up versions of one subscription. Beyond the quota they count as pending.
@@ -122,7 +135,7 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& 
     return {Code::quota_exceeded, account.name + " may make at most " + most + " changes a second"};
   }
   if (exceeds && piles_up) change.reservation = MemoryReservation(account.pending_bytes, sizeof(Change) + cost.bytes);
-  account.here += {.subscriptions = is_new, .filter_bytes = cost.bytes, .filter_work = cost.work};
+  account.here += {.subscriptions = is_one_more, .filter_bytes = cost.bytes, .filter_work = cost.work};
   return {};
 }
 

@@ -22,8 +22,9 @@ struct CheckpointItem {
   };
   Kind kind;
   SessionRef session;
-  OffsetVector offsets;        ///< The client has handled every event up to here. May be null if `answered` is set.
-  std::uint64_t answered = 0;  ///< If not zero, the client has heard the answers to this many changes.
+  OffsetVector offsets;           ///< The client has handled every event up to here. May be null if `answered` is set.
+  std::uint64_t answered = 0;     ///< If not zero, the client has heard the answers to this many changes.
+  MemoryReservation reservation;  ///< Counts the item in its tenant's weight.
 };
 
 /// A client's connection to this edge, with the sessions that share it. The SessionRegistry creates it for its first
@@ -56,6 +57,7 @@ struct alignas(64) ClientConnection {
     std::vector<CheckpointItem> next;  ///< The items for the checkpoint that will be sent in this turn.
     bool must_send = false;            ///< That checkpoint is needed even if no event has been delivered.
     std::deque<SentCheckpoint> unconfirmed;
+    std::size_t items_until_sweep = 0;  ///< After so many more have been added, those of ended sessions are dropped.
     /// Each connection has its own numbers. Gaps in shared ones would tell a tenant when others were sent something.
     std::uint64_t last_number = 0;
   };

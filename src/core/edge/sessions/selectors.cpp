@@ -92,6 +92,12 @@ std::size_t Selectors::size() const {
   return count;
 }
 
+std::size_t Selectors::bytes_held() const {
+  std::size_t bytes = blocks_.capacity() * sizeof(Block);
+  for (const Block& block : blocks_) bytes += block.capacity;
+  return bytes;
+}
+
 std::size_t Selectors::text_bytes() const {
   std::size_t bytes = 0;
   for (const Block& block : compact()) bytes += block.text_bytes;

@@ -47,6 +47,10 @@ class Selectors {
 
   std::size_t size() const;
   std::size_t text_bytes() const;
+  /// All the memory that it has, whether or not that is in use.
+  std::size_t bytes_held() const;
+  /// Drops the text of filters that have been removed or replaced.
+  void release_spare() { compact(); }
   bool empty() const { return size() == 0; }
   /// Takes time in proportion to size().
   std::optional<Bytes> find(wire::SubscriptionId id) const;

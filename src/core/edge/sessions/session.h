@@ -82,6 +82,10 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     std::uint64_t client_has = 0;  ///< The number of the last change whose answer the client says it has.
     OffsetVector first_batch_at;   ///< Until `logged` is set, this is where its open change batch takes effect.
     std::uint64_t last_fence = 0;  ///< Once it has a gap, it is served up to this fence and then ended.
+    /// How many more subscriptions it is charged for than `versions` has, because their removal is not yet saved.
+    std::uint32_t unsaved_removals = 0;
+    /// The size of the refusals in its record that no checkpoint has shown the client to have heard.
+    std::uint32_t unheard_refusal_bytes = 0;
     bool wants_to_close = false;
     bool is_queued_to_admit = false;
   };

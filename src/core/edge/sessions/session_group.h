@@ -42,6 +42,10 @@ class SessionGroup {
   void report_when_saved(Session& session) { change_batches_.push_back(&session); }
   /// Appends what has been written, unless the log is being handed over. The session table shows it from then on.
   void flush();
+  /// Whether a session has stopped whose last change batch the session table does not show yet.
+  bool hides_changes_of_stopped_session() const {
+    return !std::ranges::all_of(change_batches_, [](const SessionRef& session) { return session->is_active(); });
+  }
   /// Ends the entry here if it has more than that many bytes. What is written next may then be saved separately.
   void limit_entry(std::size_t bytes);
 

@@ -28,6 +28,10 @@ class SessionRegistry {
   /// Redirects the open sessions of each group that has been without a backup for too long.
   void redirect_from_stuck_groups();
   void flush_groups();
+  /// The total that counts the unconfirmed checkpoint items of the session's tenant.
+  std::uint64_t& checkpoint_bytes_of(const Session& session) {
+    return tenants_.accounts.checkpoint_bytes_of(session.account);
+  }
   std::map<LogId, SessionGroup>& groups() { return groups_; }
   const std::map<LogId, SessionGroup>& groups() const { return groups_; }
 

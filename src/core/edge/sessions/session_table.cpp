@@ -9,6 +9,12 @@ namespace {
 constexpr std::size_t kMostUnreadBytes = 48 << 10;
 }  // namespace
 
+std::size_t SessionTable::Session::bytes_held() const {
+  std::size_t bytes = sizeof *this + selectors.bytes_held() + outcomes.refusals.capacity() * sizeof(Refusal);
+  for (const Refusal& refusal : outcomes.refusals) bytes += refusal.message.capacity();
+  return bytes;
+}
+
 const SessionTable::Session* SessionTable::find(std::string_view name) const {
   const auto found = current().by_name_.find(name);
   return found == by_name_.end() ? nullptr : found->second;
@@ -30,6 +36,14 @@ void SessionTable::apply(const SessionOpened& note) {
 template <class AboutOne>
 void SessionTable::apply(const AboutOne& note) {
   if (const auto found = by_number_.find(note.session); found != by_number_.end()) apply(*found->second, note);
+}
+
+/// Removing a long filter does not fill its block, so its text would stay although its tenant has been refunded.
+void SessionTable::apply(Session& session, const FilterCost& note) {
+  constexpr std::size_t kFewBytes = 4096;
+  const bool has_fallen = note.cost.bytes < session.cost.bytes;
+  session.cost = note.cost;
+  if (has_fallen && session.selectors.bytes_held() > kFewBytes + 2 * note.cost.bytes) session.selectors.release_spare();
 }
 
 void SessionTable::apply(Session& session, const Ended& note) {

@@ -44,6 +44,8 @@ class SessionTable : public StateMachine {
     wire::Claim claim = wire::kNoClaim;
     wire::Rank rank = wire::kNoRank;
 
+    /// The memory that the record takes, at the group's primary and again at its backup.
+    std::size_t bytes_held() const;
     NameHolder holder() const { return {instance, claim, rank}; }
   };
 
@@ -174,7 +176,7 @@ class SessionTable : public StateMachine {
   void apply(Session& session, const FilterRemoved& note) { session.selectors.remove(note.id); }
   void apply(Session& session, const Refused& note) { session.outcomes.refusals.push_back(note.refusal); }
   void apply(Session& session, const RequestsTaken& note) { session.outcomes.take(note.through, note.answered); }
-  void apply(Session& session, const FilterCost& note) { session.cost = note.cost; }
+  void apply(Session& session, const FilterCost& note);
   void apply(Session& session, const LoadAttempts& note) { session.unfinished_loads = note.unfinished; }
   void apply(Session& session, const CrashReported& note) {
     session.reported_by = note.is_reported ? std::optional(note.by) : std::nullopt;

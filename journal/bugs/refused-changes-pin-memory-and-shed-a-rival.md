@@ -1,0 +1,17 @@
+# Refusals of changes filled a broker and its backup
+
+**How it showed.** A tenant sent 4,096 malformed selectors in each of 700 sessions, and left. The refusals took a gigabyte for
+good, and another tenant was shed for it.
+
+**Cause.** A session's record keeps each refusal until the client shows that it has heard it, and a client need never do so. The
+refusals counted in no tenant's weight.
+
+**Fix.** A change batch ends once it has 16 KiB of refusals. When a record has 16 KiB of them that the client may not have heard,
+the next batch waits for the confirmation of a new checkpoint. That proves that the earlier answers were heard, so they are
+dropped. A record thus keeps a few tens of KiB of refusals at most, and the quota of sessions bounds the total. A record counts in
+its tenant's weight by capacity, with its refusals.
+
+**Test.** `ChangePipelineTest.RefusalsDoNotPileUpInARecordWhetherOrNotTheClientConfirms`.
+
+**Cost.** A long run of refused changes takes one round trip to the client for each 16 KiB of refusals. A client that confirms no
+checkpoint gets no more answers after that, as it already got none after an event. No format changes.
