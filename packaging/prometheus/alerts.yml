@@ -41,7 +41,7 @@ groups:
       - alert: WeirDiskNearlyFull
         expr: weir_disk_nearly_full == 1
         labels: {severity: critical}
-        annotations: {summary: "Streams on {{ $labels.instance }} refuse events for lack of disk"}
+        annotations: {summary: "Streams on {{ $labels.instance }} refuse events for lack of disk; weir status names the sessions that fill it"}
 
       - alert: WeirDiskFailing
         expr: weir_disk_slow == 1
@@ -58,7 +58,7 @@ groups:
       - alert: WeirSessionsAtRisk
         expr: weir_sessions_at_risk > 0 and on () max(weir_retention_used_ratio) >= 0.8
         labels: {severity: critical}
-        annotations: {summary: "Sessions on {{ $labels.instance }} hold back a stream that is nearly out of room"}
+        annotations: {summary: "Sessions on {{ $labels.instance }} hold back a stream that is nearly out of room; start their subscribers, or use weir session delete"}
 
       - alert: WeirSessionsEnded
         expr: increase(weir_notices_total{what=~"data_lost|session_expired|stored_filter_invalid"}[10m]) > 0

@@ -32,6 +32,7 @@ json::array logs_of(Roles& roles) {
                     {"fetching", replica->is_fetching_history()},
                     {"trimmed", local_log.trimmed()},
                     {"snapshot_bytes", local_log.snapshot_bytes()},
+                    {"history_bytes", local_log.history_bytes()},
                     {"entries_kept", local_log.end() - local_log.after(local_log.trimmed())}});
   }
   return logs;
@@ -263,6 +264,19 @@ void note_shared_machines(Roles& roles, Findings& findings) {
     findings.risks.push_back("losing the host " + machine + " would be unsafe, since it has both copies of " + logs);
 }
 
+/// See docs/promises.md for why two hosts cannot do better.
+void note_two_hosts(const ClusterView& cluster, Findings& findings) {
+  const std::vector<Member>& members = cluster.membership.members;
+  if (std::ranges::find(members, false, &Member::draining) - members.begin() != raw(cluster.self)) return;
+  std::set<std::string> hosts;
+  for (const Member& member : members)
+    if (!member.retired) hosts.insert(member.machine.empty() ? member.name : member.machine);
+  if (hosts.size() == 2)
+    findings.warnings.emplace_back(
+        "the brokers are on only two hosts: losing one loses no data, but may stop the other until an operator says "
+        "that it is gone; it takes brokers on three hosts to fail over unaided");
+}
+
 /// The reason that a copy ought to move is reported separately. This tells the operator why it has not moved.
 void note_logs_without_room(Roles& roles, Findings& findings) {
   for (const auto& [log, replica] : roles.logs.replicas())
@@ -275,10 +289,13 @@ void note_logs_without_room(Roles& roles, Findings& findings) {
 Findings findings_of(Roles& roles) {
   Findings findings;
   note_shared_machines(roles, findings);
+  note_two_hosts(roles.services.context.cluster, findings);
   note_logs_without_room(roles, findings);
   for (std::string& refusal : roles.services.peers.incompatible_peers())
     findings.problems.push_back(std::move(refusal));
   if (roles.services.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
+  if (roles.services.journal.is_exhausted())
+    findings.warnings.push_back("it has no room even to log refusals, so its streams' publishers wait for an answer");
   // A disk counts as slow for some seconds after it has become quick again, and nothing waits for it then.
   const DiskHealth disk = roles.services.journal.disk_health();
   if (disk.is_slow() && disk.latency() >= roles.services.context.settings.slow_disk)
@@ -334,6 +351,7 @@ json::object report_of(Roles& roles, HealthCheck::Number check) {
           {"check_unfinished", !roles.health_check.has_finished(check)},
           {"membership_revision", context.cluster.membership_revision},
           {"uptime_ms", (context.clock.now - context.clock.started) / 1ms},
+          {"room_for_history", roles.services.journal.room_for_history()},
           {"problems", json::value_from(findings.problems)},
           {"risks", json::value_from(findings.risks)},
           {"warnings", json::value_from(findings.warnings)},

@@ -84,7 +84,7 @@ void LocalCopy::compact(std::uint64_t segment_bytes) {
   const auto is_damaged = [this](Location record) { return journal_.is_damaged(record); };
   if (!journal_.damaged_segments().empty() && std::ranges::any_of(records_, is_damaged)) return write_snapshot();
   const std::uint64_t bytes_held = journal_.segments_since(records_.front()) * segment_bytes;
-  const bool is_in_the_way = records_.front().segment <= journal_.space().remove_now;
+  const bool is_in_the_way = records_.front().segment <= journal_.space().remove_now || journal_.is_nearly_full();
   const std::uint64_t gain = is_in_the_way ? kLeastGainWhenFull : kLeastGain;
   const bool holds_a_sparse_segment = journal_.space().is_up_to_a_sparse_one(records_.front().segment);
   if (records_.size() > kMostUpdates || holds_a_sparse_segment || bytes_held > gain * snapshot_bytes_) write_snapshot();

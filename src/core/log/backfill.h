@@ -12,6 +12,9 @@ namespace weir {
 /// Fetches the entries that a copy lacks or cannot read, newest first and a chunk at a time, and answers other brokers'
 /// requests for them. A Replica owns it. Any holder may be asked, however stale its copy is, because no offset is ever
 /// used for two different entries.
+///
+/// A history that would not fit on the disk is not fetched, since a part of it would be of no use and would only fill
+/// the disk. We ask again from time to time, because the log may be trimmed or room be made.
 class Backfill {
  public:
   explicit Backfill(ReplicaStorage& storage) : storage_(storage) {}
@@ -26,6 +29,8 @@ class Backfill {
   bool was_refused_by(BrokerId holder) const;
   /// Whether every broker has said so, or is down.
   bool has_asked_everyone() const;
+  /// Whether the copy stays incomplete for want of room.
+  bool lacks_room() const { return stopped_at_ == storage_.local_log().start() && !storage_.local_log().is_complete(); }
 
  private:
   struct Refusal {
@@ -35,6 +40,7 @@ class Backfill {
     Offset newest_below;
   };
 
+  bool has_room_for(const replication::Fetched& fetched) const;
   void lower_target(BrokerId partner);
   /// Returns no link if nobody is to be asked now.
   Link choose_whom_to_ask(std::array<BrokerId, 2> holders);
@@ -43,6 +49,7 @@ class Backfill {
   WriteAllowance allowance_{storage_.services().journal, storage_.services().context.settings};
   BrokerId found_on_ = kNoBroker;  ///< The broker that the latest search of all brokers came to.
   Offset sought_in_vain_ = 0;
+  Offset stopped_at_ = 0;  ///< Where the copy started when there was last no room for the rest.
   Link asked_;
   Offset asked_for_ = 0;
   Instant ask_again_at_, lower_target_at_;

@@ -100,7 +100,7 @@ enum class Intent : std::uint8_t {
 /// Sent only by a follower that is in sync.
 struct Progress {
   static constexpr auto kType = PeerType::progress;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 20, 21};
   LogId log;
   ReplicationId replication_id;
   Offset head, flushed;
@@ -108,6 +108,8 @@ struct Progress {
   bool complete, disk_nearly_full;
   Shortage shortage;
   Intent intent;
+  bool disk_exhausted = false;  ///< It has no room even for refusals.
+  bool lacks_room = false;      ///< It has stopped fetching the log's history, which would not fit.
 
   friend bool operator==(const Progress&, const Progress&) = default;
 };
@@ -133,12 +135,13 @@ struct PlacementUpdate {
 /// primary.
 struct CopyReport {
   static constexpr auto kType = PeerType::copy_report;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 9};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 9, 20};
   LogId log;
   Placement placement;
   Offset head, saved;
   bool complete;
   Offset furthest = 0;  ///< It is beyond the head if there are entries which damage keeps the sender from applying.
+  std::uint64_t history_bytes = 0;  ///< Room that a new copy there would not need again.
 };
 
 /// Tells a former holder that the log has two complete copies elsewhere, so that it may discard its own.
@@ -159,7 +162,7 @@ struct Fetch {
 
 struct Fetched {
   static constexpr auto kType = PeerType::fetched;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 9};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 9, 20};
   struct Entry {
     static constexpr int kFieldNumbers[] = {1, 2, 3};
     Offset previous, offset;
@@ -167,9 +170,10 @@ struct Fetched {
   };
   LogId log;
   Offset trimmed;
-  std::vector<Entry> entries;  ///< Newest first. Empty if the holder does not have them, or is still reading them.
-  bool is_still_reading;       ///< It has them, but its disk has not delivered the first yet. Ask again.
-  Offset newest_below = 0;     ///< If it does not have them: the newest entry that it has below the one asked for.
+  std::vector<Entry> entries;       ///< Newest first. Empty if the holder does not have them, or is still reading them.
+  bool is_still_reading;            ///< It has them, but its disk has not delivered the first yet. Ask again.
+  Offset newest_below = 0;          ///< If it does not have them: the newest entry that it has below the one asked for.
+  std::uint64_t history_bytes = 0;  ///< The size of all the entries that the holder keeps.
 };
 
 template <class Handler>
