@@ -15,3 +15,5 @@ its tenant's weight by capacity, with its refusals.
 
 **Cost.** A long run of refused changes takes one round trip to the client for each 16 KiB of refusals. A client that confirms no
 checkpoint gets no more answers after that, as it already got none after an event. No format changes.
+
+**What failed.** At first such a client waited for ever. It is now redirected after 5 s, and its next Open says what it has heard.

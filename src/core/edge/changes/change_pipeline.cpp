@@ -34,6 +34,19 @@ bool must_prove_refusals_heard(const Session& session) {
   return session.changes().unheard_refusal_bytes >= kMostRefusalBytes;
 }
 
+/// Opening a session says which answers the client has, so one that is slow to confirm is asked to open it again.
+void redirect_those_slow_to_prove(SessionRegistry& sessions, Instant now) {
+  constexpr Duration kPatience = 5s;
+  std::vector<SessionRef> slow;
+  for (const auto& [id, connection] : sessions.connections()) {
+    const auto& unconfirmed = connection.checkpoints().unconfirmed;
+    if (unconfirmed.empty() || now - unconfirmed.front().sent_at < kPatience) continue;
+    for (const auto& [channel, session] : connection.sessions())
+      if (session->batch_size() && must_prove_refusals_heard(*session)) slow.push_back(session);
+  }
+  for (const SessionRef& session : slow) sessions.redirect(*session);
+}
+
 /// A tenant is charged for the changes and subscriptions that it has, so the room of those that it had is given back.
 void release_spare_room(Session::Changes& changes) {
   constexpr std::size_t kFewBuckets = 64;
@@ -65,9 +78,10 @@ void ChangePipeline::start(Session& session, std::uint64_t client_has) {
   const Outcomes& outcomes = session.record().outcomes;
   outcomes.answer(network_.output(session.connection->id), session.channel, client_has, outcomes.taken);
   if (!outcomes.refusals.empty()) checkpoints_.note_refusal(session);
-  for (const Refusal& refusal : outcomes.refusals) changes.unheard_refusal_bytes += refusal_bytes(refusal.message);
+  for (const Refusal& refusal : outcomes.refusals)
+    if (refusal.last > client_has) changes.unheard_refusal_bytes += refusal_bytes(refusal.message);
   changes.answered = outcomes.taken;
-  changes.client_has = client_has;
+  changes.client_has = std::min(client_has, outcomes.taken);
 }
 
 void ChangePipeline::add_stored_filter(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost) {
@@ -150,7 +164,7 @@ void ChangePipeline::take(Session& session, Arrival& arrival) {
   if (session.state == State::opening || arrival.number != changes.answered + changes.pending.size() + 1 ||
       arrival.answered > changes.answered || arrival.number - arrival.answered > wire::kMaxUnansweredChanges)
     return sessions_.end(session, {Code::protocol_error, "changes were sent out of turn"});
-  changes.client_has = arrival.answered;
+  changes.client_has = std::max(changes.client_has, arrival.answered);
   if (Error error = quotas_.reserve(session, arrival.change); error.code != Code::ok)
     return sessions_.end(session, std::move(error));
   changes.pending.push_back(std::move(arrival.change));
@@ -258,6 +272,7 @@ Cost ChangePipeline::admit(Session& session, Change& change) {
 // ---- Step 3: open a batch ----
 
 void ChangePipeline::open_batches(int& budget) {
+  if (context_.clock.housekeeping) redirect_those_slow_to_prove(sessions_, context_.clock.now);
   if (context_.clock.housekeeping && (catch_up_.has_waiting() || catch_up_.has_replay_groups())) wake_those_behind();
   const flow::FenceNumber passed = awaiting_fence_.empty() ? 0 : upstream_.passed();
   for (; !awaiting_fence_.empty() && awaiting_fence_.front().first <= passed; awaiting_fence_.pop_front())

@@ -185,6 +185,16 @@ TEST_F(ChangePipelineTest, RefusalsDoNotPileUpInARecordWhetherOrNotTheClientConf
   EXPECT_GT(weights[""], kept * 100);
 }
 
+TEST_F(ChangePipelineTest, AClientThatIsSlowToProveThatItHeardItsRefusalsIsAskedToOpenAgain) {
+  for (int count = 0; count < 1000; ++count) request(Op::unsubscribe, 1);
+  for (int round = 0; round < 20; ++round) complete();
+  EXPECT_EQ(clients.read(kClient).back(), "checkpoint 1");
+  context.clock.now += 5s;
+  context.clock.housekeeping = true;
+  work();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("redirect"));
+}
+
 /// The tenant may have two subscriptions, and has both in its first session, whose client has an event to confirm.
 struct ChangesAtQuotaTest : ChangePipelineTest {
   ChangesAtQuotaTest() {
