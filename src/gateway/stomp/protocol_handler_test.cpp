@@ -249,8 +249,7 @@ TEST_F(Stomp, ALaterVersionsAckMustSayWhichOfSeveralSubscriptionsItIsFor) {
   EXPECT_TRUE(caller.protocol.has_failed());
 }
 
-/// This shows a known issue, so its last check is expected to fail.
-TEST_F(Stomp, ALateAckIsNotYetKeptFromTheNextSubscriptionWithThatId) {
+TEST_F(Stomp, ALateAckDoesNotCountForTheNextSubscriptionWithThatId) {
   Caller caller(gateway);
   caller.deliver(caller.subscribe("1", "alerts", "client"), 1);
   caller.send("UNSUBSCRIBE\nid:1");
@@ -258,6 +257,22 @@ TEST_F(Stomp, ALateAckIsNotYetKeptFromTheNextSubscriptionWithThatId) {
   caller.deliver(orders, 1);
   caller.say(orders, wire::Checkpoint{7});
   caller.send("ACK\nid:p\\c1 1");  // It is meant for the message of "alerts".
+  EXPECT_THAT(caller.heard(orders), IsEmpty());
+  EXPECT_THAT(caller.protocol.transport().output().view(), testing::HasSubstr("ack:p\\c1#1 1\n"));
+  caller.send("ACK\nid:p\\c1#1 1");
+  EXPECT_EQ(caller.heard(orders), Lines{"confirm 7"});
+}
+
+/// This shows a known issue, so its last check is expected to fail. Before version 1.2 an ACK repeats no header of
+/// ours.
+TEST_F(Stomp, ALateAckOfAnOlderVersionIsNotYetKeptFromTheNextSubscriptionWithThatId) {
+  Caller caller(gateway, "client-id:desk\naccept-version:1.1");
+  caller.deliver(caller.subscribe("1", "alerts", "client"), 1);
+  caller.send("UNSUBSCRIBE\nid:1");
+  const auto orders = caller.subscribe("1", "orders", "client");
+  caller.deliver(orders, 1);
+  caller.say(orders, wire::Checkpoint{7});
+  caller.send("ACK\nsubscription:1\nmessage-id:p\\c1");
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(caller.heard(orders), IsEmpty()), "confirm");
 }
 

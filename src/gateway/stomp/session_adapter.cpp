@@ -205,7 +205,8 @@ void SessionAdapter::forward(const DeliveryQueue::Copy& copy) {
   const auto header = [&](Bytes name, Bytes value) { write_header(frame, client_.version, name, value); };
   header("subscription", subscription.id);
   header("message-id", subscription.has_own_message_ids ? message_id_ + ' ' + subscription.id : message_id_);
-  if (subscription.ack != AckMode::automatic) header("ack", message_id_ + ' ' + subscription.id);
+  if (subscription.ack != AckMode::automatic)
+    header("ack", message_id_ + subscription.ack_mark + ' ' + subscription.id);
   if (!event.find(kDestination)) header(kDestination, subscription.destination);
   header("content-length", std::to_string(payload.size()));
   frame.append(attributes_).append(1, '\n').append(payload).append(1, '\0');

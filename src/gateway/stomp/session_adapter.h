@@ -15,6 +15,8 @@ struct Subscription {
   /// Its `message-id` headers end with its id, since an ACK of version 1.0 has nothing else to tell subscriptions
   /// apart.
   bool has_own_message_ids = false;
+  /// Follows the message's id in its `ack` headers, and differs from that of any earlier subscription with the same id.
+  std::string ack_mark;
 
   /// Roughly the memory that a connection needs to keep it, under its number and under its id.
   std::size_t bytes() const { return 256 + 2 * id.size() + destination.size(); }

@@ -62,6 +62,8 @@ Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt
     if (!first_with_acks_) first_with_acks_ = *id;
     have_several_acks_ |= *first_with_acks_ != *id;
     subscription.has_own_message_ids = client_.version == Version::v1_0 && *first_with_acks_ != *id;
+    if (client_.version == Version::v1_2 && ids_given_up_ > 0)
+      subscription.ack_mark = fmt::format("#{}", ids_given_up_);
   }
   if (Error error = client_.environment.check_room_to_keep(subscription.bytes()); error.code != Code::ok) return error;
   if (!adapter) {
@@ -108,6 +110,7 @@ Result<Step> Subscriptions::unsubscribe(const Frame& frame, const Receipt& recei
   if (found == live_.end()) return Error{Code::unknown_subscription, "no subscription on this connection has that id"};
   const auto [adapter, number] = found->second;
   if (!adapter->is_durable() && !adapter->has_room()) return Step::wait;
+  ids_given_up_ += adapter->subscription(number).ack != AckMode::automatic;
   if (adapter->is_durable()) {
     adapter->detach(receipt, receipt.has_value());
   } else {
@@ -122,6 +125,7 @@ Result<Step> Subscriptions::erase(const std::string& name, const Receipt& receip
   if (present && (present->is_detaching() || (present->is_changing() && present->owes_receipts()))) return Step::wait;
   const Result<SessionAdapter*> adapter = present ? present : open(name, AckMode::automatic);
   if (!adapter) return adapter.error();
+  ids_given_up_ += present != nullptr;
   forget(**adapter);
   (*adapter)->erase(receipt);
   return Step::done;
@@ -140,8 +144,14 @@ Result<Step> Subscriptions::acknowledge(const Frame& frame, const Receipt& recei
   if (!id && have_several_acks_ && client_.version != Version::v1_0)
     return refusal("this ACK does not say which subscription it is for");
   if (!id) id = first_with_acks_;
-  if (const auto found = id ? live_.find(*id) : live_.end(); found != live_.end())
-    found->second.adapter->acknowledge(std::string(*message_id));
+  if (const auto found = id ? live_.find(*id) : live_.end(); found != live_.end()) {
+    const auto [adapter, number] = found->second;
+    // An `ack` header with another mark is that of an earlier subscription, and acknowledges nothing.
+    const bool repeats_ack_header = frame.find("id").value_or("").find(' ') != Bytes::npos;
+    const Bytes mark = repeats_ack_header ? Bytes(adapter->subscription(number).ack_mark) : Bytes();
+    if (message_id->ends_with(mark))
+      adapter->acknowledge(std::string(message_id->substr(0, message_id->size() - mark.size())));
+  }
   client_.answer(receipt);
   return Step::done;
 }

@@ -55,6 +55,7 @@ class Subscriptions {
   /// subscription can only be for the first.
   std::optional<std::string> first_with_acks_;
   bool have_several_acks_ = false;
+  std::uint64_t ids_given_up_ = 0;  ///< Rises whenever the id of a subscription with ACKs becomes free.
 };
 
 /// Fits any text into the name of a publisher or session. Different texts stay different, and have no colon.

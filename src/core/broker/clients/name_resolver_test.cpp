@@ -1,5 +1,7 @@
 #include "core/broker/clients/name_resolver.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "core/broker/clients/deleted_ranks.h"
 #include "core/broker/clients/name_binding.h"
 #include "tests/support/front_end_fixture.h"
@@ -167,6 +169,14 @@ TEST_F(NameResolverTest, WithoutTheDirectoryARankOpensAKnownSessionButDoesNotDel
   directory.answer();
   EXPECT_EQ(logs.opened.size(), 1u);
   EXPECT_EQ(sent(client), "retry");
+}
+
+/// This shows a known issue, so its last check is expected to fail.
+TEST_F(NameResolverTest, ADeletionJustAfterTheListWasReadIsNotYetNoticed) {
+  open(client, {.name = "s", .rank = 10});
+  directory.put(DeletedRanks::key_of("acme", "acme/s"), encode_directory_value(DeletedRanks{{{"acme/s", 20}}}));
+  directory.answer();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(logs.opened.empty()), "opened");
 }
 
 TEST(DeletedRanks, KeepsOnlyTheLatestDeletions) {
