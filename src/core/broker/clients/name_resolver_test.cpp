@@ -1,5 +1,7 @@
 #include "core/broker/clients/name_resolver.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "core/broker/clients/deleted_ranks.h"
 #include "core/broker/clients/name_binding.h"
 #include "tests/support/front_end_fixture.h"
@@ -169,6 +171,14 @@ TEST_F(NameResolverTest, WithoutTheDirectoryARankOpensAKnownSessionButDoesNotDel
   EXPECT_EQ(sent(client), "retry");
 }
 
+/// This shows a known issue, so its last check is expected to fail.
+TEST_F(NameResolverTest, ADeletionJustAfterTheListWasReadIsNotYetNoticed) {
+  open(client, {.name = "s", .rank = 10});
+  directory.put(DeletedRanks::key_of("acme", "acme/s"), encode_directory_value(DeletedRanks{{{"acme/s", 20}}}));
+  directory.answer();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(logs.opened.empty()), "opened");
+}
+
 TEST(DeletedRanks, KeepsOnlyTheLatestDeletions) {
   DeletedRanks listed;
   for (wire::Rank rank = 1; rank <= DeletedRanks::kMostInAKey + 1; ++rank) listed.note(std::to_string(rank), rank);
@@ -192,6 +202,22 @@ TEST_F(NameResolverTest, AnUnloadedTenantMayDeleteASessionButNotOpenIt) {
   open(client, {.name = "s"});
   EXPECT_EQ(logs.opened.size(), 1u);
   EXPECT_EQ(sent(client), "closed: unavailable");
+}
+
+TEST_F(NameResolverTest, AnOpenThatWaitsForTheDirectoryASecondTimeStillCounts) {
+  directory.put("publishers/p", encode_directory_value(NameBinding{kStream}));
+  acme.tenant.rights.publish = acme.tenant.rights.public_names = true;
+  const std::string advertisement(10'000, ' ');
+  resolver.open(
+      client,
+      {.channel = 1, .role = wire::Role::publisher, .name = "p", .instance = 1, .advertisement = advertisement});
+  directory.answers.front()();
+  directory.answers.pop_front();
+  ASSERT_TRUE(logs.opened.empty());
+  EXPECT_GT(acme.pending_bytes, advertisement.size());
+  directory.answer();
+  EXPECT_EQ(logs.opened.size(), 1u);
+  EXPECT_EQ(acme.pending_bytes, 0u);
 }
 
 }  // namespace
