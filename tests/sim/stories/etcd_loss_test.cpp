@@ -287,6 +287,26 @@ TEST_F(EtcdLoss, ARebuildKeepsTheNamesAndPlacementsOfLogsWhoseHoldersAreAllGone)
   recover_stuck_logs(/*empty=*/true);
 }
 
+/// Found by the simulator. No broker knew of a write in the new generation, so each took the empty etcd for intact, and
+/// a binding that had been written to it was preferred to the true one.
+TEST_F(EtcdLoss, JustAfterARebuildLetsNoStrayWriteDisplaceAName) {
+  begin();
+  use_names();
+  subscriber("other", "b5");
+  const std::string wrong_binding = etcd().keys().at("sessions/other").bytes;
+  cluster->on_notice = [this](Machine&, std::string_view what) {
+    if (what == "etcd_rebuilt") etcd().set_down(true);
+  };
+  command(primary(), R"({"op":"rebuild","replace":0})");
+  until([&] { return generations() == 1; }, "a rebuild");
+  cluster->on_notice = {};
+  etcd().lose_data();
+  etcd().plant("generation-1/sessions/desk", wrong_binding);
+  etcd().set_down(false);
+  until([&] { return generations() == 2; }, "a second rebuild");
+  expect_names_to_be_known();
+}
+
 TEST_F(EtcdLoss, BrokersThatWereDrainedMayAllBeStoppedAtOnce) {
   plan.brokers_in_site = {8};
   plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};

@@ -36,6 +36,11 @@ class Etcd {
   /// Goes back to the last backup, or to nothing if there is none. Revisions go back too, and are handed out again.
   void restore() { go_back_to(backup_); }
   void lose_data() { go_back_to({}); }
+  /// Writes a key, as a request does that a broker sent before it noticed that etcd had gone back.
+  void plant(const std::string& key, const std::string& bytes) {
+    ++contents_.revision;
+    write(key, bytes);
+  }
   void set_watch_lag(Duration lag) { watch_lag_ = lag; }
 
   /// Returns a client for one process. The client lasts until the run ends.
