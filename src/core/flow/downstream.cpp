@@ -10,7 +10,8 @@ void Child::queue_fence(flow::FenceNumber fence, std::uint64_t condition) {
   constexpr std::size_t kMostPendingFences = 256;
   WEIR_CHECK(pending_fences.empty() || pending_fences.back().condition <= condition);  // Fences are answered in order.
   if (pending_fences.size() == kMostPendingFences) pending_fences.pop_back();
-  pending_fences.push_back({fence, condition});
+  highest_fence_ = std::max(highest_fence_, fence);
+  pending_fences.push_back({highest_fence_, condition});
 }
 
 Child* Downstream::find(Link link, flow::Id flow) const {

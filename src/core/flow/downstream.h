@@ -30,6 +30,7 @@ struct Child {
     std::uint64_t condition;
   };
   std::deque<PendingFence> pending_fences;
+  /// A fence that has been overtaken is queued under the number of the one that overtook it, so numbers never fall.
   void queue_fence(flow::FenceNumber fence, std::uint64_t condition);
 
   /// The position of the current end of `deferred`. Pass it to has_handled() later, to learn whether all the frames
@@ -52,6 +53,7 @@ struct Child {
   static constexpr Index::Handle kNone = ~0u;
   std::vector<Entry> entries_;  ///< By the child's entry id.
   std::uint64_t forwarded_before_offer_ = 0;
+  flow::FenceNumber highest_fence_ = 0;
   MatchBypass match_bypass_;
 };
 

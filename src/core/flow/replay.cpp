@@ -14,6 +14,8 @@ constexpr Duration kRoundTripForEachWindow = 50ms;
 /// A replay may always have this many batches in flight. Batches on the wire are not in any link's backlog, so a small
 /// `link_backlog_bytes` is no reason to allow fewer.
 constexpr std::uint64_t kBatchesAlwaysAllowed = 64;
+/// A relay may send nothing of a replay for this many times `heartbeat_timeout`.
+constexpr int kTimeoutsToWaitForRelay = 6;
 }  // namespace
 
 EncodedSummary::EncodedSummary(const Summary& summary) : entries(summary.entries()) {
@@ -47,12 +49,23 @@ bool Replay::is_summary_worth_sending() const {
          summary_().entries() * kTypicalEntryBytes <= flows_.context.settings.chunk_bytes;
 }
 
-void Replay::start() {
+/// The relay may be waiting for a stream that is out of reach, so it is left only for a primary that is well linked.
+bool Replay::should_leave_relay() {
+  const Context& context = flows_.context;
+  const Instant long_ago = context.clock.now - kTimeoutsToWaitForRelay * context.settings.heartbeat_timeout;
+  if (!context.clock.housekeeping || asked_relay_at_ > long_ago || !has_waited_since(long_ago)) return false;
+  const BrokerId primary = flows_.placements.of(LogId{stream_}).primary;
+  return flows_.peers.reach(primary) && flows_.peers.is_steady(primary);
+}
+
+void Replay::start(bool may_ask_relay) {
   WEIR_CHECK(received_ < until_ && arrived_.empty());
   const bool sends_summary = is_summary_worth_sending();
   unfiltered_batches_left_ = 0;
   window_ = flow::kReplayWindow;
-  if (!sends_summary && parents_ && parents_->tier() > 0) {
+  asked_relay_at_ = kNever;
+  if (may_ask_relay && !sends_summary && parents_ && parents_->tier() > 0) {
+    asked_relay_at_ = flows_.context.clock.now;
     const ChildEnd* live = parents_->relay_of(stream_);
     if (live && may_retry())
       attach(live->link(), flow::RelayReplay{0, live->id(), parents_->tier(), stream_, received_, until_});
@@ -96,8 +109,10 @@ void Replay::send_summary(const EncodedSummary& encoded_summary) {
 }
 
 std::optional<flow::OwnedBatch> Replay::take() {
+  const bool leaves_relay = should_leave_relay();
+  if (leaves_relay) detach();
   if (received_ < until_ && !is_attached() && arrived_.empty()) {
-    start();
+    start(/*may_ask_relay=*/!leaves_relay);
     widen_window();
   }
   if (flows_.context.clock.housekeeping) flows_.peers.keep(link());

@@ -31,7 +31,8 @@ struct EncodedSummary {
 /// those also start it.
 ///
 /// It usually asks the stream's relay, which has the summary already and shares the work among its children. It asks
-/// the primary if there are no relays, or if the range is long and the summary is small enough to send.
+/// the primary if there are no relays, or if the range is long and the summary is small enough to send. It
+/// also turns to the primary if the relay has long sent nothing.
 class Replay : public ChildEnd {
  public:
   /// Replays every event, from the primary.
@@ -56,7 +57,8 @@ class Replay : public ChildEnd {
   void on(const flow::Batch& batch) override;
 
  private:
-  void start();
+  void start(bool may_ask_relay);
+  bool should_leave_relay();
   void widen_window();
   bool is_summary_worth_sending() const;
   void send_summary(const EncodedSummary& encoded_summary);
@@ -69,6 +71,7 @@ class Replay : public ChildEnd {
   const std::function<const Summary&()> summary_;
   std::deque<flow::OwnedBatch> arrived_;
   Instant taken_at_ = flows_.context.clock.now;  ///< When the last batch was taken, or else when the replay was made.
+  Instant asked_relay_at_ = kNever;              ///< It is kNever while the parent is a primary.
   /// How many more unfiltered batches may arrive before the summary is sent. Zero if it is not going to be sent.
   std::uint32_t unfiltered_batches_left_ = 0;
   std::uint64_t window_ = flow::kReplayWindow;  ///< How many batches the sender may be ahead of take().

@@ -155,7 +155,10 @@ void RelayUplink::do_housekeeping() {
   released_ = 0;
   if (has_expired) send_sublanes();
   // Send a fixed amount more than has been added, so that the queue empties however fast the summary changes.
-  std::ptrdiff_t quota = newly_unsent_bytes_ + flows_.context.settings.chunk_bytes / 4;
+  send_unsent(newly_unsent_bytes_ + flows_.context.settings.chunk_bytes / 4);
+}
+
+void RelayUplink::send_unsent(std::ptrdiff_t quota) {
   newly_unsent_bytes_ = 0;
   for (; quota > 0 && !unsent_.empty(); unsent_.pop_front()) {
     Uplink::send_entries(unsent_.front());

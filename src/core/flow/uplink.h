@@ -95,6 +95,8 @@ class RelayUplink final : public Uplink {
 
   /// Whether the whole summary is on its way, so that the relay can be given sublanes.
   bool is_ready() const { return unsent_.empty(); }
+  /// Sends at once what is left of a throttled summary.
+  void hurry() { send_unsent(std::numeric_limits<std::ptrdiff_t>::max()); }
   bool has_delivered() const { return has_delivered_; }
   flow::SublaneSet sublanes() const { return sublanes_; }
   bool is_unused() const { return !(sublanes_ | released_ | released_earlier_); }
@@ -110,6 +112,7 @@ class RelayUplink final : public Uplink {
     return std::exchange(markers_[batch.stream], batch.marker);
   }
   void send_entries(Bytes changes) override;
+  void send_unsent(std::ptrdiff_t quota);
   void send_sublanes() { send(flow::Sublanes{id(), sublanes_ | released_ | released_earlier_}); }
 
   flow::SublaneSet sublanes_ = 0;

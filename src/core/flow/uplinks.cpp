@@ -5,6 +5,10 @@
 #include "base/check.h"
 
 namespace weir {
+namespace {
+/// A new relay sends nothing until it has indexed the summary, which it does in turns with its other children's.
+constexpr Duration kTimeToIndexAnEntry = 50us;
+}  // namespace
 
 void Uplinks::set_sublanes(flow::SublaneSet sublanes, std::uint32_t tier) {
   const Shape& shape = flows_.context.cluster.membership.shape;
@@ -40,6 +44,23 @@ flow::SublaneSet Uplinks::served_sublanes() const {
 bool Uplinks::are_attached() const {
   return tier_ == 0 ? std::ranges::all_of(streams_, [](const auto& uplink) { return uplink->is_attached(); })
                     : served_sublanes() == sublanes_;
+}
+
+bool Uplinks::watch_relays(flow::FenceNumber fence) {
+  const Context& context = flows_.context;
+  bool needs_fence = false;
+  for (flow::Stream stream = 0; stream < receivers_.size(); ++stream) {
+    const RelayUplink* relay = relay_serving(stream % context.cluster.membership.shape.sublanes());
+    if (!relay || !relay->is_attached() || !receivers_[stream]) {
+      watch_.forget(stream);
+      continue;
+    }
+    // A relay of the second tier is given the time to leave a relay of its own.
+    Duration allowance = 4 * context.settings.heartbeat_timeout * (tier_ - 1);
+    if (!relay->has_delivered()) allowance += kTimeToIndexAnEntry * static_cast<std::int64_t>(summary_.entries());
+    needs_fence |= watch_.observe(stream, *receivers_[stream], *relay, fence, allowance);
+  }
+  return needs_fence;
 }
 
 void Uplinks::pause(bool is_paused) {
@@ -83,20 +104,21 @@ bool Uplinks::assign_sublane(std::uint32_t sublane, std::vector<const RelayUplin
   RelayUplink* const current = relay_serving(sublane);
   // A small summary can be sent to a new relay at once, so it needs no temporary relay.
   const bool is_large = summary_.entries() * 128 > flows_.context.settings.chunk_bytes;
-  RelayUplink* next = current || !is_large ? current : temporary_relay(sublane);
+  RelayUplink* const working = is_trusted(current) ? current : nullptr;
+  RelayUplink* next = working || !is_large ? working : temporary_relay(sublane);
 
-  if (const Link best = best_relay(sublane, current)) {
+  if (const Link best = best_relay(sublane, working)) {
     auto found = std::ranges::find(relays_, best, [](const auto& relay) { return relay->link(); });
     if (found == relays_.end())
       found = relays_.insert(
           found, std::make_unique<RelayUplink>(flows_, summary_, receivers_, best, tier_, is_large && next));
+    if (!next) (*found)->hurry();
     if ((*found)->is_ready())
       next = found->get();
     else
       awaited.push_back(found->get());
   }
-  if (next == current) return false;
-  WEIR_CHECK(next != nullptr);  // A sublane is never taken from a relay without being given to another.
+  if (!next || next == current) return false;  // A sublane is never taken from a relay without being given to another.
   if (current) current->release_sublanes(flow::SublaneSet{1} << sublane);
   if (summary_.members() > 0)
     flows_.context.telemetry.notice(next->sublanes() && !current ? "lane_taken_over" : "relay_changed",
@@ -106,11 +128,13 @@ bool Uplinks::assign_sublane(std::uint32_t sublane, std::vector<const RelayUplin
 }
 
 /// Returns the link to the first relay in the layout's list that is not known to be down, or a null link if it is
-/// better to wait. A working relay is given up only for one that has been up for a while.
+/// better to wait. A working relay is given up only for one that has been up for a while. Relays that are passed
+/// over come last.
 Link Uplinks::best_relay(std::uint32_t sublane, const RelayUplink* current) {
   Context& context = flows_.context;
+  const std::uint32_t lane = sublane % context.cluster.membership.shape.lanes;
   for (const BrokerId relay :
-       context.cluster.layout.relays(context.cluster.self, sublane % context.cluster.membership.shape.lanes, tier_)) {
+       watch_.in_order_of_trust(context.cluster.layout.relays(context.cluster.self, lane, tier_))) {
     const Link link = flows_.peers.reach(relay);
     if (link && (!current || summary_.members() == 0 || flows_.peers.is_steady(relay))) return link;
     if (link && std::ranges::count(relays_, link, [](const auto& uplink) { return uplink->link(); })) return link;
@@ -130,7 +154,7 @@ RelayUplink* Uplinks::temporary_relay(std::uint32_t sublane) const {
   const std::uint32_t lanes = flows_.context.cluster.membership.shape.lanes;
   for (std::uint32_t step = 0; step + 1 < lanes; ++step) {
     const std::uint32_t lane = (sublane + 1 + (sublane / lanes + step) % (lanes - 1)) % lanes;
-    if (RelayUplink* relay = relay_serving(lane); relay && relay->has_delivered()) return relay;
+    if (RelayUplink* relay = relay_serving(lane); is_trusted(relay) && relay->has_delivered()) return relay;
   }
   return nullptr;
 }

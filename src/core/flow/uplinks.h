@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/flow/relay_watch.h"
 #include "core/flow/uplink.h"
 
 namespace weir {
@@ -10,6 +11,9 @@ namespace weir {
 /// A new relay would take seconds to index its children's summaries. So when a relay fails, the two sublanes of its
 /// lane first move to the relays of the next two lanes, which have all the summaries already. Meanwhile the relay that
 /// the layout names as the successor is sent the summary slowly, and it takes over the lane once it has all of it.
+/// The summary goes slowly only for as long as some other relay serves the sublane.
+///
+/// A relay has failed if its link has, or if the RelayWatch passes it over.
 class Uplinks : public Parents {
  public:
   Uplinks(FlowTable& flows, const Summary& summary, const StreamReceivers& receivers)
@@ -21,6 +25,9 @@ class Uplinks : public Parents {
   /// a fence.
   bool keep_attached();
   bool are_attached() const;
+  /// Call it in each housekeeping turn, with the last fence that was sent. Returns true if another is needed, to tell a
+  /// quiet stream from a relay that passes nothing on.
+  bool watch_relays(flow::FenceNumber fence);
   /// Applies back-pressure. Only primaries are told, since only they have a log in which events can wait.
   void pause(bool is_paused);
   /// These apply the methods of the same purpose in StreamUplink to all the flows from primaries.
@@ -45,6 +52,7 @@ class Uplinks : public Parents {
   Link best_relay(std::uint32_t sublane, const RelayUplink* current);
   RelayUplink* relay_serving(std::uint32_t sublane) const;
   RelayUplink* temporary_relay(std::uint32_t sublane) const;
+  bool is_trusted(const RelayUplink* relay) const { return relay && !watch_.is_passed_over(relay->link().peer); }
   flow::SublaneSet served_sublanes() const;
 
   FlowTable& flows_;
@@ -54,6 +62,7 @@ class Uplinks : public Parents {
   std::uint32_t tier_ = 0;
   std::vector<std::unique_ptr<StreamUplink>> streams_;
   std::vector<std::unique_ptr<RelayUplink>> relays_;
+  RelayWatch watch_{flows_};
 };
 
 }  // namespace weir

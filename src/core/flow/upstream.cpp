@@ -72,6 +72,7 @@ void Upstream::work(std::uint64_t pulled, std::uint64_t wanted) {
   narrowing_.observe(pulled, wanted);
   narrow();
   time_fences();
+  if (context.clock.housekeeping && uplinks_.watch_relays(sent_)) request_fence();
   if (uplinks_.keep_attached()) request_fence();
   sync_summary();
 

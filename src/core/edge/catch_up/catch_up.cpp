@@ -10,6 +10,8 @@ using State = Session::State;
 /// Paused replay groups do not count as running, so that clients that do not read cannot keep others from catching up.
 /// They have this limit of their own.
 constexpr std::ptrdiff_t kMostPausedReplayGroups = 16;
+/// Nor do those that wait for a stream that is out of reach. If there are more of them than this, they are regrouped.
+constexpr std::ptrdiff_t kMostStarvedReplayGroups = 16;
 /// A session with large filters counts as having one filter for each so many bytes of their cost.
 constexpr std::size_t kBytesOfALargeFilter = 4096;
 /// Sessions that are further behind than this get replay groups of their own, so that they do not hold up those that
@@ -159,7 +161,7 @@ void CatchUp::fall_behind(Session& session, OffsetVector sent) {
     progress.is_ahead_of_sent = true;
     progress.barrier = {};
   }
-  progress.replayed = nullptr;
+  leave_replay_group(session);
   if (session.state != State::behind) waiting_.push_back(&session);
   session.state = State::behind;
 }
@@ -177,6 +179,11 @@ void CatchUp::fall_behind_live(Session& session) {
 
 /// The session cannot be sent the rest of the batch that its replay group is delivering.
 void CatchUp::drop_from_replay(Session& session) { fall_behind_partly_sent(session, offsets_.reached(session)); }
+
+void CatchUp::leave_replay_group(Session& session) {
+  const Offsets* const cursor = std::exchange(session.progress.edit().replayed, nullptr);
+  for (ReplayGroup& replay_group : replay_groups_) replay_group.has_lost_members |= &replay_group.cursor == cursor;
+}
 
 // ---- Barriers ----
 
@@ -210,12 +217,34 @@ OffsetVector CatchUp::check_barrier(Session& session, flow::FenceNumber fence) {
 void CatchUp::start_replays() {
   if (!flows_.context.clock.due(next_start_)) return;
   std::erase_if(waiting_, [](const SessionRef& session) { return session->state != State::behind; });
+  limit_starved_groups();
   const std::size_t replay_groups = replay_groups_.size();
   for (const bool far : {false, true}) start(offsets_.current(), far);
   // Poll for the sessions that are left: no event tells us when a client has read enough to start a replay.
   if (replay_groups_.size() == replay_groups)
     next_start_ = flows_.context.clock.now + flows_.context.settings.heartbeat / 16;
   if (!waiting_.empty()) flows_.context.clock.wake_at(next_start_);
+}
+
+bool CatchUp::is_starved(const ReplayGroup& replay_group) const {
+  const Instant long_ago = flows_.context.clock.now - flows_.context.settings.heartbeat_timeout;
+  bool is_waiting = false;
+  for (const auto& replay : replay_group.replays) {
+    if (replay && !replay->has_waited_since(long_ago)) return false;
+    is_waiting |= replay != nullptr;
+  }
+  return is_waiting && !replay_group.is_paused;
+}
+
+void CatchUp::limit_starved_groups() {
+  const auto may_regroup = [this](const ReplayGroup& group) { return is_starved(group) && !group.is_within_batch; };
+  if (std::ranges::count_if(replay_groups_, may_regroup) <= kMostStarvedReplayGroups) return;
+  replay_groups_.remove_if([&](const ReplayGroup& replay_group) {
+    if (!may_regroup(replay_group)) return false;
+    for (const SessionRef& member : replay_group.members)
+      if (replay_group.has(member)) drop_from_replay(*member);
+    return true;
+  });
 }
 
 bool CatchUp::is_ready(const Session& session, const Offsets& now, bool far) const {
@@ -226,7 +255,7 @@ bool CatchUp::is_ready(const Session& session, const Offsets& now, bool far) con
 void CatchUp::start(const OffsetVector& now, bool far) {
   ReplayScheduler::Running running;
   for (const ReplayGroup& replay_group : replay_groups_) {
-    if (replay_group.is_far != far || replay_group.is_paused) continue;
+    if (replay_group.is_far != far || replay_group.is_paused || is_starved(replay_group)) continue;
     ++running.replays;
     for (const SessionRef& member : replay_group.members)
       if (replay_group.has(member)) running.tenants.insert(member->account);
@@ -469,6 +498,17 @@ void CatchUp::read_catch_up_buffer(ReplayGroup& replay_group, flow::Stream strea
   }
 }
 
+void CatchUp::skip_ahead(ReplayGroup& replay_group) {
+  Offsets needed = *offsets_.current();
+  for (const SessionRef& member : replay_group.members)
+    if (replay_group.has(member)) lower(needed, *member->progress().sent);
+  for (flow::Stream stream = 0; stream < needed.size(); ++stream) {
+    if (needed[stream] <= replay_group.cursor[stream]) continue;
+    replay_group.cursor[stream] = needed[stream];
+    replay_group.replays[stream].reset();
+  }
+}
+
 bool CatchUp::advance(ReplayGroup& replay_group) {
   const auto is_empty = [&] {
     return std::ranges::none_of(replay_group.members, std::bind_front(&ReplayGroup::has, &replay_group));
@@ -479,6 +519,10 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
     return is_empty();
   }
   if (!resume(replay_group)) return is_empty();
+  if (std::exchange(replay_group.has_lost_members, false)) {
+    if (is_empty()) return true;
+    skip_ahead(replay_group);
+  }
   // A stream that is out of reach must not hold up the others.
   const bool is_stalled =
       flows_.context.clock.now - replay_group.last_delivery > flows_.context.settings.heartbeat_timeout;

@@ -18,7 +18,8 @@ namespace weir {
 /// first replayed the log, from a relay or the primary, up to where the CatchUpBuffer begins. It then reads that
 /// buffer. Its members become live when the cursor has reached the edge's own offsets on every stream.
 ///
-/// A cursor never skips or goes back. Each member is sent only the events beyond its own `sent` offsets.
+/// A cursor never goes back, and skips only what every remaining member has had. Each member is sent only the events
+/// beyond its own `sent` offsets.
 ///
 /// A member that meets a gap, where a stream has lost events, gets no more of that stream. It stays behind and is sent
 /// the other streams, until the ChangePipeline ends it at a barrier.
@@ -37,7 +38,7 @@ class CatchUp {
   void expect(Session& session, bool is_resuming);
   /// The session's stored filters have been through a fence. It becomes live if it is owed nothing, or else behind.
   void join(Session& session);
-  void on_stopping(Session& session) { session.progress.edit().replayed = nullptr; }
+  void on_stopping(Session& session) { leave_replay_group(session); }
 
   // ---- Falling behind ----
 
@@ -91,7 +92,8 @@ class CatchUp {
     /// or else the streams that are quickest to read could keep a slow client's connection full for ever.
     OffsetVector barrier;
     Instant last_delivery;
-    bool is_paused = false;  ///< It waits for some member's client to read.
+    bool is_paused = false;         ///< It waits for some member's client to read.
+    bool has_lost_members = false;  ///< Since the last skip_ahead().
 
     /// The batch that is being delivered. One that is too much for a turn takes several, and `cursor` moves at its end.
     struct Batch {
@@ -116,6 +118,12 @@ class CatchUp {
   void fall_behind_partly_sent(Session& session, OffsetVector sent);
   void fall_behind_live(Session& session);
   void drop_from_replay(Session& session);
+  void leave_replay_group(Session& session);
+  /// Moves the cursor past what only the members that have left were owed.
+  void skip_ahead(ReplayGroup& replay_group);
+  /// Whether it is reading logs, and none of them has sent anything for a while.
+  bool is_starved(const ReplayGroup& replay_group) const;
+  void limit_starved_groups();
   void make_live(Session& session);
   bool awaits_barrier(const Session& session) const;
   /// Returns true if the connection's sessions keep their replay group, which waits for the client to read.

@@ -1,0 +1,85 @@
+#include "core/flow/relay_watch.h"
+
+#include <algorithm>
+
+namespace weir {
+namespace {
+/// TCP, TLS, the greetings and the fence take a round trip each.
+constexpr int kRoundTripsToFirstAnswer = 4;
+/// A relay is first passed over for this many times `failback_delay`.
+constexpr int kFirstPause = 10;
+constexpr int kMostDoublings = 5;
+}  // namespace
+
+void StreamProbe::do_housekeeping() {
+  if (matched_at_ != kNever) return;
+  const Link primary = flows_.peers.reach(flows_.placements.of(LogId{stream_}).primary);
+  if (!primary || primary == link()) return;
+  attach(primary, 0, stream_, 0, 0);
+  send(flow::Fence{id(), 1, 0});
+}
+
+void StreamProbe::on(const flow::Batch&) {
+  matched_at_ = flows_.context.clock.now + kRoundTripsToFirstAnswer * flows_.peers.round_trip(link());
+  detach();
+}
+
+Duration StreamProbe::head_start() const {
+  return matched_at_ == kNever ? Duration{} : flows_.context.clock.now - matched_at_;
+}
+
+bool RelayWatch::observe(flow::Stream stream, const StreamReceiver& receiver, const ChildEnd& relay,
+                         flow::FenceNumber fence, Duration allowance) {
+  const Instant now = flows_.context.clock.now;
+  Progress& progress = streams_[stream];
+  if (progress.flow != relay.id() || progress.cursor != receiver.cursor() || progress.passed != receiver.passed())
+    progress = {relay.id(), receiver.cursor(), receiver.passed(), now};
+  if (now - progress.since < 2 * flows_.context.settings.heartbeat_timeout) return false;
+  if (receiver.passed() >= fence) {
+    progress.since = now;
+    return true;
+  }
+  if (!progress.probe) progress.probe = std::make_unique<StreamProbe>(flows_, stream);
+  progress.probe->do_housekeeping();
+  if (progress.probe->head_start() > patience() + allowance) {
+    pass_over(relay.link().peer, stream);
+    forget(stream);
+  }
+  return false;
+}
+
+/// If one relay after another fails, they are more likely to be overloaded than broken, and each move adds to the load.
+Duration RelayWatch::patience() const {
+  const int failed =
+      std::ranges::count_if(failures_, [this](const auto& entry) { return is_passed_over(entry.first); });
+  return 2 * flows_.context.settings.heartbeat_timeout * (1 << std::min(failed, kMostDoublings));
+}
+
+void RelayWatch::pass_over(BrokerId relay, flow::Stream stream) {
+  Context& context = flows_.context;
+  const Instant now = context.clock.now;
+  const Duration first_pause = kFirstPause * context.settings.failback_delay;
+  const auto [entry, is_new] = failures_.try_emplace(relay);
+  Failure& failure = entry->second;
+  if (!is_new && now >= failure.until)
+    failure.doublings =
+        now - failure.until < first_pause * (1 << kMostDoublings) ? std::min(failure.doublings + 1, kMostDoublings) : 0;
+  failure.at = now;
+  failure.until = now + first_pause * (1 << failure.doublings);
+  context.telemetry.notice("relay_passed_over", context.cluster.name_of(relay) + " passes on nothing of " +
+                                                    context.cluster.membership.name_of(LogId{stream}));
+}
+
+bool RelayWatch::is_passed_over(BrokerId relay) const {
+  const auto found = failures_.find(relay);
+  return found != failures_.end() && flows_.context.clock.now < found->second.until;
+}
+
+std::vector<BrokerId> RelayWatch::in_order_of_trust(std::vector<BrokerId> relays) const {
+  std::ranges::stable_sort(relays, {}, [this](BrokerId relay) {
+    return is_passed_over(relay) ? std::optional(failures_.at(relay).at) : std::nullopt;
+  });
+  return relays;
+}
+
+}  // namespace weir
