@@ -50,6 +50,11 @@ std::uint64_t LocalLog::bytes() const {
   return sum;
 }
 
+SpaceBudget::Amount LocalLog::kept_through(Offset offset) const {
+  if (offset <= trimmed_) return {};
+  return {run_.bytes_through(offset) - run_.bytes_through(trimmed_), std::uint64_t(after(offset) - after(trimmed_))};
+}
+
 Offset LocalLog::trim_to_free(std::uint64_t segment) const {
   if (segment == 0) return 0;
   const Offset last = run_.end_of_oldest(run_.bytes_within(segment));
@@ -204,8 +209,9 @@ void LocalLog::adopt_snapshot(Offset offset, std::vector<Location> records) {
   WEIR_CHECK(!records.empty());
   release(snapshot_);
   snapshot_ = std::move(records);
-  snapshot_bytes_ = 0;
+  const std::size_t bytes_before = std::exchange(snapshot_bytes_, 0);
   for (const Location& record : snapshot_) snapshot_bytes_ += record.length;
+  journal_.note_snapshot(bytes_before, snapshot_bytes_);
   snapshot_offset_ = furthest_ = offset;
   adopt_trimmed_record({});
   if (offset != head_) {
@@ -252,8 +258,18 @@ void LocalLog::rejoin(Offset down_to) {
   }
 }
 
+void LocalLog::trim_other_branches() {
+  for (Run& run : other_branches_) {
+    if (run.last() <= trimmed_on_disk_) release(run);
+    for (; !run.empty() && run.front().offset <= trimmed_on_disk_; run.pop_front()) release(run.front());
+  }
+  std::erase_if(other_branches_, [](const Run& run) { return run.empty(); });
+}
+
 void LocalLog::drop_other_branches() {
-  if (other_branches_.empty() || !is_complete() || furthest_ > head_) return;
+  if (other_branches_.empty()) return;
+  if (!is_complete()) return trim_other_branches();
+  if (furthest_ > head_) return;
   // After a restart these include the trimmed history that is still on disk, and the spare one of each rewritten pair.
   const std::optional<std::uint64_t> first_needed = run_.first_segment_after(trimmed_);
   for (Run& run : other_branches_) {
@@ -282,9 +298,10 @@ bool LocalLog::wants_snapshot(std::uint64_t segment_bytes) const {
   // A snapshot keeps its own segment in use, so even an idle log must write a new one in time. Large snapshots are
   // rewritten less often, unless the journal has outgrown its room. Publishes are then refused, so no new entries would
   // prompt a snapshot.
+  const bool is_full = journal_.is_nearly_full();
   const auto is_old = [&](Location location) {
     if (is_in_the_way(location)) return true;
-    const std::uint64_t worth = location.segment <= space.remove_now ? 2 : 64;
+    const std::uint64_t worth = is_full || location.segment <= space.remove_now ? 2 : 64;
     return location.segment && journal_.segments_since(location) * segment_bytes > worth * snapshot_bytes_;
   };
   // The state may have shrunk, and then a snapshot that takes most of the room is itself what there is to free.
@@ -292,7 +309,7 @@ bool LocalLog::wants_snapshot(std::uint64_t segment_bytes) const {
       journal_.segments_since(snapshot_.back()) * segment_bytes > snapshot_bytes_ / 2)
     return true;
   // Counting segments says too little of entries that are larger than a segment, so their bytes are counted too.
-  if (journal_.space().remove_now != 0) {
+  if (is_full || space.remove_now != 0) {
     const std::uint64_t trimmed_bytes = snapshot_bytes_ + entry_bytes_ - bytes();
     if (trimmed_bytes > std::max<std::uint64_t>(segment_bytes, snapshot_bytes_ / 4)) return true;
     // What was trimmed in answer to the shortage may be fetched history, which does not lie in the oldest segments.
@@ -316,7 +333,11 @@ void LocalLog::evict(std::size_t keep_bytes, std::size_t keep_unsaved_bytes) {
 
 void LocalLog::release(const Entry& entry) {
   entry_bytes_ -= entry.location.length;
-  journal_.release(entry.location);
+  // A stream's entries go oldest first, which leaves no gap unless we have said so.
+  if (journal_.is_session_group(log_))
+    journal_.release(entry.location);
+  else
+    journal_.release(entry.location.segment, 1);
   if (Cached* cached = find_cached(entry.location)) std::string().swap(cached->body);
 }
 
@@ -335,16 +356,22 @@ void LocalLog::release(std::vector<Location>& records) {
   records.clear();
 }
 
+void LocalLog::abandon_draft() {
+  for (const Location& part : std::exchange(draft_, {})) journal_.discard(part.segment, 1);
+}
+
 void LocalLog::discard() {
-  release(run_);
-  for (Run& run : other_branches_) release(run);
-  other_branches_.clear();
+  other_branches_.push_back(std::exchange(run_, {}));
+  for (const Run& run : std::exchange(other_branches_, {}))
+    run.for_each_segment(
+        [this](std::uint64_t segment, std::uint64_t count, std::uint64_t) { journal_.discard(segment, count); });
   cache_.clear();
-  cached_bytes_ = 0;
-  release(snapshot_);
+  for (const Location& record : std::exchange(snapshot_, {})) journal_.discard(record.segment, 1);
   abandon_draft();
-  adopt_trimmed_record({});
-  snapshot_bytes_ = 0;
+  if (const Location record = std::exchange(trimmed_record_, {}); record.segment) journal_.discard(record.segment, 1);
+  journal_.note_snapshot(snapshot_bytes_, 0);
+  cached_bytes_ = snapshot_bytes_ = entry_bytes_ = 0;
+  out_of_order_to_ = 0;
   unreadable_.reset();
   head_ = furthest_ = trimmed_ = trimmed_on_disk_ = saved_ = snapshot_offset_ = 0;
 }

@@ -57,6 +57,12 @@ class LocalLog {
   std::size_t snapshot_bytes() const { return snapshot_bytes_; }
   /// What a new copy would take on disk.
   std::uint64_t bytes() const;
+  /// The same, without the snapshot.
+  std::uint64_t history_bytes() const { return bytes() - snapshot_bytes_; }
+  /// What the entries that have not been trimmed take, up to that one.
+  SpaceBudget::Amount kept_through(Offset offset) const;
+  /// The newest entry that may have been fetched as history.
+  Offset fetched_to() const { return out_of_order_to_; }
   /// How far the log must be trimmed to free as many bytes as it has in that segment and all before it. Zero if it has
   /// been. Those are the very same entries, unless history was fetched.
   Offset trim_to_free(std::uint64_t segment) const;
@@ -81,7 +87,7 @@ class LocalLog {
   /// of milliseconds. The parts mean nothing until end_draft() makes them the snapshot as of `offset`.
   void add_to_draft(Bytes part);
   void end_draft(Offset offset);
-  void abandon_draft() { release(draft_); }
+  void abandon_draft();
   /// Records how far the log is trimmed. Without that, a restart would take what was trimmed since the snapshot, and
   /// never fetched, for a hole.
   void write_trimmed();
@@ -171,8 +177,10 @@ class LocalLog {
   void move(const Entry& entry, Bytes body);
   bool is_snapshot_damaged() const;
   Bytes read_or_throw(Location location);
-  /// Does nothing until the copy is complete and has reached furthest(), because until then any branch may be needed.
+  /// Until the copy is complete and has reached furthest(), any branch may be needed. An incomplete copy gives up only
+  /// their trimmed entries, which could otherwise take the room that its history needs.
   void drop_other_branches();
+  void trim_other_branches();
   void release_trimmed();
   void release(const Entry& entry);
   void release(Run& run);

@@ -48,6 +48,7 @@ void Replica::follow(Following& following) {
     peers_.reach(follower.link().peer);
     follower.set_intent(planner_.intent_if_leading());
   }
+  follower.set_lacks_room(backfill_.lacks_room());
   follower.work();
   if (!follower.is_in_sync()) return;
   proposal_tokens_[follower.link().peer] = follower.proposal_token();
@@ -58,6 +59,11 @@ void Replica::follow(Following& following) {
 
 void Replica::take_over(const TakingOver& taking_over) {
   WEIR_CHECK(!proposal_);
+  // With no room for the history we can never take over, so a partner that has restarted must. Its disk has all that
+  // was committed, because the disk of a backup without the history does not count for that.
+  if (backfill_.lacks_room() && taking_over.partner_restarted && context_.clock.housekeeping)
+    if (const Link link = peers_.reach_by_any_path(placement_.partner_of(context_.cluster.self)))
+      send_copy_report(link);
   // Wait until our copy is complete on disk, because our snapshot may replace the partner's copy, which may be the only
   // other complete one. The takeover could not be proposed before this flush anyway.
   if (learner_ || !storage_.is_complete_on_disk()) return;
@@ -105,11 +111,17 @@ void Replica::report_copy(Waiting& waiting) {
   // This copy might be the better one once its holes are filled, so we do not report it until we have tried to fill
   // them.
   if (is_member && may_fill_a_hole_from(recipient)) return peers_.send(link, PlacementUpdate{id(), placement_});
+  send_copy_report(link);
+}
+
+void Replica::send_copy_report(Link link) {
   const LocalLog& ours = local_log();
-  peers_.send(link, CopyReport{id(), placement_, ours.head(), ours.saved(), ours.is_complete(), ours.furthest()});
+  peers_.send(link, CopyReport{id(), placement_, ours.head(), ours.saved(), ours.is_complete(), ours.furthest(),
+                               ours.history_bytes()});
 }
 
 bool Replica::may_fill_a_hole_from(BrokerId partner) const {
+  if (backfill_.lacks_room()) return false;
   if (!local_log().is_complete()) return !backfill_.was_refused_by(partner) || !backfill_.has_asked_everyone();
   return local_log().wants_to_advance() && !local_log().has_tried_every_target();
 }
@@ -118,6 +130,7 @@ void Replica::on(Link from, const CopyReport& theirs) {
   const BrokerId self = context_.cluster.self;
   if (theirs.placement.revision < placement_.revision) return peers_.send(from, PlacementUpdate{id(), placement_});
   if (!placement_.names(from.peer)) {
+    selector_.note_copy(from.peer, theirs.history_bytes);
     if (is_leading() && status().settled) peers_.send(from, DiscardCopy{id(), placement_});
     return;
   }
@@ -130,6 +143,8 @@ void Replica::on(Link from, const CopyReport& theirs) {
   storage_.advance();
   if (may_fill_a_hole_from(from.peer)) return;
   if (theirs.furthest > theirs.head && is_plausible(theirs.furthest)) local_log().aim_for(theirs.furthest);
+  // A partner without the history cannot take over, but may have acknowledged entries that our disk has lost.
+  if (!theirs.complete && is_plausible(theirs.head)) local_log().aim_for(theirs.head);
   if (may_fill_a_hole_from(from.peer)) return;
 
   // Both holders have restarted. Every acknowledged entry reached both disks, and at most one disk may have failed, so
