@@ -1,7 +1,8 @@
 # Broken links and long paths
 
 **Status: stands.** When the link between two brokers breaks, a third broker acts as a proxy for it, and time-outs grow with
-the measured round trip.
+the measured round trip. A detour does not help a relay whose own network is at fault, so children now also
+[leave a relay that passes nothing on](bugs/large-packets-lost-at-a-relay.md).
 
 ## The problem
 

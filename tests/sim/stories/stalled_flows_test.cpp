@@ -142,27 +142,37 @@ TEST_P(StrandedReplays, LeaveRoomForASessionThatNeedsOnlyItsOwnSite) {
 
 INSTANTIATE_TEST_SUITE_P(StalledFlows, StrandedReplays, testing::Values(2, 20));
 
-TEST_F(StalledFlows, AReplayGroupSkipsTheBacklogOfAMemberThatHasLeft) {
-  constexpr int kBacklog = 2000;
-  plan.settings.client_backlog_bytes = 16 << 10;
-  begin();
-  Publisher& pub = publisher();
-  Subscriber &slow = subscriber_to("blue", 1, "slow"), &quick = subscriber_to("red", 1, "quick");
-  slow.app().kill();
-  publish_bulk(pub, "blue", kBacklog);
-  pass(1s);
-  quick.app().kill();
-  const Publication& news = acknowledged(pub.publish({"red"}));
+/// Two sessions return together. One has a long backlog and reads nothing, and the other is owed one event.
+class UnequalReturns : public StalledFlows {
+ protected:
+  static constexpr int kBacklog = 2000;
 
-  hold(relay().host(), edge().host());  // So that the two join together.
-  Subscriber &slow_again = successor(slow), &quick_again = successor(quick);
-  slow_again.app().pause_reading(true);
-  release_all();
-  until_received(quick_again, news);
-  EXPECT_EQ(count("catch_up_started"), 1);
-  EXPECT_LT(count("replay_events_sent"), kBacklog / 4);
-  slow_again.app().pause_reading(false);
+  void expect_no_wait_for_the_backlog() {
+    begin();
+    Publisher& pub = publisher();
+    Subscriber &slow = subscriber_to("blue", 1, "slow"), &quick = subscriber_to("red", 1, "quick");
+    slow.app().kill();
+    publish_bulk(pub, "blue", kBacklog);
+    pass(1s);
+    quick.app().kill();
+    const Publication& news = acknowledged(pub.publish({"red"}));
+
+    hold(relay().host(), edge().host());  // So that the two join together.
+    Subscriber &slow_again = successor(slow), &quick_again = successor(quick);
+    slow_again.app().pause_reading(true);
+    release_all();
+    until_received(quick_again, news);
+    EXPECT_LT(count("replay_events_sent"), kBacklog / 4);
+    slow_again.app().pause_reading(false);
+  }
+};
+
+TEST_F(UnequalReturns, TheGroupSkipsTheBacklogOfAMemberThatHasLeft) {
+  plan.settings.client_backlog_bytes = 16 << 10;
+  expect_no_wait_for_the_backlog();
 }
+
+TEST_F(UnequalReturns, TheOneThatIsAheadLeavesThoughTheOthersConnectionNeverFills) { expect_no_wait_for_the_backlog(); }
 
 }  // namespace
 }  // namespace weir::sim

@@ -12,6 +12,8 @@ using State = Session::State;
 constexpr std::ptrdiff_t kMostPausedReplayGroups = 16;
 /// Nor do those that wait for a stream that is out of reach. If there are more of them than this, they are regrouped.
 constexpr std::ptrdiff_t kMostStarvedReplayGroups = 16;
+/// A member waits for its group's cursor if that will reach it within this many reviews, at the present pace.
+constexpr std::uint64_t kReviewsWorthWaiting = 4;
 /// A session with large filters counts as having one filter for each so many bytes of their cost.
 constexpr std::size_t kBytesOfALargeFilter = 4096;
 /// Sessions that are further behind than this get replay groups of their own, so that they do not hold up those that
@@ -236,6 +238,10 @@ bool CatchUp::is_starved(const ReplayGroup& replay_group) const {
   return is_waiting && !replay_group.is_paused;
 }
 
+bool CatchUp::holds_a_place(const ReplayGroup& replay_group, bool far) const {
+  return replay_group.is_far == far && !replay_group.is_paused && !is_starved(replay_group);
+}
+
 void CatchUp::limit_starved_groups() {
   const auto may_regroup = [this](const ReplayGroup& group) { return is_starved(group) && !group.is_within_batch; };
   if (std::ranges::count_if(replay_groups_, may_regroup) <= kMostStarvedReplayGroups) return;
@@ -255,7 +261,7 @@ bool CatchUp::is_ready(const Session& session, const Offsets& now, bool far) con
 void CatchUp::start(const OffsetVector& now, bool far) {
   ReplayScheduler::Running running;
   for (const ReplayGroup& replay_group : replay_groups_) {
-    if (replay_group.is_far != far || replay_group.is_paused || is_starved(replay_group)) continue;
+    if (!holds_a_place(replay_group, far)) continue;
     ++running.replays;
     for (const SessionRef& member : replay_group.members)
       if (replay_group.has(member)) running.tenants.insert(member->account);
@@ -418,6 +424,7 @@ void CatchUp::deliver(ReplayGroup& replay_group, const flow::Batch& batch) {
     for (const SessionRef& member : replay_group.members)
       if (replay_group.has(member) && (*member->progress().sent)[batch.stream] < batch.to)
         stop_at_gap(*member, batch.stream);
+  if (replay_group.next_review == kNever) schedule_review(replay_group);
   replay_group.batch.stream = batch.stream;
   replay_group.batch.to = batch.to;
   replay_group.batch.next = 0;
@@ -509,6 +516,31 @@ void CatchUp::skip_ahead(ReplayGroup& replay_group) {
   }
 }
 
+void CatchUp::schedule_review(ReplayGroup& replay_group) const {
+  replay_group.next_review = flows_.context.clock.now + flows_.context.settings.heartbeat / 3;
+  replay_group.reviewed = replay_group.cursor;
+}
+
+/// Entries differ so much in size that only the group's pace can tell how long a member would wait. The sessions of one
+/// connection stay together (see pause_for()).
+void CatchUp::release_waiting_members(ReplayGroup& replay_group) {
+  const std::uint64_t pace = entries_behind(replay_group.reviewed, replay_group.cursor);
+  replay_group.next_review = kNever;
+  const auto is_rival = [&](const ReplayGroup& other) { return holds_a_place(other, replay_group.is_far); };
+  if (pace == 0 ||
+      std::cmp_greater_equal(std::ranges::count_if(replay_groups_, is_rival), ReplayScheduler::kUsualReplays))
+    return;
+  boost::unordered_flat_set<const ClientConnection*> staying;
+  for (const SessionRef& member : replay_group.members)
+    if (replay_group.has(member) && !member->progress().has_gap &&
+        entries_behind(replay_group.cursor, *member->progress().sent) <= kReviewsWorthWaiting * pace)
+      staying.insert(member->connection);
+  if (staying.empty()) return;  // They would only form the same group again.
+  for (const SessionRef& member : replay_group.members)
+    if (replay_group.has(member) && !member->progress().has_gap && !staying.contains(member->connection))
+      drop_from_replay(*member);
+}
+
 bool CatchUp::advance(ReplayGroup& replay_group) {
   const auto is_empty = [&] {
     return std::ranges::none_of(replay_group.members, std::bind_front(&ReplayGroup::has, &replay_group));
@@ -519,6 +551,7 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
     return is_empty();
   }
   if (!resume(replay_group)) return is_empty();
+  if (flows_.context.clock.now >= replay_group.next_review) release_waiting_members(replay_group);
   if (std::exchange(replay_group.has_lost_members, false)) {
     if (is_empty()) return true;
     skip_ahead(replay_group);

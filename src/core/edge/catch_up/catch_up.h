@@ -94,6 +94,9 @@ class CatchUp {
     Instant last_delivery;
     bool is_paused = false;         ///< It waits for some member's client to read.
     bool has_lost_members = false;  ///< Since the last skip_ahead().
+    /// When release_waiting_members() is next due, and where the cursor was when that was set.
+    Instant next_review = kNever;
+    Offsets reviewed;
 
     /// The batch that is being delivered. One that is too much for a turn takes several, and `cursor` moves at its end.
     struct Batch {
@@ -121,6 +124,10 @@ class CatchUp {
   void leave_replay_group(Session& session);
   /// Moves the cursor past what only the members that have left were owed.
   void skip_ahead(ReplayGroup& replay_group);
+  /// Lets the members go that the cursor is still far from reaching, so that they start a group of their own.
+  void release_waiting_members(ReplayGroup& replay_group);
+  void schedule_review(ReplayGroup& replay_group) const;
+  bool holds_a_place(const ReplayGroup& replay_group, bool far) const;
   /// Whether it is reading logs, and none of them has sent anything for a while.
   bool is_starved(const ReplayGroup& replay_group) const;
   void limit_starved_groups();
