@@ -360,8 +360,12 @@ TEST_F(EtcdLoss, InTheMiddleOfARebuildOrAfterItIsMadeGoodToo) {
   acknowledged(late.publish({"red"}));
   late.close();
   until([&] { return late.left(); });
+  count_notices();
   etcd().restore();
   acknowledged(publisher("late", "b1").publish({"red"}));
+  // Those that served the publisher waited for the rebuild. Any other may learn of its end at its next look at etcd.
+  for (const char* name : {"b1", "a1"}) EXPECT_EQ(said[name]["etcd_rebuilt"], 1) << name;
+  pass(2 * plan.settings.heartbeat);
   EXPECT_EQ(generations(), 2);
   expect_names_to_be_known();
 }
