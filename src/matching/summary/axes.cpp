@@ -48,17 +48,41 @@ Interval range_of(const AxisConstraint& constraint) {
 }  // namespace
 
 AxisId Axes::intern(Bytes attribute, Facet facet, std::uint8_t length) {
-  const auto id_at = [&](std::size_t index) { return static_cast<AxisId>(2 * index + !is_ordered(facet)); };
+  const auto use = [&](std::size_t index) {
+    axes_[index].is_used = true;
+    return static_cast<AxisId>(2 * index + !is_ordered(facet));
+  };
   for (std::size_t i = 0; i < std::min(axes_.size(), kAxesScanned); ++i)
     if (const Dimension& known = axes_[i].dimension;
-        known.facet == facet && known.length == length && known.attribute == attribute)
-      return id_at(i);
+        known.facet == facet && known.length == length && known.attribute == attribute && !axes_[i].is_free)
+      return use(i);
   const Dimension dimension{std::string(attribute), facet, length};
-  if (const auto known = ids_.find(dimension); known != ids_.end()) return known->second;
-  if (axes_.size() == kMaxAxes) return kNoAxis;
-  axes_.push_back({dimension});
-  axes_.back().is_key = !is_weak(axes_.back());
-  return ids_[dimension] = id_at(axes_.size() - 1);
+  if (const auto known = ids_.find(dimension); known != ids_.end()) return use(known->second / 2);
+  if (ids_.size() == kMaxAxes) return kNoAxis;
+  if (free_.empty()) {
+    free_.push_back(axes_.size());
+    axes_.emplace_back();
+  }
+  const std::size_t index = free_.back();
+  free_.pop_back();
+  axes_[index] = {dimension};
+  axes_[index].is_key = !is_weak(axes_[index]);
+  return ids_[dimension] = use(index);
+}
+
+void Axes::keep(CellKey key, const Box& box) {
+  if (key.axis != kNoAxis) at(key.axis).is_used = true;
+  for (int i = 0; box.has_side(i); ++i) at(box.axes[i]).is_used = true;
+}
+
+void Axes::free_unused() {
+  if (ids_.size() <= kMaxAxes / 4) return;  // The statistics are worth keeping, in case a name comes back.
+  std::erase_if(ids_, [this](const auto& known) {
+    if (at(known.second).is_used) return false;
+    at(known.second) = {.values = 0, .is_free = true};
+    free_.push_back(known.second / 2);
+    return true;
+  });
 }
 
 Approximation Axes::approximate(const Term& term) {
@@ -75,8 +99,9 @@ Approximation Axes::approximate(const AxisConstraints& term) {
   Approximation approx;
   double best_share = Interval::kInfinity;
   for (const AxisConstraint& constraint : term) {
-    if (!constraint.is_set()) continue;
     Axis& axis = at(constraint.axis);
+    axis.is_used = true;
+    if (!constraint.is_set()) continue;
     count(axis, constraint.keys);
     const double share = constraint.keys.size() / axis.values;
     if (!axis.is_key || std::pair(share, constraint.axis) > std::pair(best_share, approx.key_axis)) continue;
@@ -199,7 +224,10 @@ bool Axes::is_weak(const Axis& axis) const {
 }
 
 void Axes::begin_recount() {
-  for (Axis& axis : axes_) axis.counter = {};
+  for (Axis& axis : axes_) {
+    axis.counter = {};
+    axis.is_used = false;
+  }
   counts_moved_ = false;
 }
 

@@ -80,6 +80,10 @@ class Axes {
   void begin_recount();
   /// Whether any count has moved since begin_recount, so that terms may now choose other keys.
   bool end_recount();
+  /// Says that an entry still uses these axes.
+  void keep(CellKey key, const Box& box);
+  /// If the table is crowded, frees the ids that have not been interned, approximated or kept since begin_recount().
+  void free_unused();
 
  private:
   struct Axis {
@@ -92,6 +96,8 @@ class Axes {
     double exponents = 0;
     std::int64_t bounds = 0;
     DistinctCounter counter;
+    bool is_used = true;  ///< Since begin_recount().
+    bool is_free = false;
   };
 
   Axis& at(AxisId axis) { return axes_[axis / 2]; }
@@ -106,7 +112,8 @@ class Axes {
   std::size_t max_keys_;
   std::vector<Axis> axes_;
   std::map<Dimension, AxisId> ids_;
-  double finest_key_ = 1;  ///< The most values on any axis that is a key.
+  std::vector<std::size_t> free_;  ///< Places in `axes_`.
+  double finest_key_ = 1;          ///< The most values on any axis that is a key.
   bool counts_moved_ = false;
 };
 

@@ -276,10 +276,15 @@ void MergedSummary::fit_keyed(CellIndex index) {
   effort_ += kCellEffort + 4 * kBoxEffort * cell.entries().size();
   const std::uint64_t changes_before = tracker_.changes();
   cell.fit(context(index));
+  keep_axes_of(cell);
   if (!cell.entries().empty()) return;
   if (tracker_.entries() > kManyEntries) cheap_changes_ += tracker_.changes() - changes_before;
   keyed_.erase(cell.key());
   cells_.erase(index);
+}
+
+void MergedSummary::keep_axes_of(const Cell& cell) {
+  for (const Cell::Entry& entry : cell.entries()) axes_.keep(cell.key(), entry.box);
 }
 
 void MergedSummary::finish_sweep() {
@@ -287,6 +292,8 @@ void MergedSummary::finish_sweep() {
   cells_[kRetired] = {};
   if (keyed_.size() < keyed_.bucket_count() / 16) keyed_.rehash(0);
   if (axes_.end_recount()) sweeps_left_ = tuning_.regroup_period;
+  keep_axes_of(cells_[kBroad]);
+  axes_.free_unused();
   if (members() == 0 && entries() == 0) {
     axes_ = Axes(tuning_.max_keys);  // Forget the statistics, since later members may be quite different.
     sweeps_left_ = 0;

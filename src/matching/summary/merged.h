@@ -96,6 +96,7 @@ class MergedSummary final : public Summary {
   void observe_if_keyless(Member member);
   void fit_broad();
   void fit_keyed(CellIndex cell);
+  void keep_axes_of(const Cell& cell);
   void finish_sweep();
 
   Tuning tuning_;

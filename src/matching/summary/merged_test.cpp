@@ -39,6 +39,32 @@ TEST(MergedSummary, KeepsFiltersOnDifferentAttributesApartUnderOneKey) {
   EXPECT_FALSE(link.admits(Event().set("room", "lab").set("g7", 5)));
 }
 
+TEST(MergedSummary, ReusesTheNumbersOfAttributesThatNoMemberTests) {
+  Link edge, relay;
+  edge.feed(relay);
+  Instant now;
+  const auto settle = [&] {
+    edge.settle(now);
+    relay.settle(now);
+  };
+  edge.add("room = 'lab' AND size > 10");
+  for (int round = 0; round < 4; ++round) {
+    std::vector<Summary::Member> passing;
+    for (int name = 0; name < 1500; ++name)
+      passing.push_back(edge.add(fmt::format("limit_{}_{} = {}", round, name, name % 2 ? "1" : "'x'")));
+    settle();
+    EXPECT_TRUE(relay.admits(Event().set(fmt::format("limit_{}_7", round), 1)));
+    for (const Summary::Member member : passing) edge.summary->remove(member);
+    settle();
+    edge.add(fmt::format("sector_{} = 'shipping'", round));
+    settle();
+    EXPECT_FALSE(relay.admits(reading("hall", 1)));
+    EXPECT_TRUE(relay.admits(reading("lab", 11)));
+    for (int earlier = 0; earlier <= round; ++earlier)
+      EXPECT_TRUE(relay.admits(Event().set(fmt::format("sector_{}", earlier), "shipping")));
+  }
+}
+
 TEST(MergedSummary, GivesUpASetThatWouldGrowAValueAtATime) {
   Link link(std::make_unique<MergedSummary>(Tuning{.max_boxes = 1}));
   Instant now;
