@@ -115,10 +115,10 @@ TEST_F(StalledFlows, ASummaryGoesAtOnceWhenTheRelayThatWasBeingLeftStops) {
   plan.shape.lanes = 1;
   begin();
   Publisher& pub = publisher();
-  Subscriber& sub = subscriber_to("red", 20 * kManyFilters);
+  Subscriber& sub = subscriber_to("red", 60 * kManyFilters);
   const std::uint64_t moves = count_at(edge(), "relay_changed");
   drain(relay());
-  pass(500ms);
+  pass(plan.settings.failback_delay + 500ms);
   ASSERT_EQ(count_at(edge(), "relay_changed"), moves) << "The summary must still be on its way.";
   kill_for_good(relay());
   EXPECT_LT(time_to_deliver(pub, sub), 1s);
