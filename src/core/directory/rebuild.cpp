@@ -11,6 +11,7 @@ constexpr std::size_t kMostInFlight = 240;
 /// The values of a "done" key.
 constexpr const char* kDone = "done";
 constexpr const char* kDoneAndIntact = "done, and etcd had lost nothing";
+constexpr const char* kDoneAndUnsure = "done, and knew of no write to look for";
 }  // namespace
 
 Rebuild::Rebuild(Context& context, Store& store, LocalCopy& local, std::string name, Owner& owner)
@@ -148,8 +149,10 @@ void Rebuild::finish_own_part(const std::string& key) {
 /// Nothing else is in flight, so the read that may be refused shares its transaction with no other step.
 void Rebuild::write_done_key(const std::string& key) {
   const auto is_intact = std::make_shared<bool>();
+  // A broker knows of no write just after a rebuild, and even an empty etcd would pass its test.
+  const char* const if_intact = local_.header().newest.write.revision != 0 ? kDoneAndIntact : kDoneAndUnsure;
   const Store::Done write = expect_answer([=, this](const Store::Answer&) {
-    swap(key, 0, *is_intact ? kDoneAndIntact : kDone, [this, key](const Store::Answer&) { attempt_->done_as = key; });
+    swap(key, 0, *is_intact ? if_intact : kDone, [this, key](const Store::Answer&) { attempt_->done_as = key; });
   });
   store_.get(Root::kKey, local_.header().newest.write, [is_intact, write](Store::Answer answer) {
     *is_intact = !std::exchange(answer.lacks_required, false);
@@ -191,7 +194,8 @@ void Rebuild::wait_for_others(Membership membership, const Store::Value& stored,
     get(key, [this, key](const Store::Answer& answer) {
       if (answer.value.revision == 0) return;
       attempt_->done.insert(key);
-      attempt_->has_lost_writes |= answer.value.bytes != kDoneAndIntact;
+      attempt_->has_lost_writes |= answer.value.bytes != kDoneAndIntact && answer.value.bytes != kDoneAndUnsure;
+      attempt_->has_kept_a_write |= answer.value.bytes == kDoneAndIntact;
     });
   }
 }

@@ -70,7 +70,8 @@ class Rebuild {
     Instant disk_deadline = kNever;  ///< Until when step 3 waits for this broker's own disk.
     std::set<std::string> done;      ///< The "done" keys that have been seen.
     std::vector<std::string> waiting_for;
-    bool has_lost_writes = false;  ///< Some "done" key says so.
+    bool has_lost_writes = false;   ///< Some "done" key says so.
+    bool has_kept_a_write = false;  ///< Some broker found the newest write that it knew of.
     std::deque<Entries::value_type> uncarried;
     std::string carried_to;         ///< The last key of the old generation that this broker has queued.
     std::string others_carried_to;  ///< The same for all brokers, when this one last looked.

@@ -64,7 +64,8 @@ void Rebuild::carry_page_after(const std::string& key) {
 /// For an old value whose revision is the higher. After etcd has lost writes, that may be one that a broker wrote
 /// before it had noticed, so it must not displace what a broker knows.
 bool Rebuild::should_carry(const Entries::value_type& old, const Directory::Value& present) const {
-  return present.revision == 0 || (!attempt_->has_lost_writes && present.bytes != old.second.bytes);
+  const bool is_intact = attempt_->has_kept_a_write && !attempt_->has_lost_writes;
+  return present.revision == 0 || (is_intact && present.bytes != old.second.bytes);
 }
 
 }  // namespace weir::directory

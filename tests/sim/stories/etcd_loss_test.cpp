@@ -370,6 +370,27 @@ TEST_F(EtcdLoss, InTheMiddleOfARebuildOrAfterItIsMadeGoodToo) {
   expect_names_to_be_known();
 }
 
+/// Found by the simulator. No broker knew of a write to look for, so etcd passed for intact, and a binding that was
+/// written to it after the loss displaced the true one.
+TEST_F(EtcdLoss, AgainBeforeAnyBrokerHasUsedTheRebuiltEtcdDoesNotRebindAName) {
+  begin();
+  use_names();
+  App& app = app_near("b2");
+  pass(1s);
+  for (Machine* one : cluster->machines())
+    for (Machine* other : cluster->machines())
+      if (one != other) hold(one->host(), other->host());
+  etcd().lose_data();
+  until([&] { return generations() > 0; }, "a rebuild");
+  pass(20ms);
+
+  etcd().lose_data();
+  Subscriber& resumed = app.subscriber(sub->life());
+  until([&] { return etcd().keys().contains("generation-1/sessions/desk"); }, "the false binding");
+  release_all();
+  until_received(resumed, *owed);
+}
+
 TEST_F(EtcdLoss, AgainJustAfterARebuildAndAPowerCutEverywhereIsMadeGood) {
   begin();
   use_names();
