@@ -119,7 +119,8 @@ class Server::Connection : public std::enable_shared_from_this<Connection> {
       const std::size_t known_head_bytes = head_bytes_ + (parser_->is_header_done() ? 0 : input_.size());
       if ((failure && !needs_more) || known_head_bytes > kMostHeadBytes) return close();
       if (parser_->is_header_done() && parser_->chunked()) return write({411, "a body needs a Content-Length\n"});
-      if (is_in_head && parser_->is_header_done())
+      // The parser allocates the whole body when it is given the first byte of it.
+      if (!is_in_head && !body_charge_)
         body_charge_ = std::make_shared<BodyCharge>(state_.body_bytes, parser_->content_length().value_or(0));
       if (needs_more) break;
     }

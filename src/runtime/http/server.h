@@ -36,7 +36,7 @@ class Server {
   /// Makes a listener for an Acceptor, which hands a connection over once the head of its first request has arrived.
   accept::Listener listener(os::Descriptor socket, tls::Context tls);
 
-  /// The memory of the bodies of requests, from when their length is announced. Any thread may call this.
+  /// The memory of the bodies of requests, from when their first byte arrives. Any thread may call this.
   std::uint64_t body_bytes() const;
 
  private:

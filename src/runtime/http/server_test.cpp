@@ -29,12 +29,17 @@ class HttpServer : public testing::Test {
     std::string reply;
   };
 
+  os::Descriptor connect() {
+    const os::Endpoint endpoint = *os::Endpoint::numeric(address_);
+    os::Descriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
+    EXPECT_EQ(::connect(*socket, endpoint.get(), endpoint.length), 0);
+    return socket;
+  }
+
   /// Sends `start`, then `piece` up to so many times, and reads until the server hangs up.
   Exchange exchange(const std::string& start, const std::string& piece = "", std::size_t pieces = 0,
                     Duration gap = {}) {
-    const os::Endpoint endpoint = *os::Endpoint::numeric(address_);
-    const os::Descriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
-    EXPECT_EQ(::connect(*socket, endpoint.get(), endpoint.length), 0);
+    const os::Descriptor socket = connect();
     Exchange result;
     for (std::size_t count = 0; count <= pieces; ++count, std::this_thread::sleep_for(gap)) {
       const std::string& bytes = count == 0 ? start : piece;
@@ -106,6 +111,16 @@ TEST_F(HttpServer, SurvivesRequestsWithLongRunsInRandomPlaces) {
     exchange("GET / HTTP/1.1\r\n\r\n" + request);
   }
   expect_to_serve();
+}
+
+/// What is counted here is hidden from the broker's memory limit, so it must really have been allocated.
+TEST_F(HttpServer, DoesNotCountABodyThatIsOnlyAnnounced) {
+  const os::Descriptor silent = connect();
+  const std::string heads = "GET / HTTP/1.1\r\n\r\nPOST / HTTP/1.1\r\nContent-Length: 500000\r\n\r\n";
+  ASSERT_EQ(::send(*silent, heads.data(), heads.size(), MSG_NOSIGNAL), std::ssize(heads));
+  char first_of_reply = 0;  // The second head is parsed as soon as the first request has been answered.
+  ASSERT_EQ(::recv(*silent, &first_of_reply, 1, 0), 1);
+  EXPECT_THAT(exchange("GET /held HTTP/1.1\r\n\r\n").reply, EndsWith("\n0"));
 }
 
 TEST_F(HttpServer, CountsABodyForAsLongAsItsRequestIsKept) {
