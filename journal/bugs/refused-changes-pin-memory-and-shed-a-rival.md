@@ -11,9 +11,14 @@ the next batch waits for the confirmation of a new checkpoint. That proves that 
 dropped. A record thus keeps a few tens of KiB of refusals at most, and the quota of sessions bounds the total. A record counts in
 its tenant's weight by capacity, with its refusals.
 
-**Test.** `ChangePipelineTest.RefusalsDoNotPileUpInARecordWhetherOrNotTheClientConfirms`.
+**Test.** `ChangePipelineTest.RefusalsDoNotPileUpInARecordWhetherOrNotTheClientConfirms`, and
+`ARecordKeepsEveryRefusalThatMayBeUnheardAndFewOthers`, whose client confirms just enough to have all 4,096 selectors refused.
 
 **Cost.** A long run of refused changes takes one round trip to the client for each 16 KiB of refusals. A client that confirms no
 checkpoint gets no more answers after that, as it already got none after an event. No format changes.
 
 **What failed.** At first such a client waited for ever. It is now redirected after 5 s, and its next Open says what it has heard.
+That redirect at first also hit a client that was working through a backlog of events. Its confirmations then counted for nothing,
+and its session counted as absent, and could expire, until it reached the redirect. Only a client with no events to confirm is now
+redirected (`AClientThatIsStillHandlingEventsIsNotRedirectedForItsRefusals`). A client whose next change says that it has every
+answer needs no checkpoint at all (`AClientWhoseChangesSayThatItHeardItsRefusalsNeedNotProveIt`).

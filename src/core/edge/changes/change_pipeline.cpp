@@ -35,12 +35,15 @@ bool must_prove_refusals_heard(const Session& session) {
 }
 
 /// Opening a session says which answers the client has, so one that is slow to confirm is asked to open it again.
+/// One that has events to confirm is left alone. It must confirm those anyway, and it would count as absent until it
+/// had read them all and found the redirect.
 void redirect_those_slow_to_prove(SessionRegistry& sessions, Instant now) {
   constexpr Duration kPatience = 5s;
   std::vector<SessionRef> slow;
   for (const auto& [id, connection] : sessions.connections()) {
     const auto& unconfirmed = connection.checkpoints().unconfirmed;
     if (unconfirmed.empty() || now - unconfirmed.front().sent_at < kPatience) continue;
+    if (unconfirmed.front().number <= connection.checkpoints().last_after_events) continue;
     for (const auto& [channel, session] : connection.sessions())
       if (session->batch_size() && must_prove_refusals_heard(*session)) slow.push_back(session);
   }
@@ -165,6 +168,8 @@ void ChangePipeline::take(Session& session, Arrival& arrival) {
       arrival.answered > changes.answered || arrival.number - arrival.answered > wire::kMaxUnansweredChanges)
     return sessions_.end(session, {Code::protocol_error, "changes were sent out of turn"});
   changes.client_has = std::max(changes.client_has, arrival.answered);
+  // An open batch keeps the figure that it was opened with, since that says what its confirmation proves.
+  if (changes.client_has == changes.answered && !session.batch_size()) changes.unheard_refusal_bytes = 0;
   if (Error error = quotas_.reserve(session, arrival.change); error.code != Code::ok)
     return sessions_.end(session, std::move(error));
   changes.pending.push_back(std::move(arrival.change));

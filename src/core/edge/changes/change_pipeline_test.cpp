@@ -208,6 +208,57 @@ TEST_F(ChangePipelineTest, AClientThatIsSlowToProveThatItHeardItsRefusalsIsAsked
   EXPECT_THAT(clients.read(kClient), ElementsAre("redirect"));
 }
 
+/// A redirect would reach it only after its events, and until then its confirmations would count for nothing.
+TEST_F(ChangePipelineTest, AClientThatIsStillHandlingEventsIsNotRedirectedForItsRefusals) {
+  subscribe(7, "x = 1");
+  while (session->changes().unheard_refusal_bytes < 16 << 10) {
+    request(Op::unsubscribe, 1);
+    complete();
+  }
+  deliver(1);
+  request(Op::modify, 7, "x = 2");
+  complete();
+  EXPECT_EQ(clients.read(kClient).back(), "checkpoint 1");
+  context.clock.now += 1min;
+  context.clock.housekeeping = true;
+  work();
+  ASSERT_THAT(clients.read(kClient), IsEmpty());
+  checkpoints.confirm(kClient, 1, changes);
+  complete();
+  EXPECT_THAT(clients.read(kClient), ElementsAre(fmt::format("answered {}", requests)));
+}
+
+TEST_F(ChangePipelineTest, AClientWhoseChangesSayThatItHeardItsRefusalsNeedNotProveIt) {
+  for (; requests < 1000; ++requests) {
+    changes.receive({kClient, 1},
+                    {.channel = 1, .number = requests + 1, .answered = requests, .op = Op::unsubscribe, .id = 1});
+    complete();
+    ASSERT_THAT(clients.read(kClient), ElementsAre(fmt::format("refused {} unknown_subscription", requests + 1)));
+  }
+  EXPECT_LT(session->record().outcomes.refusals.size(), 3u);
+}
+
+/// The client confirms only what it must to be answered, and could be gone after any step.
+TEST_F(ChangePipelineTest, ARecordKeepsEveryRefusalThatMayBeUnheardAndFewOthers) {
+  for (int count = 0; count < 4096; ++count)
+    request(Op::subscribe, 1, std::string(70, 'a') + ' ' + std::string(70, 'b'));
+  std::uint64_t refusals_read = 0, refusals_confirmed = 0;
+  for (int round = 0; round < 1000 && refusals_read < requests; ++round) {
+    complete();
+    const Outcomes& outcomes = session->record().outcomes;
+    ASSERT_EQ(std::uint64_t(outcomes.refusals.end() - outcomes.first_after(refusals_confirmed)),
+              outcomes.taken - refusals_confirmed);
+    ASSERT_LT(session->record().bytes_held(), 100'000u);
+    for (const std::string& line : clients.read(kClient)) {
+      refusals_read += line.starts_with("refused");
+      if (!line.starts_with("checkpoint")) continue;
+      refusals_confirmed = refusals_read;
+      checkpoints.confirm(kClient, session->connection->checkpoints().last_number, changes);
+    }
+  }
+  EXPECT_EQ(refusals_read, requests);
+}
+
 /// The tenant may have two subscriptions, and has both in its first session, whose client has an event to confirm.
 struct ChangesAtQuotaTest : ChangePipelineTest {
   ChangesAtQuotaTest() {

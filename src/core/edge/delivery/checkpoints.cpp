@@ -85,7 +85,6 @@ void Checkpoints::send_if_much_was_delivered(ClientConnection& connection) {
   if (unconfirmed >= kMostUnconfirmed || unconfirmed * sessions >= kMostUnconfirmedItems) return;
   add_routine_items(connection);
   if (connection.checkpoints().next.empty()) return;
-  dispatcher_.take_unconfirmed(connection);
   write(connection);
 }
 
@@ -125,6 +124,7 @@ void Checkpoints::write(ClientConnection& connection) {
   ClientConnection::CheckpointQueue& queue = connection.checkpoints.edit();
   queue.must_send = false;
   ++queue.last_number;
+  if (dispatcher_.take_unconfirmed(connection)) queue.last_after_events = queue.last_number;
   if (queue.next.capacity() > 2 * queue.next.size()) queue.next.shrink_to_fit();
   queue.unconfirmed.push_back({queue.last_number, std::exchange(queue.next, {}), clock_.now});
   wire::write(network_.output(connection.id), wire::Checkpoint{queue.last_number});
@@ -136,7 +136,7 @@ void Checkpoints::send(Listener& listener) {
     ClientConnection* connection = sessions_.find(id);
     if (!connection || connection->checkpoints().next.empty()) continue;
     ClientConnection::CheckpointQueue& queue = connection->checkpoints.edit();
-    if (dispatcher_.take_unconfirmed(*connection) || queue.must_send) {
+    if (connection->output().has_unconfirmed || queue.must_send) {
       write(*connection);
       continue;
     }

@@ -60,6 +60,7 @@ struct alignas(64) ClientConnection {
     std::size_t items_until_sweep = 0;  ///< After so many more have been added, those of ended sessions are dropped.
     /// Each connection has its own numbers. Gaps in shared ones would tell a tenant when others were sent something.
     std::uint64_t last_number = 0;
+    std::uint64_t last_after_events = 0;  ///< The latest checkpoint that has events between it and the one before.
   };
 
   explicit ClientConnection(ConnectionId id) : id(id) {}

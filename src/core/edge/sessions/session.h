@@ -84,7 +84,7 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     std::uint64_t last_fence = 0;  ///< Once it has a gap, it is served up to this fence and then ended.
     /// How many more subscriptions it is charged for than `versions` has, because their removal is not yet saved.
     std::uint32_t unsaved_removals = 0;
-    /// The size of the refusals in its record that no checkpoint has shown the client to have heard.
+    /// The size of the refusals in its record that the client has not shown that it has heard.
     std::uint32_t unheard_refusal_bytes = 0;
     bool wants_to_close = false;
     bool is_queued_to_admit = false;
