@@ -7,6 +7,12 @@
 **Fix.** No session is ended by default. With `end-sessions`, history that a broker fetched as a stand-in for a failed holder is left
 out when it works out which sessions to end.
 
-**Test.** `SmallDisks.EndNoSessionForHistoryThatAFailoverBrought...`.
+**Test.** Every `SmallDisksThatEndSessions`, and `BackupWithoutHistoryThatEndsSessions`.
 
-**Cost.** With `end-sessions`, publishes may be refused until the failed broker is back or retired.
+**Cost.** With `end-sessions`, publishes may be refused until the failed broker is back or retired. The same holds for a
+log that has moved off a full disk, until the history that it took along has been trimmed.
+
+**What failed.** The first fix left three ways to the same loss. History was left out only if a backup had fetched it, although a
+failover also sends logs to learners, when its first choice is too small or becomes full. A broker that restarted judged its room once
+before it had opened its logs. And the room of a discarded copy stayed in use, and counted, wherever it shared segments with other logs.
+Now all history that is fetched outside a log's usual holders is left out, that first judgement is ignored, and such segments are cleaned.

@@ -363,8 +363,10 @@ void LocalLog::abandon_draft() {
 void LocalLog::discard() {
   other_branches_.push_back(std::exchange(run_, {}));
   for (const Run& run : std::exchange(other_branches_, {}))
-    run.for_each_segment(
-        [this](std::uint64_t segment, std::uint64_t count, std::uint64_t) { journal_.discard(segment, count); });
+    run.for_each_segment([this](std::uint64_t segment, std::uint64_t count, std::uint64_t bytes) {
+      journal_.note_gap(segment, bytes);  // Other logs may keep the segment for long.
+      journal_.discard(segment, count);
+    });
   cache_.clear();
   for (const Location& record : std::exchange(snapshot_, {})) journal_.discard(record.segment, 1);
   abandon_draft();

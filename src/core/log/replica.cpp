@@ -43,12 +43,11 @@ void Replica::work() {
   if (context_.clock.housekeeping) check_invariants();
 }
 
-/// A learner fetches its history before a planned move, and a backup only after a failure. That history is inherited,
-/// unless the layout wants the log here anyway.
+/// A log comes to a broker where the layout does not want it only because another has failed or is full, and a failover
+/// may have filled that one. So all the history that such a broker fetches is inherited, as a backup or as a learner.
 void Replica::note_inherited_history() {
   Offset offset = storage_.inherited_to();
-  if (!local_log().is_complete() && placement_.names(context_.cluster.self))
-    offset = std::max(offset, local_log().start());
+  if (!local_log().is_complete()) offset = std::max(offset, local_log().start());
   if (offset == 0) return;
   const std::vector<BrokerId>& holders = selector_.holders();
   const bool is_at_home = std::ranges::find(holders, context_.cluster.self) - holders.begin() < 2;

@@ -14,6 +14,8 @@ ReplicaStorage::ReplicaStorage(LogServices& services, LogId id, std::unique_ptr<
       flushed_(local_log_->head()) {
   state_machine_->read_snapshot(local_log_->stored_snapshot());
   apply_after(local_log_->snapshot_offset());
+  // An assessment from before the logs were opened knew nothing of inherited history.
+  assessed_ = services_.journal.assessments();
 }
 
 void ReplicaStorage::apply_after(Offset offset) {

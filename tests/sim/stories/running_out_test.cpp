@@ -27,7 +27,7 @@ class SmallDisks : public Story {
   }
 
   /// Starts the cluster, and fills its disks so far with events for a session that is away.
-  void begin_filled(std::uint64_t percent) {
+  void begin_filled(std::uint64_t percent, Duration pause = 1s) {
     begin();
     cluster->history().disk_was_full = true;
     absent = &subscriber("absent", "a2");
@@ -38,7 +38,7 @@ class SmallDisks : public Story {
     const auto is_refused = [this](Publisher* pub) {
       return answered(pub->publish({.topic = "red", .payload_bytes = 1000})).refused();
     };
-    for (auto accepted = pubs; most_used() < kRoom * percent / 100 && !accepted.empty(); pass(1s))
+    for (auto accepted = pubs; most_used() < kRoom * percent / 100 && !accepted.empty(); pass(pause))
       std::erase_if(accepted, is_refused);
   }
   std::uint64_t most_used() {
@@ -162,13 +162,45 @@ TEST_F(SmallDisks, EndNoSessionByDefault) {
   expect_recovery_once_the_subscriber_is_back();
 }
 
-TEST_F(SmallDisks, EndNoSessionForHistoryThatAFailoverBroughtThoughTheOperatorAllowsEndingSessions) {
-  plan.settings.when_full = "end-sessions";
-  begin_filled(43);
+/// The operator lets sessions be ended for room. The absent one fits within each broker's budget, but not together with
+/// the history of a third stream. The disks fill slowly, because fast growth lowers the budget.
+class SmallDisksThatEndSessions : public SmallDisks {
+ protected:
+  SmallDisksThatEndSessions() { plan.settings.when_full = "end-sessions"; }
+  void restart_in_turn(const std::vector<Machine*>& machines) {
+    for (Machine* machine : machines) {
+      pass(30s);
+      restart({machine});
+    }
+    pass(30s);
+  }
+};
+
+TEST_F(SmallDisksThatEndSessions, EndNoneForHistoryThatAFailoverBrought) {
+  begin_filled(70, 8s);
   broker("a1").crash();
-  keep_publishing(60s, 5s);
+  keep_publishing(60s, 20s);
+  EXPECT_GT(most_used(), kRoom * 90 / 100);
   broker("a1").start();
   pass(30s);
+  expect_recovery_once_the_subscriber_is_back();
+}
+
+TEST_F(SmallDisksThatEndSessions, EndNoneWhenTheBrokersWithThatHistoryRestart) {
+  begin_filled(71, 8s);
+  broker("a1").crash();
+  restart_in_turn({&broker("a2"), &broker("a3")});
+  broker("a1").start();
+  expect_recovery_once_the_subscriber_is_back();
+}
+
+/// The broker that returns begins a copy of the third stream too, among the history of its own two, and gives it up.
+TEST_F(SmallDisksThatEndSessions, EndNoneForTheRoomThatADiscardedCopyTook) {
+  begin_filled(76, 8s);
+  broker("a2").crash();
+  restart_in_turn({&broker("a1"), &broker("a3")});
+  broker("a2").start();
+  pass(60s);
   expect_recovery_once_the_subscriber_is_back();
 }
 
@@ -221,6 +253,65 @@ TEST_F(LongHistory, IsFreedByAFormerHolderWhoseDiskHasNoFreeByte) {
   until([&] { return backup().drive().has_run_out(); }, "a flush to wait");
   until([&] { return !backup().drive().has_run_out(); }, "the flush to end");
   EXPECT_LT(backup().drive().used_bytes(), used / 2);
+}
+
+/// No broker has room to replace the backup, which is down, so the new backup has only the latest entries.
+class BackupWithoutHistory : public LongHistory {
+ protected:
+  void SetUp() override {
+    LongHistory::SetUp();
+    for (Machine* machine : cluster->machines())
+      if (machine != &primary() && machine != &backup())
+        machine->drive().set_capacity(plan.settings.disk_reserve_bytes + 100'000);
+    pass(1s);
+    backup().crash();
+    pass(10s);
+    stand_in = &holder(kStream, "backup");
+    pub = &publisher("another");
+    acknowledged(pub->publish({"red"}));
+    primary().drive().back_up();
+    acknowledged(pub->publish({"red"}));
+  }
+  void restart_primary_after(Damage damage) {
+    primary().crash(Crash::power_cut);
+    primary().drive().damage(damage);
+    primary().start();
+  }
+
+  Machine* stand_in = nullptr;
+  Publisher* pub = nullptr;
+};
+
+TEST_F(BackupWithoutHistory, GivesARestartedPrimaryTheEntriesThatItsDiskHasLost) {
+  restart_primary_after(Damage::rolled_back);
+  acknowledged(pub->publish({"red"}));
+}
+
+TEST_F(BackupWithoutHistory, DoesSoAfterARestartOfItsOwn) {
+  stand_in->crash(Crash::power_cut);
+  restart_primary_after(Damage::rolled_back);
+  stand_in->start();
+  acknowledged(pub->publish({"red"}));
+}
+
+TEST_F(BackupWithoutHistory, TakesOverFromAnEmptiedPrimaryOnceItHasRoomForTheFormerBackupsHistory) {
+  restart_primary_after(Damage::emptied);
+  backup().start();
+  pass(20s);
+  stand_in->drive().make_roomy();
+  acknowledged(pub->publish({"red"}));
+}
+
+class BackupWithoutHistoryThatEndsSessions : public BackupWithoutHistory {
+ protected:
+  BackupWithoutHistoryThatEndsSessions() { plan.settings.when_full = "end-sessions"; }
+};
+
+TEST_F(BackupWithoutHistoryThatEndsSessions, IsReplacedByABrokerWhereTheHistoryJustFitsAndNoSessionIsEnded) {
+  pass(70s);
+  broker("b2").drive().set_capacity(plan.settings.disk_reserve_bytes + primary().drive().used_bytes() * 108 / 100);
+  pass(60s);
+  EXPECT_EQ(holder(kStream, "backup").name(), "b2");
 }
 
 }  // namespace
