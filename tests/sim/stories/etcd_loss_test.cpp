@@ -287,6 +287,26 @@ TEST_F(EtcdLoss, ARebuildKeepsTheNamesAndPlacementsOfLogsWhoseHoldersAreAllGone)
   recover_stuck_logs(/*empty=*/true);
 }
 
+/// Found by the simulator. No broker knew of a write in the new generation, so each took the empty etcd for intact, and
+/// a binding that had been written to it was preferred to the true one.
+TEST_F(EtcdLoss, JustAfterARebuildLetsNoStrayWriteDisplaceAName) {
+  begin();
+  use_names();
+  subscriber("other", "b5");
+  const std::string wrong_binding = etcd().keys().at("sessions/other").bytes;
+  cluster->on_notice = [this](Machine&, std::string_view what) {
+    if (what == "etcd_rebuilt") etcd().set_down(true);
+  };
+  command(primary(), R"({"op":"rebuild","replace":0})");
+  until([&] { return generations() == 1; }, "a rebuild");
+  cluster->on_notice = {};
+  etcd().lose_data();
+  etcd().plant("generation-1/sessions/desk", wrong_binding);
+  etcd().set_down(false);
+  until([&] { return generations() == 2; }, "a second rebuild");
+  expect_names_to_be_known();
+}
+
 TEST_F(EtcdLoss, BrokersThatWereDrainedMayAllBeStoppedAtOnce) {
   plan.brokers_in_site = {8};
   plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
@@ -360,10 +380,35 @@ TEST_F(EtcdLoss, InTheMiddleOfARebuildOrAfterItIsMadeGoodToo) {
   acknowledged(late.publish({"red"}));
   late.close();
   until([&] { return late.left(); });
+  count_notices();
   etcd().restore();
   acknowledged(publisher("late", "b1").publish({"red"}));
+  // Those that served the publisher waited for the rebuild. Any other may learn of its end at its next look at etcd.
+  for (const char* name : {"b1", "a1"}) EXPECT_EQ(said[name]["etcd_rebuilt"], 1) << name;
+  pass(2 * plan.settings.heartbeat);
   EXPECT_EQ(generations(), 2);
   expect_names_to_be_known();
+}
+
+/// Found by the simulator. No broker knew of a write to look for, so etcd passed for intact, and a binding that was
+/// written to it after the loss displaced the true one.
+TEST_F(EtcdLoss, AgainBeforeAnyBrokerHasUsedTheRebuiltEtcdDoesNotRebindAName) {
+  begin();
+  use_names();
+  App& app = app_near("b2");
+  pass(1s);
+  for (Machine* one : cluster->machines())
+    for (Machine* other : cluster->machines())
+      if (one != other) hold(one->host(), other->host());
+  etcd().lose_data();
+  until([&] { return generations() > 0; }, "a rebuild");
+  pass(20ms);
+
+  etcd().lose_data();
+  Subscriber& resumed = app.subscriber(sub->life());
+  until([&] { return etcd().keys().contains("generation-1/sessions/desk"); }, "the false binding");
+  release_all();
+  until_received(resumed, *owed);
 }
 
 TEST_F(EtcdLoss, AgainJustAfterARebuildAndAPowerCutEverywhereIsMadeGood) {
