@@ -19,8 +19,8 @@ namespace weir {
 /// or in which clients were turned away.
 class Retention {
  public:
-  Retention(Context& context, Placements& placements, Upstream& upstream, SessionRegistry& sessions,
-            LiveOffsets& offsets, const Quarantine& quarantine);
+  Retention(Context& context, const Network& network, Placements& placements, Upstream& upstream,
+            SessionRegistry& sessions, LiveOffsets& offsets, const Quarantine& quarantine);
 
   void on_shortage(flow::Stream stream, const Shortage& shortage);
   void forget(LogId group) { groups_.erase(group); }
@@ -85,6 +85,7 @@ class Retention {
   void report_low_watermark(SessionGroup& group, const GroupState& state, const OffsetVector& edge);
 
   Context& context_;
+  const Network& network_;
   Placements& placements_;
   Upstream& upstream_;
   SessionRegistry& sessions_;
