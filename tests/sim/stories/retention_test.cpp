@@ -1,5 +1,7 @@
 // Tests when a session is ended for being away or behind, and when it is not.
 
+#include <gtest/gtest-spi.h>
+
 #include "core/log/space_budget.h"
 #include "tests/sim/nodes/silent_client.h"
 #include "tests/sim/stories/story.h"
@@ -446,6 +448,45 @@ TEST_F(Retention, EndsNoSessionThatHasNoFilters) {
   ASSERT_TRUE(again.active());
   acknowledged(again.subscribe(1, topic_is("red")));
   until_received(again, pub.publish({"red"}));
+}
+
+TEST_F(Retention, RefusesNoPublishForAnOpenSessionThatHasNoFiltersAndDoesNotConfirm) {
+  plan.settings.when_full = "refuse-publishes";
+  begin();
+  shrink_all();
+  Publisher& pub = publisher();
+  Subscriber& idle = reader("idle");
+  acknowledged(idle.unsubscribe(1));
+  idle.app().set_confirming(false);
+  fill(pub, 150);
+  idle.app().set_confirming(true);
+  ASSERT_TRUE(idle.active());
+  acknowledged(idle.subscribe(1, topic_is("red")));
+  until_received(idle, pub.publish({"red"}));
+}
+
+/// This shows a known issue, so its last check is expected to fail. A stream is kept whole for an absent session.
+TEST_F(Retention, DoesNotYetSpareAnAbsentSessionThatIsOwedNoneOfWhatFillsTheDisks) {
+  begin();
+  shrink_all();
+  Subscriber& absent = subscriber("absent");
+  acknowledged(absent.subscribe(1, topic_is("blue")));
+  absent.life().may_end_with = Code::session_expired;
+  absent.app().kill();
+  fill(publisher(), 150);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(expired(), 0), "expired");
+}
+
+/// This shows a known issue, so its last check is expected to fail. A client that is cut off looks like one that left.
+TEST_F(Retention, DoesNotYetSpareASessionWhoseClientIsCutOff) {
+  begin();
+  shrink_all();
+  Subscriber& sub = reader("desk");
+  sub.life().may_end_with = Code::session_expired;
+  cluster->cut({&sub.app().host()}, cluster->hosts_other_than(sub.app().host()));
+  fill(publisher(), 150);
+  release_all();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(expired(), 0), "expired");
 }
 
 TEST_F(Retention, EndsNoOpenSessionThatHasNoFiltersThoughItsConnectionHasStalled) {
