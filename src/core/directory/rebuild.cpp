@@ -154,11 +154,8 @@ void Rebuild::write_done_key(const std::string& key) {
   const Store::Done write = expect_answer([=, this](const Store::Answer&) {
     swap(key, 0, *is_intact ? if_intact : kDone, [this, key](const Store::Answer&) { attempt_->done_as = key; });
   });
-  // A broker that knows of no write since the last rebuild cannot vouch for anything. Any etcd would pass, even an
-  // empty one.
-  const Store::WriteId known = local_.header().newest.write;
-  store_.get(Root::kKey, known, [is_intact, write, known](Store::Answer answer) {
-    *is_intact = !std::exchange(answer.lacks_required, false) && known.revision != 0;
+  store_.get(Root::kKey, local_.header().newest.write, [is_intact, write](Store::Answer answer) {
+    *is_intact = !std::exchange(answer.lacks_required, false);
     write(answer);
   });
 }
