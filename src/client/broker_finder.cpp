@@ -101,6 +101,8 @@ void BrokerFinder::on_redirect(Channel& channel, Link& link, const wire::Redirec
   Search& search = channel.search;
   const bool was_open = search.current.link == &link;
   forget(channel, link);
+  // It is destroyed when this turn ends. Another Open could take the name from the process that has replaced it.
+  if (channel.intent() == Channel::Intent::release) return;
   if (redirect.log != kNoLog) search.log = redirect.log;
   if (was_open) {
     search.since = now_;

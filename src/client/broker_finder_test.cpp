@@ -46,6 +46,17 @@ TEST_F(Finding, DoesNotDisplaceItsOwnChannelThroughAnotherAddressOfTheSameBroker
   EXPECT_EQ(harness.dials("a"), 1u);
 }
 
+/// Found by the simulator.
+TEST_F(Finding, AChannelThatHasJustBeenReleasedTakesNoName) {
+  SessionChannel& desk = session();
+  harness.turn();
+  harness.say("a", welcome("a"));
+  ASSERT_EQ(harness.heard("a"), Lines{"open 1 s"});
+  harness.core.release(desk);
+  harness.say("a", wire::Redirect{1, kLog, {}, /*claim=*/0x1234'5678'9abc});
+  EXPECT_EQ(harness.heard("a"), Lines{});
+}
+
 TEST_F(Finding, FallsBackOnNeighboursThatItWasToldOf) {
   session();
   harness.turn();

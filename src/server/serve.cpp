@@ -303,12 +303,15 @@ class BrokerProcess final : public loop::Protocol {
 };
 
 std::atomic<loop::EventLoop*> running_loop;
+/// The handler may run on any thread, and the loop must outlive its call.
+std::atomic<bool> has_stopped_the_loop;
 
 /// A broker recovers from any kind of exit, so an orderly stop gets only two seconds. A second signal exits at once.
 void on_stop_signal(int) {
   loop::EventLoop* loop = running_loop.exchange(nullptr);
   if (!loop) _exit(0);
   loop->stop();
+  has_stopped_the_loop = true;
   alarm(2);
 }
 
@@ -331,6 +334,7 @@ Result<ExitReason> run_broker(const Config& config, const net::TlsContexts& tls)
   running_loop = &process.loop();
   process.loop().run(process);
   const bool was_signalled = running_loop.exchange(nullptr) == nullptr;
+  while (was_signalled && !has_stopped_the_loop) std::this_thread::yield();
   process.announce_stop();
   os::log("stopped", config.broker.name);
   if (process.failure()) return *process.failure();
