@@ -295,7 +295,10 @@ void Replica::on(Link from, const Accept& accept) {
   // A restarted backup cannot know whether its earlier process deposed us, or proposed to with a request that is still
   // on its way to the directory. So it is treated as a learner, and nothing commits until a proposal of our own has
   // succeeded, which rules out both.
-  if (backup() && backup()->is(from, accept.replication_id) && !accept.is_same_process) {
+  // The answer is about the placement that the invitation named. If that is an earlier one, the backup was invited as a
+  // proposed learner, and so is known to be the same process.
+  if (backup() && backup()->is(from, accept.replication_id) && !accept.is_same_process &&
+      backup()->invited_under() == placement_.revision) {
     if (proposal_) return backup()->unpair(placement_);
     drop_learner();
     learner_ = Learner{std::move(leading().backup)};

@@ -96,6 +96,36 @@ TEST_F(Learner, IsPassedOverInAFailoverIfItKeepsDeclining) {
   EXPECT_TRUE(settles_on(first, fourth));
 }
 
+TEST_F(Learner, IsNotTakenForARestartedBackupIfItsAnswerCrossesTheNewPlacement) {
+  group[first].work = [this] {
+    for (const BrokerId broker : {third, fourth}) group[first].peers().reach(broker);
+  };
+  group.run_for(5s);
+  group[third].does_disk_hang = group[fourth].does_disk_hang = true;
+  group.drain(second);
+  ASSERT_TRUE(group.run_until([&] { return replica(first).learner() != kNoBroker; }));
+  const BrokerId learner = replica(first).learner();
+  group.run_for(50ms);
+  group.is_directory_up = false;
+  group[third].does_disk_hang = group[fourth].does_disk_hang = false;
+  group.run_for(100ms);
+
+  // The move has been proposed. The learner is invited again, and answers only once the proposal has succeeded.
+  group[first].peers().disconnect(group[first].peers().reach(learner), "the link is reset");
+  group[first].work = [&] { group[learner].is_paused = static_cast<bool>(group[first].peers().reach(learner)); };
+  ASSERT_TRUE(group.run_until([&] { return group[learner].is_paused; }));
+  group.is_directory_up = true;
+  ASSERT_TRUE(group.run_until([&] { return replica(first).placement().backup == learner; }));
+  group.is_directory_up = false;
+  group[first].work = [] {};
+  group[learner].is_paused = false;
+  const Epoch epoch = replica(first).placement().epoch;
+  group.run_for(1s);
+  EXPECT_TRUE(replica(first).status().settled);
+  EXPECT_EQ(replica(first).local_log().saved(), replica(first).local_log().head());
+  EXPECT_EQ(replica(first).placement().epoch, epoch);
+}
+
 TEST_F(Learner, IsPassedOverInADrainIfItKeepsDeclining) {
   // A planned move goes only to a broker whose link has been up for a while.
   group[first].work = [this] {

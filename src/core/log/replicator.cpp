@@ -11,7 +11,8 @@ Replicator::Replicator(ReplicaStorage& storage, Link link, const Placement& plac
     : storage_(storage),
       link_(link),
       replication_id_(storage.services().context.random() | 1),
-      proposal_token_(proposal_token ? proposal_token : replication_id_) {
+      proposal_token_(proposal_token ? proposal_token : replication_id_),
+      invited_under_(placement.revision) {
   WEIR_CHECK(link && link.peer != storage.services().context.cluster.self);  // Two copies must be on two brokers.
   storage_.services().peers.send(link_, Invite{storage_.id(), replication_id_, proposal_token_, placement, forced});
 }
