@@ -11,7 +11,8 @@ of two hosts. Suppose that host B may use etcd without host A after a break. The
 and cut B from etcd: A takes over every log and acknowledges events. Let etcd go back to before that, cut A from it, and let B
 reach it again. B sees just what it would see if A had died: silence from A, a break, and an etcd that has all the writes B knows
 of. If B goes on, the events that A acknowledged are lost in silence. So one of the two must wait, and it may be the one that
-survives. No data is lost meanwhile.
+survives. No data is lost meanwhile. A third machine that has only an etcd member cannot break the tie, because what it knows goes
+back with etcd. A broker on that machine can.
 
 **Test.** `SharedHosts.TwoHostsGetAWarningUntilThereIsAThird` and `Inventory.WarnsOfEveryHostThatCannotBeSpared`.
 

@@ -6,7 +6,7 @@ folder, where they founded an empty cluster.
 **Cause.** The command started from the inventory that it was given, and compared neither with the earlier plan.
 
 **Fix.** It keeps what flags gave the earlier plan. It refuses another data folder, and a setting on which the inventory and an
-earlier flag disagree.
+earlier flag disagree. It also refuses a finished plan that has lost its `inventory.toml`, which alone says where the data is.
 
 **Test.** `PlanningAgain.*` in `src/tools/deploy/plan_test.cpp`.
 

@@ -18,6 +18,7 @@ using server::Service;
 
 constexpr const char* kInventoryFile = "inventory.toml";
 constexpr const char* kFoundersFile = "founders.toml";
+constexpr const char* kClusterFile = "cluster.json";
 /// The founders' file lists every broker. If every host had a copy, a plan would grow with the square of its size.
 constexpr std::size_t kFoundingHostsInSite = 8;
 
@@ -97,6 +98,11 @@ std::optional<Error> Plan::write() const {
     if (!read_earlier) return read_earlier.error();
     if (auto error = check_against(*read_earlier)) return error;
     earlier = *read_earlier;
+  } else if (!os::is_absent(folder_ / kClusterFile)) {
+    // The plan was finished, and only its inventory said where the data is.
+    return Error{Code::invalid_config,
+                 fmt::format("{} is missing; put that file back, or for a new cluster use a new folder",
+                             (folder_ / kInventoryFile).string())};
   }
   const bool has_founders = earlier || !os::is_absent(folder_ / kFoundersFile);
   const Result<std::string> earlier_founders = has_founders ? os::read_file(folder_ / kFoundersFile) : std::string();
@@ -273,8 +279,8 @@ std::optional<Error> Plan::write_cluster_json(const std::map<std::string, int>& 
     entry["data"] = (inventory_.data / inventory_.name_of_etcd(etcd.size())).string();
     etcd.push_back(json::serialize(entry));
   }
-  return os::replace_file(folder_ / "cluster.json", fmt::format("{{\"brokers\": [\n{}],\n\"etcd\": [\n{}]}}\n",
-                                                                fmt::join(brokers, ",\n"), fmt::join(etcd, ",\n")));
+  return os::replace_file(folder_ / kClusterFile, fmt::format("{{\"brokers\": [\n{}],\n\"etcd\": [\n{}]}}\n",
+                                                              fmt::join(brokers, ",\n"), fmt::join(etcd, ",\n")));
 }
 
 }  // namespace weir::deploy

@@ -105,6 +105,14 @@ TEST_F(PlanningAgain, KeepsWhatFlagsGaveButNotWhatHasLeftTheInventory) {
   EXPECT_EQ(planned().settings, (Overrides{{"heartbeat_timeout", "2s"}, {"session_limit", "1h"}}));
 }
 
+TEST_F(PlanningAgain, RefusesIfAFinishedPlanHasLostItsInventory) {
+  ASSERT_EQ(plan({.data = "/big"}), "");
+  ASSERT_FALSE(Plan(planned(), folder.path()).write_cluster_json());
+  std::filesystem::remove(folder / "inventory.toml");
+  EXPECT_THAT(plan({}), HasSubstr("inventory.toml is missing"));
+  EXPECT_THAT(*os::read_file(folder / "hosts/w1/brokers/west-1.toml"), HasSubstr("/big"));
+}
+
 TEST_F(PlanningAgain, RefusesToMoveTheDataOrToGuessBetweenTwoValues) {
   ASSERT_EQ(plan({.data = "/big", .settings = {"heartbeat_timeout=3s"}}), "");
   EXPECT_THAT(plan({}), HasSubstr("--set heartbeat_timeout=3s"));
