@@ -109,6 +109,20 @@ class EtcdLoss(EtcdDisks, WeirTest):
         self.assertEqual(self.generations(), {1})
         self.expect_names_to_be_known()
 
+    def test_the_last_member_with_data_is_emptied_too_as_the_guide_says_and_nothing_is_lost(self):
+        self.use_names()
+        *lost, last = self.etcd
+        for emptied in (lost, [last]):
+            for member in emptied:
+                os.kill(member["pid"], signal.SIGKILL)
+                wait_until(lambda: not holds_its_ports(member["pid"]), "the member to die")
+                shutil.rmtree(self.data_of(member))
+            self.start(emptied)
+            if emptied is lost:
+                self.assertEqual(self.status().returncode, 1)
+        self.assertEqual(self.generations(), {1})
+        self.expect_names_to_be_known()
+
     def test_a_restart_of_etcd_that_loses_nothing_causes_no_rebuild(self):
         self.use_names()
         self.stop_etcd()
