@@ -12,4 +12,4 @@ disk may be used at the listed address.
 **Test.** `Identity.AReplacedBrokerThatBootsExits`, and the simulator's round `replaced`.
 
 **Cost.** To move a broker back to its old machine, the operator must empty the folder there. An old machine that boots with an
-empty folder counts as a replacement itself.
+empty folder [needed another fix](replaced-machine-boots-empty.md).

@@ -9,7 +9,7 @@
 namespace weir {
 
 struct Member {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
   std::string name;
   std::uint32_t site = 0;
   std::string peer_address;    ///< HOST:PORT at which other brokers reach it.
@@ -22,6 +22,9 @@ struct Member {
   /// Rises whenever the name passes to a process at another address. It is the name's fencing token: a process of an
   /// earlier tenure has been replaced, and nobody may deal with it.
   std::uint32_t tenure = 0;
+  std::vector<std::string> former_addresses;  ///< The peer addresses of the name's earlier holders.
+  /// A process at a former address asks for the name. The holder refuses by clearing this, if it is alive.
+  bool is_challenged = false;
 };
 
 /// The tenure in which a broker last enrolled, as its disk records it.

@@ -5,6 +5,9 @@
 namespace weir {
 namespace {
 
+/// How many heartbeat timeouts a holder has to answer a challenge. It needs several round trips to etcd.
+constexpr int kChallengePatience = 10;
+
 bool is_listed(const Membership& membership, const Member& self) {
   const BrokerId id = membership.find(self.name);
   return id != kNoBroker && membership[id].peer_address == self.peer_address &&
@@ -20,7 +23,8 @@ MembershipWatcher::MembershipWatcher(Context& context, Directory& directory, Mem
 }
 
 void MembershipWatcher::work() {
-  if (enrolled() || enrolling_ || !context_.clock.housekeeping) return;
+  if (enrolling_ || !context_.clock.housekeeping) return;
+  if (enrolled()) return answer_challenge();
   enrolling_ = true;
   directory_.get(Membership::kKey, [this](const Directory::Answer& answer) {
     enrolling_ = false;
@@ -39,16 +43,60 @@ void MembershipWatcher::enrol(const Directory::Value& current) {
     membership->members.push_back(self_);
   } else {  // The same broker at a new address. It keeps its site, which other brokers' roles depend on.
     Member& listed = membership->members[raw(id)];
-    if (listed.peer_address != self_.peer_address) ++listed.tenure;
+    if (must_challenge(*membership, listed) && !has_won_challenge(*membership, id, current)) return;
+    if (listed.peer_address != self_.peer_address) {
+      ++listed.tenure;
+      std::erase(listed.former_addresses, self_.peer_address);
+      listed.former_addresses.push_back(listed.peer_address);
+    }
+    listed.is_challenged = false;
     listed.peer_address = self_.peer_address;
     listed.client_address = self_.client_address;
     listed.http_address = self_.http_address;
     listed.machine = self_.machine;
   }
+  write(*membership, current);
+}
+
+bool MembershipWatcher::must_challenge(const Membership& membership, const Member& listed) const {
+  return owner.last_enrolment().cluster != membership.identity &&
+         std::ranges::count(listed.former_addresses, self_.peer_address) != 0;
+}
+
+/// Takes the next step of the challenge.
+bool MembershipWatcher::has_won_challenge(Membership membership, BrokerId id, const Directory::Value& current) {
+  Member& listed = membership.members[raw(id)];
+  if (listed.is_challenged) {
+    if (std::exchange(challenge_revision_, current.revision) != current.revision)
+      challenge_won_at_ = context_.clock.now + kChallengePatience * context_.settings.heartbeat_timeout;
+    return context_.clock.now >= challenge_won_at_;
+  }
+  if (!has_challenged_) {
+    listed.is_challenged = true;
+    write(membership, current);
+  } else {
+    // The holder has refused. This is now the disk of a replaced broker, so it stops, and does not ask again.
+    owner.on_enrolled({membership.identity, listed.tenure - 1});
+  }
+  return false;
+}
+
+void MembershipWatcher::answer_challenge() {
+  if (!context_.cluster.membership[context_.cluster.self].is_challenged || std::exchange(is_answering_, true)) return;
+  const auto refuse = [](Member& self) {
+    self.is_challenged = false;
+    return Error{};
+  };
+  update(self_.name, refuse, [this](Error) { is_answering_ = false; });
+}
+
+void MembershipWatcher::write(const Membership& membership, const Directory::Value& current) {
+  const bool is_challenge = membership[membership.find(self_.name)].is_challenged;
   enrolling_ = true;
-  directory_.swap(Membership::kKey, current.revision, encode_directory_value(*membership, current.bytes),
-                  [this](const Directory::Answer& answer) {
+  directory_.swap(Membership::kKey, current.revision, encode_directory_value(membership, current.bytes),
+                  [this, is_challenge](const Directory::Answer& answer) {
                     enrolling_ = false;
+                    if (answer.swapped && is_challenge) has_challenged_ = true;
                     if (answer.reached) apply(answer.value);
                   });
 }

@@ -11,6 +11,8 @@ namespace weir {
 ///
 /// A name has one holder. A process that enrols at a new address begins a new tenure, which ends the last one. A disk
 /// from a tenure that has ended cannot take the name back, although it may be used at the present holder's address.
+/// An empty disk at a former address may be a replaced machine that was wiped, or an operator moving the broker back.
+/// So it *challenges* the holder, and gets the name only if there is no answer.
 class MembershipWatcher {
  public:
   /// What the watcher needs from the rest of the broker.
@@ -40,12 +42,18 @@ class MembershipWatcher {
   void apply(const Directory::Value& value);
   bool stop_if_replaced(const Membership& membership);
   void enrol(const Directory::Value& current);
+  bool must_challenge(const Membership& membership, const Member& listed) const;
+  bool has_won_challenge(Membership membership, BrokerId id, const Directory::Value& current);
+  void answer_challenge();
+  void write(const Membership& membership, const Directory::Value& current);
 
   Context& context_;
   Directory& directory_;
   const Member self_;
   const Membership founders_;
-  bool enrolling_ = false;
+  bool enrolling_ = false, is_answering_ = false, has_challenged_ = false;
+  Directory::Revision challenge_revision_ = 0;  ///< Of the last membership in which a challenge was seen to stand.
+  Instant challenge_won_at_ = kNever;
 };
 
 }  // namespace weir

@@ -78,14 +78,14 @@ Machine& Cluster::join(std::uint32_t site) {
   return machine;
 }
 
-Machine& Cluster::replace(Machine& old) {
+Machine& Cluster::replace(Machine& old, bool keeps_address) {
   old.gone = old.is_replaced = true;
   // To the cluster, this is a crash and the loss of a disk.
   old.on_crash();
   old.drive().on_damage();
   Member member = old.member();
   for (std::string* address : {&member.peer_address, &member.client_address, &member.http_address})
-    address->insert(0, "new-");
+    if (!keeps_address) address->insert(0, "new-");
   Machine& machine = add_machine(member);
   machine.start();
   return machine;

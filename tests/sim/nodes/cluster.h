@@ -41,8 +41,8 @@ class Cluster {
   std::vector<Machine*> on_host_of(const Machine& machine);
   /// Starts a broker that the membership does not have yet.
   Machine& join(std::uint32_t site);
-  /// Starts a machine with that one's name, a new address and an empty disk. The old one is left as it is.
-  Machine& replace(Machine& old);
+  /// Starts a machine with that one's name, an empty disk and, as a rule, a new address. The old one is left as it is.
+  Machine& replace(Machine& old, bool keeps_address = false);
 
   /// Starts an application that knows every founder's address, and tries `first` first.
   App& start_app(Host& host, Machine& first);

@@ -1,5 +1,7 @@
 // Two clusters that have the same names and addresses, and two processes that have the same name.
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -154,6 +156,108 @@ TEST_F(Identity, AReplacedBrokerThatBootsExits) {
     old.start();
     expect_to_exit_unnoticed(old);
   }
+}
+
+TEST_F(Identity, AReplacedMachineThatBootsEmptyDoesNotDisplaceALiveHolder) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  Machine& old = primary();
+  old.crash();
+  replace_primary();
+  start_empty({&old});
+  expect_to_exit_unnoticed(old);
+
+  // Its supervisor starts it again and again, which must not disturb the cluster.
+  const auto membership = [&] { return cluster->ask(edge(), R"({"op":"membership"})"); };
+  const std::string before = membership();
+  said.clear();
+  old.start();
+  expect_to_exit_unnoticed(old);
+  EXPECT_EQ(membership(), before);
+}
+
+TEST_F(Identity, ABrokerMovesBackToItsFormerAddressOnceTheHolderIsDown) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  Machine& old = primary();
+  old.crash();
+  Machine& successor = replace_primary();
+  successor.crash();
+  successor.gone = successor.is_replaced = true;
+  old.gone = old.is_replaced = false;
+  start_empty({&old});
+  pass(20s);
+  until_replicated();
+  EXPECT_GT(cluster->report().roles_of("a1"), 0);
+  successor.start();
+  expect_to_exit_unnoticed(successor);
+}
+
+TEST_F(Identity, AReplacedBrokerThatBootsExitsAlthoughEtcdHasGoneBackToItsTenure) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  cluster->etcd().back_up();
+  Machine& old = primary();
+  old.crash();
+  Machine& successor = replace_primary();
+  for (Machine* machine : cluster->machines()) machine->crash();
+  cluster->etcd().restore();
+  old.start();
+  pass(2s);
+  for (Machine* machine : cluster->machines()) machine->start();
+  until([&] { return !old.up(); }, "the old one to exit");
+  until_replicated();
+  EXPECT_TRUE(successor.up());
+}
+
+TEST_F(Identity, NothingIsLostWhileOnlySomePeersKnowOfAReplacement) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  Machine& old = primary();
+  const std::vector<Host*> unaware{&old.host(), &backup().host(), &replacement().host()};
+  std::vector<Host*> aware{&cluster->etcd().host()};
+  Machine& successor = cluster->replace(old);
+  for (Machine* machine : cluster->machines())
+    if (!std::ranges::count(unaware, &machine->host())) aware.push_back(&machine->host());
+  cluster->cut(unaware, aware);
+  pass(10s);
+  EXPECT_TRUE(old.up());
+  release_all();
+  until([&] { return !old.up(); }, "the old one to exit");
+  until_replicated();
+  EXPECT_TRUE(successor.up());
+}
+
+// A known issue: a tenure begins only at a new address.
+TEST_F(Identity, ExpectedToFailAMachineThatWakesExitsIfItsAddressHasPassedToAnother) {
+  begin();
+  Machine& old = primary();
+  old.process().pause();
+  pass(2s);
+  Machine& successor = cluster->replace(old, /*keeps_address=*/true);
+  pass(10s);
+  old.process().resume();
+  pass(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(old.up()), "old.up()");
+  for (Machine* machine : {&old, &successor}) machine->crash();
+  successor.start();
+}
+
+// A known issue: such brokers do not know of the others, which have the data.
+TEST_F(Identity, ExpectedToFailFoundersThatAreAllWipedWaitForBrokersThatJoinedLater) {
+  plan.brokers_in_site = {2};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_replicated();
+  Machine& joiner = cluster->join(0);
+  until_replicated();
+  joiner.crash();
+  for (const char* name : {"a1", "a2"}) broker(name).crash();
+  cluster->etcd().lose_data();
+  start_empty({&broker("a1"), &broker("a2")});
+  pass(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster->etcd().keys().contains("root")), "root");
+  start_empty({&joiner});
 }
 
 TEST_F(Identity, AReplacedBrokerThatWakesExitsEvenIfItCannotReachEtcd) {
