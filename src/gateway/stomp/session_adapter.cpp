@@ -26,6 +26,8 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
   auto native = adapter->is_durable() ? client.dial(on_checkpoint) : client.dial();
   if (!native) return native.error();
   adapter->native_client_ = std::move(*native);
+  // No other connection can want a temporary session, and with a rank it could not be deleted without etcd.
+  if (adapter->is_durable()) adapter->native_client_->core().set_rank(client.rank);
   // In a burst, all of a tenant's native clients may run before any protocol handler does, so check before each read.
   adapter->native_client_->ask_before_reading([self] {
     self->update_pause();
@@ -203,7 +205,8 @@ void SessionAdapter::forward(const DeliveryQueue::Copy& copy) {
   const auto header = [&](Bytes name, Bytes value) { write_header(frame, client_.version, name, value); };
   header("subscription", subscription.id);
   header("message-id", subscription.has_own_message_ids ? message_id_ + ' ' + subscription.id : message_id_);
-  if (subscription.ack != AckMode::automatic) header("ack", message_id_ + ' ' + subscription.id);
+  if (subscription.ack != AckMode::automatic)
+    header("ack", message_id_ + subscription.ack_mark + ' ' + subscription.id);
   if (!event.find(kDestination)) header(kDestination, subscription.destination);
   header("content-length", std::to_string(payload.size()));
   frame.append(attributes_).append(1, '\n').append(payload).append(1, '\0');

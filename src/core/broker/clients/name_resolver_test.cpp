@@ -1,5 +1,8 @@
 #include "core/broker/clients/name_resolver.h"
 
+#include <gtest/gtest-spi.h>
+
+#include "core/broker/clients/deleted_ranks.h"
 #include "core/broker/clients/name_binding.h"
 #include "tests/support/front_end_fixture.h"
 
@@ -140,6 +143,51 @@ TEST_F(NameResolverTest, OnlyAnAdministratorReachesAnotherTenantsSessionAndOnlyT
   EXPECT_EQ(logs.opened.at(1).name, "acme/rival/s");
 }
 
+TEST_F(NameResolverTest, ALowerRankCannotCreateWhatAHigherOneHasDeleted) {
+  logs.names[kOwnGroup] = {"acme/s"};
+  open(client, {.name = "s", .erase = true, .rank = 20});
+  directory.answer();
+  ASSERT_EQ(logs.opened.size(), 1u);
+  logs.names[kOwnGroup] = {};
+
+  open(client, {.name = "s", .rank = 10});
+  directory.answer();
+  EXPECT_EQ(sent(client), "refused: fenced");
+  EXPECT_EQ(binding_of("acme/s").revision, 0u);
+  open(client, {.name = "other", .rank = 10});
+  open(client, {.name = "s", .rank = 20});
+  directory.answer();
+  EXPECT_EQ(logs.opened.size(), 3u);
+  EXPECT_EQ(acme.pending_bytes, 0u);
+}
+
+TEST_F(NameResolverTest, WithoutTheDirectoryARankOpensAKnownSessionButDoesNotDeleteIt) {
+  logs.names[kOwnGroup] = {"acme/s"};
+  directory.is_reachable = false;
+  open(client, {.name = "s", .rank = 20});
+  open(client, {.name = "s", .erase = true, .rank = 20});
+  directory.answer();
+  EXPECT_EQ(logs.opened.size(), 1u);
+  EXPECT_EQ(sent(client), "retry");
+}
+
+/// This shows a known issue, so its last check is expected to fail.
+TEST_F(NameResolverTest, ADeletionJustAfterTheListWasReadIsNotYetNoticed) {
+  open(client, {.name = "s", .rank = 10});
+  directory.put(DeletedRanks::key_of("acme", "acme/s"), encode_directory_value(DeletedRanks{{{"acme/s", 20}}}));
+  directory.answer();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(logs.opened.empty()), "opened");
+}
+
+TEST(DeletedRanks, KeepsOnlyTheLatestDeletions) {
+  DeletedRanks listed;
+  for (wire::Rank rank = 1; rank <= DeletedRanks::kMostInAKey + 1; ++rank) listed.note(std::to_string(rank), rank);
+  listed.note("3", 99);
+  EXPECT_EQ(listed.rank_of("1"), wire::kNoRank);
+  EXPECT_EQ(listed.rank_of("2"), 2u);
+  EXPECT_EQ(listed.rank_of("3"), 99u);
+}
+
 TEST_F(NameResolverTest, ClosesAConnectionThatReusesAChannel) {
   open(client, {.name = "a"});
   --last_channel;
@@ -154,6 +202,22 @@ TEST_F(NameResolverTest, AnUnloadedTenantMayDeleteASessionButNotOpenIt) {
   open(client, {.name = "s"});
   EXPECT_EQ(logs.opened.size(), 1u);
   EXPECT_EQ(sent(client), "closed: unavailable");
+}
+
+TEST_F(NameResolverTest, AnOpenThatWaitsForTheDirectoryASecondTimeStillCounts) {
+  directory.put("publishers/p", encode_directory_value(NameBinding{kStream}));
+  acme.tenant.rights.publish = acme.tenant.rights.public_names = true;
+  const std::string advertisement(10'000, ' ');
+  resolver.open(
+      client,
+      {.channel = 1, .role = wire::Role::publisher, .name = "p", .instance = 1, .advertisement = advertisement});
+  directory.answers.front()();
+  directory.answers.pop_front();
+  ASSERT_TRUE(logs.opened.empty());
+  EXPECT_GT(acme.pending_bytes, advertisement.size());
+  directory.answer();
+  EXPECT_EQ(logs.opened.size(), 1u);
+  EXPECT_EQ(acme.pending_bytes, 0u);
 }
 
 }  // namespace
