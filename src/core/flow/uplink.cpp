@@ -31,9 +31,8 @@ void Uplink::forget_summary() {
 }
 
 void Uplink::change(Summary::EntryId entry, const Term* term, Bytes encoded) {
-  const auto is_wanted = [&](const Term& region) { return region.constraints.empty() || overlaps(region, *term); };
   if (entry >= sent_.size()) sent_.resize(2 * entry + 1);
-  if (term && std::ranges::any_of(regions_, is_wanted)) {
+  if (term && may_overlap_any(regions_, *term)) {
     changes_.append(encoded);
     sent_[entry] = true;
   } else if (sent_[entry]) {
@@ -155,7 +154,10 @@ void RelayUplink::do_housekeeping() {
   released_ = 0;
   if (has_expired) send_sublanes();
   // Send a fixed amount more than has been added, so that the queue empties however fast the summary changes.
-  std::ptrdiff_t quota = newly_unsent_bytes_ + flows_.context.settings.chunk_bytes / 4;
+  send_unsent(newly_unsent_bytes_ + flows_.context.settings.chunk_bytes / 4);
+}
+
+void RelayUplink::send_unsent(std::ptrdiff_t quota) {
   newly_unsent_bytes_ = 0;
   for (; quota > 0 && !unsent_.empty(); unsent_.pop_front()) {
     Uplink::send_entries(unsent_.front());

@@ -29,6 +29,7 @@ class MergedSummary final : public Summary {
  public:
   explicit MergedSummary(const Tuning& tuning = {});
 
+  void prepare_to_add() override;
   Member add(const Filter& filter) override;
   Member add(const Term& term) override;
   void replace(Member member, const Term& term) override;
@@ -96,6 +97,7 @@ class MergedSummary final : public Summary {
   void observe_if_keyless(Member member);
   void fit_broad();
   void fit_keyed(CellIndex cell);
+  void keep_axes_of(const Cell& cell);
   void finish_sweep();
 
   Tuning tuning_;
