@@ -14,3 +14,6 @@ replay is the one place that finds gaps.
 
 **Cost.** A session hears of the loss later: only when every stream is running again, and its client has read what is left. It is
 not sent what the lost stream took after its new start, since that would come after a gap of which it has not been told.
+
+**What failed.** At first a session that had been sent everything began a new replay in every turn, so its broker never rested while
+another stream was down. It now waits until there is something to send (`CatchUpTest.ASessionThatHasStoppedAtAGap...`).

@@ -278,6 +278,32 @@ TEST_F(OneStreamIsLost, AndASessionThatClosesBeforeItIsToldIsToldLater) {
   EXPECT_EQ(slow.received().size() + last.received().size(), owed.size());
 }
 
+TEST_F(OneStreamIsLost, AndAChangeMadeAfterTheGapIsNeverAcknowledged) {
+  sub->app().kill();
+  publish_and_lose_the_first_stream();
+  Subscriber& again = successor(*sub);
+  const auto& change = again.subscribe(2, topic_is("blue"));
+  EXPECT_EQ(ending_of(again), Code::data_lost);
+  EXPECT_EQ(again.received(), owed);
+  EXPECT_TRUE(change.answered == kNotYet || change.code != Code::ok);
+}
+
+/// Each process gets further than the last, and the offsets that it leaves have the gap in them.
+TEST_F(OneStreamIsLost, AndProcessesThatAreKilledInTurnMissNothingOfTheOther) {
+  sub->app().kill();
+  publish_and_lose_the_first_stream();
+  std::set<std::uint64_t> received;
+  for (std::optional<Code> ending; !ending && !HasFailure();) {
+    Subscriber& next = successor(*sub);
+    until([&] { return next.ending() || !next.received().empty(); }, "an event or the end");
+    pass(20ms);
+    ending = next.ending();
+    for (const std::uint64_t serial : next.received()) received.insert(serial);
+    next.app().kill();
+  }
+  EXPECT_EQ(received, std::set(owed.begin(), owed.end()));
+}
+
 TEST_F(Operation, WhenBothCopiesOfASessionAreGoneItIsTold) {
   begin();
   Subscriber &present = subscriber("present"), &absent = subscriber("absent");

@@ -219,6 +219,8 @@ void CatchUp::start_replays() {
 }
 
 bool CatchUp::is_ready(const Session& session, const Offsets& now, bool far) const {
+  // A session with a gap stays behind even when it has been sent everything.
+  if (session.progress().has_gap && !is_short_of(*session.progress().sent, now)) return false;
   return !session.batch_size() && backlogs_.has_room_for_replay(*session.connection) &&
          is_behind_by(kFarEntries, *session.progress().sent, now) == far;
 }

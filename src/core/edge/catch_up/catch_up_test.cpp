@@ -111,5 +111,20 @@ TEST_F(CatchUpTest, LostEventsStopOnlyTheSessionsThatMayHaveBeenOwedThem) {
   EXPECT_EQ(without_filters->state, State::live);
 }
 
+/// It may wait for long, since it is not ended until every stream has answered a fence.
+TEST_F(CatchUpTest, ASessionThatHasStoppedAtAGapIsNotReplayedWhileThereIsNothingToSendIt) {
+  catch_up.fall_behind(*session, offsets.current());
+  send_batch({.to = head + 5, .lost = true});
+  replay();
+  flow::Id flow = 0;
+  read_sent<flow::Attach>([&](const flow::Attach& attach) { flow = attach.flow; });
+  flows.receive(self, flow::Batch{.flow = flow, .from = kFirstHead, .to = head, .lost = true});
+  replay();
+  ASSERT_THAT(*offsets.reached(*session), ElementsAre(kStoppedAtGap));
+  times_reported = 0;
+  for (int turn = 0; turn < 10; ++turn) replay();
+  EXPECT_EQ(times_reported, 0);
+}
+
 }  // namespace
 }  // namespace weir
