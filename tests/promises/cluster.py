@@ -173,7 +173,8 @@ class Cluster:
     def watch(self, name, process):
         code = process.wait()
         name = getattr(process, "new_name", name)
-        if name == self.left_behind and not process.is_ours and b" etcd_shut_out " in (self.logs / f"{name}.log").read_bytes()[-5000:]:
+        is_stopped_by_watchdog = name == self.left_behind and not process.is_ours and code == -signal.SIGKILL
+        if is_stopped_by_watchdog and b" etcd_shut_out " in (self.logs / f"{name}.log").read_bytes()[-5000:]:
             self.left_behind = None
             self.record.note("shut_out", node=name), self.start(name)  # As `weir node` would, and only once.
         elif not process.is_ours or code not in (0, -signal.SIGKILL, -signal.SIGTERM):

@@ -347,9 +347,10 @@ class Life(Judge):
         judge, first, place = self.judge, self.processes[0], 0
         opened = min(process.opened for process in self.processes)
         worlds = [World({}, text) for text in judge.entitlements(first.tenant, first.began, opened)]
-        newest, closed_at, ending, overtaken = {}, -1, None, set()
+        newest, ending, overtaken = {}, None, set()
+        closed = {}  # For each publisher, the last event that a clean close has covered, and the process that closed.
         for index, process in enumerate(self.processes):
-            answered, latest, count = 0, {}, sum(line["type"] == "event" for _, line in process.got)
+            answered, latest, had, count = 0, {}, {}, sum(line["type"] == "event" for _, line in process.got)
             self.counts.update({"deliveries": count, f"deliveries through {process.client}": count})
             replaced = min((later.opened for later in self.processes[index + 1:]), default=NEVER) if process.opened < NEVER else NEVER
             revoked = judge.revoked.get(process.credential, NEVER)
@@ -383,14 +384,17 @@ class Life(Judge):
                         continue
                     if before and event.rank <= before[0].rank:
                         self.broke("repeat" if seen and seen > place - len(process.got) else "order", time, f"got {name} after u={before[0].u}", process)
-                    elif seen and seen <= closed_at:
-                        self.broke("gave_up_closing" if closed.client == "cli" and closing > 1.99 else "repeat_after_close", time,
-                                   f"got {name} again, though process {closed.number} had exited 0, {closing:.2f} s after SIGTERM", process)
+                    elif seen and event.source in closed and event.rank <= closed[event.source][0]:
+                        closer = closed[event.source][1]
+                        closing = closer.ended - min(sent for sent, signal in closer.signals if signal == "SIGTERM")
+                        self.broke("gave_up_closing" if closer.client == "cli" and closing > 1.99 else "repeat_after_close", time,
+                                   f"got {name} again, though process {closer.number} had exited 0, {closing:.2f} s after SIGTERM", process)
                     elif not seen and event.rank < newest.get(event.source, event).rank and not self.lossy:
                         self.broke("order", time, f"got {name} for the first time, though an earlier process had a later one", process)
                     if seen:
                         self.counts["repeats to a later process"] += 1
                     self.first_seen.setdefault(event.u, place)
+                    had[event.source] = max(event.rank, had.get(event.source, event.rank))
                     if event.rank >= newest.get(event.source, event).rank:
                         newest[event.source] = event
                     fitting = [world for world in worlds if world.matches(event) == sorted(line["subscriptions"]) != []]
@@ -432,7 +436,11 @@ class Life(Judge):
                 self.counts["sessions not followed to their end"] += 1
                 break
             if process.code == 0 and process.signals and process.opened < NEVER and process.client in ("cli", "python", "aio", "stomp-auto"):
-                closed_at, closed, closing = place, process, process.ended - min(time for time, name in process.signals if name == "SIGTERM")
+                # A close covers all up to the last event that the process had from each publisher. It need not catch up with what a
+                # killed process had left unconfirmed, but an acknowledged change proves that it did.
+                if any(line["type"] == "ack" for _, line in process.got):
+                    had = {source: event.rank for source, event in newest.items()}
+                closed |= {source: (rank, process) for source, rank in had.items() if source not in closed or rank >= closed[source][0]}
                 self.counts["clean closes"] += 1
             elif process.client == "stomp-auto" and not process.is_finished:
                 self.lossy.append((process, dict(newest)))
