@@ -52,5 +52,22 @@ TEST_F(DispatcherTest, ARetiredVersionMatchesNothingAndIsClearedAtTheEndOfTheTur
   EXPECT_EQ(session->delivery().loaded, Cost{});
 }
 
+using LongFrames = DeliveryFixture;
+
+TEST_F(LongFrames, AnEventWithMoreRecipientsThanAFrameHoldsIsWrittenInParts) {
+  const SessionRef session = add_session("s");
+  const Filter filter = *Filter::parse("x = 1");
+  for (std::size_t count = 0; count * kMaxVarintBytes <= wire::kMaxClientFrameBytes; ++count) {
+    const Version version = dispatcher.add_to_summary(*session, INT64_MAX - count, filter, filter.footprint().cost(5));
+    dispatcher.index(version, filter, Dispatcher::Phase::steady);
+  }
+  publish(1);
+  std::ignore = dispatcher.deliver_live();  // The turn may well run out of time after this one event.
+  Bytes written = clients.output(kClient).view();
+  ASSERT_GT(written.size(), wire::kMaxClientFrameBytes);
+  for (Bytes frame; !written.empty();)
+    ASSERT_EQ(wire::split_frame(written, frame, wire::kMaxClientFrameBytes), wire::Split::frame);
+}
+
 }  // namespace
 }  // namespace weir
