@@ -295,6 +295,23 @@ TEST_F(Identity, AClientFollowsAClusterWhoseBrokersAreAllReplacedInTurn) {
   acknowledged(pub.publish({"red"}));
 }
 
+/// Found by the simulator. A broker named no neighbour that was draining, even if it had no other.
+TEST_F(Identity, AClientFollowsBothReplacementsAlthoughOneBrokerIsDraining) {
+  plan.brokers_in_site = {2};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_replicated();
+  command(broker("a1"), R"({"op":"drain","broker":"a2","state":"draining"})");
+  Publisher& pub = publisher("feed", "a1");
+  for (const char* name : {"a2", "a1"}) {
+    broker(name).crash();
+    cluster->replace(broker(name));
+    pass(2s);
+    until_replicated();
+  }
+  acknowledged(pub.publish({"red"}));
+}
+
 TEST_F(Identity, AReplacedBrokerCannotEndARebuildInItsSuccessorsPlace) {
   begin();
   Machine& old = primary();

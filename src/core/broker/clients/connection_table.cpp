@@ -11,6 +11,12 @@ std::vector<std::string> addresses_of_neighbours(const ClusterView& cluster) {
   std::vector<std::string> addresses;
   for (const BrokerId neighbour : cluster.layout.neighbours(cluster.self))
     addresses.push_back(cluster.membership[neighbour].client_address);
+  if (!addresses.empty()) return addresses;
+  // All the others are draining. They can still tell a client where to go if this broker is replaced.
+  constexpr std::size_t kMostDraining = 4;
+  for (const Member& member : cluster.membership.members)
+    if (!member.retired && &member != &cluster.membership[cluster.self] && addresses.size() < kMostDraining)
+      addresses.push_back(member.client_address);
   return addresses;
 }
 
@@ -56,8 +62,8 @@ void ConnectionTable::send_welcome(ConnectionId connection) {
   const ClusterView& cluster = context_.cluster;
   const Member& self = cluster.membership[cluster.self];
   wire::Welcome welcome{self.name, self.site, static_cast<std::uint32_t>(context_.settings.heartbeat_timeout / 1ms)};
-  for (const BrokerId neighbour : cluster.layout.neighbours(cluster.self))
-    welcome.neighbours.push_back(cluster.membership[neighbour].client_address);
+  const std::vector<std::string> neighbours = addresses_of_neighbours(cluster);
+  welcome.neighbours.assign(neighbours.begin(), neighbours.end());
   welcome.version = wire::highest_common(wire::kClientVersions, clients_.at(connection).versions).value();
   const std::string padding(std::exchange(clients_.at(connection).wanted_padding, 0), '\0');
   welcome.padding = padding;
