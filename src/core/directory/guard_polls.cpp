@@ -142,9 +142,10 @@ std::vector<std::string> Guard::draining_witnesses() const {
   // If no broker can take a witness's place, it stays one, and may go as long as the rest can do without it.
   const bool are_few =
       std::ranges::count(membership.members, false, &Member::draining) < std::ptrdiff_t{kFewestTolerantWitnesses};
-  if (are_few && witnesses_.can_check(stays)) return {};
   std::vector<BrokerId> draining = witnesses_.all();
   std::erase_if(draining, stays);
+  const bool is_kept = draining.size() == 1 && std::ranges::count(possible_witnesses(membership), draining[0]) > 0;
+  if ((are_few || is_kept) && witnesses_.can_check(stays)) return {};
   return names_of(draining);
 }
 

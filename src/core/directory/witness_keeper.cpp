@@ -86,6 +86,11 @@ bool WitnessKeeper::is_worth_it(const WitnessSet& current, const WitnessSet& cho
   const Membership& membership = context_.cluster.membership;
   const Tolerance tolerance = tolerance_of(membership, choice);
   if (tolerance >= tolerance_of(membership, current)) return true;
+  // One that was drained and has stopped is not expected back soon.
+  const auto has_left = [&](BrokerId one) {
+    return membership[one].retired || (membership[one].draining && peers_.is_down(one));
+  };
+  if (tolerance.checks_without_any_broker && std::ranges::any_of(current.members(), has_left)) return true;
   if (context_.clock.now - lost_since_ < context_.settings.failback_delay) return false;
   // Two of three are no better off on their own than with a third that may yet return.
   const bool has_retired =

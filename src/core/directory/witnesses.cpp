@@ -1,6 +1,7 @@
 #include "core/directory/witnesses.h"
 
 #include <map>
+#include <set>
 #include <tuple>
 
 namespace weir::directory {
@@ -24,6 +25,19 @@ std::size_t most_in_one_site(const Membership& membership, const std::vector<Bro
   std::size_t most = 0;
   for (const BrokerId broker : brokers) most = std::max(most, ++in_site[membership[broker].site]);
   return most;
+}
+
+/// If the brokers in service are on just two hosts, returns one that is draining on a third. Otherwise kNoBroker.
+BrokerId draining_on_third_host(const Membership& membership, const std::vector<BrokerId>& brokers) {
+  const auto host_of = [&](BrokerId broker) -> std::string_view {
+    return membership[broker].machine.empty() ? membership[broker].name : membership[broker].machine;
+  };
+  std::set<std::string_view> in_service;
+  for (const BrokerId broker : brokers)
+    if (!membership[broker].draining) in_service.insert(host_of(broker));
+  if (in_service.size() != 2) return kNoBroker;
+  const auto found = std::ranges::find_if(brokers, [&](BrokerId one) { return !in_service.contains(host_of(one)); });
+  return found == brokers.end() ? kNoBroker : *found;
 }
 
 }  // namespace
@@ -93,8 +107,9 @@ std::vector<BrokerId> possible_witnesses(const Membership& membership) {
   const std::size_t in_service = brokers.size() - std::ranges::count_if(brokers, is_draining);
   if (in_service < 2) return brokers;  // No drain can finish, since every log needs two holders.
   const auto first_draining = std::ranges::find_if(brokers, is_draining);
-  const BrokerId third =
-      in_service < kFewestTolerantWitnesses && first_draining != brokers.end() ? *first_draining : kNoBroker;
+  BrokerId third = draining_on_third_host(membership, brokers);
+  if (third == kNoBroker && in_service < kFewestTolerantWitnesses && first_draining != brokers.end())
+    third = *first_draining;
   std::erase_if(brokers, [&](BrokerId broker) { return is_draining(broker) && broker != third; });
   return brokers;
 }

@@ -61,7 +61,8 @@ Tolerance tolerance_of(const Membership& membership, const WitnessSet& set);
 /// Whether `one` tolerates more than `other`, or else is larger, or else is spread more evenly over the sites.
 bool is_better(const Membership& membership, const WitnessSet& one, const WitnessSet& other);
 
-/// Every broker that is in service. If there are just two, one that is draining is added, which they can do without.
+/// Every broker that is in service. If there are just two, or they are on just two hosts, a third that is draining is
+/// added, which they can do without.
 std::vector<BrokerId> possible_witnesses(const Membership& membership);
 
 /// Orders the candidates round-robin by site, and so that no host appears twice before all have appeared once.

@@ -19,6 +19,19 @@ class SharedHosts : public Story {
     keep_busy(publisher("feed", "a1"), subscriber("desk", "a1"));
   }
 
+  /// The hosts have a1 and a2, a3, and a4.
+  void begin_with_third_host_drained() {
+    plan.brokers_in_site = {4};
+    plan.brokers_on_host = {{2, 1, 1}};
+    plan.shape = {.sites = 1, .streams = 2, .lanes = 1, .groups_per_broker = 2};
+    cluster.emplace(world, plan);
+    until_replicated();
+    set_state("a4", "draining");
+    until([&] { return cluster->report().why_not_drained("a4").empty(); }, "the drain to finish");
+    pass(5s);
+    until_replicated();
+  }
+
   /// Checks every few milliseconds, so that it sees the steps of a move too.
   void expect_apart_for(Duration time) {
     for (const Duration end = world.now() + time; world.now() < end; pass(10ms))
@@ -55,6 +68,26 @@ TEST_F(SharedHosts, TwoHostsGetAWarningUntilThereIsAThird) {
   cluster->join(0);
   pass(5s);
   EXPECT_THAT(reports(), testing::Not(HasSubstr("only two hosts")));
+}
+
+/// Found by the simulator. The witnesses all moved to the other two hosts, one of which then had most of them.
+TEST_F(SharedHosts, AHostMayBeLostWhileTheThirdIsDrainedButRunning) {
+  begin_with_third_host_drained();
+  for (Machine* machine : host_of("a1")) kill_for_good(*machine);
+  pass(5s);
+  until_replicated();
+  acknowledged(publisher("feed", "a3").publish({"red"}));
+}
+
+TEST_F(SharedHosts, ABrokerMayBeLostSoonAfterTheThirdHostIsDrainedAndStopped) {
+  plan.settings.failback_delay = 2s;
+  begin_with_third_host_drained();
+  kill_for_good(broker("a4"));
+  pass(500ms);
+  kill_for_good(broker("a1"));
+  pass(5s);
+  until_replicated();
+  acknowledged(publisher("feed", "a3").publish({"red"}));
 }
 
 TEST_F(SharedHosts, CopiesStayApartWhileABrokerDrainsAndComesBack) {
