@@ -60,31 +60,38 @@ void drain(const json::object& request, const ClusterView& cluster, MembershipWa
   membership_watcher.update(text(request, "broker"), change, [reply](const Error& error) { reply(outcome(error)); });
 }
 
-/// Reads the placement of the log that the request names afresh, and then replies with what `answer` returns.
+/// Reads the placement of the log that the request names afresh, and then calls `then`, or replies with an error.
 void with_placement(const json::object& request, Roles& roles, Reply reply,
-                    std::function<std::string(LogId, const Placement&)> answer) {
+                    std::function<void(LogId, const Placement&)> then) {
   const Membership& membership = roles.services.context.cluster.membership;
   std::uint32_t log = 0;
   while (log < membership.log_count() && membership.name_of(LogId{log}) != text(request, "log")) ++log;
   if (log == membership.log_count())
     return reply(outcome({Code::invalid_request, "there is no log named " + text(request, "log")}));
   roles.services.placements.read(LogId{log}, [=, &roles](bool reached) {
-    reply(reached ? answer(LogId{log}, roles.services.placements.of(LogId{log}))
-                  : outcome({Code::unavailable, "etcd did not answer"}));
+    if (!reached) return reply(outcome({Code::unavailable, "etcd did not answer"}));
+    then(LogId{log}, roles.services.placements.of(LogId{log}));
   });
 }
 
 void placement(const json::object& request, Roles& roles, Reply reply) {
-  with_placement(request, roles, std::move(reply), [](LogId, const Placement& present) {
-    return json::serialize(json::object{{"revision", present.revision}});
+  with_placement(request, roles, reply, [reply](LogId, const Placement& present) {
+    reply(json::serialize(json::object{{"revision", present.revision}}));
   });
 }
 
 void recover(const json::object& request, Roles& roles, Reply reply) {
   const bool empty = request.contains("empty") && request.at("empty") == true;
-  with_placement(request, roles, std::move(reply), [=, &roles](LogId log, const Placement& present) {
+  with_placement(request, roles, reply, [=, &roles](LogId log, const Placement& present) {
     const Error outdated = check_revision(request, present.revision, "the log's placement");
-    return outcome(outdated.code == Code::ok ? roles.logs.replica(log)->force(empty) : outdated);
+    if (outdated.code != Code::ok) return reply(outcome(outdated));
+    Replica* const replica = roles.logs.replica(log);
+    replica->compare_copies(empty, [=, &roles, compared_at = present.revision](const Error& objection) {
+      if (objection.code != Code::ok) return reply(outcome(objection));
+      if (roles.services.placements.of(log).revision != compared_at)
+        return reply(outcome({Code::conflict, "the log has just moved, so nothing was done"}));
+      reply(outcome(replica->force(empty)));
+    });
   });
 }
 

@@ -94,6 +94,7 @@ void LocalLog::restore(const Record& record, Location location) {
 }
 
 void LocalLog::end_restoring() {
+  saved_in_journal_ = saved_;
   abandon_draft();
   set_target(furthest_);
   advance();
@@ -136,6 +137,7 @@ std::string LocalLog::draft_identity() const {
 
 LocalLog::Entry LocalLog::write(Record::Kind kind, Offset previous, Offset offset, Bytes body) {
   const Entry entry{previous, offset, journal_.write({kind, log_, previous, offset, saved_, body})};
+  saved_in_journal_ = saved_;
   cache_.push_back({offset, entry.location, std::string(body)});
   cached_bytes_ += entry.location.length;
   entry_bytes_ += entry.location.length;
@@ -200,6 +202,12 @@ void LocalLog::write_trimmed() {
   drop_other_branches();
 }
 
+void LocalLog::write_saved() {
+  if (head_ == 0 || std::exchange(saved_in_journal_, saved_) >= saved_) return;
+  const Location record = journal_.write({Record::Kind::trimmed, log_, trimmed_on_disk_, 0, saved_});
+  journal_.release(std::exchange(trimmed_record_, record));
+}
+
 void LocalLog::adopt_trimmed_record(Location location) {
   journal_.release(std::exchange(trimmed_record_, location));
   trimmed_on_disk_ = trimmed_;
@@ -213,6 +221,7 @@ void LocalLog::adopt_snapshot(Offset offset, std::vector<Location> records) {
   for (const Location& record : snapshot_) snapshot_bytes_ += record.length;
   journal_.note_snapshot(bytes_before, snapshot_bytes_);
   snapshot_offset_ = furthest_ = offset;
+  saved_in_journal_ = saved_;
   adopt_trimmed_record({});
   if (offset != head_) {
     if (!run_.empty()) other_branches_.push_back(std::exchange(run_, {}));
@@ -373,7 +382,7 @@ void LocalLog::discard() {
   cached_bytes_ = snapshot_bytes_ = entry_bytes_ = 0;
   out_of_order_to_ = 0;
   unreadable_.reset();
-  head_ = furthest_ = trimmed_ = trimmed_on_disk_ = saved_ = snapshot_offset_ = 0;
+  head_ = furthest_ = trimmed_ = trimmed_on_disk_ = saved_ = saved_in_journal_ = snapshot_offset_ = 0;
 }
 
 }  // namespace weir

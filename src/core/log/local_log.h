@@ -91,6 +91,9 @@ class LocalLog {
   /// Records how far the log is trimmed. Without that, a restart would take what was trimmed since the snapshot, and
   /// never fetched, for a hole.
   void write_trimmed();
+  /// Records saved(), unless a record says as much already. Only later records say that an entry was saved, so without
+  /// this a restart would take damage to an idle log's last entries for a torn write, and go on without them.
+  void write_saved();
   void note_saved(Offset offset) { saved_ = std::max(saved_, offset); }
   /// Only saved entries are ever trimmed, so this also raises saved().
   void trim(Offset offset) {
@@ -190,6 +193,7 @@ class LocalLog {
   const LogId log_;
   Offset head_ = 0, trimmed_ = 0, trimmed_on_disk_ = 0, saved_ = 0, snapshot_offset_ = 0;
   Offset furthest_ = 0;
+  Offset saved_in_journal_ = 0;  ///< Some record says that so much is saved.
   /// While furthest() is beyond the head: the entry that we are trying to bring the head to, and how far back the
   /// entries that have been set aside lead from there. If that is below the head, they belong to another branch.
   Offset target_ = 0, reached_ = 0;

@@ -90,7 +90,14 @@ bool LocalLog::skip_wanted(Bytes placeholder) {
     return true;
   }
   if (!is_complete() || !unreadable_ || !run_.contains(unreadable_->newest)) return false;
-  replace(after(unreadable_->newest - 1)->previous, unreadable_->newest, placeholder);
+  const Entry entry = *after(unreadable_->newest - 1);
+  if (entry.offset > snapshot_offset_ || !fetch(entry)) return false;
+  // The error may have passed since the entry was last tried.
+  if (rewrite(entry)) {
+    unreadable_.reset();
+    return false;
+  }
+  replace(entry.previous, entry.offset, placeholder);
   return !unreadable_;
 }
 

@@ -123,12 +123,24 @@ struct Unpair {
   Placement placement;
 };
 
+/// What a broker's copy is good for, if an operator orders a recovery.
+struct CopyState {
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+  Offset head = 0, saved = 0;
+  bool is_working = false;      ///< It is a holder's complete copy, and the log needs no recovery.
+  bool is_fetching = false;     ///< It lacks entries that a broker in reach may yet supply.
+  bool is_recoverable = false;  ///< Its broker knows of nothing saved that it lacks.
+};
+
 /// Gives the latest placement that the sender knows of. A receiver that knows of a later one replies with that.
 struct PlacementUpdate {
   static constexpr auto kType = PeerType::placement_update;
-  static constexpr int kFieldNumbers[] = {1, 2};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
   LogId log;
   Placement placement;
+  /// Unless `question` is zero, the receiver replies in any case, with that number as `answer` and with `copy` set.
+  std::uint64_t question = 0, answer = 0;
+  CopyState copy = {};
 };
 
 /// Says what a broker that is not trusted has on its disk. A holder sends it to its partner, and a former holder to the

@@ -26,6 +26,7 @@ Replica::Replica(LogServices& services, LogId id, std::unique_ptr<LocalLog> foun
 
 void Replica::work() {
   if (latest_known_.revision > placement_.revision) adopt_placement(latest_known_);
+  advance_inquiries();
   note_inherited_history();
   storage_.work();
   for (Replicator* paired : {backup(), learners_replicator()})
@@ -324,6 +325,9 @@ void Replica::on(Link from, const Unpair& unpair) {
 }
 
 void Replica::on(Link from, const PlacementUpdate& update) {
+  for (Inquiry& inquiry : inquiries_) inquiry.copies.on(from, update);
+  if (update.question != 0)
+    return peers_.send(from, PlacementUpdate{id(), placement_, 0, update.question, copy_state()});
   if (update.placement.revision < placement_.revision) peers_.send(from, PlacementUpdate{id(), placement_});
 }
 

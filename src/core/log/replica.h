@@ -1,9 +1,11 @@
 #pragma once
 
+#include <list>
 #include <optional>
 
 #include "base/check.h"
 #include "core/log/backfill.h"
+#include "core/log/copy_inquiry.h"
 #include "core/log/learner_watch.h"
 #include "core/log/move_planner.h"
 #include "core/log/replica_state.h"
@@ -80,6 +82,9 @@ class Replica {
   /// broker's copy, or from nothing if `empty` is set. Entries of a stream's history that are damaged here, and that
   /// nobody else has, are given up. That is all that happens if we lead already.
   Error force(bool empty);
+  /// Compares the copies on all brokers in reach. In a later turn it calls `done`, with an error if force() would give
+  /// up a better copy than it keeps.
+  void compare_copies(bool empty, std::function<void(const Error&)> done);
   /// Says why the log cannot be forced to go on from this broker's copy. It is empty if it can.
   std::string flaw_in_copy() const;
   /// Whether we hold the log, and lack entries that a broker in reach may yet supply.
@@ -133,6 +138,11 @@ class Replica {
     Placement placement;
     std::uint64_t partners_incarnation;  ///< Identifies the process that was in sync when we proposed it.
   };
+  struct Inquiry {
+    CopyInquiry copies;
+    bool empty;
+    std::function<void(const Error&)> done;
+  };
 
   template <class State>
   bool is() const {
@@ -161,6 +171,8 @@ class Replica {
   bool is_evacuating() const { return is_leading() && leading().evacuation; }
   std::optional<std::uint32_t> forced_reset_count() const;
   void skip_lost_entries();
+  void advance_inquiries();
+  replication::CopyState copy_state() const;
   void check_invariants() const;
 
   // Changes of placement (replica.cpp).
@@ -239,6 +251,7 @@ class Replica {
   MovePlanner planner_{storage_, placement_, selector_};
   replica_state::Any state_;
   bool may_skip_lost_entries_ = false;  ///< An operator has said that the copies which are out of reach are gone.
+  std::list<Inquiry> inquiries_;
 
   // A change of placement that we are making. Only Founding, TakingOver and Leading make one.
   std::optional<Learner> learner_;

@@ -104,7 +104,7 @@ void Replica::found_log() {
 void Replica::report_copy(Waiting& waiting) {
   const bool is_member = placement_.names(context_.cluster.self);
   const BrokerId recipient = is_member ? placement_.partner_of(context_.cluster.self) : placement_.primary;
-  if (!is_member && local_log().head() == 0) return;
+  if (!is_member && local_log().furthest() == 0) return;
   const Link link = peers_.reach_by_any_path(recipient);
   if (!link || context_.clock.now < waiting.next_report) return;
   waiting.next_report = context_.clock.now + context_.settings.heartbeat;
@@ -235,6 +235,24 @@ bool Replica::is_fetching_history() const {
   return placement_.names(context_.cluster.self) && lacks_entries && !backfill_.has_asked_everyone();
 }
 
+CopyState Replica::copy_state() const {
+  return {local_log().head(), local_log().saved(), placement_.names(context_.cluster.self) && status().complete,
+          is_fetching_history(), flaw_in_copy().empty()};
+}
+
+void Replica::compare_copies(bool empty, std::function<void(const Error&)> done) {
+  inquiries_.push_back({CopyInquiry(storage_), empty, std::move(done)});
+  context_.clock.wake_at(context_.clock.now);
+}
+
+void Replica::advance_inquiries() {
+  std::erase_if(inquiries_, [this](Inquiry& inquiry) {
+    if (!inquiry.copies.work(placement_)) return false;
+    inquiry.done(inquiry.copies.judge(copy_state(), inquiry.empty));
+    return true;
+  });
+}
+
 Error Replica::force(bool empty) {
   learn_placement(placements_.of(id()));
   if (is_leading() && !empty && storage_.is_repair_stuck()) {
@@ -273,7 +291,9 @@ void Replica::skip_lost_entries() {
 }
 
 bool Replica::is_finished() const {
-  return is<Waiting>() && !placement_.names(context_.cluster.self) && local_log().head() == 0;
+  // Damage may leave a copy with no head, and yet with entries that the holders lack.
+  return is<Waiting>() && !placement_.names(context_.cluster.self) && local_log().furthest() == 0 &&
+         inquiries_.empty();
 }
 
 }  // namespace weir

@@ -87,6 +87,7 @@ class ReplicaStorage {
   Offset flushed_;
   std::optional<Journal::Mark> complete_at_;
   std::deque<std::pair<Offset, Journal::Mark>> unflushed_;
+  Offset head_at_housekeeping_ = 0;
   Shortage shortage_;
   Offset inherited_to_ = 0, noted_start_ = 0;
   std::uint64_t assessed_ = 0;  ///< The number of the assessment that `shortage_` comes from.

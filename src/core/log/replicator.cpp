@@ -76,12 +76,13 @@ void Replicator::send(Offset previous, Offset offset, Bytes body) {
 
 void Replicator::probe(std::uint64_t round) {
   const LocalLog& local_log = storage_.local_log();
-  const bool has_changed =
-      round > round_sent_ || (storage_.services().context.clock.housekeeping && local_log.trimmed() > trimmed_sent_);
+  const bool has_news = local_log.trimmed() > trimmed_sent_ || local_log.saved() > saved_sent_;
+  const bool has_changed = round > round_sent_ || (storage_.services().context.clock.housekeeping && has_news);
   if (!begun_ || unpaired_ || !has_changed) return;
   WEIR_CHECK(round >= round_sent_ && local_log.trimmed() >= trimmed_sent_);
   round_sent_ = round;
   trimmed_sent_ = local_log.trimmed();
+  saved_sent_ = local_log.saved();
   storage_.services().peers.send(link_,
                                  Probe{storage_.id(), replication_id_, round, local_log.trimmed(), local_log.saved()});
 }

@@ -39,7 +39,7 @@ class Replicator {
   void send(Offset previous, Offset offset, Bytes body);
   /// Call it in every turn.
   void work();
-  /// Sends a Probe if `round` is new, or from time to time if the log has been trimmed further.
+  /// Sends a Probe if `round` is new, or from time to time if the log has been saved or trimmed further.
   void probe(std::uint64_t round);
   /// Ends the pairing, and tells the follower so.
   void unpair(const Placement& placement);
@@ -57,7 +57,7 @@ class Replicator {
   std::uint64_t round_sent_ = 0, slices_acknowledged_ = 0;
   std::uint64_t queued_bytes_ =
       0;  ///< Of the entries that were sent since the link was last found not to be backed up.
-  Offset trimmed_sent_ = 0;
+  Offset trimmed_sent_ = 0, saved_sent_ = 0;
 };
 
 }  // namespace weir

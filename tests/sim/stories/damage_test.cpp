@@ -148,6 +148,62 @@ TEST_F(DamagedDisk, ALogWaitsIfASavedEntryIsDamagedOnBothHolders) {
   expect_every_event();
 }
 
+/// No later entry says that the last one was saved, so without a record of that it would pass for a torn write.
+class TheLastEntry : public DamagedDisk {
+ protected:
+  /// Leaves both holders stopped, with disks that Damage::rolled_back makes whole again.
+  void stop_an_idle_log() {
+    plan.settings.segment_bytes = 1 << 20;  // So there is no snapshot.
+    store_events();
+    pass(4 * plan.settings.heartbeat);
+    for (Machine* holder : {&primary(), &backup()}) {
+      holder->crash(Crash::power_cut);
+      holder->drive().back_up();
+    }
+  }
+  void expect_the_log_to_wait_for_the_backups_disk() {
+    for (Machine* holder : {&primary(), &backup()}) holder->start();
+    pass(10s);
+    EXPECT_FALSE(status_of(*cluster, 1s).healthy());
+    backup().crash();
+    backup().drive().damage(Damage::rolled_back);
+    backup().start();
+    expect_every_event();
+  }
+};
+
+TEST_F(TheLastEntry, IsNotForgottenIfItIsDamagedOnBothHolders) {
+  stop_an_idle_log();
+  for (Machine* holder : {&primary(), &backup()}) spoil_event(*holder, 39);
+  expect_the_log_to_wait_for_the_backups_disk();
+}
+
+TEST_F(TheLastEntry, IsNotForgottenIfItIsDamagedOnTheBackupAndThePrimarysDiskIsLost) {
+  stop_an_idle_log();
+  primary().drive().damage(Damage::emptied);
+  spoil_event(backup(), 39);
+  expect_the_log_to_wait_for_the_backups_disk();
+}
+
+TEST_F(DamagedDisk, AFormerHolderWhoseCopyLeadsToNoHeadStillSuppliesItsEntries) {
+  plan.settings.segment_bytes = 1 << 20;  // So every entry hangs on the first record.
+  plan.settings.slow_disk = 1h;
+  store_events();
+  backup().drive().hang_reads(true);  // So its damage is found only after the former holder has run for a while.
+  spoil_event(backup(), 10);
+  primary().crash(Crash::power_cut);
+  const StoredRecord first_event = record_of(primary(), 0);
+  for (const StoredRecord& record : records_on(primary().drive()))
+    if (record.log == first_event.log && record.offset < first_event.offset)
+      spoil(primary().drive(), record, world.random());
+  pass(2s);
+  primary().start();
+  pass(3s);
+  backup().drive().hang_reads(false);
+  until_replicated();
+  expect_every_event();
+}
+
 TEST_F(DamagedDisk, ABackupRepairsAFlippedBitSoThatThePrimaryMayBeLost) {
   store_events();
   spoil_event(backup(), 10);
@@ -234,6 +290,52 @@ TEST_F(DamagedDisk, ASessionIsNotYetSentTheEventsAfterAnEntryThatWasGivenUp) {
   Subscriber& back = successor(*absent);
   EXPECT_EQ(ending_of(back), Code::data_lost);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(back.received().size(), serials.size() - 1), "received");
+}
+
+TEST_F(DamagedDisk, AnOperatorsOrderGivesUpNoEntryThatCanBeReadAgain) {
+  store_events();
+  kill_for_good(primary());
+  backup().drive().fail_reads(true);
+  until([this] { return cluster->ask(backup(), R"({"op":"report"})").find("see weir recover") != std::string::npos; });
+  pass(100ms);
+  backup().drive().fail_reads(false);
+  cluster->ask(backup(), R"({"op":"recover","log":"stream-0"})");
+  expect_every_event();
+}
+
+/// This shows a known issue, so its first check is expected to fail. The log's state depends on every entry since its
+/// snapshot, so such an entry cannot be given up alone, and the intact ones go with it.
+TEST_F(DamagedDisk, ALogCannotYetBeRecoveredWithoutAnEntryThatIsNewerThanItsSnapshot) {
+  plan.settings.segment_bytes = 1 << 20;
+  store_events();
+  absent->life().may_end_with = Code::data_lost;
+  for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
+  for (Machine* holder : {&primary(), &backup()}) {
+    spoil_event(*holder, 35);
+    holder->start();
+  }
+  pass(10s);
+  EXPECT_NONFATAL_FAILURE(command(primary(), R"({"op":"recover","log":"stream-0"})"), "missing saved entries");
+  command(primary(), R"({"op":"recover","log":"stream-0","empty":true})");
+  EXPECT_EQ(ending_of(successor(*absent)), Code::data_lost);
+}
+
+/// This shows a known issue, so its last check is expected to fail.
+TEST_F(DamagedDisk, TheEventsOnAFormerHolderAreNotYetKeptIfBothHoldersAreGone) {
+  store_events();
+  absent->life().may_end_with = Code::data_lost;
+  feed->app().kill();
+  backup().crash();
+  pass(3s);
+  const std::array holders{&holder(kStream, "primary"), &holder(kStream, "backup")};
+  for (Machine* gone : holders) gone->crash();
+  for (Machine* gone : holders) gone->drive().damage(Damage::emptied);
+  for (Machine* machine : {holders[0], holders[1], &backup()}) machine->start();
+  pass(5s);
+  recover_stuck_logs(/*empty=*/true);
+  Subscriber& back = successor(*absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(back.received().size(), serials.size()), "received");
 }
 
 TEST_F(DamagedDisk, AnEntryThatNoCopyCanSupplyDoesNotHoldUpTheRepairOfOthers) {

@@ -90,5 +90,34 @@ TEST_F(FindingCopies, IsNotHeldUpByALearnerThatSeemsWellButGetsNowhere) {
   expect_all_to_arrive();
 }
 
+/// The order comes from a program that has not compared the copies, as `weir recover` does.
+class AnUncheckedOrder : public FindingCopies {
+ protected:
+  void expect_refusal(Machine& machine, bool empty, Machine& better) {
+    EXPECT_THAT(cluster->ask(machine, fmt::format(R"({{"op":"recover","log":"stream-0","empty":{}}})", empty)),
+                testing::AllOf(testing::HasSubstr("error"), testing::HasSubstr(better.name())));
+  }
+};
+
+TEST_F(AnUncheckedOrder, DoesNotEmptyALogThatWorks) {
+  begin_with_an_absent_session();
+  publish(20);
+  expect_refusal(relay(), /*empty=*/true, primary());
+  pass(3s);
+  expect_all_to_arrive();
+}
+
+TEST_F(AnUncheckedOrder, DoesNotEmptyALogThatHasAUsableCopy) {
+  begin_with_an_absent_session();
+  publish(20);
+  for (Machine* holder : {&primary(), &backup()}) holder->crash();
+  backup().start();
+  pass(3s);
+  for (Machine* machine : {&relay(), &backup()}) expect_refusal(*machine, /*empty=*/true, backup());
+  command(backup(), R"({"op":"recover","log":"stream-0"})");
+  primary().start();
+  expect_all_to_arrive();
+}
+
 }  // namespace
 }  // namespace weir::sim

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "core/log/messages.h"
+#include "core/log/replica_storage.h"
+#include "weir/error.h"
+
+namespace weir {
+
+/// Asks every other broker about its copy of a log, before an operator's order to recover that log is obeyed. `weir
+/// recover` compares the copies too, but an order may come from another program, or a holder may have returned since. A
+/// Replica owns one for each order that is waiting.
+class CopyInquiry {
+ public:
+  explicit CopyInquiry(ReplicaStorage& storage);
+
+  /// Call it in every turn. Returns true once every broker has answered, is down, or has had long enough.
+  bool work(const Placement& placement);
+  void on(Link from, const replication::PlacementUpdate& update);
+  /// Returns an error if going on from our own copy, or from nothing if `empty` is set, would give up a better one.
+  Error judge(const replication::CopyState& ours, bool empty) const;
+
+ private:
+  Context& context_;
+  Peers& peers_;
+  const LogId log_;
+  const std::uint64_t question_;
+  const Instant deadline_;
+  std::map<BrokerId, Link> asked_;
+  std::map<BrokerId, replication::CopyState> answers_;
+};
+
+}  // namespace weir
