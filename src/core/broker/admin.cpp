@@ -74,23 +74,27 @@ void with_placement(const json::object& request, Roles& roles, Reply reply,
   });
 }
 
+Moment moment_of(const Roles& roles) { return {roles.services.peers.incarnation(), roles.services.context.clock.now}; }
+
 void placement(const json::object& request, Roles& roles, Reply reply) {
-  with_placement(request, roles, reply, [reply](LogId, const Placement& present) {
-    reply(json::serialize(json::object{{"revision", present.revision}}));
+  with_placement(request, roles, reply, [reply, &roles](LogId, const Placement& present) {
+    reply(json::serialize(json::object{{"revision", present.revision}, {"moment", moment_of(roles).to_json()}}));
   });
 }
 
 void recover(const json::object& request, Roles& roles, Reply reply) {
   const bool empty = request.contains("empty") && request.at("empty") == true;
   with_placement(request, roles, reply, [=, &roles](LogId log, const Placement& present) {
-    const Error outdated = check_revision(request, present.revision, "the log's placement");
+    Error outdated = check_revision(request, present.revision, "the log's placement");
+    if (outdated.code == Code::ok) outdated = check_moment(request, moment_of(roles));
     if (outdated.code != Code::ok) return reply(outcome(outdated));
     Replica* const replica = roles.logs.replica(log);
     replica->compare_copies(empty, [=, &roles, compared_at = present.revision](const Error& objection) {
       if (objection.code != Code::ok) return reply(outcome(objection));
       if (roles.services.placements.of(log).revision != compared_at)
         return reply(outcome({Code::conflict, "the log has just moved, so nothing was done"}));
-      reply(outcome(replica->force(empty)));
+      const Error expired = check_moment(request, moment_of(roles));
+      reply(outcome(expired.code == Code::ok ? replica->force(empty) : expired));
     });
   });
 }

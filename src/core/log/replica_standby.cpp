@@ -292,8 +292,7 @@ void Replica::skip_lost_entries() {
 
 bool Replica::is_finished() const {
   // Damage may leave a copy with no head, and yet with entries that the holders lack.
-  return is<Waiting>() && !placement_.names(context_.cluster.self) && local_log().furthest() == 0 &&
-         inquiries_.empty();
+  return is<Waiting>() && !placement_.names(context_.cluster.self) && local_log().furthest() == 0 && inquiries_.empty();
 }
 
 }  // namespace weir

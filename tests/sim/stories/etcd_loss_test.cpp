@@ -362,8 +362,12 @@ TEST_F(EtcdLoss, InTheMiddleOfARebuildOrAfterItIsMadeGoodToo) {
   until([&] { return late.left(); });
   etcd().restore();
   acknowledged(publisher("late", "b1").publish({"red"}));
-  EXPECT_EQ(generations(), 2);
+  // The name waited for every broker's part of a second rebuild. The last of them may hear of its end a moment later.
+  for (Machine* machine : cluster->machines())
+    EXPECT_TRUE(etcd().keys().contains("generation-2/done/" + machine->name())) << machine->name();
   expect_names_to_be_known();
+  until([&] { return generations() >= 2; });
+  EXPECT_EQ(generations(), 2);
 }
 
 TEST_F(EtcdLoss, AgainJustAfterARebuildAndAPowerCutEverywhereIsMadeGood) {
