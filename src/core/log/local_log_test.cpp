@@ -1,6 +1,7 @@
 #include "core/log/local_log.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -488,6 +489,23 @@ TEST_F(LocalLogTest, ACopyThatBecameCompleteByTrimmingIsStillCompleteAfterAResta
   Process process(disk);
   EXPECT_TRUE(process.local_log.is_complete());
   EXPECT_EQ(process.local_log.stored_snapshot(), "state");
+}
+
+/// This shows a known issue, so its last check is expected to fail. The copy has every saved entry, but its new head
+/// hangs on an unsaved one that only the source has.
+TEST_F(LocalLogTest, ACopyIsNotYetCompleteIfAPowerCutKeepsAReceivedSnapshotAndLosesItsTail) {
+  write({"saved", "abandoned"});
+  {
+    Process process(disk);
+    process.local_log.note_saved(offset_at(1, 1));
+    process.local_log.write_aside(offset_at(1, 1), offset_at(2, 2), std::string(100, 'x'));
+    process.local_log.add_to_draft("state");
+    process.local_log.end_draft(offset_at(2, 2));
+    process.flush();
+  }
+  ASSERT_EQ(std::erase_if(disk.files, [](const auto& file) { return file.second.find("xxxx") != std::string::npos; }),
+            1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(Process(disk).local_log.is_complete()), "is_complete");
 }
 
 }  // namespace

@@ -114,7 +114,7 @@ Result<std::string> recover(const RecoverFlags& flags) {
   const admin::Health health = admin::check_cluster(options, kRecoveryCheckTimeout);
   const admin::BrokerHealth* broker = health.find(flags.broker);
   if (!broker) return no_such_broker(health, flags.broker);
-  // The broker sees only its own copy.
+  // The broker compares the copies too, but cannot say which command to run instead.
   if (Error error = admin::check_recovery(health, flags.log, flags.broker, flags.empty); error.code != Code::ok)
     return error;
   options.servers = {broker->client};

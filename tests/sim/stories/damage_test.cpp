@@ -152,10 +152,10 @@ TEST_F(DamagedDisk, ALogWaitsIfASavedEntryIsDamagedOnBothHolders) {
 class TheLastEntry : public DamagedDisk {
  protected:
   /// Leaves both holders stopped, with disks that Damage::rolled_back makes whole again.
-  void stop_an_idle_log() {
+  void stop_a_log_that_was_idle_for(int heartbeats) {
     plan.settings.segment_bytes = 1 << 20;  // So there is no snapshot.
     store_events();
-    pass(4 * plan.settings.heartbeat);
+    pass(heartbeats * plan.settings.heartbeat);
     for (Machine* holder : {&primary(), &backup()}) {
       holder->crash(Crash::power_cut);
       holder->drive().back_up();
@@ -173,16 +173,28 @@ class TheLastEntry : public DamagedDisk {
 };
 
 TEST_F(TheLastEntry, IsNotForgottenIfItIsDamagedOnBothHolders) {
-  stop_an_idle_log();
+  stop_a_log_that_was_idle_for(4);
   for (Machine* holder : {&primary(), &backup()}) spoil_event(*holder, 39);
   expect_the_log_to_wait_for_the_backups_disk();
 }
 
 TEST_F(TheLastEntry, IsNotForgottenIfItIsDamagedOnTheBackupAndThePrimarysDiskIsLost) {
-  stop_an_idle_log();
+  stop_a_log_that_was_idle_for(4);
   primary().drive().damage(Damage::emptied);
   spoil_event(backup(), 39);
   expect_the_log_to_wait_for_the_backups_disk();
+}
+
+/// This shows a known issue, so its last check is expected to fail. No record says yet that the entry was saved.
+TEST_F(TheLastEntry, IsStillForgottenIfBothHoldersStopJustAfterItWasAcknowledged) {
+  stop_a_log_that_was_idle_for(0);
+  feed->app().kill();
+  for (Machine* holder : {&primary(), &backup()}) {
+    spoil_event(*holder, 39);
+    holder->start();
+  }
+  pass(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status_of(*cluster, 1s).healthy()), "healthy");
 }
 
 TEST_F(DamagedDisk, AFormerHolderWhoseCopyLeadsToNoHeadStillSuppliesItsEntries) {
