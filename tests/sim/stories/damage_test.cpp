@@ -152,10 +152,10 @@ TEST_F(DamagedDisk, ALogWaitsIfASavedEntryIsDamagedOnBothHolders) {
 class TheLastEntry : public DamagedDisk {
  protected:
   /// Leaves both holders stopped, with disks that Damage::rolled_back makes whole again.
-  void stop_a_log_that_was_idle_for(int heartbeats) {
+  void stop_an_idle_log() {
     plan.settings.segment_bytes = 1 << 20;  // So there is no snapshot.
     store_events();
-    pass(heartbeats * plan.settings.heartbeat);
+    pass(4 * plan.settings.heartbeat);
     for (Machine* holder : {&primary(), &backup()}) {
       holder->crash(Crash::power_cut);
       holder->drive().back_up();
@@ -173,13 +173,13 @@ class TheLastEntry : public DamagedDisk {
 };
 
 TEST_F(TheLastEntry, IsNotForgottenIfItIsDamagedOnBothHolders) {
-  stop_a_log_that_was_idle_for(4);
+  stop_an_idle_log();
   for (Machine* holder : {&primary(), &backup()}) spoil_event(*holder, 39);
   expect_the_log_to_wait_for_the_backups_disk();
 }
 
 TEST_F(TheLastEntry, IsNotForgottenIfItIsDamagedOnTheBackupAndThePrimarysDiskIsLost) {
-  stop_a_log_that_was_idle_for(4);
+  stop_an_idle_log();
   primary().drive().damage(Damage::emptied);
   spoil_event(backup(), 39);
   expect_the_log_to_wait_for_the_backups_disk();
@@ -187,10 +187,13 @@ TEST_F(TheLastEntry, IsNotForgottenIfItIsDamagedOnTheBackupAndThePrimarysDiskIsL
 
 /// This shows a known issue, so its last check is expected to fail. No record says yet that the entry was saved.
 TEST_F(TheLastEntry, IsStillForgottenIfBothHoldersStopJustAfterItWasAcknowledged) {
-  stop_a_log_that_was_idle_for(0);
-  feed->app().kill();
+  begin();
+  Publisher& pub = publisher();
+  publish_bulk(pub, "red", 1);
+  pub.app().kill();
+  for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
   for (Machine* holder : {&primary(), &backup()}) {
-    spoil_event(*holder, 39);
+    spoil_event(*holder, 0);
     holder->start();
   }
   pass(10s);
