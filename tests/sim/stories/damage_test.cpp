@@ -324,6 +324,7 @@ TEST_F(DamagedDisk, ALogCannotYetBeRecoveredWithoutAnEntryThatIsNewerThanItsSnap
   plan.settings.segment_bytes = 1 << 20;
   store_events();
   absent->life().may_end_with = Code::data_lost;
+  feed->app().kill();
   for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
   for (Machine* holder : {&primary(), &backup()}) {
     spoil_event(*holder, 35);
