@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
+#include "tests/support/known_issue.h"
 #include "tests/support/summary_link.h"
 
 namespace weir::summary {
@@ -63,6 +66,61 @@ TEST(MergedSummary, ReusesTheNumbersOfAttributesThatNoMemberTests) {
     for (int earlier = 0; earlier <= round; ++earlier)
       EXPECT_TRUE(relay.admits(Event().set(fmt::format("sector_{}", earlier), "shipping")));
   }
+}
+
+/// Members come and go between the slices of sweeps, so numbers are freed and reused at every stage of one.
+TEST(MergedSummary, AdmitsWhatEveryMemberWantsWhileNumbersAreReused) {
+  struct Wish {
+    Summary::Member member;
+    Event event;
+  };
+  std::mt19937 random(1);
+  const Tuning tuning = {.sweep_period = 0s, .slice_effort = 20'000};
+  Link edge(std::make_unique<MergedSummary>(tuning)), relay(std::make_unique<MergedSummary>(tuning));
+  edge.feed(relay);
+  std::vector<Wish> wishes;
+  Instant now;
+  for (int step = 0; step < 4000; ++step) {
+    std::string selector = "TRUE";
+    Event event;
+    for (int part = random() % 3; part >= 0; --part) {
+      const std::string name = fmt::format("a{}_{}", part, step / 2 + random() % 20);
+      const int value = random() % 8, form = random() % (part == 0 ? 2 : 3);
+      selector += form == 0 ? fmt::format(" AND {} = 'v{}'", name, value)
+                            : fmt::format(" AND {} {} {}", name, form == 1 ? "=" : ">=", value);
+      if (form == 0)
+        event.set(name, fmt::format("v{}", value));
+      else
+        event.set(name, value);
+    }
+    wishes.push_back({edge.add(selector), std::move(event)});
+    if (wishes.size() > 500) {
+      std::swap(wishes[random() % wishes.size()], wishes.back());
+      edge.summary->remove(wishes.back().member);
+      wishes.pop_back();
+    }
+    now += 1ms;
+    for (Link* link : {&edge, &relay}) {
+      link->summary->work(now);
+      link->send();
+    }
+    if (step % 200 != 0) continue;
+    for (const Wish& wish : wishes) ASSERT_TRUE(edge.admits(wish.event) && relay.admits(wish.event)) << step;
+  }
+  EXPECT_FALSE(edge.admits(reading("hall", 1))) << "A summary that admits everything would prove nothing.";
+}
+
+/// This shows a known issue, so its last check is expected to fail.
+TEST(MergedSummary, AFilterThatFoundNoNumberForItsAttributeIsNotYetNarrowedOnceThereIsRoom) {
+  Link link;
+  Instant now;
+  std::vector<Summary::Member> crowd;
+  for (int name = 0; name < 4096; ++name) crowd.push_back(link.add(fmt::format("limit_{} = 1", name)));
+  link.add("sector = 'shipping'");
+  for (const Summary::Member member : crowd) link.summary->remove(member);
+  link.settle(now);
+  EXPECT_TRUE(link.admits(Event().set("sector", "shipping")));
+  EXPECTED_TO_FAIL(EXPECT_FALSE(link.admits(reading("hall", 1))));
 }
 
 TEST(MergedSummary, GivesUpASetThatWouldGrowAValueAtATime) {

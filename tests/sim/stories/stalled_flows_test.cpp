@@ -3,6 +3,7 @@
 #include <boost/json.hpp>
 
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -173,6 +174,97 @@ TEST_F(UnequalReturns, TheGroupSkipsTheBacklogOfAMemberThatHasLeft) {
 }
 
 TEST_F(UnequalReturns, TheOneThatIsAheadLeavesThoughTheOthersConnectionNeverFills) { expect_no_wait_for_the_backlog(); }
+
+/// This shows a known issue, so its last check is expected to fail.
+TEST_F(StalledFlows, ADrainIsNotYetKeptFromEndingWhileAnEdgeStillUsesTheRelay) {
+  plan.shape.lanes = 1;
+  begin();
+  subscriber_to("red", 60 * kManyFilters);
+  const std::uint64_t moves = count_at(edge(), "relay_changed");
+  drain(relay());
+  for (int look = 0; !cluster->report().why_not_drained(relay().name()).empty(); ++look) {
+    ASSERT_LT(look, 100);
+    pass(250ms);
+  }
+  EXPECTED_TO_FAIL(EXPECT_GT(count_at(edge(), "relay_changed"), moves));
+}
+
+/// This shows a known issue, so its last check is expected to fail.
+TEST_F(StalledFlows, ASessionIsNotYetKeptFromWaitingWhileTwoLongReplaysHoldBothPlaces) {
+  begin();
+  Publisher& pub = publisher();
+  Subscriber &first = subscriber_to("blue", 1, "first"), &second = subscriber_to("blue", 1, "second");
+  Subscriber& quick = subscriber_to("red", 1, "quick");
+  first.app().kill();
+  second.app().kill();
+  publish_bulk(pub, "blue", 3000);
+  pass(1s);
+  quick.app().kill();
+  const Publication& news = acknowledged(pub.publish({"red"}));
+
+  for (Subscriber* slow : {&first, &second}) {
+    successor(*slow);
+    pass(50ms);
+  }
+  until_received(successor(quick), news);
+  EXPECTED_TO_FAIL(EXPECT_LT(count("replay_events_sent"), 3000));
+}
+
+/// The parameter is how many milliseconds into the shared replay the session that is ahead changes its filters.
+class ChangeInASharedReplay : public StalledFlows, public testing::WithParamInterface<int> {};
+
+TEST_P(ChangeInASharedReplay, LosesAndRepeatsNothingWhenTheGroupSplits) {
+  if (GetParam() % 2) plan.settings.client_backlog_bytes = 16 << 10;
+  if (GetParam() % 3 == 0) plan.settings.catch_up_buffer_bytes = 64 << 10;
+  begin();
+  Publisher& pub = publisher();
+  Subscriber &slow = subscriber_to("blue", 1, "slow"), &quick = subscriber_to("red", 1, "quick");
+  slow.app().kill();
+  publish_bulk(pub, "blue", 2000);
+  pass(1s);
+  quick.app().kill();
+  for (const char* topic : {"red", "green", "blue"}) publish_bulk(pub, topic, 30);
+
+  hold(relay().host(), edge().host());  // So that the two join together.
+  Subscriber &slow_again = successor(slow), &quick_again = successor(quick);
+  release_all();
+  for (int ms = 0; ms < 400; ++ms, pass(1ms)) {
+    if (ms % 5 == 0) pub.publish({ms % 3 == 0 ? "red" : ms % 3 == 1 ? "green" : "blue"});
+    if (ms != GetParam()) continue;
+    quick_again.modify(0, topic_is("green"));
+    slow_again.subscribe(1, topic_is("green"));
+  }
+  acknowledged(quick_again.subscribe(1, topic_is("last")));
+  acknowledged(slow_again.subscribe(2, topic_is("last")));
+  const Publication& last = pub.publish({"last"});
+  until_received(quick_again, last);
+  until_received(slow_again, last);
+  EXPECT_GE(count("catch_up_started"), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(StalledFlows, ChangeInASharedReplay, testing::Values(0, 35, 75, 130));
+
+/// The parameter is how many milliseconds at a time each broker on the way gets no processor.
+class StarvedBrokers : public StalledFlows, public testing::WithParamInterface<int> {};
+
+TEST_P(StarvedBrokers, AreNotPassedOverAsRelays) {
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber_to("red");
+  for (int round = 0; round < 12; ++round) {
+    for (Machine* machine : {&relay(), &edge(), &primary(), &relay(), &backup()}) {
+      machine->process().pause();
+      pass(GetParam() * 1ms);
+      machine->process().resume();
+      pass(10ms);
+    }
+    if (round % 4 == 0) pub.publish({"red"});
+  }
+  time_to_deliver(pub, sub);
+  EXPECT_EQ(count("relay_passed_over"), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(StalledFlows, StarvedBrokers, testing::Values(450, 800));
 
 }  // namespace
 }  // namespace weir::sim
