@@ -16,3 +16,7 @@ connection has been read.
 
 **Cost.** The steady clock is read once for each frame from a client. A tenant with many busy connections gets no more of a
 saturated broker's reading time than a tenant with one.
+
+**What failed.** At first a tenant was charged for all the time that passed during a read. If the process was paused or lost its
+processor just then, that tenant went unread until busy tenants had used as much time. One read now counts as 50 ms at most
+(`ReadQueue.AGroupDoesNotPayForAPause...`).

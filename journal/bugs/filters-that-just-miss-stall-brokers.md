@@ -23,3 +23,4 @@ now bounded too, and a long beat is the last of its turn.
 **This is only partly fixed.** The tenant is now unloaded within a second. But on a machine with three times as much work as
 processors, others still waited from 2 to 9 s while its million filters were removed, and the broker was taken for dead. One likely cause
 is that `ChangePipeline::on_stopping` retires all of a session's filters in one turn.
+`ChangePipelineTest.AStoppingSessionsFiltersAreNotYetRetiredOverSeveralTurns` shows that, and is expected to fail.

@@ -44,10 +44,13 @@ class ReadQueue {
     return {connection, id};
   }
 
+  /// A read that seems much longer than any should be has met a pause of the whole process. If the group paid for that,
+  /// it would go unread until busy groups had used as much.
   void charge(InputGroup id, Duration time) {
+    constexpr Duration kLongestRead = 50ms;
     Group& group = groups_[id];
     auto place = waiting_.extract({group.used, id});
-    group.used += time;
+    group.used += std::min(time, kLongestRead);
     if (!place) return;
     place.value().first = group.used;
     waiting_.insert(std::move(place));

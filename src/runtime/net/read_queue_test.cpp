@@ -26,5 +26,21 @@ TEST(ReadQueue, GroupsGetEqualTimeWhateverTheirConnectionsAndSaveNoneWhileIdle) 
   EXPECT_NEAR(used[2] / 1ms, 1000, 20);
 }
 
+TEST(ReadQueue, AGroupDoesNotPayForAPauseOfTheProcessThatFellInItsRead) {
+  ReadQueue queue;
+  queue.push({ConnectionId{1}, 1});
+  queue.push({ConnectionId{2}, 2});
+  const ReadQueue::Item unlucky = queue.pop();
+  queue.charge(unlucky.group, 10s);
+  queue.push(unlucky);
+  int reads_ahead = 0;
+  for (ReadQueue::Item item = queue.pop(); item.group != unlucky.group; item = queue.pop()) {
+    ++reads_ahead;
+    queue.charge(item.group, 2ms);
+    queue.push(item);
+  }
+  EXPECT_LE(reads_ahead, 25);
+}
+
 }  // namespace
 }  // namespace weir::net

@@ -1,5 +1,7 @@
 #include "core/edge/changes/change_pipeline.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/support/edge_fixtures.h"
 
 namespace weir {
@@ -272,6 +274,18 @@ TEST_F(ChangesAtQuotaTest, ASessionThatLeavesBeforeItsLastBatchIsAppendedCountsW
   checkpoints.confirm(kClient, 1, changes);
   sessions.remove(*first);
   EXPECT_FALSE(second_may_subscribe());
+}
+
+/// This shows a known issue, so its last check is expected to fail. With a million filters, that one step can make the
+/// turn so long that the broker is taken for dead.
+TEST_F(ChangePipelineTest, AStoppingSessionsFiltersAreNotYetRetiredOverSeveralTurns) {
+  FakeWorkClock slow(1ms);
+  context.work_clock = &slow;
+  const Filter filter = *Filter::parse("x > 100");
+  for (int id = 0; id < 20'000; ++id) changes.add_stored_filter(*session, id, filter, filter.footprint().cost(7));
+  ASSERT_NE(session->delivery().loaded, Cost{});
+  changes.on_stopping(*session);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(session->delivery().loaded, Cost{}), "loaded");
 }
 
 }  // namespace
