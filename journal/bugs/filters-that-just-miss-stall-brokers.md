@@ -19,8 +19,10 @@ charged twice for the events that it left to a replay.
 waited over 4 s.
 A replay also matched one event of every batch whatever its budget, which with many short batches made turns of seconds. That is
 now bounded too, and a long beat is the last of its turn.
+Retired filters did not leave the index first if the machine was much slower than estimated, because the estimate of their walk was
+compared with measured time. It is now compared with the other estimates (`DispatcherTest.RetiredFiltersLeaveTheIndexFirstAlso...`).
 
-**This is only partly fixed.** The tenant is now unloaded within a second. But on a machine with three times as much work as
-processors, others still waited from 2 to 9 s while its million filters were removed, and the broker was taken for dead. One likely cause
-is that `ChangePipeline::on_stopping` retires all of a session's filters in one turn.
+**This is only partly fixed.** The tenant is now unloaded within a second. But `ChangePipeline::on_stopping` retires all of a
+session's filters in one turn, which for a million takes 0.3 s of processor time. On a machine with three times as much work as
+processors the broker is then taken for dead, and others wait 1 to 2 s.
 `ChangePipelineTest.AStoppingSessionsFiltersAreNotYetRetiredOverSeveralTurns` shows that, and is expected to fail.

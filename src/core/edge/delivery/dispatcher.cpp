@@ -311,7 +311,9 @@ std::size_t Dispatcher::match(std::span<const Bytes> events, MatchingWork& work)
   Stopwatch stopwatch(context_.work_clock);
   index_.match(events, found_, this);
   const Work measured = (stopwatch.lap() - measured_long_checks_) / 2, estimated = work.total() - before;
-  if (measured > estimated) work.add(nullptr, measured - estimated);
+  const Work missed = measured - std::min(measured, estimated);
+  work.add(nullptr, missed);
+  missed_by_estimates_ += missed;
   return has_deferred_ ? 0 : found_.events();
 }
 
@@ -525,8 +527,10 @@ void Dispatcher::end_turn() {
   // Retired filters are still matched until they are cleared away, so clearing gets as much time as matching took.
   constexpr Work kLeastWork = 2'000'000;
   const Work matching = std::exchange(work_since_clearing_, 0);
+  // The walk is only estimated, so it is compared with the other estimates and not with the time that was measured.
+  const Work estimated_matching = matching - std::min(matching, std::exchange(missed_by_estimates_, 0));
   if (matching > 0 || retired_out_of_index_ == retired_.size())
-    has_cleared_index_first_ = std::exchange(walk_of_retired_, 0) > std::max(kLeastWork, matching / 2);
+    has_cleared_index_first_ = std::exchange(walk_of_retired_, 0) > std::max(kLeastWork, estimated_matching / 2);
   if (has_cleared_index_first_) return clear_index_first();
   if (matching < kLeastWork && (rests_from_clearing() || context_.puts_off())) return;
   constexpr std::size_t kTogether = 16;

@@ -200,6 +200,7 @@ class Dispatcher final : private CheckObserver {
   bool has_deferred_ = false;      ///< Some check of that group's first event is unfinished.
   Work work_since_clearing_ = 0;
   Work walk_of_retired_ = 0;                 ///< The part of that which went on walking past retired versions.
+  Work missed_by_estimates_ = 0;             ///< The part of it that only the clock has shown.
   std::size_t retired_out_of_index_ = 0;     ///< So many at the front of `retired_` have left the index.
   bool has_cleared_index_first_ = false;     ///< In the previous turn.
   bool has_cleared_a_large_filter_ = false;  ///< In the previous turn.

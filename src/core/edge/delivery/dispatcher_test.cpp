@@ -86,6 +86,23 @@ TEST_F(DispatcherTest, FiltersThatJustMissEndTheTurnAndAreChargedToTheirTenant) 
   session->account = other->account = nullptr;
 }
 
+TEST_F(DispatcherTest, RetiredFiltersLeaveTheIndexFirstAlsoOnAMachineThatIsSlowerThanEstimated) {
+  Account heavy{.tenant = {.quotas = kDefaultQuotas}};
+  session->account = &heavy;
+  for (int id = 0; id < 20'000; ++id) add_filter(*session, id, "x > 100");
+  for (Version version = 0; version < 20'000; ++version) dispatcher.retire(version);
+  FakeWorkClock slow(20ms);
+  context.work_clock = &slow;
+  for (int n = 0; n < 1000; ++n) publish(100);
+  EXPECT_FALSE(dispatcher.deliver_live());
+  dispatcher.charge_tenants();
+  context.work_clock = nullptr;
+  dispatcher.end_turn();
+  EXPECT_EQ(dispatcher.size(), 0u);
+  EXPECT_EQ(add_filter(*session, 0, "x > 0"), 20'000u) << "no time has gone on freeing their versions";
+  session->account = nullptr;
+}
+
 TEST_F(DispatcherTest, AReplayOfManyShortBatchesStillEndsTheTurn) {
   FakeWorkClock slow(10ms);
   context.work_clock = &slow;
