@@ -26,6 +26,7 @@ Replica::Replica(LogServices& services, LogId id, std::unique_ptr<LocalLog> foun
 
 void Replica::work() {
   if (latest_known_.revision > placement_.revision) adopt_placement(latest_known_);
+  advance_inquiries();
   note_inherited_history();
   storage_.work();
   for (Replicator* paired : {backup(), learners_replicator()})
@@ -294,7 +295,10 @@ void Replica::on(Link from, const Accept& accept) {
   // A restarted backup cannot know whether its earlier process deposed us, or proposed to with a request that is still
   // on its way to the directory. So it is treated as a learner, and nothing commits until a proposal of our own has
   // succeeded, which rules out both.
-  if (backup() && backup()->is(from, accept.replication_id) && !accept.is_same_process) {
+  // The answer is about the placement that the invitation named. If that is an earlier one, the backup was invited as a
+  // proposed learner, and so is known to be the same process.
+  if (backup() && backup()->is(from, accept.replication_id) && !accept.is_same_process &&
+      backup()->invited_under() == placement_.revision) {
     if (proposal_) return backup()->unpair(placement_);
     drop_learner();
     learner_ = Learner{std::move(leading().backup)};
@@ -323,6 +327,9 @@ void Replica::on(Link from, const Unpair& unpair) {
 }
 
 void Replica::on(Link from, const PlacementUpdate& update) {
+  for (Inquiry& inquiry : inquiries_) inquiry.copies.on(from, update);
+  if (update.question != 0)
+    return peers_.send(from, PlacementUpdate{id(), placement_, 0, update.question, copy_state()});
   if (update.placement.revision < placement_.revision) peers_.send(from, PlacementUpdate{id(), placement_});
 }
 

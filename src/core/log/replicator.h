@@ -18,6 +18,8 @@ class Replicator {
   Link link() const { return link_; }
   replication::ReplicationId replication_id() const { return replication_id_; }
   replication::ReplicationId proposal_token() const { return proposal_token_; }
+  /// The revision of the placement that the invitation named.
+  Directory::Revision invited_under() const { return invited_under_; }
   bool is(Link link, replication::ReplicationId replication_id) const {
     return link == link_ && replication_id == replication_id_;
   }
@@ -39,7 +41,7 @@ class Replicator {
   void send(Offset previous, Offset offset, Bytes body);
   /// Call it in every turn.
   void work();
-  /// Sends a Probe if `round` is new, or from time to time if the log has been trimmed further.
+  /// Sends a Probe if `round` is new, or from time to time if the log has been saved or trimmed further.
   void probe(std::uint64_t round);
   /// Ends the pairing, and tells the follower so.
   void unpair(const Placement& placement);
@@ -51,13 +53,14 @@ class Replicator {
   ReplicaStorage& storage_;
   const Link link_;
   const replication::ReplicationId replication_id_, proposal_token_;
+  const Directory::Revision invited_under_;
   std::optional<OutgoingSnapshot> snapshot_;  ///< Between Accept and Begin.
   bool begun_ = false, unpaired_ = false;
   replication::Progress progress_{};
   std::uint64_t round_sent_ = 0, slices_acknowledged_ = 0;
   std::uint64_t queued_bytes_ =
       0;  ///< Of the entries that were sent since the link was last found not to be backed up.
-  Offset trimmed_sent_ = 0;
+  Offset trimmed_sent_ = 0, saved_sent_ = 0;
 };
 
 }  // namespace weir
