@@ -1,8 +1,7 @@
 #include "core/edge/changes/change_pipeline.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "tests/support/edge_fixtures.h"
+#include "tests/support/known_issue.h"
 
 namespace weir {
 namespace {
@@ -336,7 +335,7 @@ TEST_F(ChangePipelineTest, AStoppingSessionsFiltersAreNotYetRetiredOverSeveralTu
   for (int id = 0; id < 20'000; ++id) changes.add_stored_filter(*session, id, filter, filter.footprint().cost(7));
   ASSERT_NE(session->delivery().loaded, Cost{});
   changes.on_stopping(*session);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(session->delivery().loaded, Cost{}), "loaded");
+  EXPECTED_TO_FAIL(EXPECT_NE(session->delivery().loaded, Cost{}));
 }
 
 }  // namespace
