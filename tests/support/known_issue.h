@@ -15,8 +15,9 @@ void run_expecting_failure(const Checks& checks) {
     const testing::ScopedFakeTestPartResultReporter interceptor(&failures);
     checks();
   }
-  std::cout << (failures.size() > 0 ? "This failed, as expected: it is a known issue.\n"
-                                    : "This known issue did not show. If it is fixed, make its check an ordinary one.\n");
+  std::cout << (failures.size() > 0
+                    ? "This failed, as expected: it is a known issue.\n"
+                    : "This known issue did not show. If it is fixed, make its check an ordinary one.\n");
 }
 
 }  // namespace weir

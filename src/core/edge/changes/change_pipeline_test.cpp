@@ -1,6 +1,7 @@
 #include "core/edge/changes/change_pipeline.h"
 
 #include "tests/support/edge_fixtures.h"
+#include "tests/support/known_issue.h"
 
 namespace weir {
 namespace {
@@ -257,6 +258,22 @@ TEST_F(ChangePipelineTest, ARecordKeepsEveryRefusalThatMayBeUnheardAndFewOthers)
     }
   }
   EXPECT_EQ(refusals_read, requests);
+}
+
+/// This shows a known issue, so its last check is expected to fail. Unloading a tenant does not free its records.
+TEST_F(ChangePipelineTest, NoTenantIsShedForTheStoredFiltersOfAnothersAbsentSession) {
+  for (int id = 0; id < 100; ++id) request(Op::subscribe, id, "x = 1" + std::string(10'000, ' '));
+  for (int round = 0; round < 100; ++round) complete();
+  sessions.remove(*session);
+  LoadShedder::Weights weights;
+  quotas.weigh_tenants(weights);
+  const std::uint64_t stored = weights[""], limit = stored + stored / 4;
+  ASSERT_GT(stored, 1'000'000u);
+  weights["light"] = limit / 3;
+  LoadShedder shedder(1s, LoadShedder::kLeastShare);
+  for (Duration passed{}; passed < 5s; passed += 100ms)
+    shedder.on_reading({stored + weights["light"], limit}, weights, context.clock.now + passed);
+  EXPECTED_TO_FAIL(EXPECT_THAT(shedder.take_newly_shed(), testing::Not(testing::Contains("light"))));
 }
 
 /// The tenant may have two subscriptions, and has both in its first session, whose client has an event to confirm.
