@@ -62,8 +62,14 @@ bool WitnessKeeper::is_in_charge(const Witnesses& witnesses) {
 std::optional<WitnessSet> WitnessKeeper::find_replacement(const WitnessSet& current) {
   const Membership& membership = context_.cluster.membership;
   std::vector<BrokerId> kept = current.members();
-  const bool has_lost_any = std::erase_if(kept, [this](BrokerId broker) { return is_lost(broker); }) > 0;
-  lost_since_ = has_lost_any ? std::min(lost_since_, context_.clock.now) : kNever;
+  const std::size_t lost = std::erase_if(kept, [this](BrokerId broker) { return is_lost(broker); });
+  const bool has_lost_any = lost > 0;
+  // Each further loss begins the wait again, since that witness may soon be back too.
+  if (lost_since_ == kNever || lost > most_lost_) {
+    lost_since_ = context_.clock.now;
+    most_lost_ = lost;
+  }
+  if (!has_lost_any) lost_since_ = kNever;
   if (!has_lost_any && !is_better(membership, ideal_witnesses(membership).current, current)) {
     searching_since_ = kNever;
     return std::nullopt;

@@ -38,7 +38,9 @@ class WitnessKeeper {
   std::map<BrokerId, Instant> unlinked_since_;
   Instant reviewed_at_;
   Instant searching_since_ = kNever;
-  Instant lost_since_ = kNever;  ///< Since when some witness has been lost at every review.
+  /// Since when some witness has been lost at every review, and never more than `most_lost_` of them.
+  Instant lost_since_ = kNever;
+  std::size_t most_lost_ = 0;
 };
 
 }  // namespace weir::directory

@@ -90,6 +90,26 @@ TEST_F(SharedHosts, ABrokerMayBeLostSoonAfterTheThirdHostIsDrainedAndStopped) {
   acknowledged(publisher("feed", "a3").publish({"red"}));
 }
 
+/// Found by the simulator. The wait that the drain began was taken to cover a2 as well, which left two witnesses.
+TEST_F(SharedHosts, AWitnessThatRestartsDuringADrainGetsItsOwnTimeToReturn) {
+  plan.brokers_in_site = {2, 2};
+  plan.shape = {.sites = 2, .streams = 2, .lanes = 2, .groups_per_broker = 1};
+  plan.settings.failback_delay = 3s;
+  cluster.emplace(world, plan);
+  until_replicated();
+  set_state("b1", "draining");
+  pass(2500ms);
+  broker("a2").crash();
+  pass(2s);
+  cluster->etcd().set_down(true);
+  broker("a2").start();
+  pass(1s);
+  kill_for_good(broker("a1"));
+  cluster->etcd().set_down(false);
+  pass(2s);
+  until_replicated();
+}
+
 TEST_F(SharedHosts, CopiesStayApartWhileABrokerDrainsAndComesBack) {
   begin_with(2);
   set_state("a1", "draining");
