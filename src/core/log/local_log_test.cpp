@@ -1,12 +1,12 @@
 #include "core/log/local_log.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
 
 #include "core/log/segment_cleaner.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/memory_disk.h"
 
 namespace weir {
@@ -505,7 +505,7 @@ TEST_F(LocalLogTest, ACopyIsNotYetCompleteIfAPowerCutKeepsAReceivedSnapshotAndLo
   }
   ASSERT_EQ(std::erase_if(disk.files, [](const auto& file) { return file.second.find("xxxx") != std::string::npos; }),
             1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(Process(disk).local_log.is_complete()), "is_complete");
+  EXPECTED_TO_FAIL(EXPECT_TRUE(Process(disk).local_log.is_complete()));
 }
 
 }  // namespace

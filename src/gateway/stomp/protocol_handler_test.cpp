@@ -1,9 +1,9 @@
 #include "gateway/stomp/protocol_handler.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "tests/support/client_harness.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::stomp {
 namespace {
@@ -273,7 +273,7 @@ TEST_F(Stomp, ALateAckOfAnOlderVersionIsNotYetKeptFromTheNextSubscriptionWithTha
   caller.deliver(orders, 1);
   caller.say(orders, wire::Checkpoint{7});
   caller.send("ACK\nsubscription:1\nmessage-id:p\\c1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(caller.heard(orders), IsEmpty()), "confirm");
+  EXPECTED_TO_FAIL(EXPECT_THAT(caller.heard(orders), IsEmpty()));
 }
 
 TEST_F(Stomp, ChangesThatWaitForAcksNeverStopTheReadingOfThoseAcks) {

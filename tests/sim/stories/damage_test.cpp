@@ -1,11 +1,10 @@
 // Disks that fail to read, flip bits or lose files. Whatever is intact on either holder must reach its subscribers.
 
-#include <gtest/gtest-spi.h>
-
 #include "admin/status/recovery_check.h"
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -197,7 +196,7 @@ TEST_F(TheLastEntry, IsStillForgottenIfBothHoldersStopJustAfterItWasAcknowledged
     holder->start();
   }
   pass(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status_of(*cluster, 1s).healthy()), "healthy");
+  EXPECTED_TO_FAIL(EXPECT_FALSE(status_of(*cluster, 1s).healthy()));
 }
 
 TEST_F(DamagedDisk, AFormerHolderWhoseCopyLeadsToNoHeadStillSuppliesItsEntries) {
@@ -304,7 +303,7 @@ TEST_F(DamagedDisk, ASessionIsNotYetSentTheEventsAfterAnEntryThatWasGivenUp) {
   command(backup(), R"({"op":"recover","log":"stream-0"})");
   Subscriber& back = successor(*absent);
   EXPECT_EQ(ending_of(back), Code::data_lost);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(back.received().size(), serials.size() - 1), "received");
+  EXPECTED_TO_FAIL(EXPECT_EQ(back.received().size(), serials.size() - 1));
 }
 
 TEST_F(DamagedDisk, AnOperatorsOrderGivesUpNoEntryThatCanBeReadAgain) {
@@ -331,7 +330,7 @@ TEST_F(DamagedDisk, ALogCannotYetBeRecoveredWithoutAnEntryThatIsNewerThanItsSnap
     holder->start();
   }
   pass(10s);
-  EXPECT_NONFATAL_FAILURE(command(primary(), R"({"op":"recover","log":"stream-0"})"), "missing saved entries");
+  EXPECTED_TO_FAIL(command(primary(), R"({"op":"recover","log":"stream-0"})"));
   command(primary(), R"({"op":"recover","log":"stream-0","empty":true})");
   EXPECT_EQ(ending_of(successor(*absent)), Code::data_lost);
 }
@@ -351,7 +350,7 @@ TEST_F(DamagedDisk, TheEventsOnAFormerHolderAreNotYetKeptIfBothHoldersAreGone) {
   recover_stuck_logs(/*empty=*/true);
   Subscriber& back = successor(*absent);
   EXPECT_EQ(ending_of(back), Code::data_lost);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(back.received().size(), serials.size()), "received");
+  EXPECTED_TO_FAIL(EXPECT_EQ(back.received().size(), serials.size()));
 }
 
 TEST_F(DamagedDisk, AnEntryThatNoCopyCanSupplyDoesNotHoldUpTheRepairOfOthers) {

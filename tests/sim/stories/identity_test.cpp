@@ -1,8 +1,7 @@
 // Two clusters that have the same names and addresses, and two processes that have the same name.
 
-#include <gtest/gtest-spi.h>
-
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -238,7 +237,7 @@ TEST_F(Identity, ExpectedToFailAMachineThatWakesExitsIfItsAddressHasPassedToAnot
   pass(10s);
   old.process().resume();
   pass(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(old.up()), "old.up()");
+  EXPECTED_TO_FAIL(EXPECT_FALSE(old.up()));
   for (Machine* machine : {&old, &successor}) machine->crash();
   successor.start();
 }
@@ -256,7 +255,7 @@ TEST_F(Identity, ExpectedToFailFoundersThatAreAllWipedWaitForBrokersThatJoinedLa
   cluster->etcd().lose_data();
   start_empty({&broker("a1"), &broker("a2")});
   pass(10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster->etcd().keys().contains("root")), "root");
+  EXPECTED_TO_FAIL(EXPECT_FALSE(cluster->etcd().keys().contains("root")));
   start_empty({&joiner});
 }
 

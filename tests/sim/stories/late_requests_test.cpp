@@ -1,12 +1,11 @@
 // A request is stranded in the network, and arrives after its sender has given up on it and others have acted.
 
-#include <gtest/gtest-spi.h>
-
 #include <boost/json.hpp>
 
 #include "tests/sim/nodes/stranding.h"
 #include "tests/sim/stories/secure_cluster.h"
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -165,7 +164,7 @@ TEST_P(LateFirstOpen, IsNotYetKeptFromCreatingAnEmptySessionAfterADeletion) {
   pass(1s);
   ASSERT_FALSE(cluster->etcd().keys().contains("sessions/desk"));
   let_it_arrive();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster->etcd().keys().contains("sessions/desk")), "sessions/desk");
+  EXPECTED_TO_FAIL(EXPECT_FALSE(cluster->etcd().keys().contains("sessions/desk")));
   first.drop();
   app.resume();
 }

@@ -1,10 +1,9 @@
 // Tests when a session is ended for being away or behind, and when it is not.
 
-#include <gtest/gtest-spi.h>
-
 #include "core/log/space_budget.h"
 #include "tests/sim/nodes/silent_client.h"
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -474,7 +473,7 @@ TEST_F(Retention, DoesNotYetSpareAnAbsentSessionThatIsOwedNoneOfWhatFillsTheDisk
   absent.life().may_end_with = Code::session_expired;
   absent.app().kill();
   fill(publisher(), 150);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(expired(), 0), "expired");
+  EXPECTED_TO_FAIL(EXPECT_EQ(expired(), 0));
 }
 
 /// This shows a known issue, so its last check is expected to fail. A client that is cut off looks like one that left.
@@ -486,7 +485,7 @@ TEST_F(Retention, DoesNotYetSpareASessionWhoseClientIsCutOff) {
   cluster->cut({&sub.app().host()}, cluster->hosts_other_than(sub.app().host()));
   fill(publisher(), 150);
   release_all();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(expired(), 0), "expired");
+  EXPECTED_TO_FAIL(EXPECT_EQ(expired(), 0));
 }
 
 TEST_F(Retention, EndsNoOpenSessionThatHasNoFiltersThoughItsConnectionHasStalled) {

@@ -1,10 +1,9 @@
 #include "core/broker/clients/name_resolver.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "core/broker/clients/deleted_ranks.h"
 #include "core/broker/clients/name_binding.h"
 #include "tests/support/front_end_fixture.h"
+#include "tests/support/known_issue.h"
 
 namespace weir {
 namespace {
@@ -176,7 +175,7 @@ TEST_F(NameResolverTest, ADeletionJustAfterTheListWasReadIsNotYetNoticed) {
   open(client, {.name = "s", .rank = 10});
   directory.put(DeletedRanks::key_of("acme", "acme/s"), encode_directory_value(DeletedRanks{{{"acme/s", 20}}}));
   directory.answer();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(logs.opened.empty()), "opened");
+  EXPECTED_TO_FAIL(EXPECT_TRUE(logs.opened.empty()));
 }
 
 TEST(DeletedRanks, KeepsOnlyTheLatestDeletions) {

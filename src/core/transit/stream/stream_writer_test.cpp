@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "protocol/publication.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/test_primary.h"
 
 namespace weir {
@@ -140,8 +140,7 @@ TEST_F(StreamWriterTest, ALowerRankWhoseOpenIsHeldUpIsNotYetWaitedFor) {
   open(kSecond, {.instance = 2, .rank = 20});
   run_for(Handovers::kShortestWait);
   open(kSecond, {.instance = 2, .rank = 20});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(open(kFirst, {.instance = 1, .rank = 10}), ElementsAre("opened after 0")),
-                          "fenced");
+  EXPECTED_TO_FAIL(EXPECT_THAT(open(kFirst, {.instance = 1, .rank = 10}), ElementsAre("opened after 0")));
 }
 
 /// This shows a known issue, so its last check is expected to fail.
@@ -153,7 +152,7 @@ TEST_F(StreamWriterTest, ALowerRankWithALongBacklogIsNotYetLeftToFinish) {
     run_for(Handovers::kSilence / 2);
     replies = open(kSecond, {.instance = 2, .rank = 2});
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(replies, ElementsAre("redirected")), "opened");
+  EXPECTED_TO_FAIL(EXPECT_THAT(replies, ElementsAre("redirected")));
 }
 
 TEST_F(StreamWriterTest, PutsTheEventsOfOneTurnInOneEntry) {
