@@ -94,6 +94,9 @@ void run_connection(Bytes stream, std::size_t piece) {
     protocol.on_received(stream.substr(at, piece), now);
   protocol.transport().on_hung_up();
   for (int wait = 0; wait < 4; ++wait, now += kCloseTimeout) turn();
+  // SENDs are kept for longer, since nobody is left to send them again. A WebSocket's mask may hide the word.
+  if (stream.find("SEND") != Bytes::npos || stream.starts_with('G'))
+    for (int wait = 0; wait < 4; ++wait, now += kOrphanedSendTimeout) turn();
   WEIR_CHECK(protocol.is_over());
 }
 
