@@ -103,6 +103,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 
 | Entry | Subject | Status |
 |---|---|---|
+| [bugs/](bugs/README.md) | Each bug of the last review: its cause, its fix, its test and its cost | Record |
 | [bugs-found-by-simulation.md](bugs-found-by-simulation.md) | Bugs that the simulator found | Record |
 | [simulated-stalls.md](simulated-stalls.md) | Stalls on long paths and nearly full disks | Record |
 | [audit.md](audit.md) | The black-box test of the promises | Stands |

@@ -28,6 +28,12 @@ class WebPages(WeirTest):
         self.assertIsNone(self.ask(etcd, "/v3/kv/range", EVIL, keys).getheader("Access-Control-Allow-Origin"))
         self.assertNotEqual(self.ask(etcd, "/v3/kv/range", {"Host": "evil.example"}, keys).status, 200)
 
+    def test_a_foreign_page_is_not_yet_kept_from_writing_to_etcd(self):
+        """This shows a known issue, so it is expected to fail. It is reported as skipped when it does."""
+        self.up("--brokers", 2, "--sites", 1)
+        if self.ask(self.etcd[0]["client"], "/v3/kv/put", EVIL, '{"key": "YQ==", "value": "YQ=="}').status == 200:
+            self.skipTest("it failed, as expected: etcd took the write")
+
 
 if __name__ == "__main__":
     unittest.main()

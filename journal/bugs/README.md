@@ -1,0 +1,141 @@
+# The bugs of the last review
+
+**Status: a record.** A review of `6f17164` reproduced 106 bugs, and more were found while those were being fixed. Each has a file
+here, named after its reproduction, that says how it showed, what caused it and how it was fixed. The table gives only the first sentence
+on its test and on its cost. What is still open is under [Known issues](../../README.md#known-issues).
+
+## What the fixes cost together
+
+`bench/load/run nine --seconds 20` plays the full load on 9 brokers, without TLS. It ran on an otherwise idle machine of 32 cores, three
+times for each build, in turn. No run had an error or a refusal. The fixes were not measured one by one, but waiting for both disks before
+delivery is the likely cause of the added latency. A few small fixes came after `4639016`.
+
+| Build | p50, ms | p99, ms | p99 of the worst second, ms | Change p99, ms | Brokers' cores |
+|---|---|---|---|---|---|
+| `6f17164` | 9.0, 8.7, 8.7 | 16.1, 15.4, 16.1 | 18.9, 17.9, 28.2 | 129, 121, 135 | 6.62, 6.51, 6.47 |
+| `4639016` | 10.2, 10.2, 10.5 | 18.9, 19.5, 20.5 | 23.6, 26.6, 24.1 | 147, 143, 152 | 6.85, 6.81, 6.99 |
+
+## Every bug
+
+| Bug | State | Test | Cost |
+|---|---|---|---|
+| [announced-http-bodies-hide-memory](announced-http-bodies-hide-memory.md) | Fixed | `HttpServer.DoesNotCountABodyThatIsOnlyAnnounced`. | None. |
+| [attribute-poses-as-the-payload](attribute-poses-as-the-payload.md) | Fixed | `Event.RefusesNanAndBadNames`. | The name can no longer be used. |
+| [busy-broker-never-completes-a-failover](busy-broker-never-completes-a-failover.md) | Fixed | `Learner.FetchesTheHistoryHoweverBusyItsDiskIs` and `FindingCopies.IsNotHeldUpByALearnerThatSeemsWellButGetsNowhere`. | While a log is being copied to a busy disk, a flush there may carry a megabyte more. |
+| [catching-up-subscriber-misses-resent-events](catching-up-subscriber-misses-resent-events.md) | Fixed | `ADiskIsLostAsItsPartnerCrashes.AndASubscriberThatIsCatchingUpMissesNothing`. | Delivery waits for the slower of the two flushes. |
+| [certificates-expire-without-warning](certificates-expire-without-warning.md) | Fixed | `CertificateExpiry.*` and `TlsTest.AContextKnowsWhenItsFirstCertificateExpires`. | None. |
+| [cheap-frames-on-many-connections-starve-other-tenants](cheap-frames-on-many-connections-starve-other-tenants.md) | Fixed | `ReadQueue.GroupsGetEqualTime...`, `EventLoopTest.AGroupWithManyConnections...`, `ConnectionTableTest.EachTenantsConnectionsShareOneInputGroup` and `RetentionTest.ASessionIsNotBlamedWhileItsConfirmationMayBeWaitingToBeRead`. | The steady clock is read once for each frame from a client. |
+| [client-given-host-name-never-gets-change-answered](client-given-host-name-never-gets-change-answered.md) | Fixed | `Finding.DoesNotDisplaceItsOwnChannelThroughAnotherAddressOfTheSameBroker`. | An Open is sent before the Welcome arrives, so the first use of an unknown address can still reopen the session once. |
+| [colliding-attribute-names-stall-a-broker](colliding-attribute-names-stall-a-broker.md) | Fixed | `KeyedHash.*` shows that the secret matters, and `tests/end_to_end/hash_tables_test.py` that no table lacks it. | Two multiplications for each look-up. |
+| [colliding-subscription-ids-stall-brokers](colliding-subscription-ids-stall-brokers.md) | Fixed | `KeyedHash.*` shows that the secret matters, and `tests/end_to_end/hash_tables_test.py` that no table lacks it. | Two multiplications for each look-up. |
+| [colliding-values-stall-edge-and-relays](colliding-values-stall-edge-and-relays.md) | Fixed | `KeyedHash.*` shows that the secret matters, and `tests/end_to_end/hash_tables_test.py` that no table lacks it. | Two multiplications for each look-up. |
+| [dead-brokers-cannot-be-retired](dead-brokers-cannot-be-retired.md) | Fixed | `ClusterHealth.ADeadBrokerHoldsUpOnlyTheDrainOfALiveOne...`. | None. |
+| [dead-process-fences-its-successor](dead-process-fences-its-successor.md) | Fixed | `LateOpen.OfAPublisherThatHasGone...` and `LateOpen.OfASubscriberThatHasGone...`. | See the cost of claims. |
+| [drain-brings-back-a-retired-broker](drain-brings-back-a-retired-broker.md) | Fixed | `LateOrder.ToDrainLeavesARetiredBrokerRetired`. | None. |
+| [drained-witnesses](drained-witnesses.md) | Fixed | `EtcdLoss.BrokersThatWereDrainedMayAllBeStoppedAtOnce` and `ClusterHealth.ABrokerCannotBeSparedWhileAnyOther...`. | A drain may take a few seconds longer. |
+| [endless_rebuild](endless_rebuild.md) | Fixed | `Identity.AClusterFormsAfterAPowerCutAndALossOfEtcdWhileItIsFounded`. | None. |
+| [etcd-alone-listens-without-security](etcd-alone-listens-without-security.md) | Fixed | `test_a_member_without_security_does_not_listen_beyond_loopback` in `etcd_majority_test.py`. | A member that is supervised by hand, and is meant to have no security, needs the new line in its file. |
+| [etcd-forks-when-a-member-returns](etcd-forks-when-a-member-returns.md) | Fixed | `test_a_member_of_an_earlier_etcd_is_refused...` in `etcd_majority_test.py`, and `Founding.TakesTheToken...`. | Each member has a second, small process, which asks every member one question a second. |
+| [etcd_outage_expires_session](etcd_outage_expires_session.md) | Fixed | `AnOutageOfEtcd.*` and `RetentionTest.NoPartOfAnOutageOfTheDirectoryIsCharged`. | A group reads etcd once in each round while it has an absent session with a time limit, which includes a temporary one. |
+| [event-with-too-many-recipients](event-with-too-many-recipients.md) | Fixed | `LongFrames.*` for the broker, and `Subscribing.GetsAnEventWithMoreRecipientsThanAFrameHolds` for the client. | There is a new type of frame, 42, under the same version of the protocol. |
+| [explain-says-the-opposite](explain-says-the-opposite.md) | Fixed | `test_it_is_right_about...` in `monitoring_test.py`, and `base/text_test.cpp`. | Explaining takes one question for each 32 KiB of an absent session's filters. |
+| [failover-fills-a-disk-for-good](failover-fills-a-disk-for-good.md) | Fixed | `LongHistory.*` and `FileDiskTest.ARemovalOvertakesWritesThatWaitForRoom`. | The disk's thread measures the free space after each write or removal that it makes. |
+| [fenced-publisher-takes-its-name-back](fenced-publisher-takes-its-name-back.md) | Fixed | `LateOpen.DoesNotGiveAFencedPublisherItsNameBack` and `LateOpen.DoesNotHideFromItsSender...`. | Taking over an existing name takes one more round trip, and counts twice against a tenant's rate of reopening. |
+| [filters-that-just-miss-stall-brokers](filters-that-just-miss-stall-brokers.md) | Partly fixed | `DispatcherTest.FiltersThatJustMiss...`, `DispatcherTest.TimeThatNoEstimateCoversStillEndsTheTurn` and `AfterASmallBurst.TheEventsThatWereLeftAreNotPaidForTwice`. | Matching reads the clock twice for each group of events, and a few more nodes for its samples. |
+| [force-new-cluster-never-recovers](force-new-cluster-never-recovers.md) | Fixed | `test_two_empty_members_found_nothing_beside_one_with_data_but_three_do` runs the procedure on etcd alone, and `test_the_last_member_with_data_is_emptied_too...` in `etcd_loss_test.py` runs it under a cluster. | A rebuild needs every broker, or an operator's word that one is gone. |
+| [former-holder-drops-a-copy-with-no-head](former-holder-drops-a-copy-with-no-head.md) | Fixed | `DamagedDisk.AFormerHolderWhoseCopyLeadsToNoHeadStillSuppliesItsEntries`. | After a restart, what is left of a discarded copy keeps its room until the primary has answered. |
+| [freed-memory-outgrows-the-container](freed-memory-outgrows-the-container.md) | Fixed | `Heap.KeepsNoMoreSpareThanItsLimitHoweverSmallThePieces` and `Heap.CountsSpareMemoryThatItCannotGiveBack`. | A broker at its limit of spare memory makes a system call for each range that it frees, and takes page faults to use it again. |
+| [giving-memory-back-kills-a-limited-broker](giving-memory-back-kills-a-limited-broker.md) | Fixed | `Heap.TakesNoAddressSpaceToGiveBack` and `EventLoopTest.WritesAndDialsFailNoWorseThanAConnectionWhenNoThreadCanBeStarted`. | None. |
+| [handover-quarantines-a-large-session](handover-quarantines-a-large-session.md) | Fixed | `OpeningTest.TheLogNamesTheBrokerThatIsLoadingAHeavySessionUntilItsFiltersAreIndexed`, and `InterruptedLoads.*`. | None beyond that of the other. |
+| [history-on-a-third-broker-is-never-fetched](history-on-a-third-broker-is-never-fetched.md) | Fixed | `FindingCopies.OnABrokerThatWasTheBackupOnlyForAWhile`, and the shortcut `ASK_ONLY_THE_FORMER_HOLDER` of `recovery.pml`. | A broker with a hole that neither of the two can fill links to all the others. |
+| [hung-etcd-member-stops-drains](hung-etcd-member-stops-drains.md) | Fixed | `EtcdStoreTest.AWatchLeavesAMemberThatNamesALeaderButAppliesNothing`. | A member that is more than a second behind is left, which makes the broker poll the witnesses once. |
+| [large-entitlement-is-compiled-for-free](large-entitlement-is-compiled-for-free.md) | Fixed | `ChangePipelineTest.ChangesThatTakeLongerThanEstimated...`, `ThreadWorkClock.RunsOnlyWhileItsThreadDoes` and `AHeavyTenant.MustWaitOnceItsAdvertisementsHaveTakenItsShareOfTime`. | The steady clock is read about five times for each change, and the kernel is asked for processor time up to twice a millisecond. |
+| [large-packets-lost-at-a-relay](large-packets-lost-at-a-relay.md) | Fixed | `StarvedRelay`, `AReplayLeavesARelayThatPassesFencesButCannotFetch` and `ARelayIsNotBlamedForAStreamThatIsQuietOrOutOfReach` in `tests/sim/stories/stalled_flows_test.cpp`. | An edge with a quiet stream sends a fence about every 1.5 s, and each primary checks with its backup for it. |
+| [large-packets-lost-to-a-client](large-packets-lost-to-a-client.md) | Fixed | `Links.OneThatLosesOnlyAClientsLargePackets...`. | A reconnection after a failure carries 14 kB more, and each connection makes a system call twice a second. |
+| [last-entry-taken-for-a-torn-write](last-entry-taken-for-a-torn-write.md) | Fixed | `TheLastEntry.*`. | Each holder flushes one more small record when a log falls idle, and the primary sends one more probe. |
+| [late-copy-of-a-delete-erases-the-next-session](late-copy-of-a-delete-erases-the-next-session.md) | Fixed | `LateOpen.OfADeletion...` strands each of the deletion's two requests in turn. | A deletion by a process that does not hold the session takes one more round trip and one more flush. |
+| [late-delete-hides-a-lost-session](late-delete-hides-a-lost-session.md) | Fixed | `OpeningTest.ALateDeletionDoesNotHideThatASessionWasLost`. | Deleting a lost session takes one more round trip, as deleting any other does. |
+| [late-recover-wipes-a-log-that-could-return](late-recover-wipes-a-log-that-could-return.md) | Fixed | `LateOrder.ToStartALogAfreshExpiresEvenIfThePlacementStaysTheSame`. | `weir recover` asks one more question, and must be run again if its order takes 8 s to arrive. |
+| [late-request-undoes-a-revocation](late-request-undoes-a-revocation.md) | Fixed | `LateTenantOrder.*` and `LateOrder.*` in the simulator. | Each command makes one more read of etcd. |
+| [listing-error-at-start-overwrites-the-journal](listing-error-at-start-overwrites-the-journal.md) | Fixed | `FileDiskTest.AFailedListingIsNotAnEmptyFolder` and `FileDiskTest.AFileThatTheListingMissedIsNeverOverwritten`. | One more system call for each new segment. |
+| [long-advertisements-stall-relays](long-advertisements-stall-relays.md) | Fixed | `Term.LargeRegionsAreSearchedButNeverReadThrough`. | A primary may be sent entries that none of its events can match: ranges or patterns on an attribute for which it advertises a long list, and any entry once it advertises some hundreds of terms. |
+| [long-string-in-one-filter-stalls-every-broker](long-string-in-one-filter-stalls-every-broker.md) | Fixed | `LongCheck.*` compares interrupted checks with whole ones. | Such a session gets the event later than before, since the work done live is repeated in its replay. |
+| [lost-machine-founds-a-new-cluster](lost-machine-founds-a-new-cluster.md) | Fixed | `Identity.EmptyBrokersFoundNoClusterWhileAFounderThatMayHaveDataIsSilent` and `Plan.ABrokerAddedLater...`. | A new cluster waits for its last broker. |
+| [lost-name-server-stalls-stomp](lost-name-server-stalls-stomp.md) | Fixed | `Api.ALookUpOfAHostsNameHoldsUpNoOtherClient`. | The first connection to a name takes up to 5 ms longer. |
+| [lost_disk_keeps_order](lost_disk_keeps_order.md) | Fixed | `ADiskIsLostAsItsPartnerCrashes.*`, and `ReplicaTest.AnEntryCommitsOnlyWhenItIsOnBothDisks`. | Delivery waits for the slower of two flushes instead of the faster. |
+| [move-while-loading-quarantines-a-session](move-while-loading-quarantines-a-session.md) | Fixed | `InterruptedLoads.*` in `tests/sim/stories/quarantine_test.cpp` pauses, cuts off, stops and kills the loading broker. | The note `LoadAttempts` has a new format, and peers have a new frame, `Stopping`. |
+| [narrow-bands-get-past-the-limit-on-forms](narrow-bands-get-past-the-limit-on-forms.md) | Fixed | `Index.NarrowBandsDoNotGiveEachFilterOfAFormATreeOfItsOwn`. | Beyond that limit, narrow bands far from zero are slower to match. |
+| [new-backup-taken-for-a-restarted-one](new-backup-taken-for-a-restarted-one.md) | Fixed | `Learner.IsNotTakenForARestartedBackupIfItsAnswerCrossesTheNewPlacement`. | None. |
+| [no-progress-saved-while-behind](no-progress-saved-while-behind.md) | Fixed | `CatchUpTest.AReaderThatConfirmsPartOfAReplayedBatchHasThatPartSaved`, `CheckpointsTest.FollowTheBytesDeliveredButDoNotPileUpWithoutLimit` and `BufferingApplication.HearsOfACheckpointBeforeTheEventsThatFollowIt`. | A busy connection has more checkpoints, and its sessions' offsets are logged more often. |
+| [old-attribute-names-make-a-site-take-every-event](old-attribute-names-make-a-site-take-every-event.md) | Fixed | `ReusesTheNumbersOfAttributesThatNoMemberTests` in `src/matching/summary/merged_test.cpp`. | One flag is written for each test that a sweep visits. |
+| [old-machine-boots-after-its-replacement](old-machine-boots-after-its-replacement.md) | Fixed | `Identity.AReplacedBrokerThatBootsExits`, and the simulator's round `replaced`. | To move a broker back to its old machine, the operator must empty the folder there. |
+| [one-bad-record-on-each-holder](one-bad-record-on-each-holder.md) | Fixed | `OnBothHolders.ABadRecordInDifferentPlacesLosesNothingAtARestart`, `DamagedDisk.BadRecordsInASessionGroupLoseNoFilter`, `DamagedDisk.ALogWaitsIfASavedEntryIsDamagedOnBothHolders`, `JournalTest.*`, and the simulator's round that damages both holders. | Each record is up to six bytes longer, and `CopyReport` and `Fetched` have a new field each. |
+| [one-crash-ends-a-session](one-crash-ends-a-session.md) | Fixed | Every `SmallDisksThatEndSessions`, and `BackupWithoutHistoryThatEndsSessions`. | With `end-sessions`, publishes may be refused until the failed broker is back or retired. |
+| [one-crash-fills-every-disk](one-crash-fills-every-disk.md) | Fixed | `DisksFilledTo.*` (a crash, a partition and restarts at four levels) and `SmallDisks.MakeStatusSay...`. | While its history fits nowhere, a log has one complete copy, and waits if that broker fails too. |
+| [one-event-quarantines-a-rivals-session-for-ever](one-event-quarantines-a-rivals-session-for-ever.md) | Fixed | `DispatcherTest.OneFiltersSearchesOfALongStringAreSpreadOverTheTurnsOfAReplay` for the stall, and `tests/sim/stories/quarantine_test.cpp` for the withdrawal. | Nothing beyond that of the slices. |
+| [one-lost-stream-discards-the-others-events](one-lost-stream-discards-the-others-events.md) | Fixed | `OneStreamIsLost.*` in `tests/sim/stories/operations_test.cpp`. | A session hears of the loss later: only when every stream is running again, and its client has read what is left. |
+| [one-of-two-hosts-is-lost](one-of-two-hosts-is-lost.md) | No fix is possible | `SharedHosts.TwoHostsGetAWarningUntilThereIsAThird` and `Inventory.WarnsOfEveryHostThatCannotBeSpared`. | The promise that any one machine may be lost unaided now needs three. |
+| [opens-that-wait-for-etcd-again-are-not-charged](opens-that-wait-for-etcd-again-are-not-charged.md) | Fixed | `NameResolverTest.AnOpenThatWaitsForTheDirectoryASecondTimeStillCounts`, with an advertisement of legal size. | None. |
+| [overtaken_fence](overtaken_fence.md) | Fixed | `src/core/transit/stream/overtaken_fence_test.cpp`. | None. |
+| [partition-ends-a-session](partition-ends-a-session.md) | Fixed by default; open with `end-sessions` | `SmallDisks.EndNoSessionByDefault`, and `tests/end_to_end/retention_test.py`. | One absent subscriber can in the end stop all publishing. |
+| [plan-again-forgets-the-data-folder](plan-again-forgets-the-data-folder.md) | Fixed | `PlanningAgain.*` in `src/tools/deploy/plan_test.cpp`. | A plan's `inventory.toml` has a new key, `set_by_flag`. |
+| [plan-overwrites-the-keys](plan-overwrites-the-keys.md) | Fixed | `Plan.NeedsOnlyWhatTheGuideSaysToKeepAndNeverReplacesASecret` and `Plan.RefusesToGoOnWithoutItsSecretsAndChangesNothing`. | A plan has one more file, `private/ca.pem`. |
+| [power-cut-and-one-bad-disk](power-cut-and-one-bad-disk.md) | Fixed | `FindingCopies.AfterPowerFailsInTurn...`, `Learner.IsNotNamed...` and `Learner.HasTheUnsavedEntriesAsSoonAsItHasTheSnapshot`. | A failover waits for one flush on the learner, and saves one round trip to it. |
+| [pub-exits-0-when-its-input-fails](pub-exits-0-when-its-input-fails.md) | Fixed | The class `FailingInput` in `tests/end_to_end/client_commands_test.py`. | None. |
+| [python-asyncio-reorders-publishes](python-asyncio-reorders-publishes.md) | Fixed | In `tests/end_to_end/python_client/cases.py`, `check_that_the_calls_of_tasks_take_effect_in_the_order_made`. | Calls that have had to queue take one turn of the loop each. |
+| [python-ctrl-c-loses-events](python-ctrl-c-loses-events.md) | Fixed | In `tests/end_to_end/python_client/cases.py`, `check_that_an_interrupt_at_any_point_drops_no_event` raises at each place where a signal handler can run, and `check_that_an_event_whose_handler_fails_comes_again` covers handlers. | There is one native call for each event, where there was one for each batch. |
+| [python-ctrl-c-shifts-receipts](python-ctrl-c-shifts-receipts.md) | Fixed | In `tests/end_to_end/python_client/cases.py`, `check_that_an_interrupt_at_any_point_leaves_each_receipt_its_own_answer`. | There are two native calls for each answer. |
+| [python-ensure-delivers-before-its-answer](python-ensure-delivers-before-its-answer.md) | Fixed | `ChangePipelineTest.EnsureSubscribesOrModifiesAsOneRequest`, and `check_that_ensure_is_one_request` among the Python cases. | Change has a new value of `op`, 3. The protocol's version is unchanged, because an older broker refuses that value with `invalid_request`. |
+| [python-ensure-refused-but-in-force](python-ensure-refused-but-in-force.md) | Fixed | `ChangePipelineTest.EnsureSubscribesOrModifiesAsOneRequest`, and `check_that_ensure_is_one_request` among the Python cases. | Change has a new value of `op`, 3. The protocol's version is unchanged, because an older broker refuses that value with `invalid_request`. |
+| [python-flush-hides-refusal](python-flush-hides-refusal.md) | Fixed | In `tests/end_to_end/python_client/cases.py`, `check_that_flush_raises_exactly_if_wait_has_left_a_refusal_untold`. | A little memory for each refused receipt that the program still holds. |
+| [python-forked-child-cripples-parent](python-forked-child-cripples-parent.md) | Fixed | `Api.AForkedChildThatDestroysAClientLeavesItsParentsAlone`, and `check_that_a_forked_child_leaves_its_parents_channels_alone` among the Python cases. | The child keeps the memory and descriptors of a threaded client until it exits. |
+| [quarantine-counts-as-absence](quarantine-counts-as-absence.md) | Fixed | `RetentionTest.TimeInQuarantine...`, `RetentionTest.ASessionThatIsKeptOut...` and `RetentionTest.ATenantThatIsUnloaded...`. | A session in a quarantine without end holds its events until the operator acts. |
+| [read-error-at-start-deletes-the-journal](read-error-at-start-deletes-the-journal.md) | Fixed | `DamagedDisk.ReadErrorsAsBothHoldersStartChangeNothing`, `JournalTest.AReadErrorStopsTheStart`, `FileDiskTest.AFailedReadIsNotTheEndOfTheSegment`, `ALabel.ThatCannotBeReadIsAnError`, and the simulator's round of read errors. | A broker with a sector that can never be read no longer starts until an operator has replaced that file with what can be read of it, or has emptied the folder. |
+| [readme-cpp-snippet-does-nothing](readme-cpp-snippet-does-nothing.md) | Fixed | The build makes a program of the snippets in the README and `docs/client.md`, and `tests/end_to_end/snippets_test.py` runs them. | None. |
+| [rebuild-forgets-lost-names](rebuild-forgets-lost-names.md) | Fixed | `EtcdLoss.ARebuildKeepsTheNamesAndPlacementsOfLogsWhoseHoldersAreAllGone` and `EtcdStoreTest.ListsARangeOfKeysInPages`. | A rebuild reads every name once more, and takes a few more round trips to etcd. |
+| [recover-from-stale-copy](recover-from-stale-copy.md) | Fixed | `ForcedRecovery.IsRefusedOnAFormerHolder` and `RecoveryCheck.*`. | If only a former holder's copy is left, the log can only be started empty, which tells sessions of the loss but gives up that copy's events too. |
+| [recover-order-gives-up-too-much](recover-order-gives-up-too-much.md) | Fixed | `AnUncheckedOrder.*` and `DamagedDisk.AnOperatorsOrderGivesUpNoEntryThatCanBeReadAgain`. | The order takes two seconds longer if a holder is out of reach. |
+| [refusals-fill-the-reserve](refusals-fill-the-reserve.md) | Fixed | `SmallDisks.HoldPublishersBack...`, `SmallDisks.RefuseNewFilters...` and `SmallDisks.FreeWhatSessionsWrite...`. | Beyond the budget a publisher waits, and is not told `disk_full`. |
+| [refused-changes-pin-memory-and-shed-a-rival](refused-changes-pin-memory-and-shed-a-rival.md) | Fixed | `ChangePipelineTest.RefusalsDoNotPileUpInARecordWhetherOrNotTheClientConfirms`, and `ARecordKeepsEveryRefusalThatMayBeUnheardAndFewOthers`, whose client confirms just enough to have all 4,096 selectors refused. | A long run of refused changes takes one round trip to the client for each 16 KiB of refusals. |
+| [refused-invitation-stalls-failover](refused-invitation-stalls-failover.md) | Fixed | `Learner.IsPassedOver...`, `Learner.IsTriedAgainIfThereIsNoOther` and `ForcedRecovery.IsRefusedOnAFormerHolder`. | Each broker that declines adds about 0.7 s to a failover. |
+| [released-channel-takes-its-name](released-channel-takes-its-name.md) | Fixed | `Finding.AChannelThatHasJustBeenReleasedTakesNoName`. | None. |
+| [replaced-broker-comes-back](replaced-broker-comes-back.md) | Fixed | `Identity.AReplacedBrokerThatWakesExits...`, `ABrokerThatIsReplacedWhileItRunsGivesWay`, `AReplacedBrokerCannotEndARebuild...` and `AClientFollowsACluster...`, and the simulator's round `replaced`. | The membership, the greeting and the journal's copy of the directory gain fields. |
+| [replaced-machine-boots-empty](replaced-machine-boots-empty.md) | Fixed | `Identity.AReplacedMachineThatBootsEmptyDoesNotDisplaceALiveHolder` and `ABrokerMovesBackToItsFormerAddress...`. | A member has two more fields. |
+| [revoke-exits-0-though-a-broker-never-heard](revoke-exits-0-though-a-broker-never-heard.md) | Fixed | `test_a_refusal_does_not_confirm_a_revocation` in `client_commands_test.py`. | A change to the caller's own tenant asks every broker twice, which adds up to 5 s if one does not answer. |
+| [rivals-junk-ends-an-absent-session](rivals-junk-ends-an-absent-session.md) | Fixed by default; open with `end-sessions` | `SmallDisks.EndNoSessionByDefault`. | All tenants' publishes are refused, and not only the rival's. |
+| [second-loss-of-etcd-rebinds-a-name](second-loss-of-etcd-rebinds-a-name.md) | Fixed | `AgainBeforeAnyBrokerHasUsedTheRebuiltEtcdDoesNotRebindAName` in `tests/sim/stories/etcd_loss_test.cpp`. | The "done" keys have a third value. |
+| [session-delete-says-deleted](session-delete-says-deleted.md) | Fixed | `test_no_tenant_can_resume_fence_or_delete_the_session_of_another` in `tenant_rights_test.py`. | There is one new error code, which is sent only to clients that quote claims. |
+| [session-numbers-wrap](session-numbers-wrap.md) | Fixed | `SessionTable.UsesNumbersAgainOnceTheyHaveRunOut`. | None. |
+| [session-without-filters-is-ended-for-room](session-without-filters-is-ended-for-room.md) | Fixed | `Retention.EndsNoOpenSessionThatHasNoFilters...`. | Its client opens the session once more. |
+| [slow-callback-locks-out-other-threads](slow-callback-locks-out-other-threads.md) | Fixed | `Api.OtherThreadsCallAndTimeOutWhileACallbackRuns` and `Api.DestroyingASessionWaitsForItsCallback`. | Each callback of a threaded client unlocks and locks a mutex. |
+| [slow-learner-fills-primarys-memory](slow-learner-fills-primarys-memory.md) | Fixed | `Learner.ThatFallsBehind...`, for each of the two cases. | A log does not return to a broker whose link is too narrow for it. |
+| [slow-subscriber-delays-another-connection](slow-subscriber-delays-another-connection.md) | Fixed | `UnequalReturns` in `tests/sim/stories/stalled_flows_test.cpp`. | Sessions that are far apart share less, so a range of the log may be read more than once. |
+| [stalled-replays-starve-other-sessions](stalled-replays-starve-other-sessions.md) | Fixed | `StrandedReplays` in `tests/sim/stories/stalled_flows_test.cpp`. | When the stream comes back, up to about 16 more groups may run at once until they have caught up. |
+| [status-does-not-name-lost-logs](status-does-not-name-lost-logs.md) | Fixed | `ClusterHealth.ALogThatNobodyHoldsIsNamed`. | That reply is longer by one name for each log. |
+| [status-trusts-a-ruined-copy](status-trusts-a-ruined-copy.md) | Fixed | `DamagedDisk.ABackupRepairsAFlippedBitSoThatThePrimaryMayBeLost`, `.ABackupWritesDeletedFilesAgain`, `.StatusDoesNotCallACopyCompleteUntilItIsRepaired`, `.APrimaryThatReadsABadRecordForASessionFetchesItAndGoesOn`, `OnBothHolders.ABadRecordInDifferentPlacesIsRepairedWhileTheyRun`, `OnTheOnlyCopy.*`, and the simulator's round that damages a running broker. | Each broker has one more thread, and reads up to 8 MiB a second from its disk. |
+| [stomp-ack-covers-other-subscription](stomp-ack-covers-other-subscription.md) | Fixed | `Stomp.AnAckOfVersionOneCoversOnlyTheSubscriptionThatGotTheMessage` and `Stomp.ALaterVersionsAckMustSayWhichOfSeveralSubscriptionsItIsFor`. | Such a `message-id` is the event's ID followed by a space and the subscription's id. |
+| [stomp-broker-crash-loses-events](stomp-broker-crash-loses-events.md) | Fixed | `Stomp.AMessageIsConfirmedOnlyOnceTheClientsMachineHasIt`, and `test_what_was_still_in_a_killed_brokers_socket_comes_again` in `tests/end_to_end/stomp_test.py`. | No event tells of a TCP acknowledgement, so a socket is polled while a checkpoint waits, every 1 to 500 ms. |
+| [stomp-disconnect-loses-or-repeats](stomp-disconnect-loses-or-repeats.md) | Fixed | `Stomp.AClientThatIsStillReadingAfterItsDisconnectIsNotTimedOut`, `Stomp.ADisconnectGetsNoReceiptUnlessItsDurableSubscriptionsHaveClosed` and `Stomp.SendsThatAreStillBeingSavedAreNotTimedOut`. | A client that sends DISCONNECT and never reads keeps its connection for up to ten minutes longer, within its tenant's share. |
+| [stomp-dropped-connection-confirms-unsent](stomp-dropped-connection-confirms-unsent.md) | Fixed | `Stomp.OutputThatWasDiscardedIsNeverConfirmed`. | A few more repeats after such an ending. |
+| [stomp-late-ack-counts-for-the-next-subscription](stomp-late-ack-counts-for-the-next-subscription.md) | Fixed | `Stomp.ALateAckDoesNotCountForTheNextSubscriptionWithThatId`. | The `ack` header of version 1.2, which clients must treat as opaque, may have a new part. |
+| [stomp-old-connection-brings-back-subscription](stomp-old-connection-brings-back-subscription.md) | Fixed | `NameResolverTest.ALowerRankCannotCreateWhatAHigherOneHasDeleted`, and `test_a_connection_that_was_given_up_cannot_bring_back_what_its_successor_deleted` in `tests/end_to_end/stomp_test.py`. | Deleting a durable subscription needs etcd, for one write and a few reads. |
+| [stomp-old-connection-overtakes-new](stomp-old-connection-overtakes-new.md) | Fixed | `StreamWriterTest.ALowerRankNeverTakesAName`, and `test_a_connection_that_was_given_up_cannot_undo_what_its_successor_did` in `tests/end_to_end/stomp_test.py`. | CONNECT with a `client-id` waits for a write to etcd, and is refused with `unavailable` while the broker cannot use etcd. |
+| [stomp-old-connection-undoes-subscription](stomp-old-connection-undoes-subscription.md) | Fixed | `OpeningTest.ALowerRankNeitherOpensNorDeletesASession`, `Ranks.*`, `Stomp.ConnectedWaitsForARankWhichEveryOpenThenCarries`, and `test_a_connection_that_was_given_up_cannot_undo_what_its_successor_did` in `tests/end_to_end/stomp_test.py`. | CONNECT with a `client-id` waits for a write to etcd, and is refused with `unavailable` while the broker cannot use etcd. |
+| [stomp-outage-drops-sends-after-hang-up](stomp-outage-drops-sends-after-hang-up.md) | Fixed | `Stomp.TheSendsOfAClientThatHasHungUpOutlastAnOutage` and `Stomp.SendsThatAreGivenUpAreReportedToTheOperator`. | During an outage such connections count against their tenant's share of the gateway for longer, so new ones may be refused sooner. |
+| [stomp-receipt-after-dropped-messages](stomp-receipt-after-dropped-messages.md) | Fixed | `Stomp.MessagesGoOnUpToAReceiptAlthoughTheClientHasSaidThatItIsLeaving` and `Stomp.NoReceiptFollowsAMessageThatWasDropped`. | Such a client must read its backlog before its DISCONNECT is answered. |
+| [stomp-reconnect-drops-earlier-sends](stomp-reconnect-drops-earlier-sends.md) | Fixed | `Stomp.AConnectionWaitsUntilAnEarlierOneOfItsClientIdHasPublishedWhatItRead`, `Stomp.AnEarlierConnectionThatNeverStopsSendingIsEndedOnceWhatItReadIsSaved`, and `StreamWriterTest.RankedProcessesTakeANameInTurn`. | A connection may wait up to 5 s for CONNECTED while an earlier one of its `client-id` is sending, and its first SEND as long again. |
+| [stomp-refused-names-are-lent-again](stomp-refused-names-are-lent-again.md) | Fixed | `Stomp.ANameThatTheClusterHadNoRoomForIsNotLentAgain`. | None. |
+| [stomp-replaces-and-acks-deadlock](stomp-replaces-and-acks-deadlock.md) | Fixed | `Stomp.ChangesThatWaitForAcksNeverStopTheReadingOfThoseAcks`. | A client with ACKs must keep below 16,384 unanswered changes of one subscription, or 4 MiB of them. |
+| [stomp-revoked-connections-stay-open](stomp-revoked-connections-stay-open.md) | Fixed | `test_the_port_needs_tls_and_the_passcode_is_the_credential_of_a_tenant` in `tests/end_to_end/stomp_test.py` now has an idle connection too. | One hash a second for each credential, however many connections use it. |
+| [stopping-a-drained-relay-stalls-its-site](stopping-a-drained-relay-stalls-its-site.md) | Fixed | `ASummaryGoesAtOnceWhenTheRelayThatWasBeingLeftStops` in `tests/sim/stories/stalled_flows_test.cpp`. | The new relay indexes all its children's summaries at once, as after a crash. |
+| [stranger-crashes-broker-with-http-trailer](stranger-crashes-broker-with-http-trailer.md) | Fixed | `HttpServer.*` in `src/runtime/http/server_test.cpp`, which also sends the real server 400 requests with long runs in random places. | An HTTP request with a body must have a Content-Length. |
+| [stranger-fills-memory-with-http-chunk-header](stranger-fills-memory-with-http-chunk-header.md) | Fixed | `HttpServer.StopsReadingAChunkHeaderThatNeverEnds`. | The same. |
+| [stranger-takes-a-gigabyte-with-unfinished-handshakes](stranger-takes-a-gigabyte-with-unfinished-handshakes.md) | Fixed | `TlsTest.AServerRefusesAHelloThatAnnouncesAGreatLengthHoweverItIsSplit` and `HandshakeLimit.*`. | A peer's chain of certificates may take at most 16 KiB. |
+| [sub-gives-up-closing-and-exits-0](sub-gives-up-closing-and-exits-0.md) | Fixed | `test_goes_on_closing_while_events_come_and_fails_if_it_gives_up` in `tests/end_to_end/client_commands_test.py`. | After a signal the command runs for as long as its backlog takes to print. |
+| [subscriber-that-is-never-at-fault-fills-disks](subscriber-that-is-never-at-fault-fills-disks.md) | Fixed | `RetentionTest.TimeForWhichASessionWaitsForItsOwnTenantsShareIsCharged`. | A time limit must allow for the time in which the tenant's share loads its filters after a failover. |
+| [tenant-list-outgrows-a-frame](tenant-list-outgrows-a-frame.md) | Fixed | `Api.AReplyMayBeLongerThanAFrame`. | There is a new type of frame, 42, under the same version of the protocol. |
+| [tenant-pins-memory-in-idle-input-buffers](tenant-pins-memory-in-idle-input-buffers.md) | Fixed | `EventLoopTest.AFewBytesOfInputDoNotKeepALargeBuffer`, `EventLoopTest.OutputIsCountedByCapacityAndShrinksAsItIsSent` and `HttpServer.CountsABodyForAsLongAsItsRequestIsKept`. | Up to a third of a large backlog is copied once more as it drains. |
+| [two-clients-deadlock-in-callbacks](two-clients-deadlock-in-callbacks.md) | Fixed | `Api.TheCallbacksOfTwoClientsMayCallAndDestroyEachOthersPublishers`. | In a callback, `publish()` on another client now returns `Queued::full` when the window is full, and `flush()` returns `unavailable`. |
+| [unconfirmed-checkpoints-keep-closed-sessions-in-memory](unconfirmed-checkpoints-keep-closed-sessions-in-memory.md) | Fixed | `CheckpointsTest.AnUnconfirmedCheckpointDoesNotKeepSessionsThatHaveEnded` and `ChangePipelineTest.ASessionKeepsNoRoomForWhatItNoLongerHas`. | A constant amount of work for each item, which was not measured. |
+| [unconfirmed-close-escapes-quotas](unconfirmed-close-escapes-quotas.md) | Fixed | The four tests of `ChangesAtQuotaTest`. | At its quota, a tenant must wait for the answer to an unsubscribe before another of its sessions can use the room. |
+| [web-page-reads-and-publishes-events](web-page-reads-and-publishes-events.md) | Partly fixed | `WebPolicy.*` and `tests/end_to_end/web_pages_test.py`. | Without security, a broker's HTTP port must be asked for by address or by its configured host, and a page that uses STOMP must be served from loopback or that host. |
