@@ -128,6 +128,7 @@ delivery is the likely cause of the added latency. A few small fixes came after 
 | [stomp-replaces-and-acks-deadlock](stomp-replaces-and-acks-deadlock.md) | Fixed | `Stomp.ChangesThatWaitForAcksNeverStopTheReadingOfThoseAcks`. | A client with ACKs must keep below 16,384 unanswered changes of one subscription, or 4 MiB of them. |
 | [stomp-revoked-connections-stay-open](stomp-revoked-connections-stay-open.md) | Fixed | `test_the_port_needs_tls_and_the_passcode_is_the_credential_of_a_tenant` in `tests/end_to_end/stomp_test.py` now has an idle connection too. | One hash a second for each credential, however many connections use it. |
 | [stopping-a-drained-relay-stalls-its-site](stopping-a-drained-relay-stalls-its-site.md) | Fixed | `ASummaryGoesAtOnceWhenTheRelayThatWasBeingLeftStops` in `tests/sim/stories/stalled_flows_test.cpp`. | The new relay indexes all its children's summaries at once, as after a crash. |
+| [stored-filters-shed-a-rival](stored-filters-shed-a-rival.md) | Open | `ChangePipelineTest.NoTenantIsShedForTheStoredFiltersOfAnothersAbsentSession` and `tests/known_issues/stored-filters-shed-a-rival`. | None. |
 | [stranger-crashes-broker-with-http-trailer](stranger-crashes-broker-with-http-trailer.md) | Fixed | `HttpServer.*` in `src/runtime/http/server_test.cpp`, which also sends the real server 400 requests with long runs in random places. | An HTTP request with a body must have a Content-Length. |
 | [stranger-fills-memory-with-http-chunk-header](stranger-fills-memory-with-http-chunk-header.md) | Fixed | `HttpServer.StopsReadingAChunkHeaderThatNeverEnds`. | The same. |
 | [stranger-takes-a-gigabyte-with-unfinished-handshakes](stranger-takes-a-gigabyte-with-unfinished-handshakes.md) | Fixed | `TlsTest.AServerRefusesAHelloThatAnnouncesAGreatLengthHoweverItIsSplit` and `HandshakeLimit.*`. | A peer's chain of certificates may take at most 16 KiB. |
