@@ -24,5 +24,5 @@ compared with measured time. It is now compared with the other estimates (`Dispa
 
 **This is only partly fixed.** The tenant is now unloaded within a second. But `ChangePipeline::on_stopping` retires all of a
 session's filters in one turn, which for a million takes 0.3 s of processor time. On a machine with three times as much work as
-processors the broker is then taken for dead, and others wait 1 to 2 s.
+processors the broker is then taken for dead, and others wait 1 to 4 s.
 `ChangePipelineTest.AStoppingSessionsFiltersAreNotYetRetiredOverSeveralTurns` shows that, and is expected to fail.
