@@ -32,7 +32,10 @@ delivery is the likely cause of the added latency. A few small fixes came after 
 | [dead-brokers-cannot-be-retired](dead-brokers-cannot-be-retired.md) | Fixed | `ClusterHealth.ADeadBrokerHoldsUpOnlyTheDrainOfALiveOne...`. | None. |
 | [dead-process-fences-its-successor](dead-process-fences-its-successor.md) | Fixed | `LateOpen.OfAPublisherThatHasGone...` and `LateOpen.OfASubscriberThatHasGone...`. | See the cost of claims. |
 | [drain-brings-back-a-retired-broker](drain-brings-back-a-retired-broker.md) | Fixed | `LateOrder.ToDrainLeavesARetiredBrokerRetired`. | None. |
+| [drain-hurries-the-loss-of-a-witness](drain-hurries-the-loss-of-a-witness.md) | Fixed | `SharedHosts.AWitnessThatRestartsDuringADrainGetsItsOwnTimeToReturn`. | When witnesses are lost in quick succession, a smaller set is chosen up to `failback_delay` later for each. |
+| [drained-third-host-is-no-witness](drained-third-host-is-no-witness.md) | Fixed | `SharedHosts.AHostMayBeLostWhileTheThirdIsDrainedButRunning` fails without the fix. | From when such a broker stops until the others have noticed and replaced it, the loss of a second witness stops failover. |
 | [drained-witnesses](drained-witnesses.md) | Fixed | `EtcdLoss.BrokersThatWereDrainedMayAllBeStoppedAtOnce` and `ClusterHealth.ABrokerCannotBeSparedWhileAnyOther...`. | A drain may take a few seconds longer. |
+| [draining-neighbour-is-not-announced](draining-neighbour-is-not-announced.md) | Fixed | `Identity.AClientFollowsBothReplacementsAlthoughOneBrokerIsDraining`. | None. |
 | [endless_rebuild](endless_rebuild.md) | Fixed | `Identity.AClusterFormsAfterAPowerCutAndALossOfEtcdWhileItIsFounded`. | None. |
 | [etcd-alone-listens-without-security](etcd-alone-listens-without-security.md) | Fixed | `test_a_member_without_security_does_not_listen_beyond_loopback` in `etcd_majority_test.py`. | A member that is supervised by hand, and is meant to have no security, needs the new line in its file. |
 | [etcd-forks-when-a-member-returns](etcd-forks-when-a-member-returns.md) | Fixed | `test_a_member_of_an_earlier_etcd_is_refused...` in `etcd_majority_test.py`, and `Founding.TakesTheToken...`. | Each member has a second, small process, which asks every member one question a second. |
