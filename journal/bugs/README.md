@@ -39,6 +39,7 @@ delivery is the likely cause of the added latency. A few small fixes came after 
 | [endless_rebuild](endless_rebuild.md) | Fixed | `Identity.AClusterFormsAfterAPowerCutAndALossOfEtcdWhileItIsFounded`. | None. |
 | [etcd-alone-listens-without-security](etcd-alone-listens-without-security.md) | Fixed | `test_a_member_without_security_does_not_listen_beyond_loopback` in `etcd_majority_test.py`. | A member that is supervised by hand, and is meant to have no security, needs the new line in its file. |
 | [etcd-forks-when-a-member-returns](etcd-forks-when-a-member-returns.md) | Fixed | `test_a_member_of_an_earlier_etcd_is_refused...` in `etcd_majority_test.py`, and `Founding.TakesTheToken...`. | Each member has a second, small process, which asks every member one question a second. |
+| [etcd-member-takes-its-data-for-a-founding](etcd-member-takes-its-data-for-a-founding.md) | Fixed | `Founding.NeverDisplacesALogThatALeaderHasWrittenTo` checks the rule. | None. |
 | [etcd_outage_expires_session](etcd_outage_expires_session.md) | Fixed | `AnOutageOfEtcd.*` and `RetentionTest.NoPartOfAnOutageOfTheDirectoryIsCharged`. | A group reads etcd once in each round while it has an absent session with a time limit, which includes a temporary one. |
 | [event-with-too-many-recipients](event-with-too-many-recipients.md) | Fixed | `LongFrames.*` for the broker, and `Subscribing.GetsAnEventWithMoreRecipientsThanAFrameHolds` for the client. | There is a new type of frame, 42, under the same version of the protocol. |
 | [explain-says-the-opposite](explain-says-the-opposite.md) | Fixed | `test_it_is_right_about...` in `monitoring_test.py`, and `base/text_test.cpp`. | Explaining takes one question for each 32 KiB of an absent session's filters. |

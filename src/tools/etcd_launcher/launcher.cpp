@@ -138,7 +138,7 @@ class Launcher {
     if (leader) {
       if (const auto flaw = flaw_in(log, *leader, own_url_)) return give_up_data(*leader, *flaw);
     }
-    const Outcome outcome = run_trial(Bootstrap::resume(config_), log.member, leader.has_value());
+    const Outcome outcome = run_trial(Bootstrap::resume(config_), log, leader.has_value());
     if (outcome == Outcome::has_rival) return move_data_to(kLeftOver);
     if (outcome == Outcome::healthy) ready_ = Bootstrap::resume(config_);
     if (outcome == Outcome::healthy || outcome == Outcome::interrupted) return std::nullopt;
@@ -189,7 +189,8 @@ class Launcher {
     const auto leader = await_admission();
     if (!leader) return leader.error();
     if (!*leader) return std::nullopt;
-    const Outcome outcome = run_trial(Bootstrap::join(config_, **leader), (*leader)->find(own_url_)->id, true);
+    const Outcome outcome =
+        run_trial(Bootstrap::join(config_, **leader), {.member = (*leader)->find(own_url_)->id}, true);
     // etcd refuses to join one that was founded a moment ago and has not yet agreed on its version.
     if (outcome == Outcome::failed && ++failed_joins_ == kMostFailedJoins)
       return Error{Code::unavailable, "etcd exited while it was joining the others"};
@@ -229,7 +230,8 @@ class Launcher {
 
   /// Runs etcd where clients cannot reach it, until it is a voting member with the same keys as the others. It votes
   /// meanwhile, so all the members can be in their trial runs at once.
-  Outcome run_trial(const Bootstrap& bootstrap, std::uint64_t member, bool has_leader) {
+  Outcome run_trial(const Bootstrap& bootstrap, const LogEnd& log, bool has_leader) {
+    const std::uint64_t member = log.member;
     TrialRun trial(config_, bootstrap);
     TrialClock clock;
     Instant deadline = clock.read() + kLongestTrial, differing_since = kNever;
@@ -245,7 +247,7 @@ class Launcher {
       const std::optional<Leader>& leader = survey.leader;
       if (!leader) {
         if (own_list && has_never_served(*own_list) && !trial.has_reached_majority() &&
-            survey.has_rival_proposal(config_.self.name, member))
+            survey.must_give_way(config_.self.name, log))
           return Outcome::has_rival;
         if (!survey.is_anyone_serving) advanced_at = clock.read();
         if (!trial.has_reached_majority()) deadline = clock.read() + kLongestTrial;
@@ -391,7 +393,7 @@ Error launch(Config config) {
   if (!config.others.empty()) {
     const auto tls = tls_for(config, tls::Context::Side::client);
     if (!tls) return tls.error();
-    start_watchdog(config, *tls);
+    start_watchdog(config, *tls, bootstrap->is_new);
   }
   return become_etcd(config, *bootstrap);
 }

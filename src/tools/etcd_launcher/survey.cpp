@@ -38,6 +38,11 @@ bool Survey::has_rival_proposal(const std::string& own_name, std::uint64_t own_i
   return proposal && proposal->from < own_name && proposal->our_id != own_id;
 }
 
+bool Survey::must_give_way(const std::string& own_name, const LogEnd& log) const {
+  // The entries that found an etcd have the first term. Every leader has a later one, and begins it with an entry.
+  return log.term == 1 && has_rival_proposal(own_name, log.member);
+}
+
 bool has_never_served(const std::vector<ListedMember>& members) {
   return !members.empty() && std::ranges::none_of(members, &ListedMember::has_served);
 }

@@ -67,6 +67,9 @@ struct Survey {
   bool is_our_turn_to_propose(const std::string& own_name) const;
   /// Whether a member that has never been in a majority must give up its own attempt to found an etcd for another's.
   bool has_rival_proposal(const std::string& own_name, std::uint64_t own_id) const;
+  /// The same for a member that is started on this log. Only the log can tell that it has never been in a majority:
+  /// while etcd replays a log, it lists its first members as if none had served.
+  bool must_give_way(const std::string& own_name, const LogEnd& log) const;
 };
 
 /// Whether these are the members of an etcd that has never had a majority, as far as the one that lists them knows.

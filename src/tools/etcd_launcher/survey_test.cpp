@@ -35,6 +35,14 @@ TEST(Founding, TakesTheTokenOfTheMemberWhoseNameSortsFirst) {
   EXPECT_FALSE(survey.has_rival_proposal("a", 8));
 }
 
+/// Two members that start together may both be replaying their logs, and then each looks like a founder.
+TEST(Founding, NeverDisplacesALogThatALeaderHasWrittenTo) {
+  const Survey survey{.others = {empty, empty}, .proposal = Proposal{.from = "a", .our_id = 7}};
+  EXPECT_TRUE(survey.must_give_way("b", {.member = 8, .index = 3, .term = 1, .commit = 3}));
+  EXPECT_FALSE(survey.must_give_way("b", {.member = 8, .index = 900, .term = 5, .commit = 900}));
+  EXPECT_FALSE(survey.must_give_way("b", {.member = 8, .index = 4, .term = 2, .commit = 3}));
+}
+
 TEST(AnElection, IsAwaitedOnlyIfTheOthersCanHoldOne) {
   EXPECT_TRUE((Survey{{has_data, has_data}}.others_can_elect()));
   EXPECT_FALSE((Survey{{has_data, empty}}.others_can_elect()));

@@ -22,7 +22,7 @@ std::uint64_t our_id_in(const std::optional<std::vector<ListedMember>>& members,
   return ours == members->end() ? 0 : ours->id;
 }
 
-bool is_shut_out(EtcdApi& api, const Config& config) {
+bool is_shut_out(EtcdApi& api, const Config& config, bool is_founding) {
   const auto own_list = api.members_at(config.self);
   const std::uint64_t own_id = our_id_in(own_list, config);
   const auto disagrees = [&](const Member& other) {
@@ -33,12 +33,12 @@ bool is_shut_out(EtcdApi& api, const Config& config) {
   // The member that disagrees may be the one that is out of date.
   const Survey survey = api.survey();
   if (survey.leader) return our_id_in(survey.leader->members, config) != own_id;
-  return has_never_served(*own_list) && survey.has_rival_proposal(config.self.name, own_id);
+  return is_founding && has_never_served(*own_list) && survey.has_rival_proposal(config.self.name, own_id);
 }
 
 }  // namespace
 
-void start_watchdog(const Config& config, const tls::Context& tls) {
+void start_watchdog(const Config& config, const tls::Context& tls, bool is_founding) {
   const pid_t member = getpid();
   const pid_t child = fork();
   if (child < 0) os::log("etcd_unwatched", os::last_error("cannot start a process").message);
@@ -47,7 +47,7 @@ void start_watchdog(const Config& config, const tls::Context& tls) {
   EtcdApi api(config, tls);
   while (getppid() == member) {
     std::this_thread::sleep_for(kBetweenChecks);
-    if (!is_shut_out(api, config)) continue;
+    if (!is_shut_out(api, config, is_founding)) continue;
     os::log("etcd_shut_out",
             config.self.name + " stops, because the others have founded a new etcd; start it again to rejoin");
     kill(member, SIGKILL);

@@ -9,6 +9,6 @@ namespace weir::launcher {
 /// ever. Once it has ended, its supervisor starts the launcher again, which makes it rejoin.
 ///
 /// Call it just before become_etcd(), with no other thread running. The child ends with this process.
-void start_watchdog(const Config& config, const tls::Context& tls);
+void start_watchdog(const Config& config, const tls::Context& tls, bool is_founding);
 
 }  // namespace weir::launcher
