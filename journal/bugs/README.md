@@ -98,7 +98,7 @@ delivery is the likely cause of the added latency. A few small fixes came after 
 | [rebuild-forgets-lost-names](rebuild-forgets-lost-names.md) | Fixed | `EtcdLoss.ARebuildKeepsTheNamesAndPlacementsOfLogsWhoseHoldersAreAllGone` and `EtcdStoreTest.ListsARangeOfKeysInPages`. | A rebuild reads every name once more, and takes a few more round trips to etcd. |
 | [recover-from-stale-copy](recover-from-stale-copy.md) | Fixed | `ForcedRecovery.IsRefusedOnAFormerHolder` and `RecoveryCheck.*`. | If only a former holder's copy is left, the log can only be started empty, which tells sessions of the loss but gives up that copy's events too. |
 | [recover-order-gives-up-too-much](recover-order-gives-up-too-much.md) | Fixed | `AnUncheckedOrder.*` and `DamagedDisk.AnOperatorsOrderGivesUpNoEntryThatCanBeReadAgain`. | The order takes two seconds longer if a holder is out of reach. |
-| [refusals-fill-the-reserve](refusals-fill-the-reserve.md) | Fixed | `SmallDisks.HoldPublishersBack...`, `SmallDisks.RefuseNewFilters...` and `SmallDisks.FreeWhatSessionsWrite...`. | Beyond the budget a publisher waits, and is not told `disk_full`. |
+| [refusals-fill-the-reserve](refusals-fill-the-reserve.md) | Fixed | `SmallDisks.HoldPublishersBack...`, `SmallDisks.HoldNewFiltersBack...` and `SmallDisks.FreeWhatSessionsWrite...`. | Beyond the budget a publisher waits, and is not told `disk_full`. A larger filter waits too. |
 | [refused-changes-pin-memory-and-shed-a-rival](refused-changes-pin-memory-and-shed-a-rival.md) | Fixed | `ChangePipelineTest.RefusalsDoNotPileUpInARecordWhetherOrNotTheClientConfirms`, and `ARecordKeepsEveryRefusalThatMayBeUnheardAndFewOthers`, whose client confirms just enough to have all 4,096 selectors refused. | A long run of refused changes takes one round trip to the client for each 16 KiB of refusals. |
 | [refused-invitation-stalls-failover](refused-invitation-stalls-failover.md) | Fixed | `Learner.IsPassedOver...`, `Learner.IsTriedAgainIfThereIsNoOther` and `ForcedRecovery.IsRefusedOnAFormerHolder`. | Each broker that declines adds about 0.7 s to a failover. |
 | [released-channel-takes-its-name](released-channel-takes-its-name.md) | Fixed | `Finding.AChannelThatHasJustBeenReleasedTakesNoName`. | None. |

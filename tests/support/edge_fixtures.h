@@ -86,6 +86,7 @@ struct FakeGroupLog : GroupLog {
   bool can_append() const override { return true; }
   bool is_stuck_without_backup() const override { return stuck_without_backup; }
   bool is_congested() const override { return congested; }
+  bool is_disk_nearly_full() const override { return false; }
   bool is_disk_exhausted() const override { return false; }
   void work() override {}
   void append(Bytes entry, std::function<void()> on_saved) override {

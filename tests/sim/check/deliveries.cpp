@@ -137,13 +137,8 @@ class SessionChecker {
     if (explain_unanswered(index, first + 1, taken, against_taken, against_taken)) return true;
     all.add(against_taken);
     // It may have been refused, and later ones have taken effect all the same.
-    return (may_lack_memory(change) || may_lack_room(change)) && matters(against_taken) &&
+    return may_lack_memory(change) && matters(against_taken) &&
            explain_unanswered(index, first + 1, explanation, std::move(latest), all);
-  }
-
-  /// A full disk refuses new filters, but lets subscriptions be removed.
-  bool may_lack_room(const Change& change) const {
-    return change.op != ChangeOp::unsubscribe && history_.disk_was_full;
   }
 
   bool may_lack_memory(const Change& change) const {

@@ -50,6 +50,17 @@ class SmallDisks : public Story {
     for (const Duration end = world.now() + time; world.now() < end; pass(pause))
       for (Publisher* pub : pubs) pub->publish({"red"});
   }
+  std::uint64_t times_held_back() { return cluster->report().totals["change_awaits_room"]; }
+  /// Returns the first change that gets no answer for two minutes, or null if there is none.
+  const Change* subscribe_until_held_back(Subscriber& greedy) {
+    for (SubscriptionId id = 1; id <= 200; ++id) {
+      const Change& change = greedy.subscribe(id, topic_is(std::string(1000, 'x')));
+      for (const Duration end = world.now() + 2min; change.answered == kNotYet && world.now() < end;) pass(10ms);
+      if (change.answered == kNotYet) return &change;
+      EXPECT_EQ(change.code, Code::ok);
+    }
+    return nullptr;
+  }
   /// The checkers then verify that the session got all its events.
   void expect_recovery_once_the_subscriber_is_back() {
     Subscriber& back = app_near("a2").subscriber(absent->life());
@@ -145,14 +156,48 @@ TEST_F(SmallDisks, FreeWhatSessionsWriteAmongAFullStreamsEntries) {
   expect_recovery_once_the_subscriber_is_back();
 }
 
-TEST_F(SmallDisks, RefuseNewFiltersBeforeTheyHaveFilledTheReserve) {
+TEST_F(SmallDisks, HoldNewFiltersBackBeforeTheyHaveFilledTheReserve) {
   begin_filled(110);
   Subscriber& greedy = subscriber("greedy", "a1");
-  Code code = Code::ok;
-  for (SubscriptionId id = 1; id <= 200 && code == Code::ok; ++id)
-    code = answered(greedy.subscribe(id, topic_is(std::string(1000, 'x')))).code;
-  EXPECT_EQ(code, Code::disk_full);
-  acknowledged(greedy.unsubscribe(1));
+  const Change* held = subscribe_until_held_back(greedy);
+  ASSERT_TRUE(held);
+  const Change& behind = greedy.unsubscribe(1);
+  pass(30s);
+  EXPECT_EQ(held->answered, kNotYet);
+  EXPECT_TRUE(greedy.active());
+  expect_recovery_once_the_subscriber_is_back();
+  acknowledged(*held);
+  acknowledged(behind);
+}
+
+TEST_F(SmallDisks, AreFreedByASessionWhoseOwnChangeIsHeldBack) {
+  begin_filled(110);
+  for (const char* near : {"a1", "a2", "a3"}) ASSERT_TRUE(subscribe_until_held_back(subscriber(near, near)));
+  const auto held_before = times_held_back();
+  Subscriber& back = app_near("a2").subscriber(absent->life());
+  acknowledged(back.subscribe(2, topic_is(std::string(1000, 'y'))));
+  EXPECT_GT(times_held_back(), held_before);
+  pass(30s);
+  for (Publisher* pub : pubs) until_received(back, acknowledged(pub->publish({"red"})));
+}
+
+TEST_F(SmallDisks, LetASessionBeDeletedWhileItsChangeIsHeldBack) {
+  begin_filled(110);
+  Subscriber& greedy = subscriber("greedy", "a1");
+  greedy.life().may_end_with = Code::session_deleted;
+  ASSERT_TRUE(subscribe_until_held_back(greedy));
+  Subscriber& deletion = app_near("a1").subscriber(greedy.life());
+  deletion.erase();
+  EXPECT_EQ(ending_of(deletion), Code::closed);
+  expect_recovery_once_the_subscriber_is_back();
+}
+
+TEST_F(SmallDisks, LetASessionDeleteItselfWhileItsChangeIsHeldBack) {
+  begin_filled(110);
+  Subscriber& greedy = subscriber("greedy", "a1");
+  ASSERT_TRUE(subscribe_until_held_back(greedy));
+  greedy.erase();
+  EXPECT_EQ(ending_of(greedy), Code::closed);
   expect_recovery_once_the_subscriber_is_back();
 }
 

@@ -218,12 +218,20 @@ void ChangePipeline::admit(int& budget) {
       continue;
     }
     const std::size_t last = std::min(changes.pending.size(), changes.admitted + kMostAdmissionsInARow);
-    for (; changes.admitted < last && budget > 0; ++changes.admitted) {
+    while (changes.admitted < last && budget > 0) {
       Change& change = changes.pending[changes.admitted];
       dispatcher_.prepare_to_add();
       Stopwatch stopwatch(context_.work_clock);
-      const Cost cost = admit(*session, change);
+      const auto [cost, must_await_room] = admit(*session, change);
       budget -= quotas_.charge_for_loading(*session, cost, stopwatch.lap()) + change.selector.size() / 256;
+      if (must_await_room) {
+        changes.is_queued_to_admit = true;  // It comes back through release_those_with_room().
+        awaiting_room_.push_back(session);
+        context_.telemetry.notice("change_awaits_room", session->name);
+        break;
+      }
+      ++changes.admitted;
+      ++context_.telemetry.counters.changes;
     }
     awaiting_fence_.emplace_back(upstream_.request_fence(), session);
     if (context_.settings.planted.acknowledge_covered_change_locally) wake(*session);
@@ -232,9 +240,22 @@ void ChangePipeline::admit(int& budget) {
   if (!to_admit_.empty()) context_.clock.wake_at(context_.clock.now);
 }
 
-Cost ChangePipeline::admit(Session& session, Change& change) {
+/// No event tells us when a disk has room again, so the sessions that wait for it are polled.
+/// They wait until the reserve is whole. Otherwise they would take every byte that is freed for the sake of trimming.
+void ChangePipeline::release_those_with_room() {
+  for (SessionRef& session : std::exchange(awaiting_room_, {})) {
+    if (!session->is_active()) continue;
+    if (session->group->log().is_disk_nearly_full()) {
+      awaiting_room_.push_back(std::move(session));
+      continue;
+    }
+    to_admit_.push_back(std::move(session));
+    context_.clock.wake_at(context_.clock.now);
+  }
+}
+
+ChangePipeline::Admission ChangePipeline::admit(Session& session, Change& change) {
   const PlantedBugs& planted = context_.settings.planted;
-  ++context_.telemetry.counters.changes;
   const bool is_covered = change.op == wire::Op::unsubscribe;
   change.fence = planted.acknowledge_covered_change_locally && is_covered ? 0 : upstream_.request_fence();
 
@@ -244,9 +265,9 @@ Cost ChangePipeline::admit(Session& session, Change& change) {
   const Version current = exists ? found->second : kNoVersion;
   const auto refuse = [&](Code code, const char* why) {
     change.error = {code, "subscription " + std::to_string(change.id) + why};
-    return cost_of_text(0);
+    return Admission{cost_of_text(0)};
   };
-  if (change.error.code != Code::ok) return cost_of_text(0);
+  if (change.error.code != Code::ok) return {cost_of_text(0)};
   if (change.op == wire::Op::ensure) change.op = exists ? wire::Op::modify : wire::Op::subscribe;
   if (change.op > wire::Op::unsubscribe) return refuse(Code::invalid_request, " was sent an unknown operation");
   if (change.op == wire::Op::subscribe && exists) return refuse(Code::duplicate_subscription, " already exists");
@@ -261,8 +282,10 @@ Cost ChangePipeline::admit(Session& session, Change& change) {
     const LoadMarker::Step step(dispatcher_.load_marker(), &session);
     auto filter = session.compile(change.selector);
     if (filter) cost = filter->footprint().cost(change.selector.size());
+    if (filter && quotas_.lacks_disk_room(session, *filter, cost, current))
+      return {.compiled = cost, .must_await_room = true};
     change.error = filter ? quotas_.charge(session, change, *filter, cost, current) : filter.error();
-    if (change.error.code != Code::ok) return cost;
+    if (change.error.code != Code::ok) return {cost};
     if (!exists && session.changes().unsaved_removals > 0) --session.changes.edit().unsaved_removals;
     change.filter = std::move(*filter);
     change.adds = dispatcher_.add_to_summary(session, change.id, change.filter, cost, current);
@@ -273,12 +296,13 @@ Cost ChangePipeline::admit(Session& session, Change& change) {
   }
   change.replaces = current;
   if (planted.narrow_before_swap && exists) dispatcher_.remove_from_summary(current);
-  return cost;
+  return {cost};
 }
 
 // ---- Step 3: open a batch ----
 
 void ChangePipeline::open_batches(int& budget) {
+  if (context_.clock.housekeeping) release_those_with_room();
   if (context_.clock.housekeeping) redirect_those_slow_to_prove(sessions_, context_.clock.now);
   if (context_.clock.housekeeping && (catch_up_.has_waiting() || catch_up_.has_replay_groups())) wake_those_behind();
   const flow::FenceNumber passed = awaiting_fence_.empty() ? 0 : upstream_.passed();

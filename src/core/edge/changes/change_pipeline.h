@@ -23,6 +23,9 @@ namespace weir {
 /// takes the same steps, so that answers stay in order and survive a failover. A graceful close waits for all pending
 /// changes.
 ///
+/// While the disk of a session's group is exhausted, a change that would take more room waits before step 2, and the
+/// session's later changes wait behind it. Its earlier changes, events and checkpoints go on.
+///
 /// A `budget` counts ordinary filters, and bounds the work of one turn.
 class ChangePipeline final : public Checkpoints::Listener {
  public:
@@ -85,10 +88,15 @@ class ChangePipeline final : public Checkpoints::Listener {
     Session* session = nullptr;
   };
 
+  struct Admission {
+    Cost compiled;  ///< The cost of what was compiled, even if the change is refused or has to wait.
+    bool must_await_room = false;
+  };
+
   void take(Session& session, Arrival& arrival);
   void queue_to_admit(Session& session);
-  /// Returns the cost of what it compiled, even if the change is refused.
-  Cost admit(Session& session, Change& change);
+  Admission admit(Session& session, Change& change);
+  void release_those_with_room();
   void wake_those_behind();
   void open_batch_behind(Session& session, int& budget);
   /// Opens a batch of the changes whose fence is at most `passed`. The session has been sent all it is owed up to `at`.
@@ -118,6 +126,7 @@ class ChangePipeline final : public Checkpoints::Listener {
   // The queues, in the order in which a change passes through them.
   std::vector<Arrival> arrivals_;
   std::deque<SessionRef> to_admit_;
+  std::vector<SessionRef> awaiting_room_;
   std::deque<std::pair<flow::FenceNumber, SessionRef>> awaiting_fence_;
   std::deque<SessionRef> to_open_;
   std::vector<SessionRef> to_acknowledge_;

@@ -103,18 +103,26 @@ Error QuotaKeeper::reserve(const Session& session, Change& change) {
   return {};
 }
 
+std::int64_t QuotaKeeper::growth_of_summaries(const Session& session, const Filter& filter, Version replaces) const {
+  return session.account ? dispatcher_.keys().growth(*session.account, filter, replaces) : 0;
+}
+
+bool QuotaKeeper::lacks_disk_room(const Session& session, const Filter& filter, Cost cost, Version replaces) const {
+  if (!session.group->log().is_disk_exhausted()) return false;
+  const Cost before = replaces == kNoVersion ? Cost{} : dispatcher_.cost(replaces);
+  return std::int64_t(cost.bytes) + growth_of_summaries(session, filter, replaces) > std::int64_t(before.bytes);
+}
+
 /// A modify that raises no cost is allowed whatever the quota, since that is how a tenant gets back within it.
 Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& filter, Cost cost, Version replaces) {
   const bool is_new = replaces == kNoVersion;
   const Cost before = is_new ? Cost{} : dispatcher_.cost(replaces);
-  const std::int64_t in_summaries = session.account ? dispatcher_.keys().growth(*session.account, filter, replaces) : 0;
+  const std::int64_t in_summaries = growth_of_summaries(session, filter, replaces);
   const bool takes_more_bytes = std::int64_t(cost.bytes) + in_summaries > std::int64_t(before.bytes);
   const bool takes_more_work = cost.work > before.work;
   if (takes_more_work && cost.work > kMaxWorkOfAFilter) return too_expensive(cost.work);
   if (const auto* shed = context_.tenants.shedder.find(tenant_of(session.account)); shed && takes_more_bytes)
     return {Code::quota_exceeded, shed->reason()};
-  if (takes_more_bytes && session.group->log().is_disk_exhausted())
-    return {Code::disk_full, "a disk that holds this session is full; `weir status` says what fills it"};
   if (!session.account) return {};
 
   Account& account = *session.account;

@@ -25,6 +25,8 @@ class QuotaKeeper {
   /// Counts a new change against its tenant's limit on pending bytes, and marks it as refused if it does not fit.
   /// Returns an error if there is no room even for a refusal, in which case the session must be ended.
   Error reserve(const Session& session, Change& change);
+  /// Whether the filter would take more room than the one it replaces, on a disk that has none to give.
+  bool lacks_disk_room(const Session& session, const Filter& filter, Cost cost, Version replaces) const;
   /// Charges for the filter of a change, or returns why it is refused. `replaces` is kNoVersion for a new subscription.
   Error charge(const Session& session, Change& change, const Filter& filter, Cost cost, Version replaces);
   void refund_subscription(const Session& session);
@@ -42,6 +44,8 @@ class QuotaKeeper {
   void on_stopping(const Session& session);
 
  private:
+  std::int64_t growth_of_summaries(const Session& session, const Filter& filter, Version replaces) const;
+
   Context& context_;
   const SessionRegistry& sessions_;
   const Dispatcher& dispatcher_;

@@ -17,10 +17,11 @@ class GroupLog {
   virtual Offset head() const = 0;
   virtual Offset saved() const = 0;
 
-  // These four are as in Replica.
+  // These five are as in Replica.
   virtual bool can_append() const = 0;
   virtual bool is_stuck_without_backup() const = 0;
   virtual bool is_congested() const = 0;
+  virtual bool is_disk_nearly_full() const = 0;
   virtual bool is_disk_exhausted() const = 0;
 
   /// Calls `saved` once the entry is saved, unless this broker stops leading first. While the log is being handed over
@@ -45,6 +46,7 @@ class ReplicatedGroupLog final : public GroupLog {
   bool can_append() const override { return replica_.can_append(); }
   bool is_stuck_without_backup() const override { return replica_.is_stuck_without_backup(); }
   bool is_congested() const override { return replica_.is_congested(); }
+  bool is_disk_nearly_full() const override { return replica_.is_disk_nearly_full(); }
   bool is_disk_exhausted() const override { return replica_.is_disk_exhausted(); }
   void append(Bytes entry, std::function<void()> saved) override { append_queue_.append(entry, std::move(saved)); }
   void work() override {
