@@ -99,7 +99,7 @@ delivery is the likely cause of the added latency. A few small fixes came after 
 | [rebuild-forgets-lost-names](rebuild-forgets-lost-names.md) | Fixed | `EtcdLoss.ARebuildKeepsTheNamesAndPlacementsOfLogsWhoseHoldersAreAllGone` and `EtcdStoreTest.ListsARangeOfKeysInPages`. | A rebuild reads every name once more, and takes a few more round trips to etcd. |
 | [recover-from-stale-copy](recover-from-stale-copy.md) | Fixed | `ForcedRecovery.IsRefusedOnAFormerHolder` and `RecoveryCheck.*`. | If only a former holder's copy is left, the log can only be started empty, which tells sessions of the loss but gives up that copy's events too. |
 | [recover-order-gives-up-too-much](recover-order-gives-up-too-much.md) | Fixed | `AnUncheckedOrder.*` and `DamagedDisk.AnOperatorsOrderGivesUpNoEntryThatCanBeReadAgain`. | The order takes two seconds longer if a holder is out of reach. |
-| [refusals-fill-the-reserve](refusals-fill-the-reserve.md) | Fixed | `SmallDisks.HoldPublishersBack...`, `SmallDisks.HoldNewFiltersBack...` and `SmallDisks.FreeWhatSessionsWrite...`. | Beyond the budget a publisher waits, and is not told `disk_full`. A larger filter waits too. |
+| [refusals-fill-the-reserve](refusals-fill-the-reserve.md) | Fixed | `SmallDisks.HoldPublishersBack...`, `SmallDisks.HoldNewFiltersBack...`, `SmallDisks....HeldBack` and `SmallDisks.FreeWhatSessionsWrite...`. | Beyond the budget a publisher waits, and is not told `disk_full`. |
 | [refused-changes-pin-memory-and-shed-a-rival](refused-changes-pin-memory-and-shed-a-rival.md) | Fixed | `ChangePipelineTest.RefusalsDoNotPileUpInARecordWhetherOrNotTheClientConfirms`, and `ARecordKeepsEveryRefusalThatMayBeUnheardAndFewOthers`, whose client confirms just enough to have all 4,096 selectors refused. | A long run of refused changes takes one round trip to the client for each 16 KiB of refusals. |
 | [refused-invitation-stalls-failover](refused-invitation-stalls-failover.md) | Fixed | `Learner.IsPassedOver...`, `Learner.IsTriedAgainIfThereIsNoOther` and `ForcedRecovery.IsRefusedOnAFormerHolder`. | Each broker that declines adds about 0.7 s to a failover. |
 | [released-channel-takes-its-name](released-channel-takes-its-name.md) | Fixed | `Finding.AChannelThatHasJustBeenReleasedTakesNoName`. | None. |
@@ -127,6 +127,7 @@ delivery is the likely cause of the added latency. A few small fixes came after 
 | [stomp-old-connection-undoes-subscription](stomp-old-connection-undoes-subscription.md) | Fixed | `OpeningTest.ALowerRankNeitherOpensNorDeletesASession`, `Ranks.*`, `Stomp.ConnectedWaitsForARankWhichEveryOpenThenCarries`, and `test_a_connection_that_was_given_up_cannot_undo_what_its_successor_did` in `tests/end_to_end/stomp_test.py`. | CONNECT with a `client-id` waits for a write to etcd, and is refused with `unavailable` while the broker cannot use etcd. |
 | [stomp-outage-drops-sends-after-hang-up](stomp-outage-drops-sends-after-hang-up.md) | Fixed | `Stomp.TheSendsOfAClientThatHasHungUpOutlastAnOutage` and `Stomp.SendsThatAreGivenUpAreReportedToTheOperator`. | During an outage such connections count against their tenant's share of the gateway for longer, so new ones may be refused sooner. |
 | [stomp-receipt-after-dropped-messages](stomp-receipt-after-dropped-messages.md) | Fixed | `Stomp.MessagesGoOnUpToAReceiptAlthoughTheClientHasSaidThatItIsLeaving` and `Stomp.NoReceiptFollowsAMessageThatWasDropped`. | Such a client must read its backlog before its DISCONNECT is answered. |
+| [stomp-receipt-overtakes-a-refusal](stomp-receipt-overtakes-a-refusal.md) | Fixed | `Stomp.NoReceiptForALaterSubscriptionComesBefore...`. | None. |
 | [stomp-reconnect-drops-earlier-sends](stomp-reconnect-drops-earlier-sends.md) | Fixed | `Stomp.AConnectionWaitsUntilAnEarlierOneOfItsClientIdHasPublishedWhatItRead`, `Stomp.AnEarlierConnectionThatNeverStopsSendingIsEndedOnceWhatItReadIsSaved`, and `StreamWriterTest.RankedProcessesTakeANameInTurn`. | A connection may wait up to 5 s for CONNECTED while an earlier one of its `client-id` is sending, and its first SEND as long again. |
 | [stomp-refused-names-are-lent-again](stomp-refused-names-are-lent-again.md) | Fixed | `Stomp.ANameThatTheClusterHadNoRoomForIsNotLentAgain`. | None. |
 | [stomp-replaces-and-acks-deadlock](stomp-replaces-and-acks-deadlock.md) | Fixed | `Stomp.ChangesThatWaitForAcksNeverStopTheReadingOfThoseAcks`. | A client with ACKs must keep below 16,384 unanswered changes of one subscription, or 4 MiB of them. |

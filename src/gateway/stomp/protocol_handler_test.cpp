@@ -224,6 +224,16 @@ TEST_F(Stomp, NoReceiptFollowsAMessageThatWasDropped) {
   EXPECT_EQ(caller.read_all(), (Lines{"MESSAGE p:1", "ERROR protocol_error"}));
 }
 
+TEST_F(Stomp, NoReceiptForALaterSubscriptionComesBeforeTheRefusalOfAnEarlierOne) {
+  Caller caller(gateway);
+  const auto session = caller.subscribe("1");
+  for (const char* id : {"2", "3", "4"}) caller.send(fmt::format("SUBSCRIBE\nid:{0}\ndestination:*\nreceipt:{0}", id));
+  caller.say(session, wire::Answered{1, 2}, wire::Refused{1, 3, 3, Code::quota_exceeded, "too many"},
+             wire::Answered{1, 4});
+  caller.pass(kCloseTimeout);
+  EXPECT_EQ(caller.read_all(), (Lines{"RECEIPT 2", "ERROR quota_exceeded"}));
+}
+
 // ---- ACKs ----
 
 TEST_F(Stomp, AnAckOfVersionOneCoversOnlyTheSubscriptionThatGotTheMessage) {

@@ -223,7 +223,8 @@ void SessionAdapter::on_answer(ChangeOp op, SubscriptionId number, const Error& 
     --subscriptions_.at(number).receipts_due;
   }
   if (op == ChangeOp::unsubscribe) subscriptions_.erase(number);
-  if (has_dropped_ && outcome.code == Code::ok) return;
+  if ((has_dropped_ || was_refused_) && outcome.code == Code::ok) return;
+  was_refused_ |= outcome.code != Code::ok;
   client_.answer(change.receipt, outcome.code, outcome.message);
 }
 

@@ -119,6 +119,7 @@ class SessionAdapter {
   AckTracker acks_;
   Receipt last_receipt_;
   std::size_t receipts_due_ = 0;  ///< For changes.
+  bool was_refused_ = false;      ///< A change was refused, so no receipt for a later one may come before that ERROR.
   bool has_dropped_ = false;      ///< A message was thrown away, so no receipt may vouch for the messages before it.
   bool is_forwarding_ = true, is_paused_ = false, is_detaching_ = false, is_erasing_ = false, is_over_ = false;
   Instant abandon_at_ = kNever;
