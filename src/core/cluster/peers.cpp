@@ -486,7 +486,8 @@ void Peers::note_failure(Slot& state) {
   if (context_.clock.now - state.wanted_at > kIdleTimeout / 2) return;  // Nobody here was relying on it.
   state.down = true;
   // The loss of a link says nothing of the peer. The next dial will.
-  if (state.dialled_at > state.since) state.last_call = Fate::out_of_reach;
+  // Nor does silence undo a refusal: it may only be that the next process is slow to start.
+  if (state.dialled_at > state.since && state.last_call != Fate::died) state.last_call = Fate::out_of_reach;
   state.failing_since = std::min(state.failing_since, context_.clock.now);
   state.redial_at = context_.clock.now + std::min(kLastRedial, kFirstRedial * (1 << std::min(state.failures, 8)));
   ++state.failures;

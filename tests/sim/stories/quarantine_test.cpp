@@ -92,5 +92,16 @@ TEST_F(InterruptedLoads, PutTheSessionInQuarantineIfTheBrokerDied) {
   EXPECT_EQ(ending_of(successor(*first)), Code::quota_exceeded);
 }
 
+/// To the next primary, a broker that is slow to start again looks like one that is cut off.
+TEST_F(InterruptedLoads, KeepTheSessionInQuarantineAfterAFailoverThoughTheDeadBrokerIsSilent) {
+  interrupt_two_loads([](Machine& loader) { loader.crash(); }, [](Machine& loader) { loader.start(); });
+  first->life().may_end_with = Code::quota_exceeded;
+  ASSERT_EQ(ending_of(successor(*first)), Code::quota_exceeded);
+  edge().process().pause();
+  pass(5s);
+  EXPECT_EQ(successor(*first).ending(), Code::quota_exceeded);
+  edge().process().resume();
+}
+
 }  // namespace
 }  // namespace weir::sim

@@ -6,6 +6,11 @@ namespace {
 /// Only so many of a session's unfinished loads are kept, the oldest being dropped.
 constexpr std::size_t kMostUnfinishedLoads = 8;
 
+constexpr int kTimeoutsForARestart = 10;
+
+/// Stands for a loader whose death has led to a quarantine. The next primary might not be able to confirm that death.
+constexpr Incarnation kKnownToHaveDied{};
+
 Error reason_after_report() {
   return {Code::quota_exceeded,
           "the session is in quarantine: a broker crashed or hung in one of its filters; it has lost nothing, so "
@@ -38,7 +43,7 @@ void CrashGuard::on_leading(const SessionGroup& group) {
 CrashGuard::Losses CrashGuard::losses_of(const SessionTable::Session& record) {
   Losses losses;
   for (const Incarnation& loader : record.unfinished_loads) {
-    const Fate fate = peers_.fate_of(loader);
+    const Fate fate = loader == kKnownToHaveDied ? Fate::died : peers_.fate_of(loader);
     if (fate == Fate::running || fate == Fate::stopped) continue;
     losses.possible.push_back(loader);
     losses.certain += fate == Fate::died;
@@ -52,8 +57,12 @@ bool CrashGuard::admit(Session& session, const SessionTable::Session& record) {
   if (session.group->attached(record.number)) return true;
   const Instant now = context_.clock.now;
   const Losses losses = losses_of(record);
-  const bool is_undecided =
-      losses.certain < Quarantine::kFailedLoads && losses.certain + losses.pending >= Quarantine::kFailedLoads;
+  // A silent broker may have been killed and be slow to start again, so it is given a while to answer.
+  const auto review = under_review_.find({session.group->id(), record.number});
+  const bool awaits_the_silent = review != under_review_.end() &&
+                                 now - review->second < kTimeoutsForARestart * context_.settings.heartbeat_timeout;
+  const std::size_t at_most = awaits_the_silent ? losses.possible.size() : losses.certain + losses.pending;
+  const bool is_undecided = losses.certain < Quarantine::kFailedLoads && at_most >= Quarantine::kFailedLoads;
   if (is_undecided || quarantine_.is_stall_unresolved(record.name, now)) {
     sessions_.redirect(session);  // The client will try again.
     return false;
@@ -64,6 +73,9 @@ bool CrashGuard::admit(Session& session, const SessionTable::Session& record) {
     return true;
   }
   if (!was_held) context_.telemetry.notice("session_quarantined", record.name);
+  if (const std::vector settled(losses.certain, kKnownToHaveDied);
+      losses.certain >= Quarantine::kFailedLoads && settled != record.unfinished_loads)
+    session.group->write(SessionTable::LoadAttempts{record.number, settled});
   sessions_.end(session, record.reported_by ? reason_after_report() : reason_after_losses(losses.certain));
   return false;
 }
