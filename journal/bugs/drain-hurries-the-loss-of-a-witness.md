@@ -6,8 +6,10 @@ third died during an outage of etcd, and the three that were left never used etc
 **Cause.** Witnesses are replaced by a less tolerant set only after `failback_delay`. That time was counted from the first loss,
 and a draining witness counts as lost. So the second was given no time to return, and the witnesses became just two.
 
-**Fix.** The wait begins again whenever more witnesses are lost than at any time since it began.
+**Fix.** The wait begins again whenever a witness is lost that has not been since it began.
 
-**Test.** `SharedHosts.AWitnessThatRestartsDuringADrainGetsItsOwnTimeToReturn`.
+**Test.** `SharedHosts.AWitnessThatRestartsDuringADrainGetsItsOwnTimeToReturn` and `.WitnessesThatRestartInTurn...`.
 
 **Cost.** When witnesses are lost in quick succession, a smaller set is chosen up to `failback_delay` later for each.
+
+**What failed.** At first only the number of lost witnesses was watched, so one that stopped after another had returned was again given too little time.

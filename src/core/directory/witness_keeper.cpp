@@ -62,13 +62,14 @@ bool WitnessKeeper::is_in_charge(const Witnesses& witnesses) {
 std::optional<WitnessSet> WitnessKeeper::find_replacement(const WitnessSet& current) {
   const Membership& membership = context_.cluster.membership;
   std::vector<BrokerId> kept = current.members();
-  const std::size_t lost = std::erase_if(kept, [this](BrokerId broker) { return is_lost(broker); });
+  if (lost_since_ == kNever) seen_lost_.clear();
+  const std::size_t lost = std::erase_if(kept, [this](BrokerId broker) {
+    if (!is_lost(broker)) return false;
+    // Each further witness that is lost begins the wait again, since it may soon be back too.
+    if (seen_lost_.insert(broker).second) lost_since_ = context_.clock.now;
+    return true;
+  });
   const bool has_lost_any = lost > 0;
-  // Each further loss begins the wait again, since that witness may soon be back too.
-  if (lost_since_ == kNever || lost > most_lost_) {
-    lost_since_ = context_.clock.now;
-    most_lost_ = lost;
-  }
   if (!has_lost_any) lost_since_ = kNever;
   if (!has_lost_any && !is_better(membership, ideal_witnesses(membership).current, current)) {
     searching_since_ = kNever;

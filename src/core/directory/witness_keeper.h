@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "core/cluster/peers.h"
 #include "core/directory/witnesses.h"
@@ -38,9 +39,9 @@ class WitnessKeeper {
   std::map<BrokerId, Instant> unlinked_since_;
   Instant reviewed_at_;
   Instant searching_since_ = kNever;
-  /// Since when some witness has been lost at every review, and never more than `most_lost_` of them.
+  /// Since when some witness has been lost at every review, and none that is not among `seen_lost_`.
   Instant lost_since_ = kNever;
-  std::size_t most_lost_ = 0;
+  std::set<BrokerId> seen_lost_;
 };
 
 }  // namespace weir::directory

@@ -110,6 +110,30 @@ TEST_F(SharedHosts, AWitnessThatRestartsDuringADrainGetsItsOwnTimeToReturn) {
   until_replicated();
 }
 
+/// No more witnesses are lost at once when b2 stops than when a2 did, but b2 must get its own time too.
+TEST_F(SharedHosts, WitnessesThatRestartInTurnDuringADrainEachGetTheirOwnTime) {
+  plan.brokers_in_site = {2, 2};
+  plan.shape = {.sites = 2, .streams = 2, .lanes = 2, .groups_per_broker = 1};
+  plan.settings.failback_delay = 3s;
+  cluster.emplace(world, plan);
+  until_replicated();
+  set_state("b1", "draining");
+  pass(2s);
+  broker("a2").crash();
+  pass(500ms);
+  broker("a2").start();
+  pass(2s);
+  broker("b2").crash();
+  pass(2s);
+  cluster->etcd().set_down(true);
+  broker("b2").start();
+  pass(1s);
+  kill_for_good(broker("a1"));
+  cluster->etcd().set_down(false);
+  pass(2s);
+  until_replicated();
+}
+
 TEST_F(SharedHosts, CopiesStayApartWhileABrokerDrainsAndComesBack) {
   begin_with(2);
   set_state("a1", "draining");
