@@ -1,4 +1,4 @@
-# Damage to an idle log's last entry passed for a torn write
+# Damage to a log's last entry passed for a torn write
 
 **How it showed.** A stream had been idle for some time when both holders stopped. Its last entry was damaged on both, or on one while
 the other's disk was lost. The log went on without that entry, `weir status` exited 0, and a session silently missed acknowledged events.
@@ -8,9 +8,20 @@ the other's disk was lost. The log went on without that entry, `weir status` exi
 **Fix.** The primary tells its backup what is saved once a heartbeat. A holder whose head has not moved for a heartbeat writes a small record
 that says so. After such damage the log therefore waits, as it does for any saved entry that no copy has.
 
-**Test.** `TheLastEntry.*`.
+That record follows the acknowledgement by up to three heartbeats, and a disk that is all but full gets none. So a restart also looks into the
+bad record (`core/log/bad_record.h`). An interrupted write leaves each sector old or new. It cannot leave a record that is one bit from passing its
+checksum, nor, in a new file, one that has both its ends and no blank sector. If both holders find such an entry beyond the head, or one does and the
+other's disk is lost, the log waits. One bad disk alone never makes it wait. If the log goes on without a bad entry, the broker logs that.
+
+**Test.** `TheLastEntry.*`, `AJustAcknowledgedEntry.*` and `holes.pml`. `ABadLastEntry.*` flips every bit of a record, and tears it in every way.
 
 **Cost.** Each holder flushes one more small record when a log falls idle, and the primary sends one more probe. A busy log writes nothing more.
+`CopyReport` has one more field, which older versions ignore. A log now also waits if an entry that was never acknowledged is damaged on both disks.
+In a reused file whose old contents happen to end within the torn record, a tear can pass for damage. That matters only if the other disk is bad too.
 
-**What failed.** The record follows the acknowledgement by up to three heartbeats, and the fault remains for holders that stop within that time.
-To close the gap, every acknowledgement would have to wait for a second round of flushes.
+**What failed.** No fix is possible for damage that leaves the very bytes that a power cut can leave, such as a record whose end is blank. Take one
+run in which the power fails during both holders' last flush, and another in which those flushes end, the entry is acknowledged, the power fails, and
+damage then undoes the same sectors. The disks are alike byte for byte, and the first run must go on by itself. Waiting for a second flush before each
+acknowledgement would double its latency, and the argument would still hold for damage to both flushes, which usually share a block.
+`TheLastEntry.PassesForATornWrite...` shows this. Damage to many bits of a reused file, to one bit in the body of a record of more than 4 KiB in such a file, or
+to several bits of a record's first or last fields, is not told from a tear either. That would take a stamp in every sector, and so a new format.

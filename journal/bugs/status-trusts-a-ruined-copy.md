@@ -18,5 +18,6 @@ If the other holder is lost first, `weir recover` gives up only the entries that
 broker keeps, and status cannot know of a flipped bit until the pass has reached it. A repair writes a whole segment again.
 Older versions cannot read the note that marks an entry as given up, so upgrade every broker before giving one up.
 
-**What failed.** A session that meets an entry which was given up is not sent the intact events after it. Its stored offsets can say that it
-has stopped at a gap, but not that it has passed one, so a failover of its edge would make the gap silent.
+**What failed.** The delay cannot be removed. A device does not report a bit that flips, so nothing can know of it before it is read, and reading
+everything for each `weir status` would still miss a bit that flips just afterwards. `DamagedDisk.StatusLearnsOfAFlippedBitOnlyWhenItIsNextRead` shows
+the delay, and that the scrubber then finds the bit with no reader's help.

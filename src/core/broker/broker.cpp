@@ -82,6 +82,9 @@ Broker::Broker(BrokerOptions options, Network& network, Disk& disk, Store& store
     local_log->restore(record, location);
   });
   for (auto& [log, local_log] : parts_->found) local_log->end_restoring();
+  for (const Remains& remains : parts_->journal.take_remains())
+    if (const auto log = parts_->found.find(remains.log); log != parts_->found.end())
+      log->second->note_remains(remains);
 }
 
 Broker::~Broker() = default;

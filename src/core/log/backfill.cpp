@@ -41,6 +41,14 @@ bool Backfill::has_asked_everyone() const {
   return hole && sought_in_vain_ == hole->newest;
 }
 
+Offset Backfill::newest_below_elsewhere() const {
+  Offset newest = 0;
+  for (const Refusal& refusal : refusals_)
+    if (refusal.offset == sought_in_vain_ && refusal.newest_below < refusal.offset)
+      newest = std::max(newest, refusal.newest_below);
+  return newest;
+}
+
 Link Backfill::choose_whom_to_ask(std::array<BrokerId, 2> holders) {
   const Context& context = storage_.services().context;
   Peers& peers = storage_.services().peers;

@@ -23,7 +23,8 @@ void Journal::load(const std::function<void(const Record&, Location)>& found) {
 }
 
 void Journal::load_segment(const std::function<void(const Record&, Location)>& found) {
-  for (SegmentScanner scanner(disk_, segment_); const std::optional<Record> record = scanner.next();) {
+  SegmentScanner scanner(disk_, segment_);
+  while (const std::optional<Record> record = scanner.next()) {
     const Location at = scanner.location();
     ++live_records_[segment_];
     add_to_extents(at);
@@ -33,6 +34,7 @@ void Journal::load_segment(const std::function<void(const Record&, Location)>& f
     else
       found(*record, at);
   }
+  std::ranges::copy(scanner.remains(), std::back_inserter(remains_));
 }
 
 void Journal::add_to_extents(Location location) {

@@ -37,6 +37,8 @@ class Journal {
   /// DiskError if a read fails.
   void load(const std::function<void(const Record&, Location)>& found);
 
+  /// What load() found of entries that fail their checksums, oldest first.
+  std::vector<Remains> take_remains() { return std::exchange(remains_, {}); }
   /// Whether load() found something missing before that record in its segment.
   bool follows_damage(Location location) const;
 
@@ -85,6 +87,10 @@ class Journal {
   std::uint64_t room_for_history() const { return budget_.room_for_history(free_bytes()); }
   /// Whether the broker is full, and refusals have had their share of the reserve too.
   bool is_exhausted() const { return budget_.is_exhausted(free_bytes()); }
+  /// Whether a record of a few bytes may be written that is not needed to free any.
+  bool has_room_for_a_note() const {
+    return !is_exhausted() || free_bytes() > context_.settings.disk_reserve_bytes / 8;
+  }
   /// Says that a log's snapshot has changed in size.
   void note_snapshot(std::uint64_t bytes_before, std::uint64_t bytes) { snapshot_bytes_ += bytes - bytes_before; }
   bool is_session_group(LogId log) const {
@@ -144,6 +150,7 @@ class Journal {
   std::deque<std::pair<std::uint64_t, Mark>> awaiting_removal_;  ///< Segments, each with the flush that it waits for.
   std::map<Mark, Mark> extents_;  ///< Where each unbroken run of records in those segments begins and ends.
   std::vector<std::uint64_t> damaged_;
+  std::vector<Remains> remains_;
   SpaceBudget budget_{context_.settings};
   Instant next_assessment_;
 };

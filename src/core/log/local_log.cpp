@@ -70,6 +70,7 @@ std::string LocalLog::stored_snapshot() {
 
 void LocalLog::restore(const Record& record, Location location) {
   note_saved(record.saved);
+  if (record.saved <= head_) saved_and_applied_ = std::max(saved_and_applied_, record.saved);
   const Entry entry{record.previous, record.offset, location};
   if (record.kind == Record::Kind::entry || record.kind == Record::Kind::older_entry) entry_bytes_ += location.length;
   if (record.kind == Record::Kind::entry) furthest_ = record.offset;
@@ -97,8 +98,18 @@ void LocalLog::end_restoring() {
   saved_in_journal_ = saved_;
   abandon_draft();
   set_target(furthest_);
+  settle_doubt();
   advance();
   drop_other_branches();
+}
+
+void LocalLog::note_remains(const Remains& remains) {
+  // The fields may be damaged too, so they must fit what is known.
+  const Offset previous = remains.previous;
+  if (count_of(remains.offset) != count_of(previous) + 1 || !is_plausible(remains.offset)) return;
+  if (previous != head_ && previous != last_remains_ && !run_with(previous)) return;
+  last_remains_ = std::max(last_remains_, remains.offset);
+  if (remains.was_written_whole) spoiled_ = std::max(spoiled_, remains.offset);
 }
 
 /// A draft may have lost parts, to damage or because it was obsolete. Then it is as if it had never been ended.
@@ -113,9 +124,43 @@ void LocalLog::restore_draft(const Record& record, Location location) {
     return;
   }
   trim(record.previous);
-  if (!has_overtaken_an_entry(record, location)) return adopt_snapshot(record.offset, std::exchange(draft_, {}));
+  const bool is_received = record.offset != head_of_draft_;
+  if (has_overtaken_an_entry(record, location)) {
+    abandon_draft();
+  } else if (is_received && head_ != 0 && is_complete() && passes_through(saved_) &&
+             !has_set_aside(saved_, record.offset)) {
+    drop_doubtful_snapshot();
+    doubtful_ = {record.offset, saved_, head_, std::exchange(draft_, {})};
+  } else {
+    adopt_snapshot(record.offset, std::exchange(draft_, {}));
+  }
   furthest_ = record.offset;
-  abandon_draft();
+}
+
+bool LocalLog::has_set_aside(Offset oldest, Offset newest) const {
+  while (newest > oldest) {
+    const Run* run = run_with(newest);
+    if (!run) return false;
+    newest = run->start();
+  }
+  return true;
+}
+
+/// A power cut may keep a received snapshot and lose an unsaved entry that was sent with it. Nobody was told then that
+/// we had either, and the snapshot would make the copy hang on an entry that only its sender has. So we stay with the
+/// copy that we had, unless later records have supplied the entry, or show that more was saved than that copy holds.
+void LocalLog::settle_doubt() {
+  const bool has_gone_on = head_ != doubtful_.head_before || (target_ > head_ && reached_ == head_);
+  if (doubtful_.records.empty() || has_gone_on ||
+      (head_ >= saved_ && !has_set_aside(doubtful_.saved, doubtful_.offset)))
+    return drop_doubtful_snapshot();
+  const Offset furthest = furthest_;
+  adopt_snapshot(doubtful_.offset, std::exchange(doubtful_.records, {}));
+  set_target(furthest_ = furthest);
+}
+
+void LocalLog::drop_doubtful_snapshot() {
+  for (const Location& record : std::exchange(doubtful_.records, {})) journal_.discard(record.segment, 1);
 }
 
 /// Whether a power cut may have kept a snapshot of our own and lost an unsaved entry below it. No other copy need have
@@ -215,6 +260,7 @@ void LocalLog::adopt_trimmed_record(Location location) {
 
 void LocalLog::adopt_snapshot(Offset offset, std::vector<Location> records) {
   WEIR_CHECK(!records.empty());
+  drop_doubtful_snapshot();
   release(snapshot_);
   snapshot_ = std::move(records);
   const std::size_t bytes_before = std::exchange(snapshot_bytes_, 0);
@@ -384,6 +430,7 @@ void LocalLog::discard() {
   cached_bytes_ = snapshot_bytes_ = entry_bytes_ = 0;
   out_of_order_to_ = 0;
   unreadable_.reset();
+  spoiled_ = last_remains_ = saved_and_applied_ = 0;
   head_ = furthest_ = trimmed_ = trimmed_on_disk_ = saved_ = saved_in_journal_ = snapshot_offset_ = 0;
 }
 

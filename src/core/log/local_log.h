@@ -30,6 +30,12 @@ class LocalLog {
   /// The newest entry that this copy is known to have had, or that its partner has but cannot apply. It is beyond the
   /// head only after a restart, and until the log goes on.
   Offset furthest() const { return std::max(furthest_, head_); }
+  /// The newest entry that was found at start to have been written whole, and damaged since.
+  Offset spoiled() const { return spoiled_; }
+  /// The newest entry of which a bad record was found at start, whether it was damaged or its write was interrupted.
+  Offset last_remains() const { return last_remains_; }
+  /// The newest saved entry that a restart could apply. Unlike the head, it cannot be on an abandoned branch.
+  Offset saved_and_applied() const { return saved_and_applied_; }
   /// Every entry after this one is here.
   Offset start() const { return run_.empty() ? head_ : run_.start(); }
   /// No reader needs the entries up to this one.
@@ -74,6 +80,8 @@ class LocalLog {
   /// Call it after the last restore(). No branch is released until then, because the head may be that of an obsolete
   /// snapshot, and entries that do not lead to it may be the history of a later one.
   void end_restoring();
+  /// Call it after that, for each of the log's bad records.
+  void note_remains(const Remains& remains);
   void append(Offset offset, Bytes body);
   /// Adds the entry at start().
   void prepend(Offset previous, Bytes body);
@@ -175,6 +183,10 @@ class LocalLog {
   void rejoin() { rejoin(trimmed_); }
   void rejoin(Offset down_to);
   bool has_overtaken_an_entry(const Record& end, Location location) const;
+  /// Whether the branches that have been set aside have every entry after `oldest`, up to `newest`.
+  bool has_set_aside(Offset oldest, Offset newest) const;
+  void settle_doubt();
+  void drop_doubtful_snapshot();
   void set_target(Offset offset);
   void find_hole_above_head();
   void move(const Entry& entry, Bytes body);
@@ -192,13 +204,18 @@ class LocalLog {
   Journal& journal_;
   const LogId log_;
   Offset head_ = 0, trimmed_ = 0, trimmed_on_disk_ = 0, saved_ = 0, snapshot_offset_ = 0;
-  Offset furthest_ = 0;
+  Offset furthest_ = 0, spoiled_ = 0, last_remains_ = 0, saved_and_applied_ = 0;
   Offset saved_in_journal_ = 0;  ///< Some record says that so much is saved.
   /// While furthest() is beyond the head: the entry that we are trying to bring the head to, and how far back the
   /// entries that have been set aside lead from there. If that is below the head, they belong to another branch.
   Offset target_ = 0, reached_ = 0;
   bool has_tried_every_target_ = false;
   Offset head_of_draft_ = 0;  ///< While restoring: what the head was when the draft's latest part was written.
+  /// While restoring: a snapshot from another holder that lacks some of the unsaved entries which came with it.
+  struct DoubtfulSnapshot {
+    Offset offset = 0, saved = 0, head_before = 0;
+    std::vector<Location> records;
+  } doubtful_;
   std::optional<Hole> unreadable_;
   Offset out_of_order_to_ = 0;              ///< Entries after this one lie in the journal in their own order.
   std::vector<Location> snapshot_, draft_;  ///< A snapshot is one record, or a draft's parts and then its end.

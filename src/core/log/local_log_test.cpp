@@ -6,7 +6,6 @@
 #include <random>
 
 #include "core/log/segment_cleaner.h"
-#include "tests/support/known_issue.h"
 #include "tests/support/memory_disk.h"
 
 namespace weir {
@@ -491,21 +490,54 @@ TEST_F(LocalLogTest, ACopyThatBecameCompleteByTrimmingIsStillCompleteAfterAResta
   EXPECT_EQ(process.local_log.stored_snapshot(), "state");
 }
 
-/// This shows a known issue, so its last check is expected to fail. The copy has every saved entry, but its new head
-/// hangs on an unsaved one that only the source has.
-TEST_F(LocalLogTest, ACopyIsNotYetCompleteIfAPowerCutKeepsAReceivedSnapshotAndLosesItsTail) {
-  write({"saved", "abandoned"});
+/// A holder with an abandoned entry is sent a snapshot, and the power fails before the entry that came with it is on
+/// disk.
+class ATornTail : public LocalLogTest {
+ protected:
+  void receive_snapshot(const std::function<void(LocalLog&)>& afterwards = [](LocalLog&) {}) {
+    write({"saved", "abandoned"});
+    {
+      Process process(disk);
+      process.local_log.note_saved(offset_at(1, 1));
+      process.local_log.write_aside(offset_at(1, 1), offset_at(2, 2), std::string(100, 'x'));
+      process.local_log.add_to_draft("state");
+      process.local_log.end_draft(offset_at(2, 2));
+      afterwards(process.local_log);
+      process.journal.work();  // No flush ends, so no segment is removed.
+    }
+    const auto has_tail = [](const auto& file) { return file.second.find("xxxx") != std::string::npos; };
+    disk.files.erase(std::ranges::find_if(disk.files, has_tail));
+  }
+};
+
+TEST_F(ATornTail, LeavesTheCopyAsItWasBeforeTheSnapshot) {
+  receive_snapshot();
   {
     Process process(disk);
-    process.local_log.note_saved(offset_at(1, 1));
-    process.local_log.write_aside(offset_at(1, 1), offset_at(2, 2), std::string(100, 'x'));
-    process.local_log.add_to_draft("state");
-    process.local_log.end_draft(offset_at(2, 2));
-    process.flush();
+    EXPECT_TRUE(process.local_log.is_complete());
+    EXPECT_THAT(process.bodies(), ElementsAre("saved", "abandoned"));
+    process.local_log.append(offset_at(3, 3), "later");
+    process.local_log.note_saved(offset_at(3, 3));
+    process.local_log.write_saved();
+    process.journal.work();
   }
-  ASSERT_EQ(std::erase_if(disk.files, [](const auto& file) { return file.second.find("xxxx") != std::string::npos; }),
-            1);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(Process(disk).local_log.is_complete()));
+  EXPECT_THAT(Process(disk).bodies(), ElementsAre("saved", "abandoned", "later"));
+}
+
+TEST_F(ATornTail, IsDamageIfALaterRecordSaysThatItWasSaved) {
+  receive_snapshot([](LocalLog& local_log) {
+    local_log.note_saved(offset_at(2, 2));
+    local_log.append(offset_at(2, 3), "later");
+  });
+  Process process(disk);
+  EXPECT_EQ(process.local_log.head(), offset_at(2, 3));
+  process.local_log.fill(offset_at(1, 1), offset_at(2, 2), "tail");
+  EXPECT_THAT(process.bodies(), ElementsAre("saved", "tail", "later"));
+}
+
+TEST_F(ATornTail, IsNoLossIfTheEntryWasWrittenAgain) {
+  receive_snapshot([](LocalLog& local_log) { local_log.rewrite(*local_log.after(offset_at(1, 1))); });
+  EXPECT_THAT(Process(disk).bodies(), ElementsAre("saved", std::string(100, 'x')));
 }
 
 }  // namespace

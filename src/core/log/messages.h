@@ -125,11 +125,12 @@ struct Unpair {
 
 /// What a broker's copy is good for, if an operator orders a recovery.
 struct CopyState {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
   Offset head = 0, saved = 0;
   bool is_working = false;      ///< It is a holder's complete copy, and the log needs no recovery.
   bool is_fetching = false;     ///< It lacks entries that a broker in reach may yet supply.
   bool is_recoverable = false;  ///< Its broker knows of nothing saved that it lacks.
+  Offset newest = 0;            ///< The newest entry that it has had, even if damage now keeps it from the head.
 };
 
 /// Gives the latest placement that the sender knows of. A receiver that knows of a later one replies with that.
@@ -147,13 +148,14 @@ struct PlacementUpdate {
 /// primary.
 struct CopyReport {
   static constexpr auto kType = PeerType::copy_report;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 9, 20};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 9, 20, 21};
   LogId log;
   Placement placement;
   Offset head, saved;
   bool complete;
   Offset furthest = 0;  ///< It is beyond the head if there are entries which damage keeps the sender from applying.
   std::uint64_t history_bytes = 0;  ///< Room that a new copy there would not need again.
+  Offset spoiled = 0;  ///< The newest entry that reached the sender's disk whole, and has been damaged since.
 };
 
 /// Tells a former holder that the log has two complete copies elsewhere, so that it may discard its own.

@@ -32,6 +32,14 @@ struct Location {
   std::uint32_t byte_offset = 0, length = 0;
 };
 
+/// What is left of an entry whose record fails its checksum.
+struct Remains {
+  LogId log = kNoLog;
+  Offset previous = 0, offset = 0;
+  /// No interrupted write can have left these bytes, so the entry was damaged later, and may have been acknowledged.
+  bool was_written_whole = false;
+};
+
 /// On disk a record is a 32-bit length, a 64-bit checksum, and that many bytes of Record.
 inline constexpr std::size_t kRecordHeaderBytes = 12;
 /// No record can end beyond this, since places within a segment are 32 bits.

@@ -277,7 +277,9 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
   next.replication_id = partner.proposal_token();
   next.saved = is_leading() ? local_log().saved() : local_log().head();
   WEIR_CHECK(!learner_ || partner.progress().flushed >= next.saved);
-  next.reset_count = forced_reset_count().value_or(placement_.reset_count);
+  // An earlier process may have started the state afresh on an operator's order, and died before it could say so.
+  const bool was_reset = epoch_of(local_log().head()) >= placement_.epoch + kEpochsSkippedByForce;
+  next.reset_count = std::max(forced_reset_count().value_or(0), placement_.reset_count + was_reset);
   // The holder that is leaving is the best source of history besides us, unless it never got a complete copy itself.
   const BrokerId leaving = placement_.partner_of(self);
   if (leaving != other && (!is_leading() || leading().backup_was_complete)) next.former = leaving;
@@ -350,6 +352,8 @@ Replica::Status Replica::status() const {
     status.state = status.settled ? "following" : "catching up";
   } else {
     status.state = status.complete ? "taking over" : "waiting for the other copy";
+    if (!is_trusted() && local_log().spoiled() > local_log().head())
+      status.state = "waiting for the other copy of a damaged entry";
   }
   if (backfill_.lacks_room()) status.state = "no room for the history";
   if (storage_.is_repairing()) {

@@ -9,6 +9,7 @@
 #include "core/log/learner_watch.h"
 #include "core/log/move_planner.h"
 #include "core/log/replica_state.h"
+#include "core/log/salvage.h"
 #include "core/log/source_lock.h"
 #include "weir/error.h"
 
@@ -80,7 +81,8 @@ class Replica {
   void work();
   /// Starts a takeover on an operator's assurance that the other copy is gone for good. The log goes on from this
   /// broker's copy, or from nothing if `empty` is set. Entries of a stream's history that are damaged here, and that
-  /// nobody else has, are given up. That is all that happens if we lead already.
+  /// nobody else has, are given up. That is all that happens if we lead already. If a stream's state is lost, the
+  /// events that are left here, or on the copies that were last compared, are kept all the same (salvage.h).
   Error force(bool empty);
   /// Compares the copies on all brokers in reach. In a later turn it calls `done`, with an error if force() would give
   /// up a better copy than it keeps.
@@ -171,6 +173,10 @@ class Replica {
   bool is_evacuating() const { return is_leading() && leading().evacuation; }
   std::optional<std::uint32_t> forced_reset_count() const;
   void skip_lost_entries();
+  bool has_history() const;
+  /// The newest entry that is known, or must be feared, to have been acknowledged.
+  Offset last_needed() const;
+  bool is_last_entry_spoiled_on_both(const replication::CopyReport& theirs) const;
   void advance_inquiries();
   replication::CopyState copy_state() const;
   void check_invariants() const;
@@ -252,6 +258,8 @@ class Replica {
   replica_state::Any state_;
   bool may_skip_lost_entries_ = false;  ///< An operator has said that the copies which are out of reach are gone.
   std::list<Inquiry> inquiries_;
+  std::vector<replication::CopyState> copies_elsewhere_;  ///< What the latest inquiry found.
+  std::optional<Salvage> salvage_;
 
   // A change of placement that we are making. Only Founding, TakingOver and Leading make one.
   std::optional<Learner> learner_;

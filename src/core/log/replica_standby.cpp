@@ -19,7 +19,7 @@ void Replica::stand_by() {
   if (follower() && follower()->is_gone()) on_source_lost();
   // In the other states a source or a learner may have been told where our head is.
   if (is<Waiting>()) storage_.advance();
-  if (follower() || placement_.names(self))
+  if (follower() || placement_.names(self) || salvage_)
     backfill_.work({follower() ? follower()->link().peer : placement_.partner_of(self), placement_.former});
   if (auto* following = std::get_if<Following>(&state_)) return follow(*following);
 
@@ -117,7 +117,7 @@ void Replica::report_copy(Waiting& waiting) {
 void Replica::send_copy_report(Link link) {
   const LocalLog& ours = local_log();
   peers_.send(link, CopyReport{id(), placement_, ours.head(), ours.saved(), ours.is_complete(), ours.furthest(),
-                               ours.history_bytes()});
+                               ours.history_bytes(), ours.spoiled()});
 }
 
 bool Replica::may_fill_a_hole_from(BrokerId partner) const {
@@ -152,9 +152,19 @@ void Replica::on(Link from, const CopyReport& theirs) {
   const bool goes_further = !theirs.complete || local_log().head() > theirs.head ||
                             (local_log().head() == theirs.head && placement_.primary == self);
   const bool has_all_saved = local_log().head() >= std::max({placement_.saved, theirs.saved, local_log().saved()});
-  if (!goes_further || !has_all_saved) return;
+  if (!goes_further || !has_all_saved || is_last_entry_spoiled_on_both(theirs)) return;
+  if (std::max(local_log().last_remains(), theirs.spoiled) > local_log().head())
+    notice("unfinished_entry_dropped", "neither holder has it intact, and its write was probably interrupted");
   enter<TakingOver>(Cause::best_copy).partner_restarted = true;
   notice("recovered_from_disk");
+}
+
+/// No record says yet that the last entries were saved. But an entry that reached both disks whole may have been
+/// acknowledged, and so may one that reached ours, if the other disk has lost what it had.
+bool Replica::is_last_entry_spoiled_on_both(const CopyReport& theirs) const {
+  const Offset head = local_log().head(), saved = std::max(placement_.saved, local_log().saved());
+  const bool is_their_disk_lost = std::max({theirs.head, theirs.furthest, theirs.spoiled}) < saved;
+  return local_log().spoiled() > head && (theirs.spoiled > head || is_their_disk_lost);
 }
 
 void Replica::on(Link, const DiscardCopy& discard) {
@@ -222,11 +232,16 @@ std::string Replica::flaw_in_copy() const {
   if (placement_.revision != 0 && !placement_.names(context_.cluster.self))
     return "this broker does not hold the log, which is on " + context_.cluster.name_of(placement_.primary) + " and " +
            context_.cluster.name_of(placement_.backup);
-  const Offset saved = std::max({placement_.saved, local_log().saved(), saved_by_partner_, kFirstEntry});
-  const bool has_history =
-      local_log().is_complete() || (local_log().can_skip_start() && !state_machine().placeholder().empty());
-  if (!has_history || local_log().head() < saved) return "this broker's copy is missing saved entries";
+  if (!has_history() || local_log().head() < last_needed()) return "this broker's copy is missing saved entries";
   return {};
+}
+
+bool Replica::has_history() const {
+  return local_log().is_complete() || (local_log().can_skip_start() && !state_machine().placeholder().empty());
+}
+
+Offset Replica::last_needed() const {
+  return std::max({placement_.saved, local_log().saved(), saved_by_partner_, local_log().spoiled(), kFirstEntry});
 }
 
 bool Replica::is_fetching_history() const {
@@ -236,8 +251,8 @@ bool Replica::is_fetching_history() const {
 }
 
 CopyState Replica::copy_state() const {
-  return {local_log().head(), local_log().saved(), placement_.names(context_.cluster.self) && status().complete,
-          is_fetching_history(), flaw_in_copy().empty()};
+  return {local_log().head(),    local_log().saved(),    placement_.names(context_.cluster.self) && status().complete,
+          is_fetching_history(), flaw_in_copy().empty(), std::max(local_log().furthest(), local_log().spoiled())};
 }
 
 void Replica::compare_copies(bool empty, std::function<void(const Error&)> done) {
@@ -248,6 +263,7 @@ void Replica::compare_copies(bool empty, std::function<void(const Error&)> done)
 void Replica::advance_inquiries() {
   std::erase_if(inquiries_, [this](Inquiry& inquiry) {
     if (!inquiry.copies.work(placement_)) return false;
+    copies_elsewhere_ = inquiry.copies.copies_elsewhere();
     inquiry.done(inquiry.copies.judge(copy_state(), inquiry.empty));
     return true;
   });
@@ -261,31 +277,43 @@ Error Replica::force(bool empty) {
   }
   if (is_leading() || follower() || proposal_ || (is_trusted() && local_log().is_complete()))
     return {Code::invalid_request, "this log is working, or is recovering by itself"};
-  if (const std::string flaw = flaw_in_copy(); !empty && !flaw.empty())
+  std::vector<CopyState> copies = std::exchange(copies_elsewhere_, {});
+  copies.push_back(copy_state());
+  Salvage salvage(storage_, placement_, copies);
+  // Without `empty`, the copy must reach as far as the log did, even if damage has left holes in it.
+  const std::string flaw = flaw_in_copy();
+  const bool has_only_holes = salvage.is_possible() && placement_.names(context_.cluster.self) && has_history() &&
+                              copies.back().newest >= std::max(last_needed(), salvage.newest());
+  if (!empty && !flaw.empty() && !has_only_holes)
     return {Code::data_lost, flaw + "; recover the log on one of its holders, or start it empty if neither is left"};
-  enter<TakingOver>(Cause::forced).forced_reset_count = placement_.reset_count + empty;
+  const bool is_state_lost = empty || !flaw.empty();
+  enter<TakingOver>(Cause::forced).forced_reset_count = placement_.reset_count + is_state_lost;
   proposal_tokens_.clear();
-  may_skip_lost_entries_ = !empty;
-  if (empty) {
-    // The new log begins above every offset of the old one, so a reader of the old log finds that its place has been
-    // trimmed.
-    const Epoch last_known = std::max(placement_.epoch, epoch_of(local_log().furthest()));
-    const Offset fresh = offset_at(last_known + kEpochsSkippedByForce, 0);
-    local_log().trim(fresh);
-    local_log().note_saved(fresh);
-    storage_.install_snapshot(fresh);
+  may_skip_lost_entries_ = !is_state_lost || salvage.is_possible();
+  salvage_.reset();
+  // The new log begins above every offset of the old one, so a reader of the old log finds a gap before it.
+  const Offset newest = std::max(copies.back().newest, salvage.newest());
+  const Epoch fresh_epoch = std::max(placement_.epoch, epoch_of(newest)) + kEpochsSkippedByForce;
+  if (is_state_lost && salvage.is_possible()) {
+    salvage_.emplace(std::move(salvage)).begin(fresh_epoch, /*is_end_lost=*/empty);
+  } else if (is_state_lost) {
+    local_log().trim(offset_at(fresh_epoch, 0));
+    storage_.install_snapshot(offset_at(fresh_epoch, 0));
   }
-  notice("recovery_forced", empty ? "from nothing" : "from this copy");
+  notice("recovery_forced", salvage_ ? "from the events that are left" : empty ? "from nothing" : "from this copy");
   return {};
 }
 
-/// Gives up one entry at a time, and each only after every broker in reach has been asked for it.
+/// Gives up one entry or range at a time, and each only after every broker in reach has been asked for it.
 void Replica::skip_lost_entries() {
   const Bytes placeholder = state_machine().placeholder();
   const bool has_holes = !local_log().is_complete() || storage_.is_repair_stuck();
   may_skip_lost_entries_ = has_holes && !placeholder.empty() && (is_leading() || is<TakingOver>());
-  if (!may_skip_lost_entries_ || !backfill_.has_asked_everyone()) return;
-  if (!local_log().skip_wanted(placeholder)) return;
+  if (!may_skip_lost_entries_ || local_log().is_complete()) salvage_.reset();
+  if (!may_skip_lost_entries_) return;
+  if (salvage_ ? !salvage_->skip_gap(backfill_)
+               : !backfill_.has_asked_everyone() || !local_log().skip_wanted(placeholder))
+    return;
   notice("entry_given_up");
   context_.clock.wake_at(context_.clock.now);
 }

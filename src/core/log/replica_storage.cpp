@@ -104,7 +104,7 @@ void ReplicaStorage::work() {
   }
   if (context.clock.housekeeping) {
     const bool is_idle = std::exchange(head_at_housekeeping_, local_log_->head()) == local_log_->head();
-    if (is_idle && !services_.journal.is_exhausted()) local_log_->write_saved();
+    if (is_idle && services_.journal.has_room_for_a_note()) local_log_->write_saved();
   }
   // A partner that reconnects is sent the unsaved entries at once, and that must not have to wait for the disk.
   local_log_->evict(context.cluster.membership.is_stream(id_) ? context.settings.cache_bytes : 0,

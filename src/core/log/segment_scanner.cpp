@@ -6,40 +6,65 @@ namespace weir {
 namespace {
 
 constexpr std::uint64_t kPieceBytes = 4 << 20;
-/// Enough for a record's header and the fields before its body.
-constexpr std::uint64_t kPrefixBytes = 96;
-/// The Protobuf keys of the fields of a Record. The numbers come first, in steps of eight.
-constexpr char kFirstNumberKey = 1 << 3, kLastNumberKey = 5 << 3, kBodyKey = 6 << 3 | 2, kNonceKey = 7 << 3;
-/// The nonce, and room for fields that a later version may add.
-constexpr std::uint64_t kMostBytesAfterBody = 64;
-
-/// Returns where the body ends, if the fields at the start of `bytes` agree with the length in the header. This rules
-/// out nearly every place without the cost of a checksum.
-std::optional<std::uint64_t> end_of_likely_body(Bytes bytes) {
-  Bytes rest = bytes.substr(kRecordHeaderBytes);
-  const auto take_field = [&rest](char key) -> std::uint64_t {
-    if (!rest.starts_with(key)) return 0;
-    Reader in(rest.substr(1));
-    const std::uint64_t number = in.varint();
-    rest = in.rest();
-    return number;
-  };
-  for (char key = kFirstNumberKey; key <= kLastNumberKey; key += 8) take_field(key);
-  const std::uint64_t body_bytes = std::min(take_field(kBodyKey), kLastByteOffset);
-  const std::uint64_t prefix_bytes = bytes.size() - rest.size(), claimed = claimed_record_bytes(bytes);
-  const std::uint64_t end = prefix_bytes + body_bytes;
-  if (prefix_bytes == kRecordHeaderBytes || claimed < end || claimed > end + kMostBytesAfterBody) return std::nullopt;
-  return end;
-}
+/// These bound the work on bytes that only look like records.
+constexpr std::uint64_t kLargestRecordToExamine = 32 << 20;
+constexpr int kMostBadRecordsInARow = 8;
 
 }  // namespace
 
 std::optional<Record> SegmentScanner::next() {
   const std::uint64_t expected = std::uint64_t{at_.byte_offset} + at_.length;
   std::optional<Record> record = record_at(expected);
-  if (!record) record = search_from(expected);
+  if (!record) {
+    const std::uint64_t end_of_bad = examine_from(expected);
+    record = search_from(expected);
+    if (!record && !bad_entries_.empty()) may_have_old_contents_ |= !is_blank_from(end_of_bad);
+  }
   if (record) nonce_ = record->nonce;
   return record;
+}
+
+std::optional<BadEntry> SegmentScanner::bad_entry_at(std::uint64_t byte_offset) {
+  std::optional<BadEntry> likeliest;
+  for (const std::uint64_t length : likely_record_lengths(view(byte_offset, kRecordPrefixBytes))) {
+    if (length > kLargestRecordToExamine) continue;
+    const Bytes bytes = view(byte_offset, length).substr(0, length);
+    Location at{at_.segment, static_cast<std::uint32_t>(byte_offset)};
+    if (bytes.size() < length) continue;
+    if (parse_record(bytes, at)) return std::nullopt;
+    const std::optional<BadEntry> entry = examine_bad_record(bytes, at, nonce_);
+    if (entry && entry->remains.was_written_whole) return entry;
+    if (!likeliest) likeliest = entry;
+  }
+  return likeliest;
+}
+
+std::uint64_t SegmentScanner::examine_from(std::uint64_t byte_offset) {
+  for (int count = 0; count < kMostBadRecordsInARow; ++count) {
+    const std::optional<BadEntry> entry = bad_entry_at(byte_offset);
+    if (!entry) break;
+    bad_entries_.push_back(*entry);
+    byte_offset += entry->length;
+    // Without the segment's nonce at its end, this may be one of a reused file's old records.
+    const bool is_ours = entry->remains.was_written_whole || (nonce_ != 0 ? ends_with_nonce(byte_offset) : count == 0);
+    may_have_old_contents_ |= !is_ours;
+  }
+  return byte_offset;
+}
+
+bool SegmentScanner::is_blank_from(std::uint64_t byte_offset) {
+  for (;; byte_offset += kPieceBytes) {
+    const std::string piece = read(byte_offset, kPieceBytes);
+    if (piece.find_first_not_of('\0') != std::string::npos) return false;
+    if (piece.size() < kPieceBytes) return true;
+  }
+}
+
+std::vector<Remains> SegmentScanner::remains() const {
+  std::vector<Remains> all;
+  for (const BadEntry& entry : bad_entries_)
+    all.emplace_back(entry.remains).was_written_whole |= entry.has_no_blank_sector && !may_have_old_contents_;
+  return all;
 }
 
 std::optional<Record> SegmentScanner::record_at(std::uint64_t byte_offset) {
@@ -51,7 +76,7 @@ std::optional<Record> SegmentScanner::record_at(std::uint64_t byte_offset) {
 /// The damage may be in a length, or may cover many records, so every place is tried.
 std::optional<Record> SegmentScanner::search_from(std::uint64_t byte_offset) {
   for (;; ++byte_offset) {
-    const Bytes bytes = view(byte_offset, kPrefixBytes);
+    const Bytes bytes = view(byte_offset, kRecordPrefixBytes);
     if (bytes.size() <= kRecordHeaderBytes) return std::nullopt;
     // Most of what follows the last record is zeros, and no record's first field begins with one.
     if (bytes[kRecordHeaderBytes] == 0) {
@@ -67,17 +92,15 @@ std::optional<Record> SegmentScanner::search_from(std::uint64_t byte_offset) {
 }
 
 bool SegmentScanner::ends_with_nonce(std::uint64_t end) {
-  Buffer field;
-  field.append_varint(kNonceKey);
-  field.append_varint(nonce_);
+  const std::string field = nonce_field(nonce_);
   const std::uint64_t from = end - field.size();
   if (from >= piece_offset_ && end <= piece_offset_ + piece_.size())
-    return Bytes(piece_).substr(from - piece_offset_).starts_with(field.view());
-  return !is_last_piece_ && read(from, field.size()) == field.view();
+    return Bytes(piece_).substr(from - piece_offset_).starts_with(field);
+  return !is_last_piece_ && read(from, field.size()) == field;
 }
 
 Bytes SegmentScanner::view(std::uint64_t byte_offset, std::uint64_t length) {
-  if (!is_last_piece_ && byte_offset + length > piece_offset_ + piece_.size()) {
+  if (byte_offset < piece_offset_ || (!is_last_piece_ && byte_offset + length > piece_offset_ + piece_.size())) {
     const std::uint64_t wanted = std::max(length, kPieceBytes);
     piece_ = read(byte_offset, wanted);
     piece_offset_ = byte_offset;

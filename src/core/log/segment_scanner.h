@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/log/record.h"
+#include "core/log/bad_record.h"
 #include "ports/disk.h"
 
 namespace weir {
@@ -17,10 +17,16 @@ class SegmentScanner {
   std::optional<Record> next();
   /// Where the record that next() has just returned lies.
   Location location() const { return at_; }
+  /// What is left of the segment's bad entries. Call it once next() has returned nothing.
+  std::vector<Remains> remains() const;
 
  private:
   std::optional<Record> record_at(std::uint64_t byte_offset);
   std::optional<Record> search_from(std::uint64_t byte_offset);
+  std::optional<BadEntry> bad_entry_at(std::uint64_t byte_offset);
+  /// Notes the bad entries that follow one another from there, and returns where they end.
+  std::uint64_t examine_from(std::uint64_t byte_offset);
+  bool is_blank_from(std::uint64_t byte_offset);
   bool ends_with_nonce(std::uint64_t end);
   /// Returns the bytes from there on. There are at least `length`, unless the segment ends sooner.
   Bytes view(std::uint64_t byte_offset, std::uint64_t length);
@@ -32,6 +38,8 @@ class SegmentScanner {
   std::string piece_;
   std::uint64_t piece_offset_ = 0;
   bool is_last_piece_ = false;
+  std::vector<BadEntry> bad_entries_;
+  bool may_have_old_contents_ = false;  ///< In a file that is not reused, only zeros follow the last record.
 };
 
 }  // namespace weir

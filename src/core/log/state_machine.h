@@ -33,6 +33,9 @@ class StateMachine {
   virtual void apply(Offset offset, Bytes entry) = 0;
   /// The entry that stands in the log's history for one that no copy can supply. It is empty if there can be none.
   virtual Bytes placeholder() const { return {}; }
+  /// The snapshot that a log goes on from if it keeps its history, although entries that its state needs are lost. Only
+  /// a machine with a placeholder has one.
+  virtual std::string snapshot_after_loss() const { return {}; }
 
   /// Adds the next part of a snapshot to `out`, and returns true after the last.
   virtual bool write_snapshot_part(Buffer& out, Cursor& cursor) const = 0;

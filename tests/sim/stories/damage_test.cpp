@@ -25,6 +25,17 @@ class DamagedDisk : public Story {
     until([&] { return back.received().size() >= serials.size(); }, "every event");
     EXPECT_EQ(back.received(), serials);
   }
+  void expect_a_loss_after_all_but(const std::set<std::size_t>& lost) {
+    Subscriber& back = successor(*absent);
+    EXPECT_EQ(ending_of(back), Code::data_lost);
+    EXPECT_EQ(back.received(), all_but(lost));
+  }
+  std::vector<std::uint64_t> all_but(const std::set<std::size_t>& lost) const {
+    std::vector<std::uint64_t> left;
+    for (std::size_t event = 0; event < serials.size(); ++event)
+      if (!lost.contains(event)) left.push_back(serials[event]);
+    return left;
+  }
 
   /// The record of the event with that index.
   static StoredRecord record_of(Machine& machine, std::size_t event) {
@@ -184,18 +195,61 @@ TEST_F(TheLastEntry, IsNotForgottenIfItIsDamagedOnTheBackupAndThePrimarysDiskIsL
   expect_the_log_to_wait_for_the_backups_disk();
 }
 
-/// This shows a known issue, so its last check is expected to fail. No record says yet that the entry was saved.
-TEST_F(TheLastEntry, IsStillForgottenIfBothHoldersStopJustAfterItWasAcknowledged) {
+/// Both holders stop as soon as the last entry is acknowledged, so no record says that it was saved.
+class AJustAcknowledgedEntry : public TheLastEntry {
+ protected:
+  void SetUp() override {
+    plan.settings.segment_bytes = 1 << 20;
+    store_events();
+    feed->app().kill();
+    for (Machine* holder : {&primary(), &backup()}) {
+      holder->crash(Crash::power_cut);
+      holder->drive().back_up();
+    }
+  }
+};
+
+TEST_F(AJustAcknowledgedEntry, IsNotForgottenIfItIsDamagedOnBothHolders) {
+  for (Machine* holder : {&primary(), &backup()}) spoil_event(*holder, 39);
+  expect_the_log_to_wait_for_the_backups_disk();
+}
+
+TEST_F(AJustAcknowledgedEntry, IsNotForgottenIfItIsDamagedOnTheBackupAndThePrimarysDiskIsLost) {
+  primary().drive().damage(Damage::emptied);
+  spoil_event(backup(), 39);
+  expect_the_log_to_wait_for_the_backups_disk();
+}
+
+TEST_F(AJustAcknowledgedEntry, IsGivenUpOnlyByAnOperatorAndSessionsAreTold) {
+  absent->life().may_end_with = Code::data_lost;
+  for (Machine* holder : {&primary(), &backup()}) {
+    spoil_event(*holder, 39);
+    holder->start();
+  }
+  pass(5s);
+  command(primary(), R"({"op":"recover","log":"stream-0"})");
+  expect_a_loss_after_all_but({39});
+}
+
+/// These are the very bytes that a power cut can leave, after which the log must go on by itself.
+TEST_F(TheLastEntry, PassesForATornWriteIfItsEndIsErasedOnBothHoldersButThatIsLogged) {
+  plan.settings.segment_bytes = 1 << 20;
   begin();
   Publisher& pub = publisher();
   publish_bulk(pub, "red", 1);
   pub.app().kill();
   for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
+  int notices = 0;
+  cluster->on_notice = [&](Machine&, std::string_view what) { notices += what == "unfinished_entry_dropped"; };
   for (Machine* holder : {&primary(), &backup()}) {
-    spoil_event(*holder, 0);
+    const Location at = record_of(*holder, 0).location;
+    holder->drive().erase(at.segment, at.byte_offset + at.length / 2, at.length - at.length / 2);
     holder->start();
   }
-  pass(10s);
+  until_replicated();
+  cluster->on_notice = {};
+  EXPECT_EQ(notices, 1);
+  // This is a known issue.
   EXPECTED_TO_FAIL(EXPECT_FALSE(status_of(*cluster, 1s).healthy()));
 }
 
@@ -224,6 +278,19 @@ TEST_F(DamagedDisk, ABackupRepairsAFlippedBitSoThatThePrimaryMayBeLost) {
   until_noticed(backup());
   until_replicated();
   kill_for_good(primary());
+  expect_every_event();
+}
+
+/// No device reports a bit that flips, so the first check is expected to fail. Nothing but the scrubber reads a backup.
+TEST_F(DamagedDisk, StatusLearnsOfAFlippedBitOnlyWhenItIsNextRead) {
+  plan.settings.slow_disk = 1h;
+  store_events();
+  primary().drive().hang_reads(true);  // So there is no repair.
+  spoil_event(backup(), 10);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(cluster->report().find(kStream, "backup")->complete));
+  pass(11s);
+  EXPECT_FALSE(cluster->report().find(kStream, "backup")->complete);
+  primary().drive().hang_reads(false);
   expect_every_event();
 }
 
@@ -286,24 +353,37 @@ TEST_P(OnTheOnlyCopy, AnOperatorCanGiveUpTheBadRecordsAndKeepTheRest) {
 
   // The new backup has all that was left.
   kill_for_good(holder(kStream, "primary"));
-  Subscriber& back = successor(*absent);
-  EXPECT_EQ(ending_of(back), Code::data_lost);
-  EXPECT_EQ(back.received(), std::vector(serials.begin(), serials.begin() + 10));
+  expect_a_loss_after_all_but({10, 11, 20});
   acknowledged(publisher("later", "a4").publish({"red"}));
 }
 
-/// This shows a known issue, so its last check is expected to fail. A session stops at the first entry that was given
-/// up, although the later ones are intact.
-TEST_F(DamagedDisk, ASessionIsNotYetSentTheEventsAfterAnEntryThatWasGivenUp) {
+TEST_F(DamagedDisk, ASessionIsSentTheEventsAfterAnEntryThatWasGivenUp) {
   store_events();
   absent->life().may_end_with = Code::data_lost;
   spoil_event(backup(), 10);
   kill_for_good(primary());
   pass(20s);
   command(backup(), R"({"op":"recover","log":"stream-0"})");
+  expect_a_loss_after_all_but({10});
+}
+
+/// No fence passes, so the session has stored offsets beyond the gap, and is not yet ended, when its edge fails.
+TEST_F(DamagedDisk, ASessionThatHasPassedAGapIsStillToldOfItByItsNextEdge) {
+  store_events();
+  absent->life().may_end_with = Code::data_lost;
+  spoil_event(backup(), 10);
+  kill_for_good(primary());
+  pass(20s);
+  command(backup(), R"({"op":"recover","log":"stream-0"})");
+  until_replicated();
   Subscriber& back = successor(*absent);
+  until([&] { return !back.received().empty(); }, "the first event");
+  hold(relay().host(), edge().host());
+  pass(300ms);
+  kill_for_good(edge());
+  release_all();
   EXPECT_EQ(ending_of(back), Code::data_lost);
-  EXPECTED_TO_FAIL(EXPECT_EQ(back.received().size(), serials.size() - 1));
+  EXPECT_EQ(back.received(), all_but({10}));
 }
 
 TEST_F(DamagedDisk, AnOperatorsOrderGivesUpNoEntryThatCanBeReadAgain) {
@@ -317,26 +397,69 @@ TEST_F(DamagedDisk, AnOperatorsOrderGivesUpNoEntryThatCanBeReadAgain) {
   expect_every_event();
 }
 
-/// This shows a known issue, so its first check is expected to fail. The log's state depends on every entry since its
-/// snapshot, so such an entry cannot be given up alone, and the intact ones go with it.
-TEST_F(DamagedDisk, ALogCannotYetBeRecoveredWithoutAnEntryThatIsNewerThanItsSnapshot) {
-  plan.settings.segment_bytes = 1 << 20;
-  store_events();
-  absent->life().may_end_with = Code::data_lost;
-  feed->app().kill();
-  for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
-  for (Machine* holder : {&primary(), &backup()}) {
-    spoil_event(*holder, 35);
-    holder->start();
+/// The log's state depends on every entry since its snapshot.
+class NewerThanTheSnapshot : public DamagedDisk {
+ protected:
+  void lose_on_both_holders(const std::set<std::size_t>& events) {
+    plan.settings.segment_bytes = 1 << 20;
+    store_events();
+    absent->life().may_end_with = Code::data_lost;
+    feed->app().kill();
+    for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
+    for (Machine* holder : {&primary(), &backup()}) {
+      for (auto event = events.rbegin(); event != events.rend(); ++event) spoil_event(*holder, *event);
+      holder->start();
+    }
+    pass(10s);
   }
-  pass(10s);
-  EXPECTED_TO_FAIL(command(primary(), R"({"op":"recover","log":"stream-0"})"));
-  command(primary(), R"({"op":"recover","log":"stream-0","empty":true})");
-  EXPECT_EQ(ending_of(successor(*absent)), Code::data_lost);
+};
+
+TEST_F(NewerThanTheSnapshot, EntriesCanBeGivenUpAndTheRestKept) {
+  lose_on_both_holders({3, 34, 35});
+  command(primary(), R"({"op":"recover","log":"stream-0"})");
+  until_replicated();
+  kill_for_good(holder(kStream, "primary"));
+  expect_a_loss_after_all_but({3, 34, 35});
 }
 
-/// This shows a known issue, so its last check is expected to fail.
-TEST_F(DamagedDisk, TheEventsOnAFormerHolderAreNotYetKeptIfBothHoldersAreGone) {
+TEST_F(NewerThanTheSnapshot, TheRestIsKeptEvenIfTheLogIsStartedAfresh) {
+  lose_on_both_holders({35});
+  command(backup(), R"({"op":"recover","log":"stream-0","empty":true})");
+  until_replicated();
+  acknowledged(publisher("later", "a4").publish({"red"}));
+  expect_a_loss_after_all_but({35});
+}
+
+/// If the publisher's IDs began again, the session's client would take its events for repeats.
+TEST_F(NewerThanTheSnapshot, ASessionThatHadTheLostEntryGoesOnAlthoughTheRecoveringBrokerCrashes) {
+  plan.settings.segment_bytes = 1 << 20;
+  begin();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, everything()));
+  Publisher& pub = publisher();
+  publish_bulk(pub, "red", 10);
+  pass(2s);
+  pub.app().kill();
+  for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
+  for (Machine* holder : {&primary(), &backup()}) {
+    spoil_event(*holder, 9);
+    holder->start();
+  }
+  pass(5s);
+  cluster->on_notice = [this](Machine&, std::string_view what) {
+    if (what == "entry_given_up") isolate(primary());
+  };
+  command(primary(), R"({"op":"recover","log":"stream-0"})");
+  pass(5s);
+  cluster->on_notice = {};
+  primary().crash();
+  release_all();
+  primary().start();
+  until_replicated();
+  until_received(sub, acknowledged(publisher().publish({"red"})));
+}
+
+TEST_F(DamagedDisk, TheEventsOnAFormerHolderAreKeptIfBothHoldersAreGone) {
   store_events();
   absent->life().may_end_with = Code::data_lost;
   feed->app().kill();
@@ -348,9 +471,7 @@ TEST_F(DamagedDisk, TheEventsOnAFormerHolderAreNotYetKeptIfBothHoldersAreGone) {
   for (Machine* machine : {holders[0], holders[1], &backup()}) machine->start();
   pass(5s);
   recover_stuck_logs(/*empty=*/true);
-  Subscriber& back = successor(*absent);
-  EXPECT_EQ(ending_of(back), Code::data_lost);
-  EXPECTED_TO_FAIL(EXPECT_EQ(back.received().size(), serials.size()));
+  expect_a_loss_after_all_but({});
 }
 
 TEST_F(DamagedDisk, AnEntryThatNoCopyCanSupplyDoesNotHoldUpTheRepairOfOthers) {

@@ -62,6 +62,11 @@ void Drive::flip_bit(std::uint64_t segment, std::uint64_t byte_offset) {
   files_.at(segment).at(byte_offset) ^= static_cast<char>(1 << world_.random().below(8));
 }
 
+void Drive::erase(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
+  if (on_damage) on_damage();
+  files_.at(segment).replace(byte_offset, length, length, '\0');
+}
+
 void Drive::delete_file(std::uint64_t segment) {
   if (on_damage) on_damage();
   files_.erase(segment);

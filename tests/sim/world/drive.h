@@ -52,8 +52,9 @@ class Drive : public Disk {
   void back_up() { backup_ = files_; }
   /// Damages the files. No process may have the disk mounted.
   void damage(Damage damage);
-  /// These two may be used while a process has the disk mounted. What it goes on writing to a deleted file is lost.
+  /// These three may be used while a process has the disk mounted. What it goes on writing to a deleted file is lost.
   void flip_bit(std::uint64_t segment, std::uint64_t byte_offset);
+  void erase(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length);
   void delete_file(std::uint64_t segment);
   std::function<void()> on_damage;
 

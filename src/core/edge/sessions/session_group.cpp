@@ -13,9 +13,10 @@ SessionGroup::SessionGroup(std::unique_ptr<GroupLog> log, OnChangeBatchesSaved o
 
 void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets) {
   WEIR_CHECK(offsets && session.number() != 0 && session.group == this);
-  if (last_offsets_ != offsets) {
-    last_offsets_ = offsets;
-    write(SessionTable::CurrentOffsets{*offsets});
+  const bool has_passed_gap = session.progress().has_gap;
+  if (last_offsets_ != offsets || has_passed_gap) {
+    last_offsets_ = has_passed_gap ? nullptr : offsets;
+    write(SessionTable::CurrentOffsets::of(*offsets, has_passed_gap));
   }
   write(SessionTable::OffsetsReached{session.number()});
   session.logged.edit() = offsets;

@@ -136,7 +136,7 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   if (session.reported_by) wire::write(out, CrashReported{number, true, *session.reported_by});
   if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
   if (!session.cursor) return;
-  wire::write(out, CurrentOffsets{*session.cursor});
+  wire::write(out, CurrentOffsets::of(*session.cursor, session.has_passed_gap));
   wire::write(out, OffsetsReached{number});
 }
 

@@ -41,6 +41,13 @@ Bytes PublisherTable::placeholder() const {
   return entry;
 }
 
+std::string PublisherTable::snapshot_after_loss() const {
+  Buffer any_event, snapshot;
+  encode_term(any_event, Term());
+  wire::write(snapshot, Advertised{any_event.view()});
+  return std::string(snapshot.view());
+}
+
 bool PublisherTable::can_read(Bytes entry) const {
   if (entry.empty()) return true;
   Reader in(entry);

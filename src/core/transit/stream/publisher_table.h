@@ -123,6 +123,8 @@ class PublisherTable : public StateMachine {
   bool can_read(Bytes entry) const override;
   void apply(Offset offset, Bytes entry) override;
   Bytes placeholder() const override;
+  /// It has no publishers, and advertises any event.
+  std::string snapshot_after_loss() const override;
   /// A snapshot is one Advertised note, and then any number of PublisherState and AppliedEntry notes.
   bool write_snapshot_part(Buffer& out, Cursor& cursor) const override;
   void write_snapshot_entry(Buffer& out, Offset offset, Bytes entry) const override;

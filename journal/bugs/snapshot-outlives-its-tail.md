@@ -1,0 +1,13 @@
+# A power cut kept a received snapshot and lost the entries that came with it
+
+**How it showed.** A holder was being sent a snapshot when the power failed, and the sender's disk was lost. The holder had every saved entry, but the log waited.
+
+**Cause.** The snapshot and the unsaved entries that lead up to it share one flush, of which a power cut may keep any part. The snapshot moved the head to an
+entry that only the sender had.
+
+**Fix.** A restart ignores a received snapshot that lacks those entries, if the copy was complete without it and has all that was saved. The snapshot
+counts after all if later records supply the entries, or say that more was saved (`LocalLog::settle_doubt`).
+
+**Test.** `ATornTail.*`, and the shortcut `KEEP_SNAPSHOT_WITH_TORN_TAIL` of `recovery.pml`.
+
+**Cost.** None. Only a restart does anything new.
