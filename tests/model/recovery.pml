@@ -1,7 +1,8 @@
 /* Finding the copies after a power cut: one log and three brokers, each with a memory and a disk.
  *
  * The log changes holders a few times. A new holder is sent the unsaved entries, and fetches older ones at its leisure.
- * At any moment every broker may lose power, and one disk may lose any of its entries. The named holder whose disk goes
+ * At any moment every broker may lose power, even in the middle of a flush, and one disk may lose any of its entries.
+ * The named holder whose disk goes
  * furthest then leads, and fetches what it lacks. The claim is that it gets every entry that was acknowledged.
  *
  * Each `#ifdef` is a shortcut that tests/model/check expects to break the claim. Rival primaries are left to backup.pml. */
@@ -72,7 +73,13 @@ active proctype cluster() {
   :: break
   od;
 
-  /* The power fails, and one disk loses its end. */
+  /* The power fails. A flush that was under way may have stored the backup's new snapshot, but not the entries that came
+   * with it. A restart ignores such a snapshot. */
+#ifdef KEEP_SNAPSHOT_WITH_TORN_TAIL
+  if :: disk[backup].head = memory[backup].head :: skip fi;
+#endif
+
+  /* One disk loses its end. */
   select(damaged : 0 .. 2);
   select(head : 0 .. ENTRIES);
   d_step {
