@@ -42,7 +42,8 @@ std::string take(int file) {
   setrlimit(RLIMIT_CPU, &cpu);
   setrlimit(RLIMIT_CORE, &core);
   dup2(job.errors, STDERR_FILENO);
-  const RunOptions run_options{.seed = job.seed, .planted = options.planted};
+  const RunOptions run_options{
+      .seed = job.seed, .planted = options.planted, .has_small_disks = options.has_small_disks};
   const Outcome outcome = run(run_options);
   Report report{outcome.violations};
   if (options.twice && run(run_options).digest != outcome.digest)

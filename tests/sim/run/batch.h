@@ -10,6 +10,7 @@ struct BatchOptions {
   unsigned stop_after_failures = 20;
   bool twice = false;  ///< Runs each seed again, and fails it unless every byte sent is the same.
   PlantedBugs planted;
+  bool has_small_disks = false;
 };
 
 struct BatchResult {

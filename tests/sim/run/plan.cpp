@@ -84,14 +84,16 @@ ClusterPlan draw_plan(Random& random) {
     plan.settings.retention_bytes = plan.settings.segment_bytes * random.scaled(8, 64) + (32 << 10);
   if (random.percent(3))
     plan.settings.log_index_bytes = SpaceBudget::kIndexBytesPerRecord * random.scaled(2000, 20'000);
-  // These reuse draws too. The disks are really this small, and a flush that does not fit waits.
-  if (plan.network.jitter.count() % 10 == 0 && !has_little_room(plan)) {
-    const std::uint64_t segment = plan.settings.segment_bytes;
-    plan.settings.disk_reserve_bytes = 16 * segment + (512 << 10);
-    plan.disk_bytes = plan.settings.disk_reserve_bytes + segment * (8 + plan.network.in_site.count() % 16) + (32 << 10);
-    plan.settings.when_full = plan.flush_time.count() % 2 ? "refuse-publishes" : "end-sessions";
-  }
+  if (plan.network.jitter.count() % 10 == 0 && !has_little_room(plan)) shrink_disks(plan);
   return plan;
+}
+
+/// This reuses draws too. The disks are really this small, and a flush that does not fit waits.
+void shrink_disks(ClusterPlan& plan) {
+  const std::uint64_t segment = plan.settings.segment_bytes;
+  plan.settings.disk_reserve_bytes = 16 * segment + (512 << 10);
+  plan.disk_bytes = plan.settings.disk_reserve_bytes + segment * (8 + plan.network.in_site.count() % 16) + (32 << 10);
+  plan.settings.when_full = plan.flush_time.count() % 2 ? "refuse-publishes" : "end-sessions";
 }
 
 std::uint64_t room_of(const ClusterPlan& plan) {

@@ -822,6 +822,7 @@ Outcome run(const RunOptions& options) {
   World world(options.seed, options.trace);
   ClusterPlan plan = draw_plan(world.random());
   plan.settings.planted = options.planted;
+  if (options.has_small_disks) shrink_disks(plan);
   world.note("plan", "{}", describe(plan));
   for (const auto& sizes : plan.brokers_on_host)
     world.note("plan", "a site's hosts have {} brokers in turn", fmt::join(sizes, ", "));

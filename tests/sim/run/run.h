@@ -10,6 +10,7 @@ struct RunOptions {
   std::uint64_t seed = 0;
   Trace trace = Trace::nothing;
   PlantedBugs planted;
+  bool has_small_disks = false;
 };
 
 struct Outcome {
