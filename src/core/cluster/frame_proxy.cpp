@@ -9,6 +9,8 @@ namespace {
 /// The two ends time out long before this. It matters only when both have died without closing their connections, or
 /// when a client has stopped reading. That client connects again once it reads, and loses nothing.
 constexpr Duration kMostIdleTime = 12 * kLongestRoundTrip, kBetweenIdleChecks = 1s;
+/// The far broker cannot see that a client has been cut off from us, and would soon blame it for not confirming.
+constexpr Duration kMostUnacknowledged = 3 * kLongestRoundTrip;
 constexpr std::uint64_t kMostClientBacklogBytes = 256 << 10;
 constexpr std::size_t kMostCandidates = 24;
 
@@ -66,7 +68,10 @@ void FrameProxy::close_idle_pairs() {
   std::vector<ConnectionId> idle;
   for (const auto& [connection, side] : sides_) {
     const Instant received_at = std::max(side.received_at, sides_.at(side.other).received_at);
-    if (side.is_caller && clock_.now - received_at > kMostIdleTime + settings_.heartbeat_timeout)
+    if (!side.is_caller) continue;
+    const bool is_cut_off = callers_ == Callers::clients &&
+                            network_.unacknowledged_for(connection) > kMostUnacknowledged + settings_.heartbeat_timeout;
+    if (is_cut_off || clock_.now - received_at > kMostIdleTime + settings_.heartbeat_timeout)
       idle.push_back(connection);
   }
   for (const ConnectionId connection : idle) on_closed(connection);

@@ -25,7 +25,7 @@ Edge::Edge(FlowTable& flows, Network& network, SessionRegistry::OnErased on_eras
       crash_guard_(context_, flows.peers, sessions_),
       loader_(context_, upstream_, sessions_, dispatcher_, catch_up_, quotas_, load_pacer_, changes_, crash_guard_),
       opener_(context_.telemetry, context_.random, network, sessions_, crash_guard_, loader_),
-      retention_(context_, network, flows.placements, upstream_, sessions_, offsets_, crash_guard_.quarantine()) {}
+      retention_(flows, network, flows.placements, upstream_, sessions_, offsets_, crash_guard_.quarantine()) {}
 
 void Edge::lead(std::unique_ptr<GroupLog> log) {
   const LogId group = log->id();
@@ -108,6 +108,7 @@ bool Edge::has_much_to_deliver() const {
 
 void Edge::work() {
   upstream_.repair_gaps();
+  retention_.advance_survey();
   release_paced();
   if (context_.clock.housekeeping || context_.clock.due(next_beat_)) {
     beat();

@@ -53,8 +53,8 @@ Duration TcpNetwork::unacknowledged_for(ConnectionId id) const {
   socklen_t size = sizeof info;
   if (!connection || !connection->socket || ::getsockopt(*connection->socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0)
     return {};
-  // Only retransmissions count. While the receive window is closed, acknowledgements are rare but nothing is wrong.
-  return info.tcpi_retransmits > 0 ? 1ms * info.tcpi_last_ack_recv : 0ms;
+  // While the receive window is closed, acknowledgements are rare but nothing is wrong, unless probes go unanswered.
+  return info.tcpi_retransmits > 0 || info.tcpi_probes > 2 ? 1ms * info.tcpi_last_ack_recv : 0ms;
 }
 
 void TcpNetwork::queue_to_write(Connection& connection) {

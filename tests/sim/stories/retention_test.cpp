@@ -3,7 +3,6 @@
 #include "core/log/space_budget.h"
 #include "tests/sim/nodes/silent_client.h"
 #include "tests/sim/stories/story.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -26,8 +25,12 @@ class Retention : public Story {
   }
   Subscriber& absentee(std::string name, std::string_view near = "b5") {
     Subscriber& sub = reader(std::move(name), near);
-    sub.app().kill();
+    leave(sub);
     return sub;
+  }
+  void leave(Subscriber& sub) {
+    sub.close();
+    EXPECT_EQ(ending_of(sub), Code::closed);
   }
   void shrink(Machine& machine) { machine.drive().set_capacity(plan.settings.disk_reserve_bytes + kRoom); }
   void shrink_all() {
@@ -41,10 +44,10 @@ class Retention : public Story {
     }
   }
   /// Returns false if the disks took three times kRoom.
-  bool fill_until_refused(Publisher& pub) {
+  bool fill_until_refused(Publisher& pub, const std::string& topic = "red") {
     cluster->history().disk_was_full = true;
     for (std::uint64_t bytes = 0; bytes < 3 * kRoom; bytes += 10'000) {
-      if (answered(pub.publish({.topic = "red", .payload_bytes = 10'000})).refused()) return true;
+      if (answered(pub.publish({.topic = topic, .payload_bytes = 10'000})).refused()) return true;
       pass(1s);
     }
     return false;
@@ -427,8 +430,8 @@ TEST_F(Retention, KeepsUpWithManySessionsThatLeftOneAfterAnother) {
     SessionLife& life = cluster->new_session(fmt::format("desk{}", number));
     life.over = true;  // None of these sessions returns for the events that it is owed.
     Subscriber& sub = tenant.subscriber(life);
-    acknowledged(sub.subscribe(1, topic_is("blue")));
-    sub.drop();
+    acknowledged(sub.subscribe(1, topic_is("red")));
+    leave(sub);
     publish_bulk(pub, "red", 3);
     pass(250ms);
   }
@@ -464,28 +467,98 @@ TEST_F(Retention, RefusesNoPublishForAnOpenSessionThatHasNoFiltersAndDoesNotConf
   until_received(idle, pub.publish({"red"}));
 }
 
-/// This shows a known issue, so its last check is expected to fail. A stream is kept whole for an absent session.
-TEST_F(Retention, DoesNotYetSpareAnAbsentSessionThatIsOwedNoneOfWhatFillsTheDisks) {
+TEST_F(Retention, SparesAnAbsentSessionThatIsOwedNoneOfWhatFillsTheDisks) {
   begin();
   shrink_all();
   Subscriber& absent = subscriber("absent");
   acknowledged(absent.subscribe(1, topic_is("blue")));
-  absent.life().may_end_with = Code::session_expired;
-  absent.app().kill();
-  fill(publisher(), 150);
-  EXPECTED_TO_FAIL(EXPECT_EQ(expired(), 0));
+  leave(absent);
+  EXPECT_TRUE(fill_until_refused(publisher()));
+  pass(1min);
+  expect_not_ended(successor(absent));
 }
 
-/// This shows a known issue, so its last check is expected to fail. A client that is cut off looks like one that left.
-TEST_F(Retention, DoesNotYetSpareASessionWhoseClientIsCutOff) {
+TEST_F(Retention, SparesAnAbsentSessionThatIsOwedEverythingUntilAFloodOfOtherEvents) {
+  begin();
+  shrink_all();
+  Publisher& pub = publisher();
+  Subscriber& absent = absentee("absent");
+  for (int percent = 0; percent < 42; ++percent) {
+    fill(pub, 1);
+    pass(100ms);
+  }
+  ASSERT_THAT(cluster->report().warnings, Contains(HasSubstr("absent")));
+  cluster->history().disk_was_full = true;
+  for (int event = 0; event < 100; ++event) answered(pub.publish({.topic = "blue", .payload_bytes = 10'000}));
+  pass(1min);
+  expect_not_ended(successor(absent));
+}
+
+TEST_F(Retention, SparesASessionThatComesBackSlowlyToWhatItWasSparedWith) {
+  plan.settings.client_backlog_bytes = 16 << 10;
+  plan.network.window_bytes = 16 << 10;
+  begin();
+  shrink_all();
+  Publisher& pub = publisher();
+  Subscriber& absent = absentee("absent");
+  fill(pub, 20);
+  EXPECT_TRUE(fill_until_refused(pub, "blue"));
+  Subscriber& back = successor(absent);
+  back.app().set_reading_time(100us);
+  pass(1min);
+  expect_not_ended(back);
+}
+
+TEST_F(Retention, SparesASessionWhoseClientIsCutOff) {
   begin();
   shrink_all();
   Subscriber& sub = reader("desk");
-  sub.life().may_end_with = Code::session_expired;
+  Publisher& pub = publisher();
   cluster->cut({&sub.app().host()}, cluster->hosts_other_than(sub.app().host()));
-  fill(publisher(), 150);
+  EXPECT_TRUE(fill_until_refused(pub));
+  pass(1min);
   release_all();
-  EXPECTED_TO_FAIL(EXPECT_EQ(expired(), 0));
+  pass(20s);
+  expect_not_ended(sub);
+}
+
+TEST_F(Retention, SparesASessionWhoseClientIsCutOffFromTheBrokerThatProxiesIt) {
+  begin();
+  shrink_all();
+  Subscriber& sub = reader("desk");
+  Publisher& pub = publisher();
+  cluster->cut({&sub.app().host()}, {&edge().host()});
+  pass(20s);
+  until_received(sub, pub.publish({"red"}));
+  ASSERT_EQ(sub.broker(), edge().name());
+  fill(pub, 10);
+  cluster->cut({&sub.app().host()}, cluster->hosts_other_than(sub.app().host()));
+  EXPECT_TRUE(fill_until_refused(pub));
+  pass(1min);
+  release_all();
+  pass(20s);
+  expect_not_ended(sub);
+}
+
+/// A firewall that resets connections cuts a client off in a way that looks just like its death.
+TEST_F(Retention, SparesASessionWhoseConnectionEndedWithoutAClose) {
+  begin();
+  shrink_all();
+  Subscriber& returned = successor(absentee("desk"));
+  acknowledged(returned.subscribe(2, topic_is("red")));
+  returned.app().kill();
+  EXPECT_TRUE(fill_until_refused(publisher()));
+  pass(1min);
+  expect_not_ended(successor(returned));
+}
+
+TEST_F(Retention, EndsAClosedSessionEvenAfterItsGroupHasFailedOver) {
+  begin();
+  shrink_all();
+  Subscriber& absent = absentee("absent");
+  kill_for_good(edge());
+  fill(publisher(), 150);
+  expect_expired(absent);
 }
 
 TEST_F(Retention, EndsNoOpenSessionThatHasNoFiltersThoughItsConnectionHasStalled) {

@@ -184,7 +184,7 @@ void Checkpoints::act_on(const CheckpointItem& item, Listener& listener) {
   if (item.kind == Kind::change_batch) return listener.on_batch_confirmed(session, item.offsets);
   WEIR_CHECK(item.kind == Kind::routine || session.state == Session::State::ending);
   if (item.kind == Kind::gap) return sessions_.end_permanently(*session.group, session.record(), Code::data_lost);
-  if (item.offsets && session.logged()) session.group->write_offsets(session, item.offsets);
+  if (item.offsets && session.logged()) session.group->write_offsets(session, item.offsets, item.kind == Kind::close);
   if (item.answered) forget_refusals(session, item.answered);
   if (item.kind == Kind::close) sessions_.end(session, {Code::closed, "closed"});
 }

@@ -15,28 +15,18 @@ constexpr int kRoundsToFallBehind = 10;
 constexpr Duration kLongestExcuseForShedding = 10min;
 constexpr std::size_t kMostSessionsNamed = 3;
 
-std::uint64_t entries_between(const OffsetVector& cursor, const Offsets& edge) {
-  if (!cursor) return 0;
-  std::uint64_t entries = 0;
-  for (std::size_t stream = 0; stream < std::min(cursor->size(), edge.size()); ++stream) {
-    const Offset from = (*cursor)[stream], to = edge[stream];
-    // An offset's count can go back from one epoch to the next.
-    if (from < to) entries += count_of(from) < count_of(to) ? count_of(to) - count_of(from) : 1;
-  }
-  return entries;
-}
-
 }  // namespace
 
-Retention::Retention(Context& context, const Network& network, Placements& placements, Upstream& upstream,
+Retention::Retention(FlowTable& flows, const Network& network, Placements& placements, Upstream& upstream,
                      SessionRegistry& sessions, LiveOffsets& offsets, const Quarantine& quarantine)
-    : context_(context),
+    : context_(flows.context),
       network_(network),
       placements_(placements),
       upstream_(upstream),
       sessions_(sessions),
       offsets_(offsets),
       quarantine_(quarantine),
+      survey_(flows),
       last_work_(context_.clock.now),
       last_review_(context_.clock.now) {}
 
@@ -80,6 +70,19 @@ void Retention::work() {
   });
   at_risk_.clear();
   for (auto& [id, group] : groups) review(group, groups_.at(id), edge);
+  begin_survey(edge);
+}
+
+void Retention::begin_survey(const OffsetVector& edge) {
+  std::vector<BacklogSurvey::Request> requests;
+  for (const auto& [id, number] : std::exchange(to_survey_, {})) {
+    const auto& records = sessions_.groups().at(id).session_table().sessions();
+    const auto record = records.find(number);
+    if (record == records.end()) continue;  // It has just been ended.
+    requests.push_back({&record->second, context_.tenants.accounts.owner_of(record->second.name),
+                        groups_.at(id).sessions.at(number).tally});
+  }
+  survey_.begin_pass(std::move(requests), edge);
 }
 
 void Retention::review(SessionGroup& group, GroupState& state, const OffsetVector& edge) {
@@ -155,6 +158,9 @@ void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVe
     session_state.needed = needed;
     if (is_served && round.unsent == 0) session_state.shed_for = {};
     session_state.timer.add(round);
+    session_state.timer_within_reach.add(round);
+    if (was_absent || (round.was_at_fault && is_cut_off(*session))) session_state.timer_within_reach = {};
+    if (round.was_present) session_state.tally = nullptr;
     WEIR_CHECK(round.was_at_fault || session_state.timer.proven() == Duration{});
     if (session_state.timer.proven() >= limit) sessions_.end_permanently(group, record, Code::session_expired);
   }
@@ -220,8 +226,36 @@ Duration Retention::time_limit_of(const SessionTable::Session& record) const {
   return limit;
 }
 
-bool Retention::make_room(SessionGroup& group, const SessionTable::Session& record, const Offsets& needed,
+/// The client's machine acknowledges what it is sent even if the process does not read it.
+bool Retention::is_cut_off(const Session& session) const {
+  return network_.unacknowledged_for(session.connection->id) >= context_.settings.heartbeat_timeout;
+}
+
+bool Retention::may_end_for_room(const SessionGroup& group, const SessionTable::Session& record,
+                                 SessionState& session_state) {
+  const Settings& settings = context_.settings;
+  const bool is_of_a_gateway = record.rank != wire::kNoRank;
+  if (settings.when_full != "end-sessions" || session_state.grace != Duration{} || is_of_a_gateway) return false;
+  if (group.attached(record.number))
+    return session_state.timer_within_reach.behind() >= kRoundsToFallBehind * settings.watermark_interval;
+  if (!record.was_closed) return false;
+
+  const Offsets& needed = *record.cursor;
+  const auto is_held_back = [&](const auto& report) {
+    return report.first < needed.size() && needed[report.first] < report.second.shortage.trim_soon;
+  };
+  if (std::ranges::none_of(shortages_, is_held_back)) return false;
+  std::shared_ptr<BacklogSurvey::Tally>& tally = session_state.tally;
+  if (!tally || *tally->from != needed) tally = std::make_shared<BacklogSurvey::Tally>(record.cursor);
+  to_survey_.emplace_back(group.id(), record.number);
+  return tally->is_mostly_owed();
+}
+
+bool Retention::make_room(SessionGroup& group, const SessionTable::Session& record, SessionState& session_state,
                           bool may_end) {
+  const OffsetVector cursor = needed_from(group, record);
+  const Offsets& needed = *cursor;
+  const OffsetVector asked_before = std::exchange(session_state.asked_to_end_at, nullptr);
   Session* session = group.attached(record.number);
   const bool is_owed_nothing = session && record.selectors.empty() && !session->batch_size();
   std::optional<Risk> risk;
@@ -232,7 +266,10 @@ bool Retention::make_room(SessionGroup& group, const SessionTable::Session& reco
       sessions_.redirect(*session);
       return true;
     }
-    if (may_end && needed[stream] < report.shortage.trim_now && context_.settings.when_full == "end-sessions") {
+    const bool is_asked_to_end = may_end && needed[stream] < report.shortage.trim_now;
+    if (is_asked_to_end) session_state.asked_to_end_at = asked_before ? asked_before : offsets_.current();
+    // What has filled the disk may be a flood of other events that came after the last survey.
+    if (is_asked_to_end && (session || !is_short_of(*session_state.tally->through, *session_state.asked_to_end_at))) {
       context_.telemetry.notice(
           "session_ended_for_room",
           fmt::format("on {} by ending {}", context_.cluster.membership.name_of(LogId{stream}), record.name));
@@ -246,7 +283,7 @@ bool Retention::make_room(SessionGroup& group, const SessionTable::Session& reco
   return false;
 }
 
-void Retention::report_low_watermark(SessionGroup& group, const GroupState& state, const OffsetVector& edge) {
+void Retention::report_low_watermark(SessionGroup& group, GroupState& state, const OffsetVector& edge) {
   const bool is_serving = !state.is_disrupted && state.served_for > Duration{};
   // A session that needs nothing now will first need events after a fence, and so after the edge's present offsets.
   Offsets low_watermark = *edge, after_ending = *edge;
@@ -257,8 +294,9 @@ void Retention::report_low_watermark(SessionGroup& group, const GroupState& stat
     const bool has_fallen_behind =
         is_serving && session_state != state.sessions.end() &&
         session_state->second.timer.behind() >= kRoundsToFallBehind * context_.settings.watermark_interval;
-    const bool may_end = has_fallen_behind && session_state->second.grace == Duration{};
-    if (has_fallen_behind && make_room(group, record, *needed, may_end)) continue;
+    const bool may_end = has_fallen_behind && may_end_for_room(group, record, session_state->second);
+    if (has_fallen_behind && make_room(group, record, session_state->second, may_end)) continue;
+    if (!has_fallen_behind && session_state != state.sessions.end()) session_state->second.asked_to_end_at = nullptr;
     lower(low_watermark, *needed);
     if (!may_end) lower(after_ending, *needed);
   }
@@ -271,8 +309,9 @@ void Retention::report_low_watermark(SessionGroup& group, const GroupState& stat
 void Retention::add_to(Findings& findings) const {
   std::vector<Risk> oldest(std::min(at_risk_.size(), kMostSessionsNamed));
   std::ranges::partial_sort_copy(at_risk_, oldest, std::greater<>{}, &Risk::lag, &Risk::lag);
-  const std::string_view outcome =
-      context_.settings.when_full == "end-sessions" ? "the session is ended" : "publishes will soon be refused";
+  const std::string_view outcome = context_.settings.when_full == "end-sessions"
+                                       ? "the session is ended, or publishes are refused if it is not to blame"
+                                       : "publishes will soon be refused";
   for (const Risk& risk : oldest)
     findings.warnings.push_back(
         fmt::format("session {} is {} s behind and keeps {} from being trimmed; a broker that holds that stream has "

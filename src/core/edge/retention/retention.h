@@ -3,6 +3,7 @@
 #include "core/cluster/findings.h"
 #include "core/edge/delivery/live_offsets.h"
 #include "core/edge/opening/quarantine.h"
+#include "core/edge/retention/backlog_survey.h"
 #include "core/edge/retention/fault_timer.h"
 #include "core/edge/retention/lag_history.h"
 #include "core/edge/sessions/session_registry.h"
@@ -17,9 +18,13 @@ namespace weir {
 /// `watermark_interval`. It ends only once a fence has passed and the group's log has saved all that it had at the
 /// start, which shows that the group could have served its sessions. No session is charged for a round that ended late,
 /// or in which clients were turned away.
+///
+/// Ending a session for room takes proof, because publishes can always be refused instead. Either its client is within
+/// reach and does not keep up, or its client has closed it and most of what it keeps in the streams is owed to it. A
+/// client that merely vanished may have been cut off, and so may the client of a STOMP gateway.
 class Retention {
  public:
-  Retention(Context& context, const Network& network, Placements& placements, Upstream& upstream,
+  Retention(FlowTable& flows, const Network& network, Placements& placements, Upstream& upstream,
             SessionRegistry& sessions, LiveOffsets& offsets, const Quarantine& quarantine);
 
   void on_shortage(flow::Stream stream, const Shortage& shortage);
@@ -28,6 +33,8 @@ class Retention {
   void note_unread(ConnectionId connection);
   /// Call it at every round of housekeeping. Every live batch so far must have been delivered.
   void work();
+  /// Call it in every turn.
+  void advance_survey() { survey_.work(); }
 
   /// How long ago, roughly, the edge was where that cursor is.
   Duration lag_of(const OffsetVector& cursor) const { return cursor ? history_.lag_of(*cursor) : Duration{}; }
@@ -49,6 +56,13 @@ class Retention {
     Duration grace{};
     Duration suspect_for{};  ///< For how long it has been away while opening it would have put it in quarantine.
     Duration shed_for{};     ///< For how long its tenant has been unloaded for memory, since it last kept up.
+
+    /// Like `timer`, but it starts afresh after each round in which the client was not connected and within reach.
+    FaultTimer timer_within_reach;
+    /// Null unless its client has closed it, and it has held back a stream that is short of room.
+    std::shared_ptr<BacklogSurvey::Tally> tally;
+    /// The edge's offsets when a stream first asked for it to be ended. The tally must have got that far.
+    OffsetVector asked_to_end_at;
   };
   struct GroupState {
     std::map<SessionTable::Number, SessionState> sessions;
@@ -72,6 +86,7 @@ class Retention {
     std::uint32_t used_percent;
   };
 
+  void begin_survey(const OffsetVector& edge);
   void review(SessionGroup& group, GroupState& state, const OffsetVector& edge);
   void begin_round(SessionGroup& group, GroupState& state);
   void end_round(SessionGroup& group, GroupState& state, const OffsetVector& edge);
@@ -80,9 +95,12 @@ class Retention {
   bool is_name_out_of_reach(const SessionGroup& group, GroupState& state, Duration limit);
   bool is_kept_out(const SessionTable::Session& record, SessionState& session_state) const;
   Duration time_limit_of(const SessionTable::Session& record) const;
+  bool is_cut_off(const Session& session) const;
+  /// Whether a session that has fallen behind is proved to be at fault. It may ask for a survey, to find that out.
+  bool may_end_for_room(const SessionGroup& group, const SessionTable::Session& record, SessionState& session_state);
   /// Ends the session if `may_end` and a stream needs that, and returns true. Otherwise it may note it as at risk.
-  bool make_room(SessionGroup& group, const SessionTable::Session& record, const Offsets& needed, bool may_end);
-  void report_low_watermark(SessionGroup& group, const GroupState& state, const OffsetVector& edge);
+  bool make_room(SessionGroup& group, const SessionTable::Session& record, SessionState& session_state, bool may_end);
+  void report_low_watermark(SessionGroup& group, GroupState& state, const OffsetVector& edge);
 
   Context& context_;
   const Network& network_;
@@ -94,6 +112,8 @@ class Retention {
   std::map<LogId, GroupState> groups_;
   std::map<flow::Stream, ShortageReport> shortages_;
   LagHistory history_;
+  BacklogSurvey survey_;
+  std::vector<std::pair<LogId, SessionTable::Number>> to_survey_;  ///< Empty except during work().
   std::vector<Risk> at_risk_;
   Instant last_work_, last_review_;
 };

@@ -13,13 +13,35 @@ struct FakeDirectory : NullPorts {
 };
 
 struct RetentionTest : DeliveryFixture {
-  /// Adds a session that has a filter and has confirmed everything so far, and whose client has left.
+  /// Adds a session that has a filter and has confirmed everything so far, and whose client has closed it.
   void add_absent_session(std::string_view name) {
     const SessionRef session = add_session(name);
     group->write(SessionTable::FilterPut{session->number(), 7, "x > 0"});
-    group->write_offsets(*session, offsets.current());
+    group->write_offsets(*session, offsets.current(), /*is_closing=*/true);
     sessions.remove(*session);
     save();
+  }
+
+  /// Answers the survey's replay, if there is one, with an event for each entry.
+  void answer_survey() {
+    retention.advance_survey();
+    Buffer sent;
+    peers.take_loopback(sent);
+    Bytes frames = sent.view();
+    for (Bytes frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;) {
+      wire::dispatch<flow::Attach>(frame, [this](const flow::Attach& attach) {
+        const std::string event(Event().set("x", surveyed_x).bytes());
+        flow::EventWriter writer;
+        wire::Dictionary dictionary;
+        for (Offset offset = attach.from + 1; offset <= attach.until; ++offset) {
+          const wire::Publication publication{"publisher", offset, event};
+          writer.add({offset, publication, dictionary.of(publication)});
+        }
+        flows.receive(self, flow::Batch{attach.flow, 0, attach.from, attach.until, 0, false, writer.view()});
+      });
+    }
+    flows.replay_allowance.begin_turn();
+    retention.advance_survey();
   }
 
   /// An event is published in each heartbeat interval.
@@ -29,6 +51,7 @@ struct RetentionTest : DeliveryFixture {
       deliver(0);
       if (shortage) retention.on_shortage(0, *shortage);
       retention.work();
+      answer_survey();
       pass_fences();
       sessions.flush_groups();
       if (is_log_working) log->save();
@@ -40,8 +63,9 @@ struct RetentionTest : DeliveryFixture {
   FakeDirectory directory;
   Placements answered_placements{context.clock, context.cluster, directory};
   Quarantine quarantine{60s};
-  Retention retention{context, clients, answered_placements, upstream, sessions, offsets, quarantine};
+  Retention retention{flows, clients, answered_placements, upstream, sessions, offsets, quarantine};
   std::optional<Shortage> shortage;
+  std::int64_t surveyed_x = 1;  ///< What the events are said to have, when they are read again.
 };
 
 TEST_F(RetentionTest, TheLowWatermarkStaysAtTheOldestSessionThatHasFilters) {
@@ -154,6 +178,31 @@ TEST_F(RetentionTest, ASessionThatHoldsBackAStreamThatIsShortOfRoomIsAtRiskAndTh
   shortage->trim_now = kFirstHead + 1;
   run_for(2s);
   EXPECT_EQ(fate_of("absent"), Code::session_expired);
+}
+
+TEST_F(RetentionTest, ASessionIsNotEndedForAFloodThatCameAfterItWasLastSurveyed) {
+  context.settings.when_full = "end-sessions";
+  add_absent_session("absent");
+  shortage = Shortage{.trim_soon = kFirstHead + 1, .used_percent = 60};
+  run_for(30s);
+  surveyed_x = 0;
+  send_batch({.to = head + 1000});
+  shortage->trim_now = kFirstHead + 1;
+  run_for(30s);
+  EXPECT_EQ(fate_of("absent"), Code::ok);
+}
+
+/// The gateway closes the session even if its own client has only been cut off.
+TEST_F(RetentionTest, TheSessionOfAGatewayIsNotEndedForRoom) {
+  context.settings.when_full = "end-sessions";
+  add_absent_session("stomp");
+  const SessionTable::Number number = log->table.find("stomp")->number;
+  group->write(SessionTable::SessionOpened{number, "stomp", 1, 9, 0, wire::kNoClaim, /*rank=*/5});
+  group->write(SessionTable::CurrentOffsets{*offsets.current()});
+  group->write(SessionTable::OffsetsReached{number, /*is_closing=*/true});
+  shortage = Shortage{.trim_soon = kFirstHead + 1, .trim_now = kFirstHead + 1, .used_percent = 100};
+  run_for(1min);
+  EXPECT_EQ(fate_of("stomp"), Code::ok);
 }
 
 TEST_F(RetentionTest, ASessionIsNotBlamedWhileItsConfirmationMayBeWaitingToBeRead) {

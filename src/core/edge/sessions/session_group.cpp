@@ -11,13 +11,13 @@ SessionGroup::SessionGroup(std::unique_ptr<GroupLog> log, OnChangeBatchesSaved o
       session_table_(log_->session_table()),
       on_change_batches_saved_(std::move(on_change_batches_saved)) {}
 
-void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets) {
+void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets, bool is_closing) {
   WEIR_CHECK(offsets && session.number() != 0 && session.group == this);
   if (last_offsets_ != offsets) {
     last_offsets_ = offsets;
     write(SessionTable::CurrentOffsets{*offsets});
   }
-  write(SessionTable::OffsetsReached{session.number()});
+  write(SessionTable::OffsetsReached{session.number(), is_closing});
   session.logged.edit() = offsets;
 }
 

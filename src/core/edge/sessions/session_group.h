@@ -32,7 +32,7 @@ class SessionGroup {
     wire::write(entry_, note);
   }
   /// Writes that the session's client has handled every event up to `offsets`.
-  void write_offsets(Session& session, const OffsetVector& offsets);
+  void write_offsets(Session& session, const OffsetVector& offsets, bool is_closing = false);
   /// Writes the cost of the session's filters, if that has changed.
   void write_cost(Session& session, Cost cost);
   /// Calls `saved` when all that has been written so far is saved. That also proves that this broker still led the

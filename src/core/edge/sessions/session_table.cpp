@@ -29,6 +29,7 @@ void SessionTable::apply(const SessionOpened& note) {
   if (is_new) by_name_.emplace(session.name, by_number_[note.session] = &session);
   session.claim = note.claim;
   session.rank = note.rank;
+  session.was_closed = false;
   // A new process numbers its changes from one again.
   if (std::exchange(session.instance, note.instance) != note.instance) session.outcomes = {};
 }
@@ -36,6 +37,11 @@ void SessionTable::apply(const SessionOpened& note) {
 template <class AboutOne>
 void SessionTable::apply(const AboutOne& note) {
   if (const auto found = by_number_.find(note.session); found != by_number_.end()) apply(*found->second, note);
+}
+
+void SessionTable::apply(Session& session, const OffsetsReached& note) {
+  session.cursor = at_;
+  session.was_closed = note.is_closing;
 }
 
 /// Removing a long filter does not fill its block, so its text would stay although its tenant has been refunded.
@@ -137,7 +143,7 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
   if (!session.cursor) return;
   wire::write(out, CurrentOffsets{*session.cursor});
-  wire::write(out, OffsetsReached{number});
+  wire::write(out, OffsetsReached{number, session.was_closed});
 }
 
 /// Entries that come between two parts put and remove filters by id, so they are right whether or not that id has been

@@ -43,6 +43,7 @@ class SessionTable : public StateMachine {
     std::optional<Incarnation> reported_by;  ///< The broker that has crashed or hung in one of its filters.
     wire::Claim claim = wire::kNoClaim;
     wire::Rank rank = wire::kNoRank;
+    bool was_closed = false;  ///< Its last client closed it gracefully, and so is known to have left by choice.
 
     /// The memory that the record takes, at the group's primary and again at its backup.
     std::size_t bytes_held() const;
@@ -82,8 +83,9 @@ class SessionTable : public StateMachine {
   };
   struct OffsetsReached {
     static constexpr auto kType = Note::offsets_reached;
-    static constexpr int kFieldNumbers[] = {1};
+    static constexpr int kFieldNumbers[] = {1, 2};
     Number session;
+    bool is_closing = false;  ///< These are the offsets at which its client closed it.
   };
   struct FilterPut {
     static constexpr auto kType = Note::filter_put;
@@ -172,7 +174,7 @@ class SessionTable : public StateMachine {
   void apply(const CurrentOffsets& note) { at_ = offset_vector_at(note.offset_vector); }
   template <class AboutOne>
   void apply(const AboutOne& note);
-  void apply(Session& session, const OffsetsReached&) { session.cursor = at_; }
+  void apply(Session& session, const OffsetsReached& note);
   void apply(Session& session, const FilterPut& note) { session.selectors.put(note.id, note.selector); }
   void apply(Session& session, const FilterRemoved& note) { session.selectors.remove(note.id); }
   void apply(Session& session, const Refused& note) { session.outcomes.refusals.push_back(note.refusal); }
