@@ -49,9 +49,13 @@ void Tenants::charge(TenantState& tenant, ChargedConnection& connection, const U
   kept_.charge(tenant.usage.kept_bytes, connection.usage.kept_bytes, usage.kept_bytes);
   buffered_.charge(tenant.usage.buffered_bytes, connection.usage.buffered_bytes, usage.buffered_bytes);
   if (buffered_.used() > 2 * buffered_.limit()) next_review_ = now;
-  if (tenant.are_buffers_full() || has_buffers_to_spare(tenant, 0)) return;
-  tenant.full_since = now;
+  if (!has_buffers_to_spare(tenant, 0)) slow(tenant, now);
+}
+
+void Tenants::slow(TenantState& tenant, Instant now) {
   next_review_ = std::min(next_review_, now + kReviewInterval);
+  if (tenant.are_buffers_full()) return;
+  tenant.full_since = now;
   wake_all(tenant);
 }
 
@@ -64,15 +68,16 @@ Instant Tenants::review(Instant now) {
   std::ranges::sort(by_size, std::greater(), [](const TenantState* tenant) { return tenant->usage.buffered_bytes; });
 
   next_review_ = kNever;
+  bool is_heavier_one_full = false;
   for (TenantState* tenant : by_size) {
     const bool is_overdue = tenant->full_since <= now - kTimeout && !has_buffers_to_spare(*tenant, 0);
-    if (is_overdue || buffered_.used() > 2 * buffered_.limit()) shed_from(*tenant);
-    if (!tenant->are_buffers_full()) continue;
-    if (has_buffers_to_spare(*tenant, 0)) {
+    if ((is_overdue && !is_heavier_one_full) || buffered_.used() > 2 * buffered_.limit()) shed_from(*tenant);
+    if (!has_buffers_to_spare(*tenant, 0)) {
+      slow(*tenant, now);
+      is_heavier_one_full = true;
+    } else if (tenant->are_buffers_full()) {
       tenant->full_since = kNever;
       wake_all(*tenant);
-    } else {
-      next_review_ = std::min(next_review_, now + kReviewInterval);
     }
   }
   return next_review_;

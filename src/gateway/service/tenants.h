@@ -52,7 +52,8 @@ struct TenantState {
 ///
 /// Descriptors and kept memory are refused when there is no room. Buffers cannot be, since their size is known only
 /// once they have been filled. Instead a tenant whose buffers are full is slowed until they have drained. Its largest
-/// connections are ended only if that has not happened after a while, or if the whole gateway is far over its limit.
+/// connections are ended only if that has not happened after a while and no heavier tenant is to blame, or if the whole
+/// gateway is far over its limit.
 class Tenants {
  public:
   /// How long a tenant's buffers may stay full before its largest connections are ended.
@@ -78,6 +79,7 @@ class Tenants {
 
  private:
   bool has_buffers_to_spare(const TenantState& tenant, std::size_t spare) const;
+  void slow(TenantState& tenant, Instant now);
   void shed_from(TenantState& tenant);
 
   Pool descriptors_, kept_, buffered_;

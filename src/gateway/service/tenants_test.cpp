@@ -74,6 +74,18 @@ TEST_F(TenantsTest, BuffersThatStayFullCostTheHeaviestTenantItsLargestConnection
   EXPECT_FALSE(greedy_.are_buffers_full() || modest_.are_buffers_full());
 }
 
+TEST_F(TenantsTest, ATenantIsNotEndedWhileAHeavierOneFillsThePool) {
+  FakeConnection &heavy = buffer(greedy_, 110), &light = buffer(modest_, 80);
+  EXPECT_TRUE(modest_.are_buffers_full());
+  EXPECT_FALSE(greedy_.are_buffers_full());
+  tenants_.review(now_ + Tenants::kTimeout);
+  EXPECT_EQ(light.ending, Code::ok);
+  tenants_.review(now_ + 2 * Tenants::kTimeout);
+  EXPECT_EQ(heavy.ending, Code::quota_exceeded);
+  EXPECT_EQ(light.ending, Code::ok);
+  EXPECT_FALSE(modest_.are_buffers_full());
+}
+
 TEST_F(TenantsTest, FarOverTheLimitThereIsNoWaiting) {
   for (int tenant = 0; tenant < 200; ++tenant) buffer(tenants_.named(std::to_string(tenant)), 3);
   tenants_.review(now_);

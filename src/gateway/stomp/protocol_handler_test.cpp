@@ -27,6 +27,7 @@ struct Gateway {
   SendOrder order;
   Lines returned_names;
   std::size_t sends_given_up = 0;
+  std::size_t arriving_bytes = 0;  ///< The size of the frame that each native client has begun to read.
   bool is_etcd_slow = false;
   Environment::OnRank on_rank;  ///< Kept here while etcd is slow.
 };
@@ -112,15 +113,18 @@ class Caller final : private Environment {
 
  private:
   struct Client final : NativeClient {
-    Client(ClientOptions options, std::vector<Client*>& all) : harness(std::move(options)), all(all) {
+    Client(ClientOptions options, std::vector<Client*>& all, const Gateway& gateway)
+        : harness(std::move(options)), all(all), gateway(gateway) {
       all.push_back(this);
     }
     ~Client() override { *std::ranges::find(all, this) = nullptr; }
     void wake() override {}
     client::Core& core() override { return harness.core; }
+    std::size_t arriving_bytes() const override { return gateway.arriving_bytes; }
 
     Harness harness;
     std::vector<Client*>& all;
+    const Gateway& gateway;
   };
 
   Harness& harness(std::size_t client) {
@@ -129,7 +133,7 @@ class Caller final : private Environment {
   }
   Result<std::unique_ptr<NativeClient>> dial(ClientOptions options) override {
     options.servers = {std::string(kBroker)};
-    return std::unique_ptr<NativeClient>(std::make_unique<Client>(std::move(options), clients_));
+    return std::unique_ptr<NativeClient>(std::make_unique<Client>(std::move(options), clients_, gateway_));
   }
   void issue_rank(OnRank done) override {
     if (!gateway_.is_etcd_slow) return done(wire::Rank{1});
@@ -177,6 +181,17 @@ TEST_F(Stomp, OutputThatWasDiscardedIsNeverConfirmed) {
   caller.protocol.shed({Code::quota_exceeded, "full"});
   EXPECT_THAT(caller.read(), IsEmpty());
   EXPECT_THAT(caller.heard(session), Not(Contains("confirm 7")));
+}
+
+TEST_F(Stomp, AFrameThatWaitsBehindUnreadMessagesIsNotChargedForTheirMemoryAgain) {
+  Caller caller(gateway);
+  const auto session = caller.subscribe("1");
+  for (const std::uint64_t number : {1, 2}) caller.deliver(session, number, kLarge);
+  const std::size_t held = caller.protocol.buffered_bytes();
+  gateway.arriving_bytes = kLarge;
+  EXPECT_EQ(caller.protocol.buffered_bytes(), held);
+  gateway.arriving_bytes = 10 * kLarge;
+  EXPECT_GE(caller.protocol.buffered_bytes(), 3 * gateway.arriving_bytes);
 }
 
 TEST_F(Stomp, AClientThatIsStillReadingAfterItsDisconnectIsNotTimedOut) {

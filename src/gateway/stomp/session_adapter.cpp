@@ -100,8 +100,10 @@ std::size_t SessionAdapter::buffered_bytes() const {
       queue_.empty() ? 0 : queue_.bytes() + attributes_.size() + deferred_.size() * kBytesOfDeferred;
   // From its first byte, a large frame is charged for the three copies that will be made of it: in the queue, as an
   // event and as output. A failed connection will never make them, so it is not charged.
-  const std::size_t reserved =
-      !client_.failure() && is_large_frame_arriving() ? 3 * native_client_->arriving_bytes() : 0;
+  const std::size_t copies = !client_.failure() && is_large_frame_arriving() ? 3 * native_client_->arriving_bytes() : 0;
+  // The frame is read only once the queue has drained, so its copies take the place of those that are there now.
+  const std::size_t replaced = queue_.empty() ? 0 : queued + client_.transport.output_bytes();
+  const std::size_t reserved = copies - std::min(copies, replaced);
   return queued + reserved + acks_.bytes() + session_->outbox().bytes() + native_client_->buffered_bytes();
 }
 

@@ -36,7 +36,8 @@ class Transport {
   void shed();
   /// Gives back the memory of buffers that are empty.
   void trim();
-  std::size_t buffered_bytes() const { return framed_.bytes_held() + input_.bytes_held() + output_.bytes_held(); }
+  std::size_t buffered_bytes() const { return framed_.bytes_held() + input_.bytes_held() + output_bytes(); }
+  std::size_t output_bytes() const { return output_.bytes_held(); }
 
   bool has_hung_up() const { return has_hung_up_; }
   bool is_closed() const { return is_closed_; }
