@@ -148,7 +148,9 @@ class StagedScenarios(Scenarios):
         self.send_sessions_away(), sleep(2)
         for _ in range(2):  # The first is answered before the second is sent, so they are not in one record.
             marks.append("mark%x" % self.rng.getrandbits(64))
-            feed.extra.append(feed.next_event() | {"$payload": marks[-1]})
+            event = feed.next_event() | {"$payload": marks[-1]}
+            event.pop("", None)  # An attribute without a name is there to be refused, and then reaches no disk.
+            feed.extra.append(event)
             wait(lambda: not feed.extra, 10), sleep(0.5)
             self.load.expect_progress("recovery", 40, "with no fault", among=lambda actor: actor is feed), sleep(self.rng.uniform(0.1, 2))
         self.power_off(*cluster.brokers)
