@@ -196,6 +196,7 @@ class Replica {
   void start_epoch(std::unique_ptr<Replicator> backup, bool backup_was_complete);
   void lead();
   void keep_backup();
+  bool is_replacing_declining_backup(Link backup);
   void keep_proposed_learner();
   void commit();
   void rebalance();

@@ -141,6 +141,12 @@ TEST_F(Learner, IsPassedOverInADrainIfItKeepsDeclining) {
   EXPECT_TRUE(group.run_until([&] { return replica(first).placement().names(others.at(1)); }));
 }
 
+TEST_F(Learner, ReplacesABackupThatIsLinkedButKeepsDeclining) {
+  make_decline(second);
+  group[first].peers().disconnect(group[first].peers().reach(second), "the link is reset");
+  EXPECT_TRUE(settles_on(first, third));
+}
+
 TEST_F(Learner, IsTriedAgainIfThereIsNoOther) {
   make_decline(third);
   group.kill(fourth);

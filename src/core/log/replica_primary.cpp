@@ -16,6 +16,7 @@ void Replica::start_epoch(std::unique_ptr<Replicator> backup, bool backup_was_co
   state.backup_changed_at = context_.clock.now;
   state.backup_was_complete = backup_was_complete;
   state.backup_restarted = false;
+  state.declined_since = kNever;
   state.handover.reset();
   // The entries that we inherited may have been acknowledged, but we know them to be committed only once an entry of
   // this epoch is. So we append an empty one.
@@ -83,7 +84,9 @@ void Replica::lead() {
 
 void Replica::keep_backup() {
   if (backup() && backup()->is_gone()) {
-    if (peers_.is_alive(backup()->link())) next_invite_ = context_.clock.now + context_.settings.heartbeat / 4;
+    const bool has_declined = peers_.is_alive(backup()->link());
+    if (has_declined) next_invite_ = context_.clock.now + context_.settings.heartbeat / 4;
+    leading().declined_since = has_declined ? std::min(leading().declined_since, context_.clock.now) : kNever;
     leading().backup.reset();
     leading().evacuation.reset();
     changed_at_ = context_.clock.now;
@@ -91,6 +94,7 @@ void Replica::keep_backup() {
   }
   if (backup()) {
     leading().backup_was_complete |= backup()->progress().complete;
+    if (backup()->progress().head != 0 || backup()->slices_acknowledged() > 0) leading().declined_since = kNever;
     return;
   }
   leading().handover.reset();
@@ -102,6 +106,7 @@ void Replica::keep_backup() {
     if (learner_ && leading().backup_restarted &&
         (peers_.disk_of(link.peer).is_slow() || selector_.was_passed_over(link.peer, changed_at_)))
       return;
+    if (is_replacing_declining_backup(link)) return;
     // While we were apart, the backup may have invited our learner and replaced that learner's copy. So the progress
     // that the learner reported no longer counts.
     if (proposal_ && learner_)
@@ -115,6 +120,24 @@ void Replica::keep_backup() {
     placements_.refresh(id());  // The backup may have taken over from us.
     add_replacement_as_learner();
   }
+}
+
+/// A backup that keeps declining is treated as one that is out of reach, but only for a while, and only as long as the
+/// directory answers. Otherwise no replacement could be named, and the backup is the log's only hope.
+bool Replica::is_replacing_declining_backup(Link backup) {
+  const Instant now = context_.clock.now, since = leading().declined_since;
+  const Duration timeout = context_.settings.heartbeat_timeout;
+  if (since == kNever || now - since < 2 * timeout + 4 * peers_.round_trip(backup)) return false;
+  const Duration age = now - placements_.read_at(id());
+  if (age > timeout) placements_.refresh(id());
+  if (age > 2 * timeout + 2 * kLongestRoundTrip) return false;
+  if (learner_ || proposal_) return learner_ && selector_.was_passed_over(backup.peer, now);
+  if (!selector_.was_passed_over(backup.peer, now)) selector_.pass_over(backup.peer);
+  const Link next = selector_.choose_replacement(since);
+  if (!next || next.peer == backup.peer) return false;
+  notice("backup_passed_over", context_.cluster.name_of(backup.peer));
+  add_learner(next);
+  return true;
 }
 
 /// Invites a proposed learner again if its pairing has ended, because nothing commits without it and the directory may

@@ -74,6 +74,7 @@ struct Leading {
   Instant backup_changed_at;           ///< When the epoch began, or the pairing with the backup last ended.
   bool backup_was_complete = false;    ///< The backup has had the log's whole history at some time in this epoch.
   bool backup_restarted = false;       ///< Another process has answered in its place, and counts as a learner.
+  Instant declined_since = kNever;     ///< Since when the backup has been linked, and has accepted no invitation.
   std::optional<Handover> handover;
   std::optional<Evacuation> evacuation;
 };
