@@ -14,6 +14,9 @@ constexpr std::ptrdiff_t kMostPausedReplayGroups = 16;
 constexpr std::ptrdiff_t kMostStarvedReplayGroups = 16;
 /// A member waits for its group's cursor if that will reach it within this many reviews, at the present pace.
 constexpr std::uint64_t kReviewsWorthWaiting = 4;
+/// When the usual places are taken, there is one more for a replay that is so many times shorter than what they have
+/// left.
+constexpr std::uint64_t kTimesShorter = 8;
 /// A session with large filters counts as having one filter for each so many bytes of their cost.
 constexpr std::size_t kBytesOfALargeFilter = 4096;
 /// Sessions that are further behind than this get replay groups of their own, so that they do not hold up those that
@@ -262,9 +265,11 @@ bool CatchUp::is_ready(const Session& session, const Offsets& now, bool far) con
 
 void CatchUp::start(const OffsetVector& now, bool far) {
   ReplayScheduler::Running running;
+  std::uint64_t least_left = std::numeric_limits<std::uint64_t>::max();
   for (const ReplayGroup& replay_group : replay_groups_) {
     if (!holds_a_place(replay_group, far)) continue;
     ++running.replays;
+    least_left = std::min(least_left, entries_behind(replay_group.cursor, *now));
     for (const SessionRef& member : replay_group.members)
       if (replay_group.has(member)) running.tenants.insert(member->account);
   }
@@ -274,9 +279,15 @@ void CatchUp::start(const OffsetVector& now, bool far) {
       requests.push_back({session->account, far ? entries_behind(*session->progress().sent, *now) : 0,
                           session->delivery().needs_own_replay});
   const ReplayScheduler::Tenants chosen = schedulers_[far].choose(requests, running, flows_.context.clock.now);
-  if (chosen.empty()) return;
+  const bool has_place_for_a_short_one = chosen.empty() && running.replays == ReplayScheduler::kUsualReplays;
+  if (chosen.empty() && !has_place_for_a_short_one) return;
+  const auto is_short = [&](const Session& session) {
+    return !session.delivery().needs_own_replay &&
+           entries_behind(*session.progress().sent, *now) < least_left / kTimesShorter;
+  };
   const auto stays = [&](const SessionRef& session) {
-    return !chosen.contains(session->account) || !is_ready(*session, *now, far);
+    return !is_ready(*session, *now, far) ||
+           !(has_place_for_a_short_one ? is_short(*session) : chosen.contains(session->account));
   };
   const auto going = std::stable_partition(waiting_.begin(), waiting_.end(), stays);
   if (going == waiting_.end()) return;
