@@ -11,5 +11,5 @@ move now costs what its death would cost at any other time: about a second in th
 
 **Test.** `ASummaryGoesAtOnceWhenTheRelayThatWasBeingLeftStops` in `tests/sim/stories/stalled_flows_test.cpp`.
 
-**Cost.** The new relay indexes all its children's summaries at once, as after a crash. `weir drain` still does not wait for the
-edges to move.
+**Cost.** The new relay indexes all its children's summaries at once, as after a crash. `weir drain` waits up to a minute for the
+edges to move, so it takes longer (`StalledFlows.ADrainDoesNotEndWhileAnEdgeStillUsesTheRelay`).

@@ -63,6 +63,9 @@ class Disk {
 
   /// Returns a recent measurement, so it is cheap to call.
   virtual std::uint64_t free_bytes() const = 0;
+
+  /// A name that is the same for all disks whose free space is one and the same. It is empty if that is not known.
+  virtual std::string file_system() const { return {}; }
 };
 
 }  // namespace weir

@@ -232,6 +232,13 @@ bool Health::is_needed_as_witness(std::string_view name) const {
          });
 }
 
+bool Health::is_relaying(std::string_view name) const {
+  const BrokerHealth* relay = find(name);
+  return relay && std::ranges::any_of(list(relay->report, "links"), [name](const json::value& link) {
+           return text(link, "role") == "relay" && text(link, "peer") != name;
+         });
+}
+
 const Problem* Health::problem_apart_from(std::string_view broker) const {
   const BrokerHealth* leaving = find(broker);
   for (const Problem& problem : problems) {

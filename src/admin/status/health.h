@@ -78,6 +78,8 @@ struct Health {
   bool can_spare(std::string_view broker) const;
   /// Whether it is up, and some broker still counts on it as a witness although it is draining.
   bool is_needed_as_witness(std::string_view name) const;
+  /// Whether another broker still gets events through it, and would have to wait for them if it stopped.
+  bool is_relaying(std::string_view name) const;
   /// The first problem that stopping this broker would not put an end to, other than a risk. Null if there is none.
   const Problem* problem_apart_from(std::string_view broker) const;
 

@@ -65,6 +65,44 @@ TEST_F(ClusterHealth, ALinkIsNotBlamedForABrokerThatIsDownOrHasJustStarted) {
   EXPECT_TRUE(judged().can_spare("c"));
 }
 
+/// Two logs of 600 bytes each, and two idle brokers, e and f, with room for one each. The others have no room.
+class RoomToFailOver : public ClusterHealth {
+ protected:
+  RoomToFailOver() {
+    membership = json::parse(R"({"logs": 2, "members": [{"name": "a"}, {"name": "b"}, {"name": "c"}, {"name": "d"},
+                                                         {"name": "e"}, {"name": "f"}]})");
+    reports.clear();
+    for (const char* name : {"a", "b", "c", "d", "e", "f"}) reports[name] = report(name, {});
+    reports["e"]["room_for_history"] = reports["f"]["room_for_history"] = 1000;
+  }
+  void place(const char* log, const char* primary, const char* backup) {
+    for (auto [holder, held] : {std::pair(primary, copy("primary", 4, backup)), {backup, copy("backup", 4, primary)}}) {
+      held["log"] = log;
+      held["history_bytes"] = 600;
+      reports[holder]["logs"].as_array().push_back(held);
+    }
+  }
+};
+
+TEST_F(RoomToFailOver, IsCountedOnceForAFileSystemThatBrokersShare) {
+  place("stream-0", "a", "b");
+  place("stream-1", "a", "c");
+  reports["e"]["file_system"] = "one";
+  reports["f"]["file_system"] = "another";
+  EXPECT_TRUE(judged().healthy());
+  reports["f"]["file_system"] = "one";
+  EXPECT_THAT(first_problem(), HasSubstr("if a were lost, no broker would have room"));
+}
+
+TEST_F(RoomToFailOver, MustBeEnoughForTheLogsOfAWholeHost) {
+  place("stream-0", "a", "b");
+  place("stream-1", "c", "d");
+  reports["a"]["host"] = reports["c"]["host"] = "rack";
+  EXPECT_TRUE(judged().healthy());
+  reports["e"]["host"] = "rack";
+  EXPECT_THAT(first_problem(), HasSubstr("if the host rack were lost, no broker would have room"));
+}
+
 TEST_F(ClusterHealth, WithoutEtcdNothingIsHealthy) {
   EXPECT_FALSE(Health::from_membership(Error{Code::unavailable, "etcd has no quorum"}).healthy());
   EXPECT_FALSE(Health::from_membership(json::parse("{}")).healthy());

@@ -4,43 +4,85 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "admin/status/fields.h"
 
 namespace weir::admin {
 namespace {
 
-using Room = std::map<std::string_view, std::uint64_t>;
+using Names = std::set<std::string_view>;
 
-/// Returns the first of the broker's logs that fits on no other, or null. A log with no third broker is not counted.
-const LogCopy* first_without_room(const BrokerHealth& lost, Room room) {
-  std::vector<const LogCopy*> copies;
-  for (const LogCopy& copy : lost.copies)
-    if (copy.holds_role() && copy.history_bytes > 0) copies.push_back(&copy);
-  std::ranges::sort(copies, std::greater<>{}, &LogCopy::history_bytes);
-  for (const LogCopy* copy : copies) {
-    std::uint64_t* most = nullptr;
-    for (auto& [name, bytes] : room)
-      if (name != lost.name && name != copy->partner && (!most || bytes > *most)) most = &bytes;
-    if (!most) continue;
-    if (*most < copy->history_bytes) return copy;
-    *most -= copy->history_bytes;
+/// The room for history that is left on each file system, and the file system of each broker that is up.
+class Room {
+ public:
+  explicit Room(const std::vector<BrokerHealth>& brokers) {
+    for (const BrokerHealth& broker : brokers) {
+      if (!broker.up || broker.retired) continue;
+      const std::string reported = text(broker.report, "file_system");
+      const std::string& file_system = file_system_of_[broker.name] = reported.empty() ? broker.name : reported;
+      const std::uint64_t bytes = number(broker.report, "room_for_history");
+      std::uint64_t& least = bytes_on_.try_emplace(file_system, bytes).first->second;
+      least = std::min(least, bytes);
+    }
   }
+
+  /// Returns false if there are brokers that could take the copy, and it fits on none of them.
+  bool place(const LogCopy& copy, const Names& lost) {
+    std::uint64_t* most = nullptr;
+    for (const auto& [name, file_system] : file_system_of_) {
+      std::uint64_t& bytes = bytes_on_.at(file_system);
+      if (!lost.contains(name) && name != copy.partner && (!most || bytes > *most)) most = &bytes;
+    }
+    if (!most) return true;
+    if (*most < copy.history_bytes) return false;
+    *most -= copy.history_bytes;
+    return true;
+  }
+
+ private:
+  std::map<std::string_view, std::string> file_system_of_;
+  std::map<std::string, std::uint64_t> bytes_on_;
+};
+
+/// Returns the first log of the lost brokers that fits on no other, or null. A log that would have no copy left is not
+/// counted.
+const LogCopy* first_without_room(const std::vector<BrokerHealth>& brokers, const Names& lost, Room room) {
+  std::vector<const LogCopy*> copies;
+  for (const BrokerHealth& broker : brokers) {
+    if (broker.retired || !lost.contains(broker.name)) continue;
+    for (const LogCopy& copy : broker.copies)
+      if (copy.holds_role() && copy.history_bytes > 0 && !lost.contains(copy.partner)) copies.push_back(&copy);
+  }
+  std::ranges::sort(copies, std::greater<>{}, &LogCopy::history_bytes);
+  for (const LogCopy* copy : copies)
+    if (!room.place(*copy, lost)) return copy;
   return nullptr;
 }
 
 }  // namespace
 
 std::vector<std::string> losses_without_room(const std::vector<BrokerHealth>& brokers) {
-  Room room;
-  for (const BrokerHealth& broker : brokers)
-    if (broker.up && !broker.retired) room[broker.name] = number(broker.report, "room_for_history");
+  const Room room(brokers);
   std::vector<std::string> sentences;
-  for (const BrokerHealth& broker : brokers)
-    if (const LogCopy* copy = broker.retired ? nullptr : first_without_room(broker, room))
+  const auto is_safe_to_lose = [&](std::string_view what, const Names& lost) {
+    const LogCopy* copy = first_without_room(brokers, lost, room);
+    if (copy)
       sentences.push_back(
-          fmt::format("if {} were lost, no broker would have room for a new copy of {}, which keeps {} KiB",
-                      broker.name, copy->log, copy->history_bytes / 1024 + 1));
+          fmt::format("if {} were lost, no broker would have room for a new copy of {}, which keeps {} KiB", what,
+                      copy->log, copy->history_bytes / 1024 + 1));
+    return copy == nullptr;
+  };
+  std::map<std::string, Names> hosts;
+  std::set<std::string> already_unsafe;
+  for (const BrokerHealth& broker : brokers) {
+    if (broker.retired) continue;
+    const std::string host = text(broker.report, "host");
+    if (!host.empty()) hosts[host].insert(broker.name);
+    if (!is_safe_to_lose(broker.name, {broker.name})) already_unsafe.insert(host);
+  }
+  for (const auto& [host, names] : hosts)
+    if (names.size() > 1 && !already_unsafe.contains(host)) is_safe_to_lose("the host " + host, names);
   return sentences;
 }
 

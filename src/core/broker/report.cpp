@@ -352,6 +352,8 @@ json::object report_of(Roles& roles, HealthCheck::Number check) {
           {"membership_revision", context.cluster.membership_revision},
           {"uptime_ms", (context.clock.now - context.clock.started) / 1ms},
           {"room_for_history", roles.services.journal.room_for_history()},
+          {"file_system", roles.services.journal.file_system()},
+          {"host", self.machine},
           {"problems", json::value_from(findings.problems)},
           {"risks", json::value_from(findings.risks)},
           {"warnings", json::value_from(findings.warnings)},

@@ -85,6 +85,7 @@ class Journal {
   std::uint64_t room_for_history() const { return budget_.room_for_history(free_bytes()); }
   /// Whether the broker is full, and refusals have had their share of the reserve too.
   bool is_exhausted() const { return budget_.is_exhausted(free_bytes()); }
+  std::string file_system() const { return disk_.file_system(); }
   /// Says that a log's snapshot has changed in size.
   void note_snapshot(std::uint64_t bytes_before, std::uint64_t bytes) { snapshot_bytes_ += bytes - bytes_before; }
   bool is_session_group(LogId log) const {

@@ -1,6 +1,9 @@
 #include "runtime/disk/file_disk.h"
 
 #include <sys/eventfd.h>
+#include <sys/stat.h>
+
+#include <fstream>
 
 namespace weir::disk {
 namespace {
@@ -9,10 +12,20 @@ constexpr Duration kHousekeepingInterval = 250ms;
 /// A broker counts as busy if it appends this much in one housekeeping interval.
 constexpr std::uint64_t kBusyBytes = 64 << 10;
 
+/// A device's number means something only to one running kernel, which its containers share.
+std::string name_of_file_system(const os::Descriptor& folder) {
+  std::string kernel;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> kernel;
+  struct stat status {};
+  if (kernel.empty() || fstat(*folder, &status) != 0) return {};
+  return kernel + "/" + std::to_string(status.st_dev);
+}
+
 }  // namespace
 
 FileDisk::FileDisk(os::Descriptor folder, Options options)
     : event_fd_(options.event_fd),
+      file_system_(name_of_file_system(folder)),
       writer_(std::move(folder), options.segment_bytes),
       reader_(writer_.folder()),
       recent_(options.recent_bytes),

@@ -43,6 +43,7 @@ class FileDisk final : public Disk {
   void remove(std::uint64_t segment) override;
   void flush(std::uint64_t token) override;
   std::uint64_t free_bytes() const override { return free_bytes_; }
+  std::string file_system() const override { return file_system_; }
 
   /// Returns the token of a flush that has completed since the last call. It never waits.
   std::optional<std::uint64_t> take_flushed();
@@ -67,6 +68,7 @@ class FileDisk final : public Disk {
   void do_housekeeping();
 
   const int event_fd_;
+  const std::string file_system_;
   SegmentWriter writer_;
   SegmentReader reader_;
   Inspector inspector_{writer_.folder()};

@@ -65,12 +65,22 @@ std::string obstacle(const admin::Health& health, std::string_view name) {
 }
 
 Error wait_until_spare(const DrainFlags& flags) {
+  // A broker that can reach no other relay stays with this one. Nothing is lost if that stops, so the drain still ends.
+  constexpr Duration kLongestWaitForRelay = 60s;
+  Instant give_up_on_relay_at = kNever;
   const Instant deadline = std::chrono::steady_clock::now() + seconds(flags.timeout_s);
   for (std::string told;; std::this_thread::sleep_for(kPollInterval)) {
     const admin::Health health = admin::check_cluster(flags.options(), admin::kCheckTimeout, flags.broker);
-    if (health.can_spare(flags.broker)) return {};
-    const std::string why = obstacle(health, flags.broker);
-    if (std::chrono::steady_clock::now() > deadline) return {Code::unavailable, "draining goes on, but " + why};
+    const Instant now = std::chrono::steady_clock::now();
+    const bool can_spare = health.can_spare(flags.broker);
+    if (can_spare && !health.is_relaying(flags.broker)) return {};
+    if (can_spare) give_up_on_relay_at = std::min({give_up_on_relay_at, deadline, now + kLongestWaitForRelay});
+    const std::string why = can_spare ? flags.broker + " is still a relay" : obstacle(health, flags.broker);
+    if (can_spare && now > give_up_on_relay_at) {
+      print_note(why + ", so stopping it may delay events for a moment");
+      return {};
+    }
+    if (now > deadline) return {Code::unavailable, "draining goes on, but " + why};
     if (why != told) print_note("waiting: " + why);
     told = why;
   }

@@ -2,6 +2,7 @@
 
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -353,6 +354,17 @@ TEST_F(BackupWithoutHistory, TakesOverFromAnEmptiedPrimaryOnceItHasRoomForTheFor
   pass(20s);
   stand_in->drive().make_roomy();
   acknowledged(pub->publish({"red"}));
+}
+
+/// This shows a known issue, so its check is expected to fail. Only a holder can take over, and only with the history.
+TEST_F(BackupWithoutHistory, DoesNotYetHandTheLogToTheFormerBackupWhenThePrimaryIsLost) {
+  kill_for_good(primary());
+  backup().start();
+  const Publication& event = pub->publish({"red"});
+  pass(1min);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(event.acknowledged()));
+  stand_in->drive().make_roomy();
+  acknowledged(event);
 }
 
 class BackupWithoutHistoryThatEndsSessions : public BackupWithoutHistory {

@@ -2,8 +2,8 @@
 
 #include <boost/json.hpp>
 
+#include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -175,22 +175,24 @@ TEST_F(UnequalReturns, TheGroupSkipsTheBacklogOfAMemberThatHasLeft) {
 
 TEST_F(UnequalReturns, TheOneThatIsAheadLeavesThoughTheOthersConnectionNeverFills) { expect_no_wait_for_the_backlog(); }
 
-/// This shows a known issue, so its last check is expected to fail.
-TEST_F(StalledFlows, ADrainIsNotYetKeptFromEndingWhileAnEdgeStillUsesTheRelay) {
+TEST_F(StalledFlows, ADrainDoesNotEndWhileAnEdgeStillUsesTheRelay) {
   plan.shape.lanes = 1;
   begin();
   subscriber_to("red", 60 * kManyFilters);
   const std::uint64_t moves = count_at(edge(), "relay_changed");
   drain(relay());
-  for (int look = 0; !cluster->report().why_not_drained(relay().name()).empty(); ++look) {
+  const auto has_ended = [&] {
+    const admin::Health health = status_of(*cluster, 1s);
+    return health.can_spare(relay().name()) && !health.is_relaying(relay().name());
+  };
+  for (int look = 0; !has_ended(); ++look) {
     ASSERT_LT(look, 100);
     pass(250ms);
   }
-  EXPECTED_TO_FAIL(EXPECT_GT(count_at(edge(), "relay_changed"), moves));
+  EXPECT_GT(count_at(edge(), "relay_changed"), moves);
 }
 
-/// This shows a known issue, so its last check is expected to fail.
-TEST_F(StalledFlows, ASessionIsNotYetKeptFromWaitingWhileTwoLongReplaysHoldBothPlaces) {
+TEST_F(StalledFlows, ASessionDoesNotWaitWhileTwoLongReplaysHoldBothPlaces) {
   begin();
   Publisher& pub = publisher();
   Subscriber &first = subscriber_to("blue", 1, "first"), &second = subscriber_to("blue", 1, "second");
@@ -207,7 +209,7 @@ TEST_F(StalledFlows, ASessionIsNotYetKeptFromWaitingWhileTwoLongReplaysHoldBothP
     pass(50ms);
   }
   until_received(successor(quick), news);
-  EXPECTED_TO_FAIL(EXPECT_LT(count("replay_events_sent"), 3000));
+  EXPECT_LT(count("replay_events_sent"), 3000);
 }
 
 /// The parameter is how many milliseconds into the shared replay the session that is ahead changes its filters.
