@@ -156,8 +156,8 @@ const Registration registration("bench", "Load a cluster, verify what arrives, a
       "weir bench --cluster demo/cluster.json --scale 0.1 --seconds 30\n"
       "weir bench --cluster demo/cluster.json --trace monday --connections algo --json\n"
       "weir bench --cluster demo/cluster.json --scenario uncover --uncover flap --keyless --holders 0 --watch 1\n"
-      "weir bench --cluster cluster.json --shard 4/12 --reference load0 --seconds 180 --out 4.json\n"
-      "weir bench merge *.json");
+      "weir bench --cluster cluster.json --shard 4/12 --reference load0 --seconds 180 --out shard-4.json\n"
+      "weir bench merge shard-*.json");
 
   Command merge = command.subcommand("merge", "Report on a run from the result files of all its shards");
   merge.option("FILE", arguments.files, "Written by --out").required();
