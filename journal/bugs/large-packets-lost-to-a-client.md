@@ -7,11 +7,12 @@ and again, and a publisher never reconnected at all. For a STOMP client, `weir s
 
 **Fix.** A client gives up a connection on which TCP has resent its bytes in vain for a second. After any failure, and whenever it
 tries the direct path again, it pads its Hello to 4 kB and asks for a Welcome of 10 kB. A path that loses large packets then gives
-no answer, and the client turns to a proxy as it does for a dead link.
+no answer, and the client turns to a proxy as it does for a dead link. A proxied connection is padded on both its legs, and the proxy
+closes one on which its own bytes are resent in vain. On a trial, and once a path has stalled, another 6 kB follow the Hello, to fill a jumbo packet.
 
-**Test.** `Links.OneThatLosesOnlyAClientsLargePackets...`. The simulator's round `broken_link` now draws such paths, and no longer
+**Test.** `Links.OneThatLosesOnlyAClientsLargePackets...`, `Links.OneThatLosesOnlyAClientsJumboPackets...` and
+`Links.AProxyWhosePathLosesLargePackets...`. The simulator's round `broken_link` now draws such paths, and no longer
 cuts a client's link both ways when it meant to cut one.
 
-**Cost.** A reconnection after a failure carries 14 kB more, and each connection makes a system call twice a second. Hello and
-Welcome gain optional fields. A loss from the client to the broker alone, of packets above 4 kB only, is still found only when
-work stalls, each time that the client returns to the direct path.
+**Cost.** A reconnection after a failure carries 14 to 20 kB more, and each connection makes a system call twice a second. Hello, Forward and
+Welcome gain optional fields.

@@ -150,6 +150,7 @@ bool Core::Parts::handle(Link& link, const wire::Redirect& redirect) {
 bool Core::Parts::handle(Link& link, const wire::Answered& answered) {
   Channel* channel = channel_at(link, answered.channel);
   if (!channel || !channel->listening()) return true;
+  channel->search.is_awaited |= answered.is_awaited;
   return channel->search.current.link == &link && channel->complete(answered.through, Code::ok, {});
 }
 

@@ -42,9 +42,7 @@ Link& Links::dial(std::string_view address, std::string_view via, bool is_trial,
   link.liveness_timer.restart(now, kWelcomeTimeout);
   if (paused_) network_.pause_input(link.connection, true);
   const auto hello = wire::Hello::offering(wire::kClientVersions, credential_);
-  if (!via.empty()) {
-    send(link, wire::Forward::of(hello, address));
-  } else if (is_trial || book_.failed_last_time(address)) {
+  if (is_trial || book_.failed_last_time(address)) {
     send_padded(link, hello);
   } else {
     send(link, hello);
@@ -53,10 +51,19 @@ Link& Links::dial(std::string_view address, std::string_view via, bool is_trial,
 }
 
 void Links::send_padded(Link& link, wire::Hello hello) {
-  const std::string padding(kPaddedHelloBytes - std::min(credential_.size(), kPaddedHelloBytes), '\0');
+  const std::size_t other_bytes = credential_.size() + link.address.size();
+  const std::string padding(kPaddedHelloBytes - std::min(other_bytes, kPaddedHelloBytes), '\0');
   hello.padding = padding;
   hello.wanted_padding = wire::kMaxWelcomePadding;
-  send(link, hello);
+  if (link.via.empty()) {
+    send(link, hello);
+  } else {
+    send(link, wire::Forward::of(hello, link.address));
+  }
+  if (!link.is_trial && !ever_stalled_.contains(link.address)) return;
+  // This fills the rest of a jumbo packet. A broker ignores it, since no channel has the number 0.
+  const std::string filler(wire::kMaxWelcomePadding - kPaddedHelloBytes, '\0');
+  send(link, wire::Publish{.channel = 0, .events = filler});
 }
 
 void Links::note_needed(std::string_view address, Instant now) {
@@ -207,7 +214,9 @@ Link* Links::find_stalled(Instant now) {
     if (!link->welcomed || now < link->next_stall_check) continue;
     link->next_stall_check = now + kBetweenStallChecks;
     const Duration waited = network_.unacknowledged_for(link->connection);
-    if (waited >= kStalledAfter && waited >= link->liveness_timer.limit() + 4 * round_trip(*link)) return link.get();
+    if (waited < kStalledAfter || waited < link->liveness_timer.limit() + 4 * round_trip(*link)) continue;
+    ever_stalled_.insert(link->address);
+    return link.get();
   }
   return nullptr;
 }

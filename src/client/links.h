@@ -3,6 +3,7 @@
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "client/address_book.h"
@@ -92,7 +93,8 @@ struct Link {
 /// one comes into use when it has lasted a few seconds.
 ///
 /// A path may lose only large packets, and so carry a Welcome and heartbeats but no work. After a failure, the Hello
-/// and the Welcome of a direct link are therefore padded. Such a path then looks as broken as it is.
+/// and the Welcome are therefore padded, on both legs if the link is proxied. Such a path then looks as broken as it
+/// is.
 class Links {
  public:
   Links(Network& network, AddressBook& book, std::string credential, ProxyPolicy::OnUnreachable on_unreachable)
@@ -157,6 +159,7 @@ class Links {
   bool paused_ = false;
   bool may_have_trials_ = false;  ///< False if every link is direct and in use, which lets a turn skip review_trials().
   std::string credential_;
+  std::set<std::string> ever_stalled_;  ///< The addresses of the links that find_stalled() has returned.
   ProxyPolicy proxy_policy_;
 };
 

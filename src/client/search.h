@@ -27,6 +27,7 @@ struct Search {
   bool erasing = false;           ///< Every pending Open asks for the session to be deleted.
   bool found_no_session = false;  ///< There turned out to be nothing to delete.
   bool loss_reported = false;
+  bool is_awaited = false;    ///< The stream has said that a higher rank is waiting for the name.
   int hops = 0;               ///< Redirects followed since the last backoff.
   int host_answers_left = 0;  ///< Only the client's host broker is asked, until it has answered this many more times.
   Instant since;              ///< When the search began, or an open channel last made progress.

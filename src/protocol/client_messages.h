@@ -86,11 +86,15 @@ struct Forward {
   Bytes credential;
   Bytes address;  ///< A broker's client address, exactly as a Redirect or the membership gave it.
   Version later_versions = 0;
+  /// These are as in Hello. If padding is wanted, the broker in the middle pads its own Hello too.
+  std::uint32_t wanted_padding = 0;
+  Bytes padding;
 
   static Forward of(const Hello& hello, Bytes address) {
-    return {hello.magic, hello.version, hello.credential, address, hello.later_versions};
+    return {hello.magic,          hello.version,        hello.credential, address,
+            hello.later_versions, hello.wanted_padding, hello.padding};
   }
-  Hello hello() const { return {magic, version, credential, later_versions}; }
+  Hello hello() const { return {magic, version, credential, later_versions, wanted_padding}; }
 };
 
 enum class Role : std::uint8_t { publisher, subscriber };
@@ -217,6 +221,8 @@ struct Answered {
   static constexpr std::size_t kRequiredFields = 2;
   Channel channel = 0;
   std::uint64_t through = 0;
+  /// A higher rank is waiting for this ranked publisher's name, so it should finish its backlog and close.
+  bool is_awaited = false;
 };
 
 /// Requests `first` to `last` were refused, and those before them that have no answer yet succeeded.

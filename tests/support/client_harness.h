@@ -86,7 +86,8 @@ class Harness final : public Network {
     turn([&] { core.on_closed(id); });
   }
 
-  /// Returns what the client has sent since the last call, as one line for each frame but Hello and Forward.
+  /// Returns what the client has sent since the last call, as one line for each frame but Hello, Forward and their
+  /// padding.
   Lines heard(Bytes address) {
     turn();
     Lines lines;
@@ -99,6 +100,9 @@ class Harness final : public Network {
               frame, [&](const auto& message) { lines.push_back(describe(message)); });
       const bool is_opening = wire::dispatch<wire::Hello, wire::Forward>(frame, [](const auto&) {});
       WEIR_CHECK(known || is_opening);
+      wire::dispatch<wire::Publish>(frame, [&](const auto& publish) {
+        if (publish.channel == 0) lines.pop_back();
+      });
     }
     WEIR_CHECK(frames.empty());
     sent.clear();

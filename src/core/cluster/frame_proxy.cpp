@@ -68,8 +68,14 @@ void FrameProxy::close_idle_pairs() {
     const Instant received_at = std::max(side.received_at, sides_.at(side.other).received_at);
     if (side.is_caller && clock_.now - received_at > kMostIdleTime + settings_.heartbeat_timeout)
       idle.push_back(connection);
+    // The client cannot tell that this leg has begun to lose its large packets, since heartbeats still come back.
+    const bool is_leg_to_a_clients_broker = callers_ == Callers::clients && !side.is_caller;
+    if (is_leg_to_a_clients_broker &&
+        network_.unacknowledged_for(connection) > settings_.heartbeat_timeout + 4 * kLongestRoundTrip)
+      idle.push_back(connection);
   }
-  for (const ConnectionId connection : idle) on_closed(connection);
+  for (const ConnectionId connection : idle)
+    if (owns(connection)) on_closed(connection);
 }
 
 std::vector<BrokerId> proxy_candidates(const ClusterView& cluster, BrokerId peer) {

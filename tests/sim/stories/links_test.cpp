@@ -225,6 +225,32 @@ TEST_F(Links, OneThatLosesOnlyAClientsLargePacketsIsAvoidedUntilItIsMended) {
   EXPECT_TRUE(world.run_until([&] { return count("proxied_clients") == 0; }, 20s, 100ms));
 }
 
+TEST_F(Links, AProxyWhosePathLosesLargePacketsIsPassedOver) {
+  begin();
+  Publisher& pub = publisher();
+  const auto publish_large = [&] { acknowledged(pub.publish({.topic = "red", .payload_bytes = 2000})); };
+  cluster->network().lose_large_packets(pub.app().host(), primary().host());
+  publish_large();
+
+  // The proxy that is in use begins to lose them too, on its own leg, and in one direction only.
+  int proxies = 0;
+  for (Machine* machine : cluster->machines()) {
+    if (cluster->ask(*machine, R"({"op":"report"})").find("clients that cannot reach") == std::string::npos) continue;
+    cluster->network().lose_large_packets(machine->host(), primary().host());
+    ++proxies;
+  }
+  ASSERT_EQ(proxies, 1);
+  publish_large();
+}
+
+TEST_F(Links, OneThatLosesOnlyAClientsJumboPacketsInOneDirectionIsAvoided) {
+  begin();
+  Publisher& pub = publisher();
+  cluster->network().lose_large_packets(pub.app().host(), primary().host(), /*largest=*/6000);
+  acknowledged(pub.publish({.topic = "red", .payload_bytes = 8000}));
+  EXPECT_EQ(count("proxied_clients"), 1);
+}
+
 /// Found by the simulator. Each holder's invitation used to arrive before the other had finished with the same broker.
 TEST_F(Links, TwoHoldersDoNotKeepTakingAFarLearnerFromEachOther) {
   plan.brokers_in_site = {2, 1};

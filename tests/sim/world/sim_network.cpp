@@ -147,10 +147,10 @@ void SimNetwork::send(Socket& from, Packet::Kind kind, Bytes bytes) {
 }
 
 bool SimNetwork::reaches(const Socket& socket) const {
-  constexpr std::size_t kLargestSmallPacket = 1400;
   const Host &from = *socket.peer->host, &to = *socket.host;
-  const bool is_large = !socket.inbound.empty() && socket.inbound.front().bytes.size() > kLargestSmallPacket;
-  return passes(from, to) && !(is_large && is_narrow(from, to));
+  const bool is_too_large =
+      is_narrow(from, to) && !socket.inbound.empty() && socket.inbound.front().bytes.size() > narrow_.at({&from, &to});
+  return passes(from, to) && !is_too_large;
 }
 
 void SimNetwork::arrive(Socket& socket) {

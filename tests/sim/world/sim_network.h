@@ -72,7 +72,9 @@ class SimNetwork {
   void cut(const Host& from, const Host& to) { ++cuts_[{&from, &to}]; }
   void heal(const Host& from, const Host& to);
   /// Loses the large packets that `from` sends to `to`, as a wrong MTU does. A connection stalls at its first.
-  void lose_large_packets(const Host& from, const Host& to) { narrow_.insert({&from, &to}); }
+  void lose_large_packets(const Host& from, const Host& to, std::size_t largest = 1400) {
+    narrow_[{&from, &to}] = largest;
+  }
   void stop_losing_large_packets();
   /// Resets the connections between the two, and refuses every call that `from` makes to `to`, as a firewall might.
   void refuse(const Host& from, const Host& to);
@@ -125,7 +127,8 @@ class SimNetwork {
   std::deque<Socket> sockets_;  ///< Kept for the whole run, so that nothing dangles.
   std::vector<Socket*> stuck_;
   std::map<std::pair<const Host*, const Host*>, int> cuts_;
-  std::set<std::pair<const Host*, const Host*>> refusals_, narrow_;
+  std::set<std::pair<const Host*, const Host*>> refusals_;
+  std::map<std::pair<const Host*, const Host*>, std::size_t> narrow_;  ///< The largest packet that gets through.
   std::map<std::string, Listener, std::less<>> listeners_;
 };
 

@@ -52,7 +52,12 @@ void ConnectionTable::welcome(ConnectionId connection, Identity identity) {
 
 /// A proxied connection is not counted here, because the broker at its far end counts it.
 void ConnectionTable::start_proxying(ConnectionId connection, Identity identity, BrokerId target, Bytes credential) {
-  const auto hello = wire::Hello::offering(clients_.at(connection).versions, credential);
+  constexpr std::size_t kPaddedHelloBytes = 4000;  // A first frame may have 4 KiB.
+  auto hello = wire::Hello::offering(clients_.at(connection).versions, credential);
+  hello.wanted_padding = clients_.at(connection).wanted_padding;
+  const std::size_t size = hello.wanted_padding > 0 ? kPaddedHelloBytes : 0;
+  const std::string padding(size - std::min(credential.size(), size), '\0');
+  hello.padding = padding;
   const Error error = proxy_.open(connection, target, hello, identity.account);
   if (error.code != Code::ok) return reject(connection, error);
   admit(connection, std::move(identity)).is_proxied = true;
