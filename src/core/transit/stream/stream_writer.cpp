@@ -34,7 +34,9 @@ StreamWriter::StreamWriter(Context& context, Network& network, Replica& replica)
       network_(network),
       replica_(replica),
       publisher_table_(static_cast<const PublisherTable&>(replica.state_machine())),
-      queue_(context.tenants.accounts, context.settings.pending_bytes / 2) {}
+      queue_(context.tenants.accounts, context.settings.pending_bytes / 2) {
+  if (publisher_table_.size() > 0) handovers_.on_outage(context_.clock.now);
+}
 
 StreamWriter::~StreamWriter() { redirect_all(); }
 
@@ -44,6 +46,7 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
   if (replica_.is_disk_exhausted()) return await_room(channels_[key], open.name);
   Channel channel{std::string(open.name), account};
   channel.answered = open.answered;
+  channel.is_ranked = open.rank != wire::kNoRank;
   if (!open.advertisement.empty()) {
     Stopwatch stopwatch(context_.work_clock);
     auto filter = Filter::parse(open.advertisement);
@@ -66,6 +69,8 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
   const NameHolder::Verdict verdict = known ? present.judge(open) : NameHolder::Verdict::obey;
   if (!open.resuming &&
       !handovers_.may_take(open.name, open.rank, {present.rank, active_until(open.name)}, context_.clock.now)) {
+    if (const auto holder = channels_by_name_.find(open.name); holder != channels_by_name_.end())
+      channels_.at(holder->second).is_awaited = true;
     // A name that the stream does not know would have its binding written again each time that the process asks.
     if (!known) note_holder(open.name, present.after({.instance = open.instance}, context_.random), account);
     append();
@@ -122,6 +127,7 @@ Instant StreamWriter::active_until(std::string_view name) const {
   const auto holder = channels_by_name_.find(name);
   if (holder == channels_by_name_.end()) return {};
   const Channel& channel = channels_.at(holder->second);
+  if (!channel.is_ranked) return {};  // It would not make way if it were told to.
   const bool awaits_us = !channel.is_open || channel.answered < channel.taken || queue_.has_frames(holder->second);
   return awaits_us ? kNever : channel.answered_at + Handovers::kSilence;
 }
@@ -327,6 +333,8 @@ void StreamWriter::answer(ChannelKey key, std::uint64_t through) {
   const PublisherTable::Publisher* publisher = publisher_table_.find(channel.name);
   WEIR_CHECK(channel.is_open && publisher && through <= channel.taken);
   publisher->outcomes.answer(network_.output(key.connection), key.channel, channel.answered, through);
+  if (channel.is_awaited && channel.is_ranked)
+    wire::write(network_.output(key.connection), wire::Answered{key.channel, through, /*is_awaited=*/true});
   channel.answered = through;
   channel.answered_at = context_.clock.now;
 }
@@ -350,7 +358,7 @@ void StreamWriter::finish_closing(ChannelKey key) {
 
 void StreamWriter::disconnect(ConnectionId connection) {
   auto next = channels_.lower_bound({connection, 0});
-  while (next != channels_.end() && next->first.connection == connection) remove((next++)->first);
+  while (next != channels_.end() && next->first.connection == connection) remove((next++)->first, /*will_return=*/true);
 }
 
 void StreamWriter::end(ChannelKey key, const Error& why) {
@@ -360,15 +368,16 @@ void StreamWriter::end(ChannelKey key, const Error& why) {
 
 void StreamWriter::redirect(ChannelKey key) {
   wire::write(network_.output(key.connection), wire::Redirect{key.channel, replica_.id()});
-  remove(key);
+  remove(key, /*will_return=*/true);
 }
 
-void StreamWriter::remove(ChannelKey key) {
+void StreamWriter::remove(ChannelKey key, bool will_return) {
   const auto channel = channels_.extract(key);
   if (!channel) return;
   queue_.erase(key);
   if (paused_.erase(key)) network_.pause_input(key.connection, false);
   if (channel.mapped().name.empty()) return;
+  if (channel.mapped().is_ranked) handovers_.on_holder_left(channel.mapped().name, will_return, context_.clock.now);
   const auto named = channels_by_name_.extract(channel.mapped().name);
   WEIR_CHECK(named && named.mapped() == key);
 }
@@ -408,6 +417,7 @@ void StreamWriter::work() {
   if (replica_.can_append()) append();
   if (replica_.is_stuck_without_backup()) redirect_all();
   if (!paused_.empty()) resume_input();
+  if (!is_accepting()) handovers_.on_outage(context_.clock.now);
   if (context_.clock.housekeeping) handovers_.expire(context_.clock.now);
 }
 

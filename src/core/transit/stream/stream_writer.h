@@ -50,6 +50,8 @@ class StreamWriter {
     bool is_open = false;           ///< Whether Opened has been sent.
     bool awaits_room = false;       ///< Its frames are dropped unanswered, until the disks have free space.
     bool wants_to_close = false;    ///< It closes once its queued frames have been taken.
+    bool is_ranked = false;
+    bool is_awaited = false;                           ///< A higher rank is waiting for its name.
     std::uint64_t id_base = 0, ids_possibly_seen = 0;  ///< See PublisherTable::Publisher.
     std::uint64_t taken = 0;                           ///< The number of the last request that was accepted or refused.
     std::uint64_t answered = 0;                        ///< The number of the last request that was answered.
@@ -79,7 +81,8 @@ class StreamWriter {
   void answer(ChannelKey key, std::uint64_t through);
   void end(ChannelKey key, const Error& why);
   void redirect(ChannelKey key);
-  void remove(ChannelKey key);
+  /// A publisher that `will_return` did not ask to leave, and may have more to send.
+  void remove(ChannelKey key, bool will_return = false);
   void redirect_all();
   void resume_input();
   void redirect_those_awaiting_room();

@@ -19,7 +19,9 @@ constexpr ChannelKey kSecond{ConnectionId{2}, 1};
 Event reading(std::int64_t celsius) { return Event().set("celsius", celsius); }
 
 std::string describe(const wire::Opened& opened) { return fmt::format("opened after {}", opened.taken); }
-std::string describe(const wire::Answered& answered) { return fmt::format("answered {}", answered.through); }
+std::string describe(const wire::Answered& answered) {
+  return fmt::format("answered {}{}", answered.through, answered.is_awaited ? " awaited" : "");
+}
 std::string describe(const wire::Refused& refused) {
   return fmt::format("refused {}-{} {}", refused.first, refused.last, name_of(refused.code));
 }
@@ -122,7 +124,7 @@ TEST_F(StreamWriterTest, RankedProcessesTakeANameInTurn) {
 
   EXPECT_THAT(open(kSecond, second), ElementsAre("redirected"));
   publish(kFirst, 1, {reading(1)});
-  EXPECT_THAT(replies_to(kFirst), ElementsAre("answered 1"));
+  EXPECT_THAT(replies_to(kFirst), ElementsAre("answered 1", "answered 1 awaited"));
   writer->close(kFirst, {});
   EXPECT_THAT(open(kThird, third), ElementsAre("redirected"));
   EXPECT_THAT(open(kSecond, second), ElementsAre("opened after 0"));
@@ -143,16 +145,40 @@ TEST_F(StreamWriterTest, ALowerRankWhoseOpenIsHeldUpIsNotYetWaitedFor) {
   EXPECTED_TO_FAIL(EXPECT_THAT(open(kFirst, {.instance = 1, .rank = 10}), ElementsAre("opened after 0")));
 }
 
-/// This shows a known issue, so its last check is expected to fail.
-TEST_F(StreamWriterTest, ALowerRankWithALongBacklogIsNotYetLeftToFinish) {
+TEST_F(StreamWriterTest, ALowerRankWithALongBacklogIsLeftToFinishAndIsToldThatItIsAwaited) {
   ASSERT_THAT(open(kFirst, {.instance = 1, .rank = 1}), ElementsAre("opened after 0"));
-  std::vector<std::string> replies{"redirected"};
-  for (std::uint64_t number = 1; number <= 20 && replies == std::vector<std::string>{"redirected"}; ++number) {
+  for (std::uint64_t number = 1; number <= 20; ++number) {
     publish(kFirst, number, {reading(1)});
     run_for(Handovers::kSilence / 2);
-    replies = open(kSecond, {.instance = 2, .rank = 2});
+    ASSERT_THAT(open(kSecond, {.instance = 2, .rank = 2}), ElementsAre("redirected"));
   }
-  EXPECTED_TO_FAIL(EXPECT_THAT(replies, ElementsAre("redirected")));
+  EXPECT_THAT(replies_to(kFirst), testing::Contains("answered 20 awaited"));
+  writer->close(kFirst, {});
+  EXPECT_THAT(open(kSecond, {.instance = 2, .rank = 2}), ElementsAre("opened after 0"));
+}
+
+TEST_F(StreamWriterTest, ALowerRankThatWaitedAtItsGatewayForTheHolderIsNotOvertaken) {
+  constexpr ChannelKey kThird{ConnectionId{3}, 1};
+  const wire::Open third{.instance = 3, .rank = 3};
+  open(kFirst, {.instance = 1, .rank = 1});
+  open(kThird, third);
+  run_for(2 * Handovers::kShortestWait);
+  writer->close(kFirst, {});
+  EXPECT_THAT(open(kThird, third), ElementsAre("redirected"));
+  EXPECT_THAT(open(kSecond, {.instance = 2, .rank = 2}), ElementsAre("opened after 0"));
+}
+
+TEST_F(StreamWriterTest, ALowerRankIsGivenTimeToComeBackAfterALostConnectionOrAFailover) {
+  const wire::Open again{.instance = 1, .resuming = true, .rank = 1}, next{.instance = 2, .rank = 2};
+  open(kFirst, {.instance = 1, .rank = 1});
+  writer->disconnect(kFirst.connection);
+  EXPECT_THAT(open(kSecond, next), ElementsAre("redirected"));
+  EXPECT_THAT(open(kFirst, again), ElementsAre("opened after 0"));
+
+  writer.emplace(primary.context(), clients, *primary.replica);
+  EXPECT_THAT(open(kSecond, next), ElementsAre("redirected"));
+  run_for(Handovers::kReturnTime);
+  EXPECT_THAT(open(kSecond, next), ElementsAre("opened after 0"));
 }
 
 TEST_F(StreamWriterTest, PutsTheEventsOfOneTurnInOneEntry) {
