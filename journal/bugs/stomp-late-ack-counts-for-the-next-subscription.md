@@ -6,9 +6,9 @@ first. If the second had been sent the same event, that and all before it were c
 **Cause.** The `ack` header named only the event and the subscription's `id`.
 
 **Fix.** Once a connection has freed an id, the `ack` headers of its later subscriptions carry a number, which an ACK must repeat.
+An ACK of version 1.0 or 1.1 repeats only the `message-id`, so there that header carries it, but only for a durable subscription whose own id was used before.
 
-**Test.** `Stomp.ALateAckDoesNotCountForTheNextSubscriptionWithThatId`.
+**Test.** `Stomp.ALateAckDoesNotCountForTheNextSubscriptionWithThatId` and `Stomp.ALateAckOfAnOlderVersion...`.
 
-**Cost.** The `ack` header of version 1.2, which clients must treat as opaque, may have a new part.
-
-**What failed.** An ACK of version 1.0 or 1.1 repeats only the `message-id`, which clients also use to drop repeats, so it is unchanged.
+**Cost.** The `ack` header of version 1.2, which clients must treat as opaque, may have a new part. A client of an older version that
+uses an id again must cut that part off a `message-id` before it looks for repeats.

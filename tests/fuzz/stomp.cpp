@@ -81,6 +81,13 @@ class SilentCluster final : public Environment {
   SendOrder send_order_;
 };
 
+/// The stream is looked at as STOMP will see it, since a WebSocket's mask hides the word.
+bool has_a_send(Bytes stream) {
+  Transport transport;
+  transport.on_received(stream);
+  return transport.input().view().find("SEND") != Bytes::npos;
+}
+
 void run_connection(Bytes stream, std::size_t piece) {
   SilentCluster cluster;
   Instant now{1h};
@@ -94,9 +101,11 @@ void run_connection(Bytes stream, std::size_t piece) {
     protocol.on_received(stream.substr(at, piece), now);
   protocol.transport().on_hung_up();
   for (int wait = 0; wait < 4; ++wait, now += kCloseTimeout) turn();
-  // SENDs are kept for longer, since nobody is left to send them again. A WebSocket's mask may hide the word.
-  if (stream.find("SEND") != Bytes::npos || stream.starts_with('G'))
-    for (int wait = 0; wait < 4; ++wait, now += kOrphanedSendTimeout) turn();
+  // SENDs are kept until the cluster answers, or the gateway's owner ends the connection.
+  if (!protocol.is_over() && has_a_send(stream)) {
+    protocol.refuse({Code::unavailable, "enough"});
+    for (int wait = 0; wait < 2; ++wait, now += kCloseTimeout) turn();
+  }
   WEIR_CHECK(protocol.is_over());
 }
 

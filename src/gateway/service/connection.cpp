@@ -94,6 +94,7 @@ Instant Connection::turn(Instant now, int readable_fd) {
     protocol_.transport().trim();
   }
   const Instant poll_due = track_delivery(now);
+  if (protocol_.has_said_all()) end_output_once_sent();
 
   const bool has_sent_too_much = !tenant_ && unauthenticated_bytes_ > kMostUnauthenticatedBytes && !on_auth_result_;
   if (has_sent_too_much || (protocol_.is_over() && !linger(now))) {
@@ -116,6 +117,11 @@ void Connection::read(Instant now) {
   is_input_ended_ = true;
   protocol_.transport().on_hung_up();
   if (count < 0) protocol_.transport().abort_output();
+}
+
+bool Connection::has_unread_input() const {
+  int bytes = 0;
+  return !is_input_ended_ && ::ioctl(*socket_, SIOCINQ, &bytes) == 0 && bytes > 0;
 }
 
 /// Returns as recv() does.
@@ -185,6 +191,12 @@ Instant Connection::track_delivery(Instant now) {
   return now + std::clamp((now - acknowledged_at_) / 4, kShortestPoll, kLongestPoll);
 }
 
+void Connection::end_output_once_sent() {
+  if (has_to_write() || is_output_ended_) return;
+  is_output_ended_ = true;
+  ::shutdown(*socket_, SHUT_WR);
+}
+
 /// Waits for the client to close first, and returns false when the wait is over. Input to a closed socket resets it,
 /// and the client might then never see its last frames. A client that is still reading them is given all the time that
 /// it needs, unless it has been refused.
@@ -194,10 +206,6 @@ bool Connection::linger(Instant now) {
   if (tenant_ && !protocol_.has_failed()) {
     if (has_to_write() || acknowledged_bytes_ < socket_bytes_) close_at_ += stomp::kSlowReaderTimeout;
     close_at_ = std::max(close_at_, heard_at_ + std::max(kLinger, protocol_.allowed_silence()));
-  }
-  if (!has_to_write() && !is_output_ended_) {
-    is_output_ended_ = true;
-    ::shutdown(*socket_, SHUT_WR);
   }
   return now < close_at_ && !(is_output_ended_ && is_input_ended_);
 }

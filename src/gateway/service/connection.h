@@ -38,6 +38,7 @@ class Connection final : public client::Reactor::Actor,
   bool write();
   bool has_to_write();
   Instant track_delivery(Instant now);
+  void end_output_once_sent();
   bool linger(Instant now);
   void watch(std::uint32_t events);
 
@@ -53,6 +54,7 @@ class Connection final : public client::Reactor::Actor,
   void issue_rank(OnRank done) override { owner_.issue_rank(done); }
   Result<std::unique_ptr<stomp::NativeClient>> dial(ClientOptions options) override;
   void wake() override { shared_.reactor->wake(*this); }
+  bool has_unread_input() const override;
   Error check_room_to_keep(std::size_t bytes) override { return check_room(0, bytes); }
   bool are_buffers_full() const override { return tenant_ && tenant_->are_buffers_full(); }
   void shed(const Error& why) override;

@@ -40,11 +40,12 @@ inline constexpr Duration kCloseTimeout = 20s;
 /// It waits much longer for a client that has yet to read its last frames, because TCP shows a slow reader's progress
 /// only in steps of up to some megabytes.
 inline constexpr Duration kSlowReaderTimeout = 600s;
-/// It also waits much longer to publish the SENDs of a client that has hung up.
-inline constexpr Duration kOrphanedSendTimeout = 600s;
 /// How long CONNECTED waits for the earlier connections of its client-id, and how long one of those is still read once
 /// a later one has a SEND.
 inline constexpr Duration kHandoverTimeout = 5s;
+/// A connection that has to end first reads the SENDs that have queued up for it, but no more than this, which is more
+/// than the socket buffers of two machines hold.
+inline constexpr std::size_t kMostQueuedInput = 16 << 20;
 inline constexpr std::chrono::milliseconds kShortestHeartbeat = 100ms, kLongestHeartbeat = 24h;
 
 }  // namespace weir::stomp

@@ -16,7 +16,9 @@ std::optional<Version> newest_of(Bytes accepted) {
   return std::nullopt;
 }
 
-Receipt receipt_of(const Frame& frame) { return Receipt(frame.find("receipt")); }
+Receipt receipt_of(const Frame& frame, FrameNumber number) {
+  return {std::optional<std::string>(frame.find("receipt")), number};
+}
 
 Error check_kept_headers(const Frame& frame) {
   for (const Bytes name : {Bytes("receipt"), kDestination, Bytes(frame.command == "SUBSCRIBE" ? "id" : "client-id")})
@@ -33,25 +35,34 @@ ProtocolHandler::ProtocolHandler(Environment& environment, Instant now)
 
 void ProtocolHandler::on_received(Bytes bytes, Instant now) {
   heartbeats_.on_received(now);
+  if (is_ending()) received_while_ending_ += bytes.size();
   if (stage_ < Stage::closing) transport().on_received(bytes);
+}
+
+void ProtocolHandler::refuse(const Error& why) {
+  is_refused_ = true;
+  client_.fail(why);
 }
 
 Instant ProtocolHandler::advance(Instant now) {
   now_ = now;
-  if (stage_ == Stage::over) return kNever;
+  if (stage_ == Stage::saving && !may_still_publish()) finish();
+  if (has_said_all()) return kNever;
   subscriptions_.advance(now);  // A frame may be waiting for a session to close.
   read_frames();
   has_room_for_large_frame_ |=
       !waiting_ && partial_frame_bytes() > kSmallFrameBytes && !client_.environment.are_buffers_full();
   const Instant due = std::min(keep_place(), check_timers());
-  if (stage_ < Stage::closing && is_superseded_ && !waiting_)
+  if (stage_ < Stage::closing && is_superseded_ && !has_backlog())
     client_.fail({Code::fenced, "a later connection is sending under this client-id"});
-  if (stage_ < Stage::closing && (client_.failure() || (transport().has_hung_up() && !waiting_))) begin_close({});
+  if (stage_ < Stage::closing && (client_.failure() || transport().has_hung_up()) && !has_backlog()) begin_close({});
   const Instant adapters_due = subscriptions_.advance(now);
+  if (!ack_receipts_.empty()) answer_acks_before(std::min(first_unanswered_send(), subscriptions_.first_unanswered()));
   const bool is_settled = subscriptions_.are_over() && (!publisher_ || publisher_->ended());
   const Instant deadline = check_progress();
   if (stage_ == Stage::closing && (is_settled || now >= deadline)) {
-    finish();
+    send_last_frame();
+    if (unanswered_.empty() || !may_still_publish()) finish();
     return kNever;
   }
   if (now >= deadline) client_.fail({Code::unavailable, "the cluster did not answer in time"});
@@ -61,7 +72,7 @@ Instant ProtocolHandler::advance(Instant now) {
 bool ProtocolHandler::wants_input() const {
   const bool has_room =
       has_room_for_large_frame_ || partial_frame_bytes() <= kSmallFrameBytes || stage_ >= Stage::closing;
-  if (is_superseded_ && stage_ < Stage::closing) return false;
+  if (received_while_ending_ >= kMostQueuedInput && stage_ < Stage::closing) return false;
   return !waiting_ && has_room && !client_.transport.has_hung_up() && client_.transport.backlog() <= kMostBacklog;
 }
 
@@ -84,19 +95,21 @@ void ProtocolHandler::shed(const Error& why) {
 }
 
 void ProtocolHandler::read_frames() {
-  while (stage_ < Stage::closing && !client_.failure()) {
+  while (stage_ < Stage::closing && (!client_.failure() || goes_on_sending())) {
     if (!waiting_) {
       auto next = decoder_.next(transport().input());
-      if (!next) return client_.fail(next.error(), receipt_of(decoder_.partial()));
+      if (!next) return client_.fail(next.error(), receipt_of(decoder_.partial(), next_frame_));
       waiting_ = std::move(*next);
       if (!waiting_) return;
       has_room_for_large_frame_ = false;
     }
-    const Receipt receipt = receipt_of(*waiting_);
+    // A connection that has failed gives no receipts, since it skips every frame but SEND.
+    const Receipt receipt = client_.failure() ? Receipt{.frame = next_frame_} : receipt_of(*waiting_, next_frame_);
     const Result<Step> step = handle(*waiting_, receipt);
     if (step && *step == Step::wait) return;
     if (!step) client_.fail(step.error(), receipt);
     waiting_.reset();
+    ++next_frame_;
   }
 }
 
@@ -109,15 +122,40 @@ Result<Step> ProtocolHandler::handle(const Frame& frame, const Receipt& receipt)
   if (is_connect) return connect(frame);
   if (command == "BEGIN" || command == "COMMIT" || command == "ABORT" || frame.find("transaction"))
     return Error{Code::invalid_request, "transactions are not supported"};
+  const bool is_change = command == "SUBSCRIBE" || command == "UNSUBSCRIBE";
+  if (client_.failure() && (is_change || command == "ACK")) return Step::done;
+  if (receipt && (is_change || command == "SEND") && !is_in_turn(frame)) return Step::wait;
   if (command == "SEND") return send(frame, receipt);
   if (command == "SUBSCRIBE") return subscriptions_.subscribe(frame, receipt);
   if (command == "UNSUBSCRIBE") return subscriptions_.unsubscribe(frame, receipt);
-  if (command == "ACK") return subscriptions_.acknowledge(frame, receipt);
+  if (command == "ACK") return acknowledge(frame, receipt);
   if (command == "NACK")
     return Error{Code::invalid_request, "NACK is not supported: resume a durable subscription to get a message again"};
   if (command != "DISCONNECT") return Error{Code::protocol_error, "that is not a STOMP command"};
   begin_close(receipt);
   return Step::done;
+}
+
+/// Whether the earlier frames have been answered, or are sure to be answered before this one.
+bool ProtocolHandler::is_in_turn(const Frame& frame) const {
+  if (frame.command == "SEND") return subscriptions_.first_unanswered() == kNoFrame;
+  return unanswered_.empty() && ack_receipts_.empty() && subscriptions_.first_unanswered(&frame) == kNoFrame;
+}
+
+FrameNumber ProtocolHandler::first_unanswered_send() const {
+  return unanswered_.empty() ? kNoFrame : unanswered_.front().receipt.frame;
+}
+
+Result<Step> ProtocolHandler::acknowledge(const Frame& frame, const Receipt& receipt) {
+  if (receipt && ack_receipts_.size() == kMostUnanswered) return Step::wait;
+  Result<Step> step = subscriptions_.acknowledge(frame);
+  if (step && receipt) ack_receipts_.push_back(client_.reserve_receipt(receipt));
+  return step;
+}
+
+void ProtocolHandler::answer_acks_before(FrameNumber frame) {
+  for (; !ack_receipts_.empty() && ack_receipts_.front().receipt.frame < frame; ack_receipts_.pop_front())
+    client_.answer(ack_receipts_.front().receipt);
 }
 
 Result<Step> ProtocolHandler::connect(const Frame& frame) {
@@ -189,7 +227,7 @@ Result<Step> ProtocolHandler::send(const Frame& frame, const Receipt& receipt) {
   for (const Bytes option : {"AMQ_SCHEDULED_DELAY", "AMQ_SCHEDULED_PERIOD", "AMQ_SCHEDULED_CRON"})
     if (frame.find(option)) return Error{Code::invalid_request, "scheduled delivery is not supported"};
   // Programs written for a single broker subscribe, send at once, and count on the subscription having come first.
-  if (subscriptions_.are_changing()) return Step::wait;
+  if (subscriptions_.are_changing() && !client_.failure()) return Step::wait;
   // Opening the name fences whoever has it, which would drop the SENDs that an earlier connection still holds.
   is_send_waiting_for_place_ = !publisher_ && place_ && !place_->is_first();
   if (is_send_waiting_for_place_) return Step::wait;
@@ -208,6 +246,7 @@ Result<Step> ProtocolHandler::send(const Frame& frame, const Receipt& receipt) {
 void ProtocolHandler::open_publisher() {
   const bool is_borrowed = client_.client_id.empty();
   const auto on_answer = [this](const PublishAnswer& answer) {
+    if (unanswered_.front().receipt) answer_acks_before(first_unanswered_send());
     client_.answer(unanswered_.front().receipt, answer.code, answer.message);
     unanswered_.pop_front();
     ++answered_;
@@ -216,7 +255,7 @@ void ProtocolHandler::open_publisher() {
     if (ending.error.code == Code::closed) {
       client_.environment.wake();
     } else {
-      client_.fail(ending.error);
+      client_.fail(ending.error, {.frame = first_unanswered_send()});
     }
   };
   publisher_ = &native_client_->core().open_publisher(
@@ -242,34 +281,47 @@ void ProtocolHandler::release_publisher() {
 bool ProtocolHandler::may_hold_sends() const {
   if (!unanswered_.empty() && !publisher_->ended()) return true;
   if (stage_ != Stage::connected) return stage_ == Stage::authenticating;
+  if (publisher_ && client_.environment.has_unread_input()) return true;
   if (!waiting_) return decoder_.partial().command == "SEND";
   return waiting_->command == "SEND" || client_.transport.input().view().find("SEND") != Bytes::npos;
 }
 
+bool ProtocolHandler::may_still_publish() const { return !is_refused_ && !(publisher_ && publisher_->ended()); }
+
+/// A failure that is no frame's fault, such as the loss of a subscription, is no reason to drop SENDs.
+bool ProtocolHandler::goes_on_sending() const {
+  return stage_ == Stage::connected && !client_.has_refused_a_frame() && may_still_publish();
+}
+
+/// Whether frames have queued up that are to be handled before the connection ends.
+bool ProtocolHandler::has_backlog() const {
+  if (client_.failure() && !goes_on_sending()) return false;
+  return waiting_ || (wants_input() && client_.environment.has_unread_input());
+}
+
 /// Tells the other connections of the client-id what this one is doing. If it keeps a later one's SEND waiting for too
-/// long, it reads no more, finishes with what it has read, and ends. Returns when it is next due.
+/// long, here or at another broker, it finishes its backlog and ends. Returns when it is next due.
 Instant ProtocolHandler::keep_place() {
   if (!place_) return kNever;
   const bool is_send_waiting = waiting_ && is_send_waiting_for_place_;
   place_->set_busy(may_hold_sends());
   place_->set_waiting(is_send_waiting || stage_ == Stage::authenticating, /*is_urgent=*/is_send_waiting);
-  supersede_at_ = place_->is_awaited() ? std::min(supersede_at_, now_ + kHandoverTimeout) : kNever;
+  const bool is_awaited = place_->is_awaited() || (publisher_ && publisher_->search.is_awaited);
+  supersede_at_ = is_awaited ? std::min(supersede_at_, now_ + kHandoverTimeout) : kNever;
   is_superseded_ |= now_ >= supersede_at_;
   if (stage_ == Stage::authenticating && now_ < handover_deadline()) return handover_deadline();
   return is_superseded_ ? kNever : supersede_at_;
 }
 
-/// Returns when a connection that is ending gives up, which it does only after a time without progress.
+/// Returns when a connection that is ending stops waiting for all but its SENDs, which it does only after a time
+/// without progress.
 Instant ProtocolHandler::check_progress() {
-  if (stage_ < Stage::closing && !transport().has_hung_up() && !is_superseded_) return kNever;
+  if (stage_ < Stage::closing && (client_.failure() || (!transport().has_hung_up() && !is_superseded_))) return kNever;
   // A client that has been refused cannot prolong the connection by reading slowly.
   const bool is_served = !client_.failure();
   const std::uint64_t progress = answered_ + (is_served ? std::min(transport().delivered(), client_.end_of_frames) : 0);
   if (progress_at_ == kNever || progress != progress_ || (waiting_ && is_send_waiting_for_place_)) progress_at_ = now_;
   progress_ = progress;
-  // Nobody is left to read an ERROR and send these again, so giving up soon would only lose them.
-  if (is_served && transport().has_hung_up() && !disconnect_receipt_ && may_hold_sends())
-    return progress_at_ + kOrphanedSendTimeout;
   return progress_at_ + (is_served && !is_superseded_ && awaits_reader() ? kSlowReaderTimeout : kCloseTimeout);
 }
 
@@ -295,7 +347,7 @@ Instant ProtocolHandler::check_timers() {
 void ProtocolHandler::begin_close(Receipt receipt) {
   stage_ = Stage::closing;
   progress_at_ = now_;
-  subscriptions_.detach_all(/*is_listening=*/receipt.has_value());
+  subscriptions_.detach_all(/*is_listening=*/static_cast<bool>(receipt));
   disconnect_receipt_ = std::move(receipt);
   waiting_.reset();
   if (!publisher_) return;
@@ -303,11 +355,10 @@ void ProtocolHandler::begin_close(Receipt receipt) {
   publisher_->close();
 }
 
-void ProtocolHandler::finish() {
+void ProtocolHandler::send_last_frame() {
   if (!unanswered_.empty()) {
     const std::string why = fmt::format("the last {} messages may or may not have been saved", unanswered_.size());
     client_.fail({Code::unavailable, why}, disconnect_receipt_);
-    client_.environment.on_sends_given_up(unanswered_.size());
   }
   if (subscriptions_.are_unfinished())
     client_.fail({Code::unavailable, "the subscriptions did not close in time"}, disconnect_receipt_);
@@ -318,8 +369,14 @@ void ProtocolHandler::finish() {
     client_.answer(disconnect_receipt_);
   }
   transport().close();
-  // The socket may linger for long, and nothing must be done in the client's name meanwhile.
+  // The socket may linger for long, and no subscription must be changed in the client's name meanwhile.
   subscriptions_.abandon_all();
+  ack_receipts_.clear();
+  stage_ = Stage::saving;
+}
+
+void ProtocolHandler::finish() {
+  if (!unanswered_.empty()) client_.environment.on_sends_given_up(unanswered_.size());
   release_publisher();
   place_.reset();
   stage_ = Stage::over;

@@ -10,15 +10,19 @@ namespace weir::stomp {
 ///
 ///     on_received() with whatever has come;  advance();  send transport().output();  transport().on_in_flight()
 ///
-/// It keeps running for a while after the client disconnects, so that what the client had sent is still saved.
+/// Frames are answered in the order in which they came. The publisher and each session answer their own in order, so a
+/// frame that wants a RECEIPT is not begun while an earlier one is under way elsewhere. ACKs are never held up, since
+/// changes may be waiting for them, so only their receipts wait.
+///
+/// It keeps running after the client disconnects, until the SENDs that it has read are saved or refused.
 class ProtocolHandler {
  public:
   ProtocolHandler(Environment& environment, Instant now);
 
   Transport& transport() { return client_.transport; }
   void on_received(Bytes bytes, Instant now);
-  /// Ends the connection with an ERROR frame.
-  void refuse(const Error& why) { client_.fail(why); }
+  /// Ends the connection with an ERROR frame, and within kCloseTimeout even if its SENDs are not saved by then.
+  void refuse(const Error& why);
   /// Returns when it is next due. Never call it from a native client's callback.
   Instant advance(Instant now);
 
@@ -36,15 +40,22 @@ class ProtocolHandler {
   bool has_failed() const { return client_.failure().has_value(); }
   /// How long the client may be silent although it means to send more heartbeats.
   Duration allowed_silence() const { return heartbeats_.allowed_silence(); }
+  /// Whether its last frame is in the output.
+  bool has_said_all() const { return stage_ >= Stage::saving; }
   /// Nothing remains but to send the output.
   bool is_over() const { return stage_ == Stage::over; }
 
  private:
-  enum class Stage : std::uint8_t { awaiting_connect, authenticating, connected, closing, over };
+  /// While `saving`, it has told its client that it could not close in time, and goes on with the SENDs.
+  enum class Stage : std::uint8_t { awaiting_connect, authenticating, connected, closing, saving, over };
 
   void read_frames();
   std::size_t partial_frame_bytes() const { return decoder_.partial_bytes() + client_.transport.input().size(); }
   Result<Step> handle(const Frame& frame, const Receipt& receipt);
+  bool is_in_turn(const Frame& frame) const;
+  FrameNumber first_unanswered_send() const;
+  Result<Step> acknowledge(const Frame& frame, const Receipt& receipt);
+  void answer_acks_before(FrameNumber frame);
   Result<Step> connect(const Frame& frame);
   void take_place();
   void send_connected(Version version, const Heartbeats& heartbeats);
@@ -54,14 +65,21 @@ class ProtocolHandler {
   Instant check_timers();
   Instant check_progress();
   bool may_hold_sends() const;
+  bool may_still_publish() const;
+  bool is_ending() const { return is_superseded_ || client_.failure(); }
+  bool goes_on_sending() const;
+  bool has_backlog() const;
   Instant keep_place();
   Instant handover_deadline() const { return connect_deadline_ - kConnectTimeout + kHandoverTimeout; }
   void begin_close(Receipt receipt);
+  void send_last_frame();
   void finish();
 
   StompClient client_;
   Stage stage_ = Stage::awaiting_connect;
   bool is_authenticated_ = false, is_admitted_ = false;
+  bool is_refused_ = false;  ///< By its owner.
+  std::size_t received_while_ending_ = 0;
   bool has_room_for_large_frame_ = false;  ///< Memory is reserved for the frame that is arriving.
   Instant now_;
   const Instant connect_deadline_;
@@ -70,6 +88,8 @@ class ProtocolHandler {
   Instant progress_at_ = kNever;
   Decoder decoder_{Version::v1_0, kUnauthenticatedLimits};
   std::optional<Frame> waiting_;
+  FrameNumber next_frame_ = 0;  ///< The number of the frame that is waiting, or else of the one that is arriving.
+  std::deque<PendingReceipt> ack_receipts_;
   Heartbeats heartbeats_;
   std::uint64_t written_before_ = 0;
   Receipt disconnect_receipt_;

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "tests/support/client_harness.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::stomp {
 namespace {
@@ -29,7 +28,8 @@ struct Gateway {
   std::size_t sends_given_up = 0;
   std::size_t arriving_bytes = 0;  ///< The size of the frame that each native client has begun to read.
   bool is_etcd_slow = false;
-  Environment::OnRank on_rank;  ///< Kept here while etcd is slow.
+  bool has_unread_input = false;  ///< In every connection's socket.
+  Environment::OnRank on_rank;    ///< Kept here while etcd is slow.
 };
 
 /// One connection. The test plays both its STOMP client and the cluster.
@@ -140,6 +140,7 @@ class Caller final : private Environment {
     gateway_.on_rank = std::move(done);
   }
   void wake() override {}
+  bool has_unread_input() const override { return gateway_.has_unread_input; }
   void on_sends_given_up(std::size_t count) override { gateway_.sends_given_up += count; }
   std::string borrow_name() override { return "borrowed"; }
   void return_name(std::string name) override { gateway_.returned_names.push_back(std::move(name)); }
@@ -158,6 +159,19 @@ class Stomp : public testing::Test {
 };
 
 // ---- Confirming and closing ----
+
+/// STOMP forces this limit of `ack:auto`. A client that has read the message and one that has only had it put in its
+/// socket's buffer send the very same thing, which is nothing. With ACKs the two can be told apart.
+TEST_F(Stomp, OnlyAcksShowWhetherAMessageThatReachedTheClientsMachineWasRead) {
+  for (const Bytes mode : {"auto", "client"}) {
+    Caller caller(gateway);
+    const auto session = caller.subscribe("1", "s", mode);
+    caller.deliver(session, 1);
+    caller.say(session, wire::Checkpoint{7});
+    caller.read();
+    EXPECT_EQ(caller.heard(session), mode == "auto" ? Lines{"confirm 7"} : Lines{});
+  }
+}
 
 TEST_F(Stomp, AMessageIsConfirmedOnlyOnceTheClientsMachineHasIt) {
   Caller caller(gateway);
@@ -249,6 +263,65 @@ TEST_F(Stomp, NoReceiptForALaterSubscriptionComesBeforeTheRefusalOfAnEarlierOne)
   EXPECT_EQ(caller.read_all(), (Lines{"RECEIPT 2", "ERROR quota_exceeded"}));
 }
 
+// ---- The order of answers ----
+
+TEST_F(Stomp, NoReceiptComesBeforeTheRefusalOfAnEarlierFrameThatWentToAnotherSession) {
+  for (const Bytes later : {"SUBSCRIBE\nid:2\nreplace:true", "UNSUBSCRIBE\nid:2", "ACK\nid:p\\c1 2"}) {
+    Caller caller(gateway);
+    const auto first = caller.subscribe("1", "a"), second = caller.subscribe("2", "b", "client");
+    caller.send("SUBSCRIBE\nid:1\nreplace:true");
+    caller.send(fmt::format("{}\nreceipt:later", later));
+    EXPECT_THAT(caller.heard(second), IsEmpty());
+    caller.say(first, wire::Refused{1, 2, 2, Code::quota_exceeded, "too many"});
+    caller.pass(kCloseTimeout);
+    EXPECT_EQ(caller.read_all(), Lines{"ERROR quota_exceeded"});
+  }
+}
+
+TEST_F(Stomp, ReceiptsOfEveryKindComeInTheOrderOfTheirFrames) {
+  Caller caller(gateway);
+  const auto plain = caller.subscribe("1"), durable = caller.subscribe("2", "s");
+  caller.send("SEND\ndestination:d\nreceipt:1");
+  caller.send("ACK\nid:p\\c1 1\nreceipt:2");
+  caller.send("SEND\ndestination:d\nreceipt:3");
+  caller.send("ACK\nid:p\\c1 1\nreceipt:4");
+  caller.send("SUBSCRIBE\nid:1\nreplace:true\nreceipt:5");
+  caller.send("UNSUBSCRIBE\nid:2\nreceipt:6");
+  caller.send("SEND\ndestination:d\nreceipt:7");
+  EXPECT_THAT(caller.read(), IsEmpty());
+  caller.say(0, wire::Opened{1, kLog});
+  caller.say(0, wire::Answered{1, 2});
+  EXPECT_EQ(caller.read(), (Lines{"RECEIPT 1", "RECEIPT 2", "RECEIPT 3", "RECEIPT 4"}));
+  EXPECT_THAT(caller.heard(durable), IsEmpty());
+  caller.say(plain, wire::Answered{1, 2});
+  caller.say(durable, wire::Ended{1, Code::closed});
+  caller.say(0, wire::Answered{1, 3});
+  EXPECT_EQ(caller.read(), (Lines{"RECEIPT 5", "RECEIPT 6", "RECEIPT 7"}));
+}
+
+TEST_F(Stomp, TheErrorIsForTheEarliestFrameThatIsRefusedAndNoLaterOneGetsAReceipt) {
+  Caller caller(gateway);
+  for (const int number : {1, 2, 3}) caller.send(fmt::format("SEND\ndestination:d\nreceipt:{}", number));
+  caller.say(0, wire::Opened{1, kLog});
+  caller.send("NONSENSE");
+  caller.say(0, wire::Refused{1, 2, 2, Code::forbidden, "no"}, wire::Answered{1, 3});
+  EXPECT_EQ(caller.read(), (Lines{"CONNECTED ", "RECEIPT 1", "ERROR forbidden"}));
+}
+
+/// The client may be waiting for the later receipt before it sends those ACKs.
+TEST_F(Stomp, AChangeThatWaitsForAcksHoldsUpNoReceipt) {
+  Caller caller(gateway);
+  const auto session = caller.subscribe("1", "s", "client-individual");
+  for (const std::uint64_t number : {1, 2}) caller.deliver(session, number);
+  caller.read();
+  caller.send("SUBSCRIBE\nid:1\nreplace:true\nreceipt:change");
+  caller.send("SEND\ndestination:d\nreceipt:send");
+  caller.send("ACK\nid:p\\c1 1\nreceipt:ack");
+  caller.say(0, wire::Opened{1, kLog});
+  caller.say(0, wire::Answered{1, 1});
+  EXPECT_EQ(caller.read(), (Lines{"RECEIPT send", "RECEIPT ack"}));
+}
+
 // ---- ACKs ----
 
 TEST_F(Stomp, AnAckOfVersionOneCoversOnlyTheSubscriptionThatGotTheMessage) {
@@ -288,17 +361,29 @@ TEST_F(Stomp, ALateAckDoesNotCountForTheNextSubscriptionWithThatId) {
   EXPECT_EQ(caller.heard(orders), Lines{"confirm 7"});
 }
 
-/// This shows a known issue, so its last check is expected to fail. Before version 1.2 an ACK repeats no header of
-/// ours.
-TEST_F(Stomp, ALateAckOfAnOlderVersionIsNotYetKeptFromTheNextSubscriptionWithThatId) {
+TEST_F(Stomp, ALateAckOfAnOlderVersionDoesNotCountForTheNextSubscriptionWithThatId) {
+  for (const Bytes version : {"1.0", "1.1"}) {
+    Caller caller(gateway, fmt::format("client-id:desk\naccept-version:{}", version));
+    const Bytes ack = version == "1.0" ? "ACK\nmessage-id:p:1" : "ACK\nsubscription:1\nmessage-id:p\\c1";
+    caller.deliver(caller.subscribe("1", "alerts", "client"), 1);
+    caller.send("UNSUBSCRIBE\nid:1");
+    const auto orders = caller.subscribe("1", "orders", "client");
+    caller.deliver(orders, 1);
+    caller.say(orders, wire::Checkpoint{7});
+    caller.send(ack);
+    EXPECT_THAT(caller.heard(orders), IsEmpty());
+    EXPECT_EQ(caller.read(), Lines{"MESSAGE p:1#1 1"});
+    caller.send(fmt::format("{}#1 1", ack));
+    EXPECT_EQ(caller.heard(orders), Lines{"confirm 7"});
+  }
+}
+
+TEST_F(Stomp, AFreshIdKeepsThePlainMessageIdsOfVersionOneOne) {
   Caller caller(gateway, "client-id:desk\naccept-version:1.1");
-  caller.deliver(caller.subscribe("1", "alerts", "client"), 1);
+  caller.subscribe("1", "alerts", "client");
   caller.send("UNSUBSCRIBE\nid:1");
-  const auto orders = caller.subscribe("1", "orders", "client");
-  caller.deliver(orders, 1);
-  caller.say(orders, wire::Checkpoint{7});
-  caller.send("ACK\nsubscription:1\nmessage-id:p\\c1");
-  EXPECTED_TO_FAIL(EXPECT_THAT(caller.heard(orders), IsEmpty()));
+  caller.deliver(caller.subscribe("2", "orders", "client"), 1);
+  EXPECT_EQ(caller.read(), Lines{"MESSAGE p:1"});
 }
 
 TEST_F(Stomp, ChangesThatWaitForAcksNeverStopTheReadingOfThoseAcks) {
@@ -387,12 +472,70 @@ TEST_F(Stomp, TheSendsOfAClientThatHasHungUpOutlastAnOutage) {
   caller.send("SEND\ndestination:d");
   caller.protocol.transport().on_hung_up();
   caller.turn();
-  caller.pass(2 * kCloseTimeout);
+  for (int day = 0; day < 3; ++day) caller.pass(24h);
   ASSERT_FALSE(caller.protocol.is_over());
   caller.say(0, wire::Opened{1, kLog});
   caller.say(0, wire::Answered{1, 1});
   EXPECT_TRUE(caller.protocol.is_over());
   EXPECT_EQ(gateway.sends_given_up, 0u);
+}
+
+TEST_F(Stomp, SendsAreStillSavedAfterADisconnectHasTimedOut) {
+  Caller caller(gateway);
+  caller.send("SEND\ndestination:d");
+  caller.send("DISCONNECT\nreceipt:bye");
+  caller.pass(kCloseTimeout);
+  EXPECT_EQ(caller.read(), (Lines{"CONNECTED ", "ERROR unavailable"}));
+  ASSERT_FALSE(caller.protocol.is_over());
+  caller.say(0, wire::Opened{1, kLog});
+  caller.say(0, wire::Answered{1, 1});
+  EXPECT_TRUE(caller.protocol.is_over());
+  EXPECT_EQ(gateway.sends_given_up, 0u);
+}
+
+TEST_F(Stomp, ASendThatWaitsBehindAChangeIsPublishedThoughTheChangeNeverFinishes) {
+  enum class Mishap { output_broke, subscription_taken, outage };
+  for (const Mishap mishap : {Mishap::output_broke, Mishap::subscription_taken, Mishap::outage}) {
+    Caller caller(gateway);
+    const auto changing = caller.subscribe("1", "a"), other = caller.subscribe("2", "b");
+    caller.deliver(changing, 1);
+    caller.say(changing, wire::Checkpoint{7});
+    caller.send("SUBSCRIBE\nid:1\nreplace:true");
+    caller.send("SEND\ndestination:d");
+    ASSERT_THAT(caller.heard(0), IsEmpty());
+    if (mishap == Mishap::output_broke) caller.protocol.transport().abort_output();
+    if (mishap == Mishap::subscription_taken) caller.say(other, wire::Ended{1, Code::fenced});
+    if (mishap == Mishap::outage) caller.protocol.transport().on_hung_up();
+    caller.turn();
+    if (mishap == Mishap::outage) caller.pass(kSlowReaderTimeout);
+    EXPECT_THAT(caller.heard(0), ElementsAre(StartsWith("open 1 stomp:desk")));
+  }
+}
+
+TEST_F(Stomp, AConnectionThatIsAwaitedAtAnotherBrokerFinishesItsBacklogAndEnds) {
+  Caller caller(gateway);
+  caller.send("SEND\ndestination:d");
+  caller.say(0, wire::Opened{1, kLog});
+  gateway.has_unread_input = true;
+  caller.say(0, wire::Answered{1, 1, /*is_awaited=*/true});
+  caller.pass(kHandoverTimeout);
+  ASSERT_TRUE(caller.protocol.wants_input());
+  gateway.has_unread_input = false;
+  caller.send("SEND\ndestination:d\nreceipt:r");
+  caller.say(0, wire::Answered{1, 2});
+  EXPECT_EQ(caller.read(), (Lines{"CONNECTED ", "RECEIPT r", "ERROR fenced"}));
+}
+
+TEST_F(Stomp, AConnectionThatIsAwaitedCannotKeepItsPlaceByFlooding) {
+  Caller caller(gateway);
+  caller.send("SEND\ndestination:d");
+  caller.say(0, wire::Opened{1, kLog});
+  gateway.has_unread_input = true;
+  caller.say(0, wire::Answered{1, 1, /*is_awaited=*/true});
+  caller.pass(kHandoverTimeout);
+  const std::string ack = "ACK\nid:1\nfiller:" + std::string(kMostQueuedInput / 64, 'x');
+  for (int count = 0; count < 64; ++count) caller.send(ack);
+  EXPECT_EQ(caller.read(), (Lines{"CONNECTED ", "ERROR fenced"}));
 }
 
 TEST_F(Stomp, SendsThatAreGivenUpAreReportedToTheOperator) {
@@ -404,7 +547,8 @@ TEST_F(Stomp, SendsThatAreGivenUpAreReportedToTheOperator) {
   }
   fenced.say(0, wire::Ended{1, Code::fenced});
   EXPECT_EQ(gateway.sends_given_up, 1u);
-  stalled.pass(kOrphanedSendTimeout);
+  stalled.protocol.shed({Code::quota_exceeded, "full"});
+  stalled.pass(kCloseTimeout);
   EXPECT_EQ(gateway.sends_given_up, 2u);
 }
 

@@ -113,6 +113,16 @@ bool SessionAdapter::awaits_reader() const {
   return is_detaching_ && !queue_.empty();
 }
 
+bool SessionAdapter::is_stuck() const {
+  return is_durable() && (acks_.is_incomplete() || (client_.transport.is_closed() && acks_.is_holding_back()));
+}
+
+FrameNumber SessionAdapter::first_unanswered() const {
+  // One that is detaching waits for no ACKs.
+  if (is_changing() || (is_detaching_ && !changes_.empty())) return changes_.front().receipt.frame;
+  return last_receipt_.frame;
+}
+
 bool SessionAdapter::can_forward() const {
   const bool is_wanted = is_forwarding_ || (!is_durable() && receipts_due_ > 0);
   return is_wanted && !has_dropped_ && !client_.failure() && !client_.transport.is_closed();
@@ -127,8 +137,7 @@ Instant SessionAdapter::advance(Instant now) {
   dedup_reservation_ = MemoryReservation(client_.kept_bytes, native_client_->dedup_table_bytes());
 
   // A clean close needs everything confirmed. Failing that the session is dropped, and the rest comes again next time.
-  const bool is_stuck = acks_.is_incomplete() || (client_.transport.is_closed() && acks_.is_holding_back());
-  if (is_durable() && is_detaching_ && !is_erasing_ && is_stuck)
+  if (is_durable() && is_detaching_ && !is_erasing_ && is_stuck())
     abandon_at_ = std::min(abandon_at_, now + kConfirmationGrace);
   if (now >= abandon_at_) on_ended({{Code::closed}});
   return abandon_at_;
@@ -178,6 +187,7 @@ void SessionAdapter::drain_queue() {
     if (!can_forward()) {
       has_dropped_ = true;
       acks_.on_dropped();
+      client_.environment.wake();  // A frame may be waiting for a change, which now cannot finish.
       queue_.clear();
     } else if (is_client_behind()) {
       return;
@@ -206,9 +216,9 @@ void SessionAdapter::forward(const DeliveryQueue::Copy& copy) {
   frame.reserve(256 + attributes_.size() + payload.size());
   const auto header = [&](Bytes name, Bytes value) { write_header(frame, client_.version, name, value); };
   header("subscription", subscription.id);
-  header("message-id", subscription.has_own_message_ids ? message_id_ + ' ' + subscription.id : message_id_);
-  if (subscription.ack != AckMode::automatic)
-    header("ack", message_id_ + subscription.ack_mark + ' ' + subscription.id);
+  const auto ack = [&] { return message_id_ + subscription.ack_mark + ' ' + subscription.id; };
+  header("message-id", subscription.has_own_message_ids ? ack() : message_id_);
+  if (subscription.ack != AckMode::automatic) header("ack", ack());
   if (!event.find(kDestination)) header(kDestination, subscription.destination);
   header("content-length", std::to_string(payload.size()));
   frame.append(attributes_).append(1, '\n').append(payload).append(1, '\0');
@@ -225,8 +235,7 @@ void SessionAdapter::on_answer(ChangeOp op, SubscriptionId number, const Error& 
     --subscriptions_.at(number).receipts_due;
   }
   if (op == ChangeOp::unsubscribe) subscriptions_.erase(number);
-  if ((has_dropped_ || was_refused_) && outcome.code == Code::ok) return;
-  was_refused_ |= outcome.code != Code::ok;
+  if (has_dropped_ && outcome.code == Code::ok) return client_.environment.wake();
   client_.answer(change.receipt, outcome.code, outcome.message);
 }
 
@@ -239,7 +248,7 @@ void SessionAdapter::on_ended(const Ending& ending) {
     const bool is_cut_short = is_forwarding_ && has_dropped_;
     client_.answer(is_cut_short ? Receipt() : last_receipt_);
   } else {
-    client_.fail(ending.error);
+    client_.fail(ending.error, {.frame = changes_.empty() ? last_receipt_.frame : changes_.front().receipt.frame});
   }
 }
 

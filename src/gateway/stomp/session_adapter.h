@@ -12,8 +12,8 @@ namespace weir::stomp {
 struct Subscription {
   std::string id, destination;
   AckMode ack = AckMode::automatic;
-  /// Its `message-id` headers end with its id, since an ACK of version 1.0 has nothing else to tell subscriptions
-  /// apart.
+  /// Its `message-id` headers are the same as its `ack` headers, since an ACK of version 1.0 has nothing else to tell
+  /// subscriptions apart, nor one of version 1.1 if they have the same id.
   bool has_own_message_ids = false;
   /// Follows the message's id in its `ack` headers, and differs from that of any earlier subscription with the same id.
   std::string ack_mark;
@@ -65,7 +65,9 @@ class SessionAdapter {
   bool is_over() const { return is_over_; }
   bool owes_receipts() const { return receipts_due_ > 0; }
   /// Whether a change is in progress that can finish without an ACK from the client.
-  bool is_changing() const { return !is_detaching_ && !changes_.empty() && acks_.outstanding() == 0; }
+  bool is_changing() const { return !is_detaching_ && !changes_.empty() && !is_stuck(); }
+  /// The first frame that it has yet to answer, unless that has to wait for ACKs.
+  FrameNumber first_unanswered() const;
   /// Whether it cannot go on until the client sends an ACK.
   bool awaits_acks() const { return acks_.awaits_acks(); }
   /// Whether a checkpoint, or its close, waits for messages to reach the client's machine.
@@ -92,6 +94,8 @@ class SessionAdapter {
   }
   void change(ChangeOp op, SubscriptionId number, Bytes filter, Receipt receipt);
   void keep(SubscriptionId number, Subscription subscription);
+  /// Whether something that was delivered is unconfirmed, and will stay so unless the client sends an ACK.
+  bool is_stuck() const;
   bool is_large_frame_arriving() const;
   void update_pause();
   void pause(bool is_paused);
@@ -119,7 +123,6 @@ class SessionAdapter {
   AckTracker acks_;
   Receipt last_receipt_;
   std::size_t receipts_due_ = 0;  ///< For changes.
-  bool was_refused_ = false;      ///< A change was refused, so no receipt for a later one may come before that ERROR.
   bool has_dropped_ = false;      ///< A message was thrown away, so no receipt may vouch for the messages before it.
   bool is_forwarding_ = true, is_paused_ = false, is_detaching_ = false, is_erasing_ = false, is_over_ = false;
   Instant abandon_at_ = kNever;

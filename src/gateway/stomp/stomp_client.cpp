@@ -16,20 +16,23 @@ void StompClient::send(Bytes frame) {
 
 PendingReceipt StompClient::reserve_receipt(Receipt receipt) {
   constexpr std::size_t kBytesOfARequest = 96;  // Here and in the native client's outbox.
-  MemoryReservation reservation(receipt_bytes, kBytesOfARequest + (receipt ? receipt->size() : 0));
+  MemoryReservation reservation(receipt_bytes, kBytesOfARequest + (receipt ? receipt.id->size() : 0));
   return {std::move(receipt), std::move(reservation)};
 }
 
 void StompClient::answer(const Receipt& receipt, Code code, Bytes message) {
   environment.wake();
   if (code != Code::ok) return fail({code, std::string(message)}, receipt);
-  if (receipt) send(encode({"RECEIPT", {{"receipt-id", *receipt}}}, version));
+  if (receipt && receipt.frame < first_refused_) send(encode({"RECEIPT", {{"receipt-id", *receipt.id}}}, version));
 }
 
 void StompClient::fail(const Error& error, const Receipt& receipt) {
   environment.wake();
-  if (failure_) return;
-  failure_ = error_frame(error, version, receipt);
+  if (!failure_ || (is_failure_of_a_frame_ && receipt.frame < first_refused_)) {
+    failure_ = error_frame(error, version, receipt);
+    is_failure_of_a_frame_ = receipt.frame != kNoFrame;
+  }
+  first_refused_ = std::min(first_refused_, receipt.frame);
 }
 
 Frame error_frame(const Error& error, Version version, const Receipt& receipt) {
@@ -40,7 +43,7 @@ Frame error_frame(const Error& error, Version version, const Receipt& receipt) {
                {"content-type", "text/plain"},
                {"content-length", std::to_string(body.size())}},
               body};
-  if (receipt) frame.headers.push_back({"receipt-id", *receipt});
+  if (receipt) frame.headers.push_back({"receipt-id", *receipt.id});
   if (version == Version::v1_0) frame.headers.push_back({"version", "1.0,1.1,1.2"});
   return frame;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <memory>
 
 #include "client/core.h"
@@ -44,6 +45,8 @@ class Environment {
   virtual Result<std::unique_ptr<NativeClient>> dial(ClientOptions options) = 0;
   /// Asks for ProtocolHandler::advance() to be called soon.
   virtual void wake() = 0;
+  /// Whether the client has sent bytes that have yet to be passed to ProtocolHandler::on_received().
+  virtual bool has_unread_input() const { return false; }
 
   /// Returns an error if the connection may not keep this many more bytes for its subscriptions.
   virtual Error check_room_to_keep(std::size_t /*bytes*/) { return {}; }
@@ -61,8 +64,17 @@ class Environment {
   virtual SendOrder& send_order() = 0;
 };
 
-/// A frame's `receipt` header.
-using Receipt = std::optional<std::string>;
+/// A client's frames are numbered in the order in which it sent them.
+using FrameNumber = std::uint64_t;
+inline constexpr FrameNumber kNoFrame = std::numeric_limits<FrameNumber>::max();
+
+/// What it takes to answer a frame. It is true if the frame asked for a RECEIPT.
+struct Receipt {
+  std::optional<std::string> id;  ///< The frame's `receipt` header.
+  FrameNumber frame = kNoFrame;
+
+  explicit operator bool() const { return id.has_value(); }
+};
 
 Frame error_frame(const Error& error, Version version, const Receipt& receipt = {});
 
@@ -73,7 +85,7 @@ struct PendingReceipt {
 };
 
 /// What is known about one STOMP client, and the means of replying to it. ProtocolHandler owns it and shares it with
-/// its Subscriptions and SessionAdapters. Only the first failure is kept.
+/// its Subscriptions and SessionAdapters.
 class StompClient {
  public:
   explicit StompClient(Environment& environment) : environment(environment) {}
@@ -82,11 +94,14 @@ class StompClient {
 
   void send(Bytes frame);
   PendingReceipt reserve_receipt(Receipt receipt);
-  /// Sends a RECEIPT if the code is `ok` and one was asked for. Any other code fails the connection.
+  /// Sends a RECEIPT if the code is `ok`, one was asked for, and no earlier frame has been refused. Any other code
+  /// fails the connection.
   void answer(const Receipt& receipt, Code code = Code::ok, Bytes message = {});
-  /// Makes the connection close. Its last frame is the ERROR for the first failure.
+  /// Makes the connection close. Its last frame is the ERROR for the first failure, or if that was a frame's, for the
+  /// earliest frame that is refused.
   void fail(const Error& error, const Receipt& receipt = {});
   const std::optional<Frame>& failure() const { return failure_; }
+  bool has_refused_a_frame() const { return first_refused_ != kNoFrame; }
 
   Environment& environment;
   Transport transport;
@@ -100,6 +115,8 @@ class StompClient {
 
  private:
   std::optional<Frame> failure_;
+  bool is_failure_of_a_frame_ = false;
+  FrameNumber first_refused_ = kNoFrame;
 };
 
 }  // namespace weir::stomp

@@ -58,13 +58,7 @@ Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt
   const auto filter = filter_for(destination, frame.find("selector").value_or(""));
   if (!filter) return filter.error();
   Subscription subscription{std::string(*id), std::string(destination), *ack};
-  if (*ack != AckMode::automatic) {
-    if (!first_with_acks_) first_with_acks_ = *id;
-    have_several_acks_ |= *first_with_acks_ != *id;
-    subscription.has_own_message_ids = client_.version == Version::v1_0 && *first_with_acks_ != *id;
-    if (client_.version == Version::v1_2 && ids_given_up_ > 0)
-      subscription.ack_mark = fmt::format("#{}", ids_given_up_);
-  }
+  if (*ack != AckMode::automatic) mark_acks(subscription, !name->empty());
   if (Error error = client_.environment.check_room_to_keep(subscription.bytes()); error.code != Code::ok) return error;
   if (!adapter) {
     const auto opened = open(*name, name->empty() ? AckMode::automatic : *ack);
@@ -73,6 +67,26 @@ Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt
   }
   live_.emplace(*id, SubscriptionRef{adapter, adapter->subscribe(subscription, *filter, receipt)});
   return Step::done;
+}
+
+/// Makes sure that an ACK for any other subscription, even an earlier one with the same id, cannot be taken for one of
+/// this. Clients use `message-id` to drop repeats too, so that is changed only where nothing else would do.
+void Subscriptions::mark_acks(Subscription& subscription, bool is_durable) {
+  constexpr std::size_t kMostIdsRemembered = 256;
+  const std::size_t hash = std::hash<std::string>()(subscription.id);
+  const bool may_be_reused =
+      ids_with_acks_.size() == kMostIdsRemembered || std::ranges::count(ids_with_acks_, hash) > 0;
+  if (!may_be_reused) ids_with_acks_.push_back(hash);
+
+  if (!first_with_acks_) first_with_acks_ = subscription.id;
+  have_several_acks_ |= *first_with_acks_ != subscription.id;
+  subscription.has_own_message_ids = client_.version == Version::v1_0 && *first_with_acks_ != subscription.id;
+  if (ids_given_up_ == 0) return;
+  if (client_.version != Version::v1_2) {
+    if (!may_be_reused || !is_durable) return;
+    subscription.has_own_message_ids = true;
+  }
+  subscription.ack_mark = fmt::format("#{}", ids_given_up_);
 }
 
 Result<Step> Subscriptions::replace(SubscriptionRef ref, const Frame& frame, const Receipt& receipt) {
@@ -112,7 +126,7 @@ Result<Step> Subscriptions::unsubscribe(const Frame& frame, const Receipt& recei
   if (!adapter->is_durable() && !adapter->has_room()) return Step::wait;
   ids_given_up_ += adapter->subscription(number).ack != AckMode::automatic;
   if (adapter->is_durable()) {
-    adapter->detach(receipt, receipt.has_value());
+    adapter->detach(receipt, static_cast<bool>(receipt));
   } else {
     adapter->unsubscribe(number, receipt);
   }
@@ -131,7 +145,7 @@ Result<Step> Subscriptions::erase(const std::string& name, const Receipt& receip
   return Step::done;
 }
 
-Result<Step> Subscriptions::acknowledge(const Frame& frame, const Receipt& receipt) {
+Result<Step> Subscriptions::acknowledge(const Frame& frame) {
   // Version 1.2 repeats our `ack` header, which is the two headers of 1.1 joined by a space. In version 1.0 a
   // `message-id` may have that form too.
   std::optional<Bytes> message_id, id = frame.find("subscription");
@@ -148,11 +162,11 @@ Result<Step> Subscriptions::acknowledge(const Frame& frame, const Receipt& recei
     const auto [adapter, number] = found->second;
     // An `ack` header with another mark is that of an earlier subscription, and acknowledges nothing.
     const bool repeats_ack_header = frame.find("id").value_or("").find(' ') != Bytes::npos;
-    const Bytes mark = repeats_ack_header ? Bytes(adapter->subscription(number).ack_mark) : Bytes();
+    const Subscription& subscription = adapter->subscription(number);
+    const Bytes mark = repeats_ack_header || subscription.has_own_message_ids ? Bytes(subscription.ack_mark) : Bytes();
     if (message_id->ends_with(mark))
       adapter->acknowledge(std::string(message_id->substr(0, message_id->size() - mark.size())));
   }
-  client_.answer(receipt);
   return Step::done;
 }
 
@@ -192,6 +206,14 @@ std::size_t Subscriptions::buffered_bytes() const {
 
 bool Subscriptions::are_changing() const { return std::ranges::any_of(adapters_, &SessionAdapter::is_changing); }
 
+FrameNumber Subscriptions::first_unanswered(const Frame* next) const {
+  const SessionAdapter* const same = next ? adapter_for(*next) : nullptr;
+  FrameNumber first = kNoFrame;
+  for (const auto& adapter : adapters_)
+    if (adapter.get() != same) first = std::min(first, adapter->first_unanswered());
+  return first;
+}
+
 bool Subscriptions::await_reader() const { return std::ranges::any_of(adapters_, &SessionAdapter::awaits_reader); }
 
 bool Subscriptions::are_unfinished() const {
@@ -217,6 +239,15 @@ Result<SessionAdapter*> Subscriptions::open(const std::string& name, AckMode ack
 SessionAdapter* Subscriptions::find(const std::string& name) const {
   const auto found = std::ranges::find(adapters_, name, &SessionAdapter::name);
   return found == adapters_.end() ? nullptr : found->get();
+}
+
+/// Returns the adapter that a SUBSCRIBE or UNSUBSCRIBE will go to, if it exists already.
+SessionAdapter* Subscriptions::adapter_for(const Frame& frame) const {
+  const auto name = durable_name(frame);
+  if (!name) return nullptr;
+  const auto id = id_in(frame, client_.version);
+  const auto found = id && name->empty() ? live_.find(*id) : live_.end();
+  return found == live_.end() ? find(*name) : found->second.adapter;
 }
 
 void Subscriptions::forget(const SessionAdapter& adapter) {

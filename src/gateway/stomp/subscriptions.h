@@ -17,7 +17,7 @@ class Subscriptions {
 
   Result<Step> subscribe(const Frame& frame, const Receipt& receipt);
   Result<Step> unsubscribe(const Frame& frame, const Receipt& receipt);
-  Result<Step> acknowledge(const Frame& frame, const Receipt& receipt);
+  Result<Step> acknowledge(const Frame& frame);
   /// See SessionAdapter::detach().
   void detach_all(bool is_listening);
 
@@ -26,6 +26,9 @@ class Subscriptions {
 
   std::size_t buffered_bytes() const;
   bool are_changing() const;
+  /// The first frame that has yet to be answered, leaving out those that have to wait for ACKs. If `next` is given, so
+  /// are those that went to the same session as it will, since a session answers in order.
+  FrameNumber first_unanswered(const Frame* next = nullptr) const;
   /// See SessionAdapter::awaits_reader().
   bool await_reader() const;
   /// Whether a durable subscription is still open, or a receipt has yet to be sent.
@@ -46,6 +49,8 @@ class Subscriptions {
   Result<std::string> durable_name(const Frame& frame) const;
   Result<SessionAdapter*> open(const std::string& name, AckMode ack);
   SessionAdapter* find(const std::string& name) const;
+  SessionAdapter* adapter_for(const Frame& frame) const;
+  void mark_acks(Subscription& subscription, bool is_durable);
   void forget(const SessionAdapter& adapter);
 
   StompClient& client_;
@@ -56,6 +61,8 @@ class Subscriptions {
   std::optional<std::string> first_with_acks_;
   bool have_several_acks_ = false;
   std::uint64_t ids_given_up_ = 0;  ///< Rises whenever the id of a subscription with ACKs becomes free.
+  /// Hashes of the ids that have had ACKs. Once it is full, every id counts as one of them.
+  std::vector<std::size_t> ids_with_acks_;
 };
 
 /// Fits any text into the name of a publisher or session. Different texts stay different, and have no colon.
