@@ -326,7 +326,6 @@ Result<ExitReason> run_broker(const Config& config, const net::TlsContexts& tls)
   const net::TcpNetwork::Options network = network_options(config.tuning, resources->peer, tls);
   // It keeps the folder locked until any write in progress has ended.
   const os::ExitHelper exit_helper(*resources->folder);
-  const os::LoggingInBackground logging;
   BrokerProcess process(config, std::move(*resources), network, *cluster);
   os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.broker.name,
                                  config.broker.site, network.most_connections, config.broker.address.text()));
@@ -375,6 +374,8 @@ std::optional<Error> serve(const Config& config) {
   heap::limit_spare(memory_for_spare(config.tuning));
   const auto tls = prepare_security(config);
   if (!tls) return tls.error();
+  // Its end waits for stderr, so it must last through the broker's restarts.
+  const os::LoggingInBackground logging;
   for (;;) {
     const Result<ExitReason> reason = run_broker_with_retries(config, *tls);
     if (!reason) return reason.error();
