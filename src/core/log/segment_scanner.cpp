@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
+
 namespace weir {
 namespace {
 
@@ -32,6 +34,16 @@ std::optional<std::uint64_t> end_of_likely_body(Bytes bytes) {
   return end;
 }
 
+/// A segment's file may end with a gigabyte of zeros, so this looks at a word at a time.
+std::size_t count_leading_zeros(Bytes bytes) {
+  std::size_t count = 0;
+  for (std::uint64_t word = 0; count + sizeof word <= bytes.size(); count += sizeof word) {
+    std::memcpy(&word, bytes.data() + count, sizeof word);
+    if (word != 0) break;
+  }
+  return std::min(bytes.find_first_not_of('\0', count), bytes.size());
+}
+
 }  // namespace
 
 std::optional<Record> SegmentScanner::next() {
@@ -55,7 +67,7 @@ std::optional<Record> SegmentScanner::search_from(std::uint64_t byte_offset) {
     if (bytes.size() <= kRecordHeaderBytes) return std::nullopt;
     // Most of what follows the last record is zeros, and no record's first field begins with one.
     if (bytes[kRecordHeaderBytes] == 0) {
-      byte_offset += std::min(bytes.find_first_not_of('\0', kRecordHeaderBytes), bytes.size()) - kRecordHeaderBytes - 1;
+      byte_offset += count_leading_zeros(bytes.substr(kRecordHeaderBytes)) - 1;
       continue;
     }
     const std::optional<std::uint64_t> end_of_body = end_of_likely_body(bytes);
