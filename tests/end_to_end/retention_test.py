@@ -44,14 +44,16 @@ class RetentionTest(raw.RawClient):
 
         def is_warned():
             nonlocal published
-            if self.metric("weir_retention_used_ratio") < 0.6:
+            while self.metric("weir_retention_used_ratio") < 0.6:
+                self.assertLess(published, 1000, "4 MiB of room has taken 10 MB")
                 self.publish("a1", BATCH)
                 published += len(BATCH)
                 self.await_round()
             is_named = re.search(f"session {name} .* keeps stream-0 from being trimmed", self.status())
             return is_named and self.metric("weir_sessions_at_risk") == 1
 
-        wait_until(is_warned, f"a warning about {name}")
+        if not is_warned():  # The first call does the publishing, which is limited in bytes and not in time.
+            wait_until(is_warned, f"a warning about {name}")
         return published
 
     def await_round(self):

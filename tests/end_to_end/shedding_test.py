@@ -1,7 +1,9 @@
 """A broker sheds the tenant that takes too much of its memory or time, and keeps out a session that brings brokers down."""
 
 import os
+import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 from harness import stop, wait_until, weir
 from load_harness import LoadTest, members, next_status, subscribe_all
@@ -58,10 +60,13 @@ class Shedding(LoadTest):
         self.assert_all_acknowledged(subscribe_all(dear, [f"n > -{n} AND s NOT LIKE '%a_%'" for n in range(1, 5001)]))
         honest = self.listen(self.tenant("add", "honest"), "s")
         events = [{"n": n, "s": "b" * 254 + "aa"} for n in range(1000)]
+        # The finding lasts only for the tenant's pause, which may end before the honest session has its last event.
+        finding = self.enterContext(ThreadPoolExecutor()).submit(
+            wait_until, lambda: "disconnected the sessions of the tenant sly" in self.status().stdout, "a finding")
         self.publish("a1", events)
         self.assertEqual(honest.events(len(events)), events)
         self.assertEqual({detail.split(":")[0] for detail in self.notices("tenant_unloaded")}, {"sly"})
-        wait_until(lambda: "disconnected the sessions of the tenant sly" in self.status().stdout, "a finding")
+        finding.result()
 
         stop(dear.process)
         self.assertEqual(weir("session", "delete", "dear", "--server", self.server, "--credential", sly).returncode, 0)
@@ -130,23 +135,34 @@ class Quarantine(LoadTest):
         self.assert_all_acknowledged(subscribe_all(heavy, [members(8000)] * 80))
         innocent = self.listen(self.tenant("add", "rival"), "innocent", via=home)
         self.await_health()
+        while not heavy.lines.empty():  # A move before the first crash is not one of those that are counted.
+            heavy.lines.get()
+        crashes = [time.monotonic()]
         self.crash(home)
-        crashes = 1
         while (line := next_status(heavy, "connected"))["type"] != "fatal":
-            self.assertLess(crashes, 3, "it was handed on once too often")
+            self.assertLess(len(crashes), 3, "it was handed on once too often")
+            crashes.append(time.monotonic())
             self.crash(line["broker"])
-            crashes += 1
         self.assert_over_quota(line, "quarantine")
+
+        def is_refused_and_named():
+            """Status hears of it from the broker that has refused it, unless the session has moved again since."""
+            self.assert_over_quota(self.session(self.acme, "heavy").next(), "quarantine")
+            return "acme/heavy is in quarantine" in weir("status", "--server", self.server).stdout
+
+        wait_until(is_refused_and_named, "a finding")
         self.assertEqual(set(self.notices("session_quarantined")), {"acme/heavy"})
         self.publish("a1", [{"x": 7}])
         self.assertEqual(innocent.events(1), [{"x": 7}])
 
         def is_delivered_to():
-            line = self.session(self.acme, "heavy").next()
+            again = self.session(self.acme, "heavy")
+            if next_status(again, "connected")["type"] == "fatal":
+                return False
+            self.assertGreater(time.monotonic() - crashes[1], 10, "it was let in early")
+            line = again.next()
             return line["type"] == "event" and len(line["subscriptions"]) == 80
 
-        self.assertFalse(is_delivered_to())
-        self.assertIn("acme/heavy is in quarantine", weir("status", "--server", self.server).stdout)
         wait_until(is_delivered_to, "the quarantine to end")
 
     def test_crashes_in_a_row_keep_no_ordinary_session_out(self):
