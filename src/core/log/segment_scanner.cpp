@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <cstring>
+#include <array>
 
 namespace weir {
 namespace {
@@ -34,13 +34,11 @@ std::optional<std::uint64_t> end_of_likely_body(Bytes bytes) {
   return end;
 }
 
-/// A segment's file may end with a gigabyte of zeros, so this looks at a word at a time.
+/// A segment's file may end with a gigabyte of zeros, so this compares many bytes at a time.
 std::size_t count_leading_zeros(Bytes bytes) {
+  static constexpr std::array<char, 1024> kZeros{};
   std::size_t count = 0;
-  for (std::uint64_t word = 0; count + sizeof word <= bytes.size(); count += sizeof word) {
-    std::memcpy(&word, bytes.data() + count, sizeof word);
-    if (word != 0) break;
-  }
+  while (bytes.substr(count).starts_with(Bytes(kZeros.data(), kZeros.size()))) count += kZeros.size();
   return std::min(bytes.find_first_not_of('\0', count), bytes.size());
 }
 
