@@ -68,10 +68,9 @@ void FrameProxy::close_idle_pairs() {
   std::vector<ConnectionId> idle;
   for (const auto& [connection, side] : sides_) {
     const Instant received_at = std::max(side.received_at, sides_.at(side.other).received_at);
-    if (!side.is_caller) continue;
     const bool is_cut_off = callers_ == Callers::clients &&
                             network_.unacknowledged_for(connection) > kMostUnacknowledged + settings_.heartbeat_timeout;
-    if (is_cut_off || clock_.now - received_at > kMostIdleTime + settings_.heartbeat_timeout)
+    if (side.is_caller && (is_cut_off || clock_.now - received_at > kMostIdleTime + settings_.heartbeat_timeout))
       idle.push_back(connection);
     // The client cannot tell that this leg has begun to lose its large packets, since heartbeats still come back.
     const bool is_leg_to_a_clients_broker = callers_ == Callers::clients && !side.is_caller;
