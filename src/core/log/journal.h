@@ -91,6 +91,7 @@ class Journal {
   bool has_room_for_a_note() const {
     return !is_exhausted() || free_bytes() > context_.settings.disk_reserve_bytes / 8;
   }
+  std::string file_system() const { return disk_.file_system(); }
   /// Says that a log's snapshot has changed in size.
   void note_snapshot(std::uint64_t bytes_before, std::uint64_t bytes) { snapshot_bytes_ += bytes - bytes_before; }
   bool is_session_group(LogId log) const {

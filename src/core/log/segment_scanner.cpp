@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
+
 namespace weir {
 namespace {
 
@@ -9,6 +12,14 @@ constexpr std::uint64_t kPieceBytes = 4 << 20;
 /// These bound the work on bytes that only look like records.
 constexpr std::uint64_t kLargestRecordToExamine = 32 << 20;
 constexpr int kMostBadRecordsInARow = 8;
+
+/// A segment's file may end with a gigabyte of zeros, so this compares many bytes at a time.
+std::size_t count_leading_zeros(Bytes bytes) {
+  static constexpr std::array<char, 1024> kZeros{};
+  std::size_t count = 0;
+  while (bytes.substr(count).starts_with(Bytes(kZeros.data(), kZeros.size()))) count += kZeros.size();
+  return std::min(bytes.find_first_not_of('\0', count), bytes.size());
+}
 
 }  // namespace
 
@@ -18,7 +29,8 @@ std::optional<Record> SegmentScanner::next() {
   if (!record) {
     const std::uint64_t end_of_bad = examine_from(expected);
     record = search_from(expected);
-    if (!record && !bad_entries_.empty()) may_have_old_contents_ |= !is_blank_from(end_of_bad);
+    if (!record && std::ranges::any_of(bad_entries_, &BadEntry::has_no_blank_sector))
+      may_have_old_contents_ |= !is_blank_from(end_of_bad);
   }
   if (record) nonce_ = record->nonce;
   return record;
@@ -55,7 +67,7 @@ std::uint64_t SegmentScanner::examine_from(std::uint64_t byte_offset) {
 bool SegmentScanner::is_blank_from(std::uint64_t byte_offset) {
   for (;; byte_offset += kPieceBytes) {
     const std::string piece = read(byte_offset, kPieceBytes);
-    if (piece.find_first_not_of('\0') != std::string::npos) return false;
+    if (count_leading_zeros(piece) < piece.size()) return false;
     if (piece.size() < kPieceBytes) return true;
   }
 }
@@ -80,7 +92,7 @@ std::optional<Record> SegmentScanner::search_from(std::uint64_t byte_offset) {
     if (bytes.size() <= kRecordHeaderBytes) return std::nullopt;
     // Most of what follows the last record is zeros, and no record's first field begins with one.
     if (bytes[kRecordHeaderBytes] == 0) {
-      byte_offset += std::min(bytes.find_first_not_of('\0', kRecordHeaderBytes), bytes.size()) - kRecordHeaderBytes - 1;
+      byte_offset += count_leading_zeros(bytes.substr(kRecordHeaderBytes)) - 1;
       continue;
     }
     const std::optional<std::uint64_t> end_of_body = end_of_likely_body(bytes);

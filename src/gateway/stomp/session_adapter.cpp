@@ -100,8 +100,10 @@ std::size_t SessionAdapter::buffered_bytes() const {
       queue_.empty() ? 0 : queue_.bytes() + attributes_.size() + deferred_.size() * kBytesOfDeferred;
   // From its first byte, a large frame is charged for the three copies that will be made of it: in the queue, as an
   // event and as output. A failed connection will never make them, so it is not charged.
-  const std::size_t reserved =
-      !client_.failure() && is_large_frame_arriving() ? 3 * native_client_->arriving_bytes() : 0;
+  const std::size_t copies = !client_.failure() && is_large_frame_arriving() ? 3 * native_client_->arriving_bytes() : 0;
+  // The frame is read only once the queue has drained, so its copies take the place of those that are there now.
+  const std::size_t replaced = queue_.empty() ? 0 : queued + client_.transport.output_bytes();
+  const std::size_t reserved = copies - std::min(copies, replaced);
   return queued + reserved + acks_.bytes() + session_->outbox().bytes() + native_client_->buffered_bytes();
 }
 
@@ -109,6 +111,16 @@ bool SessionAdapter::awaits_reader() const {
   if (client_.transport.is_closed()) return false;
   if (acks_.mode() == AckMode::automatic && acks_.is_holding_back()) return true;
   return is_detaching_ && !queue_.empty();
+}
+
+bool SessionAdapter::is_stuck() const {
+  return is_durable() && (acks_.is_incomplete() || (client_.transport.is_closed() && acks_.is_holding_back()));
+}
+
+FrameNumber SessionAdapter::first_unanswered() const {
+  // One that is detaching waits for no ACKs.
+  if (is_changing() || (is_detaching_ && !changes_.empty())) return changes_.front().receipt.frame;
+  return last_receipt_.frame;
 }
 
 bool SessionAdapter::can_forward() const {
@@ -125,8 +137,7 @@ Instant SessionAdapter::advance(Instant now) {
   dedup_reservation_ = MemoryReservation(client_.kept_bytes, native_client_->dedup_table_bytes());
 
   // A clean close needs everything confirmed. Failing that the session is dropped, and the rest comes again next time.
-  const bool is_stuck = acks_.is_incomplete() || (client_.transport.is_closed() && acks_.is_holding_back());
-  if (is_durable() && is_detaching_ && !is_erasing_ && is_stuck)
+  if (is_durable() && is_detaching_ && !is_erasing_ && is_stuck())
     abandon_at_ = std::min(abandon_at_, now + kConfirmationGrace);
   if (now >= abandon_at_) on_ended({{Code::closed}});
   return abandon_at_;
@@ -176,6 +187,7 @@ void SessionAdapter::drain_queue() {
     if (!can_forward()) {
       has_dropped_ = true;
       acks_.on_dropped();
+      client_.environment.wake();  // A frame may be waiting for a change, which now cannot finish.
       queue_.clear();
     } else if (is_client_behind()) {
       return;
@@ -204,9 +216,9 @@ void SessionAdapter::forward(const DeliveryQueue::Copy& copy) {
   frame.reserve(256 + attributes_.size() + payload.size());
   const auto header = [&](Bytes name, Bytes value) { write_header(frame, client_.version, name, value); };
   header("subscription", subscription.id);
-  header("message-id", subscription.has_own_message_ids ? message_id_ + ' ' + subscription.id : message_id_);
-  if (subscription.ack != AckMode::automatic)
-    header("ack", message_id_ + subscription.ack_mark + ' ' + subscription.id);
+  const auto ack = [&] { return message_id_ + subscription.ack_mark + ' ' + subscription.id; };
+  header("message-id", subscription.has_own_message_ids ? ack() : message_id_);
+  if (subscription.ack != AckMode::automatic) header("ack", ack());
   if (!event.find(kDestination)) header(kDestination, subscription.destination);
   header("content-length", std::to_string(payload.size()));
   frame.append(attributes_).append(1, '\n').append(payload).append(1, '\0');
@@ -223,8 +235,7 @@ void SessionAdapter::on_answer(ChangeOp op, SubscriptionId number, const Error& 
     --subscriptions_.at(number).receipts_due;
   }
   if (op == ChangeOp::unsubscribe) subscriptions_.erase(number);
-  if ((has_dropped_ || was_refused_) && outcome.code == Code::ok) return;
-  was_refused_ |= outcome.code != Code::ok;
+  if (has_dropped_ && outcome.code == Code::ok) return client_.environment.wake();
   client_.answer(change.receipt, outcome.code, outcome.message);
 }
 
@@ -237,7 +248,7 @@ void SessionAdapter::on_ended(const Ending& ending) {
     const bool is_cut_short = is_forwarding_ && has_dropped_;
     client_.answer(is_cut_short ? Receipt() : last_receipt_);
   } else {
-    client_.fail(ending.error);
+    client_.fail(ending.error, {.frame = changes_.empty() ? last_receipt_.frame : changes_.front().receipt.frame});
   }
 }
 

@@ -11,14 +11,14 @@ SessionGroup::SessionGroup(std::unique_ptr<GroupLog> log, OnChangeBatchesSaved o
       session_table_(log_->session_table()),
       on_change_batches_saved_(std::move(on_change_batches_saved)) {}
 
-void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets) {
+void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets, bool is_closing) {
   WEIR_CHECK(offsets && session.number() != 0 && session.group == this);
   const bool has_passed_gap = session.progress().has_gap;
   if (last_offsets_ != offsets || has_passed_gap) {
     last_offsets_ = has_passed_gap ? nullptr : offsets;
     write(SessionTable::CurrentOffsets::of(*offsets, has_passed_gap));
   }
-  write(SessionTable::OffsetsReached{session.number()});
+  write(SessionTable::OffsetsReached{session.number(), is_closing});
   session.logged.edit() = offsets;
 }
 
