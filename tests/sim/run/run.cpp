@@ -285,11 +285,16 @@ class Run {
   /// Any number of disks fail every read for a while, and some of their brokers restart meanwhile.
   void fail_reads() {
     begin("read_errors");
+    // With `acknowledge_before_flush`, a crash of both holders is documented to lose events.
+    std::size_t crashes_left = cluster_.plan().settings.acknowledge_before_flush ? 1 : cluster_.machines().size();
     for (Machine* machine : cluster_.machines()) {
       if (random_.percent(30)) continue;
       world_.note(machine->name(), "DISK FAILS TO READ");
       machine->drive().fail_reads(true);
-      if (random_.percent(50)) machine->crash(any_crash());
+      if (random_.percent(50) && crashes_left > 0) {
+        --crashes_left;
+        machine->crash(any_crash());
+      }
       machine->start();
     }
     if (random_.percent(50)) nemesis_.fault_burst(true);
