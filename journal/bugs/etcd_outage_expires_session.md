@@ -8,6 +8,6 @@ only in the last ten seconds of an absence.
 **Fix.** A round is charged to an absent session only if a read that began in it was answered. The round waits a little for a distant
 etcd.
 
-**Test.** `AnOutageOfEtcd.*` and `RetentionTest.NoPartOfAnOutageOfTheDirectoryIsCharged`.
+**Test.** `AnOutageOfEtcd.*`, which scripts what that seed did, and `RetentionTest.NoPartOfAnOutageOfTheDirectoryIsCharged`.
 
 **Cost.** A group reads etcd once in each round while it has an absent session with a time limit, which includes a temporary one.

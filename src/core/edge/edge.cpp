@@ -179,6 +179,7 @@ void Edge::do_housekeeping() {
   for (auto& [id, connection] : sessions_.connections())
     if (connection.backlog().bytes) check_backlog(connection);
   sessions_.redirect_from_stuck_groups();
+  for (auto& [id, group] : sessions_.groups()) group.reserve_allowance().renew(context_.settings.disk_reserve_bytes);
   retention_.work();
   crash_guard_.do_housekeeping();
 }

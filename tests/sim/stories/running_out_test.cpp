@@ -209,6 +209,85 @@ TEST_F(SmallDisks, LetASessionDeleteItselfWhileItsChangeIsHeldBack) {
   expect_recovery_once_the_subscriber_is_back();
 }
 
+/// None of these changes adds to what the session has stored, but each is written to the log.
+TEST_F(SmallDisks, HaveRoomForABurstOfChangesThatAreNoLarger) {
+  begin_filled(110);
+  std::vector<Subscriber*> subs;
+  for (const char* near : {"a1", "a2", "a3"}) {
+    subs.push_back(&subscriber(near, near));
+    acknowledged(subs.back()->subscribe(1, topic_is(std::string(1000, 'x'))));
+  }
+  keep_publishing(5s, 50ms);
+  std::vector<const Change*> last;
+  for (Subscriber* sub : subs) {
+    for (int change = 0; change < 150; ++change) sub->modify(1, topic_is(std::string(1000, 'a' + change % 26)));
+    last.push_back(&sub->unsubscribe(1));
+  }
+  pass(1min);
+  expect_recovery_once_the_subscriber_is_back();
+  for (const Change* change : last) acknowledged(*change);
+}
+
+TEST_F(SmallDisks, HaveRoomForABurstOfNewFilters) {
+  begin_filled(110);
+  std::vector<const Change*> last;
+  for (const char* near : {"a1", "a2", "a3"}) {
+    Subscriber& sub = subscriber(near, near);
+    for (SubscriptionId id = 1; id < 100; ++id) sub.subscribe(id, topic_is(std::string(1000, 'x')));
+    last.push_back(&sub.subscribe(100, topic_is("red")));
+  }
+  pass(1min);
+  expect_recovery_once_the_subscriber_is_back();
+  for (const Change* change : last) acknowledged(*change);
+}
+
+TEST_F(SmallDisks, KeepTheOrderOfChangesThatAreHeldBackAcrossAFailoverAndARestart) {
+  begin_filled(110);
+  Subscriber& greedy = subscriber("greedy", "a1");
+  ASSERT_TRUE(subscribe_until_held_back(greedy));
+  greedy.modify(1, topic_is("red"));
+  const Change& last = greedy.unsubscribe(2);
+  broker("a1").crash();
+  pass(20s);
+  broker("a1").start();
+  restart(cluster->machines());
+  expect_recovery_once_the_subscriber_is_back();
+  acknowledged(last);
+}
+
+TEST_F(SmallDisks, HaveRoomForABurstOfNewSessions) {
+  begin_filled(110);
+  keep_publishing(5s, 50ms);
+  App& app = app_near("a1");
+  for (int number = 0; number < 600; ++number) app.subscriber(cluster->new_session(fmt::format("{:0100}", number)));
+  pass(1min);
+  expect_recovery_once_the_subscriber_is_back();
+}
+
+TEST_F(SmallDisks, HaveRoomForTheProgressOfManySessionsThatKeepComingBack) {
+  begin_filled(50);
+  App& app = app_near("a1");
+  std::vector<Subscriber*> subs;
+  for (int number = 0; number < 40; ++number) {
+    subs.push_back(&app.subscriber(cluster->new_session(fmt::format("{:0100}", number))));
+    acknowledged(subs.back()->subscribe(1, topic_is("blue")));
+  }
+  for (int round = 0; round < 100; ++round) {
+    for (Publisher* pub : pubs) pub->publish({.topic = "red", .payload_bytes = 1000});
+    pass(100ms);
+  }
+  keep_publishing(5s, 50ms);
+  ASSERT_GT(cluster->report().totals["publishers_awaiting_room"], 0);
+  for (int round = 0; round < 50; ++round) {
+    for (Subscriber*& sub : subs) {
+      sub->drop();
+      sub = &app.subscriber(sub->life());
+    }
+    pass(30ms);
+  }
+  expect_recovery_once_the_subscriber_is_back();
+}
+
 TEST_F(SmallDisks, EndNoSessionByDefault) {
   begin_filled(110);
   pass(5min);

@@ -217,7 +217,15 @@ void ChangePipeline::admit(int& budget) {
       load_pacer_.hold(session, context_.clock.now);
       continue;
     }
-    const std::size_t last = std::min(changes.pending.size(), changes.admitted + kMostAdmissionsInARow);
+    ReserveAllowance& allowance = session->group->reserve_allowance();
+    if (!allowance.allows_change()) {
+      changes.is_queued_to_admit = true;  // It comes back through release_those_with_room().
+      awaiting_allowance_.push_back(session);
+      continue;
+    }
+    // Sessions take turns at a small allowance.
+    const std::size_t in_a_row = session->group->log().is_disk_nearly_full() ? 1 : kMostAdmissionsInARow;
+    const std::size_t last = std::min(changes.pending.size(), changes.admitted + in_a_row);
     while (changes.admitted < last && budget > 0) {
       Change& change = changes.pending[changes.admitted];
       dispatcher_.prepare_to_add();
@@ -230,6 +238,7 @@ void ChangePipeline::admit(int& budget) {
         context_.telemetry.notice("change_awaits_room", session->name);
         break;
       }
+      allowance.charge_change(change.selector.size() + change.error.message.size());
       ++changes.admitted;
       ++context_.telemetry.counters.changes;
     }
@@ -243,6 +252,8 @@ void ChangePipeline::admit(int& budget) {
 /// No event tells us when a disk has room again, so the sessions that wait for it are polled.
 /// They wait until the reserve is whole. Otherwise they would take every byte that is freed for the sake of trimming.
 void ChangePipeline::release_those_with_room() {
+  if (!awaiting_allowance_.empty()) context_.clock.wake_at(context_.clock.now);
+  for (SessionRef& session : std::exchange(awaiting_allowance_, {})) to_admit_.push_back(std::move(session));
   for (SessionRef& session : std::exchange(awaiting_room_, {})) {
     if (!session->is_active()) continue;
     if (session->group->log().is_disk_nearly_full()) {

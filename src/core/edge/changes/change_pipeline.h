@@ -24,7 +24,8 @@ namespace weir {
 /// changes.
 ///
 /// While the disk of a session's group is exhausted, a change that would take more room waits before step 2, and the
-/// session's later changes wait behind it. Its earlier changes, events and checkpoints go on.
+/// session's later changes wait behind it. Its earlier changes, events and checkpoints go on. From when the disk
+/// is nearly full, all changes are also paced there (ReserveAllowance).
 ///
 /// A `budget` counts ordinary filters, and bounds the work of one turn.
 class ChangePipeline final : public Checkpoints::Listener {
@@ -126,7 +127,7 @@ class ChangePipeline final : public Checkpoints::Listener {
   // The queues, in the order in which a change passes through them.
   std::vector<Arrival> arrivals_;
   std::deque<SessionRef> to_admit_;
-  std::vector<SessionRef> awaiting_room_;
+  std::vector<SessionRef> awaiting_allowance_, awaiting_room_;
   std::deque<std::pair<flow::FenceNumber, SessionRef>> awaiting_fence_;
   std::deque<SessionRef> to_open_;
   std::vector<SessionRef> to_acknowledge_;

@@ -25,6 +25,7 @@ void SessionOpener::open(LogId log, ChannelKey channel_key, const wire::Open& op
   if (open.erase) return erase(session, record, open, binding);
   if (record && !may_open(session, *record, open)) return;
   if (!record && open.resuming) return sessions_.end(session, reason_for_absence(session));
+  if (!record && !group.reserve_allowance().admit_new_session(open.name.size())) return sessions_.redirect(session);
 
   const SessionTable::Number number = record ? record->number : group.session_table().unused_number();
   if (Session* holder = group.attached(number)) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "core/edge/sessions/group_log.h"
+#include "core/edge/sessions/reserve_allowance.h"
 #include "core/edge/sessions/session.h"
 
 namespace weir {
@@ -21,6 +22,7 @@ class SessionGroup {
   LogId id() const { return log_->id(); }
   const GroupLog& log() const { return *log_; }
   const SessionTable& session_table() const { return session_table_; }
+  ReserveAllowance& reserve_allowance() { return reserve_allowance_; }
   /// Whether sessions may be opened here just now.
   bool is_accepting() const { return log_->can_append() && !log_->is_stuck_without_backup(); }
 
@@ -76,6 +78,7 @@ class SessionGroup {
   const std::unique_ptr<GroupLog> log_;
   const SessionTable& session_table_;
   const OnChangeBatchesSaved on_change_batches_saved_;
+  ReserveAllowance reserve_allowance_{*log_};
   std::map<SessionTable::Number, Session*> attached_;
   std::set<SessionTable::Number> departed_;
   Offsets low_watermark_;

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "core/edge/sessions/group_log.h"
+
+namespace weir {
+
+/// Limits what clients can make a session group write into the reserve of a full disk. The SessionGroup owns it.
+///
+/// A change is written long after it is admitted, and a record that has been replaced takes room until the next
+/// snapshot. So a burst could use the whole reserve before the disk showed any of it, and a disk with no free byte
+/// cannot save the progress that would let it be trimmed. Changes are therefore paced. New sessions stay for good, so
+/// they have a total instead.
+class ReserveAllowance {
+ public:
+  explicit ReserveAllowance(const GroupLog& log) : log_(log) {}
+
+  /// Call it at every round of housekeeping.
+  void renew(std::uint64_t reserve_bytes) {
+    const std::int64_t bytes = std::min(reserve_bytes, kLargestReserve);
+    const std::int64_t step = std::max(bytes / (log_.is_disk_exhausted() ? 256 : 64), kLeastStep);
+    for_changes_ = std::min(for_changes_ + step, step);
+    if (!log_.is_disk_nearly_full()) taken_by_new_sessions_ = 0;
+    most_for_new_sessions_ = std::max(bytes / 32, kLeastStep);
+  }
+
+  bool allows_change() const { return for_changes_ > 0 || !log_.is_disk_nearly_full(); }
+  void charge_change(std::size_t bytes) {
+    if (log_.is_disk_nearly_full()) for_changes_ -= std::int64_t(bytes) + kBytesOfNotes;
+  }
+
+  /// Returns false if the session must wait for room.
+  bool admit_new_session(std::size_t name_bytes) {
+    if (!log_.is_disk_exhausted()) return true;
+    if (taken_by_new_sessions_ > most_for_new_sessions_) return false;
+    taken_by_new_sessions_ += std::int64_t(name_bytes) + kBytesOfNotes;
+    return true;
+  }
+
+ private:
+  /// About what is written for a change or a session, besides its text.
+  static constexpr std::int64_t kBytesOfNotes = 64;
+  static constexpr std::int64_t kLeastStep = 512;
+  static constexpr std::uint64_t kLargestReserve = std::uint64_t{1} << 56;
+
+  const GroupLog& log_;
+  std::int64_t for_changes_ = 0, taken_by_new_sessions_ = 0, most_for_new_sessions_ = 0;
+};
+
+}  // namespace weir
