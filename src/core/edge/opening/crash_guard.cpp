@@ -82,7 +82,10 @@ bool CrashGuard::admit(Session& session, const SessionTable::Session& record) {
 
 void CrashGuard::on_load_begun(Session& session, const SessionTable::Session& record) {
   if (record.cost.bytes < context_.settings.heavy_session_bytes && record.unfinished_loads.empty()) return;
-  std::vector<Incarnation> loads = losses_of(record).possible;
+  const Losses losses = losses_of(record);
+  std::vector<Incarnation> loads = losses.possible;
+  // Its quarantine has ended. It takes one more death to begin another, and not just any interruption of this load.
+  if (losses.certain >= Quarantine::kFailedLoads) loads.assign(Quarantine::kFailedLoads - 1, kKnownToHaveDied);
   if (loads.size() >= kMostUnfinishedLoads) loads.erase(loads.begin());
   session.earlier_loads.edit() = loads;
   loads.push_back(self());

@@ -151,6 +151,31 @@ TEST_F(OpeningTest, TheLogNamesTheBrokerThatIsLoadingAHeavySessionUntilItsFilter
   EXPECT_THAT(session->record().unfinished_loads, IsEmpty());
 }
 
+TEST_F(OpeningTest, AQuarantineThatHasEndedBeginsAgainOnlyIfAnotherBrokerDies) {
+  store({"x = 1", "x = 2"});
+  const Incarnation dead{context.cluster.self, peers.incarnation() + 1};
+  const auto begins_to_load = [&] {
+    open(kClient, {.instance = 1});
+    save();
+    const bool is_admitted = clients.read(kClient).at(0).starts_with("opened");
+    if (ClientConnection* connection = sessions.find(kClient)) sessions.disconnect(*connection);
+    save();
+    return is_admitted;
+  };
+  group->write(SessionTable::LoadAttempts{1, {dead, dead}});
+  save();
+  EXPECT_FALSE(begins_to_load());
+  context.clock.now += context.settings.quarantine;
+  EXPECT_TRUE(begins_to_load());
+  EXPECT_TRUE(begins_to_load());
+
+  std::vector<Incarnation> loads = log->table.find("s")->unfinished_loads;
+  loads.push_back(dead);
+  group->write(SessionTable::LoadAttempts{1, loads});
+  save();
+  EXPECT_FALSE(begins_to_load());
+}
+
 TEST_F(OpeningTest, ASessionThatIsBlamedForACrashIsNotLoaded) {
   store({"x = 1"});
   crash_guard.on_crash_report({.session = "s"});
