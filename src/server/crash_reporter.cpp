@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <future>
 
 #include "base/check.h"
 #include "protocol/frame.h"
@@ -46,6 +47,10 @@ void send_and_await_close(const os::Descriptor& socket, tls::Stream* tls, Buffer
 
 CrashReporter::CrashReporter(Options options) : options_(std::move(options)), signal_stack_(kSignalStackBytes) {
   WEIR_CHECK(the_reporter.exchange(this) == nullptr);
+  for (const std::string& target : options_.likely_targets) {
+    const auto address = os::Address::parse(target);
+    if (address && !resolver_.known(*address)) resolver_.resolve(*address, [](auto) {});
+  }
   sem_init(&wake_, 0, 0);
   sender_ = std::thread([this] { send_reports(); });
 
@@ -174,14 +179,25 @@ void CrashReporter::watch_hang() {
   hang_.is_pending = false;
 }
 
-void CrashReporter::send(const PendingReport& pending, CrashReport::Kind kind) const {
+/// An earlier answer may be very old, so it is used only if no new one comes at once.
+std::optional<os::Endpoint> CrashReporter::look_up(const os::Address& address, Instant deadline) {
+  constexpr Duration kAtOnce = 50ms;
+  if (const auto endpoint = os::Endpoint::numeric(address)) return endpoint;
+  const auto answered = std::make_shared<std::promise<void>>();
+  const std::future<void> answer = answered->get_future();
+  resolver_.resolve(address, [answered](auto) { answered->set_value(); });
+  answer.wait_until(resolver_.known(address) ? Instant::clock::now() + kAtOnce : deadline);
+  return resolver_.known(address);
+}
+
+void CrashReporter::send(const PendingReport& pending, CrashReport::Kind kind) {
   const Instant deadline = Instant::clock::now() + kSendTimeout;
   CrashReport report = pending.report;
   report.kind = kind;
   Buffer frame;
   wire::write(frame, report);
   const auto address = os::Address::parse(pending.address);
-  const auto target = address ? os::Endpoint::resolve(*address) : Error{Code::unavailable, "there is no backup"};
+  const auto target = address ? look_up(*address, deadline) : std::nullopt;
   const os::Descriptor socket = target ? os::socket_toward(*target, options_.source) : os::Descriptor();
   if (socket && (::connect(*socket, target->get(), target->length) == 0 || errno == EINPROGRESS)) {
     const auto tls = options_.tls ? std::make_unique<tls::Stream>(options_.tls, address->host) : nullptr;

@@ -14,7 +14,7 @@
 
 #include "base/time.h"
 #include "core/cluster/crash_report.h"
-#include "runtime/os/socket.h"
+#include "runtime/os/resolver.h"
 #include "runtime/tls/context.h"
 
 namespace weir::server {
@@ -41,6 +41,8 @@ class CrashReporter {
     Duration stall{};
     std::optional<os::Endpoint> source;
     tls::Context tls;
+    /// Where reports are likely to go. Their names are looked up now, in case the name server is slow then.
+    std::vector<std::string> likely_targets;
   };
 
   explicit CrashReporter(Options options);
@@ -65,9 +67,11 @@ class CrashReporter {
   void post(PendingReport& pending);
   void send_reports();
   void watch_hang();
-  void send(const PendingReport& pending, CrashReport::Kind kind) const;
+  void send(const PendingReport& pending, CrashReport::Kind kind);
+  std::optional<os::Endpoint> look_up(const os::Address& address, Instant deadline);
 
   const Options options_;
+  os::Resolver resolver_;
   const pid_t broker_thread_ = gettid();
   PendingReport crash_, hang_;
   std::uint64_t progress_at_tick_ = 0;
