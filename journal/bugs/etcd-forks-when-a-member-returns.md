@@ -13,5 +13,5 @@ the member whose name sorts later gives way.
 
 **Test.** `test_a_member_of_an_earlier_etcd_is_refused...` in `etcd_majority_test.py`, and `Founding.TakesTheToken...`.
 
-**Cost.** Each member has a second, small process, which asks every member one question a second. A member that was shut out needs
-its supervisor to start it again. Founding takes a moment longer.
+**Cost.** Each member has a second, small process, which asks every member one question a second. A member that was shut out at first
+[needed its supervisor](shut-out-etcd-member-exits.md). Founding takes a moment longer.

@@ -24,13 +24,16 @@ class EtcdTest(WeirTest):
 
     def setUp(self):
         super().setUp()
-        (self.folder / "sites.toml").write_text(f'site = [{{name = "a", brokers = {json.dumps(self.hosts)}}}]')
+        self.plan()
+        self.processes, self.written = {}, {}
+
+    def plan(self, more_of_the_site=""):
+        (self.folder / "sites.toml").write_text(f'site = [{{name = "a", brokers = {json.dumps(self.hosts)}{more_of_the_site}}}]')
         result = weir("plan", self.folder / "sites.toml", "--out", self.folder / "plan", "--base-port", self.port,
                       "--data", self.folder / "data", *([] if self.secure else ["--insecure"]))
         self.assertEqual(result.returncode, 0, result.stderr)
         self.adopt(self.folder / "plan" / "cluster.json")
         self.members = {member["name"]: member for member in self.etcd}
-        self.processes, self.written = {}, {}
 
     # ---- Processes and disks ----
 

@@ -84,7 +84,7 @@ class Cluster:
         self.weir, self.folder, self.record, self.rng, self.settings = weir, folder, record, rng, settings
         self.shape, self.sites, self.scratch = shape, list(shape.sites), folder / "scratch"
         self.moved, self.may_refuse, self.addresses = {}, set(), itertools.count()
-        self.left_behind, self.starting = None, threading.Lock()
+        self.starting = threading.Lock()
         self.faults, self.logs, self.plan = self.scratch / "faults", folder / "logs", self.scratch / "plan"
         self.faults.mkdir(parents=True), self.logs.mkdir()
         self.preload = {"LD_PRELOAD": str(self.scratch / "shim.so"),
@@ -173,11 +173,7 @@ class Cluster:
     def watch(self, name, process):
         code = process.wait()
         name = getattr(process, "new_name", name)
-        is_stopped_by_watchdog = name == self.left_behind and not process.is_ours and code == -signal.SIGKILL
-        if is_stopped_by_watchdog and b" etcd_shut_out " in (self.logs / f"{name}.log").read_bytes()[-5000:]:
-            self.left_behind = None
-            self.record.note("shut_out", node=name), self.start(name)  # As `weir node` would, and only once.
-        elif not process.is_ours or code not in (0, -signal.SIGKILL, -signal.SIGTERM):
+        if not process.is_ours or code not in (0, -signal.SIGKILL, -signal.SIGTERM):
             self.record.note("node_exit", node=name, code=code, expected=name in self.may_exit or code >= 0 and name in self.may_refuse,
                              log=(self.logs / f"{name}.log").read_text(errors="replace")[-500:])
 

@@ -237,8 +237,6 @@ class Judge:
                 self.admit("a broker exited on a disk with no room at all", note["time"], note["node"])
             elif not note["expected"]:
                 self.broke("crash", note["time"], f"{note['node']} exited with {note['code']}: ...{note['log'][-300:]!r}")
-        for note in self.notes["shut_out"]:
-            self.admit("a member of an earlier etcd stopped, and was started again", note["time"], note["node"])
         for note in self.notes["standing"]:
             if note["found"] != note["ordered"]:
                 self.broke("late_order", note["time"], f"{note['node']} is {note['found']}, though the last order that exited 0 made it {note['ordered']}")

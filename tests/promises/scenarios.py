@@ -90,7 +90,6 @@ class Scenarios:
                 return False
         self.background, self.has_lost_disk = [], False
         cluster.may_exit.clear(), cluster.may_refuse.clear()
-        cluster.left_behind = None
         return True
 
     # ---- Scenarios ----
@@ -242,7 +241,7 @@ class Scenarios:
         """Two members lose their disks while the third is out of reach, and it then returns without a restart."""
         cluster, (away, *others) = self.cluster, self.rng.sample(self.cluster.etcd, 3)
         rebuilds = lambda: sum(path.read_text(errors="replace").count(" etcd_rebuilt") for path in cluster.logs.glob("[abc]?.log"))
-        before, cluster.left_behind = rebuilds(), away
+        before = rebuilds()
         self.strike(away, self.rng.choice(["pause", "both"])), self.new_names(), self.load.rotate_credential(), cluster.kill(*others)
         for member in others:
             cluster.change_disk(member, "empty"), cluster.start(member)

@@ -53,6 +53,18 @@ json::object describe(const Job& job, std::uint32_t site, const std::map<std::st
   return entry;
 }
 
+/// The other members must be a majority, to take it back. If the brokers change too, the move may be an accident of
+/// etcd's default places.
+bool moves_one_etcd_member(const Inventory& earlier, const Inventory& next) {
+  const auto address = &server::BrokerSpec::address;
+  if (earlier.etcd.size() != next.etcd.size() || next.etcd.size() < 3 ||
+      !std::ranges::equal(earlier.brokers, next.brokers, {}, address, address))
+    return false;
+  std::size_t moved = 0;
+  for (std::size_t index = 0; index < next.etcd.size(); ++index) moved += earlier.etcd[index] != next.etcd[index];
+  return moved == 1;
+}
+
 }  // namespace
 
 Plan::Plan(Inventory inventory, const fs::path& folder, Folders folders)
@@ -174,7 +186,8 @@ std::optional<Error> Plan::check_against(const Inventory& earlier) const {
   if ((earlier.security == Inventory::Security::tls) != is_secure())
     return refuse(is_secure() ? "the cluster would be secure" : "the cluster would have no security");
   if (earlier.sites != inventory_.sites) return refuse("the sites are " + quote_all(inventory_.sites));
-  if (earlier.etcd != inventory_.etcd) return refuse("etcd would run elsewhere (list its hosts to keep them)");
+  if (earlier.etcd != inventory_.etcd && !moves_one_etcd_member(earlier, inventory_))
+    return refuse("etcd would run elsewhere (list its hosts to keep them, or move one member and change nothing else)");
   // A shared folder holds its own data, and may be moved with it.
   if (folders_ == Folders::one_for_each_host && Plan(earlier, folder_).inventory_.data != inventory_.data) {
     return Error{Code::invalid_config,

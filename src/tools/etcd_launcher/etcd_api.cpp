@@ -152,6 +152,11 @@ std::optional<std::vector<ListedMember>> EtcdApi::members_at(const Member& membe
   return members_in(ask({member.peer(), "/members", "", timeout_}).body);
 }
 
+bool EtcdApi::answers_at(const std::string& peer_url) {
+  const auto address = os::Address::parse(peer_url.substr(peer_url.rfind('/') + 1));
+  return address && members_in(ask({*address, "/members", "", timeout_}).body);
+}
+
 std::optional<KeysHash> EtcdApi::hash_at(const Member& member, std::uint64_t revision) {
   const Reply reply = ask({.server = member.peer(),
                            .target = "/members/hashkv",

@@ -30,6 +30,8 @@ class EtcdApi {
   Survey survey();
   /// The list of members as that member knows it, which may be out of date. It is empty if the member does not answer.
   std::optional<std::vector<ListedMember>> members_at(const Member& member);
+  /// Whether an etcd is running there.
+  bool answers_at(const std::string& peer_url);
   /// Revision 0 stands for that member's latest.
   std::optional<KeysHash> hash_at(const Member& member, std::uint64_t revision);
 

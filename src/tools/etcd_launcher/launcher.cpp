@@ -218,6 +218,14 @@ class Launcher {
       }
       const ListedMember* listed = survey.leader->find(own_url_);
       if (listed && !listed->has_served && listed->match == 0) return survey.leader;
+      if (!listed) {  // This member may have moved. Its entry at the former address must go first.
+        const auto former = std::ranges::find(survey.leader->members, config_.self.name, &ListedMember::name);
+        if (former != survey.leader->members.end()) listed = &*former;
+        if (listed && api_.answers_at(listed->peer_url)) {
+          report_waiting("for the member with its name at " + listed->peer_url + " to be stopped");
+          continue;
+        }
+      }
       const auto refusal = listed ? api_.remove(*survey.leader, listed->id) : api_.add_self_as_learner(*survey.leader);
       if (refusal) {
         report_waiting("for the others to take this member back: " + *refusal);

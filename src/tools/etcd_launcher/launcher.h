@@ -8,8 +8,8 @@
 // - Data is given up only while a majority of the other members is working, and even then it is only moved aside.
 // - A member without data runs no etcd, and so cannot vote, until a leader takes it in or it founds a new etcd.
 // - It founds one only if a majority of the members have no data, and none that can be reached has any.
-// - Every etcd that is founded has IDs of its own, so it refuses the members of an earlier one. Those are stopped by
-//   their watchdogs, and rejoin when they are started again.
+// - Every etcd that is founded has IDs of its own, so it refuses the members of an earlier one. Their watchdogs send
+//   those back to the launcher, and they rejoin.
 // - Each step is chosen from what the disk and the others say now, so the launcher may be killed at any point.
 //
 // docs/operations.md has the operator's view, and journal/etcd-launcher.md the reasons.

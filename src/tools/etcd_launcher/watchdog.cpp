@@ -1,14 +1,17 @@
 #include "tools/etcd_launcher/watchdog.h"
 
 #include <sys/prctl.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "runtime/os/process.h"
 #include "tools/etcd_launcher/etcd_api.h"
+#include "tools/etcd_launcher/remote_exec.h"
 
 namespace weir::launcher {
 namespace {
@@ -36,21 +39,38 @@ bool is_shut_out(EtcdApi& api, const Config& config, bool is_founding) {
   return is_founding && has_never_served(*own_list) && survey.has_rival_proposal(config.self.name, own_id);
 }
 
+/// Turns the member back into the launcher that it began as. This process is a copy of that, so it has the same program
+/// and arguments, even if the program's file has been replaced since.
+void relaunch(pid_t member, const Config& config) {
+  std::vector<std::string> command;
+  std::ifstream arguments("/proc/self/cmdline");
+  for (std::string word; std::getline(arguments, word, '\0');) command.push_back(word);
+  std::error_code ignored;
+  const std::string process = std::filesystem::read_symlink("/proc/self", ignored);
+  const auto error = exec_in(member, "/proc/" + process + "/exe", command);
+  if (!error) return;
+  os::log("etcd_not_relaunched", config.self.name + " stops, and must be started again: " + error->message);
+  kill(member, SIGKILL);
+}
+
 }  // namespace
 
 void start_watchdog(const Config& config, const tls::Context& tls, bool is_founding) {
+  // An earlier watchdog that has relaunched this process is still its child.
+  while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
   const pid_t member = getpid();
   const pid_t child = fork();
   if (child < 0) os::log("etcd_unwatched", os::last_error("cannot start a process").message);
+  if (child > 0) prctl(PR_SET_PTRACER, child);  // Some kernels let a child trace its parent only by this permission.
   if (child != 0) return;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   EtcdApi api(config, tls);
   while (getppid() == member) {
     std::this_thread::sleep_for(kBetweenChecks);
     if (!is_shut_out(api, config, is_founding)) continue;
-    os::log("etcd_shut_out",
-            config.self.name + " stops, because the others have founded a new etcd; start it again to rejoin");
-    kill(member, SIGKILL);
+    os::log("etcd_shut_out", config.self.name + " starts again, because the others have founded a new etcd");
+    relaunch(member, config);
+    break;
   }
   _exit(0);
 }
