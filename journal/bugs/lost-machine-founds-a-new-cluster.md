@@ -12,4 +12,4 @@ old cluster instead. `weir plan` lists brokers that are added later as founders 
 **Test.** `Identity.EmptyBrokersFoundNoClusterWhileAFounderThatMayHaveDataIsSilent` and `Plan.ABrokerAddedLater...`.
 
 **Cost.** A new cluster waits for its last broker. A machine that is set up again from a plan older than the cluster's growth does
-not know whom to wait for.
+[not know whom to wait for](wiped-founders-of-an-old-plan.md).

@@ -15,4 +15,4 @@ the new simulator round showed that they were not (seed 1564).
 `AReplacedBrokerCannotEndARebuild...` and `AClientFollowsACluster...`, and the simulator's round `replaced`.
 
 **Cost.** The membership, the greeting and the journal's copy of the directory gain fields. Two machines that use the same address
-in their files are still not told apart.
+in their files [needed another fix](two-machines-share-an-address.md).

@@ -13,4 +13,4 @@ for ten times `heartbeat_timeout`, the holder is down, and the name moves back.
 **Test.** `Identity.AReplacedMachineThatBootsEmptyDoesNotDisplaceALiveHolder` and `ABrokerMovesBackToItsFormerAddress...`.
 
 **Cost.** A member has two more fields. Moving a broker back to a former address takes seven seconds longer, and the holder must
-be stopped first. A holder that cannot use etcd for all that time still loses the name, which counts as the loss of its disk.
+be stopped first. A holder that cannot use etcd [needed another fix](holder-without-etcd-loses-its-name.md).

@@ -177,14 +177,19 @@ gateway::Options gateway_options(const Config& config, const net::TcpNetwork::Op
 
 /// Peers take a broker for dead `heartbeat_timeout` after its last heartbeat, so a stall has to be reported well before
 /// that.
-CrashReporter::Options reporter_options(const Tuning& tuning, const net::TcpNetwork::Options& network,
+CrashReporter::Options reporter_options(const Config& config, const net::TcpNetwork::Options& network,
                                         const Broker& broker) {
+  const Tuning& tuning = config.tuning;
+  std::vector<std::string> in_our_site;
+  for (const Member& member : config.founders.members)
+    if (member.site == config.broker.member().site) in_our_site.push_back(member.peer_address);
   return {.suspect = [&broker] { return broker.suspect(); },
           .progress = [&broker] { return broker.filter_progress(); },
           .hang = std::max<Duration>(tuning.heartbeat_timeout, 500ms),
           .stall = tuning.heartbeat_timeout / 8,
           .source = network.source,
-          .tls = network.tls.as_client};
+          .tls = network.tls.as_client,
+          .likely_targets = std::move(in_our_site)};
 }
 
 /// Connects a Broker to real sockets, files and etcd, and owns them all. The loop is declared first, and so is
@@ -202,7 +207,7 @@ class BrokerProcess final : public loop::Protocol {
                                store_, network.tls.as_client,
                                [this] { return memory_for_shedding(stomp_metrics_, acceptor_metrics_, http_); }),
                 loop_.network(), disk_, store_, Instant::clock::now()),
-        crash_reporter_(reporter_options(config.tuning, network, broker_)),
+        crash_reporter_(reporter_options(config, network, broker_)),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config, network)),
         web_policy_(web_policy_for(config)),
@@ -271,7 +276,12 @@ class BrokerProcess final : public loop::Protocol {
         os::log("folder_unlabelled", error->message);
     };
     const auto refuse = [this, &config] {
-      failure_ = disk::refuse_folder(config.data, "belongs to a cluster that this etcd does not hold");
+      failure_ = {
+          Code::invalid_config,
+          "the data folder " + config.data.string() +
+              " belongs to a cluster that this etcd does not hold, and may have the last copy of its data, so do "
+              "not empty it yet; start this broker on its own folder, or see 'If a new cluster was founded by "
+              "mistake' in the operations guide"};
       loop_.stop();
     };
     const auto restart = [this] {

@@ -4,7 +4,9 @@
 
 #include "core/broker/admin.h"
 #include "core/broker/name_bindings.h"
+#include "core/cluster/former_peers_call.h"
 #include "core/log/scrubber.h"
+#include "protocol/directory_value.h"
 
 namespace weir {
 namespace {
@@ -28,9 +30,11 @@ struct Broker::Parts {
         peers(context, network),
         journal(context, disk, /*secret=*/options.seed),
         scrubber(context, disk, journal),
+        refuse_etcd(std::exchange(options.runtime.on_foreign_etcd,
+                                  [this, name = options.self.name] { call_former_peers(name); })),
         directory(context, store, peers, journal, options.self.name, std::move(options.runtime),
                   [this] { return names(); }),
-        membership_watcher(context, directory, std::move(options.self), std::move(options.founders)),
+        membership_watcher(context, directory, network, std::move(options.self), std::move(options.founders)),
         placements(context.clock, context.cluster, directory),
         add_to_report(std::move(options.add_to_report)),
         inspect_directory(std::move(options.inspect_directory)),
@@ -40,7 +44,10 @@ struct Broker::Parts {
         .on_enrolled = [this](Enrolment enrolment) { directory.local_copy().set_enrolment(enrolment); },
         .on_replaced =
             [this](const Member& holder) { directory.stop_as_replaced("the one at " + holder.client_address); },
-        .on_enrolment_lost = [this] { directory.restart_broker("etcd has lost its entry in the membership"); }};
+        .on_enrolment_lost = [this] { directory.restart_broker("etcd has lost its entry in the membership"); },
+        .is_directory_being_rebuilt = [this] { return directory.rebuild() != nullptr; },
+        .is_linked = [this](BrokerId broker) { return static_cast<bool>(peers.reach_by_any_path(broker)); }};
+    peers.on_displaced = [this](BrokerId) { directory.step_aside(); };
     peers.on_replaced = [this](BrokerId told_by) {
       directory.stop_as_replaced("one that " + context.cluster.name_of(told_by) + " knows of");
     };
@@ -52,11 +59,30 @@ struct Broker::Parts {
     return found.empty() ? std::optional(directory::Entries{}) : std::nullopt;
   }
 
+  void call_former_peers(const std::string& own_name) {
+    if (former_peers_call) return;
+    const auto& values = directory.local_copy().values();
+    const auto saved = values.find(Membership::kKey);
+    const auto membership =
+        saved == values.end() ? std::nullopt : decode_directory_value<Membership>(saved->second.bytes);
+    former_peers_call.emplace(context, network, membership.value_or(Membership{}), own_name);
+  }
+
+  HolderProbe* probe_on(ConnectionId connection) {
+    if (membership_watcher.probe().owns(connection)) return &membership_watcher.probe();
+    if (!former_peers_call) return nullptr;
+    for (HolderProbe& call : former_peers_call->calls())
+      if (call.owns(connection)) return &call;
+    return nullptr;
+  }
+
   Context context;
   Network& network;
   Peers peers;
   Journal journal;
   Scrubber scrubber;
+  std::function<void()> refuse_etcd;  ///< The runtime's on_foreign_etcd. It waits for `former_peers_call`.
+  std::optional<FormerPeersCall> former_peers_call;
   directory::Guard directory;
   MembershipWatcher membership_watcher;
   Placements placements;
@@ -112,6 +138,7 @@ Instant Broker::end_turn() {
   if (parts.roles) parts.peers.set_spare_bytes(parts.journal.spare_bytes());
   if (parts.roles) parts.peers.set_disk_health(parts.journal.disk_health());
   parts.directory.work();
+  if (parts.former_peers_call && parts.former_peers_call->is_over()) parts.refuse_etcd();
   parts.membership_watcher.work();
   parts.peers.work();
 
@@ -166,6 +193,7 @@ void Broker::on_accepted(ConnectionId connection, Port port) {
 }
 
 void Broker::on_frame(ConnectionId connection, Bytes frame) {
+  if (HolderProbe* probe = parts_->probe_on(connection)) return probe->on_frame(frame);
   if (!parts_->too_early.empty() && parts_->too_early.erase(connection)) {
     wire::write(parts_->network.output(connection), wire::Ended{0, kNotEnrolled.code, kNotEnrolled.message});
     return parts_->network.close(connection);
@@ -176,6 +204,7 @@ void Broker::on_frame(ConnectionId connection, Bytes frame) {
 }
 
 void Broker::on_closed(ConnectionId connection) {
+  if (HolderProbe* probe = parts_->probe_on(connection)) return probe->on_closed();
   if (parts_->too_early.erase(connection) || !parts_->roles) return;
   if (parts_->peers.owns(connection)) return parts_->peers.on_closed(connection);
   parts_->roles->front_end.on_closed(connection);

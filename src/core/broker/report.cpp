@@ -293,6 +293,11 @@ Findings findings_of(Roles& roles) {
   note_logs_without_room(roles, findings);
   for (std::string& refusal : roles.services.peers.incompatible_peers())
     findings.problems.push_back(std::move(refusal));
+  if (roles.services.peers.has_met_another_cluster())
+    findings.warnings.emplace_back(
+        "within the last hour it has met a broker of another cluster, which may have the data of an earlier one at "
+        "these "
+        "addresses: see 'If a new cluster was founded by mistake' in the operations guide");
   if (roles.services.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
   if (roles.services.journal.is_exhausted())
     findings.warnings.push_back("it has no room even to log refusals, so its streams' publishers wait for an answer");

@@ -13,6 +13,16 @@ struct Incarnation {
   friend bool operator==(const Incarnation&, const Incarnation&) = default;
 };
 
+/// Puts the processes that have run as one broker in order, also if they have the same address. A later one has read a
+/// later revision of etcd when it started, or else takes a higher rank.
+struct ProcessStart {
+  static constexpr int kFieldNumbers[] = {1, 2};
+  std::uint64_t revision = 0;  ///< As Directory::Revision.
+  std::uint32_t rank = 0;      ///< From one. Zero: the process is of an earlier build, or none is known.
+
+  friend auto operator<=>(const ProcessStart&, const ProcessStart&) = default;
+};
+
 /// What one broker knows has become of an incarnation of another.
 enum class Fate {
   pending,       ///< It is being dialled, so more will be known within `heartbeat_timeout`.

@@ -3,6 +3,7 @@
 // The messages that make a link between two brokers and keep it alive. Only Peers sends and reads them.
 
 #include "core/cluster/disk_health.h"
+#include "core/cluster/incarnation.h"
 #include "core/cluster/known_write.h"
 #include "core/cluster/round_trip.h"
 #include "protocol/frame.h"
@@ -38,7 +39,8 @@ struct Stopping {
 /// It is also the last message to a process that has been replaced, which learns so from it.
 struct Greeting {
   static constexpr auto kType = wire::PeerType::greeting;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17};
+  static constexpr Bytes kMagic = "weir-peer";
   Bytes magic;
   wire::Version oldest_version = 0, newest_version = 0;  ///< Of the peer protocol, that the sender speaks.
   BrokerId from = kNoBroker, to = kNoBroker;
@@ -52,6 +54,9 @@ struct Greeting {
   NewKnownWrite known;
   /// The sender's Member::tenure, and the latest that it knows of for the receiver's name.
   std::uint32_t tenure = 0, receivers_tenure = 0;
+  ProcessStart start;
+  /// Set only in a refusal: the start of another process that the sender knows under the receiver's name.
+  ProcessStart rivals_start;
 
   wire::VersionRange versions() const { return {oldest_version, newest_version}; }
 };

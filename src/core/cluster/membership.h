@@ -23,15 +23,16 @@ struct Member {
   /// earlier tenure has been replaced, and nobody may deal with it.
   std::uint32_t tenure = 0;
   std::vector<std::string> former_addresses;  ///< The peer addresses of the name's earlier holders.
-  /// A process at a former address asks for the name. The holder refuses by clearing this, if it is alive.
+  /// A process that has lost the name asks for it again. If the holder is alive, it or a peer refuses by clearing this.
   bool is_challenged = false;
 };
 
 /// The tenure in which a broker last enrolled, as its disk records it.
 struct Enrolment {
-  static constexpr int kFieldNumbers[] = {1, 2};
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   std::uint64_t cluster = 0;  ///< Membership::identity, or zero if the disk records none.
   std::uint32_t tenure = 0;
+  bool is_displaced = false;  ///< A later process took the name in that tenure, while this disk's process was running.
 
   friend bool operator==(const Enrolment&, const Enrolment&) = default;
 };

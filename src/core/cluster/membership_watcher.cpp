@@ -17,18 +17,28 @@ bool is_listed(const Membership& membership, const Member& self) {
 
 }  // namespace
 
-MembershipWatcher::MembershipWatcher(Context& context, Directory& directory, Member self, Membership founders)
-    : context_(context), directory_(directory), self_(std::move(self)), founders_(std::move(founders)) {
+MembershipWatcher::MembershipWatcher(Context& context, Directory& directory, Network& network, Member self,
+                                     Membership founders)
+    : context_(context),
+      directory_(directory),
+      self_(std::move(self)),
+      founders_(std::move(founders)),
+      probe_(context, network) {
   directory_.watch(Membership::kKey, [this](const std::string&, const Directory::Value& value) { apply(value); });
 }
 
 void MembershipWatcher::work() {
   if (enrolling_ || !context_.clock.housekeeping) return;
-  if (enrolled()) return answer_challenge();
+  if (enrolled()) return answer_challenges();
+  if (owner.is_directory_being_rebuilt()) challenge_during_rebuild();
+  if (enrolled()) return;
   enrolling_ = true;
   directory_.get(Membership::kKey, [this](const Directory::Answer& answer) {
     enrolling_ = false;
-    if (!answer.reached) return;
+    if (!answer.reached) {
+      challenge_revision_ = 0;
+      return;
+    }
     apply(answer.value);
     if (!enrolled()) enrol(answer.value);
   });
@@ -59,35 +69,75 @@ void MembershipWatcher::enrol(const Directory::Value& current) {
 }
 
 bool MembershipWatcher::must_challenge(const Membership& membership, const Member& listed) const {
-  return owner.last_enrolment().cluster != membership.identity &&
-         std::ranges::count(listed.former_addresses, self_.peer_address) != 0;
+  if (owner.last_enrolment().cluster == membership.identity) return is_displaced_in(membership);
+  return std::ranges::count(listed.former_addresses, self_.peer_address) != 0;
 }
+
+bool MembershipWatcher::is_displaced_in(const Membership& membership) const {
+  const Enrolment last = owner.last_enrolment();
+  return last.cluster == membership.identity && last.is_displaced && !has_won_;
+}
+
+Duration MembershipWatcher::patience() const { return kChallengePatience * context_.settings.heartbeat_timeout; }
 
 /// Takes the next step of the challenge.
 bool MembershipWatcher::has_won_challenge(Membership membership, BrokerId id, const Directory::Value& current) {
   Member& listed = membership.members[raw(id)];
-  if (listed.is_challenged) {
-    if (std::exchange(challenge_revision_, current.revision) != current.revision)
-      challenge_won_at_ = context_.clock.now + kChallengePatience * context_.settings.heartbeat_timeout;
-    return context_.clock.now >= challenge_won_at_;
+  if (probe_.was_answered() || (has_challenged_ && !listed.is_challenged)) {
+    give_up_challenge(membership, listed);
+    return false;
   }
-  if (!has_challenged_) {
+  probe_.call(membership, id);
+  if (!listed.is_challenged) {
     listed.is_challenged = true;
     write(membership, current);
-  } else {
-    // The holder has refused. This is now the disk of a replaced broker, so it stops, and does not ask again.
-    owner.on_enrolled({membership.identity, listed.tenure - 1});
+    return false;
   }
-  return false;
+  // Time in which etcd did not answer does not count, since nobody could have cleared the flag.
+  const Instant now = context_.clock.now;
+  const bool was_interrupted =
+      now - std::exchange(challenge_seen_at_, now) > context_.settings.heartbeat_timeout + 2 * kLongestRoundTrip;
+  if (std::exchange(challenge_revision_, current.revision) != current.revision || was_interrupted)
+    challenge_won_at_ = now + patience();
+  return now >= challenge_won_at_;
 }
 
-void MembershipWatcher::answer_challenge() {
-  if (!context_.cluster.membership[context_.cluster.self].is_challenged || std::exchange(is_answering_, true)) return;
-  const auto refuse = [](Member& self) {
-    self.is_challenged = false;
-    return Error{};
+/// A rebuild cannot end without this broker's name, and no flag can be set until it has. So only the call counts.
+void MembershipWatcher::challenge_during_rebuild() {
+  const auto membership = decode_directory_value<Membership>(withheld_.bytes);
+  if (withheld_.revision == 0 || !membership) return;
+  const BrokerId id = membership->find(self_.name);
+  if (probe_.was_answered()) return give_up_challenge(*membership, (*membership)[id]);
+  probe_.call(*membership, id);
+  rebuild_challenge_won_at_ = std::min(rebuild_challenge_won_at_, context_.clock.now + patience());
+  if (context_.clock.now < rebuild_challenge_won_at_) return;
+  has_won_ = true;
+  apply(withheld_);
+}
+
+void MembershipWatcher::give_up_challenge(const Membership& membership, const Member& holder) {
+  if (is_displaced_in(membership)) return owner.on_replaced(holder);
+  // This is now the disk of a replaced broker, so it stops, and does not ask again.
+  owner.on_enrolled({membership.identity, holder.tenure - 1});
+}
+
+/// A holder that cannot use etcd is answered for by its peers. They first wait until a link to a dead one has failed.
+void MembershipWatcher::answer_challenges() {
+  const std::vector<Member>& members = context_.cluster.membership.members;
+  if (std::ranges::none_of(members, &Member::is_challenged)) {
+    vouch_at_ = kNever;
+    return;
+  }
+  vouch_at_ = std::min(vouch_at_, context_.clock.now + patience() / 2);
+  const auto refuse = [](Member& holder) {
+    return std::exchange(holder.is_challenged, false) ? Error{} : Error{Code::invalid_request, "it has been answered"};
   };
-  update(self_.name, refuse, [this](Error) { is_answering_ = false; });
+  for (std::uint32_t id = 0; id < members.size() && !is_answering_; ++id) {
+    if (!members[id].is_challenged) continue;
+    is_answering_ =
+        BrokerId{id} == context_.cluster.self || (owner.is_linked(BrokerId{id}) && context_.clock.now >= vouch_at_);
+    if (is_answering_) update(members[id].name, refuse, [this](Error) { is_answering_ = false; });
+  }
 }
 
 void MembershipWatcher::write(const Membership& membership, const Directory::Value& current) {
@@ -96,7 +146,9 @@ void MembershipWatcher::write(const Membership& membership, const Directory::Val
   directory_.swap(Membership::kKey, current.revision, encode_directory_value(membership, current.bytes),
                   [this, is_challenge](const Directory::Answer& answer) {
                     enrolling_ = false;
-                    if (answer.swapped && is_challenge) has_challenged_ = true;
+                    if (answer.swapped) (is_challenge ? has_challenged_ : has_won_) = true;
+                    // If this was the winning write, it may have cleared the flag, which would look like a refusal.
+                    if (!answer.reached && !is_challenge) has_challenged_ = false;
                     if (answer.reached) apply(answer.value);
                   });
 }
@@ -123,6 +175,11 @@ void MembershipWatcher::apply(const Directory::Value& value) {
   const BrokerId id = membership->find(self_.name);
   if (!enrolled()) {
     if (!is_listed(*membership, self_)) return;
+    if (is_displaced_in(*membership)) {
+      withheld_ = value;
+      return;
+    }
+    probe_.hang_up();
     context_.cluster.self = id;
     owner.on_enrolled({membership->identity, (*membership)[id].tenure});
   } else if (id != context_.cluster.self || (*membership)[id].tenure != context_.cluster.membership[id].tenure) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/cluster/context.h"
+#include "core/cluster/holder_probe.h"
 #include "ports/directory.h"
 #include "weir/error.h"
 
@@ -12,7 +13,9 @@ namespace weir {
 /// A name has one holder. A process that enrols at a new address begins a new tenure, which ends the last one. A disk
 /// from a tenure that has ended cannot take the name back, although it may be used at the present holder's address.
 /// An empty disk at a former address may be a replaced machine that was wiped, or an operator moving the broker back.
-/// So it *challenges* the holder, and gets the name only if there is no answer.
+/// So it *challenges* the holder, and so does a disk whose process was displaced by another at the same address. The
+/// challenger calls the holder and sets a flag in the membership. It gets the name only if the holder does not answer,
+/// and neither the holder nor a peer that is linked to it clears the flag.
 class MembershipWatcher {
  public:
   /// What the watcher needs from the rest of the broker.
@@ -23,15 +26,19 @@ class MembershipWatcher {
     std::function<void(const Member& holder)> on_replaced = [](const Member&) {};
     /// etcd has lost the write with which this process enrolled. It must start again.
     std::function<void()> on_enrolment_lost = [] {};
+    std::function<bool()> is_directory_being_rebuilt = [] { return false; };
+    /// Dials that broker, unless it is linked.
+    std::function<bool(BrokerId)> is_linked = [](BrokerId) { return false; };
   };
   Owner owner;
 
   /// `founders` becomes the membership if the directory has none yet.
-  MembershipWatcher(Context& context, Directory& directory, Member self, Membership founders);
+  MembershipWatcher(Context& context, Directory& directory, Network& network, Member self, Membership founders);
 
   /// Whether this broker is in the membership. Until it is, the ClusterView is empty and the broker can do nothing.
   bool enrolled() const { return context_.cluster.self != kNoBroker; }
   void work();
+  HolderProbe& probe() { return probe_; }
 
   /// Reads the membership afresh, and says whether the directory answered.
   void refresh(std::function<void(bool reached)> done);
@@ -44,16 +51,24 @@ class MembershipWatcher {
   void enrol(const Directory::Value& current);
   bool must_challenge(const Membership& membership, const Member& listed) const;
   bool has_won_challenge(Membership membership, BrokerId id, const Directory::Value& current);
-  void answer_challenge();
+  bool is_displaced_in(const Membership& membership) const;
+  void challenge_during_rebuild();
+  void give_up_challenge(const Membership& membership, const Member& holder);
+  void answer_challenges();
+  Duration patience() const;
   void write(const Membership& membership, const Directory::Value& current);
 
   Context& context_;
   Directory& directory_;
   const Member self_;
   const Membership founders_;
-  bool enrolling_ = false, is_answering_ = false, has_challenged_ = false;
+  HolderProbe probe_;
+  bool enrolling_ = false, is_answering_ = false, has_challenged_ = false, has_won_ = false;
   Directory::Revision challenge_revision_ = 0;  ///< Of the last membership in which a challenge was seen to stand.
-  Instant challenge_won_at_ = kNever;
+  Instant challenge_won_at_ = kNever, challenge_seen_at_;
+  Instant rebuild_challenge_won_at_ = kNever;
+  Directory::Value withheld_;  ///< The last membership in which this broker is listed but did not enrol.
+  Instant vouch_at_ = kNever;  ///< When to answer for other brokers that have been challenged.
 };
 
 }  // namespace weir

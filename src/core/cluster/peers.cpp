@@ -6,7 +6,6 @@
 namespace weir {
 namespace {
 
-constexpr Bytes kMagic = "weir-peer";
 constexpr Duration kIdleTimeout = 5s, kFirstRedial = 10ms, kLastRedial = 320ms, kBetweenRefusalNotices = 60s;
 /// A handshake takes a round trip each for TCP, TLS and the greetings. This leaves room for a lost packet.
 constexpr Duration kHandshakeTimeout = 5 * kLongestRoundTrip;
@@ -17,6 +16,8 @@ using link_messages::Stopping;
 
 /// An incompatible peer is reported for this long after its last call or answer, and logged once in this time.
 constexpr Duration kIncompatibilityMemory = 60s;
+/// A broker of another cluster may call only once before it exits, and the operator must still get to see that.
+constexpr Duration kOtherClusterMemory = 1h;
 
 std::string describe_incompatible(const std::string& peer, wire::VersionRange theirs) {
   return peer + " speaks " + theirs.text() + " of the peer protocol and this broker " + wire::kPeerVersions.text() +
@@ -222,9 +223,9 @@ void Peers::dial(Path path) {
   greet(state.dialling, path, via);
 }
 
-void Peers::greet(ConnectionId connection, Path path, BrokerId via) {
+void Peers::greet(ConnectionId connection, Path path, BrokerId via, ProcessStart rivals_start) {
   const std::uint64_t links_made = context_.cluster.membership.has(path.peer) ? slot(path).links_made : 0;
-  wire::write(network_.output(connection), Greeting{kMagic,
+  wire::write(network_.output(connection), Greeting{Greeting::kMagic,
                                                     wire::kPeerVersions.oldest,
                                                     wire::kPeerVersions.newest,
                                                     context_.cluster.self,
@@ -238,7 +239,9 @@ void Peers::greet(ConnectionId connection, Path path, BrokerId via) {
                                                     disk_of(context_.cluster.self),
                                                     {known_write_, confirmed_},
                                                     latest_tenure(context_.cluster.self),
-                                                    latest_tenure(path.peer)});
+                                                    latest_tenure(path.peer),
+                                                    start_,
+                                                    rivals_start});
 }
 
 void Peers::on_accepted(ConnectionId connection) { connections_[connection] = {}; }
@@ -270,7 +273,8 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
           frame, [this](const NewKnownWrite& known) { on_known_write(known.write, known.confirmed); }))
     return {};
   const auto on_dismissal = [&](const Greeting& greeting) {
-    if (accept_tenures(connection, path, greeting)) fail(connection, "it greeted us twice");
+    if (accept_tenures(connection, path, greeting) && accept_starts(connection, path, greeting))
+      fail(connection, "it greeted us twice");
   };
   if (wire::dispatch<Greeting>(frame, on_dismissal)) return {};
   if (wire::dispatch<Stopping>(frame, [&](const Stopping&) { stopped_[peer] = state.incarnation; })) return {};
@@ -291,12 +295,16 @@ void Peers::on_greeting(ConnectionId connection, const Greeting& greeting, Bytes
   const Path expected = connections_.at(connection), path{greeting.from, greeting.via != kNoBroker};
   const BrokerId peer = path.peer;
   const bool is_inbound = expected.peer == kNoBroker;
-  const bool can_talk = greeting.magic == kMagic && context_.cluster.membership.has(context_.cluster.self);
+  const bool can_talk = greeting.magic == Greeting::kMagic && context_.cluster.membership.has(context_.cluster.self);
   if (can_talk && greeting.cluster != context_.cluster.membership.identity)
     return refuse_other_cluster(connection, greeting);
   if (can_talk && is_inbound && greeting.via == context_.cluster.self && greeting.to != context_.cluster.self &&
       context_.cluster.membership.has(greeting.to))
     return start_proxying(connection, greeting, frame);
+  if (can_talk && is_inbound && peer == context_.cluster.self && greeting.to == peer) {  // It is a HolderProbe.
+    greet(connection, Path{peer}, kNoBroker);
+    return close(connection);
+  }
   // A broker that joined after our membership was written is refused below, but what it knows of etcd counts.
   if (can_talk && is_inbound && greeting.to == context_.cluster.self && !context_.cluster.membership.has(peer))
     on_known_write(greeting.known.write, greeting.known.confirmed);
@@ -305,7 +313,7 @@ void Peers::on_greeting(ConnectionId connection, const Greeting& greeting, Bytes
       (!is_inbound && (peer != expected.peer || path.is_proxied != expected.is_proxied)))
     return fail(connection, "it is not who we expected");
   if (!wire::highest_common(wire::kPeerVersions, greeting.versions())) return refuse_incompatible(connection, greeting);
-  if (!accept_tenures(connection, path, greeting)) return;
+  if (!accept_tenures(connection, path, greeting) || !accept_starts(connection, path, greeting)) return;
 
   Slot& state = slot(path);
   if (context_.cluster.self < peer) {
@@ -405,11 +413,50 @@ void Peers::dismiss_if_replaced(Path path) {
   fail(state.established, "it has been replaced");
 }
 
+void Peers::raise_start(std::uint64_t revision) {
+  if (!is_start_settled_) start_ = std::max(start_, ProcessStart{revision, 1});
+}
+
+/// Closes the connection, and returns false, if the process at either end is not the latest of its broker.
+bool Peers::accept_starts(ConnectionId connection, Path path, const Greeting& greeting) {
+  if (greeting.rivals_start.rank != 0) {
+    on_rival(path.peer, greeting.rivals_start);
+    fail(connection, "it knows of another process of this broker");
+    return false;
+  }
+  if (greeting.start.rank == 0) return true;
+  Process& latest = latest_processes_[path.peer];
+  if (latest.tenure != greeting.tenure) latest = {};
+  if (greeting.incarnation != latest.incarnation && greeting.start <= latest.start) {
+    greet(connection, path, greeting.via, latest.start);
+    fail(connection, "it is not the latest process of that broker");
+    return false;
+  }
+  latest = {greeting.tenure, std::max(latest.start, greeting.start), greeting.incarnation};
+  for (const Path other : {Path{path.peer}, Path{path.peer, true}}) {
+    const Slot& state = slot(other);
+    if (!raw(state.established) || state.established == connection || state.incarnation == latest.incarnation) continue;
+    greet(state.established, other, state.via, latest.start);
+    close(state.established);
+  }
+  return true;
+}
+
+/// A process may take its place behind a rival if nothing shows that it came first. It does come first if the peer knew
+/// it before the rival, or if etcd was written between the two starts.
+void Peers::on_rival(BrokerId told_by, ProcessStart rivals_start) {
+  if (rivals_start < start_) return;  // The peer knew only an earlier value, and will take the next greeting.
+  const bool was_known = slot(told_by).links_made + slot(Path{told_by, true}).links_made > 0;
+  if (was_known || (is_start_settled_ && rivals_start.revision > start_.revision)) return on_displaced(told_by);
+  start_ = {rivals_start.revision, rivals_start.rank + 1};
+}
+
 void Peers::refuse_other_cluster(ConnectionId connection, const Greeting& greeting) {
   const BrokerId expected = connections_.at(connection).peer;
+  other_cluster_forgotten_at_ = context_.clock.now + kOtherClusterMemory;
   if (context_.clock.now >= next_other_cluster_notice_) {
     next_other_cluster_notice_ = context_.clock.now + kBetweenRefusalNotices;
-    const std::string name = context_.cluster.name_of(greeting.from);
+    const std::string name = greeting.from == greeting.to ? "" : context_.cluster.name_of(greeting.from);
     context_.telemetry.notice(
         "foreign_peer", "refused a broker of another cluster" + (name.empty() ? "" : ", in the place of " + name));
   }

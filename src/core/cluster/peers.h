@@ -36,7 +36,8 @@ struct Link {
 /// While their direct link is broken, a pair may have a second, proxied link through a third broker.
 ///
 /// A broker's id stands for one process at a time. Once a later tenure of a name is known, from the membership or from
-/// a greeting, the links to any earlier holder are closed, and it gets no more.
+/// a greeting, the links to any earlier holder are closed, and it gets no more. Within a tenure, processes are put in
+/// order by their ProcessStart, and the same holds for any but the latest that has greeted this broker.
 class Peers {
  public:
   Peers(Context& context, Network& network);
@@ -69,6 +70,8 @@ class Peers {
   wire::Version version_of(Link link) const;
   /// A sentence for each peer that has lately been refused because it has no version in common with this broker.
   std::vector<std::string> incompatible_peers() const;
+  /// Whether a broker of another cluster has lately called or answered.
+  bool has_met_another_cluster() const { return context_.clock.now < other_cluster_forgotten_at_; }
   std::size_t count() const;
   /// Different for every start of a process.
   std::uint64_t incarnation() const { return incarnation_; }
@@ -122,6 +125,13 @@ class Peers {
 
   /// That peer knows of a later holder of this broker's name.
   std::function<void(BrokerId told_by)> on_replaced = [](BrokerId) {};
+
+  /// Says that etcd has reached that revision. It raises this process's ProcessStart, until that has been settled.
+  void raise_start(std::uint64_t revision);
+  /// Says that the last such revision came from an etcd that had lost nothing.
+  void settle_start() { is_start_settled_ = true; }
+  /// That peer knows of a later process of this broker, in the same tenure.
+  std::function<void(BrokerId told_by)> on_displaced = [](BrokerId) {};
 
   std::function<void(const CrashReport&)> on_crash_report = [](const CrashReport&) {};
 
@@ -195,6 +205,12 @@ class Peers {
     wire::VersionRange versions;
     Instant refused_at, next_notice;
   };
+  /// The latest process of a peer that has greeted this broker.
+  struct Process {
+    std::uint32_t tenure = 0;
+    ProcessStart start;
+    std::uint64_t incarnation = 0;
+  };
   using Greeting = link_messages::Greeting;
 
   Slot& slot(BrokerId peer);
@@ -202,13 +218,15 @@ class Peers {
   Link reach(Path path);
   BrokerId next_proxy(BrokerId peer);
   void dial(Path path);
-  void greet(ConnectionId connection, Path path, BrokerId via);
+  void greet(ConnectionId connection, Path path, BrokerId via, ProcessStart rivals_start = {});
   void on_greeting(ConnectionId connection, const Greeting& greeting, Bytes frame);
   void start_proxying(ConnectionId connection, Greeting greeting, Bytes frame);
   void establish(ConnectionId connection, Path path, const Greeting& greeting);
   std::uint32_t latest_tenure(BrokerId broker) const;
   bool accept_tenures(ConnectionId connection, Path path, const Greeting& greeting);
   void dismiss_if_replaced(Path path);
+  bool accept_starts(ConnectionId connection, Path path, const Greeting& greeting);
+  void on_rival(BrokerId told_by, ProcessStart rivals_start);
   void refuse_other_cluster(ConnectionId connection, const Greeting& greeting);
   void refuse_incompatible(ConnectionId connection, const Greeting& greeting);
   Buffer& output(Slot& slot);
@@ -234,10 +252,13 @@ class Peers {
   Instant next_timeout_ = kNever;
   bool is_busy_ = true;
   Instant redial_on_close_until_;  ///< Peers may have timed us out during a stall.
-  Instant next_other_cluster_notice_;
+  Instant next_other_cluster_notice_, other_cluster_forgotten_at_;
   std::map<BrokerId, Incompatible> incompatible_;
   std::map<BrokerId, std::uint32_t> greeted_tenures_;  ///< Those that were ahead of the membership when they came.
   std::map<BrokerId, std::uint64_t> stopped_;          ///< The last incarnation of each peer that announced its stop.
+  std::map<BrokerId, Process> latest_processes_;
+  ProcessStart start_{.rank = 1};
+  bool is_start_settled_ = false;
   KnownWrite known_write_;
   Store::Revision confirmed_ = 0;
   std::uint64_t known_write_changes_ = 0;

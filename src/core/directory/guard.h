@@ -64,6 +64,9 @@ class Guard final : public Directory, private Rebuild::Owner {
   void restart_broker(std::string_view why);
   /// `by` finishes the sentence "This broker has been replaced by ...".
   void stop_as_replaced(const std::string& by);
+  /// Another process seems to run as this broker, in the same tenure. This one records that on its disk and starts
+  /// again, as a challenger (see MembershipWatcher).
+  void step_aside();
   /// The tenure that this broker's disk belongs to.
   Enrolment last_enrolment() const;
 
@@ -177,7 +180,8 @@ class Guard final : public Directory, private Rebuild::Owner {
   State state_ = State::starting;
   bool has_started_ = false, has_been_in_use_ = false, is_etcd_foreign_ = false, must_restart_ = false;
   bool has_reported_joining_ = false;
-  bool is_founding_ = false;  ///< etcd had no root when it was last read, and this broker knew of no cluster.
+  Instant steps_aside_by_ = kNever;  ///< Even if the disk has not recorded that by then.
+  bool is_founding_ = false;         ///< etcd had no root when it was last read, and this broker knew of no cluster.
   std::set<std::string> founding_without_;  ///< An operator has said that these have no data to wait for.
   std::uint64_t interruptions_ = 0;         ///< The highest count in any answer so far.
   std::uint64_t rebuilds_ = 0;              ///< Rises when one begins or ends, which voids all operations in flight.

@@ -99,6 +99,7 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
     }
   }
 
+  peers_.raise_start(revision_of(generation(), answer.newest.revision));
   if (state_ == State::starting) {
     if (watched_generation_ != generation()) {
       watched_generation_ = generation();
@@ -121,6 +122,7 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
 
 void Guard::begin_using() {
   has_been_in_use_ = true;
+  peers_.settle_start();
   // The membership with which this broker enrolled was read before any check, and so was not remembered then.
   local_.remember(Membership::kKey, {context_.cluster.membership_bytes, context_.cluster.membership_revision});
   enter(State::in_use);
@@ -152,6 +154,7 @@ void Guard::on_foreign_root() {
 
 void Guard::on_rebuild_joined() {
   is_etcd_foreign_ = false;
+  peers_.raise_start(revision_of(generation() + 1, 0));
   context_.telemetry.notice("etcd_rebuilding",
                             "failover and new names wait until every broker has written what it knows");
   if (!has_been_in_use_ && context_.cluster.membership_revision > local_.revision_of(Membership::kKey))
@@ -190,6 +193,13 @@ void Guard::stop_as_replaced(const std::string& by) {
   const std::string why = fmt::format("the broker {} has been replaced by {}", name_, by);
   context_.telemetry.notice("broker_replaced", why);
   runtime_.on_replaced(why);
+}
+
+void Guard::step_aside() {
+  Enrolment enrolment = last_enrolment();
+  enrolment.is_displaced = true;
+  local_.set_enrolment(enrolment);
+  steps_aside_by_ = std::min(steps_aside_by_, context_.clock.now + context_.settings.failback_delay);
 }
 
 /// A folder that has served a cluster but records no tenure counts as of the first, so that damage cannot make a

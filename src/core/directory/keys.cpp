@@ -34,12 +34,15 @@ std::string stored_as_new(std::string_view bytes) { return bytes.empty() ? "" : 
 
 std::string stored_as_restored(const Directory::Value& value) { return stored(value.revision, value.bytes); }
 
+Directory::Revision revision_of(std::uint64_t generation, Store::Revision stored) {
+  return generation << kStoreRevisionBits | stored;
+}
+
 Directory::Value value_from(std::uint64_t generation, const Store::Value& stored) {
   if (stored.revision == 0) return {};
   Reader in(stored.bytes);
   const Directory::Revision restored_revision = in.varint();
-  return {std::string(in.rest()),
-          restored_revision ? restored_revision : generation << kStoreRevisionBits | stored.revision};
+  return {std::string(in.rest()), restored_revision ? restored_revision : revision_of(generation, stored.revision)};
 }
 
 std::optional<Store::Revision> store_revision_of(std::uint64_t generation, Directory::Revision revision) {

@@ -37,6 +37,9 @@ std::string stored_as_new(std::string_view bytes);
 /// change.
 std::string stored_as_restored(const Directory::Value& value);
 
+/// The directory's revision for one of etcd's own.
+Directory::Revision revision_of(std::uint64_t generation, Store::Revision stored);
+
 /// The value that the directory's users see. An ordinary write's revision is above all of earlier generations, whatever
 /// etcd's own revisions have done.
 Directory::Value value_from(std::uint64_t generation, const Store::Value& stored);

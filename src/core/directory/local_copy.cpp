@@ -44,6 +44,7 @@ void LocalCopy::set_enrolment(Enrolment enrolment) {
   if (header_.enrolment == enrolment) return;
   header_.enrolment = enrolment;
   write({.header = header_});
+  enrolment_mark_ = journal_.written();
 }
 
 void LocalCopy::set_newest(const KnownWrite& newest) {

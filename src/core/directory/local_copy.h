@@ -55,6 +55,7 @@ class LocalCopy {
   /// Makes this the copy of a broker that has never seen a cluster.
   void forget_cluster();
   void set_enrolment(Enrolment enrolment);
+  bool is_enrolment_on_disk() const { return is_on_disk(enrolment_mark_); }
   void set_newest(const KnownWrite& newest);
   /// Once the journal is on disk up to this mark, a restart would find the present newest write, or a newer.
   Journal::Mark newest_write_mark() const { return newest_write_mark_; }
@@ -81,7 +82,7 @@ class LocalCopy {
   Values values_;
   std::vector<Location> records_;  ///< The last snapshot, if any, and the updates since.
   std::size_t snapshot_bytes_ = 0;
-  Journal::Mark contribution_mark_ = 0, newest_write_mark_ = 0, first_membership_mark_ = 0;
+  Journal::Mark contribution_mark_ = 0, newest_write_mark_ = 0, first_membership_mark_ = 0, enrolment_mark_ = 0;
 };
 
 }  // namespace weir::directory

@@ -83,6 +83,7 @@ Machine& Cluster::replace(Machine& old, bool keeps_address) {
   // To the cluster, this is a crash and the loss of a disk.
   old.on_crash();
   old.drive().on_damage();
+  old.has_address = !keeps_address;
   Member member = old.member();
   for (std::string* address : {&member.peer_address, &member.client_address, &member.http_address})
     if (!keeps_address) address->insert(0, "new-");

@@ -2,10 +2,13 @@
 
 namespace weir::sim {
 
-BrokerProcess::BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options)
+BrokerProcess::BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options,
+                             bool has_address)
     : Process(network, host), peer_address_(options.self.peer_address) {
-  network.listen(options.self.peer_address, host, this);
-  network.listen(options.self.client_address, host, this);
+  if (has_address) {
+    network.listen(options.self.peer_address, host, this);
+    network.listen(options.self.client_address, host, this);
+  }
   drive.mount(
       [this](std::uint64_t token) { post([this, token] { call_broker([&] { broker_->on_flushed(token); }); }); });
   call_broker(
@@ -78,7 +81,7 @@ void Machine::start() {
       if (life == processes_.size()) crash();
     });
   };
-  processes_.push_back(std::make_unique<BrokerProcess>(network_, host_, drive_, etcd_, options_));
+  processes_.push_back(std::make_unique<BrokerProcess>(network_, host_, drive_, etcd_, options_, has_address));
   // As the server does, it exits and tries again a little later.
   process().on_disk_error = [this, life = processes_.size()] {
     network_.world().after({}, [this, life] {

@@ -11,7 +11,7 @@ namespace weir::sim {
 /// One run of the production broker. Its Machine owns it.
 class BrokerProcess final : public Process {
  public:
-  BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options);
+  BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options, bool has_address);
 
   /// Is called with each frame from a client, just before the broker gets it.
   std::function<void(Bytes frame)> on_client_frame;
@@ -79,6 +79,7 @@ class Machine {
   std::uint64_t memory_in_use = 0;  ///< The memory use that its processes are told of.
   bool gone = false;                ///< Dead for good, or retired: nobody should wait for it.
   bool is_replaced = false;         ///< It is gone, and another machine has its name.
+  bool has_address = true;          ///< Otherwise calls to its address reach another machine, though it can still dial.
 
  private:
   SimNetwork& network_;

@@ -334,7 +334,8 @@ class Run {
       world_.run_for(heartbeat_timeout_);
   }
 
-  /// A broker is dead or frozen, and is replaced at a new address. Then the old one boots or wakes, and must exit.
+  /// A broker is dead or frozen, and is replaced. If it is frozen, its successor may get its address. Then the old one
+  /// boots or wakes, and must exit.
   void replace_broker() {
     begin("replaced");
     Machine& old = any_machine();
@@ -345,7 +346,7 @@ class Run {
     else
       old.crash(any_crash());
     world_.run_for(random_.scaled(1ms, 3 * heartbeat_timeout_));
-    Machine& successor = cluster_.replace(old);
+    Machine& successor = cluster_.replace(old, /*keeps_address=*/is_frozen && random_.percent(50));
     const auto has_enrolled = [&] {
       const std::string reply = cluster_.ask(successor, R"({"op":"membership","cached":true})");
       return reply.find("members") == reply.npos ? "the replacement has not enrolled" : "";

@@ -28,9 +28,9 @@ class Identity : public Story {
   }
 
   /// Replaces the stream's primary, which must be out of action, and returns its successor.
-  Machine& replace_primary() {
+  Machine& replace_primary(bool keeps_address = false) {
     pass(2s);
-    Machine& successor = cluster->replace(primary());
+    Machine& successor = cluster->replace(primary(), keeps_address);
     until([&] { return cluster->report().roles_of("a1") > 0; }, "the replacement to get logs");
     pass(5s);
     until_replicated();
@@ -175,6 +175,46 @@ TEST_F(Identity, AReplacedMachineThatBootsEmptyDoesNotDisplaceALiveHolder) {
   EXPECT_EQ(membership(), before);
 }
 
+TEST_F(Identity, AReplacedMachineThatBootsEmptyDoesNotDisplaceAHolderThatIsCutOffFromEtcd) {
+  begin();
+  Machine& old = primary();
+  old.crash();
+  Machine& successor = replace_primary();
+  std::vector<Host*> others{&cluster->etcd().host()};
+  for (Machine* machine : cluster->machines())
+    if (machine != &successor) others.push_back(&machine->host());
+
+  // First only the old machine reaches the holder, and then only the other brokers do.
+  for (const auto& out_of_reach : {others, std::vector{&cluster->etcd().host(), &old.host()}}) {
+    cluster->cut({&successor.host()}, out_of_reach);
+    start_empty({&old});
+    pass(20s);
+    EXPECT_FALSE(old.up());
+    release_all();
+    pass(5s);
+    ASSERT_TRUE(successor.up());
+    until_replicated();
+  }
+}
+
+TEST_F(Identity, TimeWithoutEtcdDoesNotCountForAReplacedMachineThatBootsEmpty) {
+  begin();
+  Machine& old = primary();
+  old.crash();
+  Machine& successor = replace_primary();
+  successor.process().pause();
+  start_empty({&old});
+  pass(2s);
+  cluster->etcd().set_down(true);
+  pass(20s);
+  cluster->etcd().set_down(false);
+  pass(2s);
+  successor.process().resume();
+  pass(10s);
+  EXPECT_FALSE(old.up());
+  EXPECT_TRUE(successor.up());
+}
+
 TEST_F(Identity, ABrokerMovesBackToItsFormerAddressOnceTheHolderIsDown) {
   begin();
   keep_busy(publisher(), subscriber());
@@ -227,19 +267,53 @@ TEST_F(Identity, NothingIsLostWhileOnlySomePeersKnowOfAReplacement) {
   EXPECT_TRUE(successor.up());
 }
 
-// A known issue: a tenure begins only at a new address.
-TEST_F(Identity, ExpectedToFailAMachineThatWakesExitsIfItsAddressHasPassedToAnother) {
+TEST_F(Identity, AMachineThatWakesExitsIfItsAddressHasPassedToAnother) {
   begin();
+  keep_busy(publisher(), subscriber());
   Machine& old = primary();
   old.process().pause();
-  pass(2s);
-  Machine& successor = cluster->replace(old, /*keeps_address=*/true);
-  pass(10s);
+  replace_primary(/*keeps_address=*/true);
   old.process().resume();
+  expect_to_exit_unnoticed(old);
+
+  said.clear();
+  old.start();  // As its supervisor would.
+  expect_to_exit_unnoticed(old);
+}
+
+TEST_F(Identity, OfTwoMachinesThatRunWithOneAddressOnlyOneGoesOn) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  Machine& old = primary();
+  Machine& successor = replace_primary(/*keeps_address=*/true);
+  EXPECT_FALSE(old.up());
+
+  // They also start at the same moment, with no write to etcd between them.
+  successor.crash();
   pass(5s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(old.up()));
-  for (Machine* machine : {&old, &successor}) machine->crash();
+  old.drive().damage(Damage::emptied);
+  old.start();
   successor.start();
+  pass(30s);
+  EXPECT_NE(old.up(), successor.up());
+  old.crash();
+  successor.start();
+}
+
+TEST_F(Identity, ADisplacedMachineGetsTheNameBackOnceItsRivalIsGone) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  Machine& old = primary();
+  Machine& successor = replace_primary(/*keeps_address=*/true);
+  ASSERT_FALSE(old.up());
+  successor.crash();
+  successor.gone = successor.is_replaced = old.has_address = true;
+  old.gone = old.is_replaced = false;
+  cluster->etcd().lose_data();  // So that it cannot even set its flag.
+  old.start();
+  pass(10s);
+  until_replicated();
+  EXPECT_GT(cluster->report().roles_of("a1"), 0);
 }
 
 // A known issue: such brokers do not know of the others, which have the data.
@@ -257,6 +331,49 @@ TEST_F(Identity, ExpectedToFailFoundersThatAreAllWipedWaitForBrokersThatJoinedLa
   pass(10s);
   EXPECTED_TO_FAIL(EXPECT_FALSE(cluster->etcd().keys().contains("root")));
   start_empty({&joiner});
+}
+
+TEST_F(Identity, BrokersThatJoinedLaterKeepTheirDataFromAClusterFoundedByMistakeAndCanRestoreTheirOwn) {
+  plan.brokers_in_site = {2};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_replicated();
+  const std::vector<Machine*> founders = cluster->machines(), joiners{&cluster->join(0), &cluster->join(0)};
+  until_replicated();
+  Subscriber& sub = subscriber("desk", "a1");
+  acknowledged(sub.subscribe(1, everything()));
+  sub.close();
+  until([&] { return sub.left(); });
+  Publisher& pub = publisher("feed", "a1");
+  const Publication& owed = acknowledged(pub.publish({"red"}));
+  pub.close();
+  command(*founders[1],
+          R"({"op":"drain","broker":"a1","state":"draining"})");  // So that no log has both copies on the founders.
+  pass(5s);
+  until_replicated();
+  ASSERT_EQ(cluster->report().roles_of("a1"), 0);
+
+  for (Machine* machine : cluster->machines()) machine->crash();
+  cluster->etcd().lose_data();
+  start_empty(founders);
+  until([&] { return cluster->etcd().keys().contains("root"); }, "a new cluster");
+  pass(2s);
+  for (Machine* joiner : joiners) {
+    const auto files = joiner->drive().files();
+    joiner->start();
+    pass(5s);
+    joiner->crash();
+    for (const auto& [segment, bytes] : files) EXPECT_TRUE(joiner->drive().files().at(segment).starts_with(bytes));
+  }
+  EXPECT_THAT(cluster->ask(*founders[0], R"({"op":"report"})"), testing::HasSubstr("founded by mistake"));
+
+  // The operator does as the guide says.
+  for (Machine* founder : founders) founder->crash();
+  cluster->etcd().lose_data();
+  for (Machine* joiner : joiners) joiner->start();
+  until([&] { return cluster->etcd().keys().contains("root"); }, "a rebuild to begin");
+  start_empty(founders);
+  until_received(app_near("a2").subscriber(sub.life()), owed);
 }
 
 TEST_F(Identity, AReplacedBrokerThatWakesExitsEvenIfItCannotReachEtcd) {

@@ -1,0 +1,19 @@
+# Two machines with one address both acted as the same broker
+
+**How it showed.** A broker froze, and its host name or floating address was given to a replacement. When the old process woke, peers
+took links from both in turn, and a stale copy could overwrite acknowledged events.
+
+**Cause.** A name's tenure rises only at a new address, and nothing else put two processes in order.
+
+**Fix.** Each process greets its peers with its *start*: etcd's revision when it started, and a rank. A peer refuses any process but the
+latest that it has met. A process that has only just started takes a higher rank if it finds a tie, or if it read an etcd that had gone
+back. Any other marks its disk as displaced, starts again, and challenges the holder. It exits if that is alive, so two supervisors do
+not pass the name to and fro. This needs no write to etcd, and covers a replacement that was given a copy of the old disk too.
+
+**Test.** `Identity.AMachineThatWakesExitsIf...`, `OfTwoMachinesThatRunWithOneAddress...` and `ADisplacedMachineGetsTheNameBack...`.
+The simulator's round `replaced` now passes on the address in some runs.
+
+**Cost.** The greeting has two more fields, and the journal's enrolment one. A process that is wrongly taken for the earlier one, which
+takes a late greeting from a dead one or an etcd that has gone back, is out of service for ten times `heartbeat_timeout`. Peers keep
+starts only in memory, so two processes can run side by side for as long as no peer meets both. To each peer that is one broker with an
+old disk.
