@@ -42,8 +42,10 @@ bool Salvage::skip_gap(const Backfill& backfill) {
   }
   if (local_log.is_complete() || !backfill.has_asked_everyone()) return false;
   const Offset nearest = std::max(local_log.newest_below(missing), backfill.newest_below_elsewhere());
-  const Offset previous = std::max({epoch_of(nearest) == epoch_of(missing) ? nearest : 0,
-                                    *std::prev(known_.lower_bound(missing)), local_log.trimmed()});
+  // Counts go on from one epoch to the next, so the predecessor of an epoch's first entry can be recognised too.
+  const bool belongs = epoch_of(nearest) == epoch_of(missing) || count_of(nearest) + 1 == count_of(missing);
+  const Offset previous =
+      std::max({belongs ? nearest : 0, *std::prev(known_.lower_bound(missing)), local_log.trimmed()});
   local_log.prepend(previous, storage_.state_machine().placeholder());
   return true;
 }

@@ -11,8 +11,8 @@ namespace weir {
 /// some of it, and a placeholder stands for each range that nobody has. A Replica owns one from the order until that is
 /// done.
 ///
-/// A copy may have entries of a branch that was abandoned, and those must not be delivered. So the history goes on
-/// below a gap only from an entry that is known to belong to it: a saved one, or one of the same epoch as the gap.
+/// A copy may have entries of a branch that was abandoned, which should not be delivered. So the history goes on below
+/// a gap only from a saved entry, from one of the same epoch as the gap, or from one whose count comes just before it.
 class Salvage {
  public:
   /// `copies` are those of all brokers in reach, ours among them.

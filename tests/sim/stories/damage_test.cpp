@@ -459,6 +459,28 @@ TEST_F(NewerThanTheSnapshot, ASessionThatHadTheLostEntryGoesOnAlthoughTheRecover
   until_received(sub, acknowledged(publisher().publish({"red"})));
 }
 
+TEST_F(DamagedDisk, TheEventsOfEarlierEpochsAreKeptIfTheFirstEntryOfOneIsLost) {
+  store_events();
+  absent->life().may_end_with = Code::data_lost;
+  feed->app().kill();
+  const LogId log = record_of(backup(), 0).log;
+  for (Machine* gone : {&primary(), &backup()}) {
+    kill_for_good(*gone);
+    pass(5s);
+    until_replicated();
+  }
+  for (Machine* holder : {&replacement(), &broker("a4")}) holder->crash(Crash::power_cut);
+  for (Machine* holder : {&replacement(), &broker("a4")}) {
+    for (const StoredRecord& record : records_on(holder->drive()))
+      if (record.log == log && record.is_entry() && epoch_of(record.offset) >= 2)
+        spoil(holder->drive(), record, world.random());
+    holder->start();
+  }
+  pass(5s);
+  command(broker("a4"), R"({"op":"recover","log":"stream-0","empty":true})");
+  expect_a_loss_after_all_but({});
+}
+
 TEST_F(DamagedDisk, TheEventsOnAFormerHolderAreKeptIfBothHoldersAreGone) {
   store_events();
   absent->life().may_end_with = Code::data_lost;
