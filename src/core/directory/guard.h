@@ -158,6 +158,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   std::string trouble_with_poll() const;
 
   std::optional<Entries> names() override { return names_(); }
+  bool is_out_of_reach(const std::string& broker) override;
   void on_foreign_root() override;
   void on_generation(std::uint64_t generation) override;
   void on_rebuild_joined() override;

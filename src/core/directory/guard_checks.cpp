@@ -144,6 +144,11 @@ bool Guard::order_rebuild(std::set<std::string> without) {
   return rebuild_ != nullptr;
 }
 
+bool Guard::is_out_of_reach(const std::string& broker) {
+  const BrokerId id = is_enrolled() ? context_.cluster.membership.find(broker) : kNoBroker;
+  return id == kNoBroker || (!peers_.reach(id) && peers_.is_down(id));
+}
+
 void Guard::on_foreign_root() {
   if (!is_enrolled()) return runtime_.on_foreign_etcd();
   if (!std::exchange(is_etcd_foreign_, true))

@@ -180,7 +180,9 @@ void Rebuild::wait_for_others(Membership membership, const Store::Value& stored,
            [this](const Store::Answer& answer) { on_root(answer.value); });
     });
   }
-  const auto is_given_up = [this](const std::string& name) { return given_up_.contains(name); };
+  const auto is_given_up = [this](const std::string& name) {
+    return given_up_.contains(name) && owner_.is_out_of_reach(name);
+  };
   if (std::ranges::all_of(attempt.waiting_for, is_given_up)) {
     for (Member& member : membership.members)
       if (std::ranges::count(attempt.waiting_for, member.name)) member.draining = member.retired = true;

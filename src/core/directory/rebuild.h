@@ -25,11 +25,13 @@ using Entries = std::vector<std::pair<std::string, Directory::Value>>;
 /// Every step may be repeated. If etcd may have gone back again meanwhile, the broker begins again at step 1.
 class Rebuild {
  public:
-  /// What a rebuild needs from the rest of the broker. Any of these calls but names() may destroy the Rebuild.
+  /// What a rebuild needs from the rest of the broker. Any of these calls but the first two may destroy the Rebuild.
   class Owner {
    public:
     /// The entries for the publishers and sessions in this broker's logs, or nothing if they cannot be read yet.
     virtual std::optional<Entries> names() = 0;
+    /// Dials the broker of that name, unless it is linked, and returns whether the last call failed.
+    virtual bool is_out_of_reach(const std::string& broker) = 0;
     virtual void on_foreign_root() = 0;
     /// etcd has no root. Returns whether this broker has enough of its cluster to begin a rebuild.
     virtual bool on_empty_etcd() = 0;
@@ -50,7 +52,8 @@ class Rebuild {
   void work();
   /// For a value that this broker learns from a peer after the rebuild has begun.
   void add(const std::string& key, const Directory::Value& value);
-  /// Records an operator's assurance that these brokers are gone. They are retired once all others are done.
+  /// Records an operator's assurance that these brokers are gone. They are retired once all others are done. The
+  /// assurance may be old by then, so none is retired while it answers calls.
   void go_without(std::set<std::string> brokers) { given_up_ = std::move(brokers); }
 
   bool has_joined() const { return attempt_->generation != 0; }

@@ -266,6 +266,30 @@ TEST_F(EtcdLoss, ARebuildWaitsForADeadBrokerUntilAnOperatorGivesItUp) {
   expect_names_to_be_known();
 }
 
+/// The order may be old: its command may have timed out while another broker was down, or its request may be late.
+TEST_F(EtcdLoss, ARebuildDoesNotLeaveOutABrokerThatHasComeBackSinceItWasGivenUp) {
+  begin();
+  use_names();
+  Machine &given_up = primary(), &awaited = broker("b2");
+  for (Machine* machine : {&given_up, &awaited}) machine->process().pause();
+  etcd().lose_data();
+  pass(5s);
+  command(edge(), R"({"op":"rebuild","replace":0,"without":["a1"]})");
+  pass(5s);
+
+  cluster->cut({&given_up.host()}, {&etcd().host()});  // It is merely the last to do its part.
+  given_up.process().resume();
+  pass(5s);
+  awaited.process().resume();
+  pass(10s);
+  EXPECT_FALSE(decode_directory_value<directory::Root>(etcd().keys().at(directory::Root::kKey).bytes)->is_complete);
+
+  release_all();
+  until_rebuilt();
+  EXPECT_THAT(cluster->ask(edge(), R"({"op":"membership"})"), Not(HasSubstr(R"("retired":true)")));
+  expect_names_to_be_known();
+}
+
 TEST_F(EtcdLoss, ARebuildKeepsTheNamesAndPlacementsOfLogsWhoseHoldersAreAllGone) {
   begin();
   subscriber("desk", "b5").close();
