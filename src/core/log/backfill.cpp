@@ -12,6 +12,17 @@ using namespace replication;
 constexpr std::size_t kRepliesAhead = 16;
 constexpr Duration kPauseForReading = 2ms;
 
+namespace {
+/// History comes at one reply for each round trip, so on a long path a reply has several small chunks.
+std::uint64_t reply_bytes(std::uint64_t chunk_bytes, Duration round_trip) {
+  constexpr Duration kRoundTripForEachChunk = 8ms;
+  constexpr std::int64_t kMostChunks = 16;
+  constexpr std::uint64_t kEnoughBytes = 128 << 10;
+  const std::uint64_t chunks = std::min<std::int64_t>(round_trip / kRoundTripForEachChunk, kMostChunks);
+  return std::max(chunk_bytes, std::min(chunks * chunk_bytes, kEnoughBytes));
+}
+}  // namespace
+
 void Backfill::work(std::array<BrokerId, 2> holders) {
   const LogServices& services = storage_.services();
   lower_target(holders[0]);
@@ -87,10 +98,12 @@ void Backfill::on(Link from, const Fetch& fetch) {
   Fetched reply{storage_.id(), local_log.trimmed()};
   // Entries that we have set aside will do too. They may be cut off from our head by damage of our own.
   if (const EntryIndex* run = local_log.run_with(fetch.offset)) {
+    const LogServices& services = storage_.services();
+    const std::uint64_t most_bytes =
+        reply_bytes(services.context.settings.chunk_bytes, services.peers.round_trip(from));
     std::size_t bytes = 0;
     auto entry = run->after(fetch.offset);
-    for (Offset next = fetch.offset;
-         next > std::max(run->start(), fetch.trimmed) && bytes < storage_.services().context.settings.chunk_bytes;) {
+    for (Offset next = fetch.offset; next > std::max(run->start(), fetch.trimmed) && bytes < most_bytes;) {
       if (!local_log.fetch(*--entry)) {
         reply.is_still_reading = reply.entries.empty();
         break;

@@ -279,6 +279,27 @@ TEST_F(LongHistory, FailsOverToABrokerWhereItFits) {
   until_replicated();
 }
 
+/// At one chunk for each round trip, the 50 chunks would take ten seconds.
+TEST_F(LongHistory, IsCopiedToAFarSiteInFewRoundTrips) {
+  for (Machine* machine : cluster->machines())
+    if (machine->host().site == 1) machine->host().distance = 100ms;
+  for (const char* name : {"a3", "a4"}) {
+    drain(broker(name));
+    until([&] { return cluster->report().roles_of(name) == 0; }, "the drain");
+  }
+  backup().crash();
+  const auto new_backup = [&]() -> std::optional<ClusterReport::Copy> {
+    const ClusterReport report = cluster->report();
+    const ClusterReport::Copy* copy = report.find(kStream, "backup");
+    return copy ? std::optional(*copy) : std::nullopt;
+  };
+  until([&] { return new_backup().has_value(); }, "a new backup");
+  ASSERT_EQ(broker(new_backup()->broker).host().site, 1);
+  pass(4s);
+  EXPECT_TRUE(new_backup().value().complete);
+  backup().start();
+}
+
 TEST_F(LongHistory, MovesOnFromABackupThatIsTooSmallOnceAnotherHasRoom) {
   for (Machine* machine : cluster->machines())
     if (machine != &primary() && machine != &backup())
