@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <array>
+
 namespace weir {
 namespace {
 
@@ -32,6 +34,14 @@ std::optional<std::uint64_t> end_of_likely_body(Bytes bytes) {
   return end;
 }
 
+/// A segment's file may end with a gigabyte of zeros, so this compares many bytes at a time.
+std::size_t count_leading_zeros(Bytes bytes) {
+  static constexpr std::array<char, 1024> kZeros{};
+  std::size_t count = 0;
+  while (bytes.substr(count).starts_with(Bytes(kZeros.data(), kZeros.size()))) count += kZeros.size();
+  return std::min(bytes.find_first_not_of('\0', count), bytes.size());
+}
+
 }  // namespace
 
 std::optional<Record> SegmentScanner::next() {
@@ -55,7 +65,7 @@ std::optional<Record> SegmentScanner::search_from(std::uint64_t byte_offset) {
     if (bytes.size() <= kRecordHeaderBytes) return std::nullopt;
     // Most of what follows the last record is zeros, and no record's first field begins with one.
     if (bytes[kRecordHeaderBytes] == 0) {
-      byte_offset += std::min(bytes.find_first_not_of('\0', kRecordHeaderBytes), bytes.size()) - kRecordHeaderBytes - 1;
+      byte_offset += count_leading_zeros(bytes.substr(kRecordHeaderBytes)) - 1;
       continue;
     }
     const std::optional<std::uint64_t> end_of_body = end_of_likely_body(bytes);

@@ -2,12 +2,19 @@
 
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
 
 using testing::Contains;
 using testing::HasSubstr;
+
+/// A session whose client is merely killed would never be ended for room.
+void close_for_now(Subscriber& sub, World& world) {
+  sub.close();
+  EXPECT_TRUE(world.run_until([&] { return sub.left(); }, 30s, 100us));
+}
 
 /// Three brokers with small disks. Each leads one stream and backs another.
 class SmallDisks : public Story {
@@ -32,6 +39,7 @@ class SmallDisks : public Story {
     cluster->history().disk_was_full = true;
     absent = &subscriber("absent", "a2");
     acknowledged(absent->subscribe(1, topic_is("red")));
+    if (plan.settings.when_full == "end-sessions") close_for_now(*absent, world);
     absent->app().kill();
     for (const char* near : {"a1", "a2", "a3"})
       for (int number = 0; number < 4; ++number) pubs.push_back(&publisher(fmt::format("{}-{}", near, number), near));
@@ -259,6 +267,7 @@ class LongHistory : public Story {
     cluster->history().disk_was_full = true;
     absent = &subscriber();
     acknowledged(absent->subscribe(1, topic_is("red")));
+    if (plan.settings.when_full == "end-sessions") close_for_now(*absent, world);
     absent->app().kill();
     publish_bulk(publisher(), "red", 200);
   }
@@ -366,6 +375,17 @@ TEST_F(BackupWithoutHistory, TakesOverFromAnEmptiedPrimaryOnceItHasRoomForTheFor
   pass(20s);
   stand_in->drive().make_roomy();
   acknowledged(pub->publish({"red"}));
+}
+
+/// This shows a known issue, so its check is expected to fail. Only a holder can take over, and only with the history.
+TEST_F(BackupWithoutHistory, DoesNotYetHandTheLogToTheFormerBackupWhenThePrimaryIsLost) {
+  kill_for_good(primary());
+  backup().start();
+  const Publication& event = pub->publish({"red"});
+  pass(1min);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(event.acknowledged()));
+  stand_in->drive().make_roomy();
+  acknowledged(event);
 }
 
 class BackupWithoutHistoryThatEndsSessions : public BackupWithoutHistory {
