@@ -7,6 +7,6 @@ in another site, and were still waiting for its copy 75 s after the last fault.
 
 **Fix.** A reply has one chunk for each 8 ms of the round trip, up to 16 chunks or 128 KiB.
 
-**Test.** `LongHistory.IsCopiedToAFarSiteInFewRoundTrips`.
+**Test.** `CachedHistory.IsCopiedToAFarSiteInFewRoundTrips`.
 
 **Cost.** None at the default `chunk_bytes`, where nothing changes. There a log's history still crosses a round trip of 60 ms at about 2 MB a second.

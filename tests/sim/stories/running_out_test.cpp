@@ -288,14 +288,21 @@ TEST_F(LongHistory, FailsOverToABrokerWhereItFits) {
   until_replicated();
 }
 
+/// The primary has it all in memory, so no reply is cut short by a read from the disk.
+class CachedHistory : public LongHistory {
+ protected:
+  CachedHistory() { plan.settings.cache_bytes = 1 << 20; }
+};
+
 /// At one chunk for each round trip, the 50 chunks would take ten seconds.
-TEST_F(LongHistory, IsCopiedToAFarSiteInFewRoundTrips) {
+TEST_F(CachedHistory, IsCopiedToAFarSiteInFewRoundTrips) {
   for (Machine* machine : cluster->machines())
     if (machine->host().site == 1) machine->host().distance = 100ms;
   for (const char* name : {"a3", "a4"}) {
     drain(broker(name));
     until([&] { return cluster->report().roles_of(name) == 0; }, "the drain");
   }
+  pass(10s);  // The brokers measure the new round trips.
   backup().crash();
   const auto new_backup = [&]() -> std::optional<ClusterReport::Copy> {
     const ClusterReport report = cluster->report();
