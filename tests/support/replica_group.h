@@ -51,6 +51,7 @@ class ReplicaGroup {
    public:
     Process(ReplicaGroup& group, BrokerId self, MemoryDisk& disk)
         : group_(group), disk_(disk), context_(group, self), journal_(context_, disk) {
+      peers_.raise_start(group.starts_);  // As if the directory had been written since the last start.
       auto found = std::make_unique<LocalLog>(journal_, kLog);
       journal_.load([&](const Record& record, Location location) { found->restore(record, location); });
       found->end_restoring();
