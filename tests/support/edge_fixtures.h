@@ -279,7 +279,6 @@ class ChangesFixture : public CatchUpFixture {
   void on_progress(Session& session) override { changes.wake(session); }
   void on_batches_saved(const std::vector<SessionRef>& saved) override { changes.on_batches_saved(saved); }
   void on_stopping(Session& session) override {
-    quotas.on_stopping(session);
     changes.on_stopping(session);
     CatchUpFixture::on_stopping(session);
   }

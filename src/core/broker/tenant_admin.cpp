@@ -51,7 +51,7 @@ json::object describe(const Account& account) {
   for (const auto& [name, quota] : quota_fields(tenant.quotas)) fields[name] = *quota;
   json::object used;
   for (const auto& [amount, key, noun] : kResources)
-    if (tenant.quotas.most.*amount) used[key] = account.here.*amount + account.elsewhere.*amount;
+    if (tenant.quotas.most.*amount) used[key] = account.usage_here().*amount + account.elsewhere.*amount;
   fields["used"] = std::move(used);
   return fields;
 }

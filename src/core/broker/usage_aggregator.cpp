@@ -15,7 +15,7 @@ constexpr std::uint64_t kFilterBytesStep = 4096, kFilterWorkStep = 64;
 
 /// A resource that has no quota is reported as zero, so that it causes no messages.
 Usage usage_to_report(const Account& account) {
-  Usage usage = account.here;
+  Usage usage = account.usage_here();
   usage.filter_bytes -= usage.filter_bytes % kFilterBytesStep;
   usage.filter_work -= usage.filter_work % kFilterWorkStep;
   for (const Resource& resource : kResources)

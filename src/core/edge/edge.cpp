@@ -63,7 +63,6 @@ void Edge::disconnect(ConnectionId id) {
 }
 
 void Edge::on_stopping(Session& session) {
-  quotas_.on_stopping(session);
   changes_.on_stopping(session);
   dispatcher_.discard_held(session);
   catch_up_.on_stopping(session);

@@ -4,6 +4,12 @@
 
 namespace weir {
 
+Usage Account::usage_here() const {
+  Usage usage = here;
+  usage.filter_bytes -= std::min(usage.filter_bytes, departing_bytes);
+  return usage;
+}
+
 Result<std::string> Account::publisher_name(std::string_view own_name) const {
   if (!tenant.rights.public_names) return pseudonym(tenant.pseudonym_key, session_name(own_name));
   if (own_name.starts_with(kPseudonymMark)) return Error{Code::invalid_name, "a public name cannot start with ~"};
@@ -44,7 +50,7 @@ Error Account::refusal(const Resource& resource) const {
 bool Accounts::has_room(const Account& account, const Resource& resource, std::uint64_t more, Instant now) const {
   const std::uint64_t most = account.tenant.quotas.most.*resource.amount;
   const std::uint64_t elsewhere = now < double_counted_until ? 0 : account.elsewhere.*resource.amount;
-  return most == 0 || account.here.*resource.amount + elsewhere + more <= most;
+  return most == 0 || account.usage_here().*resource.amount + elsewhere + more <= most;
 }
 
 }  // namespace weir

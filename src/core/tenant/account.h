@@ -34,7 +34,13 @@ struct Account {
   std::uint64_t pending_bytes = 0;       ///< Of its requests that are being held here.
   std::uint64_t checkpoint_bytes = 0;    ///< Of the checkpoints that its clients have not confirmed.
   std::uint64_t summary_bytes = 0;       ///< What its filters here count for in summaries. Part of `here.filter_bytes`.
-  std::uint64_t publishers_bound = 0;    ///< How many bindings this process has written for its publishers.
+  /// The part of `here.filter_bytes` that is counted twice: in the records of sessions that have stopped, and in
+  /// `summary_bytes` until their filters have all been retired.
+  std::uint64_t departing_bytes = 0;
+  std::uint64_t publishers_bound = 0;  ///< How many bindings this process has written for its publishers.
+
+  /// What counts against its quotas at this broker.
+  Usage usage_here() const;
 
   /// The name under which the cluster keeps one of the tenant's sessions: TENANT/NAME.
   std::string session_name(std::string_view own_name) const { return name + '/' + std::string(own_name); }

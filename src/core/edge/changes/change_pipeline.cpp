@@ -119,10 +119,10 @@ void ChangePipeline::end_after_gap(Session& session) {
 
 void ChangePipeline::on_stopping(Session& session) {
   Session::Changes& changes = session.changes.edit();
-  for (const auto& [id, version] : changes.versions) dispatcher_.retire(version);
-  for (const Change& change : changes.pending)
-    if (change.replaces != kNoVersion) dispatcher_.retire(change.replaces);
-  changes.versions.clear();
+  std::vector<Version> replaced;
+  for (const Change& change : std::span(changes.pending).first(changes.admitted))
+    if (change.replaces != kNoVersion) replaced.push_back(change.replaces);
+  dispatcher_.retire_all(session, std::exchange(changes.versions, {}), std::move(replaced));
   changes.pending.clear();
   release_spare_room(changes);
   changes.admitted = 0;

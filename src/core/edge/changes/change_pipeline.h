@@ -41,7 +41,7 @@ class ChangePipeline final : public Checkpoints::Listener {
   void add_stored_filter(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost);
   /// Closes the session once its changes have been answered and the client has confirmed all that it was sent.
   void close_gracefully(Session& session);
-  /// Retires all the session's filters, and drops its pending changes.
+  /// Has all the session's filters retired, and drops its pending changes.
   void on_stopping(Session& session);
 
   // ---- The steps ----

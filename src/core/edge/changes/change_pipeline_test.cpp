@@ -342,16 +342,73 @@ TEST_F(ChangesAtQuotaTest, ASessionThatLeavesBeforeItsLastBatchIsAppendedCountsW
   EXPECT_FALSE(second_may_subscribe());
 }
 
-/// This shows a known issue, so its last check is expected to fail. With a million filters, that one step can make the
-/// turn so long that the broker is taken for dead.
-TEST_F(ChangePipelineTest, AStoppingSessionsFiltersAreNotYetRetiredOverSeveralTurns) {
-  FakeWorkClock slow(1ms);
-  context.work_clock = &slow;
-  const Filter filter = *Filter::parse("x > 100");
-  for (int id = 0; id < 20'000; ++id) changes.add_stored_filter(*session, id, filter, filter.footprint().cost(7));
-  ASSERT_NE(session->delivery().loaded, Cost{});
-  changes.on_stopping(*session);
-  EXPECTED_TO_FAIL(EXPECT_NE(session->delivery().loaded, Cost{}));
+/// A session has more filters than can be retired in a turn, each of which names a value of its own.
+struct ALargeSession : ChangePipelineTest {
+  static constexpr int kFilters = 300;
+
+  ALargeSession() {
+    for (int id = 0; id < kFilters; ++id)
+      changes.receive({kOtherClient, 1}, {.channel = 1,
+                                          .number = std::uint64_t(id) + 1,
+                                          .op = Op::subscribe,
+                                          .id = id,
+                                          .selector = fmt::format("x = {}", id)});
+    for (int round = 0; round < 10; ++round) complete();
+    EXPECT_EQ(large->record().selectors.size(), kFilters);
+    clients.read(kOtherClient);
+    context.work_clock = &slow;
+  }
+
+  FakeWorkClock slow{1ms};
+  Account& account = context.tenants.accounts["t"];
+  SessionRef large = add_session("t/large", {kOtherClient, 1});
+};
+
+TEST_F(ALargeSession, IsRetiredOverManyTurnsThatFollowAtOnce) {
+  const std::uint64_t one_filter = large->delivery().loaded.bytes / kFilters;
+  sessions.remove(*large);
+  for (std::uint64_t left = kFilters; left > 0;) {
+    context.clock.next_turn = kNever;
+    dispatcher.end_turn();
+    const std::uint64_t before = std::exchange(left, large->delivery().loaded.bytes / one_filter);
+    ASSERT_THAT(before - left, testing::AllOf(testing::Gt(0u), testing::Le(12u)));
+    EXPECT_TRUE(left == 0 || context.clock.next_turn == context.clock.now);
+  }
+  for (int turn = 0; turn < kFilters; ++turn) dispatcher.end_turn();
+  EXPECT_EQ(dispatcher.size(), 0u);
+  EXPECT_EQ(large->use_count(), 1u);
+}
+
+TEST_F(ALargeSession, MatchesNothingWhileItIsRetiredThoughItsConnectionIsGoneAndItHasComeBack) {
+  context.tenants.operator_hash =
+      "secure";  // The Dispatcher then looks at the connection of each session that matches.
+  const SessionTable::Number number = large->number();
+  sessions.disconnect(*large->connection);
+  large = nullptr;
+  Session& back = sessions.add(*group, {kOtherClient, 1}, "t/large");
+  group->attach(back, number);
+  back.state = Session::State::live;
+  const Filter filter = *Filter::parse("x >= 0");
+  changes.add_stored_filter(back, 1000, filter, filter.footprint().cost(6));
+  for (int x = 0; x < kFilters; ++x) {
+    deliver(x);
+    dispatcher.charge_tenants();
+    ASSERT_THAT(clients.read(kOtherClient), ElementsAre(fmt::format("event {} to 1:1000", head)));
+  }
+  EXPECT_EQ(dispatcher.size(), 1u);
+}
+
+TEST_F(ALargeSession, CountsTheSameAgainstItsTenantWhileItIsRetired) {
+  quotas.count_usage();
+  const Usage before = account.usage_here();
+  sessions.remove(*large);
+  for (int turn = 0; turn < kFilters; ++turn) {
+    ASSERT_EQ(account.usage_here(), before) << turn;
+    if (turn % 7 == 3) quotas.count_usage();
+    dispatcher.end_turn();
+  }
+  EXPECT_EQ(account.here, before);
+  EXPECT_EQ(account.summary_bytes, 0u);
 }
 
 }  // namespace

@@ -81,6 +81,40 @@ void Dispatcher::retire(Version version) {
   retired_.push_back(version);
 }
 
+void Dispatcher::retire_all(Session& session, Versions current, std::vector<Version> replaced) {
+  if (current.empty() && replaced.empty()) return;
+  if (Account* account = session.account) {
+    // A session that is away counts for its share of the summaries, which KeyCounts refunds only bit by bit.
+    account->here.filter_bytes += session.delivery().summary_share;
+    account->departing_bytes += session.delivery().summary_share;
+  }
+  Departure& departure = departures_.emplace_back(Departure{&session, std::move(current), std::move(replaced)});
+  departure.next = departure.current.begin();
+}
+
+void Dispatcher::retire_departed(Work most) {
+  if (departures_.empty()) return;
+  Stopwatch stopwatch(context_.work_clock);
+  for (Work work = 0; !departures_.empty() && work <= most;) {
+    auto& [session, current, replaced, next] = departures_.front();
+    Version version = kNoVersion;
+    if (replaced.empty()) {
+      version = next->second;
+      ++next;
+    } else {
+      version = replaced.back();
+      replaced.pop_back();
+    }
+    WEIR_CHECK(versions_[version].session == session && versions_[version].phase != Phase::retired);
+    if (session->account) session->account->departing_bytes -= keys_.share(version);
+    retire(version);
+    if (next == current.end() && replaced.empty()) departures_.pop_front();
+    work += std::max(cost(version).work_to_load() / 4, stopwatch.lap());
+  }
+  context_.tenants.accounts.has_unreported_usage = true;
+  if (!departures_.empty()) context_.clock.wake_at(context_.clock.now);
+}
+
 void Dispatcher::remove_from_summary(Version version) {
   Summary::Member& member = versions_[version].member;
   if (member != kNone) summary_.remove(member);
@@ -104,7 +138,7 @@ void Dispatcher::sort_by_session(const Matches::Tags& matches) {
   if (matches_.size() < matches.size()) matches_.resize(2 * matches.size());
   for (std::uint32_t match = 0; match < matches.size(); ++match) {
     const Entry& entry = versions_[matches[match]];
-    if (entry.phase == Phase::retired) continue;
+    if (is_void(entry)) continue;
     Session& session = *entry.session;
     Session::Matching& matching = session.matching.edit();
     const bool is_first = matching.last_event != event_;
@@ -204,7 +238,7 @@ void Dispatcher::begin_frame(ClientConnection& connection) {
 }
 
 Account* Dispatcher::account_of(Version version) const {
-  return versions_[version].phase == Phase::retired ? nullptr : versions_[version].session->account;
+  return is_void(versions_[version]) ? nullptr : versions_[version].session->account;
 }
 
 /// A replay stops between events long before it has done this much, so only a single costly event can exceed it.
@@ -231,14 +265,14 @@ bool Dispatcher::on_check(std::uint32_t version, Work work, std::size_t event) {
   if (!must_deliver_one_ || event > 0) return false;
   // A replay's first event is taking too long. It is abandoned only if the filters to blame are retired, or if their
   // tenant will be shed for it. Otherwise the replay would meet the same event in every turn.
-  const Work work_to_blame = versions_[version].phase == Phase::retired ? totals.total() : totals.part_of(account);
+  const Work work_to_blame = is_void(versions_[version]) ? totals.total() : totals.part_of(account);
   return work_to_blame <= most_work_of_a_replay();
 }
 
 /// Lets the index skip the filters of sessions that would not be sent the event. All sessions share the index, so every
 /// replay would otherwise pay for the most expensive tenant's filters.
 bool Dispatcher::wants(std::uint32_t version) const {
-  if (versions_[version].phase == Phase::retired) return false;
+  if (is_void(versions_[version])) return false;
   const Session& session = *versions_[version].session;
   const bool is_served =
       is_replaying_ ? session.progress().replayed == replaying_.cursor : session.state == State::live;
@@ -246,7 +280,7 @@ bool Dispatcher::wants(std::uint32_t version) const {
 }
 
 void Dispatcher::on_walk(std::uint32_t version, Work work) {
-  if (versions_[version].phase == Phase::retired) walk_of_retired_ += work;
+  if (is_void(versions_[version])) walk_of_retired_ += work;
   (is_replaying_ ? replay_ : live_).work.add(account_of(version), work);
 }
 
@@ -320,7 +354,7 @@ std::size_t Dispatcher::match(std::span<const Bytes> events, MatchingWork& work)
 const Session* Dispatcher::session_at_work() const {
   if (const auto loading = load_marker_.subject()) return *loading;
   const auto version = check_marker.subject();
-  return version && versions_[*version].phase != Phase::retired ? versions_[*version].session : nullptr;
+  return version && !is_void(versions_[*version]) ? versions_[*version].session : nullptr;
 }
 
 /// Events are matched in groups, because most of the index is out of the cache and the misses can then overlap.
@@ -529,8 +563,10 @@ void Dispatcher::end_turn() {
   const Work matching = std::exchange(work_since_clearing_, 0);
   // The walk is only estimated, so it is compared with the other estimates and not with the time that was measured.
   const Work estimated_matching = matching - std::min(matching, std::exchange(missed_by_estimates_, 0));
-  if (matching > 0 || retired_out_of_index_ == retired_.size())
+  if (matching > 0 || (retired_out_of_index_ == retired_.size() && departures_.empty()))
     has_cleared_index_first_ = std::exchange(walk_of_retired_, 0) > std::max(kLeastWork, estimated_matching / 2);
+  const Work per_turn = context_.settings.matching_per_turn / 1ns;
+  retire_departed(std::clamp(matching, per_turn / 8, per_turn / 2));
   if (has_cleared_index_first_) return clear_index_first();
   if (matching < kLeastWork && (rests_from_clearing() || context_.puts_off())) return;
   constexpr std::size_t kTogether = 16;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "core/cluster/context.h"
 #include "core/edge/delivery/form_counts.h"
 #include "core/edge/delivery/key_counts.h"
@@ -19,8 +21,8 @@ namespace weir {
 /// turn. Live events cannot wait, so they are dropped, and the caller must make the sessions that missed them fall
 /// behind.
 ///
-/// Every version of a session must be retired before the session is destroyed, and forget() must be called for a
-/// connection before that is destroyed.
+/// Every version of a session must be given to retire() or retire_all() before the session is destroyed, and forget()
+/// must be called for a connection before that is destroyed.
 class Dispatcher final : private CheckObserver {
  public:
   /// The stages of a version's life, in order. A stored filter skips `entering`, and any stage may lead to `retired`.
@@ -57,6 +59,9 @@ class Dispatcher final : private CheckObserver {
   void set_phase(Version version, Phase phase) { versions_[version].phase = phase; }
   /// The version matches nothing from now on. A later end_turn() clears it from the index and the summary.
   void retire(Version version);
+  /// Takes all the versions of a session that is stopping. They match nothing once it has stopped, but there may be
+  /// millions, so end_turn() retires them a slice at a time. The same name may be opened again meanwhile.
+  void retire_all(Session& session, Versions current, std::vector<Version> replaced);
   void remove_from_summary(Version version);
   std::size_t size() const { return index_.size(); }
   const FormCounts& forms() const { return forms_; }
@@ -107,7 +112,7 @@ class Dispatcher final : private CheckObserver {
   /// The connections written to in this turn.
   const std::vector<ClientConnection*>& written() const { return written_; }
   void forget(ClientConnection& connection);
-  /// Ends the use of the output buffers, and clears some retired versions from the index and the summary.
+  /// Ends the use of the output buffers, retires some versions, and clears some from the index and the summary.
   void end_turn();
 
  private:
@@ -135,6 +140,17 @@ class Dispatcher final : private CheckObserver {
   };
   static_assert(sizeof(Entry) == 32);
 
+  /// A session that has stopped, and its versions that have yet to be retired. It must not move, because of `next`.
+  struct Departure {
+    SessionRef session;
+    Versions current;
+    std::vector<Version> replaced;
+    Versions::const_iterator next;
+  };
+
+  /// Whether the version is retired, or is waiting to be. A session's `connection` may dangle if this is true.
+  static bool is_void(const Entry& entry) { return entry.phase == Phase::retired || !entry.session->is_active(); }
+  void retire_departed(Work most);
   /// Calls deliver(event, session) for each session with a match, whose list of matches is then ready. Returns the
   /// index of the first event that there was no time or room for.
   template <class Deliver>
@@ -175,6 +191,7 @@ class Dispatcher final : private CheckObserver {
   Index index_;
   std::vector<Entry> versions_;
   std::vector<Version> free_, retired_;
+  std::deque<Departure> departures_;
   FormCounts forms_;  ///< Counts each tenant's versions until they are cleared from the index.
   KeyCounts keys_;    ///< Counts each tenant's versions until they are retired.
 

@@ -56,9 +56,7 @@ FilterLoader::Outcome FilterLoader::load(Session& session, int& budget) {
   const Selectors& selectors = session.record().selectors;
   const std::size_t already_loaded = session.changes().versions.size();
   WEIR_CHECK(session.changes().admitted == 0 && already_loaded <= selectors.size());
-  auto next = selectors.begin();
-  for (std::size_t skipped = 0; skipped < already_loaded; ++skipped) ++next;
-  for (; next != selectors.end(); ++next) {
+  for (auto next = selectors.after(already_loaded); next != selectors.end(); ++next) {
     if (budget <= 0) return Outcome::out_of_budget;
     if (load_pacer_.must_wait(session, context_.clock.now)) return Outcome::paced;
     dispatcher_.prepare_to_add();

@@ -181,9 +181,4 @@ void QuotaKeeper::on_loaded(const Session& session) {
     session.account->here.filter_bytes -= stored.bytes - loaded.bytes;
 }
 
-/// KeyCounts is about to refund the session's summary entries, so the session's share of them is charged again.
-void QuotaKeeper::on_stopping(const Session& session) {
-  if (session.account) session.account->here.filter_bytes += session.delivery().summary_share;
-}
-
 }  // namespace weir

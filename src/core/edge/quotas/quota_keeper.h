@@ -40,8 +40,6 @@ class QuotaKeeper {
   std::uint64_t bytes_loaded() const { return bytes_loaded_; }
   /// The session's stored filters are all loaded, so they count from now on in place of the cost in its record.
   void on_loaded(const Session& session);
-  /// Call it before the session's versions are retired.
-  void on_stopping(const Session& session);
 
  private:
   std::int64_t growth_of_summaries(const Session& session, const Filter& filter, Version replaces) const;

@@ -86,6 +86,14 @@ void Selectors::split(Block& block) {
   blocks_.insert(blocks_.begin() + (&block - blocks_.data()) + 1, std::move(upper));
 }
 
+Selectors::Iterator Selectors::after(std::size_t count) const {
+  std::span<const Block> blocks = compact();
+  for (; !blocks.empty() && blocks.front().count <= count; blocks = blocks.subspan(1)) count -= blocks.front().count;
+  Iterator next(blocks);
+  for (; count > 0 && next != end(); --count) ++next;
+  return next;
+}
+
 std::size_t Selectors::size() const {
   std::size_t count = 0;
   for (const Block& block : compact()) count += block.count;

@@ -55,6 +55,8 @@ class Selectors {
   /// Takes time in proportion to size().
   std::optional<Bytes> find(wire::SubscriptionId id) const;
   Iterator begin() const { return Iterator(compact()); }
+  /// Begins after that many subscriptions. It reads at most one block to get there.
+  Iterator after(std::size_t count) const;
   std::default_sentinel_t end() const { return {}; }
 
  private:

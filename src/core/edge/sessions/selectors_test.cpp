@@ -50,5 +50,14 @@ TEST(Selectors, SoDoThoseOfASessionThatNeedsManyBlocks) {
   }
 }
 
+TEST(Selectors, CanBeReadOnFromAnyPlaceInAnyBlock) {
+  constexpr int kCount = 100;
+  Selectors selectors;
+  for (int id = 0; id < kCount; ++id) selectors.put(id, std::string(50'000, 'a'));
+  for (int count = 0; count < kCount; ++count) ASSERT_EQ(selectors.after(count)->id, count);
+  EXPECT_TRUE(selectors.after(kCount) == selectors.end());
+  EXPECT_TRUE(Selectors().after(0) == selectors.end());
+}
+
 }  // namespace
 }  // namespace weir
