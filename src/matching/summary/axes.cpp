@@ -58,7 +58,7 @@ AxisId Axes::intern(Bytes attribute, Facet facet, std::uint8_t length) {
       return use(i);
   const Dimension dimension{std::string(attribute), facet, length};
   if (const auto known = ids_.find(dimension); known != ids_.end()) return use(known->second / 2);
-  if (ids_.size() == kMaxAxes) return kNoAxis;
+  if (is_full()) return kNoAxis;
   if (free_.empty()) {
     free_.push_back(axes_.size());
     axes_.emplace_back();
@@ -69,6 +69,8 @@ AxisId Axes::intern(Bytes attribute, Facet facet, std::uint8_t length) {
   axes_[index].is_key = !is_weak(axes_[index]);
   return ids_[dimension] = use(index);
 }
+
+bool Axes::is_full() const { return ids_.size() == kMaxAxes; }
 
 void Axes::keep(CellKey key, const Box& box) {
   if (key.axis != kNoAxis) at(key.axis).is_used = true;

@@ -75,6 +75,7 @@ class Axes {
   const Dimension& dimension(AxisId axis) const { return at(axis).dimension; }
   /// Returns the dimension's id, adding it if it is new, or kNoAxis if the table is full.
   AxisId intern(Bytes attribute, Facet facet, std::uint8_t length);
+  bool is_full() const;
 
   /// Counts of values can fall only across these two calls. Between them, every member must be passed to approximate().
   void begin_recount();

@@ -100,7 +100,7 @@ void MergedSummary::cover_member(Member member, bool is_new) {
   state.keyless = state.wide = false;
   const bool behind_sweep = step_ == Step::covering_members ? member < cursor_ : step_ == Step::fitting_keyed;
   for (Bytes terms = state.terms.bytes(); !terms.empty();) {
-    PackedTerms::read_term(terms, term_);
+    state.lacks_axis |= !PackedTerms::read_term(terms, term_);
     const Approximation approx = axes_.approximate(term_);
     const std::optional<CellKey> tile = tile_for(approx);
     const bool is_broad = approx.key_axis == kNoAxis && !tile;
@@ -246,9 +246,18 @@ void MergedSummary::cover_next_members() {
   for (std::size_t taken = 0; taken < kBatch && keyed_requests_.size() < kBatch && cursor_ < members_.end(); ++taken) {
     if (cursor_ + 2 * kBatch < members_.end()) prefetch(&members_[cursor_ + 2 * kBatch]);
     if (cursor_ + kBatch < members_.end()) members_[cursor_ + kBatch].terms.prefetch();
+    if (members_[cursor_].lacks_axis && !axes_.is_full()) find_axes(cursor_);
     cover_member(cursor_++, false);
   }
   cover_keyed_requests(false);
+}
+
+/// The member only becomes narrower. It is covered afresh at once, and later sweeps narrow the entries that it needed.
+void MergedSummary::find_axes(Member member) {
+  MemberState& state = members_[member];
+  state.terms = state.terms.with_more_axes(axes_, packing_);
+  state.lacks_axis = false;
+  sweeps_left_ = tuning_.regroup_period;
 }
 
 /// Missing a member here is safe, since the next step covers every one before anything retired is dropped.
@@ -297,7 +306,9 @@ void MergedSummary::finish_sweep() {
   if (keyed_.size() < keyed_.bucket_count() / 16) keyed_.rehash(0);
   if (axes_.end_recount()) sweeps_left_ = tuning_.regroup_period;
   keep_axes_of(cells_[kBroad]);
+  const bool was_full = axes_.is_full();
   axes_.free_unused();
+  if (was_full && !axes_.is_full()) sweeps_left_ = tuning_.regroup_period;  // Some member may be waiting for an axis.
   if (members() == 0 && entries() == 0) {
     axes_ = Axes(tuning_.max_keys);  // Forget the statistics, since later members may be quite different.
     sweeps_left_ = 0;

@@ -56,8 +56,9 @@ class MergedSummary final : public Summary {
 
   struct alignas(64) MemberState {
     PackedTerms terms;
-    bool keyless = false;  ///< Some term of it was broad, when it was last looked at.
-    bool wide = false;     ///< Some term of it had a box that excludes next to nothing.
+    bool keyless = false;     ///< Some term of it was broad, when it was last looked at.
+    bool wide = false;        ///< Some term of it had a box that excludes next to nothing.
+    bool lacks_axis = false;  ///< Some constraint of it is left out, because the table of axes was full.
   };
 
   /// A change of one member, waiting to be made.
@@ -94,6 +95,7 @@ class MergedSummary final : public Summary {
     cursor_ = step == Step::fitting_keyed ? kFirstKeyed : 0;
   }
   void cover_next_members();
+  void find_axes(Member member);
   void observe_if_keyless(Member member);
   void fit_broad();
   void fit_keyed(CellIndex cell);

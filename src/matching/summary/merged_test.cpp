@@ -5,7 +5,6 @@
 
 #include <random>
 
-#include "tests/support/known_issue.h"
 #include "tests/support/summary_link.h"
 
 namespace weir::summary {
@@ -110,8 +109,7 @@ TEST(MergedSummary, AdmitsWhatEveryMemberWantsWhileNumbersAreReused) {
   EXPECT_FALSE(edge.admits(reading("hall", 1))) << "A summary that admits everything would prove nothing.";
 }
 
-/// This shows a known issue, so its last check is expected to fail.
-TEST(MergedSummary, AFilterThatFoundNoNumberForItsAttributeIsNotYetNarrowedOnceThereIsRoom) {
+TEST(MergedSummary, AFilterThatFoundNoNumberForItsAttributeIsNarrowedOnceThereIsRoom) {
   Link link;
   Instant now;
   std::vector<Summary::Member> crowd;
@@ -120,7 +118,28 @@ TEST(MergedSummary, AFilterThatFoundNoNumberForItsAttributeIsNotYetNarrowedOnceT
   for (const Summary::Member member : crowd) link.summary->remove(member);
   link.settle(now);
   EXPECT_TRUE(link.admits(Event().set("sector", "shipping")));
-  EXPECTED_TO_FAIL(EXPECT_FALSE(link.admits(reading("hall", 1))));
+  EXPECT_FALSE(link.admits(reading("hall", 1)));
+}
+
+TEST(MergedSummary, FiltersStayCoveredWhileTheirAttributesAreGivenNumbersAFewAtATime) {
+  Link link;
+  Instant now;
+  std::vector<Summary::Member> crowd;
+  for (int name = 0; name < 4096; ++name) crowd.push_back(link.add(fmt::format("limit_{} = 1", name)));
+  link.add("limit_0 = 2 AND sector IN ('shipping', 'rail') AND weight > 5 OR port LIKE 'Ham%' AND limit_1 < 0");
+  const Event first = Event().set("limit_0", 2).set("sector", "rail").set("weight", 6);
+  const Event second = Event().set("port", "Hamburg").set("limit_1", -1);
+  for (int round = 0; round < 6; ++round) {
+    link.summary->remove(crowd[100 + round]);
+    for (Instant next = now; next != kNever; next = link.summary->work(now)) {
+      now = next;
+      if (link.send() > 0) {
+        ASSERT_TRUE(link.admits(first) && link.admits(second)) << round;
+      }
+    }
+  }
+  link.settle(now);
+  EXPECT_FALSE(link.admits(Event().set("limit_0", 2).set("sector", "air").set("weight", 6)));
 }
 
 TEST(MergedSummary, GivesUpASetThatWouldGrowAValueAtATime) {

@@ -1,5 +1,6 @@
 // Each constraint is a byte of the flags below, its axis, and then either a varint count of keys and the keys, or those
-// ends of the interval that are finite. A zero ends the term.
+// ends of the interval that are finite. A constraint for which there was no axis is its flag and
+// then its encoding with the attribute's name. A zero ends the term.
 
 #include "matching/summary/packed_terms.h"
 
@@ -8,12 +9,14 @@
 namespace weir::summary {
 namespace {
 
-constexpr char kEnd = 0, kPresent = 1, kIsSet = 2, kHasLow = 4, kHasHigh = 8;
+constexpr char kEnd = 0, kPresent = 1, kIsSet = 2, kHasLow = 4, kHasHigh = 8, kIsNamed = 16;
 
-/// A constraint for which there is no axis is left out, which only widens the term.
 void pack(Buffer& out, const ConstraintView& view, Axes& axes) {
   const AxisId axis = axes.intern(view.attribute, view.facet, view.length);
-  if (axis == kNoAxis) return;
+  if (axis == kNoAxis) {
+    out.append_fixed(kIsNamed);
+    return view.encode(out);
+  }
   const bool is_set = !view.keys.empty(), has_low = !is_set && view.interval.low != Interval{}.low,
              has_high = !is_set && view.interval.high != Interval{}.high;
   char* to = out.room(1 + sizeof axis + sizeof(Interval) + view.keys.size());
@@ -30,6 +33,14 @@ void pack(Buffer& out, const ConstraintView& view, Axes& axes) {
   }
   if (is_set) to = std::copy(view.keys.begin(), view.keys.end(), store_varint(to, view.keys.size() / sizeof(Key)));
   out.commit_to(to);
+}
+
+AxisConstraint unpack(Reader& in, char form) {
+  AxisConstraint constraint{in.fixed<AxisId>()};
+  if (form & kHasLow) constraint.interval.low = in.fixed<double>();
+  if (form & kHasHigh) constraint.interval.high = in.fixed<double>();
+  if (form & kIsSet) constraint.keys = {in.bytes(in.varint() * sizeof(Key))};
+  return constraint;
 }
 
 }  // namespace
@@ -58,16 +69,37 @@ void PackedTerms::keep(Bytes bytes) {
   store_bytes(to, bytes);
 }
 
-void PackedTerms::read_term(Bytes& bytes, AxisConstraints& term) {
+PackedTerms PackedTerms::with_more_axes(Axes& axes, Buffer& scratch) const {
+  scratch.clear();
+  for (Reader in(bytes()); !in.empty();) {
+    const Bytes from = in.rest();
+    const char form = in.fixed<char>();
+    if (form == kIsNamed) {
+      pack(scratch, ConstraintView::read(in), axes);
+      continue;
+    }
+    if (form != kEnd) unpack(in, form);
+    scratch.append(from.substr(0, from.size() - in.rest().size()));
+  }
+  PackedTerms packed;
+  packed.keep(scratch.view());
+  return packed;
+}
+
+bool PackedTerms::read_term(Bytes& bytes, AxisConstraints& term) {
   term.clear();
+  bool is_whole = true;
   Reader in(bytes);
   while (const char form = in.fixed<char>()) {
-    AxisConstraint& constraint = term.emplace_back(AxisConstraint{in.fixed<AxisId>()});
-    if (form & kHasLow) constraint.interval.low = in.fixed<double>();
-    if (form & kHasHigh) constraint.interval.high = in.fixed<double>();
-    if (form & kIsSet) constraint.keys = {in.bytes(in.varint() * sizeof(Key))};
+    if (form == kIsNamed) {
+      ConstraintView::read(in);
+      is_whole = false;
+    } else {
+      term.push_back(unpack(in, form));
+    }
   }
   bytes = in.rest();
+  return is_whole;
 }
 
 }  // namespace weir::summary

@@ -29,8 +29,11 @@ class PackedTerms {
   }
 
   Bytes bytes() const { return {is_inline() ? inline_.data() : load<char*>(inline_.data()), size_}; }
-  /// Takes the first term off what bytes() gave.
-  static void read_term(Bytes& bytes, AxisConstraints& term);
+  /// Takes the first term off what bytes() gave. Returns false if it left out a constraint for which there was no
+  /// axis, which only widens the term.
+  static bool read_term(Bytes& bytes, AxisConstraints& term);
+  /// The same terms, after another try to find axes for such constraints.
+  PackedTerms with_more_axes(Axes& axes, Buffer& scratch) const;
 
   void prefetch() const {
     if (!is_inline()) weir::prefetch(bytes().data(), std::min<std::size_t>(size_, 256));
