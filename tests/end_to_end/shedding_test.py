@@ -14,7 +14,7 @@ class Shedding(LoadTest):
     def test_near_its_memory_limit_it_refuses_the_heaviest_tenant_and_beyond_it_unloads_it(self):
         self.up_secure(2, 1, "--set", "memory_limit=200MiB")
         self.await_health()
-        heavy, light = (self.tenant("add", name, "--max-filter-work", 0) for name in ("heavy", "light"))
+        heavy, light = (self.tenant("add", name, "--max-filter-work", 0, "--max-filter-bytes", 0) for name in ("heavy", "light"))
         small, large, other = self.listen(heavy, "small", "n > 0"), self.session(heavy, "large"), self.session(light, "s")
 
         def grow(subscriber, number):

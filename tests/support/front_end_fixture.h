@@ -101,6 +101,7 @@ struct FakeLogs : NameResolver::Logs, NameLimits::Counts, LoadMonitor::Load {
 
   std::uint64_t bytes_loaded() const override { return loaded; }
   std::uint64_t unsheddable_bytes() const override { return unsheddable; }
+  std::uint64_t unused_record_bytes() const override { return unused_records; }
   void weigh_sessions(LoadShedder::Weights& weights) const override { weights = session_weights; }
   bool has_sessions(ConnectionId connection) const override { return with_sessions.contains(connection); }
 
@@ -117,7 +118,7 @@ struct FakeLogs : NameResolver::Logs, NameLimits::Counts, LoadMonitor::Load {
   bool are_accepting = true;
   std::size_t publishers_of_each_tenant = 0;
   int recounts = 0;
-  std::uint64_t loaded = 0, unsheddable = 0;
+  std::uint64_t loaded = 0, unsheddable = 0, unused_records = 0;
   LoadShedder::Weights session_weights;
   std::set<ConnectionId> with_sessions;
 };

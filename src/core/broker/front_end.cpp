@@ -11,7 +11,7 @@ FrontEnd::FrontEnd(LogServices& services, Network& network, Directory& directory
       edge_(edge),
       ask_(std::move(ask)),
       limiter_(directory, services.context.tenants.accounts, clock_.now),
-      led_logs_(services.context.tenants, services.journal, logs, edge),
+      led_logs_(services.context, services.journal, logs, edge),
       connections_(services.context, network, std::bind_front(&FrontEnd::close_channels, this)),
       authenticator_(services.context, network, directory, limiter_, connections_,
                      std::bind_front(&Peers::is_down, &services.peers)),

@@ -77,7 +77,19 @@ std::uint64_t LedLogs::bytes_loaded() const { return edge_.bytes_loaded(); }
 /// An index keeps some of the memory of filters and summary entries that have been removed, to reuse it. The journal's
 /// index has a limit of its own, and shedding a tenant would only make it grow.
 std::uint64_t LedLogs::unsheddable_bytes() const {
-  return edge_.dispatcher().spare_bytes() + tenants_.downstream_spare_bytes + journal_.index_bytes();
+  return edge_.dispatcher().spare_bytes() + context_.tenants.downstream_spare_bytes + journal_.index_bytes();
+}
+
+/// This takes in the groups that this broker holds without leading them. Each primary keeps within one pool, and a
+/// broker usually holds as many copies for others as for itself. If it holds more than two pools, the rest has to count
+/// as in use, or it could be killed for memory.
+std::uint64_t LedLogs::unused_record_bytes() const {
+  if (!context_.tenants.is_secure()) return 0;
+  std::uint64_t bytes = 0;
+  for (const auto& [log, replica] : replicas_)
+    if (!context_.cluster.membership.is_stream(log))
+      bytes += edge_.unused_record_bytes(log, static_cast<const SessionTable&>(replica->state_machine()));
+  return std::min(bytes, 2 * StoredBytes::pool(context_.settings.memory_limit));
 }
 
 void LedLogs::weigh_sessions(LoadShedder::Weights& weights) const { edge_.weigh_tenants(weights); }

@@ -10,8 +10,8 @@ namespace weir {
 /// no state of its own. The interfaces that it implements describe its methods.
 class LedLogs final : public NameResolver::Logs, public NameLimits::Counts, public LoadMonitor::Load {
  public:
-  LedLogs(const Tenancy& tenants, const Journal& journal, weir::Logs& logs, Edge& edge)
-      : tenants_(tenants), journal_(journal), streams_(logs.streams()), edge_(edge) {}
+  LedLogs(const Context& context, const Journal& journal, weir::Logs& logs, Edge& edge)
+      : context_(context), journal_(journal), replicas_(logs.replicas()), streams_(logs.streams()), edge_(edge) {}
 
   // NameResolver::Logs
   bool leads(LogId log) const override;
@@ -34,12 +34,14 @@ class LedLogs final : public NameResolver::Logs, public NameLimits::Counts, publ
   // LoadMonitor::Load
   std::uint64_t bytes_loaded() const override;
   std::uint64_t unsheddable_bytes() const override;
+  std::uint64_t unused_record_bytes() const override;
   void weigh_sessions(LoadShedder::Weights& weights) const override;
   bool has_sessions(ConnectionId connection) const override;
 
  private:
-  const Tenancy& tenants_;
+  const Context& context_;
   const Journal& journal_;
+  const std::map<LogId, std::unique_ptr<Replica>>& replicas_;
   std::map<LogId, weir::Logs::Stream>& streams_;
   Edge& edge_;
 };

@@ -70,6 +70,9 @@ class Edge : private BatchSink {
     return quotas_.check_room(account, resource, more);
   }
   void weigh_tenants(LoadShedder::Weights& weights) const { quotas_.weigh_tenants(weights); }
+  std::uint64_t unused_record_bytes(LogId log, const SessionTable& table) const {
+    return quotas_.unused_record_bytes(log, table);
+  }
   std::uint64_t bytes_loaded() const { return quotas_.bytes_loaded(); }
 
   // ---- Sessions that crash brokers. A signal handler may call the first two, as Broker explains. ----

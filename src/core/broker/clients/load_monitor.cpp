@@ -29,7 +29,8 @@ void LoadMonitor::read_memory() {
   const std::uint64_t limit = context_.settings.memory_limit;
   bytes_loaded_at_reading_ = load_.bytes_loaded();
   const std::uint64_t allocated = tenants.read_memory && limit ? tenants.read_memory() : 0;
-  const LoadShedder::Reading reading{allocated - std::min(allocated, load_.unsheddable_bytes()), limit};
+  LoadShedder::Reading reading{allocated - std::min(allocated, load_.unsheddable_bytes()), limit};
+  if (reading.used > limit / 4 * 3) reading.used -= std::min(reading.used, load_.unused_record_bytes());
   tenants.shedder.on_reading(reading, reading.is_near_limit() ? weigh_tenants() : LoadShedder::Weights{},
                              context_.clock.now);
 }

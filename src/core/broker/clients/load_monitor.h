@@ -16,6 +16,8 @@ class LoadMonitor {
     virtual std::uint64_t bytes_loaded() const = 0;
     /// Memory that is in use, but that shedding a tenant would not free.
     virtual std::uint64_t unsheddable_bytes() const = 0;
+    /// The same, of the records of sessions that are not open here. It goes through all the records.
+    virtual std::uint64_t unused_record_bytes() const = 0;
     /// Adds roughly how many bytes each tenant's sessions hold here.
     virtual void weigh_sessions(LoadShedder::Weights& weights) const = 0;
     virtual bool has_sessions(ConnectionId connection) const = 0;

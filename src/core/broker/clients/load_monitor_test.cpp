@@ -57,6 +57,12 @@ TEST_F(LoadMonitorTest, BlamesNobodyForMemoryThatSheddingWouldNotFree) {
   EXPECT_TRUE(context.tenants.shedder.shed().empty());
 }
 
+TEST_F(LoadMonitorTest, BlamesNobodyForTheRecordsOfSessionsThatAreNotOpenHere) {
+  logs.unused_records = kLimit / 4;
+  monitor.work();
+  EXPECT_TRUE(context.tenants.shedder.shed().empty());
+}
+
 TEST_F(LoadMonitorTest, ReadsMemoryBetweenHeartbeatsOnceManyFiltersHaveBeenLoaded) {
   context.clock.housekeeping = false;
   monitor.work();

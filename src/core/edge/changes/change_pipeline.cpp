@@ -87,10 +87,11 @@ void ChangePipeline::start(Session& session, std::uint64_t client_has) {
   changes.client_has = std::min(client_has, outcomes.taken);
 }
 
-void ChangePipeline::add_stored_filter(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost) {
+Version ChangePipeline::add_stored_filter(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost) {
   const Version version = dispatcher_.add_to_summary(session, id, filter, cost);
   session.changes.edit().versions[id] = version;
   dispatcher_.index(version, filter, Phase::steady);
+  return version;
 }
 
 void ChangePipeline::close_gracefully(Session& session) {
@@ -126,6 +127,7 @@ void ChangePipeline::on_stopping(Session& session) {
   changes.pending.clear();
   release_spare_room(changes);
   changes.admitted = 0;
+  changes.record_growth = 0;
   session.batch_size.edit() = 0;
 }
 
@@ -289,6 +291,8 @@ ChangePipeline::Admission ChangePipeline::admit(Session& session, Change& change
     if (!exists && session.changes().unsaved_removals > 0) --session.changes.edit().unsaved_removals;
     change.filter = std::move(*filter);
     change.adds = dispatcher_.add_to_summary(session, change.id, change.filter, cost, current);
+    quotas_.note_selector(session, change.adds, change.selector);
+    session.changes.edit().record_growth += change.record_growth;
     if (exists)
       found->second = change.adds;
     else
@@ -467,6 +471,7 @@ void ChangePipeline::acknowledge(Session& session) {
   Outcomes outcomes;
   for (const Change& change : std::span(changes.pending).first(count)) {
     const std::uint64_t request = ++changes.answered;
+    changes.record_growth -= change.record_growth;
     if (change.error.code != Code::ok)
       outcomes.refusals.push_back({request, request, change.error.code, change.error.message});
     context_.telemetry.timings.change.record(context_.clock.now - change.arrived);

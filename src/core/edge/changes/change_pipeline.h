@@ -38,7 +38,7 @@ class ChangePipeline final : public Checkpoints::Listener {
   /// Goes on from the session's record, and repeats the answers after `client_has`, which the client has missed.
   void start(Session& session, std::uint64_t client_has);
   /// Puts into force a filter from the session's record.
-  void add_stored_filter(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost);
+  Version add_stored_filter(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost);
   /// Closes the session once its changes have been answered and the client has confirmed all that it was sent.
   void close_gracefully(Session& session);
   /// Has all the session's filters retired, and drops its pending changes.

@@ -1,7 +1,6 @@
 #include "core/edge/changes/change_pipeline.h"
 
 #include "tests/support/edge_fixtures.h"
-#include "tests/support/known_issue.h"
 
 namespace weir {
 namespace {
@@ -260,20 +259,74 @@ TEST_F(ChangePipelineTest, ARecordKeepsEveryRefusalThatMayBeUnheardAndFewOthers)
   EXPECT_EQ(refusals_read, requests);
 }
 
-/// This shows a known issue, so its last check is expected to fail. Unloading a tenant does not free its records.
-TEST_F(ChangePipelineTest, NoTenantIsShedForTheStoredFiltersOfAnothersAbsentSession) {
-  for (int id = 0; id < 100; ++id) request(Op::subscribe, id, "x = 1" + std::string(10'000, ' '));
-  for (int round = 0; round < 100; ++round) complete();
-  sessions.remove(*session);
-  LoadShedder::Weights weights;
-  quotas.weigh_tenants(weights);
-  const std::uint64_t stored = weights[""], limit = stored + stored / 4;
-  ASSERT_GT(stored, 1'000'000u);
-  weights["light"] = limit / 3;
-  LoadShedder shedder(1s, LoadShedder::kLeastShare);
-  for (Duration passed{}; passed < 5s; passed += 100ms)
-    shedder.on_reading({stored + weights["light"], limit}, weights, context.clock.now + passed);
-  EXPECTED_TO_FAIL(EXPECT_THAT(shedder.take_newly_shed(), testing::Not(testing::Contains("light"))));
+/// Two tenants have a session each, at a broker whose pool for records is 1 MB.
+struct StoredSelectors : ChangePipelineTest {
+  static constexpr std::uint64_t kPool = 1'000'000, kSelectorBytes = 10'000;
+
+  StoredSelectors() { context.settings.memory_limit = 4 * kPool; }
+
+  SessionRef add_tenant(const std::string& name, ConnectionId connection) {
+    context.tenants.accounts[name] = {.name = name, .tenant = {.quotas = kDefaultQuotas}};
+    return add_session(name + "/s", {connection, 2});
+  }
+  void request_in(Session& in, Op op, wire::SubscriptionId id, std::size_t bytes = kSelectorBytes) {
+    const std::string selector = "x = 1" + std::string(bytes, ' ');
+    changes.receive({in.connection->id, in.channel},
+                    {.channel = in.channel, .number = ++numbers[&in], .op = op, .id = id, .selector = selector});
+  }
+  bool is_taken(Session& in, Op op, wire::SubscriptionId id, std::size_t bytes = kSelectorBytes) {
+    request_in(in, op, id, bytes);
+    complete();
+    quotas.count_usage();
+    return testing::Value(clients.read(in.connection->id), testing::Contains(testing::StartsWith("answered")));
+  }
+  int fill(Session& in) {
+    int count = 0;
+    while (count < 200 && is_taken(in, Op::subscribe, count)) ++count;
+    return count;
+  }
+
+  const SessionRef hoard = add_tenant("hoard", kClient), rival = add_tenant("rival", kOtherClient);
+  std::map<const Session*, std::uint64_t> numbers;
+};
+
+TEST_F(StoredSelectors, ATenantLeavesAsMuchOfThePoolToOthersAsItTakes) {
+  EXPECT_THAT(fill(*hoard), testing::AllOf(testing::Gt(35), testing::Le(50)));
+  EXPECT_THAT(fill(*rival), testing::AllOf(testing::Gt(10), testing::Le(25)));
+}
+
+TEST_F(StoredSelectors, ATenantBeyondItsShareMayMakeAnyChangeThatStoresNoMore) {
+  const int count = fill(*hoard);
+  EXPECT_FALSE(is_taken(*hoard, Op::modify, 0, kSelectorBytes + 1));
+  EXPECT_TRUE(is_taken(*hoard, Op::modify, 0, kSelectorBytes));
+  for (int id = 0; id < count; ++id) ASSERT_TRUE(is_taken(*hoard, Op::unsubscribe, id, 0));
+  EXPECT_TRUE(is_taken(*hoard, Op::subscribe, 0));
+}
+
+TEST_F(StoredSelectors, ChangesCountBeforeTheyAreLogged) {
+  for (int id = 0; id < 200; ++id) {
+    request_in(*hoard, Op::subscribe, id);
+    work();
+    quotas.count_usage();
+  }
+  for (int round = 0; round < 10; ++round) complete();
+  EXPECT_THAT(hoard->record().selectors.size(), testing::AllOf(testing::Gt(35u), testing::Le(50u)));
+  EXPECT_EQ(hoard->changes().record_growth, 0u);
+}
+
+TEST_F(StoredSelectors, CountAsTheirTenantsOnlyWhileTheirSessionIsOpen) {
+  const std::uint64_t stored = fill(*hoard) * kSelectorBytes;
+  const auto weight = [&] {
+    LoadShedder::Weights weights;
+    quotas.weigh_tenants(weights);
+    return weights["hoard"];
+  };
+  EXPECT_GT(weight(), stored);
+  EXPECT_EQ(quotas.unused_record_bytes(group->id(), log->table), 0u);
+  EXPECT_GT(quotas.unused_record_bytes(LogId{9}, log->table), stored) << "as at the group's backup";
+  sessions.remove(*hoard);
+  EXPECT_EQ(weight(), 0u);
+  EXPECT_GT(quotas.unused_record_bytes(group->id(), log->table), stored);
 }
 
 /// The tenant may have two subscriptions, and has both in its first session, whose client has an event to confirm.

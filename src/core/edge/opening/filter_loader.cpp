@@ -69,7 +69,8 @@ FilterLoader::Outcome FilterLoader::load(Session& session, int& budget) {
       return Outcome::ended;
     }
     const Cost cost = filter->footprint().cost(next->selector.size());
-    changes_.add_stored_filter(session, next->id, *filter, cost);
+    const Version version = changes_.add_stored_filter(session, next->id, *filter, cost);
+    quotas_.note_selector(session, version, next->selector);
     budget -= quotas_.charge_for_loading(session, cost, stopwatch.lap());
   }
   return Outcome::loaded;

@@ -22,6 +22,12 @@ Error too_many_forms(const Account& account) {
                                     " forms at one broker; test fewer different sets of attributes"};
 }
 
+Error too_much_stored(const Account& account) {
+  return {Code::quota_exceeded, "the selectors that " + account.name +
+                                    " has stored at this broker take its whole share of the memory for them; remove "
+                                    "some subscriptions or sessions"};
+}
+
 Error too_expensive(Work work) {
   return {Code::quota_exceeded, "the filter could take an estimated " + std::to_string(work) +
                                     " nanoseconds for one event, and the limit is " +
@@ -48,10 +54,16 @@ void QuotaKeeper::count_usage() {
     account.here.sessions = account.here.subscriptions = account.here.filter_work = 0;
     account.here.filter_bytes = account.summary_bytes;
   }
-  for (const auto& [id, group] : sessions_.groups())
-    for (const auto& [number, record] : group.session_table().sessions())
-      if (Account* account = context_.tenants.accounts.owner_of(record.name))
-        account->here += usage_of(record, group.attached(number));
+  if (is_exact) stored_.clear();
+  for (const auto& [id, group] : sessions_.groups()) {
+    for (const auto& [number, record] : group.session_table().sessions()) {
+      Account* const account = context_.tenants.accounts.owner_of(record.name);
+      if (!account) continue;
+      const Session* const session = group.attached(number);
+      account->here += usage_of(record, session);
+      if (is_exact) stored_.add(account, record.bytes_held() + (session ? session->changes().record_growth : 0));
+    }
+  }
   for (const auto& [account, least] : at_least)
     for (const Resource& resource : {kSubscriptions, kFilterBytes, kFilterWork})
       account->here.*resource.amount = std::max(account->here.*resource.amount, least.*resource.amount);
@@ -69,7 +81,9 @@ Error QuotaKeeper::check_room(const Account& account, const Resource& resource, 
 void QuotaKeeper::weigh_tenants(LoadShedder::Weights& weights) const {
   for (const auto& [id, group] : sessions_.groups()) {
     for (const auto& [number, record] : group.session_table().sessions()) {
-      auto& weight = weights[tenant_of(context_.tenants.accounts.owner_of(record.name))];
+      const Account* const account = context_.tenants.accounts.owner_of(record.name);
+      if (StoredBytes::has_share(account) && !group.attached(number)) continue;
+      auto& weight = weights[tenant_of(account)];
       std::uint64_t bytes = record.bytes_held();
       if (const Session* session = group.attached(number)) {
         const Session::Delivery& delivery = session->delivery();
@@ -80,6 +94,17 @@ void QuotaKeeper::weigh_tenants(LoadShedder::Weights& weights) const {
       weight += bytes;
     }
   }
+}
+
+std::uint64_t QuotaKeeper::unused_record_bytes(LogId log, const SessionTable& table) const {
+  const auto led = sessions_.groups().find(log);
+  std::uint64_t bytes = 0;
+  for (const auto& [number, record] : table.sessions()) {
+    const bool is_open = led != sessions_.groups().end() && led->second.attached(number);
+    if (!is_open && StoredBytes::has_share(context_.tenants.accounts.owner_of(record.name)))
+      bytes += record.bytes_held();
+  }
+  return bytes;
 }
 
 /// Back-pressure cannot be used here, because the confirmation that would free the memory comes on the same connection.
@@ -105,6 +130,19 @@ Error QuotaKeeper::reserve(const Session& session, Change& change) {
 
 std::int64_t QuotaKeeper::growth_of_summaries(const Session& session, const Filter& filter, Version replaces) const {
   return session.account ? dispatcher_.keys().growth(*session.account, filter, replaces) : 0;
+}
+
+std::uint32_t QuotaKeeper::growth_of_record(Bytes selector, Version replaces) const {
+  constexpr std::uint32_t kBytesOfIdAndLength = 4;
+  if (replaces == kNoVersion) return kBytesOfIdAndLength + selector.size();
+  const std::size_t before = replaces < selector_bytes_.size() ? selector_bytes_[replaces] : 0;
+  return selector.size() - std::min(selector.size(), before);
+}
+
+void QuotaKeeper::note_selector(const Session& session, Version version, Bytes selector) {
+  if (!session.account) return;
+  if (version >= selector_bytes_.size()) selector_bytes_.resize(version + 1);
+  selector_bytes_[version] = selector.size();
 }
 
 bool QuotaKeeper::lacks_disk_room(const Session& session, const Filter& filter, Cost cost, Version replaces) const {
@@ -140,11 +178,15 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& 
   if (exceeds && (takes_more_bytes || !may_exceed)) return no_room;
   if (takes_more_work)
     if (Error error = check_room(account, kFilterWork, cost.work); error.code != Code::ok) return error;
+  const std::uint32_t record_growth = growth_of_record(change.selector, replaces);
+  if (record_growth > 0 && !stored_.has_room(&account, context_.settings.memory_limit)) return too_much_stored(account);
   if (!account.spend_change(context_.clock.now)) {
     const std::string most = std::to_string(account.tenant.quotas.changes_per_second);
     return {Code::quota_exceeded, account.name + " may make at most " + most + " changes a second"};
   }
   if (exceeds && piles_up) change.reservation = MemoryReservation(account.pending_bytes, sizeof(Change) + cost.bytes);
+  change.record_growth = record_growth;
+  stored_.add(&account, record_growth);
   account.here += {.subscriptions = is_one_more, .filter_bytes = cost.bytes, .filter_work = cost.work};
   return {};
 }

@@ -2,6 +2,7 @@
 
 #include "core/edge/delivery/dispatcher.h"
 #include "core/edge/quotas/load_pacer.h"
+#include "core/edge/quotas/stored_bytes.h"
 #include "core/edge/sessions/session_registry.h"
 
 namespace weir {
@@ -19,8 +20,12 @@ class QuotaKeeper {
   void count_usage();
   /// Returns the refusal if the tenant has no room for so much more of the resource.
   Error check_room(const Account& account, const Resource& resource, std::uint64_t more);
-  /// Adds roughly how many bytes each tenant's sessions hold here.
+  /// Adds roughly how many bytes each tenant's sessions hold here, apart from the records that unused_record_bytes()
+  /// counts.
   void weigh_tenants(LoadShedder::Weights& weights) const;
+  /// The memory of the records in a log's table that are held to a share of the pool (see StoredBytes), and whose
+  /// sessions are not open here. Shedding would free none of it.
+  std::uint64_t unused_record_bytes(LogId log, const SessionTable& table) const;
 
   /// Counts a new change against its tenant's limit on pending bytes, and marks it as refused if it does not fit.
   /// Returns an error if there is no room even for a refusal, in which case the session must be ended.
@@ -29,6 +34,8 @@ class QuotaKeeper {
   bool lacks_disk_room(const Session& session, const Filter& filter, Cost cost, Version replaces) const;
   /// Charges for the filter of a change, or returns why it is refused. `replaces` is kNoVersion for a new subscription.
   Error charge(const Session& session, Change& change, const Filter& filter, Cost cost, Version replaces);
+  /// Call it for each new version, so that charge() can tell whether a modify makes the session's record larger.
+  void note_selector(const Session& session, Version version, Bytes selector);
   void refund_subscription(const Session& session);
   /// A version counts against its tenant until it is retired, since until then it takes memory.
   void refund_version(const Session& session, Version version);
@@ -43,11 +50,14 @@ class QuotaKeeper {
 
  private:
   std::int64_t growth_of_summaries(const Session& session, const Filter& filter, Version replaces) const;
+  std::uint32_t growth_of_record(Bytes selector, Version replaces) const;
 
   Context& context_;
   const SessionRegistry& sessions_;
   const Dispatcher& dispatcher_;
   LoadPacer& load_pacer_;
+  StoredBytes stored_;
+  std::vector<std::uint32_t> selector_bytes_;  ///< By version.
   Instant counted_at_;
   std::uint64_t turnover_at_count_ = 0;
   std::uint64_t bytes_loaded_ = 0;
