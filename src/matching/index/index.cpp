@@ -22,9 +22,15 @@ struct Index::Parts {
   /// tag.
   void replace(Handle handle, const auto& filter_or_term) {
     const Handle interim = add(filter_or_term, /*tag=*/0, TreeWriter::Hint{handle, true});
-    placer.remove_rows(handle);
+    placer.remove_rows(handle, SparseLeaf::dissolve);
     placer.transfer(interim, handle);
     records.release(interim);
+  }
+
+  void remove(Handle handle, SparseLeaf sparse) {
+    WEIR_CHECK(records.is_live(handle));
+    placer.remove_rows(handle, sparse);
+    records.release(handle);
   }
 
   Pool pool;
@@ -52,11 +58,8 @@ void Index::replace(Handle handle, const Term& term) { parts_->replace(handle, t
 
 void Index::prefetch(std::span<const Handle> handles) { parts_->placer.prefetch(handles); }
 
-void Index::remove(Handle handle) {
-  WEIR_CHECK(parts_->records.is_live(handle));
-  parts_->placer.remove_rows(handle);
-  parts_->records.release(handle);
-}
+void Index::remove(Handle handle) { parts_->remove(handle, SparseLeaf::dissolve); }
+void Index::remove_one_of_many(Handle handle) { parts_->remove(handle, SparseLeaf::keep); }
 
 void Index::match(Bytes event, std::vector<std::uint32_t>& tags) {
   match({&event, 1}, parts_->of_one_event);

@@ -46,6 +46,8 @@ class Index {
   void replace(Handle handle, const Term& term);
 
   void remove(Handle handle);
+  /// Does the same, but never moves other filters to keep the trees compact. Use it when most of them are about to go.
+  void remove_one_of_many(Handle handle);
 
   /// Prefetches what it will take to add beside, replace or remove these handles. A change is mostly a chain of cache
   /// misses, and this lets the chains of a dozen or two overlap. Numbers that are not handles are ignored.

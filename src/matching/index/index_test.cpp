@@ -42,6 +42,7 @@ class DifferentialTest {
   }
 
   RandomSelectors random;
+  bool leaves_trees_sparse = false;
 
  private:
   struct Held {
@@ -71,7 +72,10 @@ class DifferentialTest {
   void remove(std::size_t place) {
     for (Index& index : indexes_) {
       index.prefetch(std::array{held_[place].handle, next_tag_ % 500, UINT32_MAX});
-      index.remove(held_[place].handle);
+      if (leaves_trees_sparse && held_[place].tag % 16 != 0)
+        index.remove_one_of_many(held_[place].handle);
+      else
+        index.remove(held_[place].handle);
     }
     held_[place] = held_.back();
     held_.pop_back();
@@ -118,6 +122,19 @@ TEST(Index, AgreesWithALinearScanWhenTreesAreDeep) {
       [&] {
         return Event().set("k", any(3)).set("v", any(2) ? "0" : "1").set("x", any(400) / 2.0 - 100).set("y", any(50));
       });
+}
+
+TEST(Index, AgreesWithALinearScanWhenRemovalsLeaveTreesSparse) {
+  DifferentialTest test(12);
+  test.leaves_trees_sparse = true;
+  const auto any = [&] { return static_cast<std::int64_t>(test.random.below(100)); };
+  test.run(
+      2000,
+      [&] {
+        const std::string bound = std::to_string(any());
+        return any() < 50 ? "x > " + bound : "k IN (1, 2) AND y < " + bound;
+      },
+      [&] { return Event().set("k", 1).set("x", any()).set("y", any()); });
 }
 
 TEST(Index, AgreesWithALinearScanWhenKeysAreMany) {

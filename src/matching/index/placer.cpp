@@ -119,7 +119,7 @@ Bucket& Placer::bucket_for(const Layout& layout, Key key) {
 }
 
 // Erasing one row can move the others, so each leaf is read from the record only when its turn comes.
-void Placer::remove_rows(std::uint32_t handle) {
+void Placer::remove_rows(std::uint32_t handle, SparseLeaf sparse) {
   Record& record = records_[handle];
   while (const std::size_t size = record.leaves().size()) {
     const std::size_t first = size - std::min(TreeWriter::kBatchSize, size);
@@ -127,15 +127,15 @@ void Placer::remove_rows(std::uint32_t handle) {
     for (const NodeId id : record.leaves().subspan(first))
       if (id) prefetch_around(node_at(pool_, id));
     while (record.leaves().size() > first)
-      if (const NodeId id = record.pop()) erase_row(handle, node_at(pool_, id));
+      if (const NodeId id = record.pop()) erase_row(handle, node_at(pool_, id), sparse);
   }
 }
 
-void Placer::erase_row(std::uint32_t handle, Node& leaf) {
+void Placer::erase_row(std::uint32_t handle, Node& leaf, SparseLeaf sparse) {
   Layout& layout = catalog_[leaf.layout];
   Bucket& bucket = bucket_for(layout, leaf.key);
   Tree& tree = bucket.tree(layout.id);
-  writer_.erase(tree, layout.geometry, leaf, handle);
+  writer_.erase(tree, layout.geometry, leaf, handle, sparse);
   if (tree.root) return;
   bucket.drop(tree);
   if (layout.keyed && bucket.empty()) layout.anchor->keyed.erase(bucket);

@@ -23,7 +23,7 @@ class Placer {
   void prefetch(std::span<const std::uint32_t> handles);
   void place(std::uint32_t handle, const Filter& filter, Hint hint);
   void place(std::uint32_t handle, const Term& term, Hint hint);
-  void remove_rows(std::uint32_t handle);
+  void remove_rows(std::uint32_t handle, SparseLeaf sparse);
   /// Moves the rows and the record of `from` to `to`, which must have no rows.
   void transfer(std::uint32_t from, std::uint32_t to);
 
@@ -35,7 +35,7 @@ class Placer {
   bool place_rows(std::uint32_t handle, const Term& term, bool candidate, Hint hint);
   void place_row(Layout& layout, std::span<const Key> keys, Slot& slot, Hint hint);
   Bucket& bucket_for(const Layout& layout, Key key);
-  void erase_row(std::uint32_t handle, Node& leaf);
+  void erase_row(std::uint32_t handle, Node& leaf, SparseLeaf sparse);
   void prefetch_around(Node& leaf);
   void prefetch_leaves(Record& record, std::size_t first, std::size_t columns);
 

@@ -12,7 +12,6 @@ constexpr std::size_t kSmallestRoot = 4;
 /// A leaf with fewer entries is removed and its entries are reinserted, which under churn also improves their
 /// placement.
 constexpr std::size_t kSparsestLeaf = 5;
-static_assert(kSparsestLeaf > kFanout / 4, "only a root may become sparse enough to be shrunk");
 
 void set_root(Tree& tree, Node& root) {
   tree.root = root.id;
@@ -193,18 +192,20 @@ void TreeWriter::tighten(Tree& tree, Node* node) {
   for (std::size_t c = 0; c < std::min<std::size_t>(node->columns, kBoxColumns); ++c) tree.box[c] = least_in(*node, c);
 }
 
-void TreeWriter::erase(Tree& tree, Geometry& geometry, Node& leaf, std::uint32_t handle) {
+void TreeWriter::erase(Tree& tree, Geometry& geometry, Node& leaf, std::uint32_t handle, SparseLeaf sparse) {
   const std::size_t slot = slot_of_handle(leaf, handle);
   const bool was_least = holds_a_least_bound(leaf, slot);
   remove_slot(leaf, slot);
-  if (leaf.parent && leaf.count < kSparsestLeaf) return reinsert_entries(tree, geometry, leaf);
+  const std::size_t fewest = sparse == SparseLeaf::keep ? 1 : kSparsestLeaf;
+  if (leaf.parent && leaf.count < fewest) return reinsert_entries(tree, geometry, leaf);
   if (leaf.count == 0) {
     tree.root = 0;
     free_node(leaf);
     return;
   }
   if (was_least) tighten(tree, &leaf);
-  if (leaf.capacity > kSmallestRoot && leaf.count <= leaf.capacity / 4) resize_root(tree, leaf.capacity / 2);
+  if (!leaf.parent && leaf.capacity > kSmallestRoot && leaf.count <= leaf.capacity / 4)
+    resize_root(tree, leaf.capacity / 2);
 }
 
 // An inner root has at least two children, so some other leaf is left to take the entries.

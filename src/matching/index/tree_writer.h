@@ -8,6 +8,12 @@
 
 namespace weir::match {
 
+/// What becomes of a leaf that an erasure leaves with only a few entries.
+enum class SparseLeaf : std::uint8_t {
+  dissolve,  ///< Its entries are moved to other leaves.
+  keep,      ///< It stays until it is empty, or a later erasure dissolves it.
+};
+
 /// Inserts rows into an Index's trees and erases them. The trees are balanced R-trees, in which each slot of an inner
 /// node holds the least bounds of one child. No change touches more than a few paths from a root to a leaf. Whenever an
 /// entry moves to another leaf, its Record is updated. The Placer owns it.
@@ -43,7 +49,7 @@ class TreeWriter {
   void insert(std::span<Descent> descents, Geometry& geometry, Slot& slot, Hint hint);
 
   /// Takes one entry of `handle` out of `leaf`, whose record has already forgotten it.
-  void erase(Tree& tree, Geometry& geometry, Node& leaf, std::uint32_t handle);
+  void erase(Tree& tree, Geometry& geometry, Node& leaf, std::uint32_t handle, SparseLeaf sparse);
 
  private:
   Node& at(NodeId id) const { return node_at(pool_, id); }

@@ -120,10 +120,13 @@ void ChangePipeline::end_after_gap(Session& session) {
 
 void ChangePipeline::on_stopping(Session& session) {
   Session::Changes& changes = session.changes.edit();
-  std::vector<Version> replaced;
-  for (const Change& change : std::span(changes.pending).first(changes.admitted))
-    if (change.replaces != kNoVersion) replaced.push_back(change.replaces);
-  dispatcher_.retire_all(session, std::exchange(changes.versions, {}), std::move(replaced));
+  std::vector<Version> versions;
+  versions.reserve(changes.versions.size() + changes.admitted);
+  for (const auto& [id, version] : changes.versions) versions.push_back(version);
+  for (const Change& change : changes.pending)
+    if (change.replaces != kNoVersion) versions.push_back(change.replaces);
+  dispatcher_.retire_all(session, std::move(versions));
+  changes.versions.clear();
   changes.pending.clear();
   release_spare_room(changes);
   changes.admitted = 0;

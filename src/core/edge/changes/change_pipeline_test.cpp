@@ -451,6 +451,20 @@ TEST_F(ALargeSession, MatchesNothingWhileItIsRetiredThoughItsConnectionIsGoneAnd
   EXPECT_EQ(dispatcher.size(), 1u);
 }
 
+TEST_F(ALargeSession, LeavesTheIndexBeforeItIsRetiredIfItsTenantWasShedForItsMatching) {
+  account.name = "t";
+  context.tenants.shedder.on_matching_overload("t", context.clock.now);
+  const Cost loaded = large->delivery().loaded;
+  sessions.remove(*large);
+  for (int turn = 0; turn < 3; ++turn) dispatcher.end_turn();
+  EXPECT_THAT(dispatcher.size(), testing::AllOf(testing::Gt(0u), testing::Lt(100u)));
+  dispatcher.end_turn();
+  EXPECT_EQ(dispatcher.size(), 0u);
+  EXPECT_EQ(large->delivery().loaded, loaded);
+  for (int turn = 0; turn < kFilters; ++turn) dispatcher.end_turn();
+  EXPECT_EQ(upstream.summary().members(), 0u);
+}
+
 TEST_F(ALargeSession, CountsTheSameAgainstItsTenantWhileItIsRetired) {
   quotas.count_usage();
   const Usage before = account.usage_here();

@@ -81,34 +81,30 @@ void Dispatcher::retire(Version version) {
   retired_.push_back(version);
 }
 
-void Dispatcher::retire_all(Session& session, Versions current, std::vector<Version> replaced) {
-  if (current.empty() && replaced.empty()) return;
+void Dispatcher::retire_all(Session& session, std::vector<Version> versions) {
+  if (versions.empty()) return;
   if (Account* account = session.account) {
     // A session that is away counts for its share of the summaries, which KeyCounts refunds only bit by bit.
     account->here.filter_bytes += session.delivery().summary_share;
     account->departing_bytes += session.delivery().summary_share;
+    const LoadShedder::Shed* shed = context_.tenants.shedder.find(account->name);
+    clears_index_first_ |= shed && shed->cause == LoadShedder::Cause::matching;
   }
-  Departure& departure = departures_.emplace_back(Departure{&session, std::move(current), std::move(replaced)});
-  departure.next = departure.current.begin();
+  departures_.push_back({&session, std::move(versions)});
 }
 
 void Dispatcher::retire_departed(Work most) {
   if (departures_.empty()) return;
   Stopwatch stopwatch(context_.work_clock);
   for (Work work = 0; !departures_.empty() && work <= most;) {
-    auto& [session, current, replaced, next] = departures_.front();
-    Version version = kNoVersion;
-    if (replaced.empty()) {
-      version = next->second;
-      ++next;
-    } else {
-      version = replaced.back();
-      replaced.pop_back();
-    }
+    auto& [session, versions, out_of_index] = departures_.front();
+    const Version version = versions.back();
+    versions.pop_back();
+    out_of_index = std::min(out_of_index, versions.size());
     WEIR_CHECK(versions_[version].session == session && versions_[version].phase != Phase::retired);
     if (session->account) session->account->departing_bytes -= keys_.share(version);
     retire(version);
-    if (next == current.end() && replaced.empty()) departures_.pop_front();
+    if (versions.empty()) departures_.pop_front();
     work += std::max(cost(version).work_to_load() / 4, stopwatch.lap());
   }
   context_.tenants.accounts.has_unreported_usage = true;
@@ -248,7 +244,7 @@ Work Dispatcher::most_work_of_a_replay() const {
 
 /// Matching then has little time, since nearly all of it would go on filters that are about to leave the index.
 bool Dispatcher::is_clearing_for_a_shed_tenant() const {
-  return has_cleared_index_first_ && !context_.tenants.shedder.shed().empty();
+  return clears_index_first_ && !context_.tenants.shedder.shed().empty();
 }
 
 bool Dispatcher::must_stop() const {
@@ -535,23 +531,32 @@ bool Dispatcher::rests_from_clearing() {
          !context_.clock.due(next_clearing_);
 }
 
-/// Every session is waiting for these versions to leave the index, so that comes before the rest of their clearing.
-void Dispatcher::clear_index_first() {
+bool Dispatcher::take_out_of_index(std::span<const Version> versions, std::size_t& done, Work& work) {
   constexpr std::size_t kTogether = 16;
   const Work most = context_.settings.matching_per_turn / 1ns;
-  Stopwatch stopwatch(context_.work_clock);
-  for (Work work = 0; work < most && retired_out_of_index_ < retired_.size();) {
-    const std::size_t count = std::min(kTogether, retired_.size() - retired_out_of_index_);
-    const std::span<const Version> some = std::span(retired_).subspan(retired_out_of_index_, count);
+  while (done < versions.size() && work <= most) {
+    Stopwatch stopwatch(context_.work_clock);
+    const std::span<const Version> some = versions.subspan(done, std::min(kTogether, versions.size() - done));
+    for (const Version version : some) prefetch(version);
     prefetch_index(some);
     for (const Version version : some) {
-      if (versions_[version].handle != kNone) index_.remove(std::exchange(versions_[version].handle, kNone));
+      Index::Handle& handle = versions_[version].handle;
+      if (handle != kNone) index_.remove_one_of_many(std::exchange(handle, kNone));
       work += std::max(cost(version).work_to_load() / 4, stopwatch.lap());
-      ++retired_out_of_index_;
-      if (work >= most) break;
+      ++done;
+      if (work > most) break;
     }
   }
+  return done == versions.size();
+}
+
+/// Every session is waiting for these versions to leave the index, so that comes before the rest of their clearing.
+bool Dispatcher::clear_index_first() {
   context_.clock.wake_at(context_.clock.now);
+  Work work = 0;
+  for (Departure& departure : departures_)
+    if (!take_out_of_index(departure.versions, departure.out_of_index, work)) return false;
+  return take_out_of_index(retired_, retired_out_of_index_, work);
 }
 
 void Dispatcher::end_turn() {
@@ -563,11 +568,13 @@ void Dispatcher::end_turn() {
   const Work matching = std::exchange(work_since_clearing_, 0);
   // The walk is only estimated, so it is compared with the other estimates and not with the time that was measured.
   const Work estimated_matching = matching - std::min(matching, std::exchange(missed_by_estimates_, 0));
-  if (matching > 0 || (retired_out_of_index_ == retired_.size() && departures_.empty()))
-    has_cleared_index_first_ = std::exchange(walk_of_retired_, 0) > std::max(kLeastWork, estimated_matching / 2);
+  clears_index_first_ |= std::exchange(walk_of_retired_, 0) > std::max(kLeastWork, estimated_matching / 2);
+  if (clears_index_first_) {
+    clears_index_first_ = !clear_index_first();
+    return;
+  }
   const Work per_turn = context_.settings.matching_per_turn / 1ns;
   retire_departed(std::clamp(matching, per_turn / 8, per_turn / 2));
-  if (has_cleared_index_first_) return clear_index_first();
   if (matching < kLeastWork && (rests_from_clearing() || context_.puts_off())) return;
   constexpr std::size_t kTogether = 16;
   Work work = 0;

@@ -61,7 +61,7 @@ class Dispatcher final : private CheckObserver {
   void retire(Version version);
   /// Takes all the versions of a session that is stopping. They match nothing once it has stopped, but there may be
   /// millions, so end_turn() retires them a slice at a time. The same name may be opened again meanwhile.
-  void retire_all(Session& session, Versions current, std::vector<Version> replaced);
+  void retire_all(Session& session, std::vector<Version> versions);
   void remove_from_summary(Version version);
   std::size_t size() const { return index_.size(); }
   const FormCounts& forms() const { return forms_; }
@@ -140,12 +140,11 @@ class Dispatcher final : private CheckObserver {
   };
   static_assert(sizeof(Entry) == 32);
 
-  /// A session that has stopped, and its versions that have yet to be retired. It must not move, because of `next`.
+  /// A session that has stopped, and its versions that have yet to be retired.
   struct Departure {
     SessionRef session;
-    Versions current;
-    std::vector<Version> replaced;
-    Versions::const_iterator next;
+    std::vector<Version> versions;
+    std::size_t out_of_index = 0;  ///< So many at the front have left the index.
   };
 
   /// Whether the version is retired, or is waiting to be. A session's `connection` may dangle if this is true.
@@ -168,7 +167,10 @@ class Dispatcher final : private CheckObserver {
   bool finish_deferred_checks(Bytes event);
   /// Returns how many of the events it has matched, into `found_`.
   std::size_t match(std::span<const Bytes> events, MatchingWork& work);
-  void clear_index_first();
+  /// Returns whether it has finished.
+  bool clear_index_first();
+  /// Goes on from the version at `done` while the turn has time, and adds to `work`. Returns whether it has finished.
+  bool take_out_of_index(std::span<const Version> versions, std::size_t& done, Work& work);
   bool is_clearing_for_a_shed_tenant() const;
   Account* account_of(Version version) const;
   std::int64_t bytes_per_turn() const;
@@ -219,7 +221,7 @@ class Dispatcher final : private CheckObserver {
   Work walk_of_retired_ = 0;                 ///< The part of that which went on walking past retired versions.
   Work missed_by_estimates_ = 0;             ///< The part of it that only the clock has shown.
   std::size_t retired_out_of_index_ = 0;     ///< So many at the front of `retired_` have left the index.
-  bool has_cleared_index_first_ = false;     ///< In the previous turn.
+  bool clears_index_first_ = false;          ///< Until every version that matches nothing has left the index.
   bool has_cleared_a_large_filter_ = false;  ///< In the previous turn.
   Instant next_clearing_;
   /// The replay group that is being delivered to.

@@ -24,7 +24,6 @@ struct ClientConnection;
 /// One version of one subscription's filter, as the Dispatcher numbers them.
 using Version = std::uint32_t;
 inline constexpr Version kNoVersion = ~0u;
-using Versions = boost::unordered_flat_map<wire::SubscriptionId, Version, KeyedHash>;
 
 /// A change on its way from the client's request to its acknowledgement.
 struct Change {
@@ -77,7 +76,7 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   };
   struct Changes {
     /// Its subscriptions as they will be when all admitted changes have taken effect.
-    Versions versions;
+    boost::unordered_flat_map<wire::SubscriptionId, Version, KeyedHash> versions;
     std::vector<Change> pending;      ///< The unanswered changes, in the order of their numbers.
     std::size_t admitted = 0;         ///< How many of the first `pending` have been admitted.
     std::uint64_t answered = 0;       ///< The number of the last change that has left `pending`.
