@@ -15,6 +15,7 @@ constexpr std::size_t kAxesScanned = 8;  // Most workloads have no more, and a s
 constexpr std::size_t kMaxListed = 64;
 constexpr double kCountStep = 1.25;
 constexpr double kWeakRatio = 16;
+constexpr double kAxesThatAValuePaysFor = 16;
 /// Each side multiplies a box's extent by this, since events may lack the attribute. That discourages merges which lose
 /// a side.
 constexpr double kSideShare = 1.0 / 8;
@@ -196,8 +197,11 @@ void Axes::count(Axis& axis, KeySpan keys) {
   bool changed = false;
   keys.for_each([&](Key key) { changed |= axis.counter.add(key); });
   if (!changed || axis.counter.estimate() <= axis.values * kCountStep) return;
+  const double before = axis.values;
   follow_counter(axis);
-  choose_keys();
+  // Choosing takes time for every axis, so with many axes it waits until there are enough new values to pay for it.
+  values_since_choice_ += std::max(1.0, axis.values - before);
+  if (values_since_choice_ * kAxesThatAValuePaysFor >= axes_.size()) choose_keys();
 }
 
 void Axes::follow_counter(Axis& moved) {
@@ -206,6 +210,8 @@ void Axes::follow_counter(Axis& moved) {
 }
 
 void Axes::choose_keys() {
+  values_since_choice_ = 0;
+  ++choices_of_keys_;
   // Axes share the limit on keys, and those with the fewest values are served first.
   boost::container::small_vector<std::size_t, 16> order(axes_.size());
   std::iota(order.begin(), order.end(), 0);
@@ -240,7 +246,8 @@ bool Axes::end_recount() {
     follow_counter(axis);
     has_any_fallen = true;
   }
-  if (has_any_fallen) choose_keys();
+  counts_moved_ |= values_since_choice_ > 0;
+  if (has_any_fallen || values_since_choice_ > 0) choose_keys();
   return counts_moved_;
 }
 

@@ -76,6 +76,8 @@ class Axes {
   /// Returns the dimension's id, adding it if it is new, or kNoAxis if the table is full.
   AxisId intern(Bytes attribute, Facet facet, std::uint8_t length);
   bool is_full() const;
+  /// How often it has chosen which axes are keys, each time by sorting them all.
+  std::uint64_t choices_of_keys() const { return choices_of_keys_; }
 
   /// Counts of values can fall only across these two calls. Between them, every member must be passed to approximate().
   void begin_recount();
@@ -115,6 +117,8 @@ class Axes {
   std::map<Dimension, AxisId> ids_;
   std::vector<std::size_t> free_;  ///< Places in `axes_`.
   double finest_key_ = 1;          ///< The most values on any axis that is a key.
+  double values_since_choice_ = 0;
+  std::uint64_t choices_of_keys_ = 0;
   bool counts_moved_ = false;
 };
 

@@ -142,6 +142,14 @@ TEST(MergedSummary, FiltersStayCoveredWhileTheirAttributesAreGivenNumbersAFewAtA
   EXPECT_FALSE(link.admits(Event().set("limit_0", 2).set("sector", "air").set("weight", 6)));
 }
 
+TEST(Axes, AreNotAllSortedForEachNewValueOfThousandsOfAttributes) {
+  Axes axes(Tuning{}.max_keys);
+  for (int value = 0; value < 3; ++value)
+    for (int name = 0; name < 2000; ++name)
+      axes.approximate(Filter::parse(fmt::format("a{} = {}", name, value))->terms().front());
+  EXPECT_LT(axes.choices_of_keys(), 200u);
+}
+
 TEST(MergedSummary, GivesUpASetThatWouldGrowAValueAtATime) {
   Link link(std::make_unique<MergedSummary>(Tuning{.max_boxes = 1}));
   Instant now;
