@@ -277,7 +277,13 @@ bool Dispatcher::wants(std::uint32_t version) const {
 
 void Dispatcher::on_walk(std::uint32_t version, Work work) {
   if (is_void(versions_[version])) walk_of_retired_ += work;
-  (is_replaying_ ? replay_ : live_).work.add(account_of(version), work);
+  Account* const account = account_of(version);
+  (is_replaying_ ? replay_ : live_).work.add(account, work);
+  const auto walk = std::ranges::find(walks_, account, &std::pair<Account*, Work>::first);
+  if (walk == walks_.end())
+    walks_.emplace_back(account, work);
+  else
+    walk->second += work;
 }
 
 /// A search is left out if its session would not be sent the event anyway, so a tenant that has fallen behind through
@@ -330,20 +336,30 @@ bool Dispatcher::finish_deferred_checks(Bytes event) {
   return true;
 }
 
-/// Time that the estimates have missed still counts toward the end of the turn. Nothing says whose filters took it, so
-/// no tenant is charged. Only half of the measured time counts, since a busy machine's processors and caches are
-/// slower.
+/// A long walk waits for memory, and can take several times its estimate. A tenant whose walk is long even by the
+/// estimate pays its part of the difference. That has a limit, since some of the time may have gone on something else.
+void Dispatcher::charge_for_slow_walks(std::size_t events, Work measured, Work estimated, MatchingWork& work) {
+  constexpr double kMostSlowdown = 6;
+  if (measured <= estimated) return;
+  for (const auto& [account, walk] : walks_)
+    if (walk > events * MatchingWork::kMostOrdinaryWork)
+      work.add(account, walk * (std::min(double(measured) / estimated, kMostSlowdown) - 1));
+}
+
+/// Other time that the estimates have missed still counts toward the end of the turn. Nothing says whose filters took
+/// it, so no tenant is charged. Only half of that counts, since a busy machine's processors and caches are slower.
 std::size_t Dispatcher::match(std::span<const Bytes> events, MatchingWork& work) {
   if (is_replaying_ && !finish_deferred_checks(events.front())) return 0;
   has_deferred_ = false;
   const Work before = work.total();
   measured_long_checks_ = 0;
+  walks_.clear();
   Stopwatch stopwatch(context_.work_clock);
   index_.match(events, found_, this);
-  const Work measured = (stopwatch.lap() - measured_long_checks_) / 2, estimated = work.total() - before;
-  const Work missed = measured - std::min(measured, estimated);
-  work.add(nullptr, missed);
-  missed_by_estimates_ += missed;
+  const Work measured = stopwatch.lap() - measured_long_checks_, estimated = work.total() - before;
+  charge_for_slow_walks(std::max<std::size_t>(found_.events(), 1), measured, estimated, work);
+  work.add(nullptr, measured / 2 - std::min(measured / 2, work.total() - before));
+  missed_by_estimates_ += work.total() - before - estimated;
   return has_deferred_ ? 0 : found_.events();
 }
 

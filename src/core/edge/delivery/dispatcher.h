@@ -167,6 +167,7 @@ class Dispatcher final : private CheckObserver {
   bool finish_deferred_checks(Bytes event);
   /// Returns how many of the events it has matched, into `found_`.
   std::size_t match(std::span<const Bytes> events, MatchingWork& work);
+  void charge_for_slow_walks(std::size_t events, Work measured, Work estimated, MatchingWork& work);
   /// Returns whether it has finished.
   bool clear_index_first();
   /// Goes on from the version at `done` while the turn has time, and adds to `work`. Returns whether it has finished.
@@ -217,6 +218,8 @@ class Dispatcher final : private CheckObserver {
   std::int64_t bytes_left_ = 0;    ///< What this delivery may still write before connections are limited to a share.
   Work measured_long_checks_ = 0;  ///< In the group of events that is being matched.
   bool has_deferred_ = false;      ///< Some check of that group's first event is unfinished.
+  /// The estimated walk through the index for that group, by tenant.
+  boost::container::small_vector<std::pair<Account*, Work>, 8> walks_;
   Work work_since_clearing_ = 0;
   Work walk_of_retired_ = 0;                 ///< The part of that which went on walking past retired versions.
   Work missed_by_estimates_ = 0;             ///< The part of it that only the clock has shown.

@@ -86,6 +86,30 @@ TEST_F(DispatcherTest, FiltersThatJustMissEndTheTurnAndAreChargedToTheirTenant) 
   session->account = other->account = nullptr;
 }
 
+TEST_F(DispatcherTest, ATenantPaysForTheTimeThatALongWalkReallyTakes) {
+  Account heavy{.tenant = {.quotas = kDefaultQuotas}};
+  session->account = &heavy;
+  for (int id = 0; id < 20'000; ++id) add_filter(*session, id, "x > 100");
+  const auto price_of_an_event = [&](std::int64_t x, Duration measured) {
+    FakeWorkClock clock(measured);
+    context.work_clock = &clock;
+    heavy.matching = {};
+    heavy.matching.charge(0s, context.clock.now);
+    publish(x);
+    EXPECT_TRUE(dispatcher.deliver_live());
+    dispatcher.charge_tenants();
+    dispatcher.end_turn();
+    context.work_clock = nullptr;
+    return heavy.matching.allowed_at(0s) - context.clock.now;
+  };
+  const Duration estimated = price_of_an_event(100, 0s), real = Account::price_of_work(300'000);
+  ASSERT_LT(estimated, real / 2);
+  EXPECT_GT(price_of_an_event(100, 300us), real * 9 / 10);
+  EXPECT_LT(price_of_an_event(100, 50ms), 10 * estimated) << "the rest cannot have been the walk";
+  EXPECT_LT(price_of_an_event(0, 50ms), estimated) << "its filters were not walked";
+  session->account = nullptr;
+}
+
 TEST_F(DispatcherTest, RetiredFiltersLeaveTheIndexFirstAlsoOnAMachineThatIsSlowerThanEstimated) {
   Account heavy{.tenant = {.quotas = kDefaultQuotas}};
   session->account = &heavy;

@@ -13,6 +13,10 @@ namespace weir {
 /// event with few matches costs only an addition.
 class MatchingWork {
  public:
+  /// A tenant's filters at one edge count as cheap if they take no more than this for one event. It is enough for over
+  /// 300 matches, or about 80 ordinary checks.
+  static constexpr Work kMostOrdinaryWork = 10'000;
+
   Work total() const { return total_; }
   /// Returns zero for a tenant that has no quota on its time.
   Work part_of(const Account* account) const;
@@ -41,9 +45,6 @@ class MatchingWork {
 
  private:
   static constexpr std::int64_t kWorkOfASample = 20'000;
-  /// A tenant's filters at one edge count as cheap if they take no more than this for one event. It is enough for over
-  /// 300 matches, or about 80 ordinary checks.
-  static constexpr Work kMostOrdinaryWork = 10'000;
   /// A tenant that has used up a turn pays for replays, and is blamed if it goes beyond its share, for this long.
   static constexpr Duration kReplaysChargedFor = 5s;
 
