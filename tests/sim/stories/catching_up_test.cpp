@@ -256,6 +256,33 @@ TEST_F(CatchingUp, ATenantThatFailsOverCatchesUpAsOneReplayGroup) {
   EXPECT_EQ(count("catch_up_started"), 1);
 }
 
+/// A session fails over from a silent broker, and has missed many entries.
+struct CatchingUpAfterAFailover : CatchingUp {
+  void fail_over() {
+    begin();
+    Publisher& pub = publisher();
+    Subscriber& sub = subscriber_at("b5", "red", kManyFilters);
+    sub.app().kill();
+    Serials owed;
+    for (int entry = 0; entry < 300; ++entry) owed.push_back(acknowledged(pub.publish({"red"})).serial);
+    isolate(edge());
+    pass(3s);
+    until_it_has(return_of(sub), owed);
+    release_all();
+  }
+};
+
+TEST_F(CatchingUpAfterAFailover, ASessionSendsItsOwnSummaryToThePrimaries) {
+  fail_over();
+  EXPECT_EQ(count("replay_bytes_fetched"), 0);
+}
+
+TEST_F(CatchingUpAfterAFailover, ASessionWhoseSummaryWouldTakeLongToMakeUsesTheRelay) {
+  plan.settings.heavy_session_bytes = 64 << 10;
+  fail_over();
+  EXPECT_GT(count("replay_bytes_fetched"), 0);
+}
+
 TEST_F(CatchingUp, AJoinBatchIsWaitedForHoweverSlowlyItsSessionsArrive) {
   begin();
   Publisher& pub = publisher();

@@ -25,6 +25,8 @@ constexpr std::size_t kMostFiltersToSummarise = 1500;
 /// fetch all events.
 constexpr std::size_t kMostFiltersForPrimaries = 25'000;
 constexpr std::uint64_t kLeastEntriesForPrimaries = 256;
+/// That summary is made in one turn, so its filters may be only a fraction of those of a heavy session.
+constexpr std::uint64_t kSummariesInAHeavySession = 3;
 
 bool is_behind_by(std::uint64_t entries, const Offsets& sent, const Offsets& now) {
   for (std::size_t stream = 0; stream < now.size(); ++stream)
@@ -375,16 +377,28 @@ bool CatchUp::should_read_primaries(const ReplayGroup& replay_group, const Offse
   return context.clock.now - context.clock.started > context.settings.failback_delay &&
          std::ranges::all_of(replay_group.members,
                              [&](const SessionRef& member) { return has_failed_over(*member); }) &&
-         replay_group.filters() <= kMostFiltersForPrimaries &&
+         replay_group.bytes_of_filters() <= context.settings.heavy_session_bytes / kSummariesInAHeavySession &&
+         replay_group.has_at_most(kMostFiltersForPrimaries) &&
          is_behind_by(kLeastEntriesForPrimaries, replay_group.cursor, now);
 }
 
-std::size_t CatchUp::ReplayGroup::filters() const {
+/// Counting a record's selectors compacts them, which takes long if they are large. So their cost is looked at first.
+bool CatchUp::ReplayGroup::has_at_most(std::size_t filters) const {
   std::size_t count = 0;
+  for (const SessionRef& member : members) {
+    if (!has(member)) continue;
+    const std::size_t by_cost = member->logged_cost().bytes / kBytesOfALargeFilter;
+    if (count + by_cost > filters) return false;
+    count += std::max(member->record().selectors.size(), by_cost);
+  }
+  return count <= filters;
+}
+
+std::uint64_t CatchUp::ReplayGroup::bytes_of_filters() const {
+  std::uint64_t bytes = 0;
   for (const SessionRef& member : members)
-    if (has(member))
-      count += std::max(member->record().selectors.size(), member->logged_cost().bytes / kBytesOfALargeFilter);
-  return count;
+    if (has(member)) bytes += member->delivery().loaded.bytes;
+  return bytes;
 }
 
 bool CatchUp::ReplayGroup::has_several_tenants() const {
@@ -407,7 +421,7 @@ std::unique_ptr<Summary> CatchUp::ReplayGroup::summarise(const Settings& setting
 }
 
 const Summary& CatchUp::summary_of(ReplayGroup& replay_group) {
-  if (!replay_group.summary && replay_group.filters() <= kMostFiltersToSummarise)
+  if (!replay_group.summary && replay_group.has_at_most(kMostFiltersToSummarise))
     replay_group.summary = replay_group.summarise(flows_.context.settings, dispatcher_.load_marker());
   return replay_group.summary ? *replay_group.summary : upstream_.summary();
 }

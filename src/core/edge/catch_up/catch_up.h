@@ -109,7 +109,8 @@ class CatchUp {
     flow::Stream first_stream = 0;  ///< The stream that it reads first in a turn.
     bool is_within_batch = false;
 
-    std::size_t filters() const;
+    bool has_at_most(std::size_t filters) const;
+    std::uint64_t bytes_of_filters() const;
     bool has_several_tenants() const;
     std::unique_ptr<Summary> summarise(const Settings& settings, LoadMarker& marker) const;
     bool waits_on(flow::Stream stream) const { return barrier && cursor[stream] >= (*barrier)[stream]; }
