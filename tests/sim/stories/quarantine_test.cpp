@@ -1,6 +1,7 @@
 // A heavy session whose broker loses it, time after time, just as it has begun to load it. Only deaths may count.
 
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -21,6 +22,7 @@ class InterruptedLoads : public Story {
 
   /// Twice starts a process of the session, lets its broker log that it is about to load the session, and then does
   /// `fault` to that broker. The process is paused at once, so that no other broker finishes the load.
+  /// Without `mend`, the faults last.
   void interrupt_two_loads(const Fault& fault, const Fault& mend) {
     for (int attempt = 0; attempt < 2; ++attempt) {
       Machine& loader = holder("sessions-b5-0", "primary");
@@ -38,6 +40,7 @@ class InterruptedLoads : public Story {
       fault(loader);
       pass(5s);
       app.kill();
+      if (!mend) continue;
       mend(loader);
       until_replicated();
       pass(4 * plan.settings.failback_delay);
@@ -62,6 +65,23 @@ TEST_F(InterruptedLoads, DoNotCountIfTheBrokerWasPaused) {
 TEST_F(InterruptedLoads, DoNotCountIfTheBrokerWasCutOff) {
   interrupt_two_loads([this](Machine& loader) { isolate(loader); }, [this](Machine&) { release_all(); });
   expect_to_be_let_in();
+}
+
+/// This shows a known issue, so its last check is expected to fail. A firewall that refuses calls gives the same answer
+/// as the machine of a broker that has been killed.
+TEST_F(InterruptedLoads, StillCountIfAFirewallRefusesCallsToTheBroker) {
+  interrupt_two_loads(
+      [this](Machine& loader) {
+        for (const Host* other : cluster->hosts_other_than(loader.host())) {
+          cluster->network().refuse(*other, loader.host());
+          cluster->network().refuse(loader.host(), *other);
+        }
+      },
+      /*mend=*/nullptr);
+  first->life().may_end_with = Code::quota_exceeded;
+  const std::optional<Code> ending = successor(*first).ending();
+  cluster->network().stop_refusing();
+  EXPECTED_TO_FAIL(EXPECT_EQ(ending, std::nullopt));
 }
 
 TEST_F(InterruptedLoads, DoNotCountIfTheBrokerWasCutOffAndIsKilledOnlyLater) {
