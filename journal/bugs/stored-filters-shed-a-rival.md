@@ -1,16 +1,20 @@
-# Stored filters get another tenant shed (open)
+# Stored filters got another tenant shed
 
 **How it showed.** With a `memory_limit` of 256 MiB, a tenant stored 2,100 selectors of 60 KB in named sessions, and left. A tenant
 with 30,000 ordinary filters was then unloaded three times, both at that broker and at its backup.
 
 **Cause.** A session's record stays in memory at both holders of its group. Unloading a tenant frees no record, so the next heaviest
-tenant follows. A backup counts its records in no tenant's weight.
+tenant followed. A backup counted its records in no tenant's weight.
 
-**Fix.** None yet. The records must either leave memory or be held to a share of `memory_limit`.
+**Fix.** Records whose sessions are not open at a broker no longer count as memory in use there. They have a limit of their own
+instead (`StoredBytes`): the records that a broker leads share a pool of a quarter of `memory_limit`, and a tenant may add to its records
+only while they take less than is left of the pool. A change counts from when it is admitted.
 
-**Test.** `ChangePipelineTest.NoTenantIsShedForTheStoredFiltersOfAnothersAbsentSession` and
-`tests/known_issues/stored-filters-shed-a-rival`. Both are expected to fail.
+**Test.** `StoredSelectors.*` and `LoadMonitorTest.BlamesNobodyForTheRecordsOfSessionsThatAreNotOpenHere`.
 
-**Cost.** None.
+**Cost.** A tenant can store selectors for an eighth of `memory_limit` at one broker, and less beside others that have stored much.
+`--max-filter-bytes 0` lifts that, and with it the protection of others from that tenant. `shedding_test.py` fills a broker with
+long selectors, so its tenants now have that option. A broker may hold up to half of `memory_limit` beyond the limit. If failovers bring it
+more records than that, the rest counts as in use, since shedding a tenant does less harm than being killed.
 
-**What failed.** Counting the records in their tenant's weight has it refused and unloaded first at the primary, but frees nothing.
+**What failed.** Counting the records in their tenant's weight had it refused and unloaded first at the primary, but freed nothing.
