@@ -10,9 +10,11 @@ active matches nothing, and the Dispatcher retires such filters for a bounded ti
 then. A session that comes back is a new object with new filters, so the two never mix. Meanwhile the tenant's share of the summaries is
 counted both in the session's record and in the summaries, and `Account::departing_bytes` takes one of the two off again.
 
-Loading such a session also read all the selectors before each slice again, and charged nobody for that. It now skips whole blocks.
+A tenant's sessions may also have millions of pending changes between them, and freeing those made a turn of 216 ms on a busy machine. They
+are now freed a slice at a time too. Loading a large session read all the selectors before each slice again, and charged nobody for that. It now skips whole blocks.
 
-**Test.** `ALargeSession.*` and `Selectors.CanBeReadOnFromAnyPlaceInAnyBlock`. Simulated runs with a small `matching_per_turn` retire a few
+**Test.** `ALargeSession.*`, `ChangePipelineTest.ThePendingChangesOfManySessions...` and
+`Selectors.CanBeReadOnFromAnyPlaceInAnyBlock`. Simulated runs with a small `matching_per_turn` retire a few
 filters in each turn.
 
 **Cost.** Each match reads the state of its session, which is in a cache line that it reads anyway. Copying the numbers is still one

@@ -14,7 +14,8 @@ running, or announced that it was stopping, is struck out. One whose broker is m
 
 **Cost.** The note `LoadAttempts` has a new format, and peers have a new frame, `Stopping`. A session with two unfinished loads
 may wait up to `heartbeat_timeout` for their brokers to be dialled. A machine that a session makes swap until it falls silent no
-longer counts against that session. A firewall that refuses calls looks like a death until the link is back.
+longer counts against that session. A firewall that refuses calls looks like a death until the link is back. That cannot be told apart, since
+the machine of a killed broker answers in the same way, and `InterruptedLoads.StillCountIfAFirewallRefusesCallsToTheBroker` is expected to fail.
 
 **What failed.** At first every primary judged the deaths afresh. A killed broker that was slow to start again then looked merely silent, and
 a session in quarantine was let in early. Now silence does not undo a refused call, and the deaths that led to a quarantine are logged as certain.

@@ -118,6 +118,11 @@ void Edge::work() {
   context_.clock.wake_at(std::min(load_pacer_.next_release(), changes_.next_release()));
 }
 
+void Edge::end_turn() {
+  changes_.free_dropped();
+  dispatcher_.end_turn();
+}
+
 void Edge::release_paced() {
   changes_.release_paced();
   if (!context_.clock.due(load_pacer_.next_release())) return;

@@ -61,7 +61,7 @@ class Edge : private BatchSink {
   /// Whether work() would take long enough to delay the broker's other roles noticeably.
   bool has_much_to_deliver() const;
   void work();
-  void end_turn() { dispatcher_.end_turn(); }
+  void end_turn();
 
   // ---- Quotas. See QuotaKeeper. ----
 

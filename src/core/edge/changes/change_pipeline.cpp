@@ -19,6 +19,8 @@ constexpr std::size_t kAdmissionsFetchedTogether = 32;
 constexpr std::size_t kMostAdmissionsInARow = 128;
 /// A longer selector is counted against its tenant as soon as it arrives.
 constexpr std::size_t kLongSelectorBytes = 4096;
+/// A session that stops with more pending changes leaves them to be freed later, since a tenant may have millions.
+constexpr std::size_t kMostDroppedAtOnce = 64, kMostFreedInATurn = 32'768;
 constexpr std::size_t kMostChangesInABatch = 256;
 /// A batch is logged in one entry, which has to fit in a frame.
 constexpr std::size_t kMostBytesInABatch = 1 << 20;
@@ -123,15 +125,25 @@ void ChangePipeline::on_stopping(Session& session) {
   std::vector<Version> versions;
   versions.reserve(changes.versions.size() + changes.admitted);
   for (const auto& [id, version] : changes.versions) versions.push_back(version);
-  for (const Change& change : changes.pending)
+  for (const Change& change : std::span(changes.pending).first(changes.admitted))
     if (change.replaces != kNoVersion) versions.push_back(change.replaces);
   dispatcher_.retire_all(session, std::move(versions));
   changes.versions.clear();
+  if (changes.pending.size() > kMostDroppedAtOnce) {
+    dropped_.push_back(std::move(changes.pending));
+    context_.clock.wake_at(context_.clock.now);
+  }
   changes.pending.clear();
   release_spare_room(changes);
   changes.admitted = 0;
   changes.record_growth = 0;
   session.batch_size.edit() = 0;
+}
+
+void ChangePipeline::free_dropped() {
+  for (std::size_t freed = 0; !dropped_.empty() && freed < kMostFreedInATurn; dropped_.pop_back())
+    freed += dropped_.back().size();
+  if (!dropped_.empty()) context_.clock.wake_at(context_.clock.now);
 }
 
 // ---- Step 1: receive ----

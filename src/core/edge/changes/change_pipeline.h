@@ -43,6 +43,8 @@ class ChangePipeline final : public Checkpoints::Listener {
   void close_gracefully(Session& session);
   /// Has all the session's filters retired, and drops its pending changes.
   void on_stopping(Session& session);
+  /// Frees some of the changes that have been dropped. They count against their tenant until then.
+  void free_dropped();
 
   // ---- The steps ----
 
@@ -130,6 +132,8 @@ class ChangePipeline final : public Checkpoints::Listener {
   std::deque<std::pair<flow::FenceNumber, SessionRef>> awaiting_fence_;
   std::deque<SessionRef> to_open_;
   std::vector<SessionRef> to_acknowledge_;
+
+  std::vector<std::vector<Change>> dropped_;
 };
 
 }  // namespace weir

@@ -478,5 +478,21 @@ TEST_F(ALargeSession, CountsTheSameAgainstItsTenantWhileItIsRetired) {
   EXPECT_EQ(account.summary_bytes, 0u);
 }
 
+TEST_F(ChangePipelineTest, ThePendingChangesOfManySessionsAreFreedOverSeveralTurns) {
+  for (wire::Channel channel = 1; channel <= 10; ++channel) {
+    add_session(fmt::format("s{}", channel), {kOtherClient, channel});
+    for (std::uint64_t number = 1; number <= 4000; ++number)
+      changes.receive({kOtherClient, channel}, {.channel = channel, .number = number, .op = Op::unsubscribe});
+  }
+  changes.take_arrivals();
+  const std::uint64_t& pending = context.tenants.accounts.pending_bytes;
+  const std::uint64_t all = pending;
+  sessions.disconnect(*sessions.find(kOtherClient));
+  changes.free_dropped();
+  EXPECT_THAT(pending, testing::AllOf(testing::Gt(0u), testing::Lt(all)));
+  changes.free_dropped();
+  EXPECT_EQ(pending, 0u);
+}
+
 }  // namespace
 }  // namespace weir

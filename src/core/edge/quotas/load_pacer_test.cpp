@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/support/known_issue.h"
+
 namespace weir {
 namespace {
 
@@ -37,6 +39,25 @@ TEST_F(LoadPacerTest, ATenantRestsAfterALargeFilterHoweverLongThatReallyTook) {
   EXPECT_EQ(pacer.next_release(), now + 520ms);
   EXPECT_EQ(pacer.release(now + 520ms), std::vector{session});
   EXPECT_EQ(pacer.next_release(), kNever);
+}
+
+/// This shows a known issue, so its last check is expected to fail. A tenant's share does not shrink as others come.
+TEST(SeveralTenants, CanStillTakeAllOfABrokersTimeTogether) {
+  constexpr Work kWork = 500'000;
+  std::vector<Account> accounts(8, Account{.tenant = {.quotas = kDefaultQuotas}});
+  LoadPacer pacer;
+  const Instant start = Instant() + 1h;
+  Duration allowed{};
+  for (Instant now = start; now < start + 10s; now += 1ms) {
+    for (Account& account : accounts) {
+      Session session;
+      session.account = &account;
+      if (pacer.must_wait(session, now)) continue;
+      pacer.charge(session, kWork, now);
+      allowed += kWork * 1ns;
+    }
+  }
+  EXPECTED_TO_FAIL(EXPECT_LT(allowed, 10s));
 }
 
 }  // namespace
