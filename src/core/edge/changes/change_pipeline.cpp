@@ -19,6 +19,8 @@ constexpr std::size_t kAdmissionsFetchedTogether = 32;
 constexpr std::size_t kMostAdmissionsInARow = 128;
 /// A longer selector is counted against its tenant as soon as it arrives.
 constexpr std::size_t kLongSelectorBytes = 4096;
+/// A session that stops with more pending changes leaves them to be freed later, since a tenant may have millions.
+constexpr std::size_t kMostDroppedAtOnce = 64, kMostFreedInATurn = 32'768;
 constexpr std::size_t kMostChangesInABatch = 256;
 /// A batch is logged in one entry, which has to fit in a frame.
 constexpr std::size_t kMostBytesInABatch = 1 << 20;
@@ -87,10 +89,11 @@ void ChangePipeline::start(Session& session, std::uint64_t client_has) {
   changes.client_has = std::min(client_has, outcomes.taken);
 }
 
-void ChangePipeline::add_stored_filter(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost) {
+Version ChangePipeline::add_stored_filter(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost) {
   const Version version = dispatcher_.add_to_summary(session, id, filter, cost);
   session.changes.edit().versions[id] = version;
   dispatcher_.index(version, filter, Phase::steady);
+  return version;
 }
 
 void ChangePipeline::close_gracefully(Session& session) {
@@ -119,14 +122,28 @@ void ChangePipeline::end_after_gap(Session& session) {
 
 void ChangePipeline::on_stopping(Session& session) {
   Session::Changes& changes = session.changes.edit();
-  for (const auto& [id, version] : changes.versions) dispatcher_.retire(version);
-  for (const Change& change : changes.pending)
-    if (change.replaces != kNoVersion) dispatcher_.retire(change.replaces);
+  std::vector<Version> versions;
+  versions.reserve(changes.versions.size() + changes.admitted);
+  for (const auto& [id, version] : changes.versions) versions.push_back(version);
+  for (const Change& change : std::span(changes.pending).first(changes.admitted))
+    if (change.replaces != kNoVersion) versions.push_back(change.replaces);
+  dispatcher_.retire_all(session, std::move(versions));
   changes.versions.clear();
+  if (changes.pending.size() > kMostDroppedAtOnce) {
+    dropped_.push_back(std::move(changes.pending));
+    context_.clock.wake_at(context_.clock.now);
+  }
   changes.pending.clear();
   release_spare_room(changes);
   changes.admitted = 0;
+  changes.record_growth = 0;
   session.batch_size.edit() = 0;
+}
+
+void ChangePipeline::free_dropped() {
+  for (std::size_t freed = 0; !dropped_.empty() && freed < kMostFreedInATurn; dropped_.pop_back())
+    freed += dropped_.back().size();
+  if (!dropped_.empty()) context_.clock.wake_at(context_.clock.now);
 }
 
 // ---- Step 1: receive ----
@@ -300,6 +317,8 @@ ChangePipeline::Admission ChangePipeline::admit(Session& session, Change& change
     if (!exists && session.changes().unsaved_removals > 0) --session.changes.edit().unsaved_removals;
     change.filter = std::move(*filter);
     change.adds = dispatcher_.add_to_summary(session, change.id, change.filter, cost, current);
+    quotas_.note_selector(session, change.adds, change.selector);
+    session.changes.edit().record_growth += change.record_growth;
     if (exists)
       found->second = change.adds;
     else
@@ -478,6 +497,7 @@ void ChangePipeline::acknowledge(Session& session) {
   Outcomes outcomes;
   for (const Change& change : std::span(changes.pending).first(count)) {
     const std::uint64_t request = ++changes.answered;
+    changes.record_growth -= change.record_growth;
     if (change.error.code != Code::ok)
       outcomes.refusals.push_back({request, request, change.error.code, change.error.message});
     context_.telemetry.timings.change.record(context_.clock.now - change.arrived);
