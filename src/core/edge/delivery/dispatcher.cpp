@@ -81,6 +81,36 @@ void Dispatcher::retire(Version version) {
   retired_.push_back(version);
 }
 
+void Dispatcher::retire_all(Session& session, std::vector<Version> versions) {
+  if (versions.empty()) return;
+  if (Account* account = session.account) {
+    // A session that is away counts for its share of the summaries, which KeyCounts refunds only bit by bit.
+    account->here.filter_bytes += session.delivery().summary_share;
+    account->departing_bytes += session.delivery().summary_share;
+    const LoadShedder::Shed* shed = context_.tenants.shedder.find(account->name);
+    clears_index_first_ |= shed && shed->cause == LoadShedder::Cause::matching;
+  }
+  departures_.push_back({&session, std::move(versions)});
+}
+
+void Dispatcher::retire_departed(Work most) {
+  if (departures_.empty()) return;
+  Stopwatch stopwatch(context_.work_clock);
+  for (Work work = 0; !departures_.empty() && work <= most;) {
+    auto& [session, versions, out_of_index] = departures_.front();
+    const Version version = versions.back();
+    versions.pop_back();
+    out_of_index = std::min(out_of_index, versions.size());
+    WEIR_CHECK(versions_[version].session == session && versions_[version].phase != Phase::retired);
+    if (session->account) session->account->departing_bytes -= keys_.share(version);
+    retire(version);
+    if (versions.empty()) departures_.pop_front();
+    work += std::max(cost(version).work_to_load() / 4, stopwatch.lap());
+  }
+  context_.tenants.accounts.has_unreported_usage = true;
+  if (!departures_.empty()) context_.clock.wake_at(context_.clock.now);
+}
+
 void Dispatcher::remove_from_summary(Version version) {
   Summary::Member& member = versions_[version].member;
   if (member != kNone) summary_.remove(member);
@@ -104,7 +134,7 @@ void Dispatcher::sort_by_session(const Matches::Tags& matches) {
   if (matches_.size() < matches.size()) matches_.resize(2 * matches.size());
   for (std::uint32_t match = 0; match < matches.size(); ++match) {
     const Entry& entry = versions_[matches[match]];
-    if (entry.phase == Phase::retired) continue;
+    if (is_void(entry)) continue;
     Session& session = *entry.session;
     Session::Matching& matching = session.matching.edit();
     const bool is_first = matching.last_event != event_;
@@ -204,7 +234,7 @@ void Dispatcher::begin_frame(ClientConnection& connection) {
 }
 
 Account* Dispatcher::account_of(Version version) const {
-  return versions_[version].phase == Phase::retired ? nullptr : versions_[version].session->account;
+  return is_void(versions_[version]) ? nullptr : versions_[version].session->account;
 }
 
 /// A replay stops between events long before it has done this much, so only a single costly event can exceed it.
@@ -214,7 +244,7 @@ Work Dispatcher::most_work_of_a_replay() const {
 
 /// Matching then has little time, since nearly all of it would go on filters that are about to leave the index.
 bool Dispatcher::is_clearing_for_a_shed_tenant() const {
-  return has_cleared_index_first_ && !context_.tenants.shedder.shed().empty();
+  return clears_index_first_ && !context_.tenants.shedder.shed().empty();
 }
 
 bool Dispatcher::must_stop() const {
@@ -231,14 +261,14 @@ bool Dispatcher::on_check(std::uint32_t version, Work work, std::size_t event) {
   if (!must_deliver_one_ || event > 0) return false;
   // A replay's first event is taking too long. It is abandoned only if the filters to blame are retired, or if their
   // tenant will be shed for it. Otherwise the replay would meet the same event in every turn.
-  const Work work_to_blame = versions_[version].phase == Phase::retired ? totals.total() : totals.part_of(account);
+  const Work work_to_blame = is_void(versions_[version]) ? totals.total() : totals.part_of(account);
   return work_to_blame <= most_work_of_a_replay();
 }
 
 /// Lets the index skip the filters of sessions that would not be sent the event. All sessions share the index, so every
 /// replay would otherwise pay for the most expensive tenant's filters.
 bool Dispatcher::wants(std::uint32_t version) const {
-  if (versions_[version].phase == Phase::retired) return false;
+  if (is_void(versions_[version])) return false;
   const Session& session = *versions_[version].session;
   const bool is_served =
       is_replaying_ ? session.progress().replayed == replaying_.cursor : session.state == State::live;
@@ -246,8 +276,14 @@ bool Dispatcher::wants(std::uint32_t version) const {
 }
 
 void Dispatcher::on_walk(std::uint32_t version, Work work) {
-  if (versions_[version].phase == Phase::retired) walk_of_retired_ += work;
-  (is_replaying_ ? replay_ : live_).work.add(account_of(version), work);
+  if (is_void(versions_[version])) walk_of_retired_ += work;
+  Account* const account = account_of(version);
+  (is_replaying_ ? replay_ : live_).work.add(account, work);
+  const auto walk = std::ranges::find(walks_, account, &std::pair<Account*, Work>::first);
+  if (walk == walks_.end())
+    walks_.emplace_back(account, work);
+  else
+    walk->second += work;
 }
 
 /// A search is left out if its session would not be sent the event anyway, so a tenant that has fallen behind through
@@ -300,27 +336,37 @@ bool Dispatcher::finish_deferred_checks(Bytes event) {
   return true;
 }
 
-/// Time that the estimates have missed still counts toward the end of the turn. Nothing says whose filters took it, so
-/// no tenant is charged. Only half of the measured time counts, since a busy machine's processors and caches are
-/// slower.
+/// A long walk waits for memory, and can take several times its estimate. A tenant whose walk is long even by the
+/// estimate pays its part of the difference. That has a limit, since some of the time may have gone on something else.
+void Dispatcher::charge_for_slow_walks(std::size_t events, Work measured, Work estimated, MatchingWork& work) {
+  constexpr double kMostSlowdown = 6;
+  if (measured <= estimated) return;
+  for (const auto& [account, walk] : walks_)
+    if (walk > events * MatchingWork::kMostOrdinaryWork)
+      work.add(account, walk * (std::min(double(measured) / estimated, kMostSlowdown) - 1));
+}
+
+/// Other time that the estimates have missed still counts toward the end of the turn. Nothing says whose filters took
+/// it, so no tenant is charged. Only half of that counts, since a busy machine's processors and caches are slower.
 std::size_t Dispatcher::match(std::span<const Bytes> events, MatchingWork& work) {
   if (is_replaying_ && !finish_deferred_checks(events.front())) return 0;
   has_deferred_ = false;
   const Work before = work.total();
   measured_long_checks_ = 0;
+  walks_.clear();
   Stopwatch stopwatch(context_.work_clock);
   index_.match(events, found_, this);
-  const Work measured = (stopwatch.lap() - measured_long_checks_) / 2, estimated = work.total() - before;
-  const Work missed = measured - std::min(measured, estimated);
-  work.add(nullptr, missed);
-  missed_by_estimates_ += missed;
+  const Work measured = stopwatch.lap() - measured_long_checks_, estimated = work.total() - before;
+  charge_for_slow_walks(std::max<std::size_t>(found_.events(), 1), measured, estimated, work);
+  work.add(nullptr, measured / 2 - std::min(measured / 2, work.total() - before));
+  missed_by_estimates_ += work.total() - before - estimated;
   return has_deferred_ ? 0 : found_.events();
 }
 
 const Session* Dispatcher::session_at_work() const {
   if (const auto loading = load_marker_.subject()) return *loading;
   const auto version = check_marker.subject();
-  return version && versions_[*version].phase != Phase::retired ? versions_[*version].session : nullptr;
+  return version && !is_void(versions_[*version]) ? versions_[*version].session : nullptr;
 }
 
 /// Events are matched in groups, because most of the index is out of the cache and the misses can then overlap.
@@ -501,23 +547,32 @@ bool Dispatcher::rests_from_clearing() {
          !context_.clock.due(next_clearing_);
 }
 
-/// Every session is waiting for these versions to leave the index, so that comes before the rest of their clearing.
-void Dispatcher::clear_index_first() {
+bool Dispatcher::take_out_of_index(std::span<const Version> versions, std::size_t& done, Work& work) {
   constexpr std::size_t kTogether = 16;
   const Work most = context_.settings.matching_per_turn / 1ns;
-  Stopwatch stopwatch(context_.work_clock);
-  for (Work work = 0; work < most && retired_out_of_index_ < retired_.size();) {
-    const std::size_t count = std::min(kTogether, retired_.size() - retired_out_of_index_);
-    const std::span<const Version> some = std::span(retired_).subspan(retired_out_of_index_, count);
+  while (done < versions.size() && work <= most) {
+    Stopwatch stopwatch(context_.work_clock);
+    const std::span<const Version> some = versions.subspan(done, std::min(kTogether, versions.size() - done));
+    for (const Version version : some) prefetch(version);
     prefetch_index(some);
     for (const Version version : some) {
-      if (versions_[version].handle != kNone) index_.remove(std::exchange(versions_[version].handle, kNone));
+      Index::Handle& handle = versions_[version].handle;
+      if (handle != kNone) index_.remove_one_of_many(std::exchange(handle, kNone));
       work += std::max(cost(version).work_to_load() / 4, stopwatch.lap());
-      ++retired_out_of_index_;
-      if (work >= most) break;
+      ++done;
+      if (work > most) break;
     }
   }
+  return done == versions.size();
+}
+
+/// Every session is waiting for these versions to leave the index, so that comes before the rest of their clearing.
+bool Dispatcher::clear_index_first() {
   context_.clock.wake_at(context_.clock.now);
+  Work work = 0;
+  for (Departure& departure : departures_)
+    if (!take_out_of_index(departure.versions, departure.out_of_index, work)) return false;
+  return take_out_of_index(retired_, retired_out_of_index_, work);
 }
 
 void Dispatcher::end_turn() {
@@ -529,9 +584,13 @@ void Dispatcher::end_turn() {
   const Work matching = std::exchange(work_since_clearing_, 0);
   // The walk is only estimated, so it is compared with the other estimates and not with the time that was measured.
   const Work estimated_matching = matching - std::min(matching, std::exchange(missed_by_estimates_, 0));
-  if (matching > 0 || retired_out_of_index_ == retired_.size())
-    has_cleared_index_first_ = std::exchange(walk_of_retired_, 0) > std::max(kLeastWork, estimated_matching / 2);
-  if (has_cleared_index_first_) return clear_index_first();
+  clears_index_first_ |= std::exchange(walk_of_retired_, 0) > std::max(kLeastWork, estimated_matching / 2);
+  if (clears_index_first_) {
+    clears_index_first_ = !clear_index_first();
+    return;
+  }
+  const Work per_turn = context_.settings.matching_per_turn / 1ns;
+  retire_departed(std::clamp(matching, per_turn / 8, per_turn / 2));
   if (matching < kLeastWork && (rests_from_clearing() || context_.puts_off())) return;
   constexpr std::size_t kTogether = 16;
   Work work = 0;
