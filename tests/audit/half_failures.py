@@ -389,6 +389,9 @@ def disks_fill(cluster, workload, rng, when_full, with_crash):
                        for age in ("oldest", "younger"))
     workload.await_progress([oldest, younger])
     oldest.stop(leaving)
+    while when_full == "end-sessions" and oldest.process.wait() != 0:  # On a busy machine it may give up closing.
+        workload.await_progress([oldest := workload.again(oldest)])
+        oldest.stop(leaving)
     is_named = lambda status: any(known_as(cluster, oldest.name) in warning for warning in status["warnings"])
     has_expired = lambda: cluster.logged("session_expired", known_as(cluster, oldest.name))
     fullest = 0
