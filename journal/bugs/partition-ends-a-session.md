@@ -17,4 +17,6 @@ closes it whatever has become of its client.
 a time limit ends it. The note `OffsetsReached` has a new field, which older builds ignore.
 
 **What failed.** Taking a hang-up for proof that the client has left was given up at the design stage. A firewall's reset, a proxy that
-gives up, and a client that hangs up because it hears nothing all look the same as a crash.
+gives up, and a client that hangs up because it hears nothing all look the same as a crash. A client that stays connected but is
+paused, or is cut off behind a foreign TCP proxy, is still ended (`Retention.DoesNotYetSpareAConnectedSession...`). Clients send no heartbeats, so a
+broker cannot tell it from one that refuses to confirm, which must be ended.

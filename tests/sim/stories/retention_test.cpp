@@ -3,6 +3,7 @@
 #include "core/log/space_budget.h"
 #include "tests/sim/nodes/silent_client.h"
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -550,6 +551,21 @@ TEST_F(Retention, SparesASessionWhoseConnectionEndedWithoutAClose) {
   EXPECT_TRUE(fill_until_refused(publisher()));
   pass(1min);
   expect_not_ended(successor(returned));
+}
+
+/// This shows a known issue, so its last check is expected to fail. To a broker this is a client that never confirms.
+TEST_F(Retention, DoesNotYetSpareAConnectedSessionWhoseProcessIsPaused) {
+  begin();
+  shrink_all();
+  Publisher& pub = publisher();
+  Subscriber& sub = reader("desk");
+  sub.life().may_end_with = Code::session_expired;
+  sub.app().pause();
+  fill_until_refused(pub, "blue");
+  const std::uint64_t ended = expired();
+  sub.app().resume();
+  pass(20s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(ended, 0));
 }
 
 TEST_F(Retention, EndsAClosedSessionEvenAfterItsGroupHasFailedOver) {
