@@ -532,9 +532,10 @@ TEST_F(Retention, SparesASessionWhoseClientIsCutOffFromTheBrokerThatProxiesIt) {
   pass(20s);
   until_received(sub, pub.publish({"red"}));
   ASSERT_EQ(sub.broker(), edge().name());
-  fill(pub, 10);
   cluster->cut({&sub.app().host()}, cluster->hosts_other_than(sub.app().host()));
-  EXPECT_TRUE(fill_until_refused(pub));
+  // So little is sent to the client that the proxy never stops reading for it.
+  acknowledged(pub.publish({"red"}));
+  EXPECT_TRUE(fill_until_refused(pub, "blue"));
   pass(1min);
   release_all();
   pass(20s);
@@ -561,6 +562,7 @@ TEST_F(Retention, DoesNotYetSpareAConnectedSessionWhoseProcessIsPaused) {
   Subscriber& sub = reader("desk");
   sub.life().may_end_with = Code::session_expired;
   sub.app().pause();
+  acknowledged(pub.publish({"red"}));
   fill_until_refused(pub, "blue");
   const std::uint64_t ended = expired();
   sub.app().resume();
