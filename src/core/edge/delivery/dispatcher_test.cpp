@@ -1,6 +1,7 @@
 #include "core/edge/delivery/dispatcher.h"
 
 #include "tests/support/edge_fixtures.h"
+#include "tests/support/known_issue.h"
 
 namespace weir {
 namespace {
@@ -125,6 +126,20 @@ TEST_F(DispatcherTest, RetiredFiltersLeaveTheIndexFirstAlsoOnAMachineThatIsSlowe
   EXPECT_EQ(dispatcher.size(), 0u);
   EXPECT_EQ(add_filter(*session, 0, "x > 0"), 20'000u) << "no time has gone on freeing their versions";
   session->account = nullptr;
+}
+
+/// This shows a known issue, so its last check is expected to fail. The tables keep a place for every version that
+/// there has been at once, and that memory counts toward shedding whichever tenant comes next.
+TEST_F(DispatcherTest, ThePlacesOfClearedFiltersAreNotYetFreedOrCountedAsSpare) {
+  constexpr Version kVersions = 5000;
+  const Filter filter = *Filter::parse("x > 0");
+  const auto add = [&] { return dispatcher.add_to_summary(*session, 0, filter, filter.footprint().cost(5)); };
+  for (Version version = 0; version < kVersions; ++version) add();
+  for (Version version = kVersions; version-- > 0;) dispatcher.retire(version);
+  for (int turn = 0; turn < 100; ++turn) dispatcher.end_turn();
+  ASSERT_EQ(upstream.summary().members(), 0u);
+  const bool has_kept_the_places = add() > 0;
+  EXPECTED_TO_FAIL(EXPECT_TRUE(!has_kept_the_places || dispatcher.spare_bytes() >= 32 * (kVersions - 1)));
 }
 
 TEST_F(DispatcherTest, AReplayOfManyShortBatchesStillEndsTheTurn) {
