@@ -87,10 +87,6 @@ class Journal {
   std::uint64_t room_for_history() const { return budget_.room_for_history(free_bytes()); }
   /// Whether the broker is full, and refusals have had their share of the reserve too.
   bool is_exhausted() const { return budget_.is_exhausted(free_bytes()); }
-  /// Whether a record of a few bytes may be written that is not needed to free any.
-  bool has_room_for_a_note() const {
-    return !is_exhausted() || free_bytes() > context_.settings.disk_reserve_bytes / 8;
-  }
   std::string file_system() const { return disk_.file_system(); }
   /// Says that a log's snapshot has changed in size.
   void note_snapshot(std::uint64_t bytes_before, std::uint64_t bytes) { snapshot_bytes_ += bytes - bytes_before; }

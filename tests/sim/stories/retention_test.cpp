@@ -3,6 +3,7 @@
 #include "core/log/space_budget.h"
 #include "tests/sim/nodes/silent_client.h"
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -531,9 +532,10 @@ TEST_F(Retention, SparesASessionWhoseClientIsCutOffFromTheBrokerThatProxiesIt) {
   pass(20s);
   until_received(sub, pub.publish({"red"}));
   ASSERT_EQ(sub.broker(), edge().name());
-  fill(pub, 10);
   cluster->cut({&sub.app().host()}, cluster->hosts_other_than(sub.app().host()));
-  EXPECT_TRUE(fill_until_refused(pub));
+  // So little is sent to the client that the proxy never stops reading for it.
+  acknowledged(pub.publish({"red"}));
+  EXPECT_TRUE(fill_until_refused(pub, "blue"));
   pass(1min);
   release_all();
   pass(20s);
@@ -550,6 +552,22 @@ TEST_F(Retention, SparesASessionWhoseConnectionEndedWithoutAClose) {
   EXPECT_TRUE(fill_until_refused(publisher()));
   pass(1min);
   expect_not_ended(successor(returned));
+}
+
+/// This shows a known issue, so its last check is expected to fail. To a broker this is a client that never confirms.
+TEST_F(Retention, DoesNotYetSpareAConnectedSessionWhoseProcessIsPaused) {
+  begin();
+  shrink_all();
+  Publisher& pub = publisher();
+  Subscriber& sub = reader("desk");
+  sub.life().may_end_with = Code::session_expired;
+  sub.app().pause();
+  acknowledged(pub.publish({"red"}));
+  fill_until_refused(pub, "blue");
+  const std::uint64_t ended = expired();
+  sub.app().resume();
+  pass(20s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(ended, 0));
 }
 
 TEST_F(Retention, EndsAClosedSessionEvenAfterItsGroupHasFailedOver) {
