@@ -10,7 +10,7 @@ latest that it has met. A process that has only just started takes a higher rank
 back. Any other marks its disk as displaced, starts again, and challenges the holder. It exits if that is alive, so two supervisors do
 not pass the name to and fro. This needs no write to etcd, and covers a replacement that was given a copy of the old disk too.
 
-**Test.** `Identity.AMachineThatWakesExitsIf...`, `OfTwoMachinesThatRunWithOneAddress...` and `ADisplacedMachineGetsTheNameBack...`.
+**Test.** `Identity.AMachineThatWakesExitsIf...`, `OfTwoMachinesThatRunWithOneAddress...` and `ADisplacedMachineGetsTheNameBack...`, and `RivalProcess.*`.
 The simulator's round `replaced` now passes on the address in some runs.
 
 **Cost.** The greeting has two more fields, and the journal's enrolment one. A process that is wrongly taken for the earlier one, which

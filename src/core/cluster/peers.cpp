@@ -443,11 +443,15 @@ bool Peers::accept_starts(ConnectionId connection, Path path, const Greeting& gr
 }
 
 /// A process may take its place behind a rival if nothing shows that it came first. It does come first if the peer knew
-/// it before the rival, or if etcd was written between the two starts.
+/// it before the rival, or if etcd was written between the two starts. But the rival may also be a dead predecessor
+/// whose greeting came late, so a process that has not used etcd yet tries a few times all the same.
 void Peers::on_rival(BrokerId told_by, ProcessStart rivals_start) {
   if (rivals_start < start_) return;  // The peer knew only an earlier value, and will take the next greeting.
   const bool was_known = slot(told_by).links_made + slot(Path{told_by, true}).links_made > 0;
-  if (was_known || (is_start_settled_ && rivals_start.revision > start_.revision)) return on_displaced(told_by);
+  constexpr std::uint32_t kHighestDisputedRank = 8;
+  const bool came_first = is_start_settled_ ? was_known || rivals_start.revision > start_.revision
+                                            : was_known && rivals_start.rank >= kHighestDisputedRank;
+  if (came_first) return on_displaced(told_by);
   start_ = {rivals_start.revision, rivals_start.rank + 1};
 }
 

@@ -87,6 +87,29 @@ TEST(PeerVersions, ACallerWithNoneInCommonIsReportedUntilItHasOne) {
   EXPECT_THAT(broker.peers.incompatible_peers(), ElementsAre());
 }
 
+/// Broker 2 links to broker 0, and then tells it of a rival. Returns whether broker 0 gives way.
+bool gives_way_to(ProcessStart rival, bool has_used_etcd) {
+  OneBroker broker{0};
+  bool is_displaced = false;
+  broker.peers.on_displaced = [&](BrokerId) { is_displaced = true; };
+  broker.peers.raise_start(10);
+  if (has_used_etcd) broker.peers.settle_start();
+  call_speaking(broker, wire::kPeerVersions);
+  link_messages::Greeting refusal;
+  refusal.rivals_start = rival;
+  Buffer frame;
+  wire::write(frame, refusal);
+  broker.peers.on_frame(ConnectionId{broker.connections}, frame.view().substr(wire::kLengthBytes));
+  return is_displaced;
+}
+
+TEST(RivalProcess, DisplacesOneThatHasJustStartedOnlyIfItPersists) {
+  EXPECT_TRUE(gives_way_to({10, 2}, /*has_used_etcd=*/true));
+  EXPECT_FALSE(gives_way_to({9, 2}, /*has_used_etcd=*/true));
+  EXPECT_FALSE(gives_way_to({10, 2}, /*has_used_etcd=*/false));
+  EXPECT_TRUE(gives_way_to({10, 8}, /*has_used_etcd=*/false));
+}
+
 TEST_F(ProxiedLink, NeverMakesItsPeerCountAsUp) {
   OneBroker target{2};
   target.accept_from(middle);
