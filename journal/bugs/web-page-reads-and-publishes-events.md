@@ -17,3 +17,7 @@ STOMP must be served from loopback or that host.
 
 **What failed.** etcd 3.4 cannot refuse a request by its Origin. It can be made to answer only under a Host that no browser can
 send, but that also shuts out `curl` and every other tool that operators and the fault tests use on it.
+Each of these was tried on etcd 3.4.23, with a page's write and then a plain `curl` read. With `--cors`, `--enable-v2=false` or a
+`--host-whitelist` of its own address, both succeed. With a secret host (421), without the gRPC gateway (404) or with etcd's own
+authentication (400), both fail, and brokers need the gateway too. Only a proxy in front of etcd could tell the two apart. That has
+not been built, since it would put one more process in the way of every failover.
