@@ -26,6 +26,7 @@ namespace weir::server {
 namespace {
 
 TEST(CrashReporter, UsesAnEarlierAnswerIfTheNameServerFails) {
+  look_ups = 0;
   auto listener = os::listen_on({"127.0.0.1", 0});
   ASSERT_TRUE(listener);
   sockaddr_in bound{};

@@ -85,8 +85,12 @@ std::vector<EtcdApi::Reply> EtcdApi::ask_all(const std::vector<http::Client::Req
     const auto reply = std::make_shared<std::promise<Reply>>();
     awaited.push_back(reply->get_future());
     http_.run([this, request, reply] {
-      http_.send(request, [reply](int status, std::string_view body) {
-        reply->set_value({status, std::string(body)});
+      const auto finish = [reply](int status, std::string_view body) { reply->set_value({status, std::string(body)}); };
+      const Instant times_out_at = Instant::clock::now() + request.timeout;
+      http_.send(request, [=, this](int status, std::string_view body) {
+        // etcd closes a connection that has been idle for five seconds. That must not make it seem unreachable.
+        if (status != 0 || Instant::clock::now() >= times_out_at) return finish(status, body);
+        http_.send(request, finish);
       });
     });
   }
