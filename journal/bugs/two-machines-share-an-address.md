@@ -14,6 +14,7 @@ not pass the name to and fro. This needs no write to etcd, and covers a replacem
 The simulator's round `replaced` now passes on the address in some runs.
 
 **Cost.** The greeting has two more fields, and the journal's enrolment one. A process that is wrongly taken for the earlier one, which
-takes a late greeting from a dead one or an etcd that has gone back, is out of service for ten times `heartbeat_timeout`. Peers keep
+takes a late greeting from a dead one, an etcd that has gone back, or two starts with no write to etcd between them, is out of service
+for ten times `heartbeat_timeout`. Peers keep
 starts only in memory, so two processes can run side by side for as long as no peer meets both. To each peer that is one broker with an
 old disk.
