@@ -7,10 +7,19 @@
 namespace weir::sim {
 
 App::App(SimNetwork& network, Host& host, History& history, std::vector<std::string> servers)
-    : Process(network, host), history_(history) {
+    : Process(network, host), history_(history), addresses_told_(servers.begin(), servers.end()) {
   ClientOptions options{.servers = std::move(servers), .seed = world().random().next() | 1};
   options.on_checkpoint = [this](Checkpoint checkpoint) { on_checkpoint(checkpoint); };
   core_ = std::make_unique<client::Core>(std::move(options), *this);
+}
+
+void App::on_frame(ConnectionId connection, Bytes frame) {
+  wire::dispatch<wire::Welcome>(frame, [this](const wire::Welcome& welcome) {
+    for (const Bytes address : welcome.neighbours) addresses_told_.emplace(address);
+  });
+  wire::dispatch<wire::Redirect>(frame,
+                                 [this](const wire::Redirect& redirect) { addresses_told_.emplace(redirect.address); });
+  core_->on_frame(connection, frame);
 }
 
 Publisher& App::publisher(std::string name, std::optional<Predicate> advertisement) {

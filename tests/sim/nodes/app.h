@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "client/core.h"
 #include "tests/sim/check/history.h"
 #include "tests/sim/world/process.h"
@@ -120,16 +122,19 @@ class App final : public Process {
   void set_confirming(bool confirms);
   /// Whether it is running, and reads and confirms as fast as it can.
   bool is_attentive() const { return running() && is_reading_ && !reads_slowly() && confirms_; }
+  /// Whether it was started with that broker's address, or any broker has sent it that.
+  bool was_told_of(const std::string& address) const { return addresses_told_.contains(address); }
 
  private:
   void begin_turn(Instant now) override { core_->begin_turn(now); }
   Instant end_turn() override { return core_->end_turn(); }
-  void on_frame(ConnectionId connection, Bytes frame) override { core_->on_frame(connection, frame); }
+  void on_frame(ConnectionId connection, Bytes frame) override;
   void on_closed(ConnectionId connection) override { core_->on_closed(connection); }
   void on_killed() override;
   void on_checkpoint(Checkpoint checkpoint);
 
   History& history_;
+  std::set<std::string> addresses_told_;
   Duration confirm_delay_{};
   Checkpoint confirmed_{};
   std::optional<Checkpoint> withheld_;

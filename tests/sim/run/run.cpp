@@ -61,6 +61,7 @@ class Run {
 
  private:
   void play_round() {
+    workload_.note_idle_applications();
     for (Machine* machine : cluster_.machines())
       if (random_.percent(40)) machine->drive().back_up();
     if (random_.percent(40)) cluster_.etcd().back_up();

@@ -65,9 +65,23 @@ void Workload::open(Session& session) {
   if (session.erasing) session.subscriber->erase();
 }
 
+void Workload::note_idle_applications() {
+  const std::vector<Socket*> sockets = cluster_.network().open_sockets();
+  for (ClientHost& client_host : client_hosts_)
+    client_host.was_idle = std::ranges::count(sockets, client_host.app, &Socket::owner) == 0;
+}
+
 void Workload::revive() {
   for (ClientHost& client_host : client_hosts_) {
+    const auto is_known = [&](Machine* machine) {
+      return client_host.app->was_told_of(machine->member().client_address);
+    };
+    if (client_host.was_idle && client_host.app->alive() && std::ranges::none_of(cluster_.machines(), is_known)) {
+      cluster_.world().count("workload.restarted_with_new_addresses");
+      client_host.app->kill();
+    }
     if (client_host.app && client_host.app->alive()) continue;
+    client_host.was_idle = false;
     cluster_.network().set_power(*client_host.host, true);
     client_host.app = &cluster_.start_app(*client_host.host, *random_.pick(cluster_.machines()));
     if (random_.percent(30)) client_host.app->set_confirm_delay(random_.scaled(1ms, 100ms));
@@ -101,8 +115,12 @@ bool Workload::has_trouble(const Session& session) {
     const Duration round_trip = 2 * SimNetwork::distance(host, machine->host());
     return limit < kRoundTripsToCatchUp * round_trip && (broker.empty() || broker == machine->name());
   };
-  return host.lag > 0s || std::ranges::any_of(cluster_.machines(), is_cut_from) ||
-         std::ranges::any_of(cluster_.machines(), is_far_from);
+  // To a client, a connection that is stranded is a link that is cut.
+  const auto is_stranded_from = [&, broker = session.subscriber->broker()](Machine* machine) {
+    return (broker.empty() || broker == machine->name()) && network.is_stranded(host, machine->host());
+  };
+  return host.lag > 0s || std::ranges::any_of(cluster_.machines(), is_stranded_from) ||
+         std::ranges::any_of(cluster_.machines(), is_cut_from) || std::ranges::any_of(cluster_.machines(), is_far_from);
 }
 
 void Workload::watch_for_faults() {

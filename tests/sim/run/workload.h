@@ -14,6 +14,7 @@ class Workload {
   struct ClientHost {
     Host* host;
     App* app = nullptr;
+    bool was_idle = false;  ///< The application had no connection when this round began.
   };
 
   explicit Workload(Cluster& cluster);
@@ -26,6 +27,9 @@ class Workload {
   bool all_present_or_closing() const;
   bool all_subscribers_present() const;
 
+  /// Call it as a round begins. An application that has no connection now cannot hear of new brokers. If every broker
+  /// that it was ever told of then goes for good, it is started again with the present addresses.
+  void note_idle_applications();
   /// Starts whatever application, publisher or subscriber is missing.
   void revive();
   /// A publisher and a session begin under names that have not been used.

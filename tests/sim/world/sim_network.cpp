@@ -67,6 +67,12 @@ void SimNetwork::release(Socket& socket) {
   arrive(socket);
 }
 
+bool SimNetwork::is_stranded(const Host& from, const Host& to) const {
+  return std::ranges::any_of(stranded_, [&](const Socket* socket) {
+    return socket->stranded && socket->owner && socket->host == &from && socket->peer->host == &to;
+  });
+}
+
 std::vector<Socket*> SimNetwork::open_sockets() {
   std::vector<Socket*> open;
   for (Socket& socket : sockets_)
@@ -107,8 +113,13 @@ void SimNetwork::transmit(Socket& socket) {
   const std::size_t used = reader_starved ? 0 : std::min(socket.peer->window_used, window);
   Bytes bytes = socket.unsent.view().substr(0, window - used);
   if (bytes.empty()) return;
-  if (strands && !socket.stranded && strands(socket, bytes)) socket.stranded = socket.peer->stranded = true;
-  const std::size_t first_part = world_.random().percent(10) ? world_.random().below(bytes.size()) : 0;
+  if (strands && !socket.stranded && strands(socket, bytes)) {
+    socket.stranded = socket.peer->stranded = true;
+    stranded_.push_back(&socket);
+  }
+  // Splitting a large write must not make it small enough to pass where large packets are lost.
+  const bool is_split = world_.random().percent(10) && !is_narrow(*socket.host, *socket.peer->host);
+  const std::size_t first_part = is_split ? world_.random().below(bytes.size()) : 0;
   if (first_part) send(socket, Packet::data, bytes.substr(0, first_part));
   send(socket, Packet::data, bytes.substr(first_part));
   socket.unsent.consume(bytes.size());

@@ -90,6 +90,8 @@ class SimNetwork {
   /// carries nothing either way until release(), though its owner may give up or die, and other connections work.
   std::function<bool(Socket& from, Bytes bytes)> strands;
   void release(Socket& socket);
+  /// Whether a process on `from` still has a connection to `to` open that it has stranded.
+  bool is_stranded(const Host& from, const Host& to) const;
   /// If set, may alter each frame just before it is read. TCP does no such thing: this is for fuzzing.
   std::function<void(std::string& frame)> tamper;
 
@@ -123,7 +125,7 @@ class SimNetwork {
   Conditions conditions_;
   std::deque<Host> hosts_;
   std::deque<Socket> sockets_;  ///< Kept for the whole run, so that nothing dangles.
-  std::vector<Socket*> stuck_;
+  std::vector<Socket*> stuck_, stranded_;
   std::map<std::pair<const Host*, const Host*>, int> cuts_;
   std::set<std::pair<const Host*, const Host*>> refusals_, narrow_;
   std::map<std::string, Listener, std::less<>> listeners_;
