@@ -107,6 +107,8 @@ bool Edge::has_much_to_deliver() const {
 }
 
 void Edge::work() {
+  opener_.work(context_.clock);
+  leases_end_at_ = sessions_.renew_leases();
   upstream_.repair_gaps();
   release_paced();
   if (context_.clock.housekeeping || context_.clock.due(next_beat_)) {
@@ -178,6 +180,8 @@ void Edge::do_housekeeping() {
   for (auto& [id, connection] : sessions_.connections())
     if (connection.backlog().bytes) check_backlog(connection);
   sessions_.redirect_from_stuck_groups();
+  const Instant now = context_.clock.now;
+  sessions_.redirect_from_unconfirmed_groups(now - 4 * context_.settings.heartbeat_timeout, now);
   retention_.work();
   crash_guard_.do_housekeeping();
 }

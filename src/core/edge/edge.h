@@ -30,7 +30,7 @@ class Edge : private BatchSink {
 
   // ---- Groups ----
 
-  void lead(Replica& replica) { lead(std::make_unique<ReplicatedGroupLog>(replica)); }
+  void lead(Replica& replica) { lead(std::make_unique<ReplicatedGroupLog>(replica, context_)); }
   void lead(std::unique_ptr<GroupLog> log);
   /// Redirects the group's open sessions.
   void stop_leading(LogId group);
@@ -93,6 +93,7 @@ class Edge : private BatchSink {
 
  private:
   void consume(const flow::Batch& batch) override;
+  Instant takes_batches_until() const override { return leases_end_at_; }
   void on_shortage(flow::Stream stream, const Shortage& shortage) override { retention_.on_shortage(stream, shortage); }
   void on_stopping(Session& session);
   void release_paced();
@@ -117,6 +118,7 @@ class Edge : private BatchSink {
   SessionOpener opener_;
   Retention retention_;
   Instant next_beat_;
+  Instant leases_end_at_ = kNever;
 };
 
 }  // namespace weir

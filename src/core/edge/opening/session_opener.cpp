@@ -42,8 +42,7 @@ void SessionOpener::open(LogId log, ChannelKey channel_key, const wire::Open& op
     return group.flush();
   }
   const wire::Claim claim = open.claim == wire::kNoClaim ? wire::kNoClaim : next.claim();
-  group.when_saved([this, session = SessionRef(&session), client_has = open.answered, is_resuming = open.resuming,
-                    claim] { finish(*session, client_has, is_resuming, claim); });
+  group.when_saved([this, saved = Saved{&session, open.answered, open.resuming, claim}] { on_saved(saved); });
   group.flush();
   group.attach(session, number);
 }
@@ -123,13 +122,28 @@ void SessionOpener::displace(Session& holder, const wire::Open& open) {
   sessions_.end(holder, end_reason(Code::fenced));
 }
 
-void SessionOpener::finish(Session& session, std::uint64_t client_has, bool is_resuming, wire::Claim claim) {
+/// An earlier process may still be connected to a deposed primary. If this one changed a filter while that one was
+/// still being sent new events, it could get an event for the first time after that one had got a later one.
+void SessionOpener::on_saved(const Saved& open) {
+  if (open.session->state != Session::State::opening) return;
+  const DeliveryLease* lease = open.session->group->log().lease();
+  if (!lease || open.is_resuming || open.session->record().selectors.empty()) return finish(open);
+  awaiting_lease_.emplace(lease->predecessors_ends_at(), open);
+}
+
+void SessionOpener::work(TurnClock& clock) {
+  while (!awaiting_lease_.empty() && clock.due(awaiting_lease_.begin()->first))
+    finish(awaiting_lease_.extract(awaiting_lease_.begin()).mapped());
+}
+
+void SessionOpener::finish(const Saved& open) {
+  Session& session = *open.session;
   if (session.state != Session::State::opening) return;
   wire::write(network_.output(session.connection->id), wire::Opened{.channel = session.channel,
                                                                     .log = session.group->id(),
                                                                     .taken = session.record().outcomes.taken,
-                                                                    .claim = claim});
-  loader_.start(session, client_has, is_resuming);
+                                                                    .claim = open.claim});
+  loader_.start(session, open.client_has, open.is_resuming);
 }
 
 /// Explains to a process that is resuming a session why no record of it is left.

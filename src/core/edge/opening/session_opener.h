@@ -23,15 +23,26 @@ class SessionOpener {
   /// The group must be accepting. The binding matters only for a name that the group does not know. A request on a
   /// channel that is in use is ignored.
   void open(LogId group, ChannelKey channel_key, const wire::Open& open, NameBinding binding);
+  /// Answers the new processes that no longer have to wait for an earlier primary's DeliveryLease to end.
+  void work(TurnClock& clock);
 
  private:
+  /// An Open that has been saved.
+  struct Saved {
+    SessionRef session;
+    std::uint64_t client_has;
+    bool is_resuming;
+    wire::Claim claim;
+  };
+
   void erase(Session& session, const SessionTable::Session* record, const wire::Open& open, NameBinding binding);
   // If one of these three returns false, it has ended or redirected the session.
   bool may_open(Session& session, const SessionTable::Session& record, const wire::Open& open);
   bool check_claim(Session& session, const SessionTable::Session& record, const wire::Open& open);
   bool check_entitlement(Session& session, const SessionTable::Session& record);
   void displace(Session& holder, const wire::Open& open);
-  void finish(Session& session, std::uint64_t client_has, bool is_resuming, wire::Claim claim);
+  void on_saved(const Saved& open);
+  void finish(const Saved& open);
   Error reason_for_absence(const Session& session) const;
 
   Telemetry& telemetry_;
@@ -40,6 +51,7 @@ class SessionOpener {
   SessionRegistry& sessions_;
   CrashGuard& crash_guard_;
   FilterLoader& loader_;
+  std::multimap<Instant, Saved> awaiting_lease_;  ///< By when each may be answered.
 };
 
 }  // namespace weir

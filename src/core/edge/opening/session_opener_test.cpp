@@ -1,6 +1,7 @@
 #include "core/edge/opening/session_opener.h"
 
 #include "tests/support/edge_fixtures.h"
+#include "tests/support/known_issue.h"
 
 namespace weir {
 namespace {
@@ -175,6 +176,15 @@ TEST_F(OpeningTest, AReportOfAHangIsWithdrawnOnceTheSameIncarnationIsKnownToRun)
   };
   EXPECT_TRUE(is_reported_after_review(peers.incarnation() + 1));
   EXPECT_FALSE(is_reported_after_review(peers.incarnation()));
+}
+
+/// This shows a known issue, so its last check is expected to fail.
+TEST_F(OpeningTest, ALateOpenWithoutAClaimStillFencesALiveProcess) {
+  store({});
+  const SessionRef live = open(kClient, {.instance = 3});
+  save();
+  open(kOtherClient, {.instance = 2});
+  EXPECTED_TO_FAIL(EXPECT_TRUE(live->is_active()));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/edge/sessions/delivery_lease.h"
 #include "core/edge/sessions/session_table.h"
 #include "core/log/append_queue.h"
 
@@ -29,12 +30,18 @@ class GroupLog {
   virtual void append(Bytes entry, std::function<void()> saved) = 0;
   /// Trims the log, and appends the queued entries if that has become possible.
   virtual void work() = 0;
+
+  /// Null for a log that no other broker can take over.
+  virtual const DeliveryLease* lease() const { return nullptr; }
+  /// Takes note of the backup's answers, and asks it again when that is due. Call it in every turn.
+  virtual void renew_lease() {}
 };
 
 /// The GroupLog of a real broker. The replica must outlive it.
 class ReplicatedGroupLog final : public GroupLog {
  public:
-  explicit ReplicatedGroupLog(Replica& replica) : replica_(replica) {}
+  ReplicatedGroupLog(Replica& replica, Context& context)
+      : replica_(replica), clock_(context.clock), lease_(context.clock.now, context.settings.heartbeat) {}
 
   LogId id() const override { return replica_.id(); }
   const SessionTable& session_table() const override {
@@ -54,10 +61,20 @@ class ReplicatedGroupLog final : public GroupLog {
     replica_.trim(saved());
     append_queue_.work();
   }
+  const DeliveryLease* lease() const override { return &lease_; }
+  void renew_lease() override {
+    lease_.on_confirmed(replica_.confirmed());
+    if (std::exchange(has_asked_, true) && !clock_.housekeeping) return;
+    lease_.on_asked(replica_.confirm(), clock_.now);
+    clock_.wake_at(clock_.now);  // The replica sends the question in the next turn.
+  }
 
  private:
   Replica& replica_;
+  TurnClock& clock_;
   AppendQueue append_queue_{replica_};
+  DeliveryLease lease_;
+  bool has_asked_ = false;
 };
 
 }  // namespace weir

@@ -24,6 +24,12 @@ class SessionGroup {
   /// Whether sessions may be opened here just now.
   bool is_accepting() const { return log_->can_append() && !log_->is_stuck_without_backup(); }
 
+  // ---- The lease. See DeliveryLease. ----
+
+  void renew_lease() { log_->renew_lease(); }
+  /// The edge may take the events that arrived before this. It is kNever if no session here could be sent any.
+  Instant takes_events_until() const;
+
   // ---- Writing to the log ----
 
   /// Adds one of SessionTable's notes to the next entry.

@@ -27,6 +27,11 @@ class SessionRegistry {
   void remove_group(LogId group);
   /// Redirects the open sessions of each group that has been without a backup for too long.
   void redirect_from_stuck_groups();
+  /// Renews every group's DeliveryLease, and returns when the first that matters ends.
+  Instant renew_leases();
+  /// A group whose backup has left a question unanswered since `long_ago` holds up the events of all groups. If another
+  /// could go on, the first one's sessions are redirected.
+  void redirect_from_unconfirmed_groups(Instant long_ago, Instant now);
   void flush_groups();
   /// The total that counts the unconfirmed checkpoint items of the session's tenant.
   std::uint64_t& checkpoint_bytes_of(const Session& session) {
