@@ -48,6 +48,7 @@ struct Broker::Parts {
 
   /// The directory's entries for the names in this broker's logs, once all of those have been read.
   std::optional<directory::Entries> names() {
+    if (roles) roles->front_end.withdraw_invitations();
     if (roles) return bindings_in(roles->logs, context.cluster.membership, directory.local_copy());
     return found.empty() ? std::optional(directory::Entries{}) : std::nullopt;
   }

@@ -95,6 +95,7 @@ void FrontEnd::work() {
   load_monitor_.work();
   if (!clock_.housekeeping) return;
   report_paused_connections();
+  resolver_.do_housekeeping();
   if (tenants()) {
     name_limits_.recount_if_changed();
     connection_limits_.enforce();

@@ -23,6 +23,8 @@ class FrontEnd {
 
   /// See NameResolver::unbind().
   void unbind(const std::string& name, std::uint64_t revision) { resolver_.unbind(name, revision); }
+  /// See NameResolver::withdraw_invitations().
+  void withdraw_invitations() { resolver_.withdraw_invitations(); }
 
   std::size_t connections() const { return connections_.all().size(); }
   std::size_t lookups_waiting() const { return limiter_.waiting(); }

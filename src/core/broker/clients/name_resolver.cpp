@@ -100,6 +100,7 @@ void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_ch
     if (!limits_.allow_reopening(connections_.account_of(key.connection), open)) return redirect(key, log);
     return open_or_redirect(key, open, log, {});
   }
+  if (log != kNoLog && accept_invitation(key, open)) return;
   // The name has been deleted since the client heard of it, so only a client that is still there may create it again.
   if (log != kNoLog && !open.erase && wire::is_held(open.claim))
     return wire::write(network_.output(key.connection), wire::Redirect{key.channel, log, {}, wire::kUnclaimed});
@@ -207,7 +208,8 @@ void NameResolver::ask_directory(Request request) {
     // If no session was created, nothing else would ever delete the binding. Deleting it is safe, because any other
     // request that has found it must write it again before using it.
     const bool is_new_session_binding = answer.swapped && role == wire::Role::subscriber;
-    if (is_new_session_binding && !(logs_.leads(choice) && logs_.knows(choice, request.name)))
+    if (is_new_session_binding && !(logs_.leads(choice) && logs_.knows(choice, request.name)) &&
+        !invitations_.covers(request.name, answer.value.revision))
       unbind(request.name, answer.value.revision);
   };
   directory_.submit(account, std::move(operation));
@@ -229,7 +231,7 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
   const LogId log = stored->log;
   const Binding binding{answer.value.revision, stored->reset_count < placements_.of(log).reset_count};
   if (!logs_.leads(log) || logs_.knows(log, open.name)) return open_or_redirect(key, open, log, binding);
-  if (answer.swapped) return open_new_name(key, open, log, binding);
+  if (answer.swapped) return on_bound_here(key, open, log, binding);
   rewrite_binding(request, log, answer.value, binding.predates_loss);
 }
 
@@ -239,6 +241,7 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
 void NameResolver::rewrite_binding(const Request& request, LogId log, const Directory::Value& value,
                                    bool predates_loss) {
   const ChannelKey key = request.key;
+  if (request.fields.role == wire::Role::subscriber) invitations_.withdraw(request.name);
   channels_.at(key.connection).resolving.insert(key.channel);
   const auto is_wanted = [this, key] { return is_resolving(key); };
   Account* const account = connections_.account_of(key.connection);
@@ -252,10 +255,36 @@ void NameResolver::rewrite_binding(const Request& request, LogId log, const Dire
     on_binding(request, answer);
     // If no session was created, nothing else would delete the binding now. One that predates the loss of its log must
     // stay, because it is the only evidence that the session was lost.
-    if (answer.swapped && !will_be_deleted && !predates_loss)
+    if (answer.swapped && !will_be_deleted && !predates_loss &&
+        !invitations_.covers(request.name, answer.value.revision))
       logs_.release_if_unused(log, request.name, answer.value.revision);
   };
   directory_.submit(account, {key_of(request.fields.role, request.name), value.revision, value.bytes, is_wanted, done});
+}
+
+void NameResolver::on_bound_here(ChannelKey key, const wire::Open& open, LogId log, Binding binding) {
+  if (open.role == wire::Role::publisher) return open_new_name(key, open, log, binding);
+  invitations_.withdraw(open.name);
+  if (open.claim == wire::kNoClaim || open.erase || open.resuming || binding.predates_loss)
+    return open_new_name(key, open, log, binding);
+  if (const Error error = limits_.check_new_name(connections_.account_of(key.connection), open.role, log);
+      error.code != Code::ok)
+    return refuse(key, error);
+  const wire::Claim claim = wire::next_claim(wire::kUnclaimed, context_.random);
+  invitations_.add(open.name, {claim, log, placements_.of(log).epoch, binding.revision,
+                               context_.clock.now + Invitations::kLifetime});
+  wire::write(network_.output(key.connection), wire::Redirect{key.channel, log, {}, claim});
+}
+
+bool NameResolver::accept_invitation(ChannelKey key, const wire::Open& open) {
+  if (open.role != wire::Role::subscriber || open.erase) return false;
+  const Invitations::Invitation* found = invitations_.find(open.name, open.claim);
+  if (!found || found->log != open.log || found->epoch != placements_.of(found->log).epoch) return false;
+  const Invitations::Invitation invitation = *found;
+  invitations_.remove(open.name);
+  open_new_name(key, open, invitation.log, {invitation.binding_revision});
+  if (!logs_.knows(invitation.log, open.name)) unbind(std::string(open.name), invitation.binding_revision);
+  return true;
 }
 
 void NameResolver::open_new_name(ChannelKey key, const wire::Open& open, LogId log, Binding binding) {

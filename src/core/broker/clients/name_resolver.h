@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/broker/clients/connection_table.h"
+#include "core/broker/clients/invitations.h"
 #include "core/broker/clients/name_limits.h"
 #include "core/cluster/placements.h"
 #include "core/tenant/directory_limiter.h"
@@ -13,7 +14,7 @@ namespace weir {
 ///
 /// The FrontEnd owns it. The directory is asked only when neither the client nor a log here knows where the name is, so
 /// that known names can be opened while the directory is down. A log never takes a new name unless this broker has just
-/// written that name's binding.
+/// written that name's binding. A session is created in two steps, as Invitations explains.
 class NameResolver {
  public:
   /// What the directory said of a name's binding. It is empty if the directory was not asked.
@@ -52,6 +53,10 @@ class NameResolver {
   /// Deletes the binding of a session that has been deleted, unless the binding has been written again since.
   void unbind(const std::string& name, std::uint64_t revision);
 
+  void do_housekeeping() { invitations_.expire(context_.clock.now); }
+  /// Call it when the directory is rebuilt from the logs, which do not have the names that are only invited.
+  void withdraw_invitations() { invitations_.withdraw_all(); }
+
  private:
   /// The channels of one connection.
   struct Channels {
@@ -86,6 +91,9 @@ class NameResolver {
   bool is_resolving(ChannelKey key) const;
   void on_binding(const Request& request, const Directory::Answer& answer);
   void rewrite_binding(const Request& request, LogId log, const Directory::Value& value, bool predates_loss);
+  void on_bound_here(ChannelKey key, const wire::Open& open, LogId log, Binding binding);
+  /// Returns false, and does nothing, unless the Open quotes an invitation that still stands.
+  bool accept_invitation(ChannelKey key, const wire::Open& open);
   void open_new_name(ChannelKey key, const wire::Open& open, LogId log, Binding binding);
   void open_or_redirect(ChannelKey key, const wire::Open& open, LogId log, Binding binding);
   /// With kNoLog, or with a log that this broker leads, the client tries again after a pause.
@@ -101,6 +109,7 @@ class NameResolver {
   Logs& logs_;
   boost::unordered_flat_map<ConnectionId, Channels> channels_;  ///< For each open connection that has sent an Open.
   std::map<const Account*, RoundRobin> round_robins_;
+  Invitations invitations_{std::bind_front(&NameResolver::unbind, this)};
 };
 
 }  // namespace weir

@@ -3,7 +3,6 @@
 #include "core/broker/clients/deleted_ranks.h"
 #include "core/broker/clients/name_binding.h"
 #include "tests/support/front_end_fixture.h"
-#include "tests/support/known_issue.h"
 
 namespace weir {
 namespace {
@@ -19,6 +18,20 @@ class NameResolverTest : public front_end_test::Fixture {
     open.instance = 1;
     resolver.open(connection, open);
     return {connection, last_channel};
+  }
+  /// Lets the directory answer, and returns the Open with which the client would accept its invitation to create "s".
+  wire::Open invited_open() {
+    directory.answer();
+    wire::Open accepting{.name = "s"};
+    Bytes frames = network.output(client).view(), frame;
+    EXPECT_EQ(wire::split_frame(frames, frame, frames.size()), wire::Split::frame);
+    wire::dispatch<wire::Redirect>(frame, [&](const wire::Redirect& redirect) {
+      accepting.log = redirect.log;
+      accepting.claim = redirect.claim;
+    });
+    EXPECT_TRUE(wire::is_held(accepting.claim));
+    network.output(client).clear();
+    return accepting;
   }
   const Directory::Value& binding_of(const std::string& session) { return directory.values["sessions/" + session]; }
   void bind(const std::string& session, LogId log) {
@@ -170,12 +183,45 @@ TEST_F(NameResolverTest, WithoutTheDirectoryARankOpensAKnownSessionButDoesNotDel
   EXPECT_EQ(sent(client), "retry");
 }
 
-/// This shows a known issue, so its last check is expected to fail.
-TEST_F(NameResolverTest, ADeletionJustAfterTheListWasReadIsNotYetNoticed) {
-  open(client, {.name = "s", .rank = 10});
+TEST_F(NameResolverTest, ADeletionJustAfterTheListWasReadIsNoticed) {
+  open(client, {.name = "s", .claim = wire::kUnclaimed, .rank = 10});
   directory.put(DeletedRanks::key_of("acme", "acme/s"), encode_directory_value(DeletedRanks{{{"acme/s", 20}}}));
+  wire::Open accepting = invited_open();
+  accepting.rank = 10;
+  open(client, accepting);
   directory.answer();
-  EXPECTED_TO_FAIL(EXPECT_TRUE(logs.opened.empty()));
+  EXPECT_EQ(sent(client), "refused: fenced");
+  EXPECT_TRUE(logs.opened.empty());
+}
+
+TEST_F(NameResolverTest, CreatesASessionOnlyWhenItsInvitationIsQuoted) {
+  open(client, {.name = "s", .claim = wire::kUnclaimed});
+  const wire::Open accepting = invited_open();
+  EXPECT_TRUE(logs.opened.empty());
+  open(client, accepting);
+  EXPECT_EQ(logs.opened.at(0).binding.revision, binding_of("acme/s").revision);
+  context.clock.now += Invitations::kLifetime;
+  resolver.do_housekeeping();
+  EXPECT_TRUE(directory.answers.empty());
+}
+
+TEST_F(NameResolverTest, AnInvitationDoesNotOutlastARebuildOrAnEpoch) {
+  open(client, {.name = "s", .claim = wire::kUnclaimed});
+  wire::Open accepting = invited_open();
+  resolver.withdraw_invitations();
+  open(client, accepting);
+  EXPECT_EQ(sent(client), "retry");
+
+  open(client, {.name = "s", .claim = wire::kUnclaimed});
+  accepting = invited_open();
+  placements.learn(accepting.log, {.revision = 9, .epoch = 9});
+  open(client, accepting);
+  EXPECT_TRUE(logs.opened.empty());
+
+  context.clock.now += Invitations::kLifetime;
+  resolver.do_housekeeping();
+  directory.answer();
+  EXPECT_EQ(binding_of("acme/s").revision, 0u);
 }
 
 TEST(DeletedRanks, KeepsOnlyTheLatestDeletions) {

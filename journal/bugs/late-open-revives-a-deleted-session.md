@@ -1,0 +1,16 @@
+# A late Open brought back a deleted session
+
+**How it showed.** A machine sent its first Open for a session and died. Another process deleted the session, and the Open then arrived and created it
+again, empty. In the same way, a dead STOMP connection's SUBSCRIBE created a subscription that a later connection had deleted just after the broker had read
+the list of deletions.
+
+**Cause.** A name that does not exist always has the same claim, so an Open that creates one was conditional on nothing.
+
+**Fix.** The first Open only binds the name, and is given an invitation. The session is created by a second Open that quotes it. While the name is bound,
+every other request for it comes to the same broker, and withdraws the invitation. So do a new epoch and a rebuild of etcd. The list of ranked deletions is read
+again in the second step, when the binding is in place: a deletion is either in the list by then, or finds the binding.
+
+**Test.** `LateOpen.OfADeadMachine...`, with either Open stranded, and `NameResolverTest.ADeletionJustAfter...`.
+
+**Cost.** Creating a session takes one more round trip to the broker, and for a durable STOMP subscription one more read of etcd. A binding that nobody uses
+stays for 10 s, or for good if its broker dies meanwhile. Such a binding holds no session. No format changes.

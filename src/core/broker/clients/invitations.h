@@ -1,0 +1,75 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+#include "base/offset.h"
+#include "base/time.h"
+#include "protocol/claim.h"
+
+namespace weir {
+
+/// The names that this broker has bound to one of its session groups, and whose sessions it has invited clients to
+/// create.
+///
+/// A name that does not exist has no claim by which a late Open could be told from a new one. So an Open that finds no
+/// session only binds the name, and is given a claim for it. The session is created by an Open that quotes that claim
+/// while the invitation stands. The binding leads every other request for the name here, and each withdraws it.
+class Invitations {
+ public:
+  /// After this long the client is taken for dead. If it is only slow, it is invited again.
+  static constexpr Duration kLifetime = 10s;
+
+  struct Invitation {
+    wire::Claim claim = wire::kNoClaim;
+    LogId log = kNoLog;
+    Epoch epoch = 0;  ///< In a later epoch, another primary may have had requests for the name.
+    std::uint64_t binding_revision = 0;
+    Instant expires_at;
+  };
+
+  /// `unbind` deletes a name's binding, unless that has been written again since the revision.
+  explicit Invitations(std::function<void(const std::string& name, std::uint64_t revision)> unbind)
+      : unbind_(std::move(unbind)) {}
+
+  void add(std::string_view name, const Invitation& invitation) { by_name_[std::string(name)] = invitation; }
+  /// Returns null unless the name has an invitation with that claim.
+  const Invitation* find(std::string_view name, wire::Claim claim) const {
+    const auto found = by_name_.find(name);
+    return found != by_name_.end() && claim != wire::kNoClaim && found->second.claim == claim ? &found->second
+                                                                                              : nullptr;
+  }
+  /// Whether that binding will be used or deleted by way of an invitation.
+  bool covers(std::string_view name, std::uint64_t binding_revision) const {
+    const auto found = by_name_.find(name);
+    return found != by_name_.end() && found->second.binding_revision == binding_revision;
+  }
+  /// Forgets the invitation. Its binding is now the caller's to use or to delete.
+  void remove(std::string_view name) {
+    if (const auto found = by_name_.find(name); found != by_name_.end()) by_name_.erase(found);
+  }
+  /// The invitation can no longer be accepted. Its binding is still deleted when it expires.
+  void withdraw(std::string_view name) {
+    if (const auto found = by_name_.find(name); found != by_name_.end()) found->second.claim = wire::kNoClaim;
+  }
+  void withdraw_all() {
+    for (auto& [name, invitation] : by_name_) invitation.claim = wire::kNoClaim;
+  }
+  void expire(Instant now) {
+    for (auto next = by_name_.begin(); next != by_name_.end();) {
+      const auto entry = next++;
+      if (entry->second.expires_at > now) continue;
+      const auto expired = by_name_.extract(entry);
+      unbind_(expired.key(), expired.mapped().binding_revision);
+    }
+  }
+
+ private:
+  const std::function<void(const std::string&, std::uint64_t)> unbind_;
+  std::map<std::string, Invitation, std::less<>> by_name_;
+};
+
+}  // namespace weir
