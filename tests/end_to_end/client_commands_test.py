@@ -315,6 +315,13 @@ class Operating(Case):
         self.expect(type="ack")
         self.expect_exit(0)
 
+    def test_an_order_quotes_the_moment_that_came_with_its_revision(self):
+        self.start("drain", "b", "--undo", "--json")
+        self.broker.reply(self.membership | {"revision": 7, "moment": 5})
+        self.assertEqual(self.broker.reply({}).get("moment"), 5)
+        self.expect(type="ack")
+        self.expect_exit(0)
+
     def test_a_refusal_does_not_confirm_a_revocation(self):
         self.start("tenant", "revoke", "acme", "--json")
         self.broker.reply(self.membership)

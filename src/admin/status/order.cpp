@@ -1,19 +1,34 @@
 #include "admin/status/order.h"
 
-#include "base/time.h"
+#include <algorithm>
+#include <thread>
+
+#include "protocol/order_lifetime.h"
 
 namespace weir::admin {
 
-Reply give_order(const ClientOptions& cluster, const boost::json::value& question, const MakeOrder& make_order,
+Reply give_order(ClientOptions cluster, const boost::json::value& question, const MakeOrder& make_order,
                  Timeout timeout) {
+  Instant expiry;  // Until then, a copy of an order that has been given may still be obeyed.
+  const auto fail = [&expiry](const Error& error) {
+    if (error.code == Code::unavailable || error.code == Code::conflict) std::this_thread::sleep_until(expiry);
+    return error;
+  };
   for (Instant deadline = kNever;;) {
     const Reply state = ask(cluster, question, timeout);
-    if (!state) return state.error();
+    if (!state) return fail(state.error());
     Result<boost::json::object> order = make_order(*state);
-    if (!order) return order.error();
+    if (!order) return fail(order.error());
     if (const auto* revision = state->as_object().if_contains("revision")) (*order)["revision"] = *revision;
+    if (const auto* moment = state->as_object().if_contains("moment")) {
+      (*order)["moment"] = *moment;
+      expiry = Instant::clock::now() + kOrderLifetime;
+    }
     Reply reply = ask(cluster, *order, timeout);
-    if (reply || reply.error().code != Code::conflict || Instant::clock::now() > deadline) return reply;
+    if (reply) return reply;
+    if (reply.error().code != Code::conflict || Instant::clock::now() > deadline) return fail(reply.error());
+    // Only the broker that gave the moment accepts it. If the first is not fit for both steps, another may be.
+    if (deadline != kNever) std::rotate(cluster.servers.begin(), cluster.servers.begin() + 1, cluster.servers.end());
     deadline = std::min(deadline, Instant::clock::now() + timeout);
   }
 }

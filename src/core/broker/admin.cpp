@@ -47,15 +47,18 @@ json::object describe(const ClusterView& cluster) {
           {"members", std::move(members)}};
 }
 
-void drain(const json::object& request, const ClusterView& cluster, MembershipWatcher& membership_watcher,
-           Reply reply) {
+Moment moment_of(const Roles& roles) { return {roles.services.peers.incarnation(), roles.services.context.clock.now}; }
+
+void drain(const json::object& request, const Roles& roles, MembershipWatcher& membership_watcher, Reply reply) {
   const std::string state = text(request, "state");
   if (state != "draining" && state != "active" && state != "retired")
     return reply(outcome({Code::invalid_request, "state must be draining, active or retired"}));
-  const auto change = [state, request, &cluster](Member& member) {
+  const auto change = [state, request, &roles](Member& member) {
     member.draining = state != "active";
     member.retired = state == "retired" || (member.retired && state == "draining");
-    return check_revision(request, cluster.membership_revision, "the membership");
+    const Error outdated =
+        check_revision(request, roles.services.context.cluster.membership_revision, "the membership");
+    return outdated.code == Code::ok ? check_moment(request, moment_of(roles)) : outdated;
   };
   membership_watcher.update(text(request, "broker"), change, [reply](const Error& error) { reply(outcome(error)); });
 }
@@ -73,8 +76,6 @@ void with_placement(const json::object& request, Roles& roles, Reply reply,
     then(LogId{log}, roles.services.placements.of(LogId{log}));
   });
 }
-
-Moment moment_of(const Roles& roles) { return {roles.services.peers.incarnation(), roles.services.context.clock.now}; }
 
 void placement(const json::object& request, Roles& roles, Reply reply) {
   with_placement(request, roles, reply, [reply, &roles](LogId, const Placement& present) {
@@ -104,6 +105,7 @@ void tenants(const json::object& request, Roles& roles, Reply reply) {
     return reply(outcome({Code::invalid_request, "a cluster without security has no tenants"}));
   administer_tenants(
       request, *roles.front_end.tenants(), roles.services.context.tenants.accounts,
+      [&roles] { return moment_of(roles); },
       [reply](Result<json::object> answer) { reply(answer ? json::serialize(*answer) : outcome(answer.error())); });
 }
 
@@ -190,7 +192,7 @@ void answer_operator(std::string_view question, directory::Guard& directory, Mem
     // The answer quotes filters, which may hold any bytes, and may have been cut in the middle of a character.
     return reply(hop ? as_utf8(json::serialize(*hop)) : outcome(hop.error()));
   }
-  if (op == "drain") return drain(request, roles->services.context.cluster, membership_watcher, std::move(reply));
+  if (op == "drain") return drain(request, *roles, membership_watcher, std::move(reply));
   if (op == "placement") return placement(request, *roles, std::move(reply));
   if (op == "recover") return recover(request, *roles, std::move(reply));
   if (op != "membership") return reply(outcome({Code::invalid_request, "unknown op: " + op}));
@@ -198,7 +200,10 @@ void answer_operator(std::string_view question, directory::Guard& directory, Mem
     return reply(json::serialize(describe(roles->services.context.cluster)));
   if (!directory.trouble().empty()) return reply(unavailable({}));
   membership_watcher.refresh([roles, unavailable, reply = std::move(reply)](bool reached) {
-    reply(reached ? json::serialize(describe(roles->services.context.cluster)) : unavailable("etcd did not answer"));
+    if (!reached) return reply(unavailable("etcd did not answer"));
+    json::object membership = describe(roles->services.context.cluster);
+    membership["moment"] = moment_of(*roles).to_json();
+    reply(json::serialize(membership));
   });
 }
 

@@ -2,7 +2,6 @@
 
 #include <boost/json.hpp>
 
-#include "core/broker/order_condition.h"
 #include "core/tenant/credential.h"
 
 namespace weir {
@@ -129,7 +128,7 @@ Directory::Revision revision_of(const Accounts& accounts, const std::string& nam
 }  // namespace
 
 void administer_tenants(const json::object& request, TenantRegistry& tenants, const Accounts& accounts,
-                        std::function<void(Result<json::object>)> reply) {
+                        const std::function<Moment()>& now, std::function<void(Result<json::object>)> reply) {
   const std::string action = text(request, "action"), name = text(request, "name");
   if (action == "list") {
     json::array all;
@@ -143,14 +142,15 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
     reply(json::object{});
   };
   if (action == "refresh") {
-    return tenants.refresh(name, [&accounts, name, reply](bool reached) {
+    return tenants.refresh(name, [&accounts, name, now, reply](bool reached) {
       if (!reached) return reply(kUnreachable);
-      reply(json::object{{"revision", revision_of(accounts, name)}});
+      reply(json::object{{"revision", revision_of(accounts, name)}, {"moment", now().to_json()}});
     });
   }
-  const auto edit = [&accounts, request, name](Tenant& tenant) {
+  const auto edit = [&accounts, request, name, now](Tenant& tenant) {
     if (Error outdated = check_revision(request, revision_of(accounts, name), "the tenant"); outdated.code != Code::ok)
       return outdated;
+    if (Error expired = check_moment(request, now()); expired.code != Code::ok) return expired;
     const Error error = apply(tenant, request);
     const bool is_lockout = name == kOperator && (tenant.hashes.empty() || !tenant.rights.administer);
     return error.code == Code::ok && is_lockout ? invalid("the operator must keep a credential, and administer")

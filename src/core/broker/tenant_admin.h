@@ -2,12 +2,14 @@
 
 #include <boost/json/object.hpp>
 
+#include "core/broker/order_condition.h"
 #include "core/tenant/tenant_registry.h"
 
 namespace weir {
 
 /// Answers {"op": "tenant", "action": ...}, which docs/security.md describes. Requests carry hashes and never secrets.
+/// `now` reads this broker's clock.
 void administer_tenants(const boost::json::object& request, TenantRegistry& tenants, const Accounts& accounts,
-                        std::function<void(Result<boost::json::object>)> reply);
+                        const std::function<Moment()>& now, std::function<void(Result<boost::json::object>)> reply);
 
 }  // namespace weir

@@ -167,7 +167,10 @@ TEST_F(Identity, AReplacedMachineThatBootsEmptyDoesNotDisplaceALiveHolder) {
   expect_to_exit_unnoticed(old);
 
   // Its supervisor starts it again and again, which must not disturb the cluster.
-  const auto membership = [&] { return cluster->ask(edge(), R"({"op":"membership"})"); };
+  const auto membership = [&] {
+    const std::string reply = cluster->ask(edge(), R"({"op":"membership"})");
+    return reply.substr(0, reply.find("moment"));  // The last field is a reading of the broker's clock.
+  };
   const std::string before = membership();
   said.clear();
   old.start();
@@ -309,6 +312,25 @@ TEST_F(Identity, AClientFollowsBothReplacementsAlthoughOneBrokerIsDraining) {
     until_replicated();
   }
   acknowledged(pub.publish({"red"}));
+}
+
+/// This shows a known issue, so its last check is expected to fail.
+TEST_F(Identity, AClientThatSleptThroughBothReplacementsStillFindsNoBroker) {
+  plan.brokers_in_site = {2};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_replicated();
+  App& idle = app_near("a1");
+  for (const char* name : {"a2", "a1"}) {
+    broker(name).crash();
+    cluster->replace(broker(name));
+    pass(2s);
+    until_replicated();
+  }
+  Publisher& pub = idle.publisher("feed");
+  pass(5s);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(pub.opened()));
+  pub.drop();
 }
 
 TEST_F(Identity, AReplacedBrokerCannotEndARebuildInItsSuccessorsPlace) {

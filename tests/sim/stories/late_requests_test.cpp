@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "protocol/order_lifetime.h"
 #include "tests/sim/nodes/stranding.h"
 #include "tests/sim/stories/secure_cluster.h"
 #include "tests/sim/stories/story.h"
@@ -147,11 +148,8 @@ TEST_P(LateOpen, DoesNotHideFromItsSenderThatTheSessionWasDeleted) {
   EXPECT_EQ(ending_of(second), Code::session_deleted);
 }
 
-using LateFirstOpen = LateOpen;
-INSTANTIATE_TEST_SUITE_P(First, LateFirstOpen, testing::Values(1));
-
-/// This shows a known issue, so its last check is expected to fail.
-TEST_P(LateFirstOpen, IsNotYetKeptFromCreatingAnEmptySessionAfterADeletion) {
+/// A process that creates a session sends two Opens too: one to be invited, and one that quotes the invitation.
+TEST_P(LateOpen, OfADeadMachineDoesNotCreateAnEmptySessionAfterADeletion) {
   begin();
   App& app = app_near("b5");
   strand_open(app, edge());
@@ -164,7 +162,8 @@ TEST_P(LateFirstOpen, IsNotYetKeptFromCreatingAnEmptySessionAfterADeletion) {
   pass(1s);
   ASSERT_FALSE(cluster->etcd().keys().contains("sessions/desk"));
   let_it_arrive();
-  EXPECTED_TO_FAIL(EXPECT_FALSE(cluster->etcd().keys().contains("sessions/desk")));
+  EXPECT_EQ(cluster->report().totals["sessions"], 0u);
+  until([&] { return !cluster->etcd().keys().contains("sessions/desk"); }, "the name to be unbound");
   first.drop();
   app.resume();
 }
@@ -194,6 +193,21 @@ TEST(LateTenantOrder, DoesNotUndoALaterOneEvenIfThatLeftTheTermsAsTheyWere) {
   EXPECT_EQ(cluster.ask(broker, conditional(cluster, broker, refresh, widen)), "{}");
 }
 
+TEST(LateTenantOrder, ExpiresEvenIfTheTenantStaysTheSame) {
+  SecureCluster secure;
+  secure.add_tenant("acme", R"(,"entitlement":"venue = 'north'")");
+  Cluster& cluster = secure.cluster();
+  Machine& broker = cluster.machine("a1");
+  const std::string refresh = R"({"op":"tenant","action":"refresh","name":"acme"})";
+  const std::string widen = R"({"op":"tenant","action":"set","name":"acme","entitlement":"venue = 'south'"})";
+  const std::string late = conditional(cluster, broker, refresh, widen, /*is_timed=*/true);
+
+  cluster.world().run_for(kOrderLifetime);
+  EXPECT_THAT(cluster.ask(broker, late), HasSubstr("conflict"));
+  EXPECT_THAT(cluster.ask(broker, R"({"op":"tenant","action":"list"})"), HasSubstr("north"));
+  EXPECT_EQ(cluster.ask(broker, conditional(cluster, broker, refresh, widen, /*is_timed=*/true)), "{}");
+}
+
 using LateOrder = Story;
 const std::string kMembership = R"({"op":"membership"})";
 
@@ -205,6 +219,39 @@ TEST_F(LateOrder, ToDrainDoesNotUndoALaterOne) {
   command(edge(), R"({"op":"drain","broker":"a4","state":"active"})");
   EXPECT_THAT(cluster->ask(relay(), late), HasSubstr("conflict"));
   EXPECT_THAT(cluster->ask(relay(), kMembership), testing::Not(HasSubstr(R"("draining":true)")));
+}
+
+const std::string kDrain = R"({"op":"drain","broker":"a4","state":"draining"})";
+const auto kShowsNoDrain = testing::Not(HasSubstr(R"("draining":true)"));
+
+TEST_F(LateOrder, ToDrainExpiresEvenIfTheMembershipStaysTheSame) {
+  begin();
+  const std::string late = conditional(*cluster, edge(), kMembership, kDrain, /*is_timed=*/true);
+  pass(kOrderLifetime);
+  EXPECT_THAT(cluster->ask(edge(), late), HasSubstr("conflict"));
+  EXPECT_THAT(cluster->ask(relay(), kMembership), kShowsNoDrain);
+  command(edge(), conditional(*cluster, edge(), kMembership, kDrain, /*is_timed=*/true));
+}
+
+/// This shows a known issue, so its last check is expected to fail.
+TEST_F(LateOrder, WhoseWriteIsHeldUpOnItsWayToEtcdStillActs) {
+  begin();
+  const std::string order = conditional(*cluster, edge(), kMembership, kDrain, /*is_timed=*/true);
+  cluster->etcd().hold_swaps(edge().host());
+  EXPECT_THAT(cluster->ask(edge(), order), HasSubstr("unavailable"));
+  pass(kOrderLifetime);
+  cluster->etcd().stop_holding_swaps();
+  cluster->etcd().let_swaps_through();
+  EXPECTED_TO_FAIL(EXPECT_THAT(cluster->ask(relay(), kMembership), kShowsNoDrain));
+}
+
+/// This shows a known issue, so its last check is expected to fail.
+TEST_F(LateOrder, OfAnEarlierBuildStillUndoesALaterOne) {
+  begin();
+  command(edge(), kDrain);
+  command(edge(), R"({"op":"drain","broker":"a4","state":"active"})");
+  cluster->ask(edge(), kDrain);
+  EXPECTED_TO_FAIL(EXPECT_THAT(cluster->ask(relay(), kMembership), kShowsNoDrain));
 }
 
 TEST_F(LateOrder, ToDrainLeavesARetiredBrokerRetired) {

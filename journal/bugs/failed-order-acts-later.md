@@ -1,0 +1,18 @@
+# A drain or a change to a tenant acted after its command had failed
+
+**How it showed.** By reading. An order that was stranded on its way to the broker was obeyed however late it came, if the membership or the tenant
+had not changed since.
+
+**Cause.** The order's only condition was a revision.
+
+**Fix.** These orders now expire, as those of `weir recover` do. Each quotes a reading of the broker's own clock, and is refused 8 s later. A command that
+is in doubt waits that long before it exits.
+
+**Test.** `LateOrder.ToDrainExpires...` and `LateTenantOrder.Expires...`. `client_commands_test.py` checks that the command quotes the reading.
+
+**Cost.** A command that fails with `unavailable` or `conflict` may take up to 8 s longer. The order must reach the broker that answered the question, and
+is tried again if it does not. Two replies have a new field.
+
+**What failed.** The broker may accept an order in time, and its write may then be held up on the way to etcd (`LateOrder.WhoseWriteIsHeldUp...`, expected to fail).
+No fix is possible for that. A command that has no answer cannot tell whether the write has happened, will happen or was lost, and can only stop it by
+reaching etcd, which is just what has failed. Any later order for the same key does stop it.
