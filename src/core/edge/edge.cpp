@@ -183,6 +183,7 @@ void Edge::do_housekeeping() {
   sessions_.redirect_from_stuck_groups();
   const Instant now = context_.clock.now;
   sessions_.redirect_from_unconfirmed_groups(now - 4 * context_.settings.heartbeat_timeout, now);
+  for (auto& [id, group] : sessions_.groups()) group.reserve_allowance().renew(context_.settings.disk_reserve_bytes);
   retention_.work();
   crash_guard_.do_housekeeping();
 }

@@ -286,11 +286,16 @@ class Run {
   /// Any number of disks fail every read for a while, and some of their brokers restart meanwhile.
   void fail_reads() {
     begin("read_errors");
+    // With `acknowledge_before_flush`, a crash of both holders is documented to lose events.
+    std::size_t crashes_left = cluster_.plan().settings.acknowledge_before_flush ? 1 : cluster_.machines().size();
     for (Machine* machine : cluster_.machines()) {
       if (random_.percent(30)) continue;
       world_.note(machine->name(), "DISK FAILS TO READ");
       machine->drive().fail_reads(true);
-      if (random_.percent(50)) machine->crash(any_crash());
+      if (random_.percent(50) && crashes_left > 0) {
+        --crashes_left;
+        machine->crash(any_crash());
+      }
       machine->start();
     }
     if (random_.percent(50)) nemesis_.fault_burst(true);
@@ -335,7 +340,8 @@ class Run {
       world_.run_for(heartbeat_timeout_);
   }
 
-  /// A broker is dead or frozen, and is replaced at a new address. Then the old one boots or wakes, and must exit.
+  /// A broker is dead or frozen, and is replaced. If it is frozen, its successor may get its address. Then the old one
+  /// boots or wakes, and must exit.
   void replace_broker() {
     begin("replaced");
     Machine& old = any_machine();
@@ -346,7 +352,7 @@ class Run {
     else
       old.crash(any_crash());
     world_.run_for(random_.scaled(1ms, 3 * heartbeat_timeout_));
-    Machine& successor = cluster_.replace(old);
+    Machine& successor = cluster_.replace(old, /*keeps_address=*/is_frozen && random_.percent(50));
     const auto has_enrolled = [&] {
       const std::string reply = cluster_.ask(successor, R"({"op":"membership","cached":true})");
       return reply.find("members") == reply.npos ? "the replacement has not enrolled" : "";
