@@ -235,6 +235,7 @@ void ChangePipeline::admit(int& budget) {
       if (must_await_room) {
         changes.is_queued_to_admit = true;  // It comes back through release_those_with_room().
         awaiting_room_.push_back(session);
+        allowance.note_room_awaited();
         context_.telemetry.notice("change_awaits_room", session->name);
         break;
       }

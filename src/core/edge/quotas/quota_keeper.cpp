@@ -108,7 +108,7 @@ std::int64_t QuotaKeeper::growth_of_summaries(const Session& session, const Filt
 }
 
 bool QuotaKeeper::lacks_disk_room(const Session& session, const Filter& filter, Cost cost, Version replaces) const {
-  if (!session.group->log().is_disk_exhausted()) return false;
+  if (!session.group->reserve_allowance().lacks_room()) return false;
   const Cost before = replaces == kNoVersion ? Cost{} : dispatcher_.cost(replaces);
   return std::int64_t(cost.bytes) + growth_of_summaries(session, filter, replaces) > std::int64_t(before.bytes);
 }

@@ -23,6 +23,7 @@ class ReserveAllowance {
     const std::int64_t step = std::max(bytes / (log_.is_disk_exhausted() ? 256 : 64), kLeastStep);
     for_changes_ = std::min(for_changes_ + step, step);
     if (!log_.is_disk_nearly_full()) taken_by_new_sessions_ = 0;
+    is_room_awaited_ &= log_.is_disk_nearly_full();
     most_for_new_sessions_ = std::max(bytes / 32, kLeastStep);
   }
 
@@ -30,6 +31,11 @@ class ReserveAllowance {
   void charge_change(std::size_t bytes) {
     if (log_.is_disk_nearly_full()) for_changes_ -= std::int64_t(bytes) + kBytesOfNotes;
   }
+
+  /// Whether a change that needs more room must wait. A full disk gains and loses a little as its segments are cleaned.
+  /// Once one change waits, later ones may not take that, but wait with it until the reserve is whole.
+  bool lacks_room() const { return log_.is_disk_exhausted() || (is_room_awaited_ && log_.is_disk_nearly_full()); }
+  void note_room_awaited() { is_room_awaited_ = true; }
 
   /// Returns false if the session must wait for room.
   bool admit_new_session(std::size_t name_bytes) {
@@ -47,6 +53,7 @@ class ReserveAllowance {
 
   const GroupLog& log_;
   std::int64_t for_changes_ = 0, taken_by_new_sessions_ = 0, most_for_new_sessions_ = 0;
+  bool is_room_awaited_ = false;
 };
 
 }  // namespace weir
