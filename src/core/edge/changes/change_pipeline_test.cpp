@@ -1,7 +1,6 @@
 #include "core/edge/changes/change_pipeline.h"
 
 #include "tests/support/edge_fixtures.h"
-#include "tests/support/known_issue.h"
 
 namespace weir {
 namespace {
@@ -260,20 +259,74 @@ TEST_F(ChangePipelineTest, ARecordKeepsEveryRefusalThatMayBeUnheardAndFewOthers)
   EXPECT_EQ(refusals_read, requests);
 }
 
-/// This shows a known issue, so its last check is expected to fail. Unloading a tenant does not free its records.
-TEST_F(ChangePipelineTest, NoTenantIsShedForTheStoredFiltersOfAnothersAbsentSession) {
-  for (int id = 0; id < 100; ++id) request(Op::subscribe, id, "x = 1" + std::string(10'000, ' '));
-  for (int round = 0; round < 100; ++round) complete();
-  sessions.remove(*session);
-  LoadShedder::Weights weights;
-  quotas.weigh_tenants(weights);
-  const std::uint64_t stored = weights[""], limit = stored + stored / 4;
-  ASSERT_GT(stored, 1'000'000u);
-  weights["light"] = limit / 3;
-  LoadShedder shedder(1s, LoadShedder::kLeastShare);
-  for (Duration passed{}; passed < 5s; passed += 100ms)
-    shedder.on_reading({stored + weights["light"], limit}, weights, context.clock.now + passed);
-  EXPECTED_TO_FAIL(EXPECT_THAT(shedder.take_newly_shed(), testing::Not(testing::Contains("light"))));
+/// Two tenants have a session each, at a broker whose pool for records is 1 MB.
+struct StoredSelectors : ChangePipelineTest {
+  static constexpr std::uint64_t kPool = 1'000'000, kSelectorBytes = 10'000;
+
+  StoredSelectors() { context.settings.memory_limit = 4 * kPool; }
+
+  SessionRef add_tenant(const std::string& name, ConnectionId connection) {
+    context.tenants.accounts[name] = {.name = name, .tenant = {.quotas = kDefaultQuotas}};
+    return add_session(name + "/s", {connection, 2});
+  }
+  void request_in(Session& in, Op op, wire::SubscriptionId id, std::size_t bytes = kSelectorBytes) {
+    const std::string selector = "x = 1" + std::string(bytes, ' ');
+    changes.receive({in.connection->id, in.channel},
+                    {.channel = in.channel, .number = ++numbers[&in], .op = op, .id = id, .selector = selector});
+  }
+  bool is_taken(Session& in, Op op, wire::SubscriptionId id, std::size_t bytes = kSelectorBytes) {
+    request_in(in, op, id, bytes);
+    complete();
+    quotas.count_usage();
+    return testing::Value(clients.read(in.connection->id), testing::Contains(testing::StartsWith("answered")));
+  }
+  int fill(Session& in) {
+    int count = 0;
+    while (count < 200 && is_taken(in, Op::subscribe, count)) ++count;
+    return count;
+  }
+
+  const SessionRef hoard = add_tenant("hoard", kClient), rival = add_tenant("rival", kOtherClient);
+  std::map<const Session*, std::uint64_t> numbers;
+};
+
+TEST_F(StoredSelectors, ATenantLeavesAsMuchOfThePoolToOthersAsItTakes) {
+  EXPECT_THAT(fill(*hoard), testing::AllOf(testing::Gt(35), testing::Le(50)));
+  EXPECT_THAT(fill(*rival), testing::AllOf(testing::Gt(10), testing::Le(25)));
+}
+
+TEST_F(StoredSelectors, ATenantBeyondItsShareMayMakeAnyChangeThatStoresNoMore) {
+  const int count = fill(*hoard);
+  EXPECT_FALSE(is_taken(*hoard, Op::modify, 0, kSelectorBytes + 1));
+  EXPECT_TRUE(is_taken(*hoard, Op::modify, 0, kSelectorBytes));
+  for (int id = 0; id < count; ++id) ASSERT_TRUE(is_taken(*hoard, Op::unsubscribe, id, 0));
+  EXPECT_TRUE(is_taken(*hoard, Op::subscribe, 0));
+}
+
+TEST_F(StoredSelectors, ChangesCountBeforeTheyAreLogged) {
+  for (int id = 0; id < 200; ++id) {
+    request_in(*hoard, Op::subscribe, id);
+    work();
+    quotas.count_usage();
+  }
+  for (int round = 0; round < 10; ++round) complete();
+  EXPECT_THAT(hoard->record().selectors.size(), testing::AllOf(testing::Gt(35u), testing::Le(50u)));
+  EXPECT_EQ(hoard->changes().record_growth, 0u);
+}
+
+TEST_F(StoredSelectors, CountAsTheirTenantsOnlyWhileTheirSessionIsOpen) {
+  const std::uint64_t stored = fill(*hoard) * kSelectorBytes;
+  const auto weight = [&] {
+    LoadShedder::Weights weights;
+    quotas.weigh_tenants(weights);
+    return weights["hoard"];
+  };
+  EXPECT_GT(weight(), stored);
+  EXPECT_EQ(quotas.unused_record_bytes(group->id(), log->table), 0u);
+  EXPECT_GT(quotas.unused_record_bytes(LogId{9}, log->table), stored) << "as at the group's backup";
+  sessions.remove(*hoard);
+  EXPECT_EQ(weight(), 0u);
+  EXPECT_GT(quotas.unused_record_bytes(group->id(), log->table), stored);
 }
 
 /// The tenant may have two subscriptions, and has both in its first session, whose client has an event to confirm.
@@ -342,16 +395,103 @@ TEST_F(ChangesAtQuotaTest, ASessionThatLeavesBeforeItsLastBatchIsAppendedCountsW
   EXPECT_FALSE(second_may_subscribe());
 }
 
-/// This shows a known issue, so its last check is expected to fail. With a million filters, that one step can make the
-/// turn so long that the broker is taken for dead.
-TEST_F(ChangePipelineTest, AStoppingSessionsFiltersAreNotYetRetiredOverSeveralTurns) {
-  FakeWorkClock slow(1ms);
-  context.work_clock = &slow;
-  const Filter filter = *Filter::parse("x > 100");
-  for (int id = 0; id < 20'000; ++id) changes.add_stored_filter(*session, id, filter, filter.footprint().cost(7));
-  ASSERT_NE(session->delivery().loaded, Cost{});
-  changes.on_stopping(*session);
-  EXPECTED_TO_FAIL(EXPECT_NE(session->delivery().loaded, Cost{}));
+/// A session has more filters than can be retired in a turn, each of which names a value of its own.
+struct ALargeSession : ChangePipelineTest {
+  static constexpr int kFilters = 300;
+
+  ALargeSession() {
+    for (int id = 0; id < kFilters; ++id)
+      changes.receive({kOtherClient, 1}, {.channel = 1,
+                                          .number = std::uint64_t(id) + 1,
+                                          .op = Op::subscribe,
+                                          .id = id,
+                                          .selector = fmt::format("x = {}", id)});
+    for (int round = 0; round < 10; ++round) complete();
+    EXPECT_EQ(large->record().selectors.size(), kFilters);
+    clients.read(kOtherClient);
+    context.work_clock = &slow;
+  }
+
+  FakeWorkClock slow{1ms};
+  Account& account = context.tenants.accounts["t"];
+  SessionRef large = add_session("t/large", {kOtherClient, 1});
+};
+
+TEST_F(ALargeSession, IsRetiredOverManyTurnsThatFollowAtOnce) {
+  const std::uint64_t one_filter = large->delivery().loaded.bytes / kFilters;
+  sessions.remove(*large);
+  for (std::uint64_t left = kFilters; left > 0;) {
+    context.clock.next_turn = kNever;
+    dispatcher.end_turn();
+    const std::uint64_t before = std::exchange(left, large->delivery().loaded.bytes / one_filter);
+    ASSERT_THAT(before - left, testing::AllOf(testing::Gt(0u), testing::Le(12u)));
+    EXPECT_TRUE(left == 0 || context.clock.next_turn == context.clock.now);
+  }
+  for (int turn = 0; turn < kFilters; ++turn) dispatcher.end_turn();
+  EXPECT_EQ(dispatcher.size(), 0u);
+  EXPECT_EQ(large->use_count(), 1u);
+}
+
+TEST_F(ALargeSession, MatchesNothingWhileItIsRetiredThoughItsConnectionIsGoneAndItHasComeBack) {
+  context.tenants.operator_hash =
+      "secure";  // The Dispatcher then looks at the connection of each session that matches.
+  const SessionTable::Number number = large->number();
+  sessions.disconnect(*large->connection);
+  large = nullptr;
+  Session& back = sessions.add(*group, {kOtherClient, 1}, "t/large");
+  group->attach(back, number);
+  back.state = Session::State::live;
+  const Filter filter = *Filter::parse("x >= 0");
+  changes.add_stored_filter(back, 1000, filter, filter.footprint().cost(6));
+  for (int x = 0; x < kFilters; ++x) {
+    deliver(x);
+    dispatcher.charge_tenants();
+    ASSERT_THAT(clients.read(kOtherClient), ElementsAre(fmt::format("event {} to 1:1000", head)));
+  }
+  EXPECT_EQ(dispatcher.size(), 1u);
+}
+
+TEST_F(ALargeSession, LeavesTheIndexBeforeItIsRetiredIfItsTenantWasShedForItsMatching) {
+  account.name = "t";
+  context.tenants.shedder.on_matching_overload("t", context.clock.now);
+  const Cost loaded = large->delivery().loaded;
+  sessions.remove(*large);
+  for (int turn = 0; turn < 3; ++turn) dispatcher.end_turn();
+  EXPECT_THAT(dispatcher.size(), testing::AllOf(testing::Gt(0u), testing::Lt(100u)));
+  dispatcher.end_turn();
+  EXPECT_EQ(dispatcher.size(), 0u);
+  EXPECT_EQ(large->delivery().loaded, loaded);
+  for (int turn = 0; turn < kFilters; ++turn) dispatcher.end_turn();
+  EXPECT_EQ(upstream.summary().members(), 0u);
+}
+
+TEST_F(ALargeSession, CountsTheSameAgainstItsTenantWhileItIsRetired) {
+  quotas.count_usage();
+  const Usage before = account.usage_here();
+  sessions.remove(*large);
+  for (int turn = 0; turn < kFilters; ++turn) {
+    ASSERT_EQ(account.usage_here(), before) << turn;
+    if (turn % 7 == 3) quotas.count_usage();
+    dispatcher.end_turn();
+  }
+  EXPECT_EQ(account.here, before);
+  EXPECT_EQ(account.summary_bytes, 0u);
+}
+
+TEST_F(ChangePipelineTest, ThePendingChangesOfManySessionsAreFreedOverSeveralTurns) {
+  for (wire::Channel channel = 1; channel <= 10; ++channel) {
+    add_session(fmt::format("s{}", channel), {kOtherClient, channel});
+    for (std::uint64_t number = 1; number <= 4000; ++number)
+      changes.receive({kOtherClient, channel}, {.channel = channel, .number = number, .op = Op::unsubscribe});
+  }
+  changes.take_arrivals();
+  const std::uint64_t& pending = context.tenants.accounts.pending_bytes;
+  const std::uint64_t all = pending;
+  sessions.disconnect(*sessions.find(kOtherClient));
+  changes.free_dropped();
+  EXPECT_THAT(pending, testing::AllOf(testing::Gt(0u), testing::Lt(all)));
+  changes.free_dropped();
+  EXPECT_EQ(pending, 0u);
 }
 
 }  // namespace
