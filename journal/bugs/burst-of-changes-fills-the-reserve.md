@@ -8,7 +8,9 @@ confirmation. Changes to filters that were no larger, and new sessions, were not
 
 **Fix.** While a group's disk is nearly full, its changes are admitted at a pace that is a small share of the reserve (`ReserveAllowance`).
 Once the disk is exhausted, new sessions have a total, and beyond it are told to try again. Progress, and opening a session that exists, are
-never held back, since they are what frees room.
+never held back, since they are what frees room. But a session's progress is written only once in each heartbeat: a fast replay had written over 200
+entries in 70 ms, each a second time into a snapshot that was under way. And once one change waits for room, later ones wait with it
+(`SmallDisks.AreFreedByASession...` shows both).
 
 **Test.** `SmallDisks.HaveRoomForABurstOf...`. `SmallDisks.HaveRoomForTheProgressOfManySessions...` shows that snapshots keep up with what
 is not held back.

@@ -184,9 +184,12 @@ void Checkpoints::act_on(const CheckpointItem& item, Listener& listener) {
   if (item.kind == Kind::change_batch) return listener.on_batch_confirmed(session, item.offsets);
   WEIR_CHECK(item.kind == Kind::routine || session.state == Session::State::ending);
   if (item.kind == Kind::gap) return sessions_.end_permanently(*session.group, session.record(), Code::data_lost);
-  if (item.offsets && session.logged()) session.group->write_offsets(session, item.offsets, item.kind == Kind::close);
+  const bool is_closing = item.kind == Kind::close;
+  if (item.offsets && session.logged() &&
+      (is_closing || session.group->reserve_allowance().admit_progress(session.number())))
+    session.group->write_offsets(session, item.offsets, is_closing);
   if (item.answered) forget_refusals(session, item.answered);
-  if (item.kind == Kind::close) sessions_.end(session, {Code::closed, "closed"});
+  if (is_closing) sessions_.end(session, {Code::closed, "closed"});
 }
 
 }  // namespace weir

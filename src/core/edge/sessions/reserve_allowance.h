@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <set>
 
 #include "core/edge/sessions/group_log.h"
 
@@ -23,6 +24,7 @@ class ReserveAllowance {
     const std::int64_t step = std::max(bytes / (log_.is_disk_exhausted() ? 256 : 64), kLeastStep);
     for_changes_ = std::min(for_changes_ + step, step);
     if (!log_.is_disk_nearly_full()) taken_by_new_sessions_ = 0;
+    progressed_.clear();
     is_room_awaited_ &= log_.is_disk_nearly_full();
     most_for_new_sessions_ = std::max(bytes / 32, kLeastStep);
   }
@@ -36,6 +38,12 @@ class ReserveAllowance {
   /// Once one change waits, later ones may not take that, but wait with it until the reserve is whole.
   bool lacks_room() const { return log_.is_disk_exhausted() || (is_room_awaited_ && log_.is_disk_nearly_full()); }
   void note_room_awaited() { is_room_awaited_ = true; }
+
+  /// Whether to write a session's routine progress. On a full disk that is done once in each round of housekeeping, or
+  /// a fast replay would write an entry for every few events. A later checkpoint covers whatever is left out.
+  bool admit_progress(SessionTable::Number session) {
+    return !log_.is_disk_nearly_full() || progressed_.insert(session).second;
+  }
 
   /// Returns false if the session must wait for room.
   bool admit_new_session(std::size_t name_bytes) {
@@ -54,6 +62,7 @@ class ReserveAllowance {
   const GroupLog& log_;
   std::int64_t for_changes_ = 0, taken_by_new_sessions_ = 0, most_for_new_sessions_ = 0;
   bool is_room_awaited_ = false;
+  std::set<SessionTable::Number> progressed_;
 };
 
 }  // namespace weir
