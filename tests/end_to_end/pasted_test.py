@@ -7,6 +7,7 @@ are changed. Every block of code in the documents must be listed here, so a new 
 import os
 import re
 import select
+import shlex
 import signal
 import subprocess
 import sys
@@ -44,7 +45,7 @@ NOT_TO_BE_RUN = ["weir up --dir DIR", "clients.tsv", "disjunction =", "expected 
 
 def block(name):
     [found] = [text for text in BLOCKS if text.startswith(PASTED[name])]
-    return found
+    return found.replace("/tmp/weir", "$PWD/weir")
 
 
 class Listed(unittest.TestCase):
@@ -73,7 +74,6 @@ class Pasted(WeirTest):
     def start(self, commands):
         """Pastes commands into a shell, which stops at the first that fails. Returns it, and the file of its output."""
         output = self.folder / f"shell-{len(list(self.folder.glob('shell-*')))}.log"
-        commands = re.sub(r"/tmp/weir(?!-)", str(self.folder / "weir"), commands)
         variables = os.environ | {"PATH": f"{self.folder / 'build'}:{os.environ['PATH']}"}
         script = f"trap 'status=$?; kill $(jobs -p) 2>/dev/null || :; wait; exit $status' EXIT\n{commands}"
         lifeline, inherited = os.pipe()
@@ -148,7 +148,7 @@ class Pasted(WeirTest):
 
     def test_the_demo(self):
         self.assertIn("scripts/demo $(BUILD)/weir", (ROOT / "Makefile").read_text())
-        self.paste(f"DEMO_SECONDS=1 DEMO_SCALE=0.001 {ROOT}/scripts/demo build/weir")
+        self.paste(f"DEMO_SECONDS=1 DEMO_SCALE=0.001 {shlex.quote(str(ROOT / 'scripts/demo'))} build/weir")
 
     def test_the_benchmark(self):
         alone = block("bench").replace("--scale 0.1 --seconds 30", "--scale 0.001 --seconds 1")
@@ -158,8 +158,7 @@ class Pasted(WeirTest):
 
     def test_a_secure_cluster(self):
         secure = self.start(block("secure"))
-        private = self.folder / "weir/private/operator.credential"
-        operator = f"export WEIR_CA=/tmp/weir/tls/ca.pem WEIR_CREDENTIAL=@{private}\n"
+        operator = "export WEIR_CA=weir/tls/ca.pem WEIR_CREDENTIAL=@weir/private/operator.credential\n"
         credential = self.folder / "acme.credential"
         wait_until(lambda: credential.exists() and credential.read_text() or secure[0].poll() is not None, "the credential")
         publish = """echo '{"venue": "north", "price": 101}' | weir pub --credential @acme.credential"""
