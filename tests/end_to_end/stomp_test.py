@@ -311,6 +311,24 @@ class OneCluster(StompTest):
         self.assertEqual(second.until_receipt() + second.disconnect(), [])
         self.assertEqual(self.call("a2", headers=identity).subscribe("/topic/n", **DURABLE), [])
 
+    def check_that_a_reset_is_noticed_while_a_send_waits_behind_a_subscription(self):
+        owner, watcher = self.call("a1", headers={"client-id": "reset"}), self.call("a1")
+        owner.subscribe("/topic/unread", **DURABLE)
+        owner.disconnect()
+        watcher.subscribe("/topic/after-reset")
+        watcher.send("/topic/unread", "x" * 20_000)
+        host, port = self.brokers["a1"]["stomp"].rsplit(":", 1)
+        with socket.socket() as line:
+            line.settimeout(PATIENCE)
+            line.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2048)  # So the message cannot all reach this side.
+            line.connect((host, int(port)))
+            line.sendall(b"CONNECT\nclient-id:reset\n\n\0"
+                         b"SUBSCRIBE\ndestination:/topic/unread\nactivemq.subscriptionName:my feed\n\n\0"
+                         b"SEND\ndestination:/topic/after-reset\n\nlast words\0")
+            self.assertTrue(line.recv(300))
+            time.sleep(0.5)  # If the gateway still has something to write, that shows it the reset. Either way must work.
+        self.assertEqual(watcher.messages(1)[0].body, "last words")
+
 
 class Failover(StompTest):
     def test_a_durable_subscriber_whose_broker_is_killed_misses_nothing(self):

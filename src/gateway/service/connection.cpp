@@ -182,7 +182,8 @@ Instant Connection::track_delivery(Instant now) {
   // A socket that is not being read or written would not tell us that it has been reset.
   int error = 0;
   socklen_t size = sizeof error;
-  if (is_input_ended_ && ::getsockopt(*socket_, SOL_SOCKET, SO_ERROR, &error, &size) == 0 &&
+  const bool is_being_read = !is_input_ended_ && protocol_.wants_input();
+  if (!is_being_read && ::getsockopt(*socket_, SOL_SOCKET, SO_ERROR, &error, &size) == 0 &&
       (error == EPIPE || error == ECONNRESET || error == ETIMEDOUT)) {
     is_output_ended_ = true;
     protocol_.transport().abort_output();
