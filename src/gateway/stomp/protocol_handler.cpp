@@ -50,6 +50,7 @@ Instant ProtocolHandler::advance(Instant now) {
   if (has_said_all()) return kNever;
   subscriptions_.advance(now);  // A frame may be waiting for a session to close.
   read_frames();
+  look_for_acks();
   has_room_for_large_frame_ |=
       !waiting_ && partial_frame_bytes() > kSmallFrameBytes && !client_.environment.are_buffers_full();
   const Instant due = std::min(keep_place(), check_timers());
@@ -73,12 +74,13 @@ bool ProtocolHandler::wants_input() const {
   const bool has_room =
       has_room_for_large_frame_ || partial_frame_bytes() <= kSmallFrameBytes || stage_ >= Stage::closing;
   if (received_while_ending_ >= kMostQueuedInput && stage_ < Stage::closing) return false;
-  return !waiting_ && has_room && !client_.transport.has_hung_up() && client_.transport.backlog() <= kMostBacklog;
+  if (waiting_ && !is_looking_for_acks()) return false;
+  return has_room && !client_.transport.has_hung_up() && client_.transport.backlog() <= kMostBacklog;
 }
 
 std::size_t ProtocolHandler::buffered_bytes() const {
   std::size_t bytes = client_.transport.buffered_bytes() + client_.receipt_bytes + subscriptions_.buffered_bytes();
-  bytes += decoder_.partial_bytes() + (waiting_ ? waiting_->bytes() : 0);
+  bytes += decoder_.partial_bytes() + (waiting_ ? waiting_->bytes() : 0) + read_ahead_.bytes();
   if (has_room_for_large_frame_) bytes += kLargeFrameBytes - std::min(kLargeFrameBytes, partial_frame_bytes());
   if (native_client_) bytes += native_client_->buffered_bytes();
   if (publisher_) bytes += publisher_->outbox().bytes();
@@ -89,6 +91,7 @@ void ProtocolHandler::shed(const Error& why) {
   refuse(why);
   transport().shed();
   waiting_.reset();
+  read_ahead_ = {};
   decoder_ = Decoder(client_.version, kFrameLimits);
   has_room_for_large_frame_ = false;
   subscriptions_.advance(now_);  // After a failure the adapters discard their queues.
@@ -97,7 +100,7 @@ void ProtocolHandler::shed(const Error& why) {
 void ProtocolHandler::read_frames() {
   while (stage_ < Stage::closing && (!client_.failure() || goes_on_sending())) {
     if (!waiting_) {
-      auto next = decoder_.next(transport().input());
+      auto next = read_ahead_.empty() ? decoder_.next(transport().input()) : read_ahead_.pop();
       if (!next) return client_.fail(next.error(), receipt_of(decoder_.partial(), next_frame_));
       waiting_ = std::move(*next);
       if (!waiting_) return;
@@ -110,6 +113,22 @@ void ProtocolHandler::read_frames() {
     if (!step) client_.fail(step.error(), receipt);
     waiting_.reset();
     ++next_frame_;
+  }
+}
+
+bool ProtocolHandler::is_looking_for_acks() const {
+  return waiting_ && !client_.failure() && read_ahead_.has_room() && subscriptions_.expect_acks();
+}
+
+/// The frame that waits may depend on the ACKs behind it, as when it follows a SEND for which a disk has no room. So
+/// they take effect at once. One that needs an answer is handled again in its turn, which changes nothing more.
+void ProtocolHandler::look_for_acks() {
+  while (is_looking_for_acks()) {
+    auto next = decoder_.next(transport().input());
+    if (next && !*next) return;
+    const bool is_ack = next && (*next)->command == "ACK" && !(*next)->find("transaction");
+    const bool is_done = is_ack && subscriptions_.acknowledge(**next) && !(*next)->find("receipt");
+    if (!is_done) read_ahead_.push(std::move(next));
   }
 }
 
@@ -282,7 +301,8 @@ bool ProtocolHandler::may_hold_sends() const {
   if (!unanswered_.empty() && !publisher_->ended()) return true;
   if (stage_ != Stage::connected) return stage_ == Stage::authenticating;
   if (publisher_ && client_.environment.has_unread_input()) return true;
-  if (!waiting_) return decoder_.partial().command == "SEND";
+  if (read_ahead_.has_a_send() || decoder_.partial().command == "SEND") return true;
+  if (!waiting_) return false;
   return waiting_->command == "SEND" || client_.transport.input().view().find("SEND") != Bytes::npos;
 }
 
@@ -350,6 +370,7 @@ void ProtocolHandler::begin_close(Receipt receipt) {
   subscriptions_.detach_all(/*is_listening=*/static_cast<bool>(receipt));
   disconnect_receipt_ = std::move(receipt);
   waiting_.reset();
+  read_ahead_ = {};
   if (!publisher_) return;
   native_client_->wake();
   publisher_->close();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/stomp/heartbeats.h"
+#include "gateway/stomp/read_ahead.h"
 #include "gateway/stomp/subscriptions.h"
 
 namespace weir::stomp {
@@ -11,8 +12,8 @@ namespace weir::stomp {
 ///     on_received() with whatever has come;  advance();  send transport().output();  transport().on_in_flight()
 ///
 /// Frames are answered in the order in which they came. The publisher and each session answer their own in order, so a
-/// frame that wants a RECEIPT is not begun while an earlier one is under way elsewhere. ACKs are never held up, since
-/// changes may be waiting for them, so only their receipts wait.
+/// frame that wants a RECEIPT is not begun while an earlier one is under way elsewhere. ACKs pass the frames that
+/// wait, which may be waiting for them, so only their receipts wait.
 ///
 /// It keeps running after the client disconnects, until the SENDs that it has read are saved or refused.
 class ProtocolHandler {
@@ -29,7 +30,8 @@ class ProtocolHandler {
   /// Ends the connection as refuse() does, and frees its buffers at once.
   void shed(const Error& why);
 
-  /// False while a frame waits for the cluster or for memory, which is how a fast publisher is held back.
+  /// False while a frame waits for the cluster or for memory, which is how a fast publisher is held back. But a little
+  /// more is read if ACKs are expected.
   bool wants_input() const;
   /// The memory that its subscriptions take.
   std::size_t kept_bytes() const { return client_.kept_bytes; }
@@ -50,6 +52,8 @@ class ProtocolHandler {
   enum class Stage : std::uint8_t { awaiting_connect, authenticating, connected, closing, saving, over };
 
   void read_frames();
+  bool is_looking_for_acks() const;
+  void look_for_acks();
   std::size_t partial_frame_bytes() const { return decoder_.partial_bytes() + client_.transport.input().size(); }
   Result<Step> handle(const Frame& frame, const Receipt& receipt);
   bool is_in_turn(const Frame& frame) const;
@@ -88,6 +92,7 @@ class ProtocolHandler {
   Instant progress_at_ = kNever;
   Decoder decoder_{Version::v1_0, kUnauthenticatedLimits};
   std::optional<Frame> waiting_;
+  ReadAhead read_ahead_;
   FrameNumber next_frame_ = 0;  ///< The number of the frame that is waiting, or else of the one that is arriving.
   std::deque<PendingReceipt> ack_receipts_;
   Heartbeats heartbeats_;

@@ -324,6 +324,54 @@ TEST_F(Stomp, AChangeThatWaitsForAcksHoldsUpNoReceipt) {
 
 // ---- ACKs ----
 
+/// The SEND may be waiting for room on a disk, which only those ACKs can free.
+TEST_F(Stomp, AcksPassTheFramesThatWaitForAnEarlierSend) {
+  Caller caller(gateway);
+  const auto session = caller.subscribe("1", "s", "client");
+  caller.deliver(session, 1);
+  caller.say(session, wire::Checkpoint{7});
+  caller.deliver(session, 2);
+  caller.say(session, wire::Checkpoint{8});
+  caller.read();
+  caller.send("SEND\ndestination:d\nreceipt:1");
+  caller.send("SUBSCRIBE\nid:1\nreplace:true\nreceipt:2");
+  for (int count = 0; count < 5000; ++count) {
+    ASSERT_TRUE(caller.protocol.wants_input());
+    caller.send("ACK\nid:p\\c1 1");
+  }
+  EXPECT_EQ(caller.heard(session), Lines{"confirm 7"});
+  caller.send("SEND\ndestination:d\nreceipt:3");
+  caller.send("ACK\nid:p\\c2 1\nreceipt:4");
+  EXPECT_EQ(caller.heard(session), Lines{"confirm 8"});
+  EXPECT_THAT(caller.read(), IsEmpty());
+
+  caller.say(0, wire::Opened{1, kLog});
+  caller.say(0, wire::Answered{1, 1});
+  caller.say(session, wire::Answered{1, 2});
+  caller.say(0, wire::Answered{1, 2});
+  EXPECT_EQ(caller.read(), (Lines{"RECEIPT 1", "RECEIPT 2", "RECEIPT 3", "RECEIPT 4"}));
+}
+
+TEST_F(Stomp, TheSearchForAcksKeepsLittleAndRefusesNoFrameOutOfTurn) {
+  for (const Bytes later : {"SEND\nno colon", "ACK", "ACK\nid:p\\c1 1\ntransaction:t", "NONSENSE"}) {
+    Caller caller(gateway);
+    const auto session = caller.subscribe("1", "s", "client");
+    caller.deliver(session, 1);
+    caller.say(session, wire::Checkpoint{7});
+    caller.read();
+    caller.send("SEND\ndestination:d\nreceipt:1");
+    caller.send("SUBSCRIBE\nid:2\ndestination:*\nreceipt:2");
+    for (int count = 0; count < 1000 && caller.protocol.wants_input(); ++count) caller.send(later);
+    EXPECT_FALSE(caller.protocol.wants_input() || caller.protocol.has_failed());
+    EXPECT_THAT(caller.heard(session), IsEmpty());
+
+    caller.say(0, wire::Opened{1, kLog});
+    caller.say(0, wire::Answered{1, 1});
+    EXPECT_EQ(caller.read(), Lines{"RECEIPT 1"});
+    EXPECT_TRUE(caller.protocol.has_failed());
+  }
+}
+
 TEST_F(Stomp, AnAckOfVersionOneCoversOnlyTheSubscriptionThatGotTheMessage) {
   Caller caller(gateway, "client-id:desk");
   const auto alerts = caller.subscribe("alerts", "a", "client"), orders = caller.subscribe("orders", "o", "client");

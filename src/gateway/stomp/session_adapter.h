@@ -68,6 +68,7 @@ class SessionAdapter {
   bool is_changing() const { return !is_detaching_ && !changes_.empty() && !is_stuck(); }
   /// The first frame that it has yet to answer, unless that has to wait for ACKs.
   FrameNumber first_unanswered() const;
+  bool expects_acks() const { return !is_detaching_ && acks_.outstanding() > 0; }
   /// Whether it cannot go on until the client sends an ACK.
   bool awaits_acks() const { return acks_.awaits_acks(); }
   /// Whether a checkpoint, or its close, waits for messages to reach the client's machine.

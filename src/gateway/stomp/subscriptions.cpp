@@ -206,6 +206,8 @@ std::size_t Subscriptions::buffered_bytes() const {
 
 bool Subscriptions::are_changing() const { return std::ranges::any_of(adapters_, &SessionAdapter::is_changing); }
 
+bool Subscriptions::expect_acks() const { return std::ranges::any_of(adapters_, &SessionAdapter::expects_acks); }
+
 FrameNumber Subscriptions::first_unanswered(const Frame* next) const {
   const SessionAdapter* const same = next ? adapter_for(*next) : nullptr;
   FrameNumber first = kNoFrame;

@@ -6,7 +6,7 @@
 
 namespace weir::stomp {
 
-/// The outcome of handling a frame. A frame that must wait is offered again, and blocks those behind it.
+/// The outcome of handling a frame. A frame that must wait is offered again, and blocks all behind it but ACKs.
 enum class Step : std::uint8_t { done, wait };
 
 /// One connection's subscriptions, by the ids that the client chose. ProtocolHandler owns it, and it owns the adapters
@@ -26,6 +26,7 @@ class Subscriptions {
 
   std::size_t buffered_bytes() const;
   bool are_changing() const;
+  bool expect_acks() const;
   /// The first frame that has yet to be answered, leaving out those that have to wait for ACKs. If `next` is given, so
   /// are those that went to the same session as it will, since a session answers in order.
   FrameNumber first_unanswered(const Frame* next = nullptr) const;
