@@ -63,7 +63,6 @@ void Edge::disconnect(ConnectionId id) {
 }
 
 void Edge::on_stopping(Session& session) {
-  quotas_.on_stopping(session);
   changes_.on_stopping(session);
   dispatcher_.discard_held(session);
   catch_up_.on_stopping(session);
@@ -117,6 +116,11 @@ void Edge::work() {
     changes_.admit(budget);
   }
   context_.clock.wake_at(std::min(load_pacer_.next_release(), changes_.next_release()));
+}
+
+void Edge::end_turn() {
+  changes_.free_dropped();
+  dispatcher_.end_turn();
 }
 
 void Edge::release_paced() {

@@ -39,11 +39,13 @@ class ChangePipeline final : public Checkpoints::Listener {
   /// Goes on from the session's record, and repeats the answers after `client_has`, which the client has missed.
   void start(Session& session, std::uint64_t client_has);
   /// Puts into force a filter from the session's record.
-  void add_stored_filter(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost);
+  Version add_stored_filter(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost);
   /// Closes the session once its changes have been answered and the client has confirmed all that it was sent.
   void close_gracefully(Session& session);
-  /// Retires all the session's filters, and drops its pending changes.
+  /// Has all the session's filters retired, and drops its pending changes.
   void on_stopping(Session& session);
+  /// Frees some of the changes that have been dropped. They count against their tenant until then.
+  void free_dropped();
 
   // ---- The steps ----
 
@@ -131,6 +133,8 @@ class ChangePipeline final : public Checkpoints::Listener {
   std::deque<std::pair<flow::FenceNumber, SessionRef>> awaiting_fence_;
   std::deque<SessionRef> to_open_;
   std::vector<SessionRef> to_acknowledge_;
+
+  std::vector<std::vector<Change>> dropped_;
 };
 
 }  // namespace weir

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "core/cluster/context.h"
 #include "core/edge/delivery/form_counts.h"
 #include "core/edge/delivery/key_counts.h"
@@ -19,8 +21,8 @@ namespace weir {
 /// turn. Live events cannot wait, so they are dropped, and the caller must make the sessions that missed them fall
 /// behind.
 ///
-/// Every version of a session must be retired before the session is destroyed, and forget() must be called for a
-/// connection before that is destroyed.
+/// Every version of a session must be given to retire() or retire_all() before the session is destroyed, and forget()
+/// must be called for a connection before that is destroyed.
 class Dispatcher final : private CheckObserver {
  public:
   /// The stages of a version's life, in order. A stored filter skips `entering`, and any stage may lead to `retired`.
@@ -57,6 +59,9 @@ class Dispatcher final : private CheckObserver {
   void set_phase(Version version, Phase phase) { versions_[version].phase = phase; }
   /// The version matches nothing from now on. A later end_turn() clears it from the index and the summary.
   void retire(Version version);
+  /// Takes all the versions of a session that is stopping. They match nothing once it has stopped, but there may be
+  /// millions, so end_turn() retires them a slice at a time. The same name may be opened again meanwhile.
+  void retire_all(Session& session, std::vector<Version> versions);
   void remove_from_summary(Version version);
   std::size_t size() const { return index_.size(); }
   const FormCounts& forms() const { return forms_; }
@@ -107,7 +112,7 @@ class Dispatcher final : private CheckObserver {
   /// The connections written to in this turn.
   const std::vector<ClientConnection*>& written() const { return written_; }
   void forget(ClientConnection& connection);
-  /// Ends the use of the output buffers, and clears some retired versions from the index and the summary.
+  /// Ends the use of the output buffers, retires some versions, and clears some from the index and the summary.
   void end_turn();
 
  private:
@@ -135,6 +140,16 @@ class Dispatcher final : private CheckObserver {
   };
   static_assert(sizeof(Entry) == 32);
 
+  /// A session that has stopped, and its versions that have yet to be retired.
+  struct Departure {
+    SessionRef session;
+    std::vector<Version> versions;
+    std::size_t out_of_index = 0;  ///< So many at the front have left the index.
+  };
+
+  /// Whether the version is retired, or is waiting to be. A session's `connection` may dangle if this is true.
+  static bool is_void(const Entry& entry) { return entry.phase == Phase::retired || !entry.session->is_active(); }
+  void retire_departed(Work most);
   /// Calls deliver(event, session) for each session with a match, whose list of matches is then ready. Returns the
   /// index of the first event that there was no time or room for.
   template <class Deliver>
@@ -152,7 +167,11 @@ class Dispatcher final : private CheckObserver {
   bool finish_deferred_checks(Bytes event);
   /// Returns how many of the events it has matched, into `found_`.
   std::size_t match(std::span<const Bytes> events, MatchingWork& work);
-  void clear_index_first();
+  void charge_for_slow_walks(std::size_t events, Work measured, Work estimated, MatchingWork& work);
+  /// Returns whether it has finished.
+  bool clear_index_first();
+  /// Goes on from the version at `done` while the turn has time, and adds to `work`. Returns whether it has finished.
+  bool take_out_of_index(std::span<const Version> versions, std::size_t& done, Work& work);
   bool is_clearing_for_a_shed_tenant() const;
   Account* account_of(Version version) const;
   std::int64_t bytes_per_turn() const;
@@ -175,6 +194,7 @@ class Dispatcher final : private CheckObserver {
   Index index_;
   std::vector<Entry> versions_;
   std::vector<Version> free_, retired_;
+  std::deque<Departure> departures_;
   FormCounts forms_;  ///< Counts each tenant's versions until they are cleared from the index.
   KeyCounts keys_;    ///< Counts each tenant's versions until they are retired.
 
@@ -198,11 +218,13 @@ class Dispatcher final : private CheckObserver {
   std::int64_t bytes_left_ = 0;    ///< What this delivery may still write before connections are limited to a share.
   Work measured_long_checks_ = 0;  ///< In the group of events that is being matched.
   bool has_deferred_ = false;      ///< Some check of that group's first event is unfinished.
+  /// The estimated walk through the index for that group, by tenant.
+  boost::container::small_vector<std::pair<Account*, Work>, 8> walks_;
   Work work_since_clearing_ = 0;
   Work walk_of_retired_ = 0;                 ///< The part of that which went on walking past retired versions.
   Work missed_by_estimates_ = 0;             ///< The part of it that only the clock has shown.
   std::size_t retired_out_of_index_ = 0;     ///< So many at the front of `retired_` have left the index.
-  bool has_cleared_index_first_ = false;     ///< In the previous turn.
+  bool clears_index_first_ = false;          ///< Until every version that matches nothing has left the index.
   bool has_cleared_a_large_filter_ = false;  ///< In the previous turn.
   Instant next_clearing_;
   /// The replay group that is being delivered to.
