@@ -6,12 +6,12 @@ ended.
 **Cause.** A stream is kept whole from the oldest offset that any session needs, and a session was blamed for all of it.
 
 **Fix.** By default publishes are refused instead ([partition-ends-a-session](partition-ends-a-session.md)). With `end-sessions`, the edge
-reads again what a closed session keeps, and tries its stored filters on each event (`BacklogSurvey`). The session is ended only if it is
+reads again what a session keeps once its client has left, and tries its stored filters on each event (`BacklogSurvey`). The session is ended only if it is
 owed more than half of those bytes, counted up to when the stream asked for its end.
 
 **Test.** `SmallDisks.EndNoSessionByDefault`, `Retention.SparesAnAbsentSessionThatIsOwed...`,
 `Retention.SparesASessionThatComesBackSlowly...` and `RetentionTest.ASessionIsNotEndedForAFlood...`.
 
 **Cost.** All tenants' publishes are refused, and not only the rival's. So `end-sessions` no longer ends an absent session with narrow
-filters. While a stream is over half of its room, an edge with closed sessions that hold it back reads all streams unfiltered, for up to 5
-ms of each turn.
+filters. While a stream is over half of its room, an edge with such sessions that hold it back reads all streams unfiltered, for up to 5
+ms of each turn. The crash guard does not watch the survey, so a session that is already suspected of crashing a broker is not surveyed, and is spared.

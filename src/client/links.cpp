@@ -1,5 +1,7 @@
 #include "client/links.h"
 
+#include "client/channel.h"
+
 namespace weir::client {
 
 /// An unused link is closed after this long. It is longer than a search's usual backoff, since a search keeps asking
@@ -176,6 +178,11 @@ void Links::on_welcome(Link& link, const wire::Welcome& welcome, Instant now) {
 }
 
 std::unique_ptr<Link> Links::remove(Link& link) {
+  // A hang-up with sessions still open would tell the broker that this process has died.
+  const std::map<wire::Channel, Channel*> channels(link.channels.begin(), link.channels.end());
+  for (const auto& [number, channel] : channels)
+    if (channel->role() == wire::Role::subscriber)
+      wire::write(network_.output(link.connection), wire::Close{.channel = number});
   network_.close(link.connection);
   const auto place = std::ranges::find(links_, &link, &std::unique_ptr<Link>::get);
   std::unique_ptr<Link> removed = std::move(*place);

@@ -50,7 +50,7 @@ void SessionChannel::send(Buffer& out, wire::Channel number) {
   }
   if (intent() == Intent::close && unanswered() == 0 && !close_sent_) {
     close_sent_ = true;
-    wire::write(out, wire::Close{.channel = number, .graceful = true});
+    wire::write(out, wire::Close{.channel = number, .graceful = true, .has_left = has_left()});
   }
 }
 

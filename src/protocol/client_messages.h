@@ -68,6 +68,7 @@ struct Hello {
   /// These two test whether the path carries full packets. The first asks for that much padding in the Welcome.
   std::uint32_t wanted_padding = 0;
   Bytes padding;
+  bool is_from_proxy = false;  ///< A broker says it for a client, so a hang-up may be that broker's doing.
 
   static Hello offering(VersionRange versions, Bytes credential) {
     return {kClientMagic, versions.oldest, credential, versions.newest - versions.oldest};
@@ -168,6 +169,7 @@ struct Close {
   /// True: the client goes on delivering and confirming until Ended{closed}, and the next process gets no repeats.
   /// False: the channel is gone at once with no answer, and later confirmations do not apply to it.
   bool graceful = false;
+  bool has_left = false;  ///< The subscriber has given the session up or has died, and is not trying to get back.
 };
 
 /// An operator's question or command, as a JSON object with an "op". Answered by Reply.

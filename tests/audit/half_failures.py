@@ -382,16 +382,12 @@ def disks_fill(cluster, workload, rng, when_full, with_crash):
     restart_with(cluster, f"when_full={when_full}")
     workload.await_progress()
     number = next(tenant_numbers)
-    # A session is ended for room only if its client has closed it, and it is owed most of what it keeps.
+    # A session is ended for room only if it is owed most of what it keeps.
     standing = lambda: filters.EVERYTHING if when_full == "end-sessions" else filters.draw(rng)
-    leaving = signal.SIGTERM if when_full == "end-sessions" else signal.SIGKILL
     oldest, younger = (workload.add(Subscriber, workload.name("zenith", f"{age}{number}"), standing=standing())
                        for age in ("oldest", "younger"))
     workload.await_progress([oldest, younger])
-    oldest.stop(leaving)
-    while when_full == "end-sessions" and oldest.process.wait() != 0:  # On a busy machine it may give up closing.
-        workload.await_progress([oldest := workload.again(oldest)])
-        oldest.stop(leaving)
+    oldest.stop()
     is_named = lambda status: any(known_as(cluster, oldest.name) in warning for warning in status["warnings"])
     has_expired = lambda: cluster.logged("session_expired", known_as(cluster, oldest.name))
     fullest = 0
@@ -412,7 +408,7 @@ def disks_fill(cluster, workload, rng, when_full, with_crash):
         workload.await_progress()
         cluster.start(victim)
     else:  # History that was fetched after a crash is freed only as a whole, and might take this one with it.
-        younger.stop(leaving)
+        younger.stop()
     wait_until(lambda: time.sleep(0.2) or is_full(), f"{when_full} to take effect", patience=240)
     workload.record.note("room_ran_out", session=known_as(cluster, oldest.name), fullest=fullest)
     if when_full == "refuse-publishes":

@@ -35,11 +35,8 @@ class RetentionTest(raw.RawClient):
         return stream["trimmed"], stream["head"]
 
     def leave(self, name):
-        """Only a session that was closed is ended for room, and on a busy machine a subscriber may give up closing."""
         subscriber = self.subscribe("a1", name, "n > 0")
-        while stop(subscriber.process) != 0:
-            subscriber = self.resume("a1", name)
-            self.assertEqual(subscriber.change("modify", 1, "n > 0")["type"], "ack")
+        stop(subscriber.process)
 
     def publish_until_warned(self, name):
         """Keeps the room a little over half used. Returns how many events that took, which must all be acknowledged."""

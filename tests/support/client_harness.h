@@ -98,6 +98,7 @@ class Harness final : public Network {
       const bool known =
           wire::dispatch<wire::Open, wire::Publish, wire::Change, wire::Confirm, wire::Close, wire::AdminRequest>(
               frame, [&](const auto& message) { lines.push_back(describe(message)); });
+      wire::dispatch<wire::Close>(frame, [this](const wire::Close& close) { has_said_left = close.has_left; });
       const bool is_opening = wire::dispatch<wire::Hello, wire::Forward>(frame, [](const auto&) {});
       WEIR_CHECK(known || is_opening);
       wire::dispatch<wire::Publish>(frame, [&](const auto& publish) {
@@ -123,6 +124,7 @@ class Harness final : public Network {
   void close(ConnectionId id) override { dialled.at(id).closed = true; }
 
   Instant now{1h}, due = kNever;
+  std::optional<bool> has_said_left;  ///< In the last Close that heard() has returned.
   Duration round_trip_to_all{};
   std::map<ConnectionId, Dialled> dialled;
   Core core;

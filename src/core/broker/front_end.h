@@ -18,7 +18,7 @@ class FrontEnd {
 
   void on_accepted(ConnectionId connection) { connections_.on_accepted(connection); }
   void on_frame(ConnectionId connection, Bytes frame);
-  void on_closed(ConnectionId connection) { connections_.on_closed(connection); }
+  void on_closed(ConnectionId connection);
   void work();
 
   /// See NameResolver::unbind().

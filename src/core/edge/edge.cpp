@@ -6,6 +6,13 @@ namespace weir {
 namespace {
 /// How many ordinary filters one step may compile or index in a turn. It keeps turns short when a whole tenant arrives.
 constexpr int kFiltersPerTurn = 600;
+
+/// Whether it is a durable STOMP subscription. What the gateway does then says nothing about the subscriber.
+bool is_of_a_gateway(const Session& session) { return session.record().rank != wire::kNoRank; }
+/// Whether the session's record is known to be its own, and may keep events in the streams.
+bool has_offsets(const Session& session) {
+  return session.number() != 0 && session.state != Session::State::opening && session.logged();
+}
 }  // namespace
 
 Edge::Edge(FlowTable& flows, Network& network, SessionRegistry::OnErased on_erased)
@@ -48,10 +55,22 @@ void Edge::close(ChannelKey channel_key, const wire::Close& close) {
   changes_.take_arrivals();
   Session* session = sessions_.find(channel_key);
   if (!session) return;
+  // Clients of earlier builds do not say that they have left.
+  if (has_offsets(*session) && (close.has_left || (close.graceful && !is_of_a_gateway(*session))))
+    session->group->write_has_left(*session);
   if (close.graceful)
     changes_.close_gracefully(*session);
   else
     sessions_.remove(*session);
+}
+
+/// A client that gives up on a connection closes its sessions first. So those that are still open have lost their
+/// process.
+void Edge::note_hang_up(ConnectionId id) {
+  const ClientConnection* connection = sessions_.find(id);
+  if (!connection) return;
+  for (const auto& [channel, session] : connection->sessions())
+    if (has_offsets(*session) && !is_of_a_gateway(*session)) session->group->write_has_left(*session);
 }
 
 void Edge::disconnect(ConnectionId id) {

@@ -49,6 +49,8 @@ class Edge : private BatchSink {
     checkpoints_.confirm(connection, checkpoint, changes_);
   }
   void close(ChannelKey channel_key, const wire::Close& close);
+  /// The client itself has closed or reset the connection, which is about to be disconnected.
+  void note_hang_up(ConnectionId connection);
   void disconnect(ConnectionId connection);
   bool has_sessions(ConnectionId connection) const;
   /// Whether events have gone to the connection so recently that it needs no heartbeat.

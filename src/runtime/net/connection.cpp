@@ -2,12 +2,15 @@
 
 #include <sys/socket.h>
 
+#include "runtime/os/reset.h"
+
 namespace weir::net {
 
 bool Connection::receive(Buffer& into, std::size_t most) {
   const ssize_t count = tls ? tls->receive(*socket, into, most) : recv(*socket, into.room(most), most, 0);
   if (count <= 0) {
     readable = false;
+    has_failed |= count < 0 && errno != EAGAIN && !os::is_reset(errno);
     return count < 0 && errno == EAGAIN && !broken;
   }
   if (!tls) into.commit(count);
@@ -24,7 +27,10 @@ std::size_t Connection::send() {
   }
   if (!writable || !has_to_send()) return 0;
   const ssize_t count = tls ? tls->send(*socket, output) : ::send(*socket, output.data(), output.size(), MSG_NOSIGNAL);
-  if (count < 0 && (tls || errno != EAGAIN)) broken = readable = true;
+  if (count < 0 && (tls || errno != EAGAIN)) {
+    broken = readable = true;
+    has_failed |= !os::is_reset(errno);
+  }
   if (count > 0 && !tls) output.consume(count);
   writable = !has_to_send();
   return std::max<ssize_t>(count, 0);

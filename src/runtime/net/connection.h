@@ -27,6 +27,8 @@ struct Connection {
   bool hung_up = false;   ///< The other side will send no more.
   bool broken = false;    ///< Nothing more can be sent.
   bool closed = false;    ///< It has been closed, and is destroyed at its next write.
+  /// A read or a write has failed other than by a reset, as when TCP gives up on silence. Only one call gets the error.
+  bool has_failed = false;
   bool paused = false;
   bool unreported = false;  ///< `input` may hold whole frames.
   bool queued_to_read = false, queued_to_write = false;

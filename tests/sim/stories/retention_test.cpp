@@ -26,7 +26,7 @@ class Retention : public Story {
   }
   Subscriber& absentee(std::string name, std::string_view near = "b5") {
     Subscriber& sub = reader(std::move(name), near);
-    leave(sub);
+    sub.app().kill();
     return sub;
   }
   void leave(Subscriber& sub) {
@@ -432,7 +432,7 @@ TEST_F(Retention, KeepsUpWithManySessionsThatLeftOneAfterAnother) {
     life.over = true;  // None of these sessions returns for the events that it is owed.
     Subscriber& sub = tenant.subscriber(life);
     acknowledged(sub.subscribe(1, topic_is("red")));
-    leave(sub);
+    sub.drop();
     publish_bulk(pub, "red", 3);
     pass(250ms);
   }
@@ -473,7 +473,7 @@ TEST_F(Retention, SparesAnAbsentSessionThatIsOwedNoneOfWhatFillsTheDisks) {
   shrink_all();
   Subscriber& absent = subscriber("absent");
   acknowledged(absent.subscribe(1, topic_is("blue")));
-  leave(absent);
+  absent.app().kill();
   EXPECT_TRUE(fill_until_refused(publisher()));
   pass(1min);
   expect_not_ended(successor(absent));
@@ -542,16 +542,66 @@ TEST_F(Retention, SparesASessionWhoseClientIsCutOffFromTheBrokerThatProxiesIt) {
   expect_not_ended(sub);
 }
 
-/// A firewall that resets connections cuts a client off in a way that looks just like its death.
-TEST_F(Retention, SparesASessionWhoseConnectionEndedWithoutAClose) {
+/// The client hears nothing and hangs up, and that does reach the broker.
+TEST_F(Retention, SparesASessionWhoseClientGaveUpOnASilentConnection) {
   begin();
   shrink_all();
-  Subscriber& returned = successor(absentee("desk"));
-  acknowledged(returned.subscribe(2, topic_is("red")));
-  returned.app().kill();
-  EXPECT_TRUE(fill_until_refused(publisher()));
+  Subscriber& sub = successor(absentee("desk"));
+  acknowledged(sub.subscribe(2, topic_is("red")));
+  Publisher& pub = publisher();
+  cluster->cut({&sub.app().host()}, cluster->hosts_other_than(sub.app().host()));
+  cluster->network().heal(sub.app().host(), edge().host());
+  EXPECT_TRUE(fill_until_refused(pub));
   pass(1min);
-  expect_not_ended(successor(returned));
+  release_all();
+  pass(20s);
+  expect_not_ended(sub);
+}
+
+TEST_F(Retention, SparesASessionWhoseProxyHasCrashed) {
+  begin();
+  shrink_all();
+  Subscriber& sub = reader("desk");
+  Publisher& pub = publisher();
+  cluster->cut({&sub.app().host()}, {&edge().host()});
+  pass(20s);
+  until_received(sub, pub.publish({"red"}));
+  ASSERT_EQ(sub.broker(), edge().name());
+  const std::vector<Socket*> sockets = cluster->network().open_sockets();
+  std::vector<Machine*> proxies;
+  for (Machine* machine : cluster->machines()) {
+    const auto joins = [&](Socket* end) {
+      return end->host == &machine->host() && end->peer->host == &sub.app().host();
+    };
+    if (machine != &edge() && std::ranges::any_of(sockets, joins)) proxies.push_back(machine);
+  }
+  ASSERT_EQ(proxies.size(), 1u);
+  cluster->cut({&sub.app().host()}, cluster->hosts_other_than(sub.app().host()));
+  proxies.front()->crash();
+  proxies.front()->start();
+  pass(20s);
+  EXPECT_TRUE(fill_until_refused(pub));
+  pass(1min);
+  release_all();
+  pass(20s);
+  expect_not_ended(sub);
+}
+
+/// This shows a known issue, so its last check is expected to fail. A forged reset looks like the client's death.
+TEST_F(Retention, DoesNotYetSpareASessionThatAFirewallResetsAndKeepsOut) {
+  begin();
+  shrink_all();
+  Publisher& pub = publisher();
+  Subscriber& sub = reader("desk");
+  sub.life().may_end_with = Code::session_expired;
+  sub.app().pause();  // It is kept out for as long as the firewall refuses it.
+  for (Socket* socket : cluster->network().open_sockets())
+    if (socket->host == &sub.app().host()) cluster->network().reset(*socket);
+  fill_until_refused(pub);
+  const std::uint64_t ended = expired();
+  sub.app().resume();
+  pass(20s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(ended, 0));
 }
 
 /// This shows a known issue, so its last check is expected to fail. To a broker this is a client that never confirms.
@@ -573,7 +623,18 @@ TEST_F(Retention, DoesNotYetSpareAConnectedSessionWhoseProcessIsPaused) {
 TEST_F(Retention, EndsAClosedSessionEvenAfterItsGroupHasFailedOver) {
   begin();
   shrink_all();
+  Subscriber& absent = reader("absent");
+  leave(absent);
+  kill_for_good(edge());
+  fill(publisher(), 150);
+  expect_expired(absent);
+}
+
+TEST_F(Retention, EndsTheSessionOfAKilledClientEvenAfterItsGroupHasFailedOver) {
+  begin();
+  shrink_all();
   Subscriber& absent = absentee("absent");
+  pass(1s);
   kill_for_good(edge());
   fill(publisher(), 150);
   expect_expired(absent);

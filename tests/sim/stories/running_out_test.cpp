@@ -10,12 +10,6 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 
-/// A session whose client is merely killed would never be ended for room.
-void close_for_now(Subscriber& sub, World& world) {
-  sub.close();
-  EXPECT_TRUE(world.run_until([&] { return sub.left(); }, 30s, 100us));
-}
-
 /// Three brokers with small disks. Each leads one stream and backs another.
 class SmallDisks : public Story {
  protected:
@@ -39,7 +33,6 @@ class SmallDisks : public Story {
     cluster->history().disk_was_full = true;
     absent = &subscriber("absent", "a2");
     acknowledged(absent->subscribe(1, topic_is("red")));
-    if (plan.settings.when_full == "end-sessions") close_for_now(*absent, world);
     absent->app().kill();
     for (const char* near : {"a1", "a2", "a3"})
       for (int number = 0; number < 4; ++number) pubs.push_back(&publisher(fmt::format("{}-{}", near, number), near));
@@ -346,7 +339,6 @@ class LongHistory : public Story {
     cluster->history().disk_was_full = true;
     absent = &subscriber();
     acknowledged(absent->subscribe(1, topic_is("red")));
-    if (plan.settings.when_full == "end-sessions") close_for_now(*absent, world);
     absent->app().kill();
     publish_bulk(publisher(), "red", 200);
   }

@@ -187,7 +187,7 @@ void Checkpoints::act_on(const CheckpointItem& item, Listener& listener) {
   const bool is_closing = item.kind == Kind::close;
   if (item.offsets && session.logged() &&
       (is_closing || session.group->reserve_allowance().admit_progress(session.number())))
-    session.group->write_offsets(session, item.offsets, is_closing);
+    session.group->write_offsets(session, item.offsets);
   if (item.answered) forget_refusals(session, item.answered);
   if (is_closing) sessions_.end(session, {Code::closed, "closed"});
 }

@@ -235,10 +235,12 @@ bool Retention::may_end_for_room(const SessionGroup& group, const SessionTable::
                                  SessionState& session_state) {
   const Settings& settings = context_.settings;
   const bool is_of_a_gateway = record.rank != wire::kNoRank;
-  if (settings.when_full != "end-sessions" || session_state.grace != Duration{} || is_of_a_gateway) return false;
+  if (settings.when_full != "end-sessions" || session_state.grace != Duration{}) return false;
   if (group.attached(record.number))
-    return session_state.timer_within_reach.behind() >= kRoundsToFallBehind * settings.watermark_interval;
-  if (!record.was_closed) return false;
+    return !is_of_a_gateway &&
+           session_state.timer_within_reach.behind() >= kRoundsToFallBehind * settings.watermark_interval;
+  // The survey would run filters that may have brought a broker down, and nothing would blame them if they did again.
+  if (!record.has_left || record.reported_by || !record.unfinished_loads.empty()) return false;
 
   const Offsets& needed = *record.cursor;
   const auto is_held_back = [&](const auto& report) {

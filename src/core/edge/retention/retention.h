@@ -20,8 +20,8 @@ namespace weir {
 /// or in which clients were turned away.
 ///
 /// Ending a session for room takes proof, because publishes can always be refused instead. Either its client is within
-/// reach and does not keep up, or its client has closed it and most of what it keeps in the streams is owed to it. A
-/// client that merely vanished may have been cut off, and so may the client of a STOMP gateway.
+/// reach and does not keep up, or its client has closed it or hung up, and most of what it keeps in the streams is owed
+/// to it. A client that merely fell silent may have been cut off, and so may the client of a connected STOMP gateway.
 class Retention {
  public:
   Retention(FlowTable& flows, const Network& network, Placements& placements, Upstream& upstream,
@@ -59,7 +59,7 @@ class Retention {
 
     /// Like `timer`, but it starts afresh after each round in which the client was not connected and within reach.
     FaultTimer timer_within_reach;
-    /// Null unless its client has closed it, and it has held back a stream that is short of room.
+    /// Null unless its client has left, and it has held back a stream that is short of room.
     std::shared_ptr<BacklogSurvey::Tally> tally;
     /// The edge's offsets when a stream first asked for it to be ended. The tally must have got that far.
     OffsetVector asked_to_end_at;

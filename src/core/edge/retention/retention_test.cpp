@@ -17,7 +17,7 @@ struct RetentionTest : DeliveryFixture {
   void add_absent_session(std::string_view name) {
     const SessionRef session = add_session(name);
     group->write(SessionTable::FilterPut{session->number(), 7, "x > 0"});
-    group->write_offsets(*session, offsets.current(), /*is_closing=*/true);
+    group->write_offsets(*session, offsets.current(), /*has_left=*/true);
     sessions.remove(*session);
     save();
   }
@@ -192,17 +192,29 @@ TEST_F(RetentionTest, ASessionIsNotEndedForAFloodThatCameAfterItWasLastSurveyed)
   EXPECT_EQ(fate_of("absent"), Code::ok);
 }
 
-/// The gateway closes the session even if its own client has only been cut off.
-TEST_F(RetentionTest, TheSessionOfAGatewayIsNotEndedForRoom) {
+TEST_F(RetentionTest, TheSessionOfAGatewayIsEndedForRoomOnlyOnceItsClientHasLeft) {
   context.settings.when_full = "end-sessions";
   add_absent_session("stomp");
   const SessionTable::Number number = log->table.find("stomp")->number;
   group->write(SessionTable::SessionOpened{number, "stomp", 1, 9, 0, wire::kNoClaim, /*rank=*/5});
   group->write(SessionTable::CurrentOffsets{*offsets.current()});
-  group->write(SessionTable::OffsetsReached{number, /*is_closing=*/true});
+  group->write(SessionTable::OffsetsReached{number});
   shortage = Shortage{.trim_soon = kFirstHead + 1, .trim_now = kFirstHead + 1, .used_percent = 100};
   run_for(1min);
   EXPECT_EQ(fate_of("stomp"), Code::ok);
+  group->write(SessionTable::CurrentOffsets{*log->table.find("stomp")->cursor});
+  group->write(SessionTable::OffsetsReached{number, /*has_left=*/true});
+  run_for(1min);
+  EXPECT_EQ(fate_of("stomp"), Code::session_expired);
+}
+
+TEST_F(RetentionTest, TheFiltersOfASessionThatMayHaveCrashedABrokerAreNotSurveyed) {
+  context.settings.when_full = "end-sessions";
+  add_absent_session("poison");
+  group->write(SessionTable::CrashReported{log->table.find("poison")->number, true, {BrokerId{1}, 1}});
+  shortage = Shortage{.trim_soon = kFirstHead + 1, .trim_now = kFirstHead + 1, .used_percent = 100};
+  run_for(5min);
+  EXPECT_EQ(fate_of("poison"), Code::ok);
 }
 
 TEST_F(RetentionTest, ASessionIsNotBlamedWhileItsConfirmationMayBeWaitingToBeRead) {

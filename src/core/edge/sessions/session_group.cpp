@@ -18,14 +18,14 @@ Instant SessionGroup::takes_events_until() const {
   return log_->lease() && std::ranges::any_of(attached_, is_served) ? log_->lease()->ends_at() : kNever;
 }
 
-void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets, bool is_closing) {
+void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets, bool has_left) {
   WEIR_CHECK(offsets && session.number() != 0 && session.group == this);
   const bool has_passed_gap = session.progress().has_gap;
   if (last_offsets_ != offsets || has_passed_gap) {
     last_offsets_ = has_passed_gap ? nullptr : offsets;
     write(SessionTable::CurrentOffsets::of(*offsets, has_passed_gap));
   }
-  write(SessionTable::OffsetsReached{session.number(), is_closing});
+  write(SessionTable::OffsetsReached{session.number(), has_left});
   session.logged.edit() = offsets;
 }
 

@@ -29,7 +29,7 @@ void SessionTable::apply(const SessionOpened& note) {
   if (is_new) by_name_.emplace(session.name, by_number_[note.session] = &session);
   session.claim = note.claim;
   session.rank = note.rank;
-  session.was_closed = false;
+  session.has_left = false;
   // A new process numbers its changes from one again.
   if (std::exchange(session.instance, note.instance) != note.instance) session.outcomes = {};
 }
@@ -42,7 +42,7 @@ void SessionTable::apply(const AboutOne& note) {
 void SessionTable::apply(Session& session, const OffsetsReached& note) {
   session.cursor = at_;
   session.has_passed_gap = is_at_beyond_gap_;
-  session.was_closed = note.is_closing;
+  session.has_left |= note.has_left;
 }
 
 /// Removing a long filter does not fill its block, so its text would stay although its tenant has been refunded.
@@ -144,7 +144,7 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
   if (!session.cursor) return;
   wire::write(out, CurrentOffsets::of(*session.cursor, session.has_passed_gap));
-  wire::write(out, OffsetsReached{number, session.was_closed});
+  wire::write(out, OffsetsReached{number, session.has_left});
 }
 
 /// Entries that come between two parts put and remove filters by id, so they are right whether or not that id has been

@@ -44,7 +44,7 @@ class SessionTable : public StateMachine {
     std::optional<Incarnation> reported_by;  ///< The broker that has crashed or hung in one of its filters.
     wire::Claim claim = wire::kNoClaim;
     wire::Rank rank = wire::kNoRank;
-    bool was_closed = false;  ///< Its last client closed it gracefully, and so is known to have left by choice.
+    bool has_left = false;  ///< Its last subscriber closed it or hung up, and so was not merely cut off.
 
     /// The memory that the record takes, at the group's primary and again at its backup.
     std::size_t bytes_held() const;
@@ -93,7 +93,7 @@ class SessionTable : public StateMachine {
     static constexpr auto kType = Note::offsets_reached;
     static constexpr int kFieldNumbers[] = {1, 2};
     Number session;
-    bool is_closing = false;  ///< These are the offsets at which its client closed it.
+    bool has_left = false;  ///< Its subscriber has closed it or hung up.
   };
   struct FilterPut {
     static constexpr auto kType = Note::filter_put;
