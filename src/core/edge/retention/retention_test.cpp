@@ -211,7 +211,7 @@ TEST_F(RetentionTest, TheSessionOfAGatewayIsEndedForRoomOnlyOnceItsClientHasLeft
 TEST_F(RetentionTest, TheFiltersOfASessionThatMayHaveCrashedABrokerAreNotSurveyed) {
   context.settings.when_full = "end-sessions";
   add_absent_session("poison");
-  group->write(SessionTable::CrashReported{log->table.find("poison")->number, true, {BrokerId{1}, 1}});
+  group->write(SessionTable::LoadAttempts{log->table.find("poison")->number, {{BrokerId{1}, 1}}});
   shortage = Shortage{.trim_soon = kFirstHead + 1, .trim_now = kFirstHead + 1, .used_percent = 100};
   run_for(5min);
   EXPECT_EQ(fate_of("poison"), Code::ok);
