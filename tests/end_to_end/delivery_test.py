@@ -2,9 +2,10 @@
 
 import json
 import shutil
+import subprocess
 import unittest
 
-from harness import WeirTest, stop, weir
+from harness import WEIR, WeirTest, stop, weir
 
 
 def readings(first, last):
@@ -61,7 +62,10 @@ class Delivery(WeirTest):
         self.assertEqual(self.resume("a1", "away").events(300), readings(0, 300))
 
     def test_the_benchmark_finds_nothing_wrong(self):
-        self.up()
+        # No fault is made here. Under ThreadSanitizer on a busy machine this load makes turns of over a second, and the
+        # failovers that follow add more load. The other builds run it with the default time-out.
+        is_slow = b"libtsan" in subprocess.run(["ldd", WEIR], capture_output=True).stdout
+        self.up(*(["--set", "heartbeat_timeout=10s"] if is_slow else []))
         result = weir("bench", "--cluster", self.folder / "cluster" / "cluster.json", "--scale", 0.002, "--seconds", 3,
                       "--json")
         self.assertEqual(result.returncode, 0, result.stdout[-2000:] + result.stderr[-2000:])

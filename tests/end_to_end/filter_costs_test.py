@@ -64,10 +64,15 @@ class Quotas(LoadTest):
             home = next_status(subscriber, "connected")["broker"]
             self.assert_all_acknowledged(subscribe_all(subscriber, [f"q = {n}" for n in range(subscriptions)]))
             self.tenant("set", tenant, "--max-filter-bytes", 1000)
-            before = self.report(home)["runtime"]["processor_us"]
-            answers = change_all(subscriber, [("modify", subscriptions, f"q = '{'x' * 150}'")] * 8000)
-            self.assertEqual({answer.get("code") for answer in answers}, {"quota_exceeded"})
-            return (self.report(home)["runtime"]["processor_us"] - before) / 1e6
+            for _ in range(4):
+                loads, before = self.notices("catch_up_started"), self.report(home)["runtime"]["processor_us"]
+                answers = change_all(subscriber, [("modify", subscriptions, f"q = '{'x' * 150}'")] * 8000)
+                self.assertEqual({answer.get("code") for answer in answers}, {"quota_exceeded"})
+                seconds = (self.report(home)["runtime"]["processor_us"] - before) / 1e6
+                # After a reconnection or a failover every filter is loaded again, which is not what is to be measured.
+                if self.notices("catch_up_started") == loads:
+                    break
+            return seconds
 
         small = processor_seconds("small", 120)
         self.assertLess(processor_seconds("large", 120_000), 10 * max(small, 0.1))  # It has 1,000 times as many.
