@@ -282,6 +282,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
     state.round_trip.on_received(heartbeat.stamps, context_.clock.now);
     note_spare_bytes(state, heartbeat.spare_bytes);
     state.disk = heartbeat.disk;
+    state.is_wanted_by_peer = heartbeat.wanted;
     if (heartbeat.wanted) state.wanted_by_peer_at = context_.clock.now;
     if (!heartbeat.is_answer) send_heartbeat(state, /*is_answer=*/true);
   });
@@ -632,7 +633,8 @@ void Peers::check_path(Path path, Slot& state) {
       state.heard_at + state.own_delay + allowed_silence(context_.settings.heartbeat_timeout, state.round_trip.least());
   if (now >= times_out_at) return fail(state.established, "silent");
   next_timeout_ = std::min(next_timeout_, times_out_at);
-  if (now - std::max(state.wanted_at, state.wanted_by_peer_at) > kIdleTimeout) return close(state.established);
+  if (!state.is_wanted_by_peer && now - std::max(state.wanted_at, state.wanted_by_peer_at) > kIdleTimeout)
+    return close(state.established);
   send_heartbeat(state, /*is_answer=*/false);
 }
 

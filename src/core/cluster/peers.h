@@ -183,6 +183,7 @@ class Peers {
     std::uint64_t incarnation = 0;
     std::uint32_t tenure = 0;  ///< Of the process at the other end of the one that is established.
     bool down = false, is_redialling = false;
+    bool is_wanted_by_peer = true;   ///< As its last heartbeat said. The next may be queued behind a large frame.
     Fate last_call = Fate::pending;  ///< What the last dial showed, while it is down.
     Instant since, heard_at, heartbeat_sent_at, wanted_at, wanted_by_peer_at, dialled_at, redial_at;
     Duration own_delay{};                ///< For how much of the time since `heard_at` this broker was itself delayed.

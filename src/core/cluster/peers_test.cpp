@@ -87,6 +87,26 @@ TEST(PeerVersions, ACallerWithNoneInCommonIsReportedUntilItHasOne) {
   EXPECT_THAT(broker.peers.incompatible_peers(), ElementsAre());
 }
 
+/// The caller's heartbeats are queued behind what it sends, which on a long path can be many seconds of one summary.
+TEST(IdleLink, IsNotClosedBeforeThePeerHasSaidThatItIsNotWanted) {
+  OneBroker broker{0};
+  call_speaking(broker, wire::kPeerVersions);
+  const auto hear_for_ten_seconds = [&](const auto& message) {
+    Buffer frame;
+    wire::write(frame, message);
+    broker.context.clock.housekeeping = true;
+    for (int step = 0; step < 100 && broker.peers.linked_peers() > 0; ++step) {
+      broker.context.clock.now += 100ms;
+      broker.peers.on_frame(ConnectionId{broker.connections}, frame.view().substr(wire::kLengthBytes));
+      broker.peers.work();
+    }
+  };
+  hear_for_ten_seconds(link_messages::NewKnownWrite{});
+  EXPECT_EQ(broker.peers.linked_peers(), 1u);
+  hear_for_ten_seconds(link_messages::Heartbeat{.wanted = false});
+  EXPECT_EQ(broker.peers.linked_peers(), 0u);
+}
+
 /// Broker 2 links to broker 0, and then tells it of a rival. Returns whether broker 0 gives way.
 bool gives_way_to(ProcessStart rival, bool has_used_etcd) {
   OneBroker broker{0};
