@@ -303,6 +303,12 @@ TEST_F(StoredSelectors, ATenantBeyondItsShareMayMakeAnyChangeThatStoresNoMore) {
   EXPECT_TRUE(is_taken(*hoard, Op::subscribe, 0));
 }
 
+TEST_F(StoredSelectors, ATenantBeyondItsShareHasRoomAgainOnceItHasRemovedHalf) {
+  const int count = fill(*hoard);
+  for (int id = 0; id < count; id += 2) ASSERT_TRUE(is_taken(*hoard, Op::unsubscribe, id, 0));
+  EXPECT_TRUE(is_taken(*hoard, Op::subscribe, 0));
+}
+
 TEST_F(StoredSelectors, ChangesCountBeforeTheyAreLogged) {
   for (int id = 0; id < 200; ++id) {
     request_in(*hoard, Op::subscribe, id);

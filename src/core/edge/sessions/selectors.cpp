@@ -10,6 +10,9 @@ namespace {
 constexpr std::size_t kSpareShare = 3, kLeastSpareShare = 8;
 /// A block that is full and holds more is split.
 constexpr std::size_t kLargeBlockBytes = 1 << 20;
+/// Removals are too short to fill a block, so it is also rewritten once they undo an eighth of its records. There must
+/// be enough of them to pay for the copying.
+constexpr std::size_t kRemovedShare = 8, kFewestRemovals = 16;
 
 struct Record {
   wire::SubscriptionId id;
@@ -53,7 +56,8 @@ void Selectors::append(wire::SubscriptionId id, std::optional<Bytes> selector) {
   const Bytes text = selector.value_or(Bytes{});
   const std::size_t most = 2 * kMaxVarintBytes + text.size();
   Block* block = &block_for(id);
-  if (block->capacity - block->used < most) {
+  if (block->capacity - block->used < most ||
+      block->removals >= std::max(kFewestRemovals, block->count / kRemovedShare)) {
     block->rewrite(most);
     if (block->used > kLargeBlockBytes && block->count > 1) {
       split(*block);
@@ -63,6 +67,7 @@ void Selectors::append(wire::SubscriptionId id, std::optional<Bytes> selector) {
   }
   char* to = store_varint(store_varint(block->bytes.get() + block->used, zigzag(id)), selector ? text.size() + 1 : 0);
   block->used = std::copy(text.begin(), text.end(), to) - block->bytes.get();
+  if (!selector) ++block->removals;
 }
 
 Selectors::Block& Selectors::block_for(wire::SubscriptionId id) {
@@ -131,7 +136,7 @@ void Selectors::Block::rewrite(std::size_t room) {
   const std::vector<Record> appended = latest_of(records().substr(sorted));
   Buffer kept;
   kept.room(used);
-  count = text_bytes = 0;
+  count = text_bytes = removals = 0;
   const auto keep = [&](const Record& record) {
     if (!record.selector) return;
     kept.append(record.whole);
@@ -149,7 +154,7 @@ void Selectors::Block::rewrite(std::size_t room) {
   const std::size_t size = kept.size();
   used = sorted = size;
   const std::size_t least = room ? size + size / kLeastSpareShare + room : size;
-  if (capacity < least || capacity > 2 * least) {
+  if (capacity < least || capacity > size + size / 2 + 2 * room) {
     capacity = size + size / kSpareShare + room;
     bytes = std::make_unique_for_overwrite<char[]>(capacity);
   }

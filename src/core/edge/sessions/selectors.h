@@ -64,6 +64,7 @@ class Selectors {
   struct Block {
     std::unique_ptr<char[]> bytes;
     std::size_t used = 0, capacity = 0, sorted = 0, count = 0, text_bytes = 0;
+    std::size_t removals = 0;  ///< Among the later records.
     wire::SubscriptionId first_id = std::numeric_limits<wire::SubscriptionId>::min();
 
     Bytes records() const { return {bytes.get(), used}; }

@@ -50,6 +50,19 @@ TEST(Selectors, SoDoThoseOfASessionThatNeedsManyBlocks) {
   }
 }
 
+/// A tenant's share for records counts this memory, so one that has filled its share must be able to make room.
+TEST(Selectors, GiveMemoryBackOnceManyHaveBeenRemoved) {
+  for (const auto& [count, bytes] : {std::pair{100'000, 60}, {1000, 5000}}) {
+    Selectors selectors;
+    for (int id = 0; id < count; ++id) selectors.put(id, std::string(bytes, 'a'));
+    const std::size_t before = selectors.bytes_held();
+    for (int id = 0; id < count; ++id)
+      if (id % 5 < 2) selectors.remove(id);
+    EXPECT_LT(selectors.bytes_held(), before * 9 / 10) << "of selectors of " << bytes << " bytes";
+    EXPECT_EQ(selectors.size(), count / 5 * 3u);
+  }
+}
+
 TEST(Selectors, CanBeReadOnFromAnyPlaceInAnyBlock) {
   constexpr int kCount = 100;
   Selectors selectors;
