@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "core/tenant/account.h"
@@ -19,12 +20,12 @@ class StoredBytes {
 
   void clear() {
     tenants_.clear();
-    total_ = 0;
+    total_ = largest_ = 0;
   }
 
   void add(const Account* account, std::uint64_t bytes) {
     if (!has_share(account)) return;
-    tenants_[account] += bytes;
+    largest_ = std::max(largest_, tenants_[account] += bytes);
     total_ += bytes;
   }
 
@@ -33,12 +34,14 @@ class StoredBytes {
     constexpr std::uint64_t kLeastShares = 256;
     const auto found = tenants_.find(account);
     if (memory_limit == 0 || !has_share(account) || found == tenants_.end()) return true;
-    return found->second + total_ < pool(memory_limit) || found->second < pool(memory_limit) / kLeastShares;
+    // A failover can bring a tenant's share from another broker too, and that must not take the room of the others.
+    const std::uint64_t taken = total_ - (largest_ - std::min(largest_, pool(memory_limit) / 2));
+    return found->second + taken < pool(memory_limit) || found->second < pool(memory_limit) / kLeastShares;
   }
 
  private:
   boost::unordered_flat_map<const Account*, std::uint64_t> tenants_;
-  std::uint64_t total_ = 0;
+  std::uint64_t total_ = 0, largest_ = 0;
 };
 
 }  // namespace weir
