@@ -55,6 +55,7 @@ struct Broker::Parts {
 
   /// The directory's entries for the names in this broker's logs, once all of those have been read.
   std::optional<directory::Entries> names() {
+    if (roles) roles->front_end.withdraw_invitations();
     if (roles) return bindings_in(roles->logs, context.cluster.membership, directory.local_copy());
     return found.empty() ? std::optional(directory::Entries{}) : std::nullopt;
   }
@@ -108,6 +109,9 @@ Broker::Broker(BrokerOptions options, Network& network, Disk& disk, Store& store
     local_log->restore(record, location);
   });
   for (auto& [log, local_log] : parts_->found) local_log->end_restoring();
+  for (const Remains& remains : parts_->journal.take_remains())
+    if (const auto log = parts_->found.find(remains.log); log != parts_->found.end())
+      log->second->note_remains(remains);
 }
 
 Broker::~Broker() = default;
