@@ -6,15 +6,17 @@ took links from both in turn, and a stale copy could overwrite acknowledged even
 **Cause.** A name's tenure rises only at a new address, and nothing else put two processes in order.
 
 **Fix.** Each process greets its peers with its *start*: etcd's revision when it started, and a rank. A peer refuses any process but the
-latest that it has met. A process that has only just started takes a higher rank if it finds a tie, or if it read an etcd that had gone
-back. Any other marks its disk as displaced, starts again, and challenges the holder. It exits if that is alive, so two supervisors do
+latest that it has met. A process takes a higher rank if it finds a tie at a peer that never accepted it, or if it has only just started.
+Any other marks its disk as displaced, starts again, and challenges the holder. It exits if that is alive, so two supervisors do
 not pass the name to and fro. This needs no write to etcd, and covers a replacement that was given a copy of the old disk too.
 
 **Test.** `Identity.AMachineThatWakesExitsIf...`, `OfTwoMachinesThatRunWithOneAddress...` and `ADisplacedMachineGetsTheNameBack...`, and `RivalProcess.*`.
 The simulator's round `replaced` now passes on the address in some runs.
 
 **Cost.** The greeting has two more fields, and the journal's enrolment one. A process that is wrongly taken for the earlier one, which
-takes a late greeting from a dead one, an etcd that has gone back, or two starts with no write to etcd between them, is out of service
-for ten times `heartbeat_timeout`. Peers keep
+takes a late greeting from a dead one or an etcd that has gone back, is out of service for ten times `heartbeat_timeout`. Peers keep
 starts only in memory, so two processes can run side by side for as long as no peer meets both. To each peer that is one broker with an
-old disk.
+old disk (`Identity.ExpectedToFailAMachineWhoseAddressHasPassedOn...`).
+
+**What failed.** At first a process lost a tie at any peer to which it had made a link. But the broker with the lower id makes the link
+before the other has judged its greeting, so an ordinary restart could lose to its dead predecessor. Now the peer must have sent a heartbeat.

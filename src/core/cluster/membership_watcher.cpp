@@ -83,7 +83,9 @@ Duration MembershipWatcher::patience() const { return kChallengePatience * conte
 /// Takes the next step of the challenge.
 bool MembershipWatcher::has_won_challenge(Membership membership, BrokerId id, const Directory::Value& current) {
   Member& listed = membership.members[raw(id)];
-  if (probe_.was_answered() || (has_challenged_ && !listed.is_challenged)) {
+  // If the membership is no newer than the flag, etcd has lost the flag, and nobody has cleared it.
+  const bool was_cleared = flag_set_at_ != 0 && !listed.is_challenged && current.revision > flag_set_at_;
+  if (probe_.was_answered() || was_cleared) {
     give_up_challenge(membership, listed);
     return false;
   }
@@ -124,18 +126,18 @@ void MembershipWatcher::give_up_challenge(const Membership& membership, const Me
 /// A holder that cannot use etcd is answered for by its peers. They first wait until a link to a dead one has failed.
 void MembershipWatcher::answer_challenges() {
   const std::vector<Member>& members = context_.cluster.membership.members;
-  if (std::ranges::none_of(members, &Member::is_challenged)) {
-    vouch_at_ = kNever;
-    return;
-  }
-  vouch_at_ = std::min(vouch_at_, context_.clock.now + patience() / 2);
+  if (std::ranges::none_of(members, &Member::is_challenged)) return;
+  // The wait begins again for a flag that may be new, and after a pause, during which no link can fail.
+  const Instant now = context_.clock.now;
+  const Directory::Revision revision = context_.cluster.membership_revision;
+  const bool was_paused = now - std::exchange(flags_seen_at_, now) > patience() / 4;
+  if (std::exchange(flags_revision_, revision) != revision || was_paused) vouch_at_ = now + patience() / 2;
   const auto refuse = [](Member& holder) {
     return std::exchange(holder.is_challenged, false) ? Error{} : Error{Code::invalid_request, "it has been answered"};
   };
   for (std::uint32_t id = 0; id < members.size() && !is_answering_; ++id) {
     if (!members[id].is_challenged) continue;
-    is_answering_ =
-        BrokerId{id} == context_.cluster.self || (owner.is_linked(BrokerId{id}) && context_.clock.now >= vouch_at_);
+    is_answering_ = BrokerId{id} == context_.cluster.self || (owner.is_linked(BrokerId{id}) && now >= vouch_at_);
     if (is_answering_) update(members[id].name, refuse, [this](Error) { is_answering_ = false; });
   }
 }
@@ -146,9 +148,10 @@ void MembershipWatcher::write(const Membership& membership, const Directory::Val
   directory_.swap(Membership::kKey, current.revision, encode_directory_value(membership, current.bytes),
                   [this, is_challenge](const Directory::Answer& answer) {
                     enrolling_ = false;
-                    if (answer.swapped) (is_challenge ? has_challenged_ : has_won_) = true;
+                    if (answer.swapped && is_challenge) flag_set_at_ = answer.value.revision;
+                    if (answer.swapped && !is_challenge) has_won_ = true;
                     // If this was the winning write, it may have cleared the flag, which would look like a refusal.
-                    if (!answer.reached && !is_challenge) has_challenged_ = false;
+                    if (!answer.reached && !is_challenge) flag_set_at_ = 0;
                     if (answer.reached) apply(answer.value);
                   });
 }

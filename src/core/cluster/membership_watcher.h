@@ -63,12 +63,16 @@ class MembershipWatcher {
   const Member self_;
   const Membership founders_;
   HolderProbe probe_;
-  bool enrolling_ = false, is_answering_ = false, has_challenged_ = false, has_won_ = false;
+  bool enrolling_ = false, is_answering_ = false, has_won_ = false;
+  Directory::Revision flag_set_at_ = 0;         ///< The write with which this process challenged the holder, if it has.
   Directory::Revision challenge_revision_ = 0;  ///< Of the last membership in which a challenge was seen to stand.
   Instant challenge_won_at_ = kNever, challenge_seen_at_;
   Instant rebuild_challenge_won_at_ = kNever;
   Directory::Value withheld_;  ///< The last membership in which this broker is listed but did not enrol.
   Instant vouch_at_ = kNever;  ///< When to answer for other brokers that have been challenged.
+  Directory::Revision flags_revision_ =
+      0;  ///< Of the last membership in which other brokers were seen to be challenged.
+  Instant flags_seen_at_;
 };
 
 }  // namespace weir

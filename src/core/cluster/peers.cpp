@@ -282,6 +282,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
     state.round_trip.on_received(heartbeat.stamps, context_.clock.now);
     note_spare_bytes(state, heartbeat.spare_bytes);
     state.disk = heartbeat.disk;
+    state.has_accepted_us = true;
     if (heartbeat.wanted) state.wanted_by_peer_at = context_.clock.now;
     if (!heartbeat.is_answer) send_heartbeat(state, /*is_answer=*/true);
   });
@@ -368,6 +369,7 @@ void Peers::establish(ConnectionId connection, Path path, const Greeting& greeti
            .failing_since = state.failing_since,
            .incarnation = greeting.incarnation,
            .tenure = greeting.tenure,
+           .has_accepted_us = state.has_accepted_us,
            .since = context_.clock.now,
            .heard_at = context_.clock.now,
            .wanted_at = state.wanted_at,
@@ -447,7 +449,7 @@ bool Peers::accept_starts(ConnectionId connection, Path path, const Greeting& gr
 /// whose greeting came late, so a process that has not used etcd yet tries a few times all the same.
 void Peers::on_rival(BrokerId told_by, ProcessStart rivals_start) {
   if (rivals_start < start_) return;  // The peer knew only an earlier value, and will take the next greeting.
-  const bool was_known = slot(told_by).links_made + slot(Path{told_by, true}).links_made > 0;
+  const bool was_known = slot(told_by).has_accepted_us || slot(Path{told_by, true}).has_accepted_us;
   constexpr std::uint32_t kHighestDisputedRank = 8;
   const bool came_first = is_start_settled_ ? was_known || rivals_start.revision > start_.revision
                                             : was_known && rivals_start.rank >= kHighestDisputedRank;

@@ -183,6 +183,8 @@ class Peers {
     std::uint64_t incarnation = 0;
     std::uint32_t tenure = 0;  ///< Of the process at the other end of the one that is established.
     bool down = false, is_redialling = false;
+    /// Whether it has ever sent a heartbeat. A link alone does not show that, since one end makes it before the other.
+    bool has_accepted_us = false;
     Fate last_call = Fate::pending;  ///< What the last dial showed, while it is down.
     Instant since, heard_at, heartbeat_sent_at, wanted_at, wanted_by_peer_at, dialled_at, redial_at;
     Duration own_delay{};                ///< For how much of the time since `heard_at` this broker was itself delayed.

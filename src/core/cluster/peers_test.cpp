@@ -88,18 +88,22 @@ TEST(PeerVersions, ACallerWithNoneInCommonIsReportedUntilItHasOne) {
 }
 
 /// Broker 2 links to broker 0, and then tells it of a rival. Returns whether broker 0 gives way.
-bool gives_way_to(ProcessStart rival, bool has_used_etcd) {
+bool gives_way_to(ProcessStart rival, bool has_used_etcd, bool was_accepted = true) {
   OneBroker broker{0};
   bool is_displaced = false;
   broker.peers.on_displaced = [&](BrokerId) { is_displaced = true; };
   broker.peers.raise_start(10);
   if (has_used_etcd) broker.peers.settle_start();
   call_speaking(broker, wire::kPeerVersions);
+  const auto receive = [&](const auto& message) {
+    Buffer frame;
+    wire::write(frame, message);
+    broker.peers.on_frame(ConnectionId{broker.connections}, frame.view().substr(wire::kLengthBytes));
+  };
+  if (was_accepted) receive(link_messages::Heartbeat{});
   link_messages::Greeting refusal;
   refusal.rivals_start = rival;
-  Buffer frame;
-  wire::write(frame, refusal);
-  broker.peers.on_frame(ConnectionId{broker.connections}, frame.view().substr(wire::kLengthBytes));
+  receive(refusal);
   return is_displaced;
 }
 
@@ -108,6 +112,12 @@ TEST(RivalProcess, DisplacesOneThatHasJustStartedOnlyIfItPersists) {
   EXPECT_FALSE(gives_way_to({9, 2}, /*has_used_etcd=*/true));
   EXPECT_FALSE(gives_way_to({10, 2}, /*has_used_etcd=*/false));
   EXPECT_TRUE(gives_way_to({10, 8}, /*has_used_etcd=*/false));
+}
+
+TEST(RivalProcess, WinsNoTieAtAPeerThatHasCalledButHasNeverAcceptedThisProcess) {
+  EXPECT_FALSE(gives_way_to({10, 1}, /*has_used_etcd=*/true, /*was_accepted=*/false));
+  EXPECT_FALSE(gives_way_to({10, 8}, /*has_used_etcd=*/false, /*was_accepted=*/false));
+  EXPECT_TRUE(gives_way_to({11, 1}, /*has_used_etcd=*/true, /*was_accepted=*/false));
 }
 
 TEST_F(ProxiedLink, NeverMakesItsPeerCountAsUp) {

@@ -235,6 +235,85 @@ TEST_F(Identity, ABrokerMovesBackToItsFormerAddressOnceTheHolderIsDown) {
   expect_to_exit_unnoticed(successor);
 }
 
+TEST_F(Identity, ABrokerMovesBackAlthoughEtcdLosesItsChallenge) {
+  begin();
+  Machine& old = primary();
+  old.crash();
+  Machine& successor = replace_primary();
+  successor.crash();
+  successor.gone = successor.is_replaced = true;
+  old.gone = old.is_replaced = false;
+  pass(5s);
+  std::vector<Machine*> others = cluster->machines();
+  std::erase(others, &old);
+  for (Machine* machine : others) machine->crash();
+  cluster->etcd().back_up();
+  start_empty({&old});
+  pass(2s);
+  cluster->etcd().restore();
+  pass(2s);
+  for (Machine* machine : others) machine->start();
+  pass(20s);
+  ASSERT_TRUE(old.up());
+  until_replicated();
+  EXPECT_GT(cluster->report().roles_of("a1"), 0);
+}
+
+TEST_F(Identity, APeerThatWasPausedDoesNotAnswerForAHolderThatIsDead) {
+  begin();
+  Machine& old = primary();
+  old.crash();
+  Machine& successor = replace_primary();
+  isolate(successor);  // So that its links are not seen to close.
+  successor.crash();
+  successor.gone = successor.is_replaced = true;
+  old.gone = old.is_replaced = false;
+  start_empty({&old});
+  pass(plan.settings.heartbeat_timeout / 2);
+  backup().process().pause();
+  pass(6 * plan.settings.heartbeat_timeout);
+  backup().process().resume();
+  pass(20s);
+  ASSERT_TRUE(old.up());
+  until_replicated();
+  EXPECT_GT(cluster->report().roles_of("a1"), 0);
+}
+
+// A known issue: nothing tells a holder that is out of reach from one that is dead.
+TEST_F(Identity, ExpectedToFailAHolderThatIsPausedKeepsItsNameFromAWipedFormerMachine) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  Machine& old = primary();
+  old.crash();
+  Machine& successor = replace_primary();
+  successor.process().pause();
+  start_empty({&old});
+  pass(20s);
+  successor.process().resume();
+  pass(5s);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(successor.up()));
+  EXPECT_NE(old.up(), successor.up());
+}
+
+// A known issue: only a peer that meets both processes puts them in order.
+TEST_F(Identity, ExpectedToFailAMachineWhoseAddressHasPassedOnExitsBeforeAnyPeerMeetsBoth) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  Machine& old = primary();
+  const std::vector<Host*> unaware{&old.host(), &backup().host(), &replacement().host()};
+  std::vector<Host*> aware;
+  Machine& successor = cluster->replace(old, /*keeps_address=*/true);
+  for (Machine* machine : cluster->machines())
+    if (!std::ranges::count(unaware, &machine->host())) aware.push_back(&machine->host());
+  cluster->cut(unaware, aware);
+  pass(10s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(old.up()));
+  release_all();
+  until([&] { return !old.up(); }, "the old one to exit");
+  until_replicated();
+  EXPECT_TRUE(successor.up());
+}
+
 TEST_F(Identity, AReplacedBrokerThatBootsExitsAlthoughEtcdHasGoneBackToItsTenure) {
   begin();
   keep_busy(publisher(), subscriber());
