@@ -37,6 +37,8 @@ class Journal {
   /// DiskError if a read fails.
   void load(const std::function<void(const Record&, Location)>& found);
 
+  /// What load() found of entries that fail their checksums, oldest first.
+  std::vector<Remains> take_remains() { return std::exchange(remains_, {}); }
   /// Whether load() found something missing before that record in its segment.
   bool follows_damage(Location location) const;
 
@@ -145,6 +147,7 @@ class Journal {
   std::deque<std::pair<std::uint64_t, Mark>> awaiting_removal_;  ///< Segments, each with the flush that it waits for.
   std::map<Mark, Mark> extents_;  ///< Where each unbroken run of records in those segments begins and ends.
   std::vector<std::uint64_t> damaged_;
+  std::vector<Remains> remains_;
   SpaceBudget budget_{context_.settings};
   Instant next_assessment_;
 };

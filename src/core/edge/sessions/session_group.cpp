@@ -20,9 +20,10 @@ Instant SessionGroup::takes_events_until() const {
 
 void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets, bool is_closing) {
   WEIR_CHECK(offsets && session.number() != 0 && session.group == this);
-  if (last_offsets_ != offsets) {
-    last_offsets_ = offsets;
-    write(SessionTable::CurrentOffsets{*offsets});
+  const bool has_passed_gap = session.progress().has_gap;
+  if (last_offsets_ != offsets || has_passed_gap) {
+    last_offsets_ = has_passed_gap ? nullptr : offsets;
+    write(SessionTable::CurrentOffsets::of(*offsets, has_passed_gap));
   }
   write(SessionTable::OffsetsReached{session.number(), is_closing});
   session.logged.edit() = offsets;
