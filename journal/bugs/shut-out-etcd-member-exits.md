@@ -11,7 +11,8 @@ rejoins as after any restart. Where `ptrace` is refused, or the processor is not
 **Test.** `test_a_member_of_an_earlier_etcd_is_refused_and_rejoins_by_itself`, and `etcd_is_founded_again` in the promise check, which
 no longer excuses the exit.
 
-**Cost.** None until a member is shut out.
+**Cost.** None until a member is shut out. A SIGTERM that etcd has caught in the moment before it is relaunched is lost with it, so the member
+goes on until it is signalled again.
 
 **What failed.** A parent that runs etcd as its child would be more usual. But it cannot catch SIGSTOP, so whoever paused that process, to
 copy its folder or to test a failure, would leave etcd running.
