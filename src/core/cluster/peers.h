@@ -185,6 +185,7 @@ class Peers {
     bool down = false, is_redialling = false;
     /// Whether it has ever sent a heartbeat. A link alone does not show that, since one end makes it before the other.
     bool has_accepted_us = false;
+    bool is_wanted_by_peer = true;   ///< As its last heartbeat said. The next may be queued behind a large frame.
     Fate last_call = Fate::pending;  ///< What the last dial showed, while it is down.
     Instant since, heard_at, heartbeat_sent_at, wanted_at, wanted_by_peer_at, dialled_at, redial_at;
     Duration own_delay{};                ///< For how much of the time since `heard_at` this broker was itself delayed.
