@@ -14,3 +14,8 @@ again in the second step, when the binding is in place: a deletion is either in 
 
 **Cost.** Creating a session takes one more round trip to the broker, and for a durable STOMP subscription one more read of etcd. A binding that nobody uses
 stays for 10 s, or for good if its broker dies meanwhile. Such a binding holds no session. No format changes.
+
+**What failed.** At first an invitation could outlast its binding. A second request wrote the binding again before the first had its answer from etcd, and then
+went away, so that the binding was deleted. The first still created its session, which a later process at another broker would not have found: that one would
+have got a new, empty session. Now every answered write of a binding withdraws the invitation, and a write whose answer comes after that of a later one is not
+used (`NameResolverTest.AnInvitationDoesNotOutlastALaterWrite...`, `NameResolverTest.ABindingThatWasWrittenAgain...`).

@@ -53,6 +53,12 @@ struct FakeDirectory : Directory {
   void answer() {
     for (; !answers.empty(); answers.pop_front()) answers.front()();
   }
+  /// Gives one answer out of turn.
+  void answer_at(std::ptrdiff_t place) {
+    const std::function<void()> give = std::move(answers.at(std::size_t(place)));
+    answers.erase(answers.begin() + place);
+    give();
+  }
 
   bool is_reachable = true;
   Revision revision = 0;

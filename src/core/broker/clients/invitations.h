@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <optional>
@@ -35,6 +36,21 @@ class Invitations {
   explicit Invitations(std::function<void(const std::string& name, std::uint64_t revision)> unbind)
       : unbind_(std::move(unbind)) {}
 
+  /// Call these around every attempt to write a session's binding. `revision` is the one that it wrote, or zero.
+  ///
+  /// Whoever wrote a binding last may delete it, so no session may be created on the strength of an earlier write.
+  /// on_write_answered() therefore withdraws the name's invitation, and returns true if a later write was answered
+  /// first.
+  void on_write_begun(const std::string& name) { ++writes_[name].unanswered; }
+  bool on_write_answered(const std::string& name, std::uint64_t revision) {
+    Writes& writes = writes_.at(name);
+    const bool is_overtaken = revision != 0 && revision < writes.latest_revision;
+    if (revision > writes.latest_revision) withdraw(name);
+    writes.latest_revision = std::max(writes.latest_revision, revision);
+    if (--writes.unanswered == 0) writes_.erase(name);
+    return is_overtaken;
+  }
+
   void add(std::string_view name, const Invitation& invitation) { by_name_[std::string(name)] = invitation; }
   /// Returns null unless the name has an invitation with that claim.
   const Invitation* find(std::string_view name, wire::Claim claim) const {
@@ -68,8 +84,14 @@ class Invitations {
   }
 
  private:
+  struct Writes {
+    std::size_t unanswered = 0;
+    std::uint64_t latest_revision = 0;
+  };
+
   const std::function<void(const std::string&, std::uint64_t)> unbind_;
   std::map<std::string, Invitation, std::less<>> by_name_;
+  std::map<std::string, Writes> writes_;  ///< Only for names with a write that is unanswered.
 };
 
 }  // namespace weir

@@ -192,6 +192,7 @@ void NameResolver::ask_directory(Request request) {
   const bool is_counted = account && role == wire::Role::publisher && !only_reads;
   if (is_counted) ++account->publishers_bound;
   pending_bytes += request.bytes();
+  if (role == wire::Role::subscriber) invitations_.on_write_begun(request.name);
 
   DirectoryLimiter::Operation operation{.key = key_of(role, request.name),
                                         .is_wanted = [this, key] { return is_resolving(key); }};
@@ -217,6 +218,8 @@ void NameResolver::ask_directory(Request request) {
 
 void NameResolver::on_binding(const Request& request, const Directory::Answer& answer) {
   const ChannelKey key = request.key;
+  const bool is_overtaken = request.fields.role == wire::Role::subscriber &&
+                            invitations_.on_write_answered(request.name, answer.swapped ? answer.value.revision : 0);
   const bool was_resolving = cancel(key);
   if (!was_resolving) return;
   const wire::Open open = request.open();
@@ -231,6 +234,7 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
   const LogId log = stored->log;
   const Binding binding{answer.value.revision, stored->reset_count < placements_.of(log).reset_count};
   if (!logs_.leads(log) || logs_.knows(log, open.name)) return open_or_redirect(key, open, log, binding);
+  if (is_overtaken) return redirect(key, log);
   if (answer.swapped) return on_bound_here(key, open, log, binding);
   rewrite_binding(request, log, answer.value, binding.predates_loss);
 }
@@ -241,7 +245,10 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
 void NameResolver::rewrite_binding(const Request& request, LogId log, const Directory::Value& value,
                                    bool predates_loss) {
   const ChannelKey key = request.key;
-  if (request.fields.role == wire::Role::subscriber) invitations_.withdraw(request.name);
+  if (request.fields.role == wire::Role::subscriber) {
+    invitations_.withdraw(request.name);
+    invitations_.on_write_begun(request.name);
+  }
   channels_.at(key.connection).resolving.insert(key.channel);
   const auto is_wanted = [this, key] { return is_resolving(key); };
   Account* const account = connections_.account_of(key.connection);
@@ -264,7 +271,6 @@ void NameResolver::rewrite_binding(const Request& request, LogId log, const Dire
 
 void NameResolver::on_bound_here(ChannelKey key, const wire::Open& open, LogId log, Binding binding) {
   if (open.role == wire::Role::publisher) return open_new_name(key, open, log, binding);
-  invitations_.withdraw(open.name);
   if (open.claim == wire::kNoClaim || open.erase || open.resuming || binding.predates_loss)
     return open_new_name(key, open, log, binding);
   if (const Error error = limits_.check_new_name(connections_.account_of(key.connection), open.role, log);

@@ -224,6 +224,30 @@ TEST_F(NameResolverTest, AnInvitationDoesNotOutlastARebuildOrAnEpoch) {
   EXPECT_EQ(binding_of("acme/s").revision, 0u);
 }
 
+/// The second request writes the binding again, and since nobody is left to use it, has it deleted. A session that was
+/// then created would have no binding, and its next process might be given a new, empty one.
+TEST_F(NameResolverTest, AnInvitationDoesNotOutlastALaterWriteOfItsBinding) {
+  open(client, {.name = "s", .claim = wire::kUnclaimed});
+  const ChannelKey second = open(connect(acme), {.name = "s", .claim = wire::kUnclaimed});
+  directory.answer_at(1);
+  resolver.cancel(second);
+  open(client, invited_open());
+  EXPECT_TRUE(logs.opened.empty());
+}
+
+TEST_F(NameResolverTest, ABindingThatWasWrittenAgainBeforeItsAnswerCameIsNotUsed) {
+  open(client, {.name = "s"});
+  open(connect(acme), {.name = "s", .erase = true});
+  for (int answers = 0; answers < 2; ++answers) directory.answer_at(1);
+  ASSERT_EQ(logs.opened.size(), 1u);
+  for (auto& [log, names] : logs.names) names.clear();
+  resolver.unbind("acme/s", logs.opened[0].binding.revision);
+  directory.answer();
+  ASSERT_EQ(binding_of("acme/s").revision, 0u);
+  EXPECT_EQ(logs.opened.size(), 1u);
+  EXPECT_EQ(sent(client), "retry");
+}
+
 TEST(DeletedRanks, KeepsOnlyTheLatestDeletions) {
   DeletedRanks listed;
   for (wire::Rank rank = 1; rank <= DeletedRanks::kMostInAKey + 1; ++rank) listed.note(std::to_string(rank), rank);
