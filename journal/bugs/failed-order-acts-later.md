@@ -11,7 +11,7 @@ is in doubt waits that long before it exits.
 **Test.** `LateOrder.ToDrainExpires...` and `LateTenantOrder.Expires...`. `client_commands_test.py` checks that the command quotes the reading.
 
 **Cost.** A command that fails with `unavailable` or `conflict` may take up to 8 s longer. The order must reach the broker that answered the question, and
-is tried again if it does not. Two replies have a new field.
+is tried again if it does not, with both steps on one connection so that a load balancer cannot part them. Two replies have a new field.
 
 **What failed.** The broker may accept an order in time, and its write may then be held up on the way to etcd (`LateOrder.WhoseWriteIsHeldUp...`, expected to fail).
 No fix is possible for that. A command that has no answer cannot tell whether the write has happened, will happen or was lost, and can only stop it by

@@ -311,7 +311,8 @@ class Operating(Case):
         self.broker.reply(self.membership | {"revision": 7})
         self.broker.reply({"error": {"code": "conflict", "message": "changed"}})
         self.broker.reply(self.membership | {"revision": 9})
-        self.assertEqual(self.broker.reply({})["revision"], 9)
+        # On the same connection, or a load balancer could send every order to a broker that did not give its moment.
+        self.assertEqual(self.broker.reply({}, number=2)["revision"], 9)
         self.expect(type="ack")
         self.expect_exit(0)
 

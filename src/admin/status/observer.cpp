@@ -50,14 +50,18 @@ bool is_worth_repeating(const Result<std::string>& answer, Instant deadline) {
 }  // namespace
 
 Reply ask(ClientOptions cluster, const json::value& question, Timeout timeout) {
+  return Conversation(std::move(cluster)).ask(question, timeout);
+}
+
+Reply Conversation::ask(const json::value& question, Timeout timeout) {
   const Instant deadline = Instant::clock::now() + timeout;
-  Loop loop;
-  Result<std::string> answer = Client(loop, cluster).ask(json::serialize(question), timeout);
+  if (!client_) client_.emplace(loop_, cluster_);
+  Result<std::string> answer = client_->ask(json::serialize(question), timeout);
   while (is_worth_repeating(answer, deadline)) {
     const auto left = std::chrono::ceil<Timeout>(deadline - Instant::clock::now() - kRetryInterval);
     std::this_thread::sleep_for(kRetryInterval);
-    std::rotate(cluster.servers.begin(), cluster.servers.begin() + 1, cluster.servers.end());
-    Result<std::string> next = Client(loop, cluster).ask(json::serialize(question), left);
+    std::rotate(cluster_.servers.begin(), cluster_.servers.begin() + 1, cluster_.servers.end());
+    Result<std::string> next = client_.emplace(loop_, cluster_).ask(json::serialize(question), left);
     // If no broker answers this time, the last answer still says best what is wrong.
     if (next || next.error().code != Code::unavailable) answer = std::move(next);
   }

@@ -18,6 +18,19 @@ using Reply = Result<boost::json::value>;
 /// therefore be idempotent.
 Reply ask(ClientOptions cluster, const boost::json::value& question, Timeout timeout);
 
+/// Sends requests as ask() does, but keeps its connection between them. They then reach one broker for as long as that
+/// one answers, even behind a load balancer.
+class Conversation {
+ public:
+  explicit Conversation(ClientOptions cluster) : cluster_(std::move(cluster)) {}
+  Reply ask(const boost::json::value& question, Timeout timeout);
+
+ private:
+  ClientOptions cluster_;
+  Loop loop_;
+  std::optional<Client> client_;
+};
+
 /// Gets the membership from one of the servers, and then asks all its brokers at once to check their progress and
 /// report. Each question has `timeout`. The checks are given a seventh of that. If some need longer, they are given
 /// five sevenths more, unless a broker other than `may_be_down` is down, which settles the matter. Nothing is

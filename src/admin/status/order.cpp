@@ -15,7 +15,14 @@ Reply give_order(ClientOptions cluster, const boost::json::value& question, cons
     return error;
   };
   for (Instant deadline = kNever;;) {
-    const Reply state = ask(cluster, question, timeout);
+    // Only the broker that gave the moment accepts it. A conflict may mean that two connections reached two brokers, so
+    // from then on both steps share one.
+    std::optional<Conversation> shared;
+    if (deadline != kNever) shared.emplace(cluster);
+    const auto send = [&](const boost::json::value& request) {
+      return shared ? shared->ask(request, timeout) : ask(cluster, request, timeout);
+    };
+    const Reply state = send(question);
     if (!state) return fail(state.error());
     Result<boost::json::object> order = make_order(*state);
     if (!order) return fail(order.error());
@@ -24,10 +31,10 @@ Reply give_order(ClientOptions cluster, const boost::json::value& question, cons
       (*order)["moment"] = *moment;
       expiry = Instant::clock::now() + kOrderLifetime;
     }
-    Reply reply = ask(cluster, *order, timeout);
+    Reply reply = send(*order);
     if (reply) return reply;
     if (reply.error().code != Code::conflict || Instant::clock::now() > deadline) return fail(reply.error());
-    // Only the broker that gave the moment accepts it. If the first is not fit for both steps, another may be.
+    // If the first broker is not fit for both steps, another may be.
     if (deadline != kNever) std::rotate(cluster.servers.begin(), cluster.servers.begin() + 1, cluster.servers.end());
     deadline = std::min(deadline, Instant::clock::now() + timeout);
   }
