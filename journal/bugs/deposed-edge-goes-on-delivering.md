@@ -12,7 +12,8 @@ lease has ended. So the old process gets only events that were committed before 
 filters, before any change of its own is answered. An event that arrives outside the lease waits for a question that was asked late enough, so a slow
 link to the backup delays events but never stops them.
 
-**Test.** `DeposedEdge.*`, with a slow takeover and a quick one.
+**Test.** `DeposedEdge.*`, with a slow takeover and a quick one. `EdgesLease.*`, `EdgeWithTwoGroups.*` and `UnconfirmedGroup.*` check that deliveries go on
+where they can.
 
 **Cost.** One small message each way in every heartbeat, for each session group. No latency while the backup answers within two heartbeats. When it
 does not, all of that edge's sessions wait until it does or is replaced. If that takes more than four times `heartbeat_timeout`, the group's sessions are

@@ -60,5 +60,46 @@ TEST_P(DeposedEdge, DeliversNothingThatWasPublishedAfterAnotherProcessTookTheSes
   EXPECT_EQ(ending_of(old), Code::fenced);
 }
 
+using EdgesLease = Story;
+
+TEST_F(EdgesLease, IsRenewedByABackupWhoseDiskHangsWhileEtcdIsDown) {
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  cluster->etcd().set_down(true);
+  broker("b1").drive().hang_writes(true);
+  for (int round = 0; round < 10; ++round) {
+    pass(2s);
+    until_received(sub, acknowledged(pub.publish({"red"})));
+  }
+  broker("b1").drive().hang_writes(false);
+  cluster->etcd().set_down(false);
+}
+
+/// The edge's two groups have different backups. The parameter says whether the one that fails is started again.
+class EdgeWithTwoGroups : public Story, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(DeadOrRestarted, EdgeWithTwoGroups, testing::Bool());
+
+TEST_P(EdgeWithTwoGroups, ServesOneWhileTheOtherWaitsForEtcd) {
+  plan.shape.groups_per_broker = 2;
+  begin();
+  Publisher& pub = publisher();
+  Subscriber &one = subscriber("one"), &other = subscriber("other");
+  for (Subscriber* sub : {&one, &other}) acknowledged(sub->subscribe(1, topic_is("red")));
+  Machine& failing = holder("sessions-b5-0", "backup");
+  cluster->etcd().set_down(true);
+  failing.crash(Crash::power_cut);
+  if (GetParam()) failing.start();
+  for (std::size_t published = 1; published <= 10; ++published) {
+    acknowledged(pub.publish({"red"}));
+    pass(4s);
+    EXPECT_EQ(std::max(one.received().size(), other.received().size()), published);
+  }
+  EXPECT_LT(std::min(one.received().size(), other.received().size()), 10u);
+  if (!GetParam()) failing.start();
+  cluster->etcd().set_down(false);
+}
+
 }  // namespace
 }  // namespace weir::sim

@@ -64,9 +64,10 @@ Instant SessionRegistry::renew_leases() {
 }
 
 void SessionRegistry::redirect_from_unconfirmed_groups(Instant long_ago, Instant now) {
-  const auto could_go_on = [now](const auto& entry) {
-    const Instant until = entry.second.takes_events_until();
-    return until > now && until != kNever;
+  // A distant backup's answers are always older than the lease, and its group goes on all the same.
+  const auto could_go_on = [long_ago](const auto& entry) {
+    const SessionGroup& group = entry.second;
+    return group.takes_events_until() != kNever && group.log().lease()->unanswered_since() >= long_ago;
   };
   if (!std::ranges::any_of(groups_, could_go_on)) return;
   for (const auto& [id, group] : groups_)
