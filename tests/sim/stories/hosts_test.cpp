@@ -1,6 +1,7 @@
 // Brokers that share a host. Each story fails if a log has both copies on one host when it need not.
 
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -88,6 +89,26 @@ TEST_F(SharedHosts, ABrokerMayBeLostSoonAfterTheThirdHostIsDrainedAndStopped) {
   pass(5s);
   until_replicated();
   acknowledged(publisher("feed", "a3").publish({"red"}));
+}
+
+/// This shows a known issue that the simulator found, so its check is expected to fail.
+TEST_F(SharedHosts, ADrainedBrokerDoesNotYetStandInForADeadWitness) {
+  plan.brokers_in_site = {4};
+  plan.brokers_on_host = {{3, 1}};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_replicated();
+  set_state("a3", "draining");
+  pass(10s);
+  kill_for_good(broker("a4"));
+  pass(10s);
+  Publisher& pub = publisher("feed", "a2");
+  broker("a1").drive().hang_writes(true);
+  const Publication& event = pub.publish({"red"});
+  pass(15s);
+  EXPECTED_TO_FAIL(EXPECT_NE(event.answered, kNotYet));
+  broker("a1").drive().hang_writes(false);
+  acknowledged(event);
 }
 
 /// Found by the simulator. The wait that the drain began was taken to cover a2 as well, which left two witnesses.
