@@ -8,13 +8,14 @@ was refused.
 **Fix.** The default is `"refuse-publishes"`. Warnings, alerts, the refusal and `weir tenant add` lead the operator to the session and to
 `weir session delete`. With `end-sessions`, an absent session is ended only if its client has left by itself, which the group's log
 records. It has if it closed the session, or if the connection was closed or reset from its end, as when the process is killed. A partition is
-silence instead. A client that gives up on a silent broker closes its channels before it hangs up, so it is not taken for dead. A hang-up by a
+silence instead. A client that gives up on a silent broker closes its channels before it hangs up, so it is not taken for dead. Its machine's reset
+can overtake that when the partition heals, so a reset that comes while TCP is resending does not count. A hang-up by a
 broker that proxies, or by a STOMP gateway, does not count, but a gateway says in its Close whether its own client has left. A connected session is
 charged only for rounds in which TCP shows that its machine is within reach, and starts afresh when it returns. A broker that proxies for a
 client hangs up once that client is out of reach.
 
 **Test.** `SmallDisks.EndNoSessionByDefault`, `Retention.SparesASessionWhose...`, `Retention.EndsTheSessionOfAKilledClient...`,
-`EdgeTest.ASubscriberHasLeft...`, `EdgeTest.OnlyAGatewayCanSay...` and `Stomp.TheBrokerIsToldWhetherTheClientLeft...`.
+`HangUp.*`, `EdgeTest.ASubscriberHasLeft...`, `EdgeTest.OnlyAGatewayCanSay...` and `Stomp.TheBrokerIsToldWhetherTheClientLeft...`.
 
 **Cost.** One absent subscriber can in the end stop all publishing. With `end-sessions` that is still so for one whose machine fell silent, or that
 died behind a proxying broker or during a failover, and only a time limit ends it. Hello, Close and the note `OffsetsReached` each have a new field,

@@ -68,7 +68,7 @@ void Edge::close(ChannelKey channel_key, const wire::Close& close) {
 /// process.
 void Edge::note_hang_up(ConnectionId id) {
   const ClientConnection* connection = sessions_.find(id);
-  if (!connection) return;
+  if (!connection || context_.settings.when_full != "end-sessions") return;
   for (const auto& [channel, session] : connection->sessions())
     if (has_offsets(*session) && !is_of_a_gateway(*session)) session->group->write_has_left(*session);
 }

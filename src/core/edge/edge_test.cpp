@@ -59,6 +59,7 @@ TEST_F(EdgeTest, ADisconnectionLeavesOnlyTheRecord) {
 }
 
 TEST_F(EdgeTest, ASubscriberHasLeftIfItHangsUpButNotIfItsConnectionIsDropped) {
+  context.settings.when_full = "end-sessions";
   const auto has_left_after = [this](const auto& going) {
     edge.open(FakeGroupLog::kId, {kClient, 2}, {.name = "s", .instance = 1}, {});
     run();
@@ -79,6 +80,7 @@ TEST_F(EdgeTest, ASubscriberHasLeftIfItHangsUpButNotIfItsConnectionIsDropped) {
 }
 
 TEST_F(EdgeTest, OnlyAGatewayCanSayThatItsClientHasLeft) {
+  context.settings.when_full = "end-sessions";
   const auto has_left_after = [this](const auto& going) {
     edge.open(FakeGroupLog::kId, {kClient, 2}, {.name = "s", .instance = 1, .rank = 5}, {});
     run();

@@ -115,7 +115,7 @@ void Connection::read(Instant now) {
   if (count > 0 && !tenant_) unauthenticated_bytes_ += count;
   if (count > 0) return protocol_.on_received(input.view(), now);
   if (count < 0 && should_retry()) return;
-  if (count < 0 && !os::is_reset(errno)) protocol_.transport().on_cut_off();
+  if ((count < 0 && !os::is_reset(errno)) || os::was_resending(*socket_)) protocol_.transport().on_cut_off();
   is_input_ended_ = true;
   protocol_.transport().on_hung_up();
   if (count < 0) protocol_.transport().abort_output();

@@ -20,6 +20,10 @@ bool Connection::receive(Buffer& into, std::size_t most) {
   return true;
 }
 
+bool Connection::was_hung_up() const {
+  return !has_failed && (!tls || tls->failure().empty()) && !os::was_resending(*socket);
+}
+
 std::size_t Connection::send() {
   if (broken) {
     output.clear();

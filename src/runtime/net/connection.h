@@ -38,6 +38,8 @@ struct Connection {
 
   /// Appends one read of at most `most` bytes. Returns false at the end of the stream.
   bool receive(Buffer& into, std::size_t most);
+  /// Call it at the end of the stream. Says whether the other end closed or reset a connection that was working.
+  bool was_hung_up() const;
 
   /// Writes as much of `output` as the kernel takes, and returns the number of bytes sent.
   std::size_t send();

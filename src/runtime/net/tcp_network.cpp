@@ -247,8 +247,7 @@ void TcpNetwork::read(Connection& connection, Receiver& receiver) {
   if (!connection.unreported) {
     const std::size_t before = bytes.size();
     if (!connection.receive(bytes, kReadBytes)) {
-      if (!connection.has_failed && (!connection.tls || connection.tls->failure().empty()))
-        last_hung_up_ = connection.id;
+      if (connection.was_hung_up()) last_hung_up_ = connection.id;
       return drop(connection, receiver);
     }
     if (connection.tls && connection.has_to_send()) output(connection.id);  // TLS has a message of its own to send.
