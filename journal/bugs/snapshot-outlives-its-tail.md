@@ -6,7 +6,8 @@
 entry that only the sender had.
 
 **Fix.** A restart ignores a received snapshot that lacks those entries, if the copy was complete without it and has all that was saved. The snapshot
-counts after all if later records supply the entries, or say that more was saved (`LocalLog::settle_doubt`).
+counts after all if later records supply the entries, or say that more was saved (`LocalLog::settle_doubt`). The record that says so is kept: at first
+it was released with the older snapshot, and a second restart forgot what was saved.
 
 **Test.** `ATornTail.*`, and the shortcut `KEEP_SNAPSHOT_WITH_TORN_TAIL` of `recovery.pml`.
 

@@ -69,10 +69,12 @@ Bytes sector_around(Bytes record, Location at, std::size_t index) {
   return record.substr(first, index + kSectorBytes - into_sector - first);
 }
 
+bool is_blank(Bytes bytes) { return bytes.find_first_not_of('\0') == Bytes::npos; }
+
 bool has_no_blank_sector(Bytes record, Location at) {
   for (std::size_t index = 0; index < record.size();) {
     const Bytes sector = sector_around(record, at, index);
-    if (sector.find_first_not_of('\0') == Bytes::npos) return false;
+    if (is_blank(sector)) return false;
     index += sector.size();
   }
   return true;
@@ -122,7 +124,8 @@ std::optional<BadEntry> examine_bad_record(Bytes bytes, Location at, std::uint32
   if (!end_of_body || *end_of_body > record.size() || kind != 0 || offset <= previous) return std::nullopt;
   BadEntry entry{{LogId{static_cast<std::uint32_t>(log)}, previous, offset}, record.size()};
   if (flipped) {
-    entry.remains.was_written_whole = sector_around(record, at, *flipped).size() >= kTellingBytes;
+    const Bytes sector = sector_around(bytes, at, *flipped);
+    entry.remains.was_written_whole = sector.size() >= kTellingBytes && !is_blank(sector);
     return entry;
   }
   const Bytes end = Bytes(record).substr(*end_of_body);

@@ -15,14 +15,16 @@ constexpr std::size_t kSector = 512;
 /// One segment, whose last record is the entry at offset 2.
 struct Segment {
   /// If `first_bytes` is zero, that entry is the only one.
-  Segment(std::size_t first_bytes, std::size_t last_bytes, std::uint64_t secret = 42) {
+  Segment(std::size_t first_bytes, std::size_t last_bytes, std::uint64_t secret = 42)
+      : Segment(first_bytes, std::string(last_bytes, 'b'), secret) {}
+  Segment(std::size_t first_bytes, const std::string& last_body, std::uint64_t secret = 42) {
     MemoryDisk disk;
     Context context;
     context.settings.flush_tick = {};
     Journal journal(context, disk, secret);
     journal.load([](const Record&, Location) {});
     if (first_bytes) journal.write({Record::Kind::entry, LogId{3}, 0, 1, 0, std::string(first_bytes, 'a')});
-    last = journal.write({Record::Kind::entry, LogId{3}, 1, 2, 1, std::string(last_bytes, 'b')});
+    last = journal.write({Record::Kind::entry, LogId{3}, 1, 2, 1, last_body});
     journal.work();
     bytes = disk.files.at(1);
   }
@@ -32,10 +34,11 @@ struct Segment {
 };
 
 /// Whether a start finds that the last entry was written whole, and damaged afterwards.
-bool is_found_spoiled(std::string bytes) {
+bool is_found_spoiled(std::string bytes, std::uint64_t segment_bytes = 1 << 20) {
   MemoryDisk disk;
   disk.files[1] = std::move(bytes);
   Context context;
+  context.settings.segment_bytes = segment_bytes;
   Journal journal(context, disk);
   journal.load([](const Record&, Location) {});
   return std::ranges::any_of(journal.take_remains(), [](const Remains& remains) {
@@ -84,6 +87,25 @@ TEST(ABadLastEntry, IsNeverCalledDamagedIfOnlySomeOfItsSectorsWereWritten) {
       }
     }
   }
+}
+
+/// The file's earlier segment was left when a record of this size no longer fitted, so no old bytes follow the new.
+TEST(ABadLastEntry, IsNotCalledDamagedIfItIsTornWhereAReusedFilesOldContentsEnd) {
+  constexpr std::size_t kSegmentBytes = 100'000;
+  std::mt19937 random(1);
+  for (const auto& [first_bytes, last_bytes] : {std::pair(90'000, 8'000), {30'000, 35'000}, {0, 150'000}}) {
+    std::string bytes = Segment(first_bytes, last_bytes).bytes;
+    bytes.replace((bytes.size() / kSector - 4) * kSector, kSector, old_contents(kSector, random));
+    EXPECT_FALSE(is_found_spoiled(bytes + std::string(5000, 0), kSegmentBytes)) << first_bytes;
+  }
+}
+
+TEST(ABadLastEntry, IsNotCalledDamagedIfASectorWithASingleSetBitWasNotWritten) {
+  std::string body(4 * kSector, 0);
+  body[2 * kSector] = 1;
+  std::string bytes = Segment(0, body).bytes;
+  bytes.replace(2 * kSector, kSector, kSector, 0);
+  EXPECT_FALSE(is_found_spoiled(bytes));
 }
 
 TEST(ABadLastEntry, IsNeverCalledDamagedIfItsWriteStoppedAtAnyByte) {

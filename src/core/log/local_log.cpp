@@ -155,7 +155,9 @@ void LocalLog::settle_doubt() {
       (head_ >= saved_ && !has_set_aside(doubtful_.saved, doubtful_.offset)))
     return drop_doubtful_snapshot();
   const Offset furthest = furthest_;
+  const Location trimmed_record = std::exchange(trimmed_record_, {});  // It may be newer than the snapshot.
   adopt_snapshot(doubtful_.offset, std::exchange(doubtful_.records, {}));
+  trimmed_record_ = trimmed_record;
   set_target(furthest_ = furthest);
 }
 

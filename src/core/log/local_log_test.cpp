@@ -535,6 +535,16 @@ TEST_F(ATornTail, IsDamageIfALaterRecordSaysThatItWasSaved) {
   EXPECT_THAT(process.bodies(), ElementsAre("saved", "tail", "later"));
 }
 
+TEST_F(ATornTail, DoesNotCostTheRecordWhichSaysThatItWasSaved) {
+  receive_snapshot([](LocalLog& local_log) {
+    local_log.add_to_draft(std::string(100, 'd'));  // So the next record has a segment to itself.
+    local_log.note_saved(offset_at(2, 2));
+    local_log.write_saved();
+  });
+  Process(disk).flush();
+  EXPECT_EQ(Process(disk).local_log.saved(), offset_at(2, 2));
+}
+
 TEST_F(ATornTail, IsNoLossIfTheEntryWasWrittenAgain) {
   receive_snapshot([](LocalLog& local_log) { local_log.rewrite(*local_log.after(offset_at(1, 1))); });
   EXPECT_THAT(Process(disk).bodies(), ElementsAre("saved", std::string(100, 'x')));

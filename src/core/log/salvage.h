@@ -13,6 +13,7 @@ namespace weir {
 ///
 /// A copy may have entries of a branch that was abandoned, which should not be delivered. So the history goes on below
 /// a gap only from a saved entry, from one of the same epoch as the gap, or from one whose count comes just before it.
+/// The last is a guess, which is wrong if the entry with that count was abandoned and its replacement is lost too.
 class Salvage {
  public:
   /// `copies` are those of all brokers in reach, ours among them.

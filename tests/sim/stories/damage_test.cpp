@@ -386,6 +386,23 @@ TEST_F(DamagedDisk, ASessionThatHasPassedAGapIsStillToldOfItByItsNextEdge) {
   EXPECT_EQ(back.received(), all_but({10}));
 }
 
+TEST_F(DamagedDisk, ASessionThatClosesAfterAGapHasItsNextProcessToldOfIt) {
+  store_events();
+  absent->life().may_end_with = Code::data_lost;
+  spoil_event(backup(), 10);
+  kill_for_good(primary());
+  pass(20s);
+  command(backup(), R"({"op":"recover","log":"stream-0"})");
+  until_replicated();
+  Subscriber& back = successor(*absent);
+  until([&] { return back.received().size() > 10; }, "an event after the gap");
+  back.close();
+  const Code ending = ending_of(back);
+  // This is a known issue, which matters most to a temporary session, since that has no next process.
+  EXPECTED_TO_FAIL(EXPECT_EQ(ending, Code::data_lost));
+  EXPECT_EQ(ending_of(successor(back)), Code::data_lost);
+}
+
 TEST_F(DamagedDisk, AnOperatorsOrderGivesUpNoEntryThatCanBeReadAgain) {
   store_events();
   kill_for_good(primary());
@@ -405,6 +422,9 @@ class NewerThanTheSnapshot : public DamagedDisk {
     store_events();
     absent->life().may_end_with = Code::data_lost;
     feed->app().kill();
+    spoil_on_both_holders(events);
+  }
+  void spoil_on_both_holders(const std::set<std::size_t>& events) {
     for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
     for (Machine* holder : {&primary(), &backup()}) {
       for (auto event = events.rbegin(); event != events.rend(); ++event) spoil_event(*holder, *event);
@@ -459,26 +479,154 @@ TEST_F(NewerThanTheSnapshot, ASessionThatHadTheLostEntryGoesOnAlthoughTheRecover
   until_received(sub, acknowledged(publisher().publish({"red"})));
 }
 
-TEST_F(DamagedDisk, TheEventsOfEarlierEpochsAreKeptIfTheFirstEntryOfOneIsLost) {
+TEST_F(NewerThanTheSnapshot, TheRestIsKeptOnFullDisks) {
+  lose_on_both_holders({35});
+  spoil_event(primary(), 10);
+  for (Machine* holder : {&primary(), &backup()}) holder->drive().set_free(plan.settings.disk_reserve_bytes / 16);
+  primary().crash();
+  primary().start();
+  pass(5s);
+  command(primary(), R"({"op":"recover","log":"stream-0"})");
+  pass(5s);
+  for (Machine* holder : {&primary(), &backup()}) holder->drive().set_full(false);
+  until_replicated();
+  expect_a_loss_after_all_but({35});
+}
+
+TEST_F(NewerThanTheSnapshot, ALogIsStartedAfreshOnABrokerThatHasNoRoomForTheRest) {
+  lose_on_both_holders({35});
+  primary().crash();
+  primary().drive().damage(Damage::emptied);
+  primary().drive().set_free(plan.settings.disk_reserve_bytes / 16);
+  primary().start();
+  pass(5s);
+  command(primary(), R"({"op":"recover","log":"stream-0","empty":true})");
+  pass(5s);
+  EXPECT_TRUE(cluster->report().find(kStream, "primary")->complete);
+  primary().drive().set_full(false);
+  until_replicated();
+  Subscriber& back = successor(*absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  // This is a known issue.
+  EXPECTED_TO_FAIL(EXPECT_EQ(back.received(), all_but({35})));
+}
+
+/// This shows a known issue.
+TEST_F(NewerThanTheSnapshot, AnOpenPublisherDoesNotYetOutliveTheRecovery) {
+  plan.settings.segment_bytes = 1 << 20;
+  begin();
+  feed = &publisher();
+  publish_bulk(*feed, "red", 10);
+  spoil_on_both_holders({5});
+  command(primary(), R"({"op":"recover","log":"stream-0"})");
+  until_replicated();
+  pass(5s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(feed->ending()));
+  // The checkers would report the same again. They still judge any other ending.
+  std::optional<Code>& ending = cluster->history().publishers.at("feed").back().ending;
+  if (ending == Code::data_lost) ending.reset();
+}
+
+/// This shows a known issue.
+TEST_F(NewerThanTheSnapshot, ASessionGroupCannotYetGiveUpOneEntry) {
+  plan.settings.segment_bytes = 1 << 20;
+  begin();
+  Subscriber& sub = subscriber();
+  sub.life().may_end_with = Code::data_lost;
+  for (int id = 1; id <= 3; ++id) acknowledged(sub.subscribe(id, topic_is(fmt::format("topic{}", id))));
+  sub.app().kill();
+  const std::array holders{&edge(), &broker("b1")};
+  for (Machine* holder : holders) holder->crash(Crash::power_cut);
+  for (Machine* holder : holders) {
+    for (const auto& [segment, bytes] : holder->drive().files())
+      if (const std::size_t at = bytes.find("topic2"); at != Bytes::npos) holder->drive().flip_bit(segment, at);
+    holder->start();
+  }
+  pass(10s);
+  EXPECTED_TO_FAIL(recover_stuck_logs(/*empty=*/false));
+  pass(5s);
+  recover_stuck_logs(/*empty=*/true);
+  until_replicated();
+}
+
+/// The stream fails over twice, and then every entry of its last epochs is damaged on both holders.
+class TheStartOfAnEpoch : public DamagedDisk {
+ protected:
+  void lose_entries_from_epoch(Epoch first) {
+    const std::array holders{&replacement(), &broker("a4")};
+    for (Machine* holder : holders) holder->crash(Crash::power_cut);
+    for (Machine* holder : holders) {
+      for (const StoredRecord& record : records_on(holder->drive()))
+        if (record.log == LogId{0} && record.is_entry() && epoch_of(record.offset) >= first)
+          spoil(holder->drive(), record, world.random());
+      holder->start();
+    }
+    pass(5s);
+    command(broker("a4"), R"({"op":"recover","log":"stream-0","empty":true})");
+  }
+  void fail_over_twice(const std::function<void()>& in_between = [] {}) {
+    store_events();
+    absent->life().may_end_with = Code::data_lost;
+    feed->app().kill();
+    for (Machine* gone : {&primary(), &backup()}) {
+      kill_for_good(*gone);
+      pass(5s);
+      until_replicated();
+      if (gone == &primary()) in_between();
+    }
+  }
+};
+
+TEST_F(TheStartOfAnEpoch, MayBeLostAndTheEventsOfEarlierEpochsAreKept) {
+  fail_over_twice();
+  lose_entries_from_epoch(2);
+  expect_a_loss_after_all_but({});
+}
+
+/// This shows a known issue. Nothing that is left says that the newest of the older entries was not abandoned.
+TEST_F(TheStartOfAnEpoch, CanStillCostOlderEventsIfSeveralEntriesAreLost) {
+  fail_over_twice([this] {
+    Publisher& later = publisher("later", "a4");
+    for (int event = 0; event < 3; ++event) acknowledged(later.publish({"red"}));
+    later.app().kill();
+  });
+  lose_entries_from_epoch(2);
+  Subscriber& back = successor(*absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECTED_TO_FAIL(EXPECT_EQ(back.received(), serials));
+}
+
+/// This shows a known issue. The former primary's last entry passes for the predecessor of the second lost one.
+TEST_F(DamagedDisk, ARecoveryCanStillDeliverAnAbandonedEventThatWasNeverAnswered) {
+  plan.settings.segment_bytes = 1 << 20;
   store_events();
   absent->life().may_end_with = Code::data_lost;
+  hold(primary().host(), backup().host());
+  const std::uint64_t abandoned = feed->publish({.topic = "red", .payload_bytes = 1000}).serial;
+  pass(20ms);
   feed->app().kill();
-  const LogId log = record_of(backup(), 0).log;
-  for (Machine* gone : {&primary(), &backup()}) {
-    kill_for_good(*gone);
-    pass(5s);
-    until_replicated();
-  }
-  for (Machine* holder : {&replacement(), &broker("a4")}) holder->crash(Crash::power_cut);
-  for (Machine* holder : {&replacement(), &broker("a4")}) {
+  primary().crash();
+  const Offset branch = record_of(primary(), 40).offset;
+  reset_link(primary(), backup());
+  release_all();
+  pass(5s);
+  Publisher& later = publisher("later", "a4");
+  for (int event = 0; event < 3; ++event) acknowledged(later.publish({"red"}));
+  later.app().kill();
+  const std::array holders{&holder(kStream, "primary"), &holder(kStream, "backup")};
+  for (Machine* holder : holders) holder->crash(Crash::power_cut);
+  for (Machine* holder : holders) {
     for (const StoredRecord& record : records_on(holder->drive()))
-      if (record.log == log && record.is_entry() && epoch_of(record.offset) >= 2)
+      if (record.log == LogId{0} && record.is_entry() && count_of(record.offset) - count_of(branch) <= 1)
         spoil(holder->drive(), record, world.random());
     holder->start();
   }
+  primary().start();
   pass(5s);
-  command(broker("a4"), R"({"op":"recover","log":"stream-0","empty":true})");
-  expect_a_loss_after_all_but({});
+  command(*holders[0], R"({"op":"recover","log":"stream-0","empty":true})");
+  Subscriber& back = successor(*absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECTED_TO_FAIL(EXPECT_THAT(back.received(), testing::Not(testing::Contains(abandoned))));
 }
 
 TEST_F(DamagedDisk, TheEventsOnAFormerHolderAreKeptIfBothHoldersAreGone) {

@@ -86,7 +86,7 @@ void CatchUp::join(Session& session) {
   WEIR_CHECK(session.state == State::joining && session.is_loaded() && session.batch_size() == 0);
   Session::Progress& progress = session.progress.edit();
   progress.joined = offsets_.current();
-  if (progress.sent && !session.record().selectors.empty())
+  if (progress.has_gap || (progress.sent && !session.record().selectors.empty()))
     fall_behind(session, progress.sent);
   else
     make_live(session);

@@ -114,6 +114,16 @@ TEST_F(CatchUpTest, LostEventsStopOnlyTheSessionsThatMayHaveBeenOwedThem) {
   EXPECT_EQ(without_filters->state, State::live);
 }
 
+/// It removed its last filter while it was behind, and then met the gap.
+TEST_F(CatchUpTest, ASessionWithAGapAndNoFiltersStaysBehindWhenItIsOpenedAgain) {
+  const SessionRef emptied = add_session("emptied", {kOtherClient, 1});
+  group->write_offsets(*emptied, offset_vector_at({kStoppedAtGap}));
+  emptied->state = State::joining;
+  catch_up.expect(*emptied, /*is_resuming=*/false);
+  catch_up.join(*emptied);
+  EXPECT_EQ(emptied->state, State::behind);
+}
+
 /// It may wait for long, since it is not ended until every stream has answered a fence.
 TEST_F(CatchUpTest, ASessionThatHasStoppedAtAGapIsNotReplayedWhileThereIsNothingToSendIt) {
   catch_up.fall_behind(*session, offsets.current());
