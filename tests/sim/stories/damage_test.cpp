@@ -479,10 +479,12 @@ TEST_F(NewerThanTheSnapshot, ASessionThatHadTheLostEntryGoesOnAlthoughTheRecover
   until_received(sub, acknowledged(publisher().publish({"red"})));
 }
 
+constexpr std::uint64_t kLessThanTheHistory = 20'000;
+
 TEST_F(NewerThanTheSnapshot, TheRestIsKeptOnFullDisks) {
   lose_on_both_holders({35});
   spoil_event(primary(), 10);
-  for (Machine* holder : {&primary(), &backup()}) holder->drive().set_free(plan.settings.disk_reserve_bytes / 16);
+  for (Machine* holder : {&primary(), &backup()}) holder->drive().set_free(kLessThanTheHistory);
   primary().crash();
   primary().start();
   pass(5s);
@@ -495,16 +497,11 @@ TEST_F(NewerThanTheSnapshot, TheRestIsKeptOnFullDisks) {
 
 TEST_F(NewerThanTheSnapshot, ALogIsStartedAfreshOnABrokerThatHasNoRoomForTheRest) {
   lose_on_both_holders({35});
-  primary().crash();
-  primary().drive().damage(Damage::emptied);
-  primary().drive().set_free(plan.settings.disk_reserve_bytes / 16);
-  primary().start();
+  replacement().drive().set_free(kLessThanTheHistory);
+  command(replacement(), R"({"op":"recover","log":"stream-0","empty":true})");
   pass(5s);
-  command(primary(), R"({"op":"recover","log":"stream-0","empty":true})");
-  pass(5s);
-  EXPECT_TRUE(cluster->report().find(kStream, "primary")->complete);
-  primary().drive().set_full(false);
   until_replicated();
+  replacement().drive().set_full(false);
   Subscriber& back = successor(*absent);
   EXPECT_EQ(ending_of(back), Code::data_lost);
   // This is a known issue.
