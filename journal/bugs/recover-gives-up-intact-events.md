@@ -10,8 +10,9 @@ together with its state, which depends on every entry since the snapshot.
 only that starts afresh (`core/log/salvage.h`). The history is fetched from every broker in reach, and a placeholder stands for each range that nobody
 has. Below a gap it goes on only from an entry that is known to be saved, or whose epoch or count fits, which keeps abandoned branches out. Without `--empty`, a session that had passed the lost entries goes on undisturbed.
 A session that has a gap and no filters stays behind when it is opened again, where it used to break an invariant and stop its broker.
+A session that has met a gap cannot close cleanly either: it gets the rest of what it is owed, and then `data_lost`.
 
-**Test.** `DamagedDisk.ASessionIsSentTheEventsAfter...`, `.ASessionThatHasPassedAGap...`, `.TheEventsOnAFormerHolder...`, `.TheEventsOfEarlierEpochs...`, `NewerThanTheSnapshot.*`, `OnTheOnlyCopy.*`,
+**Test.** `DamagedDisk.ASessionIsSentTheEventsAfter...`, `.ASessionThatHasPassedAGap...`, `.ASessionThatClosesAfterAGap...`, `.TheEventsOnAFormerHolder...`, `.TheEventsOfEarlierEpochs...`, `NewerThanTheSnapshot.*`, `OnTheOnlyCopy.*`,
 `TheStartOfAnEpoch.*`, `CatchUpTest.ASessionWithAGapAndNoFilters...` and `holes.pml`.
 
 **Cost.** A subscriber gets the events after a gap before it hears of the gap. `--empty` takes as long as fetching what is left, and a stream that has lost its

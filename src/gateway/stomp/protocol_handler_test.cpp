@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/support/client_harness.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::stomp {
 namespace {
@@ -370,6 +371,18 @@ TEST_F(Stomp, TheSearchForAcksKeepsLittleAndRefusesNoFrameOutOfTurn) {
     EXPECT_EQ(caller.read(), Lines{"RECEIPT 1"});
     EXPECT_TRUE(caller.protocol.has_failed());
   }
+}
+
+TEST_F(Stomp, AnAckFarBehindAWaitingFrameIsNotYetRead) {
+  Caller caller(gateway);
+  const auto session = caller.subscribe("1", "s", "client");
+  caller.deliver(session, 1);
+  caller.say(session, wire::Checkpoint{7});
+  caller.read();
+  caller.send("SEND\ndestination:d\nreceipt:1");
+  caller.send("SUBSCRIBE\nid:2\ndestination:*\nreceipt:2");
+  for (int count = 0; count < 5000 && caller.protocol.wants_input(); ++count) caller.send("SEND\ndestination:d");
+  EXPECTED_TO_FAIL(EXPECT_TRUE(caller.protocol.wants_input()));
 }
 
 TEST_F(Stomp, AnAckOfVersionOneCoversOnlyTheSubscriptionThatGotTheMessage) {

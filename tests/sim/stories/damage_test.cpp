@@ -386,7 +386,7 @@ TEST_F(DamagedDisk, ASessionThatHasPassedAGapIsStillToldOfItByItsNextEdge) {
   EXPECT_EQ(back.received(), all_but({10}));
 }
 
-TEST_F(DamagedDisk, ASessionThatClosesAfterAGapHasItsNextProcessToldOfIt) {
+TEST_F(DamagedDisk, ASessionThatClosesAfterAGapIsToldOfIt) {
   store_events();
   absent->life().may_end_with = Code::data_lost;
   spoil_event(backup(), 10);
@@ -397,10 +397,10 @@ TEST_F(DamagedDisk, ASessionThatClosesAfterAGapHasItsNextProcessToldOfIt) {
   Subscriber& back = successor(*absent);
   until([&] { return back.received().size() > 10; }, "an event after the gap");
   back.close();
-  const Code ending = ending_of(back);
-  // This is a known issue, which matters most to a temporary session, since that has no next process.
-  EXPECTED_TO_FAIL(EXPECT_EQ(ending, Code::data_lost));
+  EXPECT_EQ(ending_of(back), Code::data_lost);
   EXPECT_EQ(ending_of(successor(back)), Code::data_lost);
+  // It is a known issue that the events beyond the gap come before the news of it.
+  EXPECTED_TO_FAIL(EXPECT_LE(back.received().size(), 10u));
 }
 
 TEST_F(DamagedDisk, AnOperatorsOrderGivesUpNoEntryThatCanBeReadAgain) {

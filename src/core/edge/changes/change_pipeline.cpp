@@ -109,8 +109,8 @@ void ChangePipeline::close_if_finished(Session& session) {
   checkpoints_.add(session, CheckpointItem::Kind::close, last);
 }
 
-/// A session that has met a gap makes no more changes, since an answer would say that all it was owed had come. The
-/// fence brings every event that the other streams had acknowledged by now, and the session ends once it has those.
+/// A session that has met a gap makes no more changes and cannot close, since either answer would say that nothing was
+/// missing. The fence brings every event that was acknowledged by now, and the session ends once it has those.
 void ChangePipeline::end_after_gap(Session& session) {
   Session::Changes& changes = session.changes.edit();
   if (!changes.last_fence) changes.last_fence = upstream_.request_fence();
@@ -346,7 +346,6 @@ void ChangePipeline::open_batches(int& budget) {
     if (session.batch_size() || session.progress().is_within_batch) continue;  // It is woken again when that ends.
     if (session.progress().has_gap) {
       if (session.is_behind()) end_after_gap(session);
-      close_if_finished(session);
       continue;
     }
     const bool has_admitted = session.changes().admitted > 0;
