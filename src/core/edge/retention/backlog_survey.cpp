@@ -49,20 +49,24 @@ std::uint64_t BacklogSurvey::add_member(const Request& request) {
   return bytes;
 }
 
-void BacklogSurvey::work() {
-  if (!pass_) return;
-  if (std::ranges::all_of(pass_->members, [](const Member& member) { return member.tally.expired(); }))
-    return pass_.reset();
+bool BacklogSurvey::work() {
+  if (pass_ && std::ranges::all_of(pass_->members, [](const Member& member) { return member.tally.expired(); }))
+    pass_.reset();
+  if (!pass_) return false;
   std::int64_t budget = flows_.context.settings.matching_per_turn / kPartsOfATurn / 1ns;
   while (count_events(budget)) {
-    if (!find_replay()) return end_pass();
+    if (!find_replay()) {
+      end_pass();
+      return true;
+    }
     const auto batch = pass_->replay->next();
-    if (!batch) return;
+    if (!batch) return false;
     pass_->events.clear();
     pass_->events.add(batch->get());
     pass_->next_event = 0;
   }
   flows_.context.clock.wake_at(flows_.context.clock.now);
+  return false;
 }
 
 bool BacklogSurvey::count_events(std::int64_t& budget) {

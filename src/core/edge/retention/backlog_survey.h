@@ -40,8 +40,8 @@ class BacklogSurvey {
   /// Begins a pass that ends at `until`, unless one is under way. If the sessions have too many filters for one pass,
   /// it is for those that have waited longest. A pass is given up once nobody else holds any of its tallies.
   void begin_pass(std::vector<Request> requests, const OffsetVector& until);
-  /// Call it in every turn.
-  void work();
+  /// Call it in every turn. Returns true if a pass has just ended.
+  bool work();
 
  private:
   struct Member {

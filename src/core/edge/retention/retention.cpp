@@ -85,6 +85,32 @@ void Retention::begin_survey(const OffsetVector& edge) {
   survey_.begin_pass(std::move(requests), edge);
 }
 
+void Retention::advance_survey() {
+  if (!survey_.work()) return;
+  for (auto& [id, group] : sessions_.groups())
+    if (const auto state = groups_.find(id); state != groups_.end()) end_those_surveyed(group, state->second);
+}
+
+/// A stream that asks for a session to be ended has little room left, so this does not wait for the next round.
+void Retention::end_those_surveyed(SessionGroup& group, const GroupState& state) {
+  if (!group.is_accepting() || state.is_disrupted) return;
+  for (const auto& [number, session_state] : state.sessions) {
+    const auto& tally = session_state.tally;
+    if (!session_state.asked_to_end_at || !tally || group.attached(number)) continue;
+    if (!tally->is_mostly_owed() || is_short_of(*tally->through, *session_state.asked_to_end_at)) continue;
+    group.flush();
+    const auto& records = group.session_table().sessions();
+    const auto found = records.find(number);
+    if (found == records.end()) continue;
+    const SessionTable::Session& record = found->second;
+    const bool is_as_it_left = record.ended == Code::ok && record.has_left && !record.selectors.empty() &&
+                               record.cursor && *record.cursor == *tally->from;
+    if (!is_as_it_left) continue;
+    end_for_room(group, record, session_state.asked_by);
+    group.flush();
+  }
+}
+
 void Retention::review(SessionGroup& group, GroupState& state, const OffsetVector& edge) {
   if (!group.is_accepting()) return;
   const Settings& settings = context_.settings;
@@ -269,13 +295,13 @@ bool Retention::make_room(SessionGroup& group, const SessionTable::Session& reco
       return true;
     }
     const bool is_asked_to_end = may_end && needed[stream] < report.shortage.trim_now;
-    if (is_asked_to_end) session_state.asked_to_end_at = asked_before ? asked_before : offsets_.current();
+    if (is_asked_to_end) {
+      session_state.asked_to_end_at = asked_before ? asked_before : offsets_.current();
+      session_state.asked_by = stream;
+    }
     // What has filled the disk may be a flood of other events that came after the last survey.
     if (is_asked_to_end && (session || !is_short_of(*session_state.tally->through, *session_state.asked_to_end_at))) {
-      context_.telemetry.notice(
-          "session_ended_for_room",
-          fmt::format("on {} by ending {}", context_.cluster.membership.name_of(LogId{stream}), record.name));
-      sessions_.end_permanently(group, record, Code::session_expired);
+      end_for_room(group, record, stream);
       return true;
     }
     if (needed[stream] < report.shortage.trim_soon && (!risk || risk->used_percent < report.shortage.used_percent))
@@ -283,6 +309,13 @@ bool Retention::make_room(SessionGroup& group, const SessionTable::Session& reco
   }
   if (risk) at_risk_.push_back(std::move(*risk));
   return false;
+}
+
+void Retention::end_for_room(SessionGroup& group, const SessionTable::Session& record, flow::Stream stream) {
+  context_.telemetry.notice(
+      "session_ended_for_room",
+      fmt::format("on {} by ending {}", context_.cluster.membership.name_of(LogId{stream}), record.name));
+  sessions_.end_permanently(group, record, Code::session_expired);
 }
 
 void Retention::report_low_watermark(SessionGroup& group, GroupState& state, const OffsetVector& edge) {

@@ -34,7 +34,7 @@ class Retention {
   /// Call it at every round of housekeeping. Every live batch so far must have been delivered.
   void work();
   /// Call it in every turn.
-  void advance_survey() { survey_.work(); }
+  void advance_survey();
 
   /// How long ago, roughly, the edge was where that cursor is.
   Duration lag_of(const OffsetVector& cursor) const { return cursor ? history_.lag_of(*cursor) : Duration{}; }
@@ -63,6 +63,7 @@ class Retention {
     std::shared_ptr<BacklogSurvey::Tally> tally;
     /// The edge's offsets when a stream first asked for it to be ended. The tally must have got that far.
     OffsetVector asked_to_end_at;
+    flow::Stream asked_by = 0;
   };
   struct GroupState {
     std::map<SessionTable::Number, SessionState> sessions;
@@ -100,6 +101,8 @@ class Retention {
   bool may_end_for_room(const SessionGroup& group, const SessionTable::Session& record, SessionState& session_state);
   /// Ends the session if `may_end` and a stream needs that, and returns true. Otherwise it may note it as at risk.
   bool make_room(SessionGroup& group, const SessionTable::Session& record, SessionState& session_state, bool may_end);
+  void end_for_room(SessionGroup& group, const SessionTable::Session& record, flow::Stream stream);
+  void end_those_surveyed(SessionGroup& group, const GroupState& state);
   void report_low_watermark(SessionGroup& group, GroupState& state, const OffsetVector& edge);
 
   Context& context_;

@@ -166,6 +166,17 @@ TEST_F(RetentionTest, TimeForWhichASessionWaitsForItsOwnTenantsShareIsCharged) {
   EXPECT_EQ(fate_of("acme/desk"), Code::session_expired);
 }
 
+TEST_F(RetentionTest, ASessionIsEndedForRoomInTheRoundInWhichItsStreamAsks) {
+  context.settings.when_full = "end-sessions";
+  add_absent_session("absent");
+  shortage = Shortage{.trim_soon = kFirstHead + 1, .used_percent = 60};
+  run_for(60s);
+  ASSERT_EQ(fate_of("absent"), Code::ok);
+  shortage->trim_now = kFirstHead + 1;
+  run_for(context.settings.watermark_interval + context.settings.heartbeat);
+  EXPECT_EQ(fate_of("absent"), Code::session_expired);
+}
+
 TEST_F(RetentionTest, ASessionThatHoldsBackAStreamThatIsShortOfRoomIsAtRiskAndThenEnded) {
   context.settings.when_full = "end-sessions";
   add_absent_session("absent");
