@@ -15,50 +15,80 @@ delivery is the likely cause of the added latency. A few small fixes came after 
 | `6f17164` | 9.0, 8.7, 8.7 | 16.1, 15.4, 16.1 | 18.9, 17.9, 28.2 | 129, 121, 135 | 6.62, 6.51, 6.47 |
 | `4639016` | 10.2, 10.2, 10.5 | 18.9, 19.5, 20.5 | 23.6, 26.6, 24.1 | 147, 143, 152 | 6.85, 6.81, 6.99 |
 
+Later, `bench/tls_cost --rounds 1 --seconds 15` played the same load without security and with it, again three times for each build, in
+turn. By then the delivery lease and all the accounting for tenants were in. No run had an error. The machine's speed varied, so only
+figures in the same place of each list ran side by side.
+
+| Build | Security | p50, ms | p99, ms | Change p99, ms | Brokers' cores | Brokers' memory, MB |
+|---|---|---|---|---|---|---|
+| `6f17164` | Off | 9.2, 9.5, 8.4 | 17.9, 17.9, 14.9 | 156, 156, 104 | 7.00, 7.06, 5.93 | 3,029, 3,037, 3,020 |
+| `16287b1` | Off | 10.8, 10.2, 10.0 | 19.5, 18.9, 18.4 | 148, 139, 125 | 7.13, 6.72, 6.34 | 3,072, 3,065, 3,070 |
+| `6f17164` | On | 11.5, 11.0, 9.5 | 70, 59, 37 | 184, 168, 172 | 8.95, 9.08, 8.33 | 3,372, 3,337, 3,319 |
+| `16287b1` | On | 15.1, 11.8, 12.0 | 84, 68, 70 | 193, 168, 172 | 9.65, 8.89, 8.85 | 3,404, 3,381, 3,363 |
+
+`bench/load/faults --calm --tenants 36 --seconds 15` spread the load over 36 tenants with default quotas, three times at `d2c5f58`. Nothing
+was wrong or refused, and no tenant was shed. The machine was overloaded then, so its latencies say nothing.
+
 ## Every bug
 
 | Bug | State | Test | Cost |
 |---|---|---|---|
 | [announced-http-bodies-hide-memory](announced-http-bodies-hide-memory.md) | Fixed | `HttpServer.DoesNotCountABodyThatIsOnlyAnnounced`. | None. |
 | [attribute-poses-as-the-payload](attribute-poses-as-the-payload.md) | Fixed | `Event.RefusesNanAndBadNames`. | The name can no longer be used. |
+| [blocked-stderr-stops-a-restart](blocked-stderr-stops-a-restart.md) | Fixed | `tests/end_to_end/blocked_stderr_test.py`. | None. |
+| [burst-of-changes-fills-the-reserve](burst-of-changes-fills-the-reserve.md) | Fixed | `SmallDisks.HaveRoomForABurstOf...`. | On a full disk a session group takes about 27 MiB of filters a second with the default reserve, and a quarter of that once it is exhausted. |
 | [busy-broker-never-completes-a-failover](busy-broker-never-completes-a-failover.md) | Fixed | `Learner.FetchesTheHistoryHoweverBusyItsDiskIs` and `FindingCopies.IsNotHeldUpByALearnerThatSeemsWellButGetsNowhere`. | While a log is being copied to a busy disk, a flush there may carry a megabyte more. |
+| [busy-link-is-closed-as-idle](busy-link-is-closed-as-idle.md) | Fixed | `IdleLink.IsNotClosedBeforeThePeerHasSaidThatItIsNotWanted`. | None. |
 | [catching-up-subscriber-misses-resent-events](catching-up-subscriber-misses-resent-events.md) | Fixed | `ADiskIsLostAsItsPartnerCrashes.AndASubscriberThatIsCatchingUpMissesNothing`. | Delivery waits for the slower of the two flushes. |
 | [certificates-expire-without-warning](certificates-expire-without-warning.md) | Fixed | `CertificateExpiry.*` and `TlsTest.AContextKnowsWhenItsFirstCertificateExpires`. | None. |
 | [cheap-frames-on-many-connections-starve-other-tenants](cheap-frames-on-many-connections-starve-other-tenants.md) | Fixed | `ReadQueue.GroupsGetEqualTime...`, `EventLoopTest.AGroupWithManyConnections...`, `ConnectionTableTest.EachTenantsConnectionsShareOneInputGroup` and `RetentionTest.ASessionIsNotBlamedWhileItsConfirmationMayBeWaitingToBeRead`. | The steady clock is read once for each frame from a client. |
+| [cleared-filters-keep-their-places](cleared-filters-keep-their-places.md) | Open | `DispatcherTest.ThePlacesOfClearedFiltersAreNotYetFreedOrCountedAsSpare`, which is expected to fail. | None. |
 | [client-given-host-name-never-gets-change-answered](client-given-host-name-never-gets-change-answered.md) | Fixed | `Finding.DoesNotDisplaceItsOwnChannelThroughAnotherAddressOfTheSameBroker`. | An Open is sent before the Welcome arrives, so the first use of an unknown address can still reopen the session once. |
+| [client-knows-only-replaced-brokers](client-knows-only-replaced-brokers.md) | No fix is possible | `Identity.AClientThatSlept...` is expected to fail. | None. |
 | [colliding-attribute-names-stall-a-broker](colliding-attribute-names-stall-a-broker.md) | Fixed | `KeyedHash.*` shows that the secret matters, and `tests/end_to_end/hash_tables_test.py` that no table lacks it. | Two multiplications for each look-up. |
 | [colliding-subscription-ids-stall-brokers](colliding-subscription-ids-stall-brokers.md) | Fixed | `KeyedHash.*` shows that the secret matters, and `tests/end_to_end/hash_tables_test.py` that no table lacks it. | Two multiplications for each look-up. |
 | [colliding-values-stall-edge-and-relays](colliding-values-stall-edge-and-relays.md) | Fixed | `KeyedHash.*` shows that the secret matters, and `tests/end_to_end/hash_tables_test.py` that no table lacks it. | Two multiplications for each look-up. |
 | [dead-brokers-cannot-be-retired](dead-brokers-cannot-be-retired.md) | Fixed | `ClusterHealth.ADeadBrokerHoldsUpOnlyTheDrainOfALiveOne...`. | None. |
 | [dead-process-fences-its-successor](dead-process-fences-its-successor.md) | Fixed | `LateOpen.OfAPublisherThatHasGone...` and `LateOpen.OfASubscriberThatHasGone...`. | See the cost of claims. |
+| [declining-backup-stalls-its-log](declining-backup-stalls-its-log.md) | Fixed | `Learner.ReplacesABackupThatIsLinkedButKeepsDeclining`. | A backup that would have accepted a moment later is replaced, and its history is copied. |
+| [deposed-edge-goes-on-delivering](deposed-edge-goes-on-delivering.md) | Fixed | `DeposedEdge.*`, with a slow takeover and a quick one. | One small message each way in every heartbeat, for each session group. |
 | [drain-brings-back-a-retired-broker](drain-brings-back-a-retired-broker.md) | Fixed | `LateOrder.ToDrainLeavesARetiredBrokerRetired`. | None. |
-| [drain-hurries-the-loss-of-a-witness](drain-hurries-the-loss-of-a-witness.md) | Fixed | `SharedHosts.AWitnessThatRestartsDuringADrainGetsItsOwnTimeToReturn`. | When witnesses are lost in quick succession, a smaller set is chosen up to `failback_delay` later for each. |
+| [drain-hurries-the-loss-of-a-witness](drain-hurries-the-loss-of-a-witness.md) | Fixed | `SharedHosts.AWitnessThatRestartsDuringADrainGetsItsOwnTimeToReturn` and `.WitnessesThatRestartInTurn...`. | When witnesses are lost in quick succession, a smaller set is chosen up to `failback_delay` later for each. |
+| [drained-broker-is-no-spare-witness](drained-broker-is-no-spare-witness.md) | Open | `SharedHosts.ADrainedBrokerDoesNotYetStandIn...`, which is expected to fail. | None. |
 | [drained-third-host-is-no-witness](drained-third-host-is-no-witness.md) | Fixed | `SharedHosts.AHostMayBeLostWhileTheThirdIsDrainedButRunning` fails without the fix. | From when such a broker stops until the others have noticed and replaced it, the loss of a second witness stops failover. |
 | [drained-witnesses](drained-witnesses.md) | Fixed | `EtcdLoss.BrokersThatWereDrainedMayAllBeStoppedAtOnce` and `ClusterHealth.ABrokerCannotBeSparedWhileAnyOther...`. | A drain may take a few seconds longer. |
 | [draining-neighbour-is-not-announced](draining-neighbour-is-not-announced.md) | Fixed | `Identity.AClientFollowsBothReplacementsAlthoughOneBrokerIsDraining`. | None. |
+| [earlier-builds-requests-carry-no-condition](earlier-builds-requests-carry-no-condition.md) | No fix is possible | `OpeningTest.ALateOpenWithoutAClaim...` and `LateOrder.OfAnEarlierBuild...` are expected to fail. | None. |
 | [endless_rebuild](endless_rebuild.md) | Fixed | `Identity.AClusterFormsAfterAPowerCutAndALossOfEtcdWhileItIsFounded`. | None. |
 | [etcd-alone-listens-without-security](etcd-alone-listens-without-security.md) | Fixed | `test_a_member_without_security_does_not_listen_beyond_loopback` in `etcd_majority_test.py`. | A member that is supervised by hand, and is meant to have no security, needs the new line in its file. |
 | [etcd-forks-when-a-member-returns](etcd-forks-when-a-member-returns.md) | Fixed | `test_a_member_of_an_earlier_etcd_is_refused...` in `etcd_majority_test.py`, and `Founding.TakesTheToken...`. | Each member has a second, small process, which asks every member one question a second. |
+| [etcd-member-cannot-move](etcd-member-cannot-move.md) | Fixed | `test_a_member_moves_to_a_new_address` in `etcd_majority_test.py`. | None. |
 | [etcd-member-takes-its-data-for-a-founding](etcd-member-takes-its-data-for-a-founding.md) | Fixed | `Founding.NeverDisplacesALogThatALeaderHasWrittenTo` checks the rule. | None. |
-| [etcd_outage_expires_session](etcd_outage_expires_session.md) | Fixed | `AnOutageOfEtcd.*` and `RetentionTest.NoPartOfAnOutageOfTheDirectoryIsCharged`. | A group reads etcd once in each round while it has an absent session with a time limit, which includes a temporary one. |
+| [etcd_outage_expires_session](etcd_outage_expires_session.md) | Fixed | `AnOutageOfEtcd.*`, which scripts what that seed did, and `RetentionTest.NoPartOfAnOutageOfTheDirectoryIsCharged`. | A group reads etcd once in each round while it has an absent session with a time limit, which includes a temporary one. |
 | [event-with-too-many-recipients](event-with-too-many-recipients.md) | Fixed | `LongFrames.*` for the broker, and `Subscribing.GetsAnEventWithMoreRecipientsThanAFrameHolds` for the client. | There is a new type of frame, 42, under the same version of the protocol. |
 | [explain-says-the-opposite](explain-says-the-opposite.md) | Fixed | `test_it_is_right_about...` in `monitoring_test.py`, and `base/text_test.cpp`. | Explaining takes one question for each 32 KiB of an absent session's filters. |
+| [failed-order-acts-later](failed-order-acts-later.md) | Partly fixed | `LateOrder.ToDrainExpires...` and `LateTenantOrder.Expires...`. | A command that fails with `unavailable` or `conflict` may take up to 8 s longer. |
 | [failover-fills-a-disk-for-good](failover-fills-a-disk-for-good.md) | Fixed | `LongHistory.*` and `FileDiskTest.ARemovalOvertakesWritesThatWaitForRoom`. | The disk's thread measures the free space after each write or removal that it makes. |
 | [fenced-publisher-takes-its-name-back](fenced-publisher-takes-its-name-back.md) | Fixed | `LateOpen.DoesNotGiveAFencedPublisherItsNameBack` and `LateOpen.DoesNotHideFromItsSender...`. | Taking over an existing name takes one more round trip, and counts twice against a tenant's rate of reopening. |
-| [filters-that-just-miss-stall-brokers](filters-that-just-miss-stall-brokers.md) | Partly fixed | `DispatcherTest.FiltersThatJustMiss...`, `DispatcherTest.TimeThatNoEstimateCoversStillEndsTheTurn` and `AfterASmallBurst.TheEventsThatWereLeftAreNotPaidForTwice`. | Matching reads the clock twice for each group of events, and a few more nodes for its samples. |
+| [filters-that-just-miss-stall-brokers](filters-that-just-miss-stall-brokers.md) | Fixed | `DispatcherTest.FiltersThatJustMiss...`, `DispatcherTest.TimeThatNoEstimateCoversStillEndsTheTurn`, `DispatcherTest.ATenantPaysForTheTimeThatALongWalkReallyTakes`, `ALargeSession.LeavesTheIndexBeforeItIsRetired...`, `Index.AgreesWithALinearScanWhenRemovalsLeaveTreesSparse` and `AfterASmallBurst.TheEventsThatWereLeftAreNotPaidForTwice`. | Matching reads the clock twice for each group of events, and a few more nodes for its samples. |
 | [force-new-cluster-never-recovers](force-new-cluster-never-recovers.md) | Fixed | `test_two_empty_members_found_nothing_beside_one_with_data_but_three_do` runs the procedure on etcd alone, and `test_the_last_member_with_data_is_emptied_too...` in `etcd_loss_test.py` runs it under a cluster. | A rebuild needs every broker, or an operator's word that one is gone. |
 | [former-holder-drops-a-copy-with-no-head](former-holder-drops-a-copy-with-no-head.md) | Fixed | `DamagedDisk.AFormerHolderWhoseCopyLeadsToNoHeadStillSuppliesItsEntries`. | After a restart, what is left of a discarded copy keeps its room until the primary has answered. |
+| [founding-stalls-beside-a-frozen-member](founding-stalls-beside-a-frozen-member.md) | Fixed | `EtcdApi.AMemberThatClosedAnIdleConnectionStillAnswers`. | A member that refuses connections is called twice. |
 | [freed-memory-outgrows-the-container](freed-memory-outgrows-the-container.md) | Fixed | `Heap.KeepsNoMoreSpareThanItsLimitHoweverSmallThePieces` and `Heap.CountsSpareMemoryThatItCannotGiveBack`. | A broker at its limit of spare memory makes a system call for each range that it frees, and takes page faults to use it again. |
 | [giving-memory-back-kills-a-limited-broker](giving-memory-back-kills-a-limited-broker.md) | Fixed | `Heap.TakesNoAddressSpaceToGiveBack` and `EventLoopTest.WritesAndDialsFailNoWorseThanAConnectionWhenNoThreadCanBeStarted`. | None. |
 | [handover-quarantines-a-large-session](handover-quarantines-a-large-session.md) | Fixed | `OpeningTest.TheLogNamesTheBrokerThatIsLoadingAHeavySessionUntilItsFiltersAreIndexed`, and `InterruptedLoads.*`. | None beyond that of the other. |
 | [history-on-a-third-broker-is-never-fetched](history-on-a-third-broker-is-never-fetched.md) | Fixed | `FindingCopies.OnABrokerThatWasTheBackupOnlyForAWhile`, and the shortcut `ASK_ONLY_THE_FORMER_HOLDER` of `recovery.pml`. | A broker with a hole that neither of the two can fill links to all the others. |
+| [holder-without-etcd-loses-its-name](holder-without-etcd-loses-its-name.md) | Partly fixed | `Identity.AReplacedMachineThatBootsEmptyDoesNotDisplaceAHolderThatIsCutOffFromEtcd` and `TimeWithoutEtcdDoesNotCount...`; `APeerThatWasPausedDoesNotAnswer...` and `ABrokerMovesBackAlthoughEtcdLosesItsChallenge`. | Every broker dials a holder while it is challenged. |
 | [hung-etcd-member-stops-drains](hung-etcd-member-stops-drains.md) | Fixed | `EtcdStoreTest.AWatchLeavesAMemberThatNamesALeaderButAppliesNothing`. | A member that is more than a second behind is left, which makes the broker poll the witnesses once. |
 | [large-entitlement-is-compiled-for-free](large-entitlement-is-compiled-for-free.md) | Fixed | `ChangePipelineTest.ChangesThatTakeLongerThanEstimated...`, `ThreadWorkClock.RunsOnlyWhileItsThreadDoes` and `AHeavyTenant.MustWaitOnceItsAdvertisementsHaveTakenItsShareOfTime`. | The steady clock is read about five times for each change, and the kernel is asked for processor time up to twice a millisecond. |
+| [large-packets-lost-at-a-holder](large-packets-lost-at-a-holder.md) | Open | `StalledFlows.ABackupThatGetsNoLargePacketsIsNotYetReplaced`, which is expected to fail. | None. |
 | [large-packets-lost-at-a-relay](large-packets-lost-at-a-relay.md) | Fixed | `StarvedRelay`, `AReplayLeavesARelayThatPassesFencesButCannotFetch` and `ARelayIsNotBlamedForAStreamThatIsQuietOrOutOfReach` in `tests/sim/stories/stalled_flows_test.cpp`. | An edge with a quiet stream sends a fence about every 1.5 s, and each primary checks with its backup for it. |
-| [large-packets-lost-to-a-client](large-packets-lost-to-a-client.md) | Fixed | `Links.OneThatLosesOnlyAClientsLargePackets...`. | A reconnection after a failure carries 14 kB more, and each connection makes a system call twice a second. |
-| [last-entry-taken-for-a-torn-write](last-entry-taken-for-a-torn-write.md) | Fixed | `TheLastEntry.*`. | Each holder flushes one more small record when a log falls idle, and the primary sends one more probe. |
+| [large-packets-lost-to-a-client](large-packets-lost-to-a-client.md) | Fixed | `Links.OneThatLosesOnlyAClientsLargePackets...`, `Links.OneThatLosesOnlyAClientsJumboPackets...` and `Links.AProxyWhosePathLosesLargePackets...`. | A reconnection after a failure carries 14 to 20 kB more, and each connection makes a system call twice a second. |
+| [large-replay-summary-stalls-a-successor](large-replay-summary-stalls-a-successor.md) | Fixed | `CatchingUpAfterAFailover.*`. | After a failover, sessions with over 21 MiB of filters catch up through the relay, which fetches every event of the range. |
+| [last-entry-taken-for-a-torn-write](last-entry-taken-for-a-torn-write.md) | Partly fixed | `TheLastEntry.*`, `AJustAcknowledgedEntry.*` and `holes.pml`. | Each holder flushes one more small record when a log falls idle, and the primary sends one more probe. |
 | [late-copy-of-a-delete-erases-the-next-session](late-copy-of-a-delete-erases-the-next-session.md) | Fixed | `LateOpen.OfADeletion...` strands each of the deletion's two requests in turn. | A deletion by a process that does not hold the session takes one more round trip and one more flush. |
 | [late-delete-hides-a-lost-session](late-delete-hides-a-lost-session.md) | Fixed | `OpeningTest.ALateDeletionDoesNotHideThatASessionWasLost`. | Deleting a lost session takes one more round trip, as deleting any other does. |
+| [late-open-revives-a-deleted-session](late-open-revives-a-deleted-session.md) | Fixed | `LateOpen.OfADeadMachine...`, with either Open stranded, and `NameResolverTest.ADeletionJustAfter...`. | Creating a session takes one more round trip to the broker, and for a durable STOMP subscription one more read of etcd. |
 | [late-recover-wipes-a-log-that-could-return](late-recover-wipes-a-log-that-could-return.md) | Fixed | `LateOrder.ToStartALogAfreshExpiresEvenIfThePlacementStaysTheSame`. | `weir recover` asks one more question, and must be run again if its order takes 8 s to arrive. |
 | [late-request-undoes-a-revocation](late-request-undoes-a-revocation.md) | Fixed | `LateTenantOrder.*` and `LateOrder.*` in the simulator. | Each command makes one more read of etcd. |
 | [listing-error-at-start-overwrites-the-journal](listing-error-at-start-overwrites-the-journal.md) | Fixed | `FileDiskTest.AFailedListingIsNotAnEmptyFolder` and `FileDiskTest.AFileThatTheListingMissedIsNeverOverwritten`. | One more system call for each new segment. |
@@ -66,12 +96,15 @@ delivery is the likely cause of the added latency. A few small fixes came after 
 | [long-string-in-one-filter-stalls-every-broker](long-string-in-one-filter-stalls-every-broker.md) | Fixed | `LongCheck.*` compares interrupted checks with whole ones. | Such a session gets the event later than before, since the work done live is repeated in its replay. |
 | [lost-machine-founds-a-new-cluster](lost-machine-founds-a-new-cluster.md) | Fixed | `Identity.EmptyBrokersFoundNoClusterWhileAFounderThatMayHaveDataIsSilent` and `Plan.ABrokerAddedLater...`. | A new cluster waits for its last broker. |
 | [lost-name-server-stalls-stomp](lost-name-server-stalls-stomp.md) | Fixed | `Api.ALookUpOfAHostsNameHoldsUpNoOtherClient`. | The first connection to a name takes up to 5 ms longer. |
+| [lost-primary-waits-for-a-backup-without-room](lost-primary-waits-for-a-backup-without-room.md) | Open | `BackupWithoutHistory.DoesNotYetHandTheLogToTheFormerBackupWhenThePrimaryIsLost`, which is expected to fail. | None. |
 | [lost_disk_keeps_order](lost_disk_keeps_order.md) | Fixed | `ADiskIsLostAsItsPartnerCrashes.*`, and `ReplicaTest.AnEntryCommitsOnlyWhenItIsOnBothDisks`. | Delivery waits for the slower of two flushes instead of the faster. |
+| [many-attributes-stall-a-broker](many-attributes-stall-a-broker.md) | Fixed | `Axes.AreNotAllSortedForEachNewValueOfThousandsOfAttributes`. | A summary of very many attributes may keep a poor key for one more sweep, which costs unwanted events at the broker only. |
+| [modify-at-quota](modify-at-quota.md) | Fixed | `ALargeSession.*`, `ChangePipelineTest.ThePendingChangesOfManySessions...` and `Selectors.CanBeReadOnFromAnyPlaceInAnyBlock`. | Each match reads the state of its session, which is in a cache line that it reads anyway. |
 | [move-while-loading-quarantines-a-session](move-while-loading-quarantines-a-session.md) | Fixed | `InterruptedLoads.*` in `tests/sim/stories/quarantine_test.cpp` pauses, cuts off, stops and kills the loading broker. | The note `LoadAttempts` has a new format, and peers have a new frame, `Stopping`. |
 | [narrow-bands-get-past-the-limit-on-forms](narrow-bands-get-past-the-limit-on-forms.md) | Fixed | `Index.NarrowBandsDoNotGiveEachFilterOfAFormATreeOfItsOwn`. | Beyond that limit, narrow bands far from zero are slower to match. |
 | [new-backup-taken-for-a-restarted-one](new-backup-taken-for-a-restarted-one.md) | Fixed | `Learner.IsNotTakenForARestartedBackupIfItsAnswerCrossesTheNewPlacement`. | None. |
 | [no-progress-saved-while-behind](no-progress-saved-while-behind.md) | Fixed | `CatchUpTest.AReaderThatConfirmsPartOfAReplayedBatchHasThatPartSaved`, `CheckpointsTest.FollowTheBytesDeliveredButDoNotPileUpWithoutLimit` and `BufferingApplication.HearsOfACheckpointBeforeTheEventsThatFollowIt`. | A busy connection has more checkpoints, and its sessions' offsets are logged more often. |
-| [old-attribute-names-make-a-site-take-every-event](old-attribute-names-make-a-site-take-every-event.md) | Fixed | `ReusesTheNumbersOfAttributesThatNoMemberTests` in `src/matching/summary/merged_test.cpp`. | One flag is written for each test that a sweep visits. |
+| [old-attribute-names-make-a-site-take-every-event](old-attribute-names-make-a-site-take-every-event.md) | Fixed | `ReusesTheNumbersOfAttributesThatNoMemberTests`, `AFilterThatFoundNoNumberForItsAttributeIsNarrowed...` and `FiltersStayCoveredWhile...` in `src/matching/summary/merged_test.cpp`. | One flag is written for each test that a sweep visits. |
 | [old-machine-boots-after-its-replacement](old-machine-boots-after-its-replacement.md) | Fixed | `Identity.AReplacedBrokerThatBootsExits`, and the simulator's round `replaced`. | To move a broker back to its old machine, the operator must empty the folder there. |
 | [one-bad-record-on-each-holder](one-bad-record-on-each-holder.md) | Fixed | `OnBothHolders.ABadRecordInDifferentPlacesLosesNothingAtARestart`, `DamagedDisk.BadRecordsInASessionGroupLoseNoFilter`, `DamagedDisk.ALogWaitsIfASavedEntryIsDamagedOnBothHolders`, `JournalTest.*`, and the simulator's round that damages both holders. | Each record is up to six bytes longer, and `CopyReport` and `Fetched` have a new field each. |
 | [one-crash-ends-a-session](one-crash-ends-a-session.md) | Fixed | Every `SmallDisksThatEndSessions`, and `BackupWithoutHistoryThatEndsSessions`. | With `end-sessions`, publishes may be refused until the failed broker is back or retired. |
@@ -81,7 +114,8 @@ delivery is the likely cause of the added latency. A few small fixes came after 
 | [one-of-two-hosts-is-lost](one-of-two-hosts-is-lost.md) | No fix is possible | `SharedHosts.TwoHostsGetAWarningUntilThereIsAThird` and `Inventory.WarnsOfEveryHostThatCannotBeSpared`. | The promise that any one machine may be lost unaided now needs three. |
 | [opens-that-wait-for-etcd-again-are-not-charged](opens-that-wait-for-etcd-again-are-not-charged.md) | Fixed | `NameResolverTest.AnOpenThatWaitsForTheDirectoryASecondTimeStillCounts`, with an advertisement of legal size. | None. |
 | [overtaken_fence](overtaken_fence.md) | Fixed | `src/core/transit/stream/overtaken_fence_test.cpp`. | None. |
-| [partition-ends-a-session](partition-ends-a-session.md) | Fixed by default; open with `end-sessions` | `SmallDisks.EndNoSessionByDefault`, and `tests/end_to_end/retention_test.py`. | One absent subscriber can in the end stop all publishing. |
+| [partition-ends-a-session](partition-ends-a-session.md) | Fixed by default; partly with `end-sessions` | `SmallDisks.EndNoSessionByDefault`, `Retention.SparesASessionWhose...`, `Retention.EndsTheSessionOfAKilledClient...`, `HangUp.*`, `EdgeTest.ASubscriberHasLeft...`, `EdgeTest.OnlyAGatewayCanSay...` and `Stomp.TheBrokerIsToldWhetherTheClientLeft...`. | One absent subscriber can in the end stop all publishing. |
+| [pasted-commands-fail](pasted-commands-fail.md) | Fixed | `tests/end_to_end/pasted_test.py` pastes the commands and files of the documents, and fails if a block of code is not accounted for. | None. |
 | [plan-again-forgets-the-data-folder](plan-again-forgets-the-data-folder.md) | Fixed | `PlanningAgain.*` in `src/tools/deploy/plan_test.cpp`. | A plan's `inventory.toml` has a new key, `set_by_flag`. |
 | [plan-overwrites-the-keys](plan-overwrites-the-keys.md) | Fixed | `Plan.NeedsOnlyWhatTheGuideSaysToKeepAndNeverReplacesASecret` and `Plan.RefusesToGoOnWithoutItsSecretsAndChangesNothing`. | A plan has one more file, `private/ca.pem`. |
 | [power-cut-and-one-bad-disk](power-cut-and-one-bad-disk.md) | Fixed | `FindingCopies.AfterPowerFailsInTurn...`, `Learner.IsNotNamed...` and `Learner.HasTheUnsavedEntriesAsSoonAsItHasTheSnapshot`. | A failover waits for one flush on the learner, and saves one round trip to it. |
@@ -93,11 +127,14 @@ delivery is the likely cause of the added latency. A few small fixes came after 
 | [python-ensure-refused-but-in-force](python-ensure-refused-but-in-force.md) | Fixed | `ChangePipelineTest.EnsureSubscribesOrModifiesAsOneRequest`, and `check_that_ensure_is_one_request` among the Python cases. | Change has a new value of `op`, 3. The protocol's version is unchanged, because an older broker refuses that value with `invalid_request`. |
 | [python-flush-hides-refusal](python-flush-hides-refusal.md) | Fixed | In `tests/end_to_end/python_client/cases.py`, `check_that_flush_raises_exactly_if_wait_has_left_a_refusal_untold`. | A little memory for each refused receipt that the program still holds. |
 | [python-forked-child-cripples-parent](python-forked-child-cripples-parent.md) | Fixed | `Api.AForkedChildThatDestroysAClientLeavesItsParentsAlone`, and `check_that_a_forked_child_leaves_its_parents_channels_alone` among the Python cases. | The child keeps the memory and descriptors of a threaded client until it exits. |
+| [quarantine-begins-again-for-nothing](quarantine-begins-again-for-nothing.md) | Fixed | `OpeningTest.AQuarantineThatHasEndedBeginsAgainOnlyIfAnotherBrokerDies`. | None. |
 | [quarantine-counts-as-absence](quarantine-counts-as-absence.md) | Fixed | `RetentionTest.TimeInQuarantine...`, `RetentionTest.ASessionThatIsKeptOut...` and `RetentionTest.ATenantThatIsUnloaded...`. | A session in a quarantine without end holds its events until the operator acts. |
 | [read-error-at-start-deletes-the-journal](read-error-at-start-deletes-the-journal.md) | Fixed | `DamagedDisk.ReadErrorsAsBothHoldersStartChangeNothing`, `JournalTest.AReadErrorStopsTheStart`, `FileDiskTest.AFailedReadIsNotTheEndOfTheSegment`, `ALabel.ThatCannotBeReadIsAnError`, and the simulator's round of read errors. | A broker with a sector that can never be read no longer starts until an operator has replaced that file with what can be read of it, or has emptied the folder. |
 | [readme-cpp-snippet-does-nothing](readme-cpp-snippet-does-nothing.md) | Fixed | The build makes a program of the snippets in the README and `docs/client.md`, and `tests/end_to_end/snippets_test.py` runs them. | None. |
 | [rebuild-forgets-lost-names](rebuild-forgets-lost-names.md) | Fixed | `EtcdLoss.ARebuildKeepsTheNamesAndPlacementsOfLogsWhoseHoldersAreAllGone` and `EtcdStoreTest.ListsARangeOfKeysInPages`. | A rebuild reads every name once more, and takes a few more round trips to etcd. |
+| [rebuild-leaves-out-a-broker-that-has-returned](rebuild-leaves-out-a-broker-that-has-returned.md) | Fixed | `EtcdLoss.ARebuildDoesNotLeaveOutABrokerThatHasComeBackSinceItWasGivenUp`. | A rebuild without a silent broker takes up to `heartbeat_timeout` longer. |
 | [recover-from-stale-copy](recover-from-stale-copy.md) | Fixed | `ForcedRecovery.IsRefusedOnAFormerHolder` and `RecoveryCheck.*`. | If only a former holder's copy is left, the log can only be started empty, which tells sessions of the loss but gives up that copy's events too. |
+| [recover-gives-up-intact-events](recover-gives-up-intact-events.md) | Partly fixed | `DamagedDisk.ASessionIsSentTheEventsAfter...`, `.ASessionThatHasPassedAGap...`, `.ASessionThatClosesAfterAGap...`, `.TheEventsOnAFormerHolder...`, `.TheEventsOfEarlierEpochs...`, `NewerThanTheSnapshot.*`, `OnTheOnlyCopy.*`, `TheStartOfAnEpoch.*`, `CatchUpTest.ASessionWithAGapAndNoFilters...` and `holes.pml`. | A subscriber gets the events after a gap before it hears of the gap. |
 | [recover-order-gives-up-too-much](recover-order-gives-up-too-much.md) | Fixed | `AnUncheckedOrder.*` and `DamagedDisk.AnOperatorsOrderGivesUpNoEntryThatCanBeReadAgain`. | The order takes two seconds longer if a holder is out of reach. |
 | [refusals-fill-the-reserve](refusals-fill-the-reserve.md) | Fixed | `SmallDisks.HoldPublishersBack...`, `SmallDisks.HoldNewFiltersBack...`, `SmallDisks....HeldBack` and `SmallDisks.FreeWhatSessionsWrite...`. | Beyond the budget a publisher waits, and is not told `disk_full`. |
 | [refused-changes-pin-memory-and-shed-a-rival](refused-changes-pin-memory-and-shed-a-rival.md) | Fixed | `ChangePipelineTest.RefusalsDoNotPileUpInARecordWhetherOrNotTheClientConfirms`, and `ARecordKeepsEveryRefusalThatMayBeUnheardAndFewOthers`, whose client confirms just enough to have all 4,096 selectors refused. | A long run of refused changes takes one round trip to the client for each 16 KiB of refusals. |
@@ -106,42 +143,57 @@ delivery is the likely cause of the added latency. A few small fixes came after 
 | [replaced-broker-comes-back](replaced-broker-comes-back.md) | Fixed | `Identity.AReplacedBrokerThatWakesExits...`, `ABrokerThatIsReplacedWhileItRunsGivesWay`, `AReplacedBrokerCannotEndARebuild...` and `AClientFollowsACluster...`, and the simulator's round `replaced`. | The membership, the greeting and the journal's copy of the directory gain fields. |
 | [replaced-machine-boots-empty](replaced-machine-boots-empty.md) | Fixed | `Identity.AReplacedMachineThatBootsEmptyDoesNotDisplaceALiveHolder` and `ABrokerMovesBackToItsFormerAddress...`. | A member has two more fields. |
 | [revoke-exits-0-though-a-broker-never-heard](revoke-exits-0-though-a-broker-never-heard.md) | Fixed | `test_a_refusal_does_not_confirm_a_revocation` in `client_commands_test.py`. | A change to the caller's own tenant asks every broker twice, which adds up to 5 s if one does not answer. |
-| [rivals-junk-ends-an-absent-session](rivals-junk-ends-an-absent-session.md) | Fixed by default; open with `end-sessions` | `SmallDisks.EndNoSessionByDefault`. | All tenants' publishes are refused, and not only the rival's. |
+| [rivals-junk-ends-an-absent-session](rivals-junk-ends-an-absent-session.md) | Fixed by default; partly with `end-sessions` | `SmallDisks.EndNoSessionByDefault`, `Retention.SparesAnAbsentSessionThatIsOwed...`, `Retention.SparesASessionThatComesBackSlowly...` and `RetentionTest.ASessionIsNotEndedForAFlood...`. | All tenants' publishes are refused, and not only the rival's. |
 | [second-loss-of-etcd-rebinds-a-name](second-loss-of-etcd-rebinds-a-name.md) | Fixed | `AgainBeforeAnyBrokerHasUsedTheRebuiltEtcdDoesNotRebindAName` in `tests/sim/stories/etcd_loss_test.cpp`. | The "done" keys have a third value. |
 | [session-delete-says-deleted](session-delete-says-deleted.md) | Fixed | `test_no_tenant_can_resume_fence_or_delete_the_session_of_another` in `tenant_rights_test.py`. | There is one new error code, which is sent only to clients that quote claims. |
 | [session-numbers-wrap](session-numbers-wrap.md) | Fixed | `SessionTable.UsesNumbersAgainOnceTheyHaveRunOut`. | None. |
 | [session-without-filters-is-ended-for-room](session-without-filters-is-ended-for-room.md) | Fixed | `Retention.EndsNoOpenSessionThatHasNoFilters...`. | Its client opens the session once more. |
+| [several-tenants-take-all-the-time](several-tenants-take-all-the-time.md) | Open | `SeveralTenants.CanStillTakeAllOfABrokersTimeTogether`, which is expected to fail. | None. |
+| [short-replay-waits-for-long-ones](short-replay-waits-for-long-ones.md) | Fixed | `StalledFlows.ASessionDoesNotWaitWhileTwoLongReplaysHoldBothPlaces`. | An edge may run one more replay of each kind. |
+| [shut-out-etcd-member-exits](shut-out-etcd-member-exits.md) | Fixed | `test_a_member_of_an_earlier_etcd_is_refused_and_rejoins_by_itself`, and `etcd_is_founded_again` in the promise check, which no longer excuses the exit. | None until a member is shut out. |
 | [slow-callback-locks-out-other-threads](slow-callback-locks-out-other-threads.md) | Fixed | `Api.OtherThreadsCallAndTimeOutWhileACallbackRuns` and `Api.DestroyingASessionWaitsForItsCallback`. | Each callback of a threaded client unlocks and locks a mutex. |
 | [slow-learner-fills-primarys-memory](slow-learner-fills-primarys-memory.md) | Fixed | `Learner.ThatFallsBehind...`, for each of the two cases. | A log does not return to a broker whose link is too narrow for it. |
+| [slow-look-up-delays-a-crash-report](slow-look-up-delays-a-crash-report.md) | Fixed | `CrashReporter.UsesAnEarlierAnswerIfTheNameServerFails`. | One look-up for each broker of the site at each start. |
 | [slow-subscriber-delays-another-connection](slow-subscriber-delays-another-connection.md) | Fixed | `UnequalReturns` in `tests/sim/stories/stalled_flows_test.cpp`. | Sessions that are far apart share less, so a range of the log may be read more than once. |
+| [small-chunks-stall-a-copy-to-another-site](small-chunks-stall-a-copy-to-another-site.md) | Fixed | `CachedHistory.IsCopiedToAFarSiteInFewRoundTrips`. | None at the default `chunk_bytes`, where nothing changes. |
+| [small-disks-delay-recovery](small-disks-delay-recovery.md) | Open | `tests/known_issues/small-disks-delay-recovery` runs those seeds, and is expected to fail. | None. |
+| [snapshot-outlives-its-tail](snapshot-outlives-its-tail.md) | Fixed | `ATornTail.*`, and the shortcut `KEEP_SNAPSHOT_WITH_TORN_TAIL` of `recovery.pml`. | None. |
 | [stalled-replays-starve-other-sessions](stalled-replays-starve-other-sessions.md) | Fixed | `StrandedReplays` in `tests/sim/stories/stalled_flows_test.cpp`. | When the stream comes back, up to about 16 more groups may run at once until they have caught up. |
 | [status-does-not-name-lost-logs](status-does-not-name-lost-logs.md) | Fixed | `ClusterHealth.ALogThatNobodyHoldsIsNamed`. | That reply is longer by one name for each log. |
+| [status-overstates-room-to-fail-over](status-overstates-room-to-fail-over.md) | Fixed | `RoomToFailOver.*` in `src/admin/status/health_test.cpp`. | Status exits 1 sooner. |
 | [status-trusts-a-ruined-copy](status-trusts-a-ruined-copy.md) | Fixed | `DamagedDisk.ABackupRepairsAFlippedBitSoThatThePrimaryMayBeLost`, `.ABackupWritesDeletedFilesAgain`, `.StatusDoesNotCallACopyCompleteUntilItIsRepaired`, `.APrimaryThatReadsABadRecordForASessionFetchesItAndGoesOn`, `OnBothHolders.ABadRecordInDifferentPlacesIsRepairedWhileTheyRun`, `OnTheOnlyCopy.*`, and the simulator's round that damages a running broker. | Each broker has one more thread, and reads up to 8 MiB a second from its disk. |
 | [stomp-ack-covers-other-subscription](stomp-ack-covers-other-subscription.md) | Fixed | `Stomp.AnAckOfVersionOneCoversOnlyTheSubscriptionThatGotTheMessage` and `Stomp.ALaterVersionsAckMustSayWhichOfSeveralSubscriptionsItIsFor`. | Such a `message-id` is the event's ID followed by a space and the subscription's id. |
+| [stomp-acks-are-stuck-behind-a-waiting-frame](stomp-acks-are-stuck-behind-a-waiting-frame.md) | Partly fixed | `Stomp.AcksPassTheFramesThatWaitForAnEarlierSend` and `Stomp.TheSearchForAcksKeepsLittleAndRefusesNoFrameOutOfTurn`. | Such a connection may hold about 64 KiB more of frames, and one frame beyond that. |
 | [stomp-broker-crash-loses-events](stomp-broker-crash-loses-events.md) | Fixed | `Stomp.AMessageIsConfirmedOnlyOnceTheClientsMachineHasIt`, and `test_what_was_still_in_a_killed_brokers_socket_comes_again` in `tests/end_to_end/stomp_test.py`. | No event tells of a TCP acknowledgement, so a socket is polled while a checkpoint waits, every 1 to 500 ms. |
 | [stomp-disconnect-loses-or-repeats](stomp-disconnect-loses-or-repeats.md) | Fixed | `Stomp.AClientThatIsStillReadingAfterItsDisconnectIsNotTimedOut`, `Stomp.ADisconnectGetsNoReceiptUnlessItsDurableSubscriptionsHaveClosed` and `Stomp.SendsThatAreStillBeingSavedAreNotTimedOut`. | A client that sends DISCONNECT and never reads keeps its connection for up to ten minutes longer, within its tenant's share. |
 | [stomp-dropped-connection-confirms-unsent](stomp-dropped-connection-confirms-unsent.md) | Fixed | `Stomp.OutputThatWasDiscardedIsNeverConfirmed`. | A few more repeats after such an ending. |
-| [stomp-late-ack-counts-for-the-next-subscription](stomp-late-ack-counts-for-the-next-subscription.md) | Fixed | `Stomp.ALateAckDoesNotCountForTheNextSubscriptionWithThatId`. | The `ack` header of version 1.2, which clients must treat as opaque, may have a new part. |
+| [stomp-earlier-sends-are-overtaken](stomp-earlier-sends-are-overtaken.md) | Partly fixed | With real brokers, 18,725 of a backlog of 40,001 arrived before the fix, and all after it. | A connection's first SEND waits for the whole backlog of the one before, and 2 s if that one's broker has just died. |
+| [stomp-late-ack-counts-for-the-next-subscription](stomp-late-ack-counts-for-the-next-subscription.md) | Fixed | `Stomp.ALateAckDoesNotCountForTheNextSubscriptionWithThatId` and `Stomp.ALateAckOfAnOlderVersion...`. | The `ack` header of version 1.2, which clients must treat as opaque, may have a new part. |
 | [stomp-old-connection-brings-back-subscription](stomp-old-connection-brings-back-subscription.md) | Fixed | `NameResolverTest.ALowerRankCannotCreateWhatAHigherOneHasDeleted`, and `test_a_connection_that_was_given_up_cannot_bring_back_what_its_successor_deleted` in `tests/end_to_end/stomp_test.py`. | Deleting a durable subscription needs etcd, for one write and a few reads. |
 | [stomp-old-connection-overtakes-new](stomp-old-connection-overtakes-new.md) | Fixed | `StreamWriterTest.ALowerRankNeverTakesAName`, and `test_a_connection_that_was_given_up_cannot_undo_what_its_successor_did` in `tests/end_to_end/stomp_test.py`. | CONNECT with a `client-id` waits for a write to etcd, and is refused with `unavailable` while the broker cannot use etcd. |
 | [stomp-old-connection-undoes-subscription](stomp-old-connection-undoes-subscription.md) | Fixed | `OpeningTest.ALowerRankNeitherOpensNorDeletesASession`, `Ranks.*`, `Stomp.ConnectedWaitsForARankWhichEveryOpenThenCarries`, and `test_a_connection_that_was_given_up_cannot_undo_what_its_successor_did` in `tests/end_to_end/stomp_test.py`. | CONNECT with a `client-id` waits for a write to etcd, and is refused with `unavailable` while the broker cannot use etcd. |
-| [stomp-outage-drops-sends-after-hang-up](stomp-outage-drops-sends-after-hang-up.md) | Fixed | `Stomp.TheSendsOfAClientThatHasHungUpOutlastAnOutage` and `Stomp.SendsThatAreGivenUpAreReportedToTheOperator`. | During an outage such connections count against their tenant's share of the gateway for longer, so new ones may be refused sooner. |
+| [stomp-outage-drops-sends-after-hang-up](stomp-outage-drops-sends-after-hang-up.md) | Fixed | `Stomp.TheSendsOfAClientThatHasHungUpOutlastAnOutage`, `Stomp.SendsAreStillSavedAfterADisconnect...`, `Stomp.ASendThatWaitsBehindAChange...` and `Stomp.SendsThatAreGivenUpAreReportedToTheOperator`. | During an outage such connections count against their tenant's share of the gateway until it is over, so new ones may be refused sooner. |
+| [stomp-reader-is-cut-for-a-rivals-buffers](stomp-reader-is-cut-for-a-rivals-buffers.md) | Fixed | `Stomp.AFrameThatWaitsBehindUnreadMessagesIsNotChargedForTheirMemoryAgain` and `TenantsTest.ATenantIsNotEndedWhileAHeavierOneFillsThePool`. | A lighter tenant with a stuck connection can stay slowed 5 s longer for each heavier tenant that is stuck too. |
 | [stomp-receipt-after-dropped-messages](stomp-receipt-after-dropped-messages.md) | Fixed | `Stomp.MessagesGoOnUpToAReceiptAlthoughTheClientHasSaidThatItIsLeaving` and `Stomp.NoReceiptFollowsAMessageThatWasDropped`. | Such a client must read its backlog before its DISCONNECT is answered. |
-| [stomp-receipt-overtakes-a-refusal](stomp-receipt-overtakes-a-refusal.md) | Fixed | `Stomp.NoReceiptForALaterSubscriptionComesBefore...`. | None. |
+| [stomp-receipt-overtakes-a-refusal](stomp-receipt-overtakes-a-refusal.md) | Fixed | `Stomp.NoReceiptForALaterSubscriptionComesBefore...`, `Stomp.NoReceiptComesBeforeTheRefusal...`, `Stomp.ReceiptsOfEveryKind...` and `Stomp.TheErrorIsForTheEarliestFrame...`. | Durable subscriptions that ask for receipts are resumed one after another. |
 | [stomp-reconnect-drops-earlier-sends](stomp-reconnect-drops-earlier-sends.md) | Fixed | `Stomp.AConnectionWaitsUntilAnEarlierOneOfItsClientIdHasPublishedWhatItRead`, `Stomp.AnEarlierConnectionThatNeverStopsSendingIsEndedOnceWhatItReadIsSaved`, and `StreamWriterTest.RankedProcessesTakeANameInTurn`. | A connection may wait up to 5 s for CONNECTED while an earlier one of its `client-id` is sending, and its first SEND as long again. |
 | [stomp-refused-names-are-lent-again](stomp-refused-names-are-lent-again.md) | Fixed | `Stomp.ANameThatTheClusterHadNoRoomForIsNotLentAgain`. | None. |
 | [stomp-replaces-and-acks-deadlock](stomp-replaces-and-acks-deadlock.md) | Fixed | `Stomp.ChangesThatWaitForAcksNeverStopTheReadingOfThoseAcks`. | A client with ACKs must keep below 16,384 unanswered changes of one subscription, or 4 MiB of them. |
+| [stomp-reset-goes-unnoticed-while-a-frame-waits](stomp-reset-goes-unnoticed-while-a-frame-waits.md) | Fixed | `check_that_a_reset_is_noticed_while_a_send_waits_behind_a_subscription` in `stomp_test.py`. | One more system call each time that such a socket is polled. |
 | [stomp-revoked-connections-stay-open](stomp-revoked-connections-stay-open.md) | Fixed | `test_the_port_needs_tls_and_the_passcode_is_the_credential_of_a_tenant` in `tests/end_to_end/stomp_test.py` now has an idle connection too. | One hash a second for each credential, however many connections use it. |
 | [stopping-a-drained-relay-stalls-its-site](stopping-a-drained-relay-stalls-its-site.md) | Fixed | `ASummaryGoesAtOnceWhenTheRelayThatWasBeingLeftStops` in `tests/sim/stories/stalled_flows_test.cpp`. | The new relay indexes all its children's summaries at once, as after a crash. |
-| [stored-filters-shed-a-rival](stored-filters-shed-a-rival.md) | Open | `ChangePipelineTest.NoTenantIsShedForTheStoredFiltersOfAnothersAbsentSession` and `tests/known_issues/stored-filters-shed-a-rival`. | None. |
+| [stored-filters-shed-a-rival](stored-filters-shed-a-rival.md) | Fixed | `StoredSelectors.*`, `StoredBytes.*`, `Selectors.GiveMemoryBackOnceManyHaveBeenRemoved` and `LoadMonitorTest.BlamesNobodyForTheRecordsOfSessionsThatAreNotOpenHere`. | A tenant can store selectors for an eighth of `memory_limit` at one broker, and less beside others that have stored much. |
 | [stranger-crashes-broker-with-http-trailer](stranger-crashes-broker-with-http-trailer.md) | Fixed | `HttpServer.*` in `src/runtime/http/server_test.cpp`, which also sends the real server 400 requests with long runs in random places. | An HTTP request with a body must have a Content-Length. |
 | [stranger-fills-memory-with-http-chunk-header](stranger-fills-memory-with-http-chunk-header.md) | Fixed | `HttpServer.StopsReadingAChunkHeaderThatNeverEnds`. | The same. |
 | [stranger-takes-a-gigabyte-with-unfinished-handshakes](stranger-takes-a-gigabyte-with-unfinished-handshakes.md) | Fixed | `TlsTest.AServerRefusesAHelloThatAnnouncesAGreatLengthHoweverItIsSplit` and `HandshakeLimit.*`. | A peer's chain of certificates may take at most 16 KiB. |
 | [sub-gives-up-closing-and-exits-0](sub-gives-up-closing-and-exits-0.md) | Fixed | `test_goes_on_closing_while_events_come_and_fails_if_it_gives_up` in `tests/end_to_end/client_commands_test.py`. | After a signal the command runs for as long as its backlog takes to print. |
 | [subscriber-that-is-never-at-fault-fills-disks](subscriber-that-is-never-at-fault-fills-disks.md) | Fixed | `RetentionTest.TimeForWhichASessionWaitsForItsOwnTenantsShareIsCharged`. | A time limit must allow for the time in which the tenant's share loads its filters after a failover. |
+| [survey-ends-a-session-too-late](survey-ends-a-session-too-late.md) | Fixed | `RetentionTest.ASessionIsEndedForRoomInTheRoundInWhichItsStreamAsks`. | None. |
 | [tenant-list-outgrows-a-frame](tenant-list-outgrows-a-frame.md) | Fixed | `Api.AReplyMayBeLongerThanAFrame`. | There is a new type of frame, 42, under the same version of the protocol. |
 | [tenant-pins-memory-in-idle-input-buffers](tenant-pins-memory-in-idle-input-buffers.md) | Fixed | `EventLoopTest.AFewBytesOfInputDoNotKeepALargeBuffer`, `EventLoopTest.OutputIsCountedByCapacityAndShrinksAsItIsSent` and `HttpServer.CountsABodyForAsLongAsItsRequestIsKept`. | Up to a third of a large backlog is copied once more as it drains. |
 | [two-clients-deadlock-in-callbacks](two-clients-deadlock-in-callbacks.md) | Fixed | `Api.TheCallbacksOfTwoClientsMayCallAndDestroyEachOthersPublishers`. | In a callback, `publish()` on another client now returns `Queued::full` when the window is full, and `flush()` returns `unavailable`. |
+| [two-machines-share-an-address](two-machines-share-an-address.md) | Partly fixed | `Identity.AMachineThatWakesExitsIf...`, `OfTwoMachinesThatRunWithOneAddress...` and `ADisplacedMachineGetsTheNameBack...`, and `RivalProcess.*`. | The greeting has two more fields, and the journal's enrolment one. |
 | [unconfirmed-checkpoints-keep-closed-sessions-in-memory](unconfirmed-checkpoints-keep-closed-sessions-in-memory.md) | Fixed | `CheckpointsTest.AnUnconfirmedCheckpointDoesNotKeepSessionsThatHaveEnded` and `ChangePipelineTest.ASessionKeepsNoRoomForWhatItNoLongerHas`. | A constant amount of work for each item, which was not measured. |
 | [unconfirmed-close-escapes-quotas](unconfirmed-close-escapes-quotas.md) | Fixed | The four tests of `ChangesAtQuotaTest`. | At its quota, a tenant must wait for the answer to an unsubscribe before another of its sessions can use the room. |
 | [web-page-reads-and-publishes-events](web-page-reads-and-publishes-events.md) | Partly fixed | `WebPolicy.*` and `tests/end_to_end/web_pages_test.py`. | Without security, a broker's HTTP port must be asked for by address or by its configured host, and a page that uses STOMP must be served from loopback or that host. |
+| [wiped-founders-of-an-old-plan](wiped-founders-of-an-old-plan.md) | Partly fixed | `Identity.BrokersThatJoinedLaterKeepTheirData...` checks that their disks keep every byte, that status warns, and that the steps bring an acknowledged event back. | Such a broker takes up to three seconds longer to exit. |
