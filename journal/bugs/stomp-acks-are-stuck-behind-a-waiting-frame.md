@@ -7,7 +7,8 @@ a receipt, and then the ACKs that would free the room. The ACKs were never read.
 that waited stopped the reading of its connection.
 
 **Fix.** While a frame waits and a durable subscription has unacknowledged messages, the gateway reads on. ACKs take effect at once, and other
-frames are kept for their turn (`ProtocolHandler::look_for_acks`).
+frames are kept for their turn (`ProtocolHandler::look_for_acks`). The search stops at a NACK. At first it did not, so a later cumulative ACK
+confirmed the message that the NACK had rejected (`Stomp.NoAckPassesANack`).
 
 **Test.** `Stomp.AcksPassTheFramesThatWaitForAnEarlierSend` and `Stomp.TheSearchForAcksKeepsLittleAndRefusesNoFrameOutOfTurn`.
 

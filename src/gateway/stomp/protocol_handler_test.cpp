@@ -375,6 +375,24 @@ TEST_F(Stomp, AcksPassTheFramesThatWaitForAnEarlierSend) {
   EXPECT_EQ(caller.read(), (Lines{"RECEIPT 1", "RECEIPT 2", "RECEIPT 3", "RECEIPT 4"}));
 }
 
+TEST_F(Stomp, NoAckPassesANack) {
+  for (const bool does_a_frame_wait : {false, true}) {
+    Caller caller(gateway);
+    const auto session = caller.subscribe("1", "s", "client");
+    caller.deliver(session, 1);
+    caller.deliver(session, 2);
+    caller.say(session, wire::Checkpoint{7});
+    caller.read();
+    if (does_a_frame_wait) {
+      caller.send("SEND\ndestination:d\nreceipt:1");
+      caller.send("SUBSCRIBE\nid:2\ndestination:*\nreceipt:2");
+    }
+    caller.send("NACK\nid:p\\c1 1");
+    caller.send("ACK\nid:p\\c2 1");
+    EXPECT_THAT(caller.heard(session), testing::Not(testing::Contains("confirm 7"))) << does_a_frame_wait;
+  }
+}
+
 TEST_F(Stomp, TheSearchForAcksKeepsLittleAndRefusesNoFrameOutOfTurn) {
   for (const Bytes later : {"SEND\nno colon", "ACK", "ACK\nid:p\\c1 1\ntransaction:t", "NONSENSE"}) {
     Caller caller(gateway);

@@ -15,7 +15,10 @@ class ReadAhead {
 
   bool empty() const { return queue_.empty(); }
   std::size_t bytes() const { return bytes_; }
-  bool has_room() const { return empty() || (queue_.back() && bytes_ < kSmallFrameBytes); }
+  /// Nothing is read past a NACK, since a later cumulative ACK would cover the message that it rejects.
+  bool has_room() const {
+    return empty() || (queue_.back() && (*queue_.back())->command != "NACK" && bytes_ < kSmallFrameBytes);
+  }
   bool has_a_send() const {
     return std::ranges::any_of(queue_, [](const Decoded& next) { return next && (*next)->command == "SEND"; });
   }
