@@ -48,6 +48,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [colliding-attribute-names-stall-a-broker](colliding-attribute-names-stall-a-broker.md) | Fixed | `KeyedHash.*` shows that the secret matters, and `tests/end_to_end/hash_tables_test.py` that no table lacks it. | Two multiplications for each look-up. |
 | [colliding-subscription-ids-stall-brokers](colliding-subscription-ids-stall-brokers.md) | Fixed | `KeyedHash.*` shows that the secret matters, and `tests/end_to_end/hash_tables_test.py` that no table lacks it. | Two multiplications for each look-up. |
 | [colliding-values-stall-edge-and-relays](colliding-values-stall-edge-and-relays.md) | Fixed | `KeyedHash.*` shows that the secret matters, and `tests/end_to_end/hash_tables_test.py` that no table lacks it. | Two multiplications for each look-up. |
+| [dead-broker-becomes-a-witness](dead-broker-becomes-a-witness.md) | Open | `tests/known_issues/dead-broker-becomes-a-witness`, which is expected to fail. | None. |
 | [dead-brokers-cannot-be-retired](dead-brokers-cannot-be-retired.md) | Fixed | `ClusterHealth.ADeadBrokerHoldsUpOnlyTheDrainOfALiveOne...`. | None. |
 | [dead-process-fences-its-successor](dead-process-fences-its-successor.md) | Fixed | `LateOpen.OfAPublisherThatHasGone...` and `LateOpen.OfASubscriberThatHasGone...`. | See the cost of claims. |
 | [declining-backup-stalls-its-log](declining-backup-stalls-its-log.md) | Fixed | `Learner.ReplacesABackupThatIsLinkedButKeepsDeclining`. | A backup that would have accepted a moment later is replaced, and its history is copied. |
