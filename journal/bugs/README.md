@@ -135,7 +135,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [rebuild-forgets-lost-names](rebuild-forgets-lost-names.md) | Fixed | `EtcdLoss.ARebuildKeepsTheNamesAndPlacementsOfLogsWhoseHoldersAreAllGone` and `EtcdStoreTest.ListsARangeOfKeysInPages`. | A rebuild reads every name once more, and takes a few more round trips to etcd. |
 | [rebuild-leaves-out-a-broker-that-has-returned](rebuild-leaves-out-a-broker-that-has-returned.md) | Fixed | `EtcdLoss.ARebuildDoesNotLeaveOutABrokerThatHasComeBackSinceItWasGivenUp`. | A rebuild without a silent broker takes up to `heartbeat_timeout` longer. |
 | [recover-from-stale-copy](recover-from-stale-copy.md) | Fixed | `ForcedRecovery.IsRefusedOnAFormerHolder` and `RecoveryCheck.*`. | If only a former holder's copy is left, the log can only be started empty, which tells sessions of the loss but gives up that copy's events too. |
-| [recover-gives-up-intact-events](recover-gives-up-intact-events.md) | Partly fixed | `DamagedDisk.ASessionIsSentTheEventsAfter...`, `.ASessionThatHasPassedAGap...`, `.ASessionThatClosesAfterAGap...`, `.TheEventsOnAFormerHolder...`, `.TheEventsOfEarlierEpochs...`, `NewerThanTheSnapshot.*`, `OnTheOnlyCopy.*`, `TheStartOfAnEpoch.*`, `CatchUpTest.ASessionWithAGapAndNoFilters...` and `holes.pml`. | A subscriber gets the events after a gap before it hears of the gap. |
+| [recover-gives-up-intact-events](recover-gives-up-intact-events.md) | Partly fixed | `DamagedDisk.ASessionThatHasMetAGap...`, `.ASessionThatClosesAfterAGap...`, `.TheEventsOnAFormerHolder...`, `.TheEventsOfEarlierEpochs...`, `NewerThanTheSnapshot.*`, `OnTheOnlyCopy.*`, `TheStartOfAnEpoch.*`, `CatchUpTest.ASessionWithAGapAndNoFilters...` and `holes.pml`. | `--empty` takes as long as fetching what is left, and a stream that has lost its state advertises any event from then on. |
 | [recover-order-gives-up-too-much](recover-order-gives-up-too-much.md) | Fixed | `AnUncheckedOrder.*` and `DamagedDisk.AnOperatorsOrderGivesUpNoEntryThatCanBeReadAgain`. | The order takes two seconds longer if a holder is out of reach. |
 | [refusals-fill-the-reserve](refusals-fill-the-reserve.md) | Fixed | `SmallDisks.HoldPublishersBack...`, `SmallDisks.HoldNewFiltersBack...`, `SmallDisks....HeldBack` and `SmallDisks.FreeWhatSessionsWrite...`. | Beyond the budget a publisher waits, and is not told `disk_full`. |
 | [refused-changes-pin-memory-and-shed-a-rival](refused-changes-pin-memory-and-shed-a-rival.md) | Fixed | `ChangePipelineTest.RefusalsDoNotPileUpInARecordWhetherOrNotTheClientConfirms`, and `ARecordKeepsEveryRefusalThatMayBeUnheardAndFewOthers`, whose client confirms just enough to have all 4,096 selectors refused. | A long run of refused changes takes one round trip to the client for each 16 KiB of refusals. |

@@ -25,16 +25,14 @@ class DamagedDisk : public Story {
     until([&] { return back.received().size() >= serials.size(); }, "every event");
     EXPECT_EQ(back.received(), serials);
   }
-  void expect_a_loss_after_all_but(const std::set<std::size_t>& lost) {
+  /// The absent session gets exactly so many events, and so none from beyond the gap, and is then told of it.
+  void expect_a_loss_after(std::size_t count) {
     Subscriber& back = successor(*absent);
     EXPECT_EQ(ending_of(back), Code::data_lost);
-    EXPECT_EQ(back.received(), all_but(lost));
+    EXPECT_EQ(back.received(), first_events(count));
   }
-  std::vector<std::uint64_t> all_but(const std::set<std::size_t>& lost) const {
-    std::vector<std::uint64_t> left;
-    for (std::size_t event = 0; event < serials.size(); ++event)
-      if (!lost.contains(event)) left.push_back(serials[event]);
-    return left;
+  std::vector<std::uint64_t> first_events(std::size_t count) const {
+    return {serials.begin(), serials.begin() + count};
   }
 
   /// The record of the event with that index.
@@ -228,7 +226,7 @@ TEST_F(AJustAcknowledgedEntry, IsGivenUpOnlyByAnOperatorAndSessionsAreTold) {
   }
   pass(5s);
   command(primary(), R"({"op":"recover","log":"stream-0"})");
-  expect_a_loss_after_all_but({39});
+  expect_a_loss_after(39);
 }
 
 /// These are the very bytes that a power cut can leave, after which the log must go on by itself.
@@ -353,22 +351,26 @@ TEST_P(OnTheOnlyCopy, AnOperatorCanGiveUpTheBadRecordsAndKeepTheRest) {
 
   // The new backup has all that was left.
   kill_for_good(holder(kStream, "primary"));
-  expect_a_loss_after_all_but({10, 11, 20});
+  expect_a_loss_after(10);
   acknowledged(publisher("later", "a4").publish({"red"}));
 }
 
-TEST_F(DamagedDisk, ASessionIsSentTheEventsAfterAnEntryThatWasGivenUp) {
+/// This shows a known issue too. The later events are intact, but a client cannot be told of a gap except by an ending.
+TEST_F(DamagedDisk, ASessionIsNotSentTheEventsAfterAnEntryThatWasGivenUp) {
   store_events();
   absent->life().may_end_with = Code::data_lost;
   spoil_event(backup(), 10);
   kill_for_good(primary());
   pass(20s);
   command(backup(), R"({"op":"recover","log":"stream-0"})");
-  expect_a_loss_after_all_but({10});
+  Subscriber& back = successor(*absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_EQ(back.received(), first_events(10));
+  EXPECTED_TO_FAIL(EXPECT_EQ(back.received().size(), serials.size() - 1));
 }
 
-/// No fence passes, so the session has stored offsets beyond the gap, and is not yet ended, when its edge fails.
-TEST_F(DamagedDisk, ASessionThatHasPassedAGapIsStillToldOfItByItsNextEdge) {
+/// No fence passes, so the session has stored offsets that stop at the gap, and is not yet ended, when its edge fails.
+TEST_F(DamagedDisk, ASessionThatHasMetAGapIsStillToldOfItByItsNextEdge) {
   store_events();
   absent->life().may_end_with = Code::data_lost;
   spoil_event(backup(), 10);
@@ -383,7 +385,7 @@ TEST_F(DamagedDisk, ASessionThatHasPassedAGapIsStillToldOfItByItsNextEdge) {
   kill_for_good(edge());
   release_all();
   EXPECT_EQ(ending_of(back), Code::data_lost);
-  EXPECT_EQ(back.received(), all_but({10}));
+  EXPECT_EQ(back.received(), first_events(10));
 }
 
 TEST_F(DamagedDisk, ASessionThatClosesAfterAGapIsToldOfIt) {
@@ -395,12 +397,10 @@ TEST_F(DamagedDisk, ASessionThatClosesAfterAGapIsToldOfIt) {
   command(backup(), R"({"op":"recover","log":"stream-0"})");
   until_replicated();
   Subscriber& back = successor(*absent);
-  until([&] { return back.received().size() > 10; }, "an event after the gap");
+  until([&] { return back.received().size() == 10; }, "the events before the gap");
   back.close();
   EXPECT_EQ(ending_of(back), Code::data_lost);
   EXPECT_EQ(ending_of(successor(back)), Code::data_lost);
-  // It is a known issue that the events beyond the gap come before the news of it.
-  EXPECTED_TO_FAIL(EXPECT_LE(back.received().size(), 10u));
 }
 
 TEST_F(DamagedDisk, AnOperatorsOrderGivesUpNoEntryThatCanBeReadAgain) {
@@ -439,7 +439,7 @@ TEST_F(NewerThanTheSnapshot, EntriesCanBeGivenUpAndTheRestKept) {
   command(primary(), R"({"op":"recover","log":"stream-0"})");
   until_replicated();
   kill_for_good(holder(kStream, "primary"));
-  expect_a_loss_after_all_but({3, 34, 35});
+  expect_a_loss_after(3);
 }
 
 TEST_F(NewerThanTheSnapshot, TheRestIsKeptEvenIfTheLogIsStartedAfresh) {
@@ -447,7 +447,7 @@ TEST_F(NewerThanTheSnapshot, TheRestIsKeptEvenIfTheLogIsStartedAfresh) {
   command(backup(), R"({"op":"recover","log":"stream-0","empty":true})");
   until_replicated();
   acknowledged(publisher("later", "a4").publish({"red"}));
-  expect_a_loss_after_all_but({35});
+  expect_a_loss_after(35);
 }
 
 /// If the publisher's IDs began again, the session's client would take its events for repeats.
@@ -492,7 +492,7 @@ TEST_F(NewerThanTheSnapshot, TheRestIsKeptOnFullDisks) {
   pass(5s);
   for (Machine* holder : {&primary(), &backup()}) holder->drive().set_full(false);
   until_replicated();
-  expect_a_loss_after_all_but({35});
+  expect_a_loss_after(35);
 }
 
 TEST_F(NewerThanTheSnapshot, ALogIsStartedAfreshOnABrokerThatHasNoRoomForTheRest) {
@@ -505,7 +505,7 @@ TEST_F(NewerThanTheSnapshot, ALogIsStartedAfreshOnABrokerThatHasNoRoomForTheRest
   Subscriber& back = successor(*absent);
   EXPECT_EQ(ending_of(back), Code::data_lost);
   // This is a known issue.
-  EXPECTED_TO_FAIL(EXPECT_EQ(back.received(), all_but({35})));
+  EXPECTED_TO_FAIL(EXPECT_EQ(back.received(), first_events(35)));
 }
 
 /// This shows a known issue.
@@ -577,7 +577,7 @@ class TheStartOfAnEpoch : public DamagedDisk {
 TEST_F(TheStartOfAnEpoch, MayBeLostAndTheEventsOfEarlierEpochsAreKept) {
   fail_over_twice();
   lose_entries_from_epoch(2);
-  expect_a_loss_after_all_but({});
+  expect_a_loss_after(serials.size());
 }
 
 /// This shows a known issue. Nothing that is left says that the newest of the older entries was not abandoned.
@@ -638,7 +638,7 @@ TEST_F(DamagedDisk, TheEventsOnAFormerHolderAreKeptIfBothHoldersAreGone) {
   for (Machine* machine : {holders[0], holders[1], &backup()}) machine->start();
   pass(5s);
   recover_stuck_logs(/*empty=*/true);
-  expect_a_loss_after_all_but({});
+  expect_a_loss_after(serials.size());
 }
 
 TEST_F(DamagedDisk, AnEntryThatNoCopyCanSupplyDoesNotHoldUpTheRepairOfOthers) {

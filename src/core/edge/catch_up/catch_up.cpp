@@ -73,7 +73,7 @@ CatchUp::CatchUp(FlowTable& flows, const Upstream& upstream, SessionRegistry& se
 void CatchUp::expect(Session& session, bool is_resuming) {
   Session::Progress& progress = session.progress.edit();
   progress.sent = session.logged();
-  progress.has_gap = has_gap(progress.sent) || (progress.sent && session.record().has_passed_gap);
+  progress.has_gap = has_gap(progress.sent);
   progress.is_ahead_of_sent = is_resuming;
   if (!has_failed_over(session)) return;
   // Its replay may come from the primaries. An edge usually has no links to those, and a link to a far site takes two
@@ -104,14 +104,12 @@ void CatchUp::make_live(Session& session) {
   on_progress_(session);
 }
 
-void CatchUp::meet_gap(Session& session, const flow::Batch& gap) {
+void CatchUp::stop_at_gap(Session& session, flow::Stream stream) {
   Session::Progress& progress = session.progress.edit();
-  progress.has_gap = true;
-  // Only a log that has been started afresh counts from zero. After any other gap the same stream goes on.
-  if (count_of(gap.to) != 0) return;
   Offsets sent = *progress.sent;
-  sent[gap.stream] = kStoppedAtGap;
+  sent[stream] = kStoppedAtGap;
   progress.sent = offset_vector_at(std::move(sent));
+  progress.has_gap = true;
 }
 
 // ---- Falling behind ----
@@ -452,7 +450,8 @@ void CatchUp::deliver(ReplayGroup& replay_group, const flow::Batch& batch) {
   WEIR_CHECK(batch.from <= replay_group.cursor[batch.stream] && replay_group.cursor[batch.stream] < batch.to);
   if (batch.lost)
     for (const SessionRef& member : replay_group.members)
-      if (replay_group.has(member) && (*member->progress().sent)[batch.stream] < batch.to) meet_gap(*member, batch);
+      if (replay_group.has(member) && (*member->progress().sent)[batch.stream] < batch.to)
+        stop_at_gap(*member, batch.stream);
   if (replay_group.next_review == kNever) schedule_review(replay_group);
   replay_group.batch.stream = batch.stream;
   replay_group.batch.to = batch.to;

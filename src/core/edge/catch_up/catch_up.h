@@ -21,8 +21,8 @@ namespace weir {
 /// A cursor never goes back, and skips only what every remaining member has had. Each member is sent only the events
 /// beyond its own `sent` offsets.
 ///
-/// A member that meets a gap, where a stream has lost events, stays behind and is sent all that is left of what it is
-/// owed, until the ChangePipeline ends it at a barrier.
+/// A member that meets a gap, where a stream has lost events, gets no more of that stream. It stays behind and is sent
+/// the other streams, until the ChangePipeline ends it at a barrier.
 class CatchUp {
  public:
   /// Reports that a session has become live, or has finished a batch of events that took several turns. Either may let
@@ -117,7 +117,7 @@ class CatchUp {
     bool has(const SessionRef& session) const { return session->progress().replayed == &cursor; }
   };
 
-  void meet_gap(Session& session, const flow::Batch& gap);
+  void stop_at_gap(Session& session, flow::Stream stream);
   /// The session has been sent everything up to `sent`, and some of what came after.
   void fall_behind_partly_sent(Session& session, OffsetVector sent);
   void fall_behind_live(Session& session);

@@ -94,14 +94,11 @@ TEST_F(CatchUpTest, AsksThePrimaryForWhatCameBeforeTheBuffer) {
   EXPECT_EQ(session->state, State::catching_up);
 }
 
-/// Where a stream goes on after `weir recover --empty`.
-constexpr Offset kFreshStart = offset_at(1001, 0);
-
 TEST_F(CatchUpTest, LostEventsStopOnlyTheSessionsThatMayHaveBeenOwedThem) {
   const SessionRef without_filters = add_session("new", {kOtherClient, 1});
   deliver(0);
   const Offset before = head;
-  send_batch({.to = kFreshStart, .lost = true});
+  send_batch({.to = head + 5, .lost = true});
   replay();
   flow::Id flow = 0;
   read_sent<flow::Attach>([&](const flow::Attach& attach) { flow = attach.flow; });
@@ -127,7 +124,7 @@ TEST_F(CatchUpTest, ASessionWithAGapAndNoFiltersStaysBehindWhenItIsOpenedAgain) 
 /// It may wait for long, since it is not ended until every stream has answered a fence.
 TEST_F(CatchUpTest, ASessionThatHasStoppedAtAGapIsNotReplayedWhileThereIsNothingToSendIt) {
   catch_up.fall_behind(*session, offsets.current());
-  send_batch({.to = kFreshStart, .lost = true});
+  send_batch({.to = head + 5, .lost = true});
   replay();
   flow::Id flow = 0;
   read_sent<flow::Attach>([&](const flow::Attach& attach) { flow = attach.flow; });

@@ -18,9 +18,8 @@ using OffsetVector = boost::local_shared_ptr<const Offsets>;
 
 inline OffsetVector offset_vector_at(Offsets offsets) { return boost::make_local_shared<Offsets>(std::move(offsets)); }
 
-/// Stands in a session's offsets for a stream that has been started afresh, and so has lost events which the session
-/// may have been owed. It is beyond every event, so the session is sent nothing of the new stream, and does not hold it
-/// back from trimming.
+/// Stands in a session's offsets for a stream that has lost events which the session may have been owed. It is beyond
+/// every event, so the session is sent nothing from after the gap, and holds none of that stream back from trimming.
 inline constexpr Offset kStoppedAtGap = std::numeric_limits<Offset>::max();
 
 inline bool has_gap(const OffsetVector& offsets) { return offsets && std::ranges::count(*offsets, kStoppedAtGap) > 0; }

@@ -106,7 +106,7 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     bool is_ahead_of_sent = false;  ///< The client may also have some events beyond `sent`, up to the barrier.
     /// Its replay has sent it part of a batch of events, which `replayed` does not show.
     bool is_within_batch = false;
-    bool has_gap = false;  ///< A stream has lost events that it may have been owed. It will never be live again.
+    bool has_gap = false;  ///< `sent` has kStoppedAtGap in it. The session will never be live again.
   };
 
   // The first cache line holds all that a delivery or a routine checkpoint touches.

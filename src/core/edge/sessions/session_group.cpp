@@ -20,10 +20,9 @@ Instant SessionGroup::takes_events_until() const {
 
 void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets, bool has_left) {
   WEIR_CHECK(offsets && session.number() != 0 && session.group == this);
-  const bool has_passed_gap = session.progress().has_gap;
-  if (last_offsets_ != offsets || has_passed_gap) {
-    last_offsets_ = has_passed_gap ? nullptr : offsets;
-    write(SessionTable::CurrentOffsets::of(*offsets, has_passed_gap));
+  if (last_offsets_ != offsets) {
+    last_offsets_ = offsets;
+    write(SessionTable::CurrentOffsets{*offsets});
   }
   write(SessionTable::OffsetsReached{session.number(), has_left});
   session.logged.edit() = offsets;

@@ -41,7 +41,6 @@ void SessionTable::apply(const AboutOne& note) {
 
 void SessionTable::apply(Session& session, const OffsetsReached& note) {
   session.cursor = at_;
-  session.has_passed_gap = is_at_beyond_gap_;
   session.has_left |= note.has_left;
 }
 
@@ -143,7 +142,7 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   if (session.reported_by) wire::write(out, CrashReported{number, true, *session.reported_by});
   if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
   if (!session.cursor) return;
-  wire::write(out, CurrentOffsets::of(*session.cursor, session.has_passed_gap));
+  wire::write(out, CurrentOffsets{*session.cursor});
   wire::write(out, OffsetsReached{number, session.has_left});
 }
 

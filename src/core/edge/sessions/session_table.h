@@ -32,7 +32,6 @@ class SessionTable : public StateMachine {
     Selectors selectors;
 
     Number number = 0;
-    bool has_passed_gap = false;  ///< A stream has lost events below `cursor`, which the client must be told.
     std::string name;
     std::uint64_t instance = 0;
     std::uint64_t binding = 0;      ///< The revision of the directory's binding from the name to this group.
@@ -79,15 +78,8 @@ class SessionTable : public StateMachine {
   /// Sets the offsets that the following OffsetsReached notes refer to.
   struct CurrentOffsets {
     static constexpr auto kType = Note::current_offsets;
-    static constexpr int kFieldNumbers[] = {1, 2};
+    static constexpr int kFieldNumbers[] = {1};
     Offsets offset_vector;
-    /// If set, these are the offsets, and they lie beyond a gap. The others are then all kStoppedAtGap, so a reader
-    /// that does not know this field still tells the client of the loss.
-    Offsets beyond_gap = {};
-
-    static CurrentOffsets of(const Offsets& offsets, bool has_passed_gap) {
-      return has_passed_gap ? CurrentOffsets{Offsets(offsets.size(), kStoppedAtGap), offsets} : CurrentOffsets{offsets};
-    }
   };
   struct OffsetsReached {
     static constexpr auto kType = Note::offsets_reached;
@@ -179,10 +171,7 @@ class SessionTable : public StateMachine {
   void read(Bytes notes);
   void prefetch_sessions(Bytes notes);
   void apply(const SessionOpened& note);
-  void apply(const CurrentOffsets& note) {
-    is_at_beyond_gap_ = !note.beyond_gap.empty();
-    at_ = offset_vector_at(is_at_beyond_gap_ ? note.beyond_gap : note.offset_vector);
-  }
+  void apply(const CurrentOffsets& note) { at_ = offset_vector_at(note.offset_vector); }
   template <class AboutOne>
   void apply(const AboutOne& note);
   void apply(Session& session, const OffsetsReached& note);
@@ -202,7 +191,6 @@ class SessionTable : public StateMachine {
   std::map<std::string_view, Session*> by_name_;
   boost::unordered_flat_map<Number, Session*> by_number_;  ///< Every note looks here, and a tree is too slow.
   OffsetVector at_;
-  bool is_at_beyond_gap_ = false;
   Buffer unread_;
 };
 
