@@ -64,7 +64,6 @@ class ReplicaGroup {
     Context& context() { return context_; }
     Peers& peers() { return peers_; }
     Directory& directory() { return *this; }
-    Network& network() { return *this; }
     MemoryDisk& disk() { return disk_; }
     std::function<void()> work = [] {};  ///< Called in each turn, after the replica has worked.
 

@@ -34,7 +34,7 @@ struct Broker::Parts {
                                   [this, name = options.self.name] { call_former_peers(name); })),
         directory(context, store, peers, journal, options.self.name, std::move(options.runtime),
                   [this] { return names(); }),
-        membership_watcher(context, directory, network, std::move(options.self), std::move(options.founders)),
+        membership_watcher(context, directory, std::move(options.self), std::move(options.founders), &network),
         placements(context.clock, context.cluster, directory),
         add_to_report(std::move(options.add_to_report)),
         inspect_directory(std::move(options.inspect_directory)),

@@ -16,7 +16,7 @@ class FormerPeersCall {
     for (std::uint32_t id = 0; id < membership.members.size() && calls_.size() < kMostCalls; ++id) {
       const Member& member = membership.members[id];
       if (member.name != own_name && !member.retired)
-        calls_.emplace_back(context, network).call(membership, BrokerId{id});
+        calls_.emplace_back(context, &network).call(membership, BrokerId{id});
     }
   }
 

@@ -9,7 +9,8 @@ namespace weir {
 /// calls the holder's address with a greeting from that name to itself. The answer does not depend on etcd.
 class HolderProbe {
  public:
-  HolderProbe(Context& context, Network& network) : context_(context), network_(network) {}
+  /// Without a network it is never answered.
+  HolderProbe(Context& context, Network* network) : context_(context), network_(network) {}
 
   /// Call it often. It calls again whenever the last call has ended or is overdue.
   void call(const Membership& membership, BrokerId holder);
@@ -23,7 +24,7 @@ class HolderProbe {
 
  private:
   Context& context_;
-  Network& network_;
+  Network* network_;
   ConnectionId connection_{};
   Instant called_at_;
   std::uint64_t cluster_ = 0;

@@ -17,8 +17,8 @@ bool is_listed(const Membership& membership, const Member& self) {
 
 }  // namespace
 
-MembershipWatcher::MembershipWatcher(Context& context, Directory& directory, Network& network, Member self,
-                                     Membership founders)
+MembershipWatcher::MembershipWatcher(Context& context, Directory& directory, Member self, Membership founders,
+                                     Network* network)
     : context_(context),
       directory_(directory),
       self_(std::move(self)),

@@ -32,8 +32,9 @@ class MembershipWatcher {
   };
   Owner owner;
 
-  /// `founders` becomes the membership if the directory has none yet.
-  MembershipWatcher(Context& context, Directory& directory, Network& network, Member self, Membership founders);
+  /// `founders` becomes the membership if the directory has none yet. The network is for the HolderProbe.
+  MembershipWatcher(Context& context, Directory& directory, Member self, Membership founders,
+                    Network* network = nullptr);
 
   /// Whether this broker is in the membership. Until it is, the ClusterView is empty and the broker can do nothing.
   bool enrolled() const { return context_.cluster.self != kNoBroker; }

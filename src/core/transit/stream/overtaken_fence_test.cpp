@@ -50,7 +50,7 @@ class OvertakenFence : public testing::Test, protected TestPrimary {
   Replica& replica = *primary.replica;
   const Link link = primary.peers().self();
   MembershipWatcher membership_watcher{
-      primary.context(), primary.directory(), primary.network(), primary.context().cluster.membership.members[0], {}};
+      primary.context(), primary.directory(), primary.context().cluster.membership.members[0], {}};
   StreamSender sender{primary.context(), primary.peers(), membership_watcher, replica};
 };
 

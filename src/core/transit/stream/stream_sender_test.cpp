@@ -99,7 +99,7 @@ class StreamSenderTest : public testing::Test, protected TestPrimary {
   Replica& replica = *primary.replica;
   const Link link = primary.peers().self();
   MembershipWatcher membership_watcher{
-      primary.context(), primary.directory(), primary.network(), primary.context().cluster.membership.members[0], {}};
+      primary.context(), primary.directory(), primary.context().cluster.membership.members[0], {}};
   std::optional<StreamSender> sender;
 
   // What the child has been told.
