@@ -224,9 +224,12 @@ class Cluster:
 
     def cut(self, these, those, one_way=False):
         self.record.note("cut", these=these, those=those, one_way=one_way)
-        these, those = (", ".join(self.nodes[name]["host"] for name in side) for side in (these, those))
-        rules = "".join(f"ip saddr {{ {source} }} ip daddr {{ {target} }} counter drop\n"
-                        for source, target in [(these, those), (those, these)][:1 if one_way else 2])
+        hosts = lambda side: ", ".join(self.nodes[name]["host"] for name in side)
+        rules = ""
+        for source, target in [(these, those), (those, these)][:1 if one_way else 2]:
+            # etcd may have nothing to send to a broker whose requests are dropped. Every other rule must drop something.
+            may_be_silent = not one_way and set(source) <= set(self.etcd) and not set(target) & set(self.etcd)
+            rules += f"ip saddr {{ {hosts(source)} }} ip daddr {{ {hosts(target)} }} {'' if may_be_silent else 'counter'} drop\n"
         nft(f"table ip audit {{\nchain cuts {{\ntype filter hook input priority 0\n{rules}}}\n}}\n")
 
     def heal(self):
