@@ -67,7 +67,8 @@ class ClusterWideQuotas(SecureTest):
         self.await_use("connections", 1)
         second = self.session(acme, "second", via="b2")
         self.assertEqual(second.lines.get(timeout=PATIENCE)["state"], "disconnected")
-        self.assertIn("acme may have at most 1 connections", (self.plan / "logs" / "b2.log").read_text())
+        log = self.plan / "logs" / "b2.log"  # Another thread writes it, perhaps after the client has been told.
+        wait_until(lambda: "acme may have at most 1 connections" in log.read_text(), "the refusal to be logged")
         stop(first.process)
         self.assertEqual(second.change("subscribe", 1, "TRUE")["type"], "ack")
 

@@ -72,7 +72,8 @@ class StompMemory(SecureTest):
 
         wait_until(lambda: self.report()["stomp"].get("dropped_for_memory"), "connections to be cut")
         self.assertLess(self.report()["stomp"]["held_bytes"], 32 * MIB)
-        self.assertIn("stomp_connection_dropped greedy", (self.plan / "logs" / "a1.log").read_text())
+        log = self.plan / "logs" / "a1.log"  # Another thread writes it, perhaps after the count has risen.
+        wait_until(lambda: "stomp_connection_dropped greedy" in log.read_text(), "the cut to be logged")
         for caller in stalled:
             caller.socket.close()
         for n in 0, 29:
