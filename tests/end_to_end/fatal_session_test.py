@@ -95,8 +95,7 @@ class Bugs(Cluster):
             self.assert_kept_out(fatal, {self.home})
         self.assertEqual((innocent.events(1), sibling.events(1)), (events, events))
         last_words = "hung_in_session" if how == "hang" else "crashed_in_session"
-        wait_until(lambda: self.notices(last_words), "the broker's log to name a session")
-        self.assertEqual(self.notices(last_words), ["acme/fatal"])
+        self.assertEqual(self.await_notices(last_words), ["acme/fatal"])
         self.assertLessEqual(self.dead(), {self.home})
         self.assertIn("acme/fatal is in quarantine", self.status())
 

@@ -97,11 +97,12 @@ class Turns(LoadTest):
 
     def test_a_session_that_one_batch_would_write_too_much_for_falls_behind_and_loses_nothing(self):
         self.flood("edge_backlog_bytes=1MiB", "client_backlog_bytes=256KiB")
-        self.assertEqual(set(self.notices("output_overflowed")) - {"operator/modest"}, {"operator/greedy"})
+        overflowed = self.await_notices("output_overflowed", about="operator/greedy")
+        self.assertEqual(set(overflowed) - {"operator/modest"}, {"operator/greedy"})
 
     def test_events_that_a_turn_has_no_time_to_match_are_caught_up_on(self):
         self.flood("matching_per_turn=1ms")
-        self.assertTrue(self.notices("matching_budget_exceeded"))
+        self.await_notices("matching_budget_exceeded")
 
 
 if __name__ == "__main__":

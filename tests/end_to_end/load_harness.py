@@ -4,7 +4,7 @@ import json
 import re
 import threading
 
-from harness import PATIENCE
+from harness import PATIENCE, wait_until
 from secure_harness import SecureTest
 
 
@@ -42,6 +42,11 @@ class LoadTest(SecureTest):
         """The details of every broker's notices of that kind."""
         logs = "".join(log.read_text() for log in self.folder.glob("cluster/logs/*.log"))
         return re.findall(rf"^\S+ {what} (.*)$", logs, re.M)
+
+    def await_notices(self, what, about=""):
+        """The same, once there is one. Another thread writes the log, perhaps after a client has seen the effect."""
+        wait_until(lambda: any(detail.startswith(about) for detail in self.notices(what)), f"a notice {what} {about}")
+        return self.notices(what)
 
     def report(self, broker):
         return json.loads(self.https(self.brokers[broker]["http"], "/status", f"Bearer {self.operator}")[1])

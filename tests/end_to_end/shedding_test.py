@@ -44,7 +44,7 @@ class Shedding(LoadTest):
         events = [{"n": n} for n in range(1, 100)]
         self.publish("a1", events)
         self.assertEqual(small.events(len(events)), events)
-        self.assertEqual({detail.split(":")[0] for detail in self.notices("tenant_unloaded")}, {"heavy"})
+        self.assertEqual({detail.split(":")[0] for detail in self.await_notices("tenant_unloaded")}, {"heavy"})
         self.await_health()
 
     def test_brokers_on_one_host_share_its_memory(self):
@@ -65,7 +65,7 @@ class Shedding(LoadTest):
             wait_until, lambda: "disconnected the sessions of the tenant sly" in self.status().stdout, "a finding")
         self.publish("a1", events)
         self.assertEqual(honest.events(len(events)), events)
-        self.assertEqual({detail.split(":")[0] for detail in self.notices("tenant_unloaded")}, {"sly"})
+        self.assertEqual({detail.split(":")[0] for detail in self.await_notices("tenant_unloaded")}, {"sly"})
         finding.result()
 
         stop(dear.process)
@@ -91,7 +91,7 @@ class Shedding(LoadTest):
             self.assertEqual(line["attributes"], event)
             self.assertEqual(line["subscriptions"], [n for n in range(1, 2001) if n % 100 == event["n"]])
         # With so long a timeout, a broker that did all the searches in one turn would have passed so far.
-        self.assertEqual(set(self.notices("output_overflowed")), {"searcher/s"})
+        self.assertEqual(set(self.await_notices("output_overflowed")), {"searcher/s"})
 
     def test_one_tenants_long_replays_do_not_keep_another_tenant_from_catching_up(self):
         # Turns are measured in estimated work, which under ThreadSanitizer takes a hundred times as long.
@@ -151,7 +151,7 @@ class Quarantine(LoadTest):
             return "acme/heavy is in quarantine" in weir("status", "--server", self.server).stdout
 
         wait_until(is_refused_and_named, "a finding")
-        self.assertEqual(set(self.notices("session_quarantined")), {"acme/heavy"})
+        self.assertEqual(set(self.await_notices("session_quarantined")), {"acme/heavy"})
         self.publish("a1", [{"x": 7}])
         self.assertEqual(innocent.events(1), [{"x": 7}])
 
