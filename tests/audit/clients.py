@@ -16,6 +16,14 @@ from record import PATIENCE, wait_until
 serials, processes = itertools.count(), itertools.count()
 
 
+def batches_of_lines(pipe):
+    """All the whole lines that have come, so that a reader does more at a time the further it is behind."""
+    unfinished = b""
+    while chunk := os.read(pipe.fileno(), 1 << 20):
+        *lines, unfinished = (unfinished + chunk).split(b"\n")
+        yield [line.decode() for line in lines]
+
+
 @dataclass
 class Name:
     """A publisher's or session's name, which outlives its processes. `life` counts how often it was deleted."""
@@ -51,19 +59,20 @@ class Client:
         threading.Thread(target=self._write, daemon=True).start()
 
     def _read(self):
-        for line in self.process.stdout:
-            if not line.endswith(b"\n"):
-                break
-            self.record.write(self.actor, "got", line[:-1].decode())
-            message = json.loads(line)
-            self.answered += message["type"] in ("ack", "error")
-            self.events += message["type"] == "event"
-            self.refused_for_room += message.get("code") == "disk_full"
-            if message.get("state") == "connected":
-                self.broker = message["broker"]
-            if message["type"] == "fatal":
-                self.fatal = message["code"]
+        for lines in batches_of_lines(self.process.stdout):
+            self.record.write_lines(self.actor, "got", lines)
+            for line in lines:
+                self._count(json.loads(line))
         self.record.write(self.actor, "ended", {"status": self.process.wait()})
+
+    def _count(self, message):
+        self.answered += message["type"] in ("ack", "error")
+        self.events += message["type"] == "event"
+        self.refused_for_room += message.get("code") == "disk_full"
+        if message.get("state") == "connected":
+            self.broker = message["broker"]
+        if message["type"] == "fatal":
+            self.fatal = message["code"]
 
     def _write(self):
         try:

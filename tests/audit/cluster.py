@@ -299,8 +299,10 @@ class Cluster:
 
     def logged(self, *words):
         """How many lines of the brokers' logs have all those words."""
-        return sum(all(word in line for word in words) for log in (self.folder / "logs").glob("*.log")
-                   for line in log.read_text(errors="replace").splitlines())
+        lines = "\n".join(log.read_text(errors="replace") for log in (self.folder / "logs").glob("*.log")).splitlines()
+        for word in words:  # It is polled, and so must leave the clients' readers most of this process's time.
+            lines = [line for line in lines if word in line]
+        return len(lines)
 
 
 def holders(status):

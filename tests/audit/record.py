@@ -31,10 +31,14 @@ class Record:
         return time.monotonic() - self.began
 
     def write(self, actor, verb, content):
-        text = content if isinstance(content, str) else json.dumps(content)
+        self.write_lines(actor, verb, [content if isinstance(content, str) else json.dumps(content)])
+
+    def write_lines(self, actor, verb, texts):
+        """Takes the lock once for them all. Threads that queue for it line by line cannot keep up with a crowd of clients."""
         with self.lock:
             if not self.file.closed:
-                self.file.write(f"{self.now():.6f}\t{actor}\t{verb}\t{text}\n")
+                head = f"{self.now():.6f}\t{actor}\t{verb}\t"
+                self.file.write("".join(f"{head}{text}\n" for text in texts))
 
     def note(self, what, **details):
         self.write("-", what, details)
