@@ -177,6 +177,10 @@ class Cluster:
             self.record.note("node_exit", node=name, code=code, expected=name in self.may_exit or code >= 0 and name in self.may_refuse,
                              log=(self.logs / f"{name}.log").read_text(errors="replace")[-500:])
 
+    def is_new(self, name):
+        """Whether it is a broker whose own log shows no sign that it has enrolled."""
+        return name not in self.etcd and not re.search(rb" (log_founded|snapshot_installed) ", (self.logs / f"{name}.log").read_bytes())
+
     def kill(self, *names, number=signal.SIGKILL):
         self.warm()
         names = [name for name in names if self.is_up(name)]
@@ -190,12 +194,12 @@ class Cluster:
                 self.record.note("stuck", what=f"{name} did not end within 20 s of signal {number}")
                 self.process[name].kill(), self.process[name].wait()
             self.paused.discard(name)
-            self.fault("kill" if number == signal.SIGKILL else "stop", node=name)
+            self.fault("kill" if number == signal.SIGKILL else "stop", node=name, is_new=self.is_new(name))
 
     def pause(self, *names):
         self.warm()
         for name in filter(self.is_up, names):
-            self.process[name].send_signal(signal.SIGSTOP), self.paused.add(name), self.fault("pause", node=name)
+            self.process[name].send_signal(signal.SIGSTOP), self.paused.add(name), self.fault("pause", node=name, is_new=self.is_new(name))
 
     def resume(self, *names):
         self.warm()
@@ -363,7 +367,8 @@ class Cluster:
             self.last_status = answer = json.loads(done.stdout)
         except ValueError:
             answer = {"problems": [done.stderr[-300:]]}
-        self.record.note("status", began=began, code=done.returncode, problems=answer.get("problems", [str(answer)])[:6])
+        self.record.note("status", began=began, code=done.returncode, problems=answer.get("problems", [str(answer)])[:6],
+                         brokers=[broker["name"] for broker in answer.get("brokers", [])])
         return done.returncode == 0
 
     def holders(self):

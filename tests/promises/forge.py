@@ -71,6 +71,12 @@ def forgeries(judge):
     yield "a publisher goes on after another opened its name", "fencing", life
     judge.notes["fault"] += [{"what": "kill", "node": "z1", "time": 0}]
     yield "status exits 0 while a broker is dead", "status", life
+    judge.notes["fault"] += [{"what": "kill", "node": "a1", "time": 0, "is_new": True}]
+    yield "status lists a dead broker whose log says nothing, and exits 0", "status", life
+    for orders in [[]], [["--retire"], ["--undo"]]:
+        judge.notes["fault"] += [{"what": "kill", "node": "z1", "time": 0}]
+        judge.notes["order"] += [{"words": ["drain", "z1", *words], "code": 0, "began": time / 100, "time": (time + .5) / 100} for time, words in enumerate(orders)]
+        yield f"status exits 0 while a broker is dead, after drains with {orders}", "status", life
     judge.notes["expect"].append({"rule": "one_failure", "why": "", "began": sub.got[at][0], "limit": 0.001, "sent": {sub.number: len(sub.sent) + 1}})
     yield "a client waits for too long", "one_failure", life
     judge.notes["node_exit"].append({"node": "a1", "code": -6, "expected": False, "log": "", "time": 1})

@@ -229,6 +229,19 @@ class Judge:
         return any(other.signals for other in self.lives[process.life]) or process is not self.lives[process.life][0] \
             or any(fault["what"] in ("cut", "spoil") and time - 30 < fault["time"] < time for fault in self.notes["fault"])
 
+    def is_retired(self, node, status):
+        """Whether an order to retire it may have been in force while that status ran. A mere drain is no excuse."""
+        orders = [order for order in self.notes["order"] if order["words"][:2] == ["drain", node]]
+        undos = [order for order in orders if "--undo" in order["words"] and order["code"] == 0 and order["time"] < status["began"]]
+        return any("--retire" in order["words"] and order["began"] < status["time"] and all(undo["began"] < order["time"] for undo in undos)
+                   for order in orders)
+
+    def has_not_joined(self, node, status):
+        """A broker that was added to the plan and struck before it enrolled holds nothing, and the cluster has never heard of it."""
+        faults = [fault for fault in self.notes["fault"] if fault.get("node") == node and "is_new" in fault and fault["time"] < status["began"]]
+        return bool(faults) and all(fault["is_new"] for fault in faults) \
+            and not any(node in other.get("brokers", []) for other in self.notes["status"] if other["time"] <= status["time"])
+
     def judge_cluster(self):
         for note in self.notes["stuck"]:
             self.broke("recovery", note["time"], note["what"][:700])
@@ -263,9 +276,7 @@ class Judge:
         for note in self.notes["status"]:
             self.counts["answers of status"] += 1
             for node, since, until in outages if note["code"] == 0 else []:
-                is_retired = any(order["words"][:2] == ["drain", node] and order["began"] < note["time"] and order["time"] > since - 60
-                                 for order in self.notes["order"])
-                if since < note["began"] and note["time"] < until and not is_retired:
+                if since < note["began"] and note["time"] < until and not self.is_retired(node, note) and not self.has_not_joined(node, note):
                     self.broke("status", note["time"], f"status exited 0 while {node} had been down since {since}")
             note["code"] not in (0, 1) and self.broke("crash", note["time"], f"weir status exited with {note['code']}")
         for order in self.notes["order"]:
