@@ -55,8 +55,8 @@ Each cause was confirmed by replaying its seed with that one fix switched on, an
   log lies in an earlier segment (`PowerCut.LeavesNoHole...`).
 - **1019492.** The same hole, in an epoch whose placement both holders lost with their power, and etcd when it was wiped. The backup
   refused every invitation as coming from a deposed primary. Once it has read the directory, it now protects only what was saved
-  (`PowerCut.MayLeaveEntries...`). One gap is left: if that broker is down until the log has moved elsewhere, the forgotten epoch's
-  number is used again. No seed has shown harm from that.
+  (`PowerCut.MayLeaveEntries...`). One gap was left: if that broker was down until the log had moved elsewhere, the forgotten epoch's
+  number was used again. That could lose events, and has [since been fixed](bugs/forgotten-epoch-is-used-again.md).
 - **1090047.** A replay's window was limited by `link_backlog_bytes`, here 517. On a path of one second it was slower than the
   publishers, so a change waited behind it for over 30 s. The window may now always grow to 64 batches, which is what the default
   settings gave already (`LongPath.ReplaysAsMuch...`).
@@ -202,7 +202,8 @@ client only when it connected. A broker now says Welcome again whenever its neig
 The second took 78 minutes of CPU on a busy machine, 47 ms a seed. It simulated 290 hours, 2.1 million takeovers and 34 million
 events, and insisted on 31 million deliveries. Its tally of rare paths is in `bench/results/simulation-100000-seeds.txt`. In
 four of its seeds a broker judged some session's data lost, and no client was ever told so. That is presumably a deposed edge,
-whose judgement cannot commit, but it was not traced.
+whose judgement cannot commit, but it was not traced. The code allows just that: the notice is logged at once, and the client is told only
+once the ending is saved. The checkers found every owed event delivered in those seeds, so nothing was lost.
 
 ## From the Spin model
 

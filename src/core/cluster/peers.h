@@ -119,6 +119,7 @@ class Peers {
   /// no broker hears of what a write led to without hearing of the write.
   /// With it goes the revision up to which writes are known to be confirmed (see directory::Guard).
   void set_known_write(const KnownWrite& write, Store::Revision confirmed);
+  const KnownWrite& known_write() const { return known_write_; }
   /// Tells that peer now, if it has not been told, instead of with the next frame.
   void tell_known_write(Link link) { output(link); }
   std::function<void(const KnownWrite& theirs, Store::Revision confirmed)> on_known_write = [](auto&&...) {};

@@ -3,13 +3,11 @@
 #include <fmt/core.h>
 
 #include "base/buffer.h"
+#include "core/cluster/known_write.h"
 #include "ports/name_keys.h"
 
 namespace weir::directory {
 namespace {
-
-/// A directory revision has the generation in its high bits and etcd's revision in these low ones.
-constexpr int kStoreRevisionBits = 48;
 
 /// A stored value begins with the revision that it was restored with, or with zero.
 std::string stored(Directory::Revision restored_revision, std::string_view bytes) {

@@ -12,7 +12,8 @@ namespace weir::directory {
 /// What this broker knows of the directory, kept in its journal so that a restart does not lose it. The Guard owns it,
 /// and uses it only to notice that etcd has lost writes, and then to rebuild etcd.
 ///
-/// Every change is written to the journal at once. So whatever a log writes afterwards is never on disk without it.
+/// Every change is written to the journal at once. So whatever a log writes afterwards is never flushed without it,
+/// though a power cut may keep unflushed entries and lose the change.
 class LocalCopy {
  public:
   /// Marks this class's records in the journal. No real log has this number.

@@ -11,6 +11,17 @@ namespace weir {
 
 using namespace replication;
 
+namespace {
+/// A power cut may keep an epoch's first entries and lose its placement. If etcd loses that too, nobody knows of the
+/// epoch, and its entries would pass for those of the next one. So each rebuild of etcd since `present` was written
+/// skips some epochs, though never so many that it could be taken for a forced recovery.
+Epoch first_unused_epoch(const Placement& present, const KnownWrite& known) {
+  constexpr Epoch kSkippedByRebuild = 10;
+  const std::uint64_t rebuilds = known.generation - std::min(known.generation, present.revision >> kStoreRevisionBits);
+  return present.epoch + 1 + std::min(kSkippedByRebuild * rebuilds, kEpochsSkippedByForce / 2);
+}
+}  // namespace
+
 Replica::Replica(LogServices& services, LogId id, std::unique_ptr<LocalLog> found,
                  std::unique_ptr<StateMachine> state_machine, std::function<void(bool)> on_leading)
     : context_(services.context),
@@ -31,7 +42,7 @@ void Replica::work() {
   storage_.work();
   for (Replicator* paired : {backup(), learners_replicator()})
     if (paired) paired->work();
-  if (proposal_) placements_.propose(id(), proposal_->placement);
+  if (proposal_) send_proposal();
   if (is_leading())
     lead();
   else
@@ -93,7 +104,7 @@ void Replica::adopt_placement(const Placement& next) {
   WEIR_CHECK(next.revision > placement_.revision);
   const BrokerId self = context_.cluster.self;
   const bool is_our_proposal = proposal_ && proposal_->placement.replication_id == next.replication_id &&
-                               proposal_->placement.epoch == next.epoch &&
+                               proposal_->first_epoch <= next.epoch && next.epoch <= proposal_->placement.epoch &&
                                proposal_->placement.primary == next.primary &&
                                proposal_->placement.backup == next.backup;
   const auto proposal_token = proposal_tokens_.find(next.partner_of(self));
@@ -283,7 +294,13 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
   // The holder that is leaving is the best source of history besides us, unless it never got a complete copy itself.
   const BrokerId leaving = placement_.partner_of(self);
   if (leaving != other && (!is_leading() || leading().backup_was_complete)) next.former = leaving;
-  proposal_ = Proposal{next, peers_.incarnation_of(other)};
+  proposal_ = Proposal{next, peers_.incarnation_of(other), next.epoch};
+  send_proposal();
+}
+
+void Replica::send_proposal() {
+  Placement& next = proposal_->placement;
+  next.epoch = std::max(next.epoch, first_unused_epoch(placement_, peers_.known_write()));
   placements_.propose(id(), next);
 }
 

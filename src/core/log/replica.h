@@ -139,6 +139,7 @@ class Replica {
   struct Proposal {
     Placement placement;
     std::uint64_t partners_incarnation;  ///< Identifies the process that was in sync when we proposed it.
+    Epoch first_epoch;                   ///< A rebuild of etcd raises the epoch, but an earlier attempt may have won.
   };
   struct Inquiry {
     CopyInquiry copies;
@@ -194,6 +195,7 @@ class Replica {
   void replace_stalled_learner();
   void advance_learner();
   void propose(BrokerId primary, const Replicator& partner);
+  void send_proposal();
   bool directory_is_answering();
   Replicator* replicator(Link link, replication::ReplicationId replication_id);
   void notice(std::string_view what, std::string_view detail = {}) const;

@@ -10,7 +10,7 @@ using namespace replication;
 void Replica::start_epoch(std::unique_ptr<Replicator> backup, bool backup_was_complete) {
   WEIR_CHECK(local_log().is_complete());
   WEIR_CHECK(placement_.epoch > epoch_of(local_log().head()));  // So no offset is ever used twice.
-  const bool was_leading = is_leading();
+  const bool was_leading = is_leading(), is_founded = is<Founding>();
   Leading& state = was_leading ? leading() : enter<Leading>(Cause::new_placement, storage_);
   state.backup = std::move(backup);
   state.backup_changed_at = context_.clock.now;
@@ -22,7 +22,7 @@ void Replica::start_epoch(std::unique_ptr<Replicator> backup, bool backup_was_co
   // this epoch is. So we append an empty one.
   append({});
   state.commits.begin_epoch(local_log().head());
-  const std::string_view what = was_leading ? "backup_replaced" : placement_.epoch == 1 ? "log_founded" : "took_over";
+  const std::string_view what = was_leading ? "backup_replaced" : is_founded ? "log_founded" : "took_over";
   notice(what, "the backup is " + context_.cluster.name_of(placement_.backup));
   if (!was_leading) on_leading_(true);
 }

@@ -65,6 +65,53 @@ TEST_F(PowerCut, MayLeaveEntriesOfAnEpochThatNobodyRemembers) {
   acknowledged(pub.publish({"red"}));
 }
 
+/// The primary had begun an epoch when it lost power. Its disk kept entries of that epoch but not the placement, and
+/// etcd lost the placement too. If the next epoch had the same number, those entries would pass for the real ones.
+TEST_F(PowerCut, LeavesNoEntriesThatPassForThoseOfALaterEpoch) {
+  plan.settings.slow_disk = 60s;
+  begin();
+  Publisher& pub = publisher("feed", "a4");
+  Subscriber& absent = subscriber();
+  acknowledged(absent.subscribe(1, everything()));
+  absent.app().kill();
+  publish_bulk(pub, "red", 10);
+  cluster->etcd().lose_data();
+  pass(5s);
+  ASSERT_EQ(cluster->report().totals["etcd_generation"], cluster->machines().size());
+  until_replicated();
+
+  // The entries are written by hand, and only now, so that the log moves before their broker is heard of again.
+  const ClusterReport::Copy before = *cluster->report().find(kStream, "primary");
+  backup().drive().hang_reads(true);
+  primary().crash(Crash::power_cut);
+  {
+    Context context{.settings = plan.settings};
+    context.settings.flush_tick = {};
+    Drive& drive = primary().drive();
+    drive.mount([](std::uint64_t) {});
+    Journal journal(context, drive);
+    journal.load([](const Record&, Location) {});
+    for (Offset previous = before.head; count_of(previous) < count_of(before.head) + 6;) {
+      const Offset offset = offset_at(before.epoch + 1, count_of(previous) + 1);
+      journal.write({Record::Kind::entry, LogId{0}, std::exchange(previous, offset), offset, before.head});
+    }
+    journal.work();
+    pass(1s);
+    drive.unmount(/*power_lost=*/false);
+  }
+  const Publication& event = acknowledged(pub.publish({"red"}));
+  publish_bulk(pub, "red", 4);
+
+  // It is needed as a backup before the log has settled. Otherwise it would first be told to discard its copy.
+  primary().start();
+  pass(1s);
+  kill_for_good(replacement());
+  backup().drive().hang_reads(false);
+  pass(3 * plan.settings.failback_delay);
+  ASSERT_EQ(holder(kStream, "primary").name(), primary().name());
+  until_received(successor(absent), event);
+}
+
 /// Found by the simulator. A new backup, whose history was only in memory, sent a snapshot to the restarted primary.
 /// That replaced the only complete copy on a disk, and a power cut then kept the snapshot and lost the entries below
 /// it.
