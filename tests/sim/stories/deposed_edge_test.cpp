@@ -3,6 +3,7 @@
 #include <boost/json.hpp>
 
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -55,6 +56,36 @@ TEST_P(DeposedEdge, DeliversNothingThatWasPublishedAfterAnotherProcessTookTheSes
   pass(100ms);
   EXPECT_THAT(old.received(), testing::IsEmpty());
 
+  cluster->network().stop_refusing();
+  release_all();
+  EXPECT_EQ(ending_of(old), Code::fenced);
+}
+
+class EdgeWithASlowClock : public DeposedEdge {};
+INSTANTIATE_TEST_SUITE_P(Reset, EdgeWithASlowClock, testing::Values(true));
+
+/// This shows a known issue, so its check is expected to fail. The lease is measured on the deposed edge's own clock.
+TEST_P(EdgeWithASlowClock, StillDeliversAfterItIsDeposed) {
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& old = subscriber();
+  acknowledged(old.subscribe(1, topic_is("red")));
+  pass(1s);
+  App& other = app_near("b1");
+  cluster->cut({&other.host()}, {&relay().host()});
+  const std::int64_t before = takeovers_at(broker("b1"));
+  edge().process().set_clock_rate(35);
+  pass(500ms);
+  cut_off_with(old);
+
+  until([&] { return takeovers_at(broker("b1")) > before; }, "the takeover");
+  Subscriber& next = other.subscriber(old.life());
+  until([&] { return next.opened(); }, "the next process to open the session");
+  until_received(next, acknowledged(pub.publish({"red"})));
+  pass(100ms);
+  EXPECTED_TO_FAIL(EXPECT_THAT(old.received(), testing::IsEmpty()));
+
+  edge().process().set_clock_rate(100);
   cluster->network().stop_refusing();
   release_all();
   EXPECT_EQ(ending_of(old), Code::fenced);
