@@ -48,12 +48,19 @@ void LoadShedder::on_reading(Reading reading, const Weights& weights, Instant no
     if (weight.second > (heaviest ? heaviest->second : 0)) heaviest = &weight;
   }
   if (!heaviest || total < least_share_ * reading.limit) return;
+
+  // The memory of a tenant that was unloaded can linger, and its weight takes a moment to rise again when it returns.
+  const bool is_outweighed = now < last_unloaded_.suspect_until && heaviest->second < last_unloaded_.weight;
+  const auto returned = weights.find(last_unloaded_.tenant);
+  const bool has_returned = returned != weights.end() && returned->second > 0 && !is_unloaded(returned->first);
+  const std::string& tenant = is_outweighed && has_returned ? returned->first : heaviest->first;
   if (reading.is_over_limit()) {
-    unload(heaviest->first, Cause::memory, now);
+    unload(tenant, Cause::memory, now);
     used_at_last_unloading_ = reading.used;
     settled_at_ = now + failback_delay_;
-  } else if (shed_.try_emplace(heaviest->first).second) {
-    newly_shed_.push_back(heaviest->first);
+    if (!is_outweighed) last_unloaded_ = {tenant, heaviest->second, find(tenant)->until + kForgottenAfter};
+  } else if ((has_returned || !is_outweighed) && shed_.try_emplace(tenant).second) {
+    newly_shed_.push_back(tenant);
   }
 }
 

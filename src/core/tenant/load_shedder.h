@@ -19,7 +19,8 @@ namespace weir {
 /// full, and nothing that is stored is ever touched, so a tenant that comes back has lost nothing.
 ///
 /// Memory may also be held for tenants at other brokers, or for one that has just left. So nobody is shed unless the
-/// tenants that are still served hold a given share of the limit between them.
+/// tenants that are still served hold a given share of the limit between them. And for a minute after its pause, a
+/// tenant that was unloaded is shed before any that holds less than it did.
 class LoadShedder {
  public:
   static constexpr double kLeastShare = 0.25;
@@ -69,6 +70,12 @@ class LoadShedder {
     Instant returned;
   };
 
+  struct Unloaded {
+    std::string tenant;
+    std::uint64_t weight = 0;  ///< What it held then.
+    Instant suspect_until;
+  };
+
   void unload(const std::string& tenant, Cause cause, Instant now);
 
   const Duration failback_delay_;
@@ -77,6 +84,7 @@ class LoadShedder {
   std::map<std::string, Shed, std::less<>> shed_;
   std::map<std::string, History> histories_;
   std::vector<std::string> newly_shed_;
+  Unloaded last_unloaded_;  ///< For memory, unless a heavier one is still suspect.
   std::uint64_t used_at_last_unloading_ = 0;
   Instant settled_at_;
 };

@@ -50,6 +50,36 @@ TEST_F(Shedding, SparesLightTenantsWhileAnotherTenantsMemoryLingers) {
   EXPECT_EQ(shedder.take_newly_shed(), Names{});
 }
 
+TEST_F(Shedding, ATenantThatComesBackIsBlamedBeforeItHasLoadedItsFiltersAgain) {
+  read(1100);
+  EXPECT_EQ(shedder.take_newly_shed(), Names{"heavy"});
+  now += 3s;
+  read(900, {{"heavy", 20}, {"light", 90}});
+  EXPECT_EQ(shedder.take_newly_shed(), Names{"heavy"});
+  read(1010, {{"heavy", 60}, {"light", 90}});
+  EXPECT_EQ(shedder.take_newly_shed(), Names{"heavy"});
+  EXPECT_TRUE(shedder.is_unloaded("heavy"));
+}
+
+TEST_F(Shedding, ALighterTenantIsNotRefusedSoonAfterAHeavierOneWasUnloaded) {
+  read(1100);
+  EXPECT_EQ(shedder.take_newly_shed(), Names{"heavy"});
+  for (int reading = 0; reading < 600; ++reading) read(990, {{"heavy", 0}, {"light", 300}});
+  EXPECT_EQ(shedder.take_newly_shed(), Names{});
+  now += 3s;
+  read(990, {{"heavy", 20}, {"light", 300}});
+  EXPECT_EQ(shedder.take_newly_shed(), Names{"light"});
+}
+
+TEST_F(Shedding, WhatATenantOnceHeldDoesNotShieldOneThatHoldsMoreOrOverfillsTheBroker) {
+  read(1100);
+  now += 3s;
+  read(900, {{"heavy", 20}, {"heavier", 600}});
+  EXPECT_EQ(shedder.take_newly_shed(), (Names{"heavy", "heavier"}));
+  read(1010, {{"light", 300}});
+  EXPECT_EQ(shedder.take_newly_shed(), Names{"light"});
+}
+
 TEST_F(Shedding, ShedsTheHeaviestOfManyLightTenantsThatFillTheBroker) {
   LoadShedder::Weights weights{{"heaviest", 6}};
   for (int tenant = 0; tenant < 200; ++tenant) weights[std::to_string(tenant)] = 5;
