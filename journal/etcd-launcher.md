@@ -76,6 +76,11 @@ etcd adds no member until its links to the others have been up for that long.
 Each founding has a random token, so that a member of an earlier etcd does not fit into a later one
 ([why](bugs/etcd-forks-when-a-member-returns.md)). Going on from a single member's data was [removed](bugs/force-new-cluster-never-recovers.md).
 
+## Starting with no leader
+
+Members that start together compare their logs before they vote, because a forked one
+[could make the others fork too](bugs/forked-etcd-member-forks-the-others.md).
+
 ## What is left
 
 With no majority to ask, an old disk cannot be told from one that is behind, and refusing to vote would keep etcd from starting after

@@ -62,6 +62,17 @@ class StartingFirst(Fork):
         self.fork(restarts=3, writes_since=60)
         self.start_the_first_before("etcd-2", "etcd-3")
 
+    def test_it_makes_no_majority_with_a_sound_member(self):
+        """It would seem to acknowledge entries that it does not take, so the other would commit them alone."""
+        self.fork(restarts=1, writes_since=1, lost_writes=0)
+        self.crash("etcd-2", "etcd-3")
+        self.start("etcd-1")
+        self.await_output("etcd-1", "etcd_waiting")
+        self.start("etcd-2")
+        is_etcd = lambda: Path(f"/proc/{self.processes['etcd-2'].pid}/comm").read_text() == "etcd\n"
+        wait_until(lambda: "have forked" in self.output("etcd-2") or is_etcd(), "a verdict")
+        self.assertFalse(is_etcd(), "it serves on the strength of the forked member's vote")
+
 
 if __name__ == "__main__":
     unittest.main()

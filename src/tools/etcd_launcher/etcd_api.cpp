@@ -5,6 +5,8 @@
 #include <boost/json.hpp>
 #include <future>
 
+#include "tools/etcd_launcher/comparison.h"
+
 namespace weir::launcher {
 namespace {
 
@@ -52,6 +54,7 @@ Presence presence_in(int status, std::string_view body) {
   if (status == 0) return Presence::unreachable;
   if (body == kSaysEmpty) return Presence::empty;
   if (body == kSaysDamaged) return Presence::damaged;
+  if (body.starts_with(kSaysComparing)) return Presence::comparing;
   const auto members = members_in(body);
   return members && has_never_served(*members) ? Presence::empty : Presence::has_data;
 }
@@ -107,6 +110,7 @@ Survey EtcdApi::survey() {
   for (const Reply& reply : ask_all(questions)) {
     const std::string& name = config_.others[survey.others.size()].name;
     survey.others.push_back(presence_in(reply.status, reply.body));
+    if (survey.others.back() == Presence::comparing) survey.notices[survey.others.size() - 1] = reply.body;
     if (survey.others.back() == Presence::empty)
       note_empty(survey, name, reply.body, config_.url_of(config_.self.peer()));
   }

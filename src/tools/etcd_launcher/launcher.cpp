@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <limits>
+#include <mutex>
 #include <random>
 #include <thread>
 #include <utility>
@@ -11,6 +12,7 @@
 #include "runtime/http/server.h"
 #include "runtime/os/files.h"
 #include "runtime/os/process.h"
+#include "tools/etcd_launcher/comparison.h"
 #include "tools/etcd_launcher/etcd_api.h"
 #include "tools/etcd_launcher/etcd_process.h"
 #include "tools/etcd_launcher/watchdog.h"
@@ -23,6 +25,9 @@ namespace fs = std::filesystem;
 constexpr Duration kPoll = 50ms;
 /// How long the others get to elect a leader, before a member with data starts and votes too.
 constexpr Duration kElectionWait = 5s;
+/// How long a member with data waits for a majority whose logs agree with its own. Then it tries without, since etcd's
+/// voters need not be those of the plan.
+constexpr Duration kLongestComparison = 60s;
 /// How long a member's keys may disagree with the others' although it has their whole log. It may still be applying
 /// that log, or compacting.
 constexpr Duration kLongestDisagreement = 5s;
@@ -49,12 +54,13 @@ std::string random_token() {
   return fmt::format("{}{:08x}{:08x}", kTokenMark, random(), random());
 }
 
-/// An HTTP server that answers every request with status 503 and the same text, until it is destroyed.
+/// An HTTP server that answers every request with status 503 and a text, until it is destroyed.
 class Announcement {
  public:
   Announcement(os::Descriptor socket, const tls::Context& tls, std::string_view text)
-      : server_([text](http::Server::Request, http::Server::Respond respond) {
-          respond({503, std::string(text)});
+      : text_(text), server_([this](http::Server::Request, http::Server::Respond respond) {
+          const std::scoped_lock lock(mutex_);
+          respond({503, text_});
         }) {
     static constexpr std::size_t kMaxPending = 128;
     std::vector<accept::Listener> listeners;
@@ -63,7 +69,14 @@ class Announcement {
                       metrics_);
   }
 
+  void say(std::string text) {
+    const std::scoped_lock lock(mutex_);
+    text_ = std::move(text);
+  }
+
  private:
+  std::mutex mutex_;
+  std::string text_;
   http::Server server_;
   accept::Metrics metrics_;
   std::optional<accept::Acceptor> acceptor_;
@@ -134,7 +147,9 @@ class Launcher {
   enum class Keys { agree, differ, unknown };
 
   std::optional<Error> check_data(const LogEnd& log) {
-    const std::optional<Leader> leader = await_election();
+    const auto elected = await_election(log);
+    if (!elected) return elected.error();
+    const std::optional<Leader>& leader = *elected;
     if (leader) {
       if (const auto flaw = flaw_in(log, *leader, own_url_)) return give_up_data(*leader, *flaw);
     }
@@ -159,12 +174,28 @@ class Launcher {
     return std::nullopt;
   }
 
-  /// Waits for the others to elect a leader. It returns at once if they cannot do so without our vote.
-  std::optional<Leader> await_election() {
-    for (const Instant deadline = now() + kElectionWait;; wait_a_moment()) {
-      const Survey survey = api_.survey();
-      if (survey.leader || !survey.others_can_elect() || now() > deadline) return survey.leader;
+  /// Waits for the others to elect a leader. It returns none if they need our vote, and our log agrees with theirs.
+  Result<std::optional<Leader>> await_election(const LogEnd& log) {
+    using Step = LogComparison::Step;
+    Survey survey = api_.survey();
+    if (survey.leader) return survey.leader;
+    LogComparison comparison(config_, log);
+    const auto announcement = announce(config_, as_server_, comparison.notice());
+    if (!announcement) return announcement.error();
+    TrialClock clock;
+    const Instant deadline = clock.read() + kLongestComparison;
+    for (Instant electing_since = kNever; !survey.leader && clock.read() < deadline; survey = api_.survey()) {
+      const Step step = comparison.consider(survey);
+      (*announcement)->say(comparison.notice());
+      electing_since = step == Step::await_election ? std::min(electing_since, now()) : kNever;
+      if (step == Step::start || (step == Step::await_election && now() - electing_since > kElectionWait)) break;
+      // A founder shows its proposal only while its etcd runs, and has nothing to compare.
+      if (step == Step::await_others && log.term <= 1) break;
+      if (step == Step::await_others) report_waiting("without a vote, until a majority of the members has started");
+      if (step == Step::stay_apart) report_waiting("without a vote, because its log and another member's have forked");
+      wait_a_moment();
     }
+    return survey.leader;
   }
 
   std::optional<Error> give_up_data(const Leader& leader, const std::string& why) {
@@ -257,7 +288,9 @@ class Launcher {
         if (own_list && has_never_served(*own_list) && !trial.has_reached_majority() &&
             survey.must_give_way(config_.self.name, log))
           return Outcome::has_rival;
-        if (!survey.is_anyone_serving) advanced_at = clock.read();
+        // A member that has been left alone goes back to waiting, where the next to start can compare logs with it.
+        const bool is_left_alone = is_voter && log.term > 1 && survey.is_alone();
+        if (!survey.is_anyone_serving && !is_left_alone) advanced_at = clock.read();
         if (!trial.has_reached_majority()) deadline = clock.read() + kLongestTrial;
         if (!is_voter || clock.read() <= leader_awaited_until) continue;
         // No leader is visible if all members are in trial runs, or if this one leads. A forked history shows only

@@ -10,6 +10,7 @@
 // - It founds one only if a majority of the members have no data, and none that can be reached has any.
 // - Every etcd that is founded has IDs of its own, so it refuses the members of an earlier one. Their watchdogs send
 //   those back to the launcher, and they rejoin.
+// - Members that start while there is no leader compare their logs first, and one that has forked stays out.
 // - Each step is chosen from what the disk and the others say now, so the launcher may be killed at any point.
 //
 // docs/operations.md has the operator's view, and journal/etcd-launcher.md the reasons.

@@ -12,8 +12,6 @@ constexpr Duration kRecheckWait = 200ms;
 /// A member that cannot be reached may be about to start, and may have data.
 constexpr Duration kWaitForTheRest = 5s;
 
-std::ptrdiff_t majority_with(const std::vector<Presence>& others) { return (std::ssize(others) + 1) / 2 + 1; }
-
 }  // namespace
 
 const ListedMember* Leader::find(const std::string& peer_url) const {
@@ -21,14 +19,14 @@ const ListedMember* Leader::find(const std::string& peer_url) const {
   return found == members.end() ? nullptr : &*found;
 }
 
-bool Survey::others_can_elect() const {
-  return std::ranges::count(others, Presence::has_data) >= majority_with(others);
-}
+bool Survey::is_alone() const { return std::ranges::count(others, Presence::unreachable) == std::ssize(others); }
+
+bool Survey::others_can_elect() const { return std::ranges::count(others, Presence::has_data) >= majority(); }
 
 std::optional<Duration> Survey::wait_before_founding() const {
   const auto empty = std::ranges::count(others, Presence::empty);
   const auto unreachable = std::ranges::count(others, Presence::unreachable);
-  if (empty + unreachable < std::ssize(others) || empty + 1 < majority_with(others)) return std::nullopt;
+  if (empty + unreachable < std::ssize(others) || empty + 1 < majority()) return std::nullopt;
   return unreachable == 0 || proposal ? kRecheckWait : kWaitForTheRest;
 }
 

@@ -2,6 +2,7 @@
 
 // What a starting member finds out about the others, and what it concludes. There is no I/O here.
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,8 +15,9 @@ namespace weir::launcher {
 /// What answers at another member's peer port.
 enum class Presence {
   unreachable,
-  empty,    ///< A launcher that has no data, or an etcd that has never been part of a majority.
-  damaged,  ///< A launcher whose data etcd will not start on.
+  empty,      ///< A launcher that has no data, or an etcd that has never been part of a majority.
+  damaged,    ///< A launcher whose data etcd will not start on.
+  comparing,  ///< A launcher that has data, and has not started etcd on it yet.
   has_data,
 };
 
@@ -57,7 +59,11 @@ struct Survey {
   bool is_anyone_serving = false;    ///< Another member answers clients, as it does once it has been in a majority.
   std::optional<Proposal> proposal;  ///< That of the member whose name sorts first, if there are several.
   std::string first_empty;           ///< The name that sorts first among the others that have no data, if any.
+  std::map<std::size_t, std::string> notices;  ///< What those that are comparing say, by their index in `others`.
 
+  /// How many members, ourselves included, are a majority.
+  std::ptrdiff_t majority() const { return (std::ssize(others) + 1) / 2 + 1; }
+  bool is_alone() const;
   /// Whether enough of the others are running to elect a leader without us.
   bool others_can_elect() const;
   /// Returns how long the survey must stay like this before a member with no data may help to found a new etcd. Returns

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/crc.hpp>
 #include <fstream>
 #include <vector>
 
@@ -42,6 +43,13 @@ std::optional<Message> parse(Bytes encoded) {
   return message;
 }
 
+/// The entry's term is in the upper half, and a checksum of its data in the lower.
+std::uint64_t fingerprint_of(std::uint64_t term, Bytes data) {
+  boost::crc_32_type checksum;
+  checksum.process_bytes(data.data(), data.size());
+  return term << 32 | checksum.checksum();
+}
+
 void apply(std::uint64_t type, const Message& body, LogEnd& end) {
   const auto& field = body.numbers;
   if (type == kMetadata) {
@@ -49,9 +57,15 @@ void apply(std::uint64_t type, const Message& body, LogEnd& end) {
   } else if (type == kEntry) {  // An entry replaces any that were written before it at its index or beyond.
     end.term = field[2];
     end.index = field[3];
+    end.fingerprints.erase(end.fingerprints.lower_bound(end.index), end.fingerprints.end());
+    // Each founder writes the entries of the first term for itself, and names the members in its own way.
+    if (end.term > 1) end.fingerprints[end.index] = fingerprint_of(end.term, body.bytes);
   } else if (type == kHardState) {
     end.commit = field[3];
-  } else if (type == kSnapshot && field[1] > end.index) {
+  } else if (type == kSnapshot) {
+    // A leader's snapshot replaces entries that may never have been committed.
+    if (end.fingerprint_at(field[1]) >> 32 != field[2]) end.fingerprints.clear();
+    if (field[1] <= end.index) return;
     end.index = field[1];
     end.term = field[2];
   }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 
 namespace weir::launcher {
@@ -11,6 +12,14 @@ struct LogEnd {
   std::uint64_t member = 0;  ///< The ID of the member that wrote it, or zero if that cannot be read.
   std::uint64_t index = 0, term = 0;
   std::uint64_t commit = 0;
+  /// By index, for the entries of the newest files. Members that have the same entry have the same fingerprint.
+  std::map<std::uint64_t, std::uint64_t> fingerprints;
+
+  /// Zero if it is not known.
+  std::uint64_t fingerprint_at(std::uint64_t entry) const {
+    const auto found = fingerprints.find(entry);
+    return found == fingerprints.end() ? 0 : found->second;
+  }
 };
 
 /// Reads the write-ahead log in an etcd data folder. Returns nothing if there is no log, or one without entries.

@@ -60,6 +60,18 @@ TEST(Wal, EndsInTheFileBeforeIfTheNewestHasNoEntry) {
   EXPECT_EQ(end_of({kMember + entry(1, 9), kMember + commit(8)}).value().index, 9u);
 }
 
+TEST(Wal, HasFingerprintsOnlyOfEntriesThatALeaderWroteAndThatStillStand) {
+  const std::string log = kMember + entry(1, 3) + entry(2, 4) + entry(2, 5) + entry(2, 6);
+  const LogEnd before = end_of({log + snapshot(2, 5)}).value(), after = end_of({log + entry(3, 5)}).value();
+  EXPECT_EQ(before.fingerprints.size(), 3u);
+  EXPECT_EQ(after.fingerprint_at(3), 0u);
+  EXPECT_EQ(after.fingerprint_at(4), before.fingerprint_at(4));
+  EXPECT_NE(after.fingerprint_at(5), before.fingerprint_at(5));
+  EXPECT_EQ(after.fingerprint_at(6), 0u);
+  EXPECT_TRUE(end_of({log + snapshot(3, 5)}).value().fingerprints.empty());
+  EXPECT_TRUE(end_of({log + snapshot(3, 50)}).value().fingerprints.empty());
+}
+
 TEST(Wal, LeavesOutATornRecord) {
   const std::string torn = entry(1, 10).substr(0, 10);
   EXPECT_EQ(end_of({kMember + entry(1, 9) + torn}).value().index, 9u);

@@ -1,0 +1,79 @@
+#include "tools/etcd_launcher/comparison.h"
+
+#include <gtest/gtest.h>
+
+namespace weir::launcher {
+namespace {
+
+using enum LogComparison::Step;
+using enum Presence;
+
+/// One of the members a, b and c. Its log has the given entries from index 1 on, and all are committed.
+struct Starter {
+  Starter(char name, const std::vector<std::uint64_t>& entries) {
+    config.self.name = {name};
+    for (const char other : {'a', 'b', 'c'})
+      if (other != name) config.others.push_back({{other}});
+    for (const std::uint64_t entry : entries) log.fingerprints[++log.commit] = entry;
+  }
+
+  /// Reads the notices of those that wait. The rest of the members are as `rest` says.
+  LogComparison::Step look(const std::vector<const Starter*>& waiting, Presence rest = unreachable) {
+    Survey survey{.others = {rest, rest}};
+    for (const Starter* starter : waiting) {
+      const std::size_t other = starter->config.self.name == config.others[0].name ? 0 : 1;
+      survey.others[other] = comparing;
+      survey.notices[other] = starter->comparison.notice();
+    }
+    return comparison.consider(survey);
+  }
+
+  Config config;
+  LogEnd log;
+  LogComparison comparison{config, log};
+};
+
+TEST(LogComparison, AMemberThatIsAloneWaits) { EXPECT_EQ(Starter('a', {1}).look({}), await_others); }
+
+TEST(LogComparison, AMemberJoinsOneThatRunsAndLetsTwoElectALeader) {
+  Starter a('a', {1});
+  EXPECT_EQ(a.comparison.consider({.others = {has_data, unreachable}}), start);
+  EXPECT_EQ(a.comparison.consider({.others = {empty, unreachable}}), start);
+  EXPECT_EQ(a.look({}, has_data), await_election);
+}
+
+TEST(LogComparison, ALogThatIsOnlyBehindAgreesAndNeitherStartsBeforeTheOtherKnows) {
+  Starter a('a', {1, 2, 3}), b('b', {1, 2});
+  EXPECT_EQ(b.look({&a}), await_verdict);
+  EXPECT_EQ(a.look({&b}), await_verdict);
+  EXPECT_EQ(b.look({&a}), start);
+  EXPECT_EQ(a.look({&b}), start);
+}
+
+TEST(LogComparison, AnEntryThatIsNoLongerKeptShowsNoFork) {
+  Starter a('a', {1, 7, 8}), b('b', {1, 2});
+  a.log.fingerprints.erase(2);
+  a.look({&b});
+  EXPECT_EQ(b.look({&a}), start);
+}
+
+TEST(LogComparison, AForkedMemberStaysOutWhileTheOthersStartAndRestart) {
+  for (const auto& forked : std::vector<std::vector<std::uint64_t>>{{1, 7}, {1, 7, 8}, {1, 7, 8, 9}}) {
+    Starter a('a', forked), b('b', {1, 2, 3}), c('c', {1, 2, 3});
+    a.look({&b});
+    EXPECT_NE(b.look({&a}), start);
+    EXPECT_EQ(a.look({&b}), stay_apart);
+    EXPECT_EQ(b.look({&a}), stay_apart);
+
+    c.look({&a, &b});
+    a.look({&b, &c});
+    EXPECT_EQ(b.look({&a, &c}), start);
+    EXPECT_EQ(c.look({&a}, has_data), start);
+    EXPECT_EQ(a.look({&c}, has_data), stay_apart);
+    EXPECT_EQ(a.look({}, has_data), stay_apart);
+    EXPECT_EQ(a.look({}, unreachable), stay_apart);
+  }
+}
+
+}  // namespace
+}  // namespace weir::launcher
