@@ -13,8 +13,13 @@ Two mistakes made a challenger exit although the holder was dead. A peer that wo
 that had not had time to fail, so its wait now begins again after a pause, and with each new membership. And a flag that etcd had lost
 looked like one that had been cleared, so only a membership that is newer than the flag now counts as a refusal.
 
-**Test.** `Identity.AReplacedMachineThatBootsEmptyDoesNotDisplaceAHolderThatIsCutOffFromEtcd` and `TimeWithoutEtcdDoesNotCount...`;
-`APeerThatWasPausedDoesNotAnswer...` and `ABrokerMovesBackAlthoughEtcdLosesItsChallenge`.
+A holder that was paused, restarting or wholly cut off for seven seconds still lost its name, and with it a copy of its logs. No wait
+tells such a holder from a dead one, so silence no longer gives the name to an empty disk at a former address. That disk logs
+`name_withheld`, and waits until the holder answers or an operator retires it.
 
-**Cost.** Every broker dials a holder while it is challenged. One that nobody can reach for the whole wait cannot be told from a dead
-one, and loses the name. That counts as the loss of its disk, whose files are left alone (`Identity.ExpectedToFailAHolderThatIsPaused...`).
+**Test.** `Identity.AReplacedMachineThatBootsEmptyDoesNotDisplaceAHolderThatIsCutOffFromEtcd` and `TimeWithoutEtcdDoesNotCount...`;
+`APeerThatWasPausedDoesNotAnswer...` and `ABrokerMovesBackAlthoughEtcdLosesItsChallenge`; `AHolderThatIsPausedKeepsItsName...` and
+`AHolderThatRestartsSlowlyKeepsItsName...`.
+
+**Cost.** Every broker dials a holder while it is challenged. Moving a broker back to a former address with an empty folder now takes
+`weir drain --retire` and `--undo`, or else a port that the broker has never had. No format changes.

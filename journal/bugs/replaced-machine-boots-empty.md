@@ -8,9 +8,9 @@ could put both copies of a log out of use.
 
 **Fix.** The membership lists each name's former addresses. An empty disk at one of them does not take the name at once, but sets
 a flag. A live holder clears it. The challenger then marks its folder as that of a replaced broker, and exits. If the flag stands
-for ten times `heartbeat_timeout`, the holder is down, and the name moves back.
+for ten times `heartbeat_timeout`, and an operator has retired the holder, the name moves back.
 
 **Test.** `Identity.AReplacedMachineThatBootsEmptyDoesNotDisplaceALiveHolder` and `ABrokerMovesBackToItsFormerAddress...`.
 
 **Cost.** A member has two more fields. Moving a broker back to a former address takes seven seconds longer, and the holder must
-be stopped first. A holder that cannot use etcd [needed another fix](holder-without-etcd-loses-its-name.md).
+be stopped and retired first. A holder that cannot use etcd [needed another fix](holder-without-etcd-loses-its-name.md).

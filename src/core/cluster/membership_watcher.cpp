@@ -101,7 +101,16 @@ bool MembershipWatcher::has_won_challenge(Membership membership, BrokerId id, co
       now - std::exchange(challenge_seen_at_, now) > context_.settings.heartbeat_timeout + 2 * kLongestRoundTrip;
   if (std::exchange(challenge_revision_, current.revision) != current.revision || was_interrupted)
     challenge_won_at_ = now + patience();
-  return now >= challenge_won_at_;
+  if (now < challenge_won_at_) return false;
+  if (is_displaced_in(membership) || listed.retired) return true;
+  // The holder may only be paused, and its disk may be needed. Ours has nothing to offer in its place.
+  if (!std::exchange(has_reported_wait_, true)) {
+    context_.telemetry.notice("name_withheld",
+                              "this broker was replaced by the one at " + listed.peer_address +
+                                  ", which does not answer but may have data. If that one is gone for good, "
+                                  "retire it with weir drain --retire, or give this one a new address or port");
+  }
+  return false;
 }
 
 /// A rebuild cannot end without this broker's name, and no flag can be set until it has. So only the call counts.

@@ -15,7 +15,8 @@ namespace weir {
 /// An empty disk at a former address may be a replaced machine that was wiped, or an operator moving the broker back.
 /// So it *challenges* the holder, and so does a disk whose process was displaced by another at the same address. The
 /// challenger calls the holder and sets a flag in the membership. It gets the name only if the holder does not answer,
-/// and neither the holder nor a peer that is linked to it clears the flag.
+/// and neither the holder nor a peer that is linked to it clears the flag. Silence is not enough for an empty disk,
+/// which also waits until an operator has retired the holder.
 class MembershipWatcher {
  public:
   /// What the watcher needs from the rest of the broker.
@@ -64,7 +65,7 @@ class MembershipWatcher {
   const Member self_;
   const Membership founders_;
   HolderProbe probe_;
-  bool enrolling_ = false, is_answering_ = false, has_won_ = false;
+  bool enrolling_ = false, is_answering_ = false, has_won_ = false, has_reported_wait_ = false;
   Directory::Revision flag_set_at_ = 0;         ///< The write with which this process challenged the holder, if it has.
   Directory::Revision challenge_revision_ = 0;  ///< Of the last membership in which a challenge was seen to stand.
   Instant challenge_won_at_ = kNever, challenge_seen_at_;

@@ -37,6 +37,14 @@ class Identity : public Story {
     return successor;
   }
 
+  /// Does as an operator who moves a1 back to a former address, where it has been started with an empty folder.
+  void retire_the_holder_until_the_name_has_moved(Machine& asked) {
+    command(asked, R"({"op":"drain","broker":"a1","state":"retired"})");
+    pass(20s);
+    command(asked, R"({"op":"drain","broker":"a1","state":"active"})");
+    pass(5s);
+  }
+
   void expect_to_exit_unnoticed(Machine& old) {
     count_notices();
     pass(5s);
@@ -228,7 +236,7 @@ TEST_F(Identity, ABrokerMovesBackToItsFormerAddressOnceTheHolderIsDown) {
   successor.gone = successor.is_replaced = true;
   old.gone = old.is_replaced = false;
   start_empty({&old});
-  pass(20s);
+  retire_the_holder_until_the_name_has_moved(edge());
   until_replicated();
   EXPECT_GT(cluster->report().roles_of("a1"), 0);
   successor.start();
@@ -255,6 +263,7 @@ TEST_F(Identity, ABrokerMovesBackAlthoughEtcdLosesItsChallenge) {
   for (Machine* machine : others) machine->start();
   pass(20s);
   ASSERT_TRUE(old.up());
+  retire_the_holder_until_the_name_has_moved(edge());
   until_replicated();
   EXPECT_GT(cluster->report().roles_of("a1"), 0);
 }
@@ -275,24 +284,42 @@ TEST_F(Identity, APeerThatWasPausedDoesNotAnswerForAHolderThatIsDead) {
   backup().process().resume();
   pass(20s);
   ASSERT_TRUE(old.up());
+  retire_the_holder_until_the_name_has_moved(edge());
   until_replicated();
   EXPECT_GT(cluster->report().roles_of("a1"), 0);
 }
 
-// A known issue: nothing tells a holder that is out of reach from one that is dead.
-TEST_F(Identity, ExpectedToFailAHolderThatIsPausedKeepsItsNameFromAWipedFormerMachine) {
+TEST_F(Identity, AHolderThatIsPausedKeepsItsNameFromAWipedFormerMachine) {
   begin();
   keep_busy(publisher(), subscriber());
   Machine& old = primary();
   old.crash();
   Machine& successor = replace_primary();
   successor.process().pause();
+  count_notices();
   start_empty({&old});
   pass(20s);
+  EXPECT_EQ(said["a1"]["name_withheld"], 1);
   successor.process().resume();
   pass(5s);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(successor.up()));
+  EXPECT_TRUE(successor.up());
   EXPECT_NE(old.up(), successor.up());
+}
+
+TEST_F(Identity, AHolderThatRestartsSlowlyKeepsItsNameFromAWipedFormerMachine) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  Machine& old = primary();
+  old.crash();
+  Machine& successor = replace_primary();
+  successor.crash();
+  start_empty({&old});
+  pass(20s);
+  successor.start();
+  pass(10s);
+  EXPECT_TRUE(successor.up());
+  EXPECT_FALSE(old.up());
+  until_replicated();
 }
 
 // A known issue: only a peer that meets both processes puts them in order.
