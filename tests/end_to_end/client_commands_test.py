@@ -323,6 +323,14 @@ class Operating(Case):
         self.expect(type="ack")
         self.expect_exit(0)
 
+    def test_an_order_that_fails_after_it_was_sent_says_that_it_may_still_act(self):
+        self.start("drain", "b", "--undo", "--json")
+        self.broker.reply(self.membership | {"revision": 7})
+        self.broker.reply({"error": {"code": "conflict", "message": "changed"}})
+        self.broker.reply({"error": {"code": "conflict", "message": "no answer"}})
+        self.assertIn("The outcome is unknown", json.loads(self.weir.stdout.readline())["message"])
+        self.expect_exit(1)
+
     def test_a_refusal_does_not_confirm_a_revocation(self):
         self.start("tenant", "revoke", "acme", "--json")
         self.broker.reply(self.membership)

@@ -10,8 +10,13 @@ namespace weir::admin {
 Reply give_order(ClientOptions cluster, const boost::json::value& question, const MakeOrder& make_order,
                  Timeout timeout) {
   Instant expiry;  // Until then, a copy of an order that has been given may still be obeyed.
-  const auto fail = [&expiry](const Error& error) {
-    if (error.code == Code::unavailable || error.code == Code::conflict) std::this_thread::sleep_until(expiry);
+  bool was_sent = false;
+  const auto fail = [&](Error error) {
+    if (!was_sent || (error.code != Code::unavailable && error.code != Code::conflict)) return error;
+    std::this_thread::sleep_until(expiry);
+    error.message +=
+        ". The outcome is unknown: the change may have been made, or may still be. Give this order or the opposite one "
+        "until it succeeds";
     return error;
   };
   for (Instant deadline = kNever;;) {
@@ -31,6 +36,7 @@ Reply give_order(ClientOptions cluster, const boost::json::value& question, cons
       (*order)["moment"] = *moment;
       expiry = Instant::clock::now() + kOrderLifetime;
     }
+    was_sent = true;
     Reply reply = send(*order);
     if (reply) return reply;
     if (reply.error().code != Code::conflict || Instant::clock::now() > deadline) return fail(reply.error());

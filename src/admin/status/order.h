@@ -14,7 +14,7 @@ using MakeOrder = std::function<Result<boost::json::object>(const boost::json::v
 /// a later one. If another change comes between the two steps, it starts again. Each request has `timeout`.
 ///
 /// The order also quotes the reply's "moment", and so expires. If its outcome is in doubt, this returns only once it
-/// has.
+/// has, and the error says so: the broker's own write may still be on its way to etcd.
 Reply give_order(ClientOptions cluster, const boost::json::value& question, const MakeOrder& make_order,
                  Timeout timeout);
 
