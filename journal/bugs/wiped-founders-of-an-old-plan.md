@@ -18,4 +18,6 @@ steps bring an acknowledged event back. `Identity.ExpectedToFailFoundersThatAreA
 **What failed.** No fix for the founding is possible. The founders have the same files as on the cluster's first day, their disks and
 etcd are as empty as then, and every process that knows better is down. So they see exactly what they saw then, and any rule that makes
 them wait now would have kept the cluster from ever forming. A permit that is used up by the first founding does not help, since the
-old plan has it unused. Nor can the two clusters be merged afterwards: each has given out the same offsets and IDs.
+old plan has it unused. Asking an operator to confirm every founding would tell the two apart, but a plan's commands must form a cluster
+unaided. A permit that expires leaves the fault open until then, and strands a plan that is first used later. A note of the later brokers
+beside the plan is lost with the machine, like the data folder. Nor can the two clusters be merged afterwards: each has given out the same offsets and IDs.

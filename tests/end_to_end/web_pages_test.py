@@ -34,6 +34,12 @@ class WebPages(WeirTest):
         if self.ask(self.etcd[0]["client"], "/v3/kv/put", EVIL, '{"key": "YQ==", "value": "YQ=="}').status == 200:
             self.skipTest("it failed, as expected: etcd took the write")
 
+    def test_a_foreign_page_is_not_yet_kept_from_opening_a_websocket_to_etcd(self):
+        """This shows the same issue, and is expected to fail too."""
+        self.up("--brokers", 2, "--sites", 1)
+        if self.ask(self.etcd[0]["client"], "/v3/kv/range", UPGRADE | EVIL).status == 101:
+            self.skipTest("it failed, as expected: etcd accepted the WebSocket")
+
 
 if __name__ == "__main__":
     unittest.main()
