@@ -59,8 +59,7 @@ class Announcement {
  public:
   Announcement(os::Descriptor socket, const tls::Context& tls, std::string_view text)
       : text_(text), server_([this](http::Server::Request, http::Server::Respond respond) {
-          const std::scoped_lock lock(mutex_);
-          respond({503, text_});
+          respond({503, current_text()});
         }) {
     static constexpr std::size_t kMaxPending = 128;
     std::vector<accept::Listener> listeners;
@@ -75,6 +74,11 @@ class Announcement {
   }
 
  private:
+  std::string current_text() {
+    const std::scoped_lock lock(mutex_);
+    return text_;
+  }
+
   std::mutex mutex_;
   std::string text_;
   http::Server server_;
