@@ -8,7 +8,8 @@ together with its state, which depends on every entry since the snapshot.
 
 **Fix.** When a stream's state is lost,
 only that starts afresh (`core/log/salvage.h`). The history is fetched from every broker in reach, and a placeholder stands for each range that nobody
-has. Below a gap it goes on only from an entry that is known to be saved, or whose epoch or count fits, which keeps abandoned branches out. Without `--empty`, a session that had passed the lost entries goes on undisturbed.
+has. Below a gap it goes on only from an entry that is known [not to have been abandoned](recover-takes-an-abandoned-branch.md).
+Without `--empty`, a session that had passed the lost entries goes on undisturbed.
 A session that has a gap and no filters stays behind when it is opened again, where it used to break an invariant and stop its broker.
 A session that has met a gap cannot close cleanly either: it gets the rest of what it is owed, and then `data_lost`.
 
@@ -19,10 +20,7 @@ A session that has met a gap cannot close cleanly either: it gets the rest of wh
 state advertises any event from then on. `CopyState` has one more field.
 
 **What failed.** The stream's open publishers end with `data_lost`, since the lost entry may have said which of their events were taken. A session group that
-has lost an entry still needs `--empty`, since the entry may have changed any session's filters. If several entries in a row are lost where an epoch begins, nothing may show which
-branch came before, and the older events are then given up too.
-Once the first entries of an epoch are lost, nothing says where it branched from the one before. The recovery goes by the entries' counts, which can
-leave out intact events, or take in an abandoned one that was never answered.
+has lost an entry still needs `--empty`, since the entry may have changed any session's filters.
 
 Sending a session the intact events beyond a gap was built, and then undone. The subscriber got them before it heard of the gap, so it could act on them in the
 belief that it had missed nothing. The promise check caught that as a `hole`. To tell it first would take a new message, which no present client would heed. So a

@@ -13,7 +13,7 @@ namespace weir {
 
 /// The directory's record of which brokers hold a log.
 struct Placement {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10};
   Directory::Revision revision = 0;  ///< Zero: the log has never been placed, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;
@@ -21,6 +21,10 @@ struct Placement {
   std::uint64_t replication_id = 0;  ///< Names the pairing in which the two were brought into step for this epoch.
   Offset saved = 0;                  ///< A copy that ends before this has lost acknowledged entries.
   std::uint32_t reset_count = 0;     ///< How many times an operator has restarted the log from nothing.
+  /// For a stream, the last entry of each epoch that it still had when this was proposed, oldest first. Only a recovery
+  /// reads these (core/log/salvage.h).
+  std::vector<Offset> epoch_ends = {};
+  BrokerId proposed_by_primary = kNoBroker;  ///< The broker that proposed this, if it was leading the log then.
 
   bool names(BrokerId broker) const { return broker == primary || broker == backup; }
   BrokerId partner_of(BrokerId broker) const { return broker == primary ? backup : primary; }

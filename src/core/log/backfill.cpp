@@ -52,11 +52,11 @@ bool Backfill::has_asked_everyone() const {
   return hole && sought_in_vain_ == hole->newest;
 }
 
-Offset Backfill::newest_below_elsewhere() const {
-  Offset newest = 0;
+std::map<BrokerId, Offset> Backfill::newest_below_elsewhere() const {
+  std::map<BrokerId, Offset> newest;
   for (const Refusal& refusal : refusals_)
     if (refusal.offset == sought_in_vain_ && refusal.newest_below < refusal.offset)
-      newest = std::max(newest, refusal.newest_below);
+      newest[refusal.holder] = refusal.newest_below;
   return newest;
 }
 

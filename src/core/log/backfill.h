@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <vector>
 
 #include "core/log/messages.h"
@@ -29,8 +30,8 @@ class Backfill {
   bool was_refused_by(BrokerId holder) const;
   /// Whether every broker has said so, or is down.
   bool has_asked_everyone() const;
-  /// The newest entry below that one which any of them has, or zero.
-  Offset newest_below_elsewhere() const;
+  /// The newest entry below that one which each of them has, or zero.
+  std::map<BrokerId, Offset> newest_below_elsewhere() const;
   /// Whether the copy stays incomplete for want of room.
   bool lacks_room() const { return stopped_at_ == storage_.local_log().start() && !storage_.local_log().is_complete(); }
 

@@ -33,12 +33,6 @@ void CopyInquiry::on(Link from, const PlacementUpdate& update) {
   if (update.answer == question_) answers_[from.peer] = update.copy;
 }
 
-std::vector<CopyState> CopyInquiry::copies_elsewhere() const {
-  std::vector<CopyState> copies;
-  for (const auto& [broker, copy] : answers_) copies.push_back(copy);
-  return copies;
-}
-
 Error CopyInquiry::judge(const CopyState& ours, bool empty) const {
   std::map<BrokerId, CopyState> copies = answers_;
   copies[context_.cluster.self] = ours;

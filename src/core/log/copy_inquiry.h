@@ -20,7 +20,7 @@ class CopyInquiry {
   void on(Link from, const replication::PlacementUpdate& update);
   /// Returns an error if going on from our own copy, or from nothing if `empty` is set, would give up a better one.
   Error judge(const replication::CopyState& ours, bool empty) const;
-  std::vector<replication::CopyState> copies_elsewhere() const;
+  const std::map<BrokerId, replication::CopyState>& copies_elsewhere() const { return answers_; }
 
  private:
   Context& context_;

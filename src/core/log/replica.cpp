@@ -277,6 +277,8 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
   next.replication_id = partner.proposal_token();
   next.saved = is_leading() ? local_log().saved() : local_log().head();
   WEIR_CHECK(!learner_ || partner.progress().flushed >= next.saved);
+  if (context_.cluster.membership.is_stream(id())) next.epoch_ends = epoch_ends_of(local_log());
+  next.proposed_by_primary = is_leading() ? self : kNoBroker;
   // An earlier process may have started the state afresh on an operator's order, and died before it could say so.
   const bool was_reset = epoch_of(local_log().head()) >= placement_.epoch + kEpochsSkippedByForce;
   next.reset_count = std::max(forced_reset_count().value_or(0), placement_.reset_count + was_reset);
@@ -339,6 +341,7 @@ Replica::Status Replica::status() const {
   const BrokerId self = context_.cluster.self;
   Status status{"spare", "keeping a copy", kNoBroker, local_log().is_complete() && is_trusted(), false};
   if (follower()) status.state = "catching up as a learner";
+  if (salvage_ && backfill_.lacks_room()) status.state = "no room for the history";
   if (!placement_.names(self)) return status;
   status.role = placement_.primary == self ? "primary" : "backup";
   status.partner = placement_.partner_of(self);

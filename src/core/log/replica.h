@@ -259,7 +259,7 @@ class Replica {
   replica_state::Any state_;
   bool may_skip_lost_entries_ = false;  ///< An operator has said that the copies which are out of reach are gone.
   std::list<Inquiry> inquiries_;
-  std::vector<replication::CopyState> copies_elsewhere_;  ///< What the latest inquiry found.
+  std::map<BrokerId, replication::CopyState> copies_elsewhere_;  ///< What the latest inquiry found.
   std::optional<Salvage> salvage_;
 
   // A change of placement that we are making. Only Founding, TakingOver and Leading make one.

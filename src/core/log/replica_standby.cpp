@@ -251,8 +251,10 @@ bool Replica::is_fetching_history() const {
 }
 
 CopyState Replica::copy_state() const {
-  return {local_log().head(),    local_log().saved(),    placement_.names(context_.cluster.self) && status().complete,
-          is_fetching_history(), flaw_in_copy().empty(), std::max(local_log().furthest(), local_log().spoiled())};
+  return {
+      local_log().head(),         local_log().saved(),    placement_.names(context_.cluster.self) && status().complete,
+      is_fetching_history(),      flaw_in_copy().empty(), std::max(local_log().furthest(), local_log().spoiled()),
+      local_log().history_bytes()};
 }
 
 void Replica::compare_copies(bool empty, std::function<void(const Error&)> done) {
@@ -277,22 +279,27 @@ Error Replica::force(bool empty) {
   }
   if (is_leading() || follower() || proposal_ || (is_trusted() && local_log().is_complete()))
     return {Code::invalid_request, "this log is working, or is recovering by itself"};
-  std::vector<CopyState> copies = std::exchange(copies_elsewhere_, {});
-  copies.push_back(copy_state());
+  std::map<BrokerId, CopyState> copies = std::exchange(copies_elsewhere_, {});
+  const CopyState& ours = copies[context_.cluster.self] = copy_state();
   Salvage salvage(storage_, placement_, copies);
   // Without `empty`, the copy must reach as far as the log did, even if damage has left holes in it.
   const std::string flaw = flaw_in_copy();
   const bool has_only_holes = salvage.is_possible() && placement_.names(context_.cluster.self) && has_history() &&
-                              copies.back().newest >= std::max(last_needed(), salvage.newest());
+                              ours.newest >= std::max(last_needed(), salvage.newest());
   if (!empty && !flaw.empty() && !has_only_holes)
     return {Code::data_lost, flaw + "; recover the log on one of its holders, or start it empty if neither is left"};
+  if (const BrokerId fuller = salvage.holder_of_more_than_fits(); empty && fuller != kNoBroker) {
+    const std::string name = context_.cluster.name_of(fuller);
+    return {Code::disk_full, "this broker has no room for the events that are left on " + name +
+                                 ", so nothing was done; make room here, or recover the log on " + name};
+  }
   const bool is_state_lost = empty || !flaw.empty();
   enter<TakingOver>(Cause::forced).forced_reset_count = placement_.reset_count + is_state_lost;
   proposal_tokens_.clear();
   may_skip_lost_entries_ = !is_state_lost || salvage.is_possible();
   salvage_.reset();
   // The new log begins above every offset of the old one, so a reader of the old log finds a gap before it.
-  const Offset newest = std::max(copies.back().newest, salvage.newest());
+  const Offset newest = std::max(ours.newest, salvage.newest());
   const Epoch fresh_epoch = std::max(placement_.epoch, epoch_of(newest)) + kEpochsSkippedByForce;
   if (is_state_lost && salvage.is_possible()) {
     salvage_.emplace(std::move(salvage)).begin(fresh_epoch, /*is_end_lost=*/empty);

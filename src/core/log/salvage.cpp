@@ -6,22 +6,63 @@
 
 namespace weir {
 
-Salvage::Salvage(ReplicaStorage& storage, const Placement& placement, std::span<const replication::CopyState> copies)
-    : storage_(storage), known_{0, placement.saved, storage.local_log().saved_and_applied()} {
+std::vector<Offset> epoch_ends_of(const LocalLog& local_log) {
+  std::vector<Offset> ends{local_log.head()};
+  while (ends.size() < kMostEpochEnds && ends.back() > local_log.trimmed() && epoch_of(ends.back()) > 0) {
+    const LocalLog::Iterator first_of_epoch = local_log.after(offset_at(epoch_of(ends.back()), 0) - 1);
+    WEIR_CHECK(first_of_epoch != local_log.end());
+    if (first_of_epoch->previous <= local_log.trimmed()) break;
+    ends.push_back(first_of_epoch->previous);
+  }
+  std::ranges::reverse(ends);
+  return ends;
+}
+
+Salvage::Salvage(ReplicaStorage& storage, Placement placement, const std::map<BrokerId, replication::CopyState>& copies)
+    : storage_(storage),
+      placement_(std::move(placement)),
+      known_{0, placement_.saved, storage.local_log().saved_and_applied()} {
+  for (const auto& [holder, copy] : copies)
+    if (is_plausible(copy.saved) && is_plausible(copy.newest)) known_.insert(copy.saved);
+  is_placement_last_ = placement_.revision != 0 && epoch_of(newest()) <= placement_.epoch;
   bool has_entries = false;
-  for (const replication::CopyState& copy : copies) {
+  for (const auto& [holder, copy] : copies) {
     if (!is_plausible(copy.saved) || !is_plausible(copy.newest)) continue;
     has_entries |= copy.newest != 0;
-    known_.insert(copy.saved);
-    // No later primary has abandoned an entry of the last epoch.
-    if (placement.revision != 0 && epoch_of(copy.newest) == placement.epoch) known_.insert(copy.newest);
+    known_.insert(without_abandoned(copy.newest, holder));
+    if (copy.history_bytes <= largest_bytes_) continue;
+    largest_holder_ = holder;
+    largest_bytes_ = copy.history_bytes;
   }
   is_possible_ = has_entries && newest() != 0 && !storage.state_machine().placeholder().empty();
 }
 
+Offset Salvage::without_abandoned(Offset entry, BrokerId holder) const {
+  if (is_last_epoch_or_led_into_it(epoch_of(entry), holder)) return entry;
+  Offset newest = 0;
+  for (const Offset end : placement_.epoch_ends)
+    if (epoch_of(end) <= epoch_of(entry)) newest = std::max(newest, std::min(end, entry));
+  return newest;
+}
+
+/// No later primary has abandoned an entry of the last epoch. The one before may have gone on beyond its listed end,
+/// while the directory decided. The last epoch then began after every entry that its own primary had, and if that
+/// broker led both, nobody has any other.
+bool Salvage::is_last_epoch_or_led_into_it(Epoch epoch, BrokerId holder) const {
+  if (!is_placement_last_) return false;
+  if (epoch == placement_.epoch) return true;
+  const BrokerId proposer = placement_.proposed_by_primary;
+  return proposer != kNoBroker && !placement_.epoch_ends.empty() && epoch == epoch_of(placement_.epoch_ends.back()) &&
+         (holder == placement_.primary || proposer == placement_.primary);
+}
+
+BrokerId Salvage::holder_of_more_than_fits() const {
+  const std::uint64_t lacking = largest_bytes_ - std::min(largest_bytes_, storage_.local_log().history_bytes());
+  return is_possible_ && lacking > storage_.services().journal.room_for_history() ? largest_holder_ : kNoBroker;
+}
+
 void Salvage::begin(Epoch epoch, bool is_end_lost) {
   WEIR_CHECK(is_possible_ && epoch > epoch_of(newest()));
-  is_end_lost_ = is_end_lost;
   // A count of zero says that the log has been started afresh, and that nothing beyond is owed to its old readers.
   const Offset head = offset_at(epoch, is_end_lost ? 0 : count_of(newest()) + 1);
   LocalLog& local_log = storage_.local_log();
@@ -34,18 +75,14 @@ void Salvage::begin(Epoch epoch, bool is_end_lost) {
 
 bool Salvage::skip_gap(const Backfill& backfill) {
   LocalLog& local_log = storage_.local_log();
-  const Offset missing = local_log.start();
-  // An order to start afresh must work even here, where there is no room for what could have been kept.
-  if (is_end_lost_ && backfill.lacks_room()) {
-    local_log.trim(missing);
-    return true;
-  }
   if (local_log.is_complete() || !backfill.has_asked_everyone()) return false;
-  const Offset nearest = std::max(local_log.newest_below(missing), backfill.newest_below_elsewhere());
-  // Counts go on from one epoch to the next, so the predecessor of an epoch's first entry can be recognised too.
-  const bool belongs = epoch_of(nearest) == epoch_of(missing) || count_of(nearest) + 1 == count_of(missing);
-  const Offset previous =
-      std::max({belongs ? nearest : 0, *std::prev(known_.lower_bound(missing)), local_log.trimmed()});
+  const Offset missing = local_log.start();
+  std::map<BrokerId, Offset> nearest = backfill.newest_below_elsewhere();
+  nearest[storage_.services().context.cluster.self] = local_log.newest_below(missing);
+  Offset previous = std::max(*std::prev(known_.lower_bound(missing)), local_log.trimmed());
+  // An epoch has one primary, so all its entries lie on one branch.
+  for (const auto& [holder, entry] : nearest)
+    previous = std::max(previous, epoch_of(entry) == epoch_of(missing) ? entry : without_abandoned(entry, holder));
   local_log.prepend(previous, storage_.state_machine().placeholder());
   return true;
 }

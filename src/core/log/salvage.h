@@ -1,26 +1,35 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "core/log/backfill.h"
 
 namespace weir {
 
+/// A placement lists the ends of so many epochs at most, which keeps it small however often the log moves.
+inline constexpr std::size_t kMostEpochEnds = 64;
+
+/// The head of a complete copy, after the last entries of the earlier epochs that have not been trimmed.
+std::vector<Offset> epoch_ends_of(const LocalLog& local_log);
+
 /// Keeps the events that are left of a stream when an operator orders its recovery, and no copy has all the entries
 /// that its state needs. The state starts afresh at a new head. The history is then fetched from any broker that has
 /// some of it, and a placeholder stands for each range that nobody has. A Replica owns one from the order until that is
-/// done.
+/// done. If the history does not fit on the disk, it waits for room.
 ///
-/// A copy may have entries of a branch that was abandoned, which should not be delivered. So the history goes on below
-/// a gap only from a saved entry, from one of the same epoch as the gap, or from one whose count comes just before it.
-/// The last is a guess, which is wrong if the entry with that count was abandoned and its replacement is lost too.
+/// A copy may have entries of a branch that was abandoned, which must not be delivered. In the log, only an epoch's
+/// first entry says where the one before ended, and that may be the entry which is lost. So the placement says it too,
+/// and below a gap the history goes on only from an entry that is known to belong to it.
 class Salvage {
  public:
   /// `copies` are those of all brokers in reach, ours among them.
-  Salvage(ReplicaStorage& storage, const Placement& placement, std::span<const replication::CopyState> copies);
+  Salvage(ReplicaStorage& storage, Placement placement, const std::map<BrokerId, replication::CopyState>& copies);
 
   /// Whether the log is a stream, and some copy has any of its entries.
   bool is_possible() const { return is_possible_; }
+  /// The broker with the largest copy, if what ours lacks of that would not fit on our disk. Otherwise kNoBroker.
+  BrokerId holder_of_more_than_fits() const;
   /// Moves the head to a new entry of that epoch. If `is_end_lost`, that entry tells every reader that events are gone.
   void begin(Epoch epoch, bool is_end_lost);
   /// Returns true if it has given up the range that the copy lacks next.
@@ -29,9 +38,18 @@ class Salvage {
   Offset newest() const { return *known_.rbegin(); }
 
  private:
+  /// Takes an entry that `holder` has. Returns it if the placement shows that it was not abandoned, and otherwise the
+  /// end of the nearest epoch below it, or zero.
+  Offset without_abandoned(Offset entry, BrokerId holder) const;
+  bool is_last_epoch_or_led_into_it(Epoch epoch, BrokerId holder) const;
+
   ReplicaStorage& storage_;
+  Placement placement_;
   std::set<Offset> known_;  ///< Entries that belong to the history, whether or not anybody has them.
-  bool is_possible_ = false, is_end_lost_ = false;
+  BrokerId largest_holder_ = kNoBroker;
+  std::uint64_t largest_bytes_ = 0;
+  bool is_possible_ = false;
+  bool is_placement_last_ = false;  ///< No copy shows that the log has had a later one.
 };
 
 }  // namespace weir

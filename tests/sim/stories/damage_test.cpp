@@ -1,6 +1,7 @@
 // Disks that fail to read, flip bits or lose files. Whatever is intact on either holder must reach its subscribers.
 
 #include "admin/status/recovery_check.h"
+#include "core/log/salvage.h"
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
@@ -8,6 +9,8 @@
 
 namespace weir::sim {
 namespace {
+
+constexpr const char* kStartAfresh = R"({"op":"recover","log":"stream-0","empty":true})";
 
 /// A session is away, and the stream keeps forty events for it in several segments.
 class DamagedDisk : public Story {
@@ -400,7 +403,10 @@ TEST_F(DamagedDisk, ASessionThatClosesAfterAGapIsToldOfIt) {
   until([&] { return back.received().size() == 10; }, "the events before the gap");
   back.close();
   EXPECT_EQ(ending_of(back), Code::data_lost);
-  EXPECT_EQ(ending_of(successor(back)), Code::data_lost);
+  EXPECT_EQ(back.received(), first_events(10));
+  Subscriber& next = successor(back);
+  EXPECT_EQ(ending_of(next), Code::data_lost);
+  EXPECT_THAT(next.received(), testing::IsSubsetOf(first_events(10)));
 }
 
 TEST_F(DamagedDisk, AnOperatorsOrderGivesUpNoEntryThatCanBeReadAgain) {
@@ -444,7 +450,7 @@ TEST_F(NewerThanTheSnapshot, EntriesCanBeGivenUpAndTheRestKept) {
 
 TEST_F(NewerThanTheSnapshot, TheRestIsKeptEvenIfTheLogIsStartedAfresh) {
   lose_on_both_holders({35});
-  command(backup(), R"({"op":"recover","log":"stream-0","empty":true})");
+  command(backup(), kStartAfresh);
   until_replicated();
   acknowledged(publisher("later", "a4").publish({"red"}));
   expect_a_loss_after(35);
@@ -495,17 +501,35 @@ TEST_F(NewerThanTheSnapshot, TheRestIsKeptOnFullDisks) {
   expect_a_loss_after(35);
 }
 
-TEST_F(NewerThanTheSnapshot, ALogIsStartedAfreshOnABrokerThatHasNoRoomForTheRest) {
+TEST_F(NewerThanTheSnapshot, ABrokerThatHasNoRoomForTheRestRefusesToStartTheLogAfresh) {
   lose_on_both_holders({35});
   replacement().drive().set_free(kLessThanTheHistory);
-  command(replacement(), R"({"op":"recover","log":"stream-0","empty":true})");
-  pass(5s);
-  until_replicated();
+  EXPECT_THAT(cluster->ask(replacement(), kStartAfresh),
+              testing::AllOf(testing::HasSubstr("disk_full"), testing::ContainsRegex("recover the log on a[12]")));
   replacement().drive().set_full(false);
-  Subscriber& back = successor(*absent);
-  EXPECT_EQ(ending_of(back), Code::data_lost);
-  // This is a known issue.
-  EXPECTED_TO_FAIL(EXPECT_EQ(back.received(), first_events(35)));
+  command(primary(), kStartAfresh);
+  until_replicated();
+  expect_a_loss_after(35);
+}
+
+/// The parameter says whether the operator then makes room, or gives the order to another broker.
+class RoomRunsOutDuringARecovery : public NewerThanTheSnapshot, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, RoomRunsOutDuringARecovery, testing::Bool());
+
+TEST_P(RoomRunsOutDuringARecovery, AndNothingIsGivenUpForThat) {
+  lose_on_both_holders({35});
+  cluster->on_notice = [this](Machine& machine, std::string_view what) {
+    if (what == "recovery_forced") machine.drive().set_free(kLessThanTheHistory);
+  };
+  command(replacement(), kStartAfresh);
+  cluster->on_notice = {};
+  pass(5s);
+  EXPECT_THAT(cluster->ask(replacement(), R"({"op":"report"})"), testing::HasSubstr("no room for the history"));
+  if (!GetParam()) command(primary(), kStartAfresh);
+  pass(2s);
+  replacement().drive().set_full(false);
+  until_replicated();
+  expect_a_loss_after(35);
 }
 
 /// This shows a known issue.
@@ -546,20 +570,44 @@ TEST_F(NewerThanTheSnapshot, ASessionGroupCannotYetGiveUpOneEntry) {
   until_replicated();
 }
 
-/// The stream fails over twice, and then every entry of its last epochs is damaged on both holders.
+/// The entries with which an epoch begins are damaged on both holders, so the log no longer says what came before.
 class TheStartOfAnEpoch : public DamagedDisk {
  protected:
-  void lose_entries_from_epoch(Epoch first) {
-    const std::array holders{&replacement(), &broker("a4")};
+  /// Returns the broker that was the primary.
+  Machine& lose_entries(const std::function<bool(Offset)>& is_lost) {
+    return lose_entries_on({&holder(kStream, "primary"), &holder(kStream, "backup")}, is_lost);
+  }
+  Machine& lose_entries_on(std::array<Machine*, 2> holders, const std::function<bool(Offset)>& is_lost) {
     for (Machine* holder : holders) holder->crash(Crash::power_cut);
     for (Machine* holder : holders) {
       for (const StoredRecord& record : records_on(holder->drive()))
-        if (record.log == LogId{0} && record.is_entry() && epoch_of(record.offset) >= first)
+        if (record.log == LogId{0} && record.is_entry() && is_lost(record.offset))
           spoil(holder->drive(), record, world.random());
       holder->start();
     }
+    return *holders[0];
+  }
+  void start_afresh_on(Machine& machine) {
     pass(5s);
-    command(broker("a4"), R"({"op":"recover","log":"stream-0","empty":true})");
+    command(machine, kStartAfresh);
+  }
+  void lose_entries_from_epoch(Epoch first) {
+    lose_entries([=](Offset offset) { return epoch_of(offset) >= first; });
+    start_afresh_on(broker("a4"));
+  }
+  void publish_three_more() {
+    Publisher& later = publisher("later", "a4");
+    for (int event = 0; event < 3; ++event) acknowledged(later.publish({"red"}));
+    later.app().kill();
+  }
+  /// Each restart of the backup begins one.
+  void begin_epochs(std::size_t count) {
+    for (; count > 0; --count) {
+      Machine& restarting = holder(kStream, "backup");
+      restarting.crash();
+      restarting.start();
+      until_replicated();
+    }
   }
   void fail_over_twice(const std::function<void()>& in_between = [] {}) {
     store_events();
@@ -580,50 +628,74 @@ TEST_F(TheStartOfAnEpoch, MayBeLostAndTheEventsOfEarlierEpochsAreKept) {
   expect_a_loss_after(serials.size());
 }
 
-/// This shows a known issue. Nothing that is left says that the newest of the older entries was not abandoned.
-TEST_F(TheStartOfAnEpoch, CanStillCostOlderEventsIfSeveralEntriesAreLost) {
-  fail_over_twice([this] {
-    Publisher& later = publisher("later", "a4");
-    for (int event = 0; event < 3; ++event) acknowledged(later.publish({"red"}));
-    later.app().kill();
-  });
+TEST_F(TheStartOfAnEpoch, CostsNoOlderEventsEvenIfSeveralEntriesAreLost) {
+  fail_over_twice([this] { publish_three_more(); });
   lose_entries_from_epoch(2);
+  expect_a_loss_after(serials.size());
+}
+
+/// This shows a known issue. Nothing that is left says where the first epoch ended.
+TEST_F(TheStartOfAnEpoch, CanStillCostOlderEventsIfThePlacementNoLongerListsIt) {
+  plan.settings.segment_bytes = 1 << 20;
+  fail_over_twice();
+  begin_epochs(kMostEpochEnds);
+  start_afresh_on(lose_entries([](Offset offset) { return epoch_of(offset) == 2; }));
   Subscriber& back = successor(*absent);
   EXPECT_EQ(ending_of(back), Code::data_lost);
   EXPECTED_TO_FAIL(EXPECT_EQ(back.received(), serials));
 }
 
-/// This shows a known issue. The former primary's last entry passes for the predecessor of the second lost one.
-TEST_F(DamagedDisk, ARecoveryCanStillDeliverAnAbandonedEventThatWasNeverAnswered) {
+/// The parameter is the number of epochs that begin between the one which abandons the event and the damage.
+class AnAbandonedEvent : public TheStartOfAnEpoch, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, AnAbandonedEvent, testing::Values(0, 2));
+
+/// By its count, the former primary's last entry could be the predecessor of the second lost one.
+TEST_P(AnAbandonedEvent, IsNotDeliveredAfterARecovery) {
   plan.settings.segment_bytes = 1 << 20;
   store_events();
   absent->life().may_end_with = Code::data_lost;
   hold(primary().host(), backup().host());
-  const std::uint64_t abandoned = feed->publish({.topic = "red", .payload_bytes = 1000}).serial;
+  feed->publish({.topic = "red", .payload_bytes = 1000});
   pass(20ms);
   feed->app().kill();
-  primary().crash();
+  kill_for_good(primary());
   const Offset branch = record_of(primary(), 40).offset;
-  reset_link(primary(), backup());
+  pass(5s);
   release_all();
-  pass(5s);
-  Publisher& later = publisher("later", "a4");
-  for (int event = 0; event < 3; ++event) acknowledged(later.publish({"red"}));
-  later.app().kill();
-  const std::array holders{&holder(kStream, "primary"), &holder(kStream, "backup")};
-  for (Machine* holder : holders) holder->crash(Crash::power_cut);
-  for (Machine* holder : holders) {
-    for (const StoredRecord& record : records_on(holder->drive()))
-      if (record.log == LogId{0} && record.is_entry() && count_of(record.offset) - count_of(branch) <= 1)
-        spoil(holder->drive(), record, world.random());
-    holder->start();
-  }
+  for (const StoredRecord& record : records_on(backup().drive()))
+    ASSERT_FALSE(record.log == LogId{0} && record.offset == branch);
+  publish_three_more();
+  begin_epochs(GetParam());
+  Machine& last_primary = lose_entries([=](Offset offset) { return count_of(offset) - count_of(branch) <= 1; });
+  primary().gone = false;
   primary().start();
+  start_afresh_on(last_primary);
+  expect_a_loss_after(serials.size());
+}
+
+/// The parameter says whether the log is handed over to its backup, or gets a new one.
+class WhileEtcdDecidesOnAMove : public TheStartOfAnEpoch, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, WhileEtcdDecidesOnAMove, testing::Bool());
+
+/// These events come after the end that the placement lists for their epoch.
+TEST_P(WhileEtcdDecidesOnAMove, TheEventsThatAreAcknowledgedOutliveTheNextEpochsStart) {
+  plan.settings.segment_bytes = 1 << 20;
+  store_events();
+  absent->life().may_end_with = Code::data_lost;
+  const std::array holders{&primary(), GetParam() ? &backup() : &replacement()};
+  cluster->etcd().hold_swaps(primary().host());
+  drain(GetParam() ? primary() : backup());
   pass(5s);
-  command(*holders[0], R"({"op":"recover","log":"stream-0","empty":true})");
-  Subscriber& back = successor(*absent);
-  EXPECT_EQ(ending_of(back), Code::data_lost);
-  EXPECTED_TO_FAIL(EXPECT_THAT(back.received(), testing::Not(testing::Contains(abandoned))));
+  for (int event = 0; event < 3; ++event) serials.push_back(acknowledged(feed->publish({"red"})).serial);
+  feed->app().kill();
+  cluster->etcd().let_swaps_through();
+  cluster->etcd().hold_swaps(backup().host());  // So the log moves no further.
+  pass(1s);
+  if (GetParam()) kill_for_good(replacement());  // It has begun to copy the log.
+  lose_entries_on(holders, [](Offset offset) { return epoch_of(offset) > 1; });
+  cluster->etcd().stop_holding_swaps();
+  start_afresh_on(primary());
+  expect_a_loss_after(serials.size());
 }
 
 TEST_F(DamagedDisk, TheEventsOnAFormerHolderAreKeptIfBothHoldersAreGone) {

@@ -1,0 +1,24 @@
+# A recovery guessed where an epoch had ended, and dropped what did not fit its disk
+
+**How it showed.** The first entries of an epoch were damaged on every copy. After `weir recover --empty`, a session either got none of the intact
+events before them, or got a former primary's last event, which the failover had abandoned. On a broker without room, the same command gave up
+every event that it could not store, and exited 0.
+
+**Cause.** Only an epoch's first entry said where the epoch before had ended. Without it, the recovery took any entry whose count fitted, and nothing if
+none did. Lack of room was treated like a gap.
+
+**Fix.** A stream's placement now lists the last entry of each epoch that has not been trimmed, so damage to the log cannot take that knowledge with it. The
+recovery goes on below a gap only from an entry that the list covers, and never guesses (`core/log/salvage.h`). A working primary goes on appending while etcd
+decides on its proposal. So the placement also says who proposed it, which shows whose entries beyond the last listed end can be trusted.
+A broker without room for what is left refuses `--empty`, changes nothing, and names the broker with the largest copy. If room runs out after the order, the
+recovery waits, and the order may be given to another broker.
+
+**Test.** `AnAbandonedEvent.*`, `TheStartOfAnEpoch.CostsNoOlderEvents...`, `WhileEtcdDecidesOnAMove.*`, `NewerThanTheSnapshot.ABrokerThatHasNoRoom...` and
+`RoomRunsOutDuringARecovery.*`. The earlier story of the abandoned event let that event reach the backup, so it was not abandoned at all. The new one checks this.
+
+**Cost.** `Placement` has two more fields, which take about ten bytes, and six more for each earlier epoch that a session still needs. `CopyState` has one more.
+A recovery with `--empty` may now need an operator to make room.
+
+**What failed.** The list holds 64 epochs at most, since a placement is written to etcd at each move and travels in many messages, and an absent session could
+otherwise make it grow without limit. At an older boundary the recovery errs on the safe side, and gives up the events before it
+(`TheStartOfAnEpoch.CanStillCost...`). Keeping the rule of counts for that case would bring the abandoned event back.
