@@ -438,6 +438,11 @@ class NewerThanTheSnapshot : public DamagedDisk {
     }
     pass(10s);
   }
+  /// The checkers allow no publisher to end with data_lost. They still judge any other ending.
+  void excuse_data_lost_of_publishers() {
+    for (Incarnation& incarnation : cluster->history().publishers.at("feed"))
+      if (incarnation.ending == Code::data_lost) incarnation.ending.reset();
+  }
 };
 
 TEST_F(NewerThanTheSnapshot, EntriesCanBeGivenUpAndTheRestKept) {
@@ -543,19 +548,46 @@ TEST_F(NewerThanTheSnapshot, AnOpenPublisherDoesNotYetOutliveTheRecovery) {
   until_replicated();
   pass(5s);
   EXPECTED_TO_FAIL(EXPECT_FALSE(feed->ending()));
-  // The checkers would report the same again. They still judge any other ending.
-  std::optional<Code>& ending = cluster->history().publishers.at("feed").back().ending;
-  if (ending == Code::data_lost) ending.reset();
+  excuse_data_lost_of_publishers();
 }
 
-/// This shows a known issue.
+/// This is why open publishers end. No entry that is left says that the name has passed to another process.
+TEST_F(NewerThanTheSnapshot, APublisherThatTheLostEntryFencedDoesNotGoOn) {
+  plan.settings.segment_bytes = 1 << 20;
+  begin();
+  feed = &publisher();
+  acknowledged(feed->publish({"red"}));
+  cluster->cut({&feed->app().host()}, cluster->hosts_other_than(feed->app().host()));
+  pass(5s);
+  publisher().app().kill();
+  pass(1s);
+  for (Machine* holder : {&primary(), &backup()}) holder->crash(Crash::power_cut);
+  for (Machine* holder : {&primary(), &backup()}) {
+    std::vector<StoredRecord> records = records_on(holder->drive());
+    std::erase_if(records, [](const StoredRecord& record) { return record.log != LogId{0} || !record.is_entry(); });
+    spoil(holder->drive(), records.back(), world.random());
+    holder->start();
+  }
+  pass(5s);
+  command(primary(), R"({"op":"recover","log":"stream-0"})");
+  until_replicated();
+  release_all();
+  EXPECT_EQ(ending_of(*feed), Code::data_lost);
+  excuse_data_lost_of_publishers();
+}
+
+/// This shows a known issue. No entry that is left says which of the two sessions made the lost change.
 TEST_F(NewerThanTheSnapshot, ASessionGroupCannotYetGiveUpOneEntry) {
   plan.settings.segment_bytes = 1 << 20;
   begin();
-  Subscriber& sub = subscriber();
-  sub.life().may_end_with = Code::data_lost;
-  for (int id = 1; id <= 3; ++id) acknowledged(sub.subscribe(id, topic_is(fmt::format("topic{}", id))));
-  sub.app().kill();
+  const std::array subscribers{&subscriber(), &subscriber("bystander")};
+  for (Subscriber* sub : subscribers) {
+    sub->life().may_end_with = Code::data_lost;
+    acknowledged(sub->subscribe(1, topic_is("topic1")));
+  }
+  acknowledged(subscribers[0]->subscribe(2, topic_is("topic2")));
+  for (Subscriber* sub : subscribers) sub->app().kill();
+  pass(1s);
   const std::array holders{&edge(), &broker("b1")};
   for (Machine* holder : holders) holder->crash(Crash::power_cut);
   for (Machine* holder : holders) {
@@ -568,6 +600,10 @@ TEST_F(NewerThanTheSnapshot, ASessionGroupCannotYetGiveUpOneEntry) {
   pass(5s);
   recover_stuck_logs(/*empty=*/true);
   until_replicated();
+  EXPECT_EQ(ending_of(successor(*subscribers[0])), Code::data_lost);
+  Subscriber& bystander = successor(*subscribers[1]);
+  pass(2s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(bystander.ending()));
 }
 
 /// The entries with which an epoch begins are damaged on both holders, so the log no longer says what came before.
