@@ -241,7 +241,7 @@ void ChangePipeline::admit(int& budget) {
       continue;
     }
     // Sessions take turns at a small allowance.
-    const std::size_t in_a_row = session->group->log().is_disk_nearly_full() ? 1 : kMostAdmissionsInARow;
+    const std::size_t in_a_row = allowance.is_pacing() ? 1 : kMostAdmissionsInARow;
     const std::size_t last = std::min(changes.pending.size(), changes.admitted + in_a_row);
     while (changes.admitted < last && budget > 0) {
       Change& change = changes.pending[changes.admitted];

@@ -14,6 +14,9 @@ namespace weir {
 /// snapshot. So a burst could use the whole reserve before the disk showed any of it, and a disk with no free byte
 /// cannot save the progress that would let it be trimmed. Changes are therefore paced. New sessions stay for good, so
 /// they have a total instead.
+///
+/// The changes that have waited may be larger than the first room that is freed. So a faster pace goes on until they
+/// have all been admitted.
 class ReserveAllowance {
  public:
   explicit ReserveAllowance(const GroupLog& log) : log_(log) {}
@@ -21,7 +24,9 @@ class ReserveAllowance {
   /// Call it at every round of housekeeping.
   void renew(std::uint64_t reserve_bytes) {
     const std::int64_t bytes = std::min(reserve_bytes, kLargestReserve);
-    const std::int64_t step = std::max(bytes / (log_.is_disk_exhausted() ? 256 : 64), kLeastStep);
+    const bool is_full = log_.is_disk_nearly_full(), has_backlog = paced_rounds_ > 0 && for_changes_ <= 0;
+    paced_rounds_ = is_full || has_backlog ? kRoundsPacedAfterwards : std::max(paced_rounds_ - 1, 0);
+    const std::int64_t step = std::max(bytes / (log_.is_disk_exhausted() ? 256 : is_full ? 64 : 16), kLeastStep);
     for_changes_ = std::min(for_changes_ + step, step);
     if (!log_.is_disk_nearly_full()) taken_by_new_sessions_ = 0;
     progressed_.clear();
@@ -29,9 +34,10 @@ class ReserveAllowance {
     most_for_new_sessions_ = std::max(bytes / 32, kLeastStep);
   }
 
-  bool allows_change() const { return for_changes_ > 0 || !log_.is_disk_nearly_full(); }
+  bool is_pacing() const { return paced_rounds_ > 0 || log_.is_disk_nearly_full(); }
+  bool allows_change() const { return for_changes_ > 0 || !is_pacing(); }
   void charge_change(std::size_t bytes) {
-    if (log_.is_disk_nearly_full()) for_changes_ -= std::int64_t(bytes) + kBytesOfNotes;
+    if (is_pacing()) for_changes_ -= std::int64_t(bytes) + kBytesOfNotes;
   }
 
   /// Whether a change that needs more room must wait. A full disk gains and loses a little as its segments are cleaned.
@@ -57,10 +63,12 @@ class ReserveAllowance {
   /// About what is written for a change or a session, besides its text.
   static constexpr std::int64_t kBytesOfNotes = 64;
   static constexpr std::int64_t kLeastStep = 512;
+  static constexpr int kRoundsPacedAfterwards = 8;
   static constexpr std::uint64_t kLargestReserve = std::uint64_t{1} << 56;
 
   const GroupLog& log_;
   std::int64_t for_changes_ = 0, taken_by_new_sessions_ = 0, most_for_new_sessions_ = 0;
+  int paced_rounds_ = 0;
   bool is_room_awaited_ = false;
   std::set<SessionTable::Number> progressed_;
 };
