@@ -13,15 +13,27 @@ Without `--empty`, a session that had passed the lost entries goes on undisturbe
 A session that has a gap and no filters stays behind when it is opened again, where it used to break an invariant and stop its broker.
 A session that has met a gap cannot close cleanly either: it gets the rest of what it is owed, and then `data_lost`.
 
-**Test.** `DamagedDisk.ASessionThatHasMetAGap...`, `.ASessionThatClosesAfterAGap...`, `.TheEventsOnAFormerHolder...`, `.TheEventsOfEarlierEpochs...`, `NewerThanTheSnapshot.*`, `OnTheOnlyCopy.*`,
+**Test.** `DamagedDisk.ASessionThatHasMetAGap...`, `.ASessionThatClosesAfterAGap...`, `.TheEventsOnAFormerHolder...`, `NewerThanTheSnapshot.*`, `OnTheOnlyCopy.*`,
 `TheStartOfAnEpoch.*`, `CatchUpTest.ASessionWithAGapAndNoFilters...` and `holes.pml`.
 
 **Cost.** `--empty` takes as long as fetching what is left, and a stream that has lost its
 state advertises any event from then on. `CopyState` has one more field.
 
-**What failed.** The stream's open publishers end with `data_lost`, since the lost entry may have said which of their events were taken. A session group that
-has lost an entry still needs `--empty`, since the entry may have changed any session's filters.
+**What failed.** Three things remain. Each needs one entry to be lost on every copy, and each client that is affected is told.
 
-Sending a session the intact events beyond a gap was built, and then undone. The subscriber got them before it heard of the gap, so it could act on them in the
-belief that it had missed nothing. The promise check caught that as a `hole`. To tell it first would take a new message, which no present client would heed. So a
-session still stops at the first gap in a stream (`DamagedDisk.ASessionIsNotSentTheEventsAfter...`).
+*A session group that has lost an entry loses all its sessions* (`NewerThanTheSnapshot.ASessionGroupCannotYet...`). No fix is possible from what is left.
+Take two runs with sessions A and B, whose processes have ended. In one the lost entry added a filter to A, and in the other it added one to B. No other entry need
+mention that change, and a client keeps no copy of its filters, so all that is left is alike in both runs. To keep either session is thus wrong in one of them: it
+would go on without an acknowledged filter, and miss events in silence. Only a third copy of each change would tell the runs apart.
+
+*The stream's open publishers end with `data_lost`* (`NewerThanTheSnapshot.AnOpenPublisherDoesNotYet...`). Again two runs leave the same entries. In one the lost
+entry belonged to another name. In the other it says that a second process took the publisher's name while the first was cut off. The first must go on in one run, and
+must not in the other (`.APublisherThatTheLostEntryFenced...`). The entry may also have held the publisher's own acknowledged events, which only this ending tells it.
+A new process can open the name at once.
+
+*A session that was owed the lost entry does not get the stream's later events* (`DamagedDisk.ASessionIsNotSentTheEventsAfter...`). They could come before it is
+told of the gap, or after. The first was built, and then undone: the subscriber could act on them in the belief that it had missed nothing, and the promise check
+rightly called that a `hole`. The second is ruled out by the only way in which a client can be told, which is the end of its session. `weir sub` prints `fatal` as its last line,
+and every later process must be told the same until the session is deleted. So no fix keeps both promises for a publisher that may have had events in the entry.
+A session that could accept a gap and go on would be a new feature of the protocol and of every client. One part is possible and has not been built: a publisher's IDs
+can show that it had nothing in the lost entry, but the stream would have to keep each publisher's last ID before every gap, and replays would have to go by it.

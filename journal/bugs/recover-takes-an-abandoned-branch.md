@@ -2,7 +2,8 @@
 
 **How it showed.** The first entries of an epoch were damaged on every copy. After `weir recover --empty`, a session either got none of the intact
 events before them, or got a former primary's last event, which the failover had abandoned. On a broker without room, the same command gave up
-every event that it could not store, and exited 0.
+every event that it could not store, and exited 0. If the lost entries were older than the snapshot, `weir recover` without `--empty` either refused,
+or gave up a later entry and then left the log waiting for ever at the epoch's start.
 
 **Cause.** Only an epoch's first entry said where the epoch before had ended. Without it, the recovery took any entry whose count fitted, and nothing if
 none did. Lack of room was treated like a gap.
@@ -10,10 +11,11 @@ none did. Lack of room was treated like a gap.
 **Fix.** A stream's placement now lists the last entry of each epoch that has not been trimmed, so damage to the log cannot take that knowledge with it. The
 recovery goes on below a gap only from an entry that the list covers, and never guesses (`core/log/salvage.h`). A working primary goes on appending while etcd
 decides on its proposal. So the placement also says who proposed it, which shows whose entries beyond the last listed end can be trusted.
+A recovery that keeps the log's state crosses gaps in the same way, so it ends no publisher, and no session that had passed them.
 A broker without room for what is left refuses `--empty`, changes nothing, and names the broker with the largest copy. If room runs out after the order, the
 recovery waits, and the order may be given to another broker.
 
-**Test.** `AnAbandonedEvent.*`, `TheStartOfAnEpoch.CostsNoOlderEvents...`, `WhileEtcdDecidesOnAMove.*`, `NewerThanTheSnapshot.ABrokerThatHasNoRoom...` and
+**Test.** `AnAbandonedEvent.*`, `TheStartOfAnEpoch.CostsNoOlderEvents...`, `OlderThanTheSnapshot.*`, `WhileEtcdDecidesOnAMove.*`, `NewerThanTheSnapshot.ABrokerThatHasNoRoom...` and
 `RoomRunsOutDuringARecovery.*`. The earlier story of the abandoned event let that event reach the backup, so it was not abandoned at all. The new one checks this.
 
 **Cost.** `Placement` has two more fields, which take about ten bytes, and six more for each earlier epoch that a session still needs. `CopyState` has one more.

@@ -237,7 +237,12 @@ std::string Replica::flaw_in_copy() const {
 }
 
 bool Replica::has_history() const {
-  return local_log().is_complete() || (local_log().can_skip_start() && !state_machine().placeholder().empty());
+  if (local_log().is_complete()) return true;
+  // The copy must go on below its hole, in the same epoch or in one that is known to have come before.
+  const Offset older = local_log().newest_below(local_log().start());
+  const bool spans_epochs =
+      older > local_log().trimmed() && std::ranges::count(placement_.epoch_ends, epoch_of(older), epoch_of) > 0;
+  return (local_log().can_skip_start() || spans_epochs) && !state_machine().placeholder().empty();
 }
 
 Offset Replica::last_needed() const {
@@ -301,13 +306,16 @@ Error Replica::force(bool empty) {
   // The new log begins above every offset of the old one, so a reader of the old log finds a gap before it.
   const Offset newest = std::max(ours.newest, salvage.newest());
   const Epoch fresh_epoch = std::max(placement_.epoch, epoch_of(newest)) + kEpochsSkippedByForce;
-  if (is_state_lost && salvage.is_possible()) {
-    salvage_.emplace(std::move(salvage)).begin(fresh_epoch, /*is_end_lost=*/empty);
+  if (salvage.is_possible()) {
+    salvage_.emplace(std::move(salvage));
+    if (is_state_lost) salvage_->begin(fresh_epoch, /*is_end_lost=*/empty);
   } else if (is_state_lost) {
     local_log().trim(offset_at(fresh_epoch, 0));
     storage_.install_snapshot(offset_at(fresh_epoch, 0));
   }
-  notice("recovery_forced", salvage_ ? "from the events that are left" : empty ? "from nothing" : "from this copy");
+  notice("recovery_forced", !is_state_lost ? "from this copy"
+                            : salvage_     ? "from the events that are left"
+                                           : "from nothing");
   return {};
 }
 

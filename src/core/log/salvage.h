@@ -13,8 +13,8 @@ inline constexpr std::size_t kMostEpochEnds = 64;
 /// The head of a complete copy, after the last entries of the earlier epochs that have not been trimmed.
 std::vector<Offset> epoch_ends_of(const LocalLog& local_log);
 
-/// Keeps the events that are left of a stream when an operator orders its recovery, and no copy has all the entries
-/// that its state needs. The state starts afresh at a new head. The history is then fetched from any broker that has
+/// Keeps the events that are left of a stream when an operator orders its recovery. If no copy has all the entries
+/// that its state needs, the state starts afresh at a new head. The history is then fetched from any broker that has
 /// some of it, and a placeholder stands for each range that nobody has. A Replica owns one from the order until that is
 /// done. If the history does not fit on the disk, it waits for room.
 ///

@@ -670,6 +670,30 @@ TEST_F(TheStartOfAnEpoch, CostsNoOlderEventsEvenIfSeveralEntriesAreLost) {
   expect_a_loss_after(serials.size());
 }
 
+/// The parameter says whether a later entry is lost too. The state is in a newer snapshot, so it need not start afresh.
+class OlderThanTheSnapshot : public TheStartOfAnEpoch, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, OlderThanTheSnapshot, testing::Bool());
+
+TEST_P(OlderThanTheSnapshot, TheStartOfAnEpochCanBeGivenUpAndASessionBeyondItGoesOn) {
+  store_events();
+  absent->life().may_end_with = Code::data_lost;
+  Subscriber& present = subscriber();
+  acknowledged(present.subscribe(1, everything()));
+  begin_epochs(1);
+  for (int event = 0; event < 5; ++event) acknowledged(feed->publish({"red"}));
+  kill_for_good(primary());
+  until_replicated();
+  const std::uint64_t first = count_of(record_of(backup(), 39).offset) + 1;
+  until([&] { return present.received().size() == 5; }, "the later events");
+  pass(1s);
+  lose_entries(
+      [=](Offset offset) { return count_of(offset) == first || (GetParam() && count_of(offset) == first + 3); });
+  pass(5s);
+  command(replacement(), R"({"op":"recover","log":"stream-0"})");
+  until_received(present, acknowledged(feed->publish({"red"})));
+  expect_a_loss_after(serials.size());
+}
+
 /// This shows a known issue. Nothing that is left says where the first epoch ended.
 TEST_F(TheStartOfAnEpoch, CanStillCostOlderEventsIfThePlacementNoLongerListsIt) {
   plan.settings.segment_bytes = 1 << 20;
