@@ -1,15 +1,18 @@
-# Filters that have gone keep their places in a broker's tables (open)
+# Filters that had gone kept their places in a broker's tables
 
 **How it showed.** A tenant with default quotas made 1.5 million tiny filters, and deleted its session. Twenty seconds later the broker
-still counted 273 MiB as in use. That belongs to no tenant, and brings the next heavy one closer to being shed.
+still counted 273 MiB as in use. That belonged to no tenant, and brought the next heavy one closer to being shed.
 
-**Cause.** The edge's tables are indexed by a filter's number, and never shrink. Later filters reuse the places, but a tenant with a few
-large filters cannot.
+**Cause.** The edge's tables are indexed by a filter's number, and never shrank. Later filters reused the places, but a tenant with a few
+large filters could not.
 
-**Fix.** None yet. Two were considered and not built. Trimming the end of the tables frees nothing if one filter with a high number stays.
-Leaving the places out of the memory in use would let a broker exceed `memory_limit` by that much more, and so risk a kill to avoid a
-delay. The tables need to be kept in chunks that are freed when empty, as the summary's members are.
+**Fix.** The tables are kept in chunks that are freed when empty (`SparseArray`), and the hash tables of keys shrink when they are nearly
+empty. What cannot be freed counts as spare, and so towards shedding nobody: the index's records, the lists of free numbers, and the vacant
+places in chunks that other filters still use.
 
-**Test.** `DispatcherTest.ThePlacesOfClearedFiltersAreNotYetFreedOrCountedAsSpare`, which is expected to fail.
+**Test.** `ThePlacesOfClearedFilters.*`, `SparseArray.*` and `Index.GivesBackTheMemoryOfFiltersThatHaveGone`.
 
-**Cost.** None.
+**Cost.** Each match follows one more pointer. A broker may exceed `memory_limit` by the spare memory. That is about 45 bytes for each filter
+that it once had at the same time, or about 200 if a tenant takes care to leave one filter in every chunk.
+
+**What failed.** Trimming the end of the tables was considered and not built, since it frees nothing if one filter with a high number stays.

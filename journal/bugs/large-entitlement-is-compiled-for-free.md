@@ -10,8 +10,8 @@ count as the estimate or the measurement, whichever is more, toward both the tur
 queue of other filters' changes before the measurement begins. Compiling an advertisement is charged in the same way. The
 simulator has no such clock, so seeds replay exactly, and builds with sanitizers scale it down.
 
-**Test.** `ChangePipelineTest.ChangesThatTakeLongerThanEstimated...`, `ThreadWorkClock.RunsOnlyWhileItsThreadDoes` and
-`AHeavyTenant.MustWaitOnceItsAdvertisementsHaveTakenItsShareOfTime`.
+**Test.** `ChangePipelineTest.ChangesThatTakeLongerThanEstimated...`, `ThreadWorkClock.RunsOnlyWhileItsThreadDoes`,
+`MergedSummary.AnAdditionThatWasPreparedFor...` and `AHeavyTenant.MustWaitOnceItsAdvertisementsHaveTakenItsShareOfTime`.
 
 **Cost.** The steady clock is read about five times for each change, and the kernel is asked for processor time up to twice a
 millisecond. On a slow machine a tenant that shares its broker loads fewer filters a second.

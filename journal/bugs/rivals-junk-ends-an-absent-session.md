@@ -14,4 +14,4 @@ owed more than half of those bytes, counted up to when the stream asked for its 
 
 **Cost.** All tenants' publishes are refused, and not only the rival's. So `end-sessions` no longer ends an absent session with narrow
 filters. While a stream is over half of its room, an edge with such sessions that hold it back reads all streams unfiltered, for up to 5
-ms of each turn. The crash guard does not watch the survey, so a session that is already suspected of crashing a broker is not surveyed, and is spared.
+ms of each turn. A session that is suspected of crashing a broker is not surveyed, and is spared.

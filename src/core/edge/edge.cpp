@@ -99,9 +99,12 @@ bool Edge::was_recently_written(ConnectionId id) const {
 }
 
 std::optional<Suspect> Edge::suspect() const {
-  const Session* session = dispatcher_.session_at_work();
-  if (!session) return std::nullopt;
-  return crash_guard_.describe(*session);
+  if (const Session* session = dispatcher_.session_at_work())
+    return crash_guard_.describe(*session->group, session->name);
+  const BacklogSurvey::Subject* surveyed = retention_.survey().session_at_work();
+  const auto group = surveyed ? sessions_.groups().find(surveyed->group) : sessions_.groups().end();
+  if (group == sessions_.groups().end()) return std::nullopt;
+  return crash_guard_.describe(group->second, surveyed->name);
 }
 
 /// Events are gathered until the next beat, unless so many have come that they should not wait.

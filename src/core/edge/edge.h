@@ -80,7 +80,7 @@ class Edge : private BatchSink {
   // ---- Sessions that crash brokers. A signal handler may call the first two, as Broker explains. ----
 
   std::optional<Suspect> suspect() const;
-  std::uint64_t filter_progress() const { return dispatcher_.progress(); }
+  std::uint64_t filter_progress() const { return dispatcher_.progress() + retention_.survey().progress(); }
   void on_crash_report(const CrashReport& report) { crash_guard_.on_crash_report(report); }
 
   // ---- Reports and the health check ----

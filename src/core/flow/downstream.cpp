@@ -127,7 +127,7 @@ bool Downstream::wants(const Child& child, EventView event) {
 
 void Downstream::work() {
   if (context_.clock.housekeeping)
-    spare_ = MemoryReservation(context_.tenants.downstream_spare_bytes, index_.spare_bytes());
+    spare_ = MemoryReservation(context_.tenants.downstream_spare_bytes, index_.spare_bytes() + index_.vacant_bytes());
   for (const auto& child : children_)
     if (child && !peers_.is_alive(child->link)) remove(*child);
   for (int budget = 512; !removed_.empty(); removed_.pop_front()) {

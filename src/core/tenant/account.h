@@ -4,6 +4,7 @@
 
 #include "core/tenant/memory_reservation.h"
 #include "core/tenant/rate_limiter.h"
+#include "core/tenant/shared_time.h"
 #include "core/tenant/tenant.h"
 #include "matching/filter/restriction.h"
 
@@ -24,9 +25,10 @@ struct Account {
       loading;  ///< Of this broker's time: for matching its filters, and for compiling and indexing them.
   /// Its filters have made every session here fall behind, so until then its work in replays is charged to `matching`.
   Instant pays_for_replays_until;
-  Work prepaid_for_replays = 0;  ///< What it has already been charged for events that were left to a replay.
-  RateLimiter advertising;       ///< Of this broker's time for compiling its advertisements, at the rate of `loading`.
-  RateLimiter indexing;          ///< Limits how fast changes are put into the index. It has the rate of `loading`.
+  double shares_matching_with = 1;  ///< Until then, its share for matching is divided by this.
+  Work prepaid_for_replays = 0;     ///< What it has already been charged for events that were left to a replay.
+  RateLimiter advertising;  ///< Of this broker's time for compiling its advertisements, at the rate of `loading`.
+  RateLimiter indexing;     ///< Limits how fast changes are put into the index. It has the rate of `loading`.
   /// Both use the quota of lookups. They are separate so that a backlog of new names cannot slow the tenant's failover.
   RateLimiter lookups, placement_reads;
   RateLimiter reopening;                 ///< Of names that are held here. Other brokers are not told of it.
@@ -101,6 +103,7 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   /// More than one tenant is connected to the cluster, with sessions or publishers. A tenant that is alone can delay
   /// nobody else, so it is not held to a share of a broker's time.
   bool has_several_in_use = false;
+  SharedTime shared_time;             ///< `loading`, `indexing` and `advertising` are charged through it.
   bool has_unreported_usage = false;  ///< Some quota or usage has changed since the other brokers were last told.
   std::uint64_t pending_bytes = 0, queued_event_bytes = 0,
                 checkpoint_bytes = 0;  ///< Used in a cluster without security.

@@ -75,5 +75,6 @@ void Index::match(std::span<const Bytes> events, Matches& matches, CheckObserver
 std::size_t Index::size() const { return parts_->records.size(); }
 std::size_t Index::memory_bytes() const { return parts_->pool.bytes_in_use(); }
 std::size_t Index::spare_bytes() const { return parts_->pool.bytes_spare(); }
+std::size_t Index::vacant_bytes() const { return parts_->records.vacant_bytes(); }
 
 }  // namespace weir

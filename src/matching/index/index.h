@@ -66,6 +66,8 @@ class Index {
   std::size_t memory_bytes() const;
   /// The memory that it has reserved for later filters.
   std::size_t spare_bytes() const;
+  /// The part of memory_bytes() that is the records of handles that have been removed. Later filters use it again.
+  std::size_t vacant_bytes() const;
 
  private:
   struct Parts;

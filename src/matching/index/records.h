@@ -124,6 +124,7 @@ class Records {
   }
 
   std::size_t size() const { return live_; }
+  std::size_t vacant_bytes() const { return (issued_ - live_) * sizeof(Record); }
   bool is_live(std::uint32_t handle) { return handle < issued_ && (*this)[handle].live; }
   Record& operator[](std::uint32_t handle) { return chunks_[handle / kChunk][handle % kChunk]; }
   void prefetch(std::uint32_t handle) {

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "matching/summary/slots.h"
+#include "base/slots.h"
 #include "matching/summary/summary.h"
 
 namespace weir::summary {
@@ -37,6 +37,7 @@ class ChangeTracker {
   bool inspect(EntryId first, EntryId end, const Render& render, const Summary::Put& put) const;
 
   std::size_t entries() const { return entries_; }
+  std::size_t spare_bytes() const { return records_.spare_bytes(); }
   Summary::Counters counters() const { return counters_; }
   /// Rises by one for each change that will have to be reported.
   std::uint64_t changes() const { return changes_; }

@@ -1,5 +1,7 @@
 #include "matching/summary/merged.h"
 
+#include "base/shrink.h"
+
 #include <algorithm>
 #include <cmath>
 
@@ -293,6 +295,7 @@ void MergedSummary::fit_keyed(CellIndex index) {
   if (!cell.entries().empty()) return;
   if (tracker_.entries() > kManyEntries) cheap_changes_ += tracker_.changes() - changes_before;
   keyed_.erase(cell.key());
+  shrink_if_sparse(keyed_);
   cells_.erase(index);
 }
 

@@ -46,6 +46,9 @@ class MergedSummary final : public Summary {
 
   std::size_t entries() const override { return current().tracker_.entries(); }
   std::size_t members() const override { return members_.size() - queued_removals_; }
+  std::size_t spare_bytes() const override {
+    return members_.spare_bytes() + cells_.spare_bytes() + tracker_.spare_bytes();
+  }
   Counters counters() const override { return tracker_.counters(); }
 
  private:

@@ -16,6 +16,21 @@ Event reading(std::string_view room, double size) {
   return event;
 }
 
+/// The caller blames one session for whatever happens in add(). A removal shows as spare memory once it is applied.
+TEST(MergedSummary, AnAdditionThatWasPreparedForAppliesNobodyElsesChanges) {
+  const Filter filter = *Filter::parse("size > 0");
+  for (Summary::Member removals = 1; removals < 100; ++removals) {
+    MergedSummary summary;
+    for (int member = 0; member < 200; ++member) summary.add(filter);
+    ASSERT_GT(summary.entries(), 0u);
+    for (Summary::Member member = 0; member < removals; ++member) summary.remove(member);
+    summary.prepare_to_add();
+    const std::size_t spare = summary.spare_bytes();
+    summary.add(filter);
+    EXPECT_LE(summary.spare_bytes(), spare + 64) << removals;
+  }
+}
+
 TEST(MergedSummary, SendsNoUpdateForSmallMovesOfABound) {
   Link link;
   Instant now;

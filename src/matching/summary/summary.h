@@ -66,6 +66,8 @@ class Summary {
 
   virtual std::size_t entries() const = 0;
   virtual std::size_t members() const = 0;
+  /// The memory that it keeps for later members and entries.
+  virtual std::size_t spare_bytes() const { return 0; }
   /// What take_changes has reported so far.
   virtual Counters counters() const = 0;
 };

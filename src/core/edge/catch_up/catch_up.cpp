@@ -279,12 +279,12 @@ void CatchUp::start(const OffsetVector& now, bool far) {
   for (const SessionRef& session : waiting_)
     if (is_ready(*session, *now, far))
       requests.push_back({session->account, far ? entries_behind(*session->progress().sent, *now) : 0,
-                          session->delivery().needs_own_replay});
+                          session->delivery().needs_own_replay, session->delivery().replay_tier});
   const ReplayScheduler::Tenants chosen = schedulers_[far].choose(requests, running, flows_.context.clock.now);
   const bool has_place_for_a_short_one = chosen.empty() && running.replays == ReplayScheduler::kUsualReplays;
   if (chosen.empty() && !has_place_for_a_short_one) return;
   const auto is_short = [&](const Session& session) {
-    return !session.delivery().needs_own_replay &&
+    return !session.delivery().needs_own_replay && session.delivery().replay_tier == 0 &&
            entries_behind(*session.progress().sent, *now) < least_left / kTimesShorter;
   };
   const auto stays = [&](const SessionRef& session) {
@@ -466,8 +466,10 @@ void CatchUp::deliver(ReplayGroup& replay_group, const flow::Batch& batch) {
 bool CatchUp::deliver_entries(ReplayGroup& replay_group) {
   ReplayGroup::Batch& batch = replay_group.batch;
   const std::size_t end = end_of_entries(batch.events, batch.next, checkpoints_.spacing_bytes());
-  batch.next = dispatcher_.deliver_replayed(batch.events, batch.next, batch.stream, replay_group.cursor,
-                                            batch.long_searches, end);
+  const std::size_t first = batch.next;
+  batch.next =
+      dispatcher_.deliver_replayed(batch.events, first, batch.stream, replay_group.cursor, batch.long_searches, end);
+  replay_group.costs.add_events(batch.next - first);
   for (const SessionRef& session : dispatcher_.take_overflowed()) drop_from_replay(*session);
   if (batch.next < end) return false;
   Offset& cursor = replay_group.cursor[batch.stream];
@@ -569,6 +571,23 @@ void CatchUp::release_waiting_members(ReplayGroup& replay_group) {
       drop_from_replay(*member);
 }
 
+void CatchUp::drop_costly_tenants(ReplayGroup& replay_group, const MatchingWork& before) {
+  const MatchingWork& after = dispatcher_.work_of_replays();
+  if (after.total() == before.total()) return;
+  ReplayScheduler::Tenants tenants;
+  for (const SessionRef& member : replay_group.members)
+    if (replay_group.has(member) && tenants.insert(member->account).second)
+      replay_group.costs.add_work(member->account, after.part_of(member->account) - before.part_of(member->account));
+  const Work enough = flows_.context.settings.matching_per_turn / 1ns / 8;
+  for (const Account* tenant : replay_group.costs.take_costly_tenants(enough)) {
+    for (const SessionRef& member : replay_group.members) {
+      if (!replay_group.has(member) || member->account != tenant) continue;
+      dispatcher_.on_costly_replay(*member);
+      drop_from_replay(*member);
+    }
+  }
+}
+
 bool CatchUp::advance(ReplayGroup& replay_group) {
   const auto is_empty = [&] {
     return std::ranges::none_of(replay_group.members, std::bind_front(&ReplayGroup::has, &replay_group));
@@ -638,8 +657,13 @@ void CatchUp::work() {
   const std::size_t sharing =
       std::max<std::size_t>(std::ranges::count(replay_groups_, false, &ReplayGroup::is_paused), 1);
   replay_groups_.remove_if([&](ReplayGroup& replay_group) {
-    dispatcher_.begin_replay(sharing, replay_group.has_several_tenants());
-    return advance(replay_group);
+    const bool is_shared = replay_group.has_several_tenants();
+    dispatcher_.begin_replay(sharing, is_shared);
+    if (!is_shared) return advance(replay_group);
+    const MatchingWork before = dispatcher_.work_of_replays();
+    if (advance(replay_group)) return true;
+    drop_costly_tenants(replay_group, before);
+    return false;
   });
   newly_buffered_bytes_ = 0;
   if (waiting_.empty() && replay_groups_.empty())

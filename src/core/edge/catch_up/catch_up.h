@@ -3,6 +3,7 @@
 #include <list>
 
 #include "core/edge/catch_up/catch_up_buffer.h"
+#include "core/edge/catch_up/replay_costs.h"
 #include "core/edge/catch_up/replay_scheduler.h"
 #include "core/edge/delivery/backlogs.h"
 #include "core/edge/delivery/checkpoints.h"
@@ -97,6 +98,7 @@ class CatchUp {
     /// When release_waiting_members() is next due, and where the cursor was when that was set.
     Instant next_review = kNever;
     Offsets reviewed;
+    ReplayCosts costs;
 
     /// The batch that is being delivered. One that is too much for a turn takes several, and `cursor` moves at its end.
     struct Batch {
@@ -127,6 +129,8 @@ class CatchUp {
   void skip_ahead(ReplayGroup& replay_group);
   /// Lets the members go that the cursor is still far from reaching, so that they start a group of their own.
   void release_waiting_members(ReplayGroup& replay_group);
+  /// Drops the tenants that hold up the rest. `before` is the work of replays before the group's part of this turn.
+  void drop_costly_tenants(ReplayGroup& replay_group, const MatchingWork& before);
   void schedule_review(ReplayGroup& replay_group) const;
   bool holds_a_place(const ReplayGroup& replay_group, bool far) const;
   /// Whether it is reading logs, and none of them has sent anything for a while.

@@ -17,7 +17,8 @@ namespace weir {
 /// is, so tenants share one only if they are about as far behind.
 ///
 /// A tenant that searches long strings is dropped from a shared replay as soon as it has had its share of the turn. It
-/// must then replay alone, or two such tenants would start together, and both be dropped, for ever.
+/// must then replay alone, or two such tenants would start together, and both be dropped, for ever. A tenant that was
+/// dropped for costly filters (see ReplayCosts) moves up a tier, and shares a replay only with others of that tier.
 class ReplayScheduler {
  public:
   using Tenants = boost::unordered_flat_set<const Account*>;
@@ -31,6 +32,7 @@ class ReplayScheduler {
     const Account* tenant;
     std::uint64_t distance;  ///< How far behind it is, in any unit.
     bool needs_own_replay = false;
+    std::uint32_t tier = 0;
   };
   struct Running {
     std::size_t replays = 0;
@@ -41,6 +43,7 @@ class ReplayScheduler {
   Tenants choose(std::span<const Request> requests, const Running& running, Instant now) {
     const bool is_full = running.replays >= kUsualReplays;
     boost::unordered_flat_map<const Account*, std::uint64_t> distances;
+    boost::unordered_flat_map<const Account*, std::uint32_t> tiers;
     Tenants alone;
     const Request* first = nullptr;
     for (const Request& request : requests) {
@@ -48,6 +51,8 @@ class ReplayScheduler {
       if (!first) first = &request;
       std::uint64_t& distance = distances[request.tenant];
       distance = std::max(distance, request.distance);
+      std::uint32_t& tier = tiers[request.tenant];
+      tier = std::max(tier, request.tier);
       if (request.needs_own_replay) alone.insert(request.tenant);
     }
     waiting_since_ = first && is_full ? std::min(waiting_since_, now) : kNever;
@@ -57,7 +62,9 @@ class ReplayScheduler {
     const std::uint64_t wanted = distances.at(first->tenant);
     Tenants chosen;
     for (const auto& [tenant, distance] : distances)
-      if (distance <= 2 * wanted && wanted <= 2 * distance && !alone.contains(tenant)) chosen.insert(tenant);
+      if (distance <= 2 * wanted && wanted <= 2 * distance && !alone.contains(tenant) &&
+          tiers.at(tenant) == tiers.at(first->tenant))
+        chosen.insert(tenant);
     return chosen;
   }
 

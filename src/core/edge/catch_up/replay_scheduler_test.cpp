@@ -30,5 +30,11 @@ TEST_F(ReplaySchedulerTest, ATenantThatNeedsItsOwnReplayNeitherJoinsOneNorIsJoin
   EXPECT_EQ(ReplayScheduler().choose(std::vector{other, searcher}, {}, now), ReplayScheduler::Tenants{&light});
 }
 
+TEST_F(ReplaySchedulerTest, ATenantThatWasDroppedForCostlyFiltersSharesOnlyWithOthersOfItsTier) {
+  const std::vector<ReplayScheduler::Request> requests{
+      {.tenant = &heavy, .distance = 0, .tier = 1}, {&light, 0}, {.tenant = &unlimited, .distance = 0, .tier = 1}};
+  EXPECT_EQ(ReplayScheduler().choose(requests, {}, now), (ReplayScheduler::Tenants{&heavy, &unlimited}));
+}
+
 }  // namespace
 }  // namespace weir

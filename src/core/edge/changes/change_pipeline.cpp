@@ -431,7 +431,8 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
     }
   }
   if (batch_size == 0) return;
-  if (context_.tenants.accounts.has_several_in_use) batch_pacer_.charge(session, work, context_.clock.now);
+  Accounts& accounts = context_.tenants.accounts;
+  if (accounts.has_several_in_use) batch_pacer_.charge(session, work, accounts.shared_time, context_.clock.now);
   if (!session.logged()) changes.first_batch_at = at;
   catch_up_.note_sent(session, at);
   checkpoints_.add(session, CheckpointItem::Kind::change_batch, at);

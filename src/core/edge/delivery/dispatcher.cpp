@@ -40,13 +40,7 @@ Version Dispatcher::add_to_summary(Session& session, wire::SubscriptionId id, co
                                    Version replaces) {
   constexpr std::uint32_t kMostWork = (1 << 24) - 1;
   WEIR_CHECK(cost.bytes <= UINT32_MAX);
-  if (free_.empty()) {
-    free_.push_back(versions_.size());
-    versions_.emplace_back();
-  }
-  const Version version = free_.back();
-  free_.pop_back();
-  versions_[version] = {&session, id, kNone, summary_.add(filter), Phase::unindexed};
+  const Version version = versions_.insert({&session, id, kNone, summary_.add(filter), Phase::unindexed});
   versions_[version].work = std::min<Work>(cost.work, kMostWork);
   versions_[version].bytes = cost.bytes;
   session.delivery.edit().loaded += this->cost(version);
@@ -115,6 +109,11 @@ void Dispatcher::remove_from_summary(Version version) {
   Summary::Member& member = versions_[version].member;
   if (member != kNone) summary_.remove(member);
   member = kNone;
+}
+
+std::size_t Dispatcher::spare_bytes() const {
+  return index_.spare_bytes() + index_.vacant_bytes() + summary_.spare_bytes() + versions_.spare_bytes() +
+         forms_.spare_bytes() + keys_.spare_bytes() + (retired_.capacity() - retired_.size()) * sizeof(Version);
 }
 
 std::vector<wire::SubscriptionId> Dispatcher::accepting(const Session& session, Bytes event) {
@@ -606,7 +605,7 @@ void Dispatcher::end_turn() {
     const Work estimated = forms_.work_to_load(forms_.remove(version), cost(version));
     remove_from_summary(version);
     if (versions_[version].handle != kNone) index_.remove(versions_[version].handle);
-    free_.push_back(version);
+    versions_.erase(version);
     retired_out_of_index_ = std::min(retired_out_of_index_, retired_.size() - 1);
     work += std::max(estimated, stopwatch.lap());
   }

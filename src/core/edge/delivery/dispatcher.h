@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/slots.h"
 #include "core/cluster/context.h"
 #include "core/edge/delivery/form_counts.h"
 #include "core/edge/delivery/key_counts.h"
@@ -68,7 +69,8 @@ class Dispatcher final : private CheckObserver {
   const KeyCounts& keys() const { return keys_; }
   /// What a version costs its tenant while its session is away.
   Cost cost_to_log(Version version) const { return cost(version) += {.bytes = keys_.share(version)}; }
-  std::size_t spare_bytes() const { return index_.spare_bytes(); }
+  /// The memory that filters have left behind for later ones, and that belongs to no tenant.
+  std::size_t spare_bytes() const;
   /// The session's subscriptions in force that accept the event, for `weir explain`.
   std::vector<wire::SubscriptionId> accepting(const Session& session, Bytes event);
 
@@ -91,6 +93,8 @@ class Dispatcher final : private CheckObserver {
   /// It stops before the index `end`. Returns the index of the first that is left for a later call.
   std::size_t deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
                                const Offsets& cursor, LongSearchResults& results, std::size_t end = SIZE_MAX);
+  /// What all replay groups have done so far in this turn.
+  const MatchingWork& work_of_replays() const { return replay_.work; }
   /// Charges tenants for this turn's matching, and tells the LoadShedder of those that have had more than their share.
   void charge_tenants();
 
@@ -102,7 +106,12 @@ class Dispatcher final : private CheckObserver {
   std::vector<SessionRef> take_overflowed();
 
   /// The session is live again, so its tenant may share replay groups again.
-  void on_caught_up(Session& session) { session.delivery.edit().needs_own_replay = false; }
+  void on_caught_up(Session& session) {
+    session.delivery.edit().needs_own_replay = false;
+    session.delivery.edit().replay_tier = 0;
+  }
+  /// The session's tenant has held up the others in a replay group, and must not be put with them again.
+  void on_costly_replay(Session& session) { ++session.delivery.edit().replay_tier; }
 
   /// Whether anything has been delivered on the connection since the last call.
   bool take_unconfirmed(ClientConnection& connection) {
@@ -133,9 +142,9 @@ class Dispatcher final : private CheckObserver {
   struct alignas(32) Entry {
     Session* session;
     wire::SubscriptionId id;
-    Index::Handle handle;
-    Summary::Member member;
-    Phase phase;
+    Index::Handle handle = kNone;
+    Summary::Member member = kNone;
+    Phase phase = Phase::retired;    ///< A replay may still ask about a version that has been cleared.
     std::uint32_t work : 24, bytes;  ///< Its Cost.
   };
   static_assert(sizeof(Entry) == 32);
@@ -192,8 +201,8 @@ class Dispatcher final : private CheckObserver {
   Network& network_;
   Summary& summary_;
   Index index_;
-  std::vector<Entry> versions_;
-  std::vector<Version> free_, retired_;
+  Slots<Entry> versions_;
+  std::vector<Version> retired_;
   std::deque<Departure> departures_;
   FormCounts forms_;  ///< Counts each tenant's versions until they are cleared from the index.
   KeyCounts keys_;    ///< Counts each tenant's versions until they are retired.

@@ -1,7 +1,6 @@
 #include "core/edge/delivery/dispatcher.h"
 
 #include "tests/support/edge_fixtures.h"
-#include "tests/support/known_issue.h"
 
 namespace weir {
 namespace {
@@ -128,18 +127,37 @@ TEST_F(DispatcherTest, RetiredFiltersLeaveTheIndexFirstAlsoOnAMachineThatIsSlowe
   session->account = nullptr;
 }
 
-/// This shows a known issue, so its last check is expected to fail. The tables keep a place for every version that
-/// there has been at once, and that memory counts toward shedding whichever tenant comes next.
-TEST_F(DispatcherTest, ThePlacesOfClearedFiltersAreNotYetFreedOrCountedAsSpare) {
-  constexpr Version kVersions = 5000;
-  const Filter filter = *Filter::parse("x > 0");
-  const auto add = [&] { return dispatcher.add_to_summary(*session, 0, filter, filter.footprint().cost(5)); };
-  for (Version version = 0; version < kVersions; ++version) add();
-  for (Version version = kVersions; version-- > 0;) dispatcher.retire(version);
-  for (int turn = 0; turn < 100; ++turn) dispatcher.end_turn();
-  ASSERT_EQ(upstream.summary().members(), 0u);
-  const bool has_kept_the_places = add() > 0;
-  EXPECTED_TO_FAIL(EXPECT_TRUE(!has_kept_the_places || dispatcher.spare_bytes() >= 32 * (kVersions - 1)));
+struct ThePlacesOfClearedFilters : DispatcherTest {
+  static constexpr Version kVersions = 10'240;
+
+  ThePlacesOfClearedFilters() {
+    session->account = &tenant;
+    const Filter filter = *Filter::parse("x > 0");
+    for (Version version = 0; version < kVersions; ++version)
+      dispatcher.add_to_summary(*session, version, filter, filter.footprint().cost(5));
+  }
+  ~ThePlacesOfClearedFilters() override { session->account = nullptr; }
+
+  void clear_all_but_one_in(Version many) {
+    for (Version version = 0; version < kVersions; ++version)
+      if (version % many != 0) dispatcher.retire(version);
+    for (int turn = 0; turn < 1000; ++turn) dispatcher.end_turn();
+    ASSERT_EQ(upstream.summary().members(), kVersions / many);
+    std::ignore = upstream.summary().entries();  // It applies the changes that it has queued.
+  }
+
+  Account tenant{.tenant = {.quotas = kDefaultQuotas}};
+};
+
+TEST_F(ThePlacesOfClearedFilters, AreFreed) {
+  clear_all_but_one_in(kVersions);
+  EXPECT_THAT(dispatcher.spare_bytes(), testing::AllOf(testing::Gt(8 * kVersions), testing::Lt(32 * kVersions)))
+      << "little is left but the lists of free numbers";
+}
+
+TEST_F(ThePlacesOfClearedFilters, CountAsSpareWhereFiltersThatStayKeepThemFromBeingFreed) {
+  clear_all_but_one_in(128);
+  EXPECT_GT(dispatcher.spare_bytes(), 150 * kVersions);
 }
 
 TEST_F(DispatcherTest, AReplayOfManyShortBatchesStillEndsTheTurn) {

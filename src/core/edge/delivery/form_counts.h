@@ -1,9 +1,9 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <vector>
 
 #include "base/check.h"
+#include "base/sparse_array.h"
 #include "core/tenant/account.h"
 #include "matching/filter/filter.h"
 
@@ -33,8 +33,7 @@ class FormCounts {
   }
 
   void add(std::uint32_t filter, const Account& account, Form form) {
-    if (filter >= filters_.size()) filters_.resize(filter + 1);
-    filters_[filter] = {&account, form.hash};
+    filters_.occupy(filter) = {&account, form.hash};
     Tenant& tenant = tenants_[&account];
     Use& use = tenant.uses.try_emplace(form.hash, Use{0, form.terms}).first->second;
     if (use.filters == 0) tenant.terms += use.terms;
@@ -43,8 +42,9 @@ class FormCounts {
 
   /// Returns the filter's tenant, or null if it was never added.
   const Account* remove(std::uint32_t filter) {
-    if (filter >= filters_.size() || !filters_[filter].account) return nullptr;
-    const auto [account, hash] = std::exchange(filters_[filter], {});
+    if (filter >= filters_.end() || !filters_[filter].account) return nullptr;
+    const auto [account, hash] = filters_[filter];
+    filters_.vacate(filter);
     Tenant& tenant = tenants_.at(account);
     const auto use = tenant.uses.find(hash);
     WEIR_CHECK(use != tenant.uses.end());
@@ -55,6 +55,8 @@ class FormCounts {
     }
     return account;
   }
+
+  std::size_t spare_bytes() const { return filters_.spare_bytes(); }
 
  private:
   struct Counted {
@@ -70,7 +72,7 @@ class FormCounts {
   };
 
   boost::unordered_flat_map<const Account*, Tenant> tenants_;
-  std::vector<Counted> filters_;
+  SparseArray<Counted> filters_;
 };
 
 }  // namespace weir

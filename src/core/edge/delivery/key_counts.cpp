@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/keyed_hash.h"
+#include "base/shrink.h"
 #include "matching/filter/constraint_view.h"
 #include "matching/summary/tuning.h"
 
@@ -47,7 +48,7 @@ KeyCounts::Keys KeyCounts::keys_of(const Account& account, const Filter& filter)
 
 std::int64_t KeyCounts::growth(const Account& account, const Filter& filter, std::uint32_t replaced) const {
   const Keys coming = keys_of(account, filter), none;
-  const Keys& going = replaced == kNoFilter ? none : filters_[replaced].keys;
+  const Keys& going = replaced >= filters_.end() ? none : filters_[replaced].keys;
   if (coming == going) return 0;
   const auto tenant = tenants_.find(&account);
   std::int64_t bytes = 0;
@@ -64,24 +65,25 @@ std::int64_t KeyCounts::growth(const Account& account, const Filter& filter, std
 }
 
 void KeyCounts::add(std::uint32_t number, Account& account, const Filter& filter, std::uint32_t replaced) {
-  if (number >= filters_.size()) filters_.resize(number + 1);
-  auto& [keys, share] = filters_[number];
+  Keys coming = keys_of(account, filter);
+  if (coming.empty()) return;
+  auto& [keys, share] = filters_.occupy(number);
   WEIR_CHECK(keys.empty());
-  keys = keys_of(account, filter);
+  keys = std::move(coming);
   Uses& uses = tenants_[&account];
   std::uint64_t bytes = 0;
   for (const std::uint64_t key : keys) {
     const std::uint32_t before = uses[key]++;
     bytes += bytes_of(before + 1) - bytes_of(before);
   }
-  share = replaced != kNoFilter && filters_[replaced].keys == keys ? filters_[replaced].share : bytes;
+  share = replaced < filters_.end() && filters_[replaced].keys == keys ? filters_[replaced].share : bytes;
   account.summary_bytes += bytes;
   account.here.filter_bytes += bytes;
 }
 
 void KeyCounts::remove(std::uint32_t number, Account& account) {
+  if (number >= filters_.end() || filters_[number].keys.empty()) return;
   Keys& keys = filters_[number].keys;
-  if (keys.empty()) return;
   Uses& uses = tenants_.at(&account);
   std::uint64_t bytes = 0;
   for (const std::uint64_t key : keys) {
@@ -91,9 +93,10 @@ void KeyCounts::remove(std::uint32_t number, Account& account) {
     --found->second;
     if (found->second == 0) uses.erase(found);
   }
-  filters_[number].share = 0;
   keys.clear();
   keys.shrink_to_fit();
+  filters_.vacate(number);
+  shrink_if_sparse(uses);
   if (uses.empty()) tenants_.erase(&account);
   WEIR_CHECK(account.summary_bytes >= bytes);
   account.summary_bytes -= bytes;

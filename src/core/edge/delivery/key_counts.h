@@ -2,8 +2,8 @@
 
 #include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 
+#include "base/sparse_array.h"
 #include "core/tenant/account.h"
 #include "matching/filter/filter.h"
 
@@ -32,7 +32,8 @@ class KeyCounts {
 
   /// What a filter added to the charge when it came, or the share of the one that it replaced if their keys are the
   /// same. A session that is away counts for the shares of its filters.
-  std::uint64_t share(std::uint32_t number) const { return number < filters_.size() ? filters_[number].share : 0; }
+  std::uint64_t share(std::uint32_t number) const { return number < filters_.end() ? filters_[number].share : 0; }
+  std::size_t spare_bytes() const { return filters_.spare_bytes(); }
 
  private:
   using Keys = boost::container::small_vector<std::uint64_t, 1>;  ///< Hashes, ascending.
@@ -46,7 +47,7 @@ class KeyCounts {
   static Keys keys_of(const Account& account, const Filter& filter);
 
   boost::unordered_flat_map<const Account*, Uses> tenants_;
-  std::deque<Counted> filters_;
+  SparseArray<Counted> filters_;  ///< A filter without keys has no place.
 };
 
 }  // namespace weir

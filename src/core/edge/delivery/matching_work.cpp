@@ -29,10 +29,20 @@ Work MatchingWork::part_of(const Account* account) const {
 }
 
 std::vector<Account*> MatchingWork::charge_tenants(Instant now) {
+  const auto is_costly = [this](Work work) {
+    return work >= kLeastEvidence && work / (matched_ + 1) > kMostOrdinaryWork;
+  };
+  Work costly_total = 0, costly_most = 0;
+  for (const auto& [account, work] : parts_) {
+    if (!is_costly(work)) continue;
+    costly_total += work;
+    costly_most = std::max(costly_most, work);
+  }
   std::vector<Account*> to_blame;
   for (auto [account, work] : parts_) {
-    // A small part may come from a single sample, which is too little evidence to blame a tenant.
-    const bool used_up_the_turn = matched_ < arrived_ && work >= total_ / 4;
+    // A tenant cannot hide among others like it. One that did far less than those is not one of them.
+    const bool is_one_of_several = is_costly(work) && work >= costly_most / 4 && costly_total >= total_ / 2;
+    const bool used_up_the_turn = matched_ < arrived_ && (work >= total_ / 4 || is_one_of_several);
     const Work for_each_event = work / (matched_ + 1);
     const Work done = work;
     if (used_up_the_turn) work = for_each_event * arrived_;
@@ -41,6 +51,7 @@ std::vector<Account*> MatchingWork::charge_tenants(Instant now) {
       if (now >= account->pays_for_replays_until) account->prepaid_for_replays = 0;
       account->prepaid_for_replays += work - std::min(work, done);
       account->pays_for_replays_until = now + kReplaysChargedFor;
+      account->shares_matching_with = is_one_of_several ? std::max(double(costly_total) / costly_most / 2, 1.0) : 1;
     }
     const bool is_suspect = now < account->pays_for_replays_until;
     if (charge_beyond_share(*account, work, now) && is_suspect) to_blame.push_back(account);
@@ -62,6 +73,7 @@ std::vector<Account*> MatchingWork::charge_for_replays(Work most, bool is_broker
 }
 
 bool MatchingWork::charge_beyond_share(Account& account, Work work, Instant now) {
+  if (now < account.pays_for_replays_until) work = Work(double(work) * account.shares_matching_with);
   account.matching.charge(Account::price_of_work(work), now);
   if (account.matching.allowed_at() <= now) return false;
   // The debt is cancelled, since the tenant is about to be shed or has done no harm.

@@ -16,6 +16,8 @@ class MatchingWork {
   /// A tenant's filters at one edge count as cheap if they take no more than this for one event. It is enough for over
   /// 300 matches, or about 80 ordinary checks.
   static constexpr Work kMostOrdinaryWork = 10'000;
+  /// A smaller part than this may come from a few samples, which are too little evidence against a tenant.
+  static constexpr Work kLeastEvidence = 160'000;
 
   Work total() const { return total_; }
   /// Returns zero for a tenant that has no quota on its time.
@@ -35,7 +37,7 @@ class MatchingWork {
   /// Charges each tenant for its part, and starts afresh. Events that were left unmatched will be matched in a replay,
   /// so a tenant that did much of the work is charged for those too. Returns each such tenant that is now beyond its
   /// share of time, unless its filters are cheap for each event: then the cause is a burst of events, or a stalled
-  /// machine.
+  /// machine. Tenants with costly filters that have used up the turn together have half of the time between them.
   std::vector<Account*> charge_tenants(Instant now);
   /// The same for the work of replays, which is normally free. But once a tenant has made every session fall behind,
   /// later events reach its filters only in the replay that the other tenants' sessions are waiting for, so it goes on

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace weir {
 namespace {
 
@@ -58,6 +60,34 @@ TEST_F(MatchingWorkTest, WhoeverUsedUpATurnIsChargedForTheEventsThatWereLeft) {
   work.add(&light, 20'000);
   work.count_events(1, 100'000);
   EXPECT_EQ(work.charge_tenants(now), Tenants{&heavy});
+}
+
+struct ManyTenants : MatchingWorkTest {
+  /// Each has the same part of every turn, and every turn leaves a fifth of its events. Returns those that are blamed.
+  std::set<Account*> overload(std::size_t tenants, std::size_t events_in_a_turn) {
+    accounts.resize(tenants, heavy);
+    std::set<Account*> blamed;
+    MatchingWork work;
+    for (int turn = 0; turn < 25; ++turn) {
+      for (Account& account : accounts) work.add(&account, 80'000'000 / tenants);
+      work.add(&light, 200'000);
+      work.count_events(events_in_a_turn / 5 * 4, events_in_a_turn);
+      for (Account* account : work.charge_tenants(now += 80ms)) blamed.insert(account);
+    }
+    return blamed;
+  }
+
+  std::vector<Account> accounts;
+};
+
+TEST_F(ManyTenants, AreBlamedIfTheirCostlyFiltersUseUpTheTurnsTogether) {
+  const std::set<Account*> blamed = overload(20, /*events_in_a_turn=*/10);
+  EXPECT_EQ(blamed.size(), 20u);
+  EXPECT_FALSE(blamed.contains(&light));
+}
+
+TEST_F(ManyTenants, AreNotBlamedForABrokerThatHasTooManyEvents) {
+  EXPECT_TRUE(overload(36, /*events_in_a_turn=*/5000).empty());
 }
 
 struct AfterASmallBurst : MatchingWorkTest {

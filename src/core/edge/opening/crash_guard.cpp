@@ -99,13 +99,13 @@ void CrashGuard::on_load_ended(Session& session, bool is_finished) {
   session.group->write(SessionTable::LoadAttempts{session.number(), std::move(*earlier)});
 }
 
-Suspect CrashGuard::describe(const Session& session) const {
+Suspect CrashGuard::describe(const SessionGroup& group, Bytes session) const {
   const Membership& membership = context_.cluster.membership;
   Suspect suspect{{.cluster = membership.identity,
                    .from = context_.cluster.self,
-                   .session = session.name,
+                   .session = session,
                    .incarnation = peers_.incarnation()}};
-  if (const BrokerId backup = session.group->log().placement().backup; membership.has(backup))
+  if (const BrokerId backup = group.log().placement().backup; membership.has(backup))
     suspect.failover_target_address = membership[backup].peer_address;
   return suspect;
 }

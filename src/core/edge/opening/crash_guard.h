@@ -28,7 +28,7 @@ class CrashGuard {
   void on_load_ended(Session& session, bool is_finished);
 
   /// What to tell the session's next edge if this broker dies in one of its filters. A signal handler may call this.
-  Suspect describe(const Session& session) const;
+  Suspect describe(const SessionGroup& group, Bytes session) const;
   void on_crash_report(const CrashReport& report);
   /// Logs each report whose session belongs to a group that this broker now leads.
   void log_crash_reports();

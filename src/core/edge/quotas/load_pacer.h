@@ -27,9 +27,9 @@ class LoadPacer {
  public:
   explicit LoadPacer(RateLimiter Account::*meter = &Account::loading) : meter_(meter) {}
 
-  void charge(const Session& session, Work work, Instant now) {
+  void charge(const Session& session, Work work, SharedTime& shared_time, Instant now) {
     if (!session.account || !session.account->has_time_quota()) return;
-    (session.account->*meter_).charge(Account::price_of_work(work), now);
+    shared_time.charge(*session.account, meter_, work * 1ns, now);
     if (turn_ != now) work_in_turn_.clear();
     turn_ = now;
     work_in_turn_[session.account] += work;

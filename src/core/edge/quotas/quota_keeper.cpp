@@ -208,7 +208,8 @@ void QuotaKeeper::refund_version(const Session& session, Version version) {
 int QuotaKeeper::charge_for_loading(const Session& session, Cost cost, Work measured) {
   bytes_loaded_ += cost.bytes;
   const Work work = std::max(dispatcher_.forms().work_to_load(session.account, cost), measured);
-  if (context_.tenants.accounts.has_several_in_use) load_pacer_.charge(session, work, context_.clock.now);
+  Accounts& accounts = context_.tenants.accounts;
+  if (accounts.has_several_in_use) load_pacer_.charge(session, work, accounts.shared_time, context_.clock.now);
   return share_of_turn(work);
 }
 

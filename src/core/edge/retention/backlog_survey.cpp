@@ -9,6 +9,8 @@ constexpr std::uint64_t kMostFilterBytes = 512 << 10;
 constexpr std::uint64_t kBytesOfAnEntry = 64;
 /// The survey may take one part in so many of a turn's time for matching.
 constexpr int kPartsOfATurn = 16;
+/// A check that is estimated to take this long is timed too. For a shorter one, reading the clock would cost too much.
+constexpr Work kLeastWorkToMeasure = 10'000;
 
 }  // namespace
 
@@ -38,14 +40,15 @@ void BacklogSurvey::begin_pass(std::vector<Request> requests, const OffsetVector
 
 std::uint64_t BacklogSurvey::add_member(const Request& request) {
   request.tally->last_pass = passes_;
+  pass_->members.push_back({{request.group, request.record->name}, request.tally, request.tally->through});
   std::uint64_t bytes = 0;
   for (const auto& [id, selector] : request.record->selectors) {
     if (bytes >= kMostFilterBytes) break;
+    const Marker::Step step(marker_, &pass_->members.back().subject);
     auto filter = request.account ? request.account->entitlement.confine(selector) : Filter::parse(selector);
     bytes += filter ? filter->footprint().cost(selector.size()).bytes : selector.size();
-    if (filter) pass_->filters.push_back({std::move(*filter), pass_->members.size()});
+    if (filter) pass_->filters.push_back({std::move(*filter), pass_->members.size() - 1});
   }
-  pass_->members.push_back({request.tally, request.tally->through});
   return bytes;
 }
 
@@ -81,10 +84,14 @@ bool BacklogSurvey::count_events(std::int64_t& budget) {
       Member& member = pass.members[index];
       budget -= kWorkOfAMatch;
       if (member.wants_event || event.offset <= (*member.from)[pass.stream]) continue;
+      // The session has come back, or has left this broker, so a crash could no longer be blamed on it.
+      if (member.tally.expired()) continue;
+      const Marker::Step step(marker_, &member.subject);
       const Work work = filter.footprint().work_to_check(filter.longest_string_searched(view));
       if (work > most_work) continue;
-      budget -= std::int64_t(work);
+      Stopwatch stopwatch(work < kLeastWorkToMeasure ? nullptr : flows_.context.work_clock);
       member.wants_event = filter.accepts(view);
+      budget -= std::int64_t(std::max(work, stopwatch.lap()));
     }
     pass.next_filter = 0;
 

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/step_marker.h"
 #include "core/edge/sessions/session_table.h"
 #include "core/flow/events.h"
 #include "core/flow/replay.h"
@@ -29,7 +30,13 @@ class BacklogSurvey {
     std::uint64_t kept_bytes = 0, owed_bytes = 0;
     std::uint64_t last_pass = 0;
   };
+  /// A session, as a crash report names it.
+  struct Subject {
+    LogId group;
+    std::string name;
+  };
   struct Request {
+    LogId group;
     const SessionTable::Session* record;
     const Account* account;  ///< Null without security.
     std::shared_ptr<Tally> tally;
@@ -43,8 +50,15 @@ class BacklogSurvey {
   /// Call it in every turn. Returns true if a pass has just ended.
   bool work();
 
+  /// The session whose filter is being compiled or run just now, or null. A signal handler may call these two.
+  const Subject* session_at_work() const { return marker_.subject().value_or(nullptr); }
+  std::uint64_t progress() const { return marker_.progress(); }
+
  private:
+  using Marker = StepMarker<const Subject*>;
+
   struct Member {
+    Subject subject;
     std::weak_ptr<Tally> tally;
     OffsetVector from;
     std::uint64_t kept_bytes = 0, owed_bytes = 0;
@@ -75,6 +89,7 @@ class BacklogSurvey {
   FlowTable& flows_;
   std::optional<Pass> pass_;
   std::uint64_t passes_ = 0;
+  Marker marker_;
 };
 
 /// How many entries of all streams lie between the two. It is zero for a null cursor.

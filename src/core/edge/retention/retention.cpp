@@ -79,7 +79,7 @@ void Retention::begin_survey(const OffsetVector& edge) {
     const auto& records = sessions_.groups().at(id).session_table().sessions();
     const auto record = records.find(number);
     if (record == records.end()) continue;  // It has just been ended.
-    requests.push_back({&record->second, context_.tenants.accounts.owner_of(record->second.name),
+    requests.push_back({id, &record->second, context_.tenants.accounts.owner_of(record->second.name),
                         groups_.at(id).sessions.at(number).tally});
   }
   survey_.begin_pass(std::move(requests), edge);
@@ -208,9 +208,11 @@ bool Retention::is_waiting_for_client(const Session& session, const GroupState& 
 }
 
 /// Whether the session stands still because its tenant has used up its own share of the time for loading filters. That
-/// is the tenant's doing, or it could hold the streams back for ever by keeping the broker busy.
+/// is the tenant's doing, or it could hold the streams back for ever by keeping the broker busy. It is not its
+/// doing if the share has been cut because others are busy.
 bool Retention::is_waiting_for_its_share(const Session& session, const GroupState& state) const {
   if (!session.account) return false;
+  if (context_.tenants.accounts.shared_time.was_crowded_out_since(*session.account, state.began)) return false;
   if (session.state == Session::State::joining) return session.account->loading.allowed_at() > state.began;
   const bool holds_back = session.batch_size() && (session.is_behind() || !session.logged());
   return holds_back && session.account->indexing.allowed_at() > state.began;
@@ -265,8 +267,11 @@ bool Retention::may_end_for_room(const SessionGroup& group, const SessionTable::
   if (group.attached(record.number))
     return !is_of_a_gateway &&
            session_state.timer_within_reach.behind() >= kRoundsToFallBehind * settings.watermark_interval;
-  // The survey would run filters that may have brought a broker down, and nothing would blame them if they did again.
-  if (!record.has_left || record.reported_by || !record.unfinished_loads.empty()) return false;
+  // The survey must not run filters that may have brought a broker down.
+  const bool is_suspect = record.reported_by || !record.unfinished_loads.empty() ||
+                          quarantine_.is_stall_unresolved(record.name, context_.clock.now);
+  if (is_suspect) session_state.tally = nullptr;
+  if (!record.has_left || is_suspect) return false;
 
   const Offsets& needed = *record.cursor;
   const auto is_held_back = [&](const auto& report) {

@@ -35,6 +35,7 @@ class Retention {
   void work();
   /// Call it in every turn.
   void advance_survey();
+  const BacklogSurvey& survey() const { return survey_; }
 
   /// How long ago, roughly, the edge was where that cursor is.
   Duration lag_of(const OffsetVector& cursor) const { return cursor ? history_.lag_of(*cursor) : Duration{}; }

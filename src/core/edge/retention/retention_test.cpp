@@ -14,9 +14,9 @@ struct FakeDirectory : NullPorts {
 
 struct RetentionTest : DeliveryFixture {
   /// Adds a session that has a filter and has confirmed everything so far, and whose client has closed it.
-  void add_absent_session(std::string_view name) {
+  void add_absent_session(std::string_view name, std::string_view selector = "x > 0") {
     const SessionRef session = add_session(name);
-    group->write(SessionTable::FilterPut{session->number(), 7, "x > 0"});
+    group->write(SessionTable::FilterPut{session->number(), 7, selector});
     group->write_offsets(*session, offsets.current(), /*has_left=*/true);
     sessions.remove(*session);
     save();
@@ -30,7 +30,7 @@ struct RetentionTest : DeliveryFixture {
     Bytes frames = sent.view();
     for (Bytes frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;) {
       wire::dispatch<flow::Attach>(frame, [this](const flow::Attach& attach) {
-        const std::string event(Event().set("x", surveyed_x).bytes());
+        const std::string event(Event().set("x", surveyed_x).set("s", surveyed_s).bytes());
         flow::EventWriter writer;
         wire::Dictionary dictionary;
         for (Offset offset = attach.from + 1; offset <= attach.until; ++offset) {
@@ -66,6 +66,7 @@ struct RetentionTest : DeliveryFixture {
   Retention retention{flows, clients, answered_placements, upstream, sessions, offsets, quarantine};
   std::optional<Shortage> shortage;
   std::int64_t surveyed_x = 1;  ///< What the events are said to have, when they are read again.
+  std::string surveyed_s;
 };
 
 TEST_F(RetentionTest, TheLowWatermarkStaysAtTheOldestSessionThatHasFilters) {
@@ -226,6 +227,56 @@ TEST_F(RetentionTest, TheFiltersOfASessionThatMayHaveCrashedABrokerAreNotSurveye
   shortage = Shortage{.trim_soon = kFirstHead + 1, .trim_now = kFirstHead + 1, .used_percent = 100};
   run_for(5min);
   EXPECT_EQ(fate_of("poison"), Code::ok);
+}
+
+TEST_F(RetentionTest, ACrashInTheSurveyWouldNameTheSessionWhoseFilterItRuns) {
+  /// It stands for a signal handler, since the survey reads it just before and after each long check.
+  struct Watcher : WorkClock {
+    Duration read() override {
+      if (const auto* subject = survey->session_at_work()) seen.emplace(subject->group, subject->name);
+      return {};
+    }
+    const BacklogSurvey* survey = nullptr;
+    std::set<std::pair<LogId, std::string>> seen;
+  } watcher;
+  watcher.survey = &retention.survey();
+  context.work_clock = &watcher;
+  context.settings.when_full = "end-sessions";
+  surveyed_s.assign(10'000, 'b');
+  add_absent_session("plain");
+  add_absent_session("searcher", "s LIKE '%a_c%'");
+  run_for(30s);
+  shortage = Shortage{.trim_soon = kFirstHead + 1, .used_percent = 60};
+  run_for(5s);
+  context.work_clock = nullptr;
+  EXPECT_THAT(watcher.seen, ElementsAre(testing::Pair(FakeGroupLog::kId, "searcher")));
+  EXPECT_EQ(retention.survey().session_at_work(), nullptr);
+}
+
+TEST_F(RetentionTest, CompilingAFilterForTheSurveyIsAMarkedStep) {
+  add_absent_session("absent");
+  const SessionTable::Session* record = log->table.find("absent");
+  deliver(0);
+  BacklogSurvey survey(flows);
+  survey.begin_pass({{FakeGroupLog::kId, record, nullptr, std::make_shared<BacklogSurvey::Tally>(record->cursor)}},
+                    offsets.current());
+  EXPECT_EQ(survey.progress(), 2u) << "one step has begun and ended";
+}
+
+TEST_F(RetentionTest, TimeForWhichASessionWaitsBecauseOtherTenantsAreBusyIsNotCharged) {
+  context.settings.session_limit = 15s;
+  Accounts& accounts = context.tenants.accounts;
+  Account& account = accounts["acme"];
+  const SessionRef session = add_session("acme/desk");
+  group->write(SessionTable::FilterPut{session->number(), 7, "x > 0"});
+  group->write_offsets(*session, offsets.current());
+  session->state = Session::State::joining;
+  for (int rival = 0; rival < 30; ++rival)
+    accounts.shared_time.charge(accounts[std::to_string(rival)], &Account::loading, 1s, context.clock.now);
+  accounts.shared_time.charge(account, &Account::loading, 1s, context.clock.now);
+  ASSERT_GT(account.loading.allowed_at(), context.clock.now + 60s);
+  run_for(60s);
+  EXPECT_EQ(fate_of("acme/desk"), Code::ok);
 }
 
 TEST_F(RetentionTest, ASessionIsNotBlamedWhileItsConfirmationMayBeWaitingToBeRead) {

@@ -73,6 +73,8 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     Buffer held;                      ///< Whole frames of deliveries.
     /// It fell behind through searching long strings, so until it is live again its tenant shares no replay group.
     bool needs_own_replay = false;
+    /// How many replay groups it has had to leave for its tenant's costly filters, since it was last live.
+    std::uint32_t replay_tier = 0;
   };
   struct Changes {
     /// Its subscriptions as they will be when all admitted changes have taken effect.

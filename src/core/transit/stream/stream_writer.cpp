@@ -112,7 +112,7 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
 
 void StreamWriter::charge_for_advertising(Account* account, Work work) const {
   if (account && account->has_time_quota() && context_.tenants.accounts.has_several_in_use)
-    account->advertising.charge(Account::price_of_work(work), context_.clock.now);
+    context_.tenants.accounts.shared_time.charge(*account, &Account::advertising, work * 1ns, context_.clock.now);
 }
 
 void StreamWriter::note_holder(Bytes name, const NameHolder& holder, const Account* account) {

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+namespace weir {
+
+/// An array whose places are each occupied or vacant. It is kept in chunks, so values never move and growth never
+/// stalls, and a chunk is freed with its last value. A vacant place holds T{}, and must not be written.
+template <class T>
+class SparseArray {
+ public:
+  using Index = std::uint32_t;
+
+  /// The place must be vacant. This does not touch it.
+  T& occupy(Index index) {
+    while (index >= end()) {
+      chunks_.push_back(index < end() + kChunk ? nullptr : blank());
+      owned_.emplace_back();
+    }
+    if (Owned& chunk = owned_[index / kChunk]; chunk.occupied++ == 0) {
+      chunk.values = spare_ ? std::move(spare_) : std::make_unique<T[]>(kChunk);
+      chunks_[index / kChunk] = chunk.values.get();
+      allocated_ += kChunk;
+    }
+    ++size_;
+    return (*this)[index];
+  }
+
+  void vacate(Index index) {
+    (*this)[index] = T{};
+    --size_;
+    if (Owned& chunk = owned_[index / kChunk]; --chunk.occupied == 0) {
+      spare_ = std::move(chunk.values);
+      chunks_[index / kChunk] = blank();
+      allocated_ -= kChunk;
+    }
+  }
+
+  T& operator[](Index index) { return chunks_[index / kChunk][index % kChunk]; }
+  const T& operator[](Index index) const { return chunks_[index / kChunk][index % kChunk]; }
+
+  /// How many places are occupied.
+  std::size_t size() const { return size_; }
+  /// Every index below this may be read.
+  std::size_t end() const { return chunks_.size() * kChunk; }
+  /// The memory of the vacant places that share a chunk with occupied ones.
+  std::size_t spare_bytes() const { return (allocated_ - size_) * sizeof(T); }
+
+ private:
+  static constexpr Index kChunk = 256;
+
+  struct Owned {
+    std::unique_ptr<T[]> values;
+    Index occupied = 0;
+  };
+
+  T* blank() {
+    if (!blank_) blank_ = std::make_unique<T[]>(kChunk);
+    return blank_.get();
+  }
+
+  std::vector<T*> chunks_;
+  std::vector<Owned> owned_;    ///< For each chunk.
+  std::unique_ptr<T[]> blank_;  ///< Stands in for every chunk that has no value.
+  /// The last chunk freed, kept so that a value that comes and goes alone costs no allocation.
+  std::unique_ptr<T[]> spare_;
+  std::size_t size_ = 0, allocated_ = 0;
+};
+
+}  // namespace weir

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+
+#include "core/tenant/rate_limiter.h"
+
+namespace weir {
+
+struct Account;
+
+/// Limits the time that all tenants together take at one broker for compiling and indexing. Accounts owns it.
+///
+/// Each tenant has a share of its own, which is enough while only a few are busy. Once they have together taken more
+/// than half of the broker's time for a few seconds, the busy ones must divide a single share between them. That is
+/// done by raising the price of work, so a tenant that asks for little still does not wait.
+class SharedTime {
+ public:
+  /// Charges one of the tenant's limiters for so much of the broker's time.
+  void charge(Account& account, RateLimiter Account::*meter, Duration work, Instant now);
+  /// Whether the tenant may have had to wait since then because its share was cut to a half or less.
+  bool was_crowded_out_since(const Account& account, Instant then) const;
+
+ private:
+  /// Halves the recent work for each second that has passed.
+  void fade(Instant now);
+
+  RateLimiter together_;
+  std::map<const Account*, Duration> recent_;
+  Duration recent_total_{}, recent_most_{};
+  Instant next_fading_;
+  std::map<const Account*, Instant> crowded_out_until_;
+};
+
+}  // namespace weir
