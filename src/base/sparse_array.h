@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -45,8 +46,8 @@ class SparseArray {
   std::size_t size() const { return size_; }
   /// Every index below this may be read.
   std::size_t end() const { return chunks_.size() * kChunk; }
-  /// The memory of the vacant places that share a chunk with occupied ones.
-  std::size_t spare_bytes() const { return (allocated_ - size_) * sizeof(T); }
+  /// The memory of the vacant places that share a chunk with occupied ones, beyond the one chunk that it needs to grow.
+  std::size_t spare_bytes() const { return (std::max(allocated_ - size_, std::size_t{kChunk}) - kChunk) * sizeof(T); }
 
  private:
   static constexpr Index kChunk = 256;

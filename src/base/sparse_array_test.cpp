@@ -9,15 +9,15 @@ TEST(SparseArray, KeepsMemoryOnlyNearOccupiedPlaces) {
   constexpr std::uint32_t kLast = 9999;
   SparseArray<int> array;
   array.occupy(kLast) = 7;
-  const std::size_t spare_beside_one = array.spare_bytes();
   EXPECT_EQ(array[0], 0);
   for (std::uint32_t index = 0; index < kLast; ++index) array.occupy(index) = 1;
   for (std::uint32_t index = 0; index < kLast; ++index) array.vacate(index);
-  EXPECT_EQ(array.spare_bytes(), spare_beside_one);
+  EXPECT_EQ(array.spare_bytes(), 0u);
   EXPECT_EQ(array.size(), 1u);
   EXPECT_EQ(array[kLast], 7);
   for (std::uint32_t index = 0; index < kLast; ++index) ASSERT_EQ(array[index], 0);
   EXPECT_EQ(array.occupy(5), 0);
+  EXPECT_GT(array.spare_bytes(), 0u);
 }
 
 }  // namespace

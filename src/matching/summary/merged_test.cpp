@@ -21,7 +21,7 @@ TEST(MergedSummary, AnAdditionThatWasPreparedForAppliesNobodyElsesChanges) {
   const Filter filter = *Filter::parse("size > 0");
   for (Summary::Member removals = 1; removals < 100; ++removals) {
     MergedSummary summary;
-    for (int member = 0; member < 200; ++member) summary.add(filter);
+    for (int member = 0; member < 1000; ++member) summary.add(filter);
     ASSERT_GT(summary.entries(), 0u);
     for (Summary::Member member = 0; member < removals; ++member) summary.remove(member);
     summary.prepare_to_add();
