@@ -237,6 +237,13 @@ void LocalLog::add_to_draft(Bytes part) {
   draft_.push_back(journal_.write({Record::Kind::draft_part, log_, draft_.size(), head_, saved_, part}));
 }
 
+bool LocalLog::is_draft_backed_up() const {
+  constexpr std::size_t kMostUnflushedBytes = 2 << 20;
+  std::size_t bytes = 0;
+  for (auto part = draft_.rbegin(); part != draft_.rend() && !journal_.is_flushed(*part); ++part) bytes += part->length;
+  return bytes > kMostUnflushedBytes;
+}
+
 void LocalLog::end_draft(Offset offset) {
   if (draft_.empty()) add_to_draft({});
   draft_.push_back(journal_.write({Record::Kind::draft_end, log_, trimmed_, offset, saved_, draft_identity()}));

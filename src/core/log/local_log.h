@@ -94,6 +94,8 @@ class LocalLog {
   /// A large snapshot is drafted in parts, among other records: written at once, it would hold up every event for tens
   /// of milliseconds. The parts mean nothing until end_draft() makes them the snapshot as of `offset`.
   void add_to_draft(Bytes part);
+  /// Whether so much of the draft is waiting in memory for the disk that the next part should wait.
+  bool is_draft_backed_up() const;
   void end_draft(Offset offset);
   void abandon_draft();
   /// Records how far the log is trimmed. Without that, a restart would take what was trimmed since the snapshot, and

@@ -438,6 +438,18 @@ TEST_F(LocalLogTest, ADraftIsTheSnapshotOnlyOnceItHasEnded) {
   }
 }
 
+TEST_F(LocalLogTest, ADraftIsBackedUpWhileMuchOfItIsNotOnDisk) {
+  Process process(disk);
+  const std::string part(1 << 20, 'x');
+  for (int round = 0; round < 2; ++round) {
+    process.local_log.add_to_draft(part);
+    EXPECT_FALSE(process.local_log.is_draft_backed_up());
+    process.local_log.add_to_draft(part);
+    EXPECT_TRUE(process.local_log.is_draft_backed_up());
+    process.flush();
+  }
+}
+
 TEST_F(LocalLogTest, NoLossOfSegmentsMakesOneSnapshotOutOfTwoDrafts) {
   const auto part = [](char letter) { return std::string(70, letter); };  // A segment holds one.
   {

@@ -155,6 +155,8 @@ void ReplicaStorage::compact() {
   if (!context.clock.due(draft_->next_part)) return;
   draft_->next_part = context.clock.now + 4ms;
   context.clock.wake_at(draft_->next_part);
+  // On a slow disk the whole snapshot would otherwise pile up in memory, and a tenant could be shed for it.
+  if (!draft_->is_whole && local_log_->is_draft_backed_up()) return;
   if (!draft_->is_whole) draft_->is_whole = state_machine_->write_snapshot_part(draft_->bytes, draft_->cursor);
   add_to_draft(draft_->bytes.view());
   draft_->bytes.clear();

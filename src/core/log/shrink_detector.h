@@ -15,7 +15,7 @@ class ShrinkDetector {
  public:
   explicit ShrinkDetector(Duration pause) : pause_(pause) {}
 
-  /// Measures one more part, unless it is pausing between measurements or the log's head has not moved since the last
+  /// Measures a little more, unless it is pausing between measurements or the log's head has not moved since the last
   /// one began. Returns true when a measurement ends and has found the state to be that small.
   bool has_shrunk(Instant now, const StateMachine& machine, Offset head, std::size_t snapshot_bytes) {
     if (!is_measuring_) {
@@ -25,7 +25,9 @@ class ShrinkDetector {
       bytes_ = 0;
     }
     Buffer part;
-    const bool is_whole = machine.write_snapshot_part(part, cursor_);
+    bool is_whole = machine.write_snapshot_part(part, cursor_);
+    while (!is_whole && part.size() < snapshot_bytes / kMostSteps)
+      is_whole = machine.write_snapshot_part(part, cursor_);
     bytes_ += part.size();
     const bool is_small = 2 * bytes_ < snapshot_bytes;
     is_measuring_ = is_small && !is_whole;
@@ -34,6 +36,8 @@ class ShrinkDetector {
   }
 
  private:
+  static constexpr std::size_t kMostSteps = 64;
+
   const Duration pause_;  ///< Between two measurements.
   Instant paused_until_;
   Offset measured_head_ = 0;

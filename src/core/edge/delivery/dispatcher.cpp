@@ -40,7 +40,8 @@ Version Dispatcher::add_to_summary(Session& session, wire::SubscriptionId id, co
                                    Version replaces) {
   constexpr std::uint32_t kMostWork = (1 << 24) - 1;
   WEIR_CHECK(cost.bytes <= UINT32_MAX);
-  const Version version = versions_.insert({&session, id, kNone, summary_.add(filter), Phase::unindexed});
+  const Version version = versions_.reserve();
+  versions_[version] = {&session, id, kNone, summary_.add(filter), Phase::unindexed};
   versions_[version].work = std::min<Work>(cost.work, kMostWork);
   versions_[version].bytes = cost.bytes;
   session.delivery.edit().loaded += this->cost(version);

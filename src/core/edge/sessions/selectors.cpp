@@ -85,7 +85,7 @@ void Selectors::split(Block& block) {
   upper.used = upper.capacity = upper.sorted = moving.size();
   store_bytes(upper.bytes.get(), moving);
   block.used = block.sorted = block.used - moving.size();
-  // Rewriting sets each block's `count` and `text_bytes`.
+  // Rewriting sets each block's `count`.
   block.rewrite(0);
   upper.rewrite(0);
   blocks_.insert(blocks_.begin() + (&block - blocks_.data()) + 1, std::move(upper));
@@ -99,6 +99,17 @@ Selectors::Iterator Selectors::after(std::size_t count) const {
   return next;
 }
 
+std::optional<wire::SubscriptionId> Selectors::visit_from(wire::SubscriptionId first,
+                                                          const std::function<bool(const Item&)>& visit) const {
+  auto block = std::prev(std::ranges::upper_bound(blocks_, first, {}, &Block::first_id));
+  for (; block != blocks_.end(); ++block) {
+    if (block->sorted < block->used) block->rewrite(0);
+    for (Iterator next({&*block, 1}); next != end(); ++next)
+      if (next->id >= first && !visit(*next)) return next->id;
+  }
+  return std::nullopt;
+}
+
 std::size_t Selectors::size() const {
   std::size_t count = 0;
   for (const Block& block : compact()) count += block.count;
@@ -108,12 +119,6 @@ std::size_t Selectors::size() const {
 std::size_t Selectors::bytes_held() const {
   std::size_t bytes = blocks_.capacity() * sizeof(Block);
   for (const Block& block : blocks_) bytes += block.capacity;
-  return bytes;
-}
-
-std::size_t Selectors::text_bytes() const {
-  std::size_t bytes = 0;
-  for (const Block& block : compact()) bytes += block.text_bytes;
   return bytes;
 }
 
@@ -136,12 +141,11 @@ void Selectors::Block::rewrite(std::size_t room) {
   const std::vector<Record> appended = latest_of(records().substr(sorted));
   Buffer kept;
   kept.room(used);
-  count = text_bytes = removals = 0;
+  count = removals = 0;
   const auto keep = [&](const Record& record) {
     if (!record.selector) return;
     kept.append(record.whole);
     ++count;
-    text_bytes += record.selector->size();
   };
   auto next = appended.begin();
   for (Reader in(records().substr(0, sorted)); !in.empty();) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <functional>
 #include <limits>
 #include <optional>
 #include <span>
@@ -46,7 +47,6 @@ class Selectors {
   void prefetch() const { weir::prefetch(blocks_.front().bytes.get() + blocks_.front().used, 128); }
 
   std::size_t size() const;
-  std::size_t text_bytes() const;
   /// All the memory that it has, whether or not that is in use.
   std::size_t bytes_held() const;
   /// Drops the text of filters that have been removed or replaced.
@@ -57,13 +57,17 @@ class Selectors {
   Iterator begin() const { return Iterator(compact()); }
   /// Begins after that many subscriptions. It reads at most one block to get there.
   Iterator after(std::size_t count) const;
+  /// Visits the subscriptions from that id on, until `visit` declines one, whose id is returned. It reads no others
+  /// but those in the same blocks.
+  std::optional<wire::SubscriptionId> visit_from(wire::SubscriptionId first,
+                                                 const std::function<bool(const Item&)>& visit) const;
   std::default_sentinel_t end() const { return {}; }
 
  private:
   /// The first `sorted` bytes hold `count` records by ascending id. Later ones override them.
   struct Block {
     std::unique_ptr<char[]> bytes;
-    std::size_t used = 0, capacity = 0, sorted = 0, count = 0, text_bytes = 0;
+    std::size_t used = 0, capacity = 0, sorted = 0, count = 0;
     std::size_t removals = 0;  ///< Among the later records.
     wire::SubscriptionId first_id = std::numeric_limits<wire::SubscriptionId>::min();
 

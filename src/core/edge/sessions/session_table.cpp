@@ -147,17 +147,16 @@ void SessionTable::restate(Buffer& out, const Session& session) {
 }
 
 /// Entries that come between two parts put and remove filters by id, so they are right whether or not that id has been
-/// written yet. Each part has to pass over the filters before it, so there are only a few.
+/// written yet.
 std::optional<wire::SubscriptionId> SessionTable::restate_filters(Buffer& out, const Session& session,
                                                                   wire::SubscriptionId first) {
-  constexpr std::size_t kLeastBytes = 256 << 10, kMostParts = 16;
-  const std::size_t end = out.size() + std::max(kLeastBytes, session.selectors.text_bytes() / kMostParts);
-  for (const auto& [id, selector] : session.selectors) {
-    if (id < first) continue;
-    if (out.size() > end) return id;
-    wire::write(out, FilterPut{session.number, id, selector});
-  }
-  return std::nullopt;
+  constexpr std::size_t kBytes = 256 << 10;
+  const std::size_t end = out.size() + kBytes;
+  return session.selectors.visit_from(first, [&](const Selectors::Item& item) {
+    if (out.size() > end) return false;
+    wire::write(out, FilterPut{session.number, item.id, item.selector});
+    return true;
+  });
 }
 
 bool SessionTable::write_snapshot_part(Buffer& out, Cursor& cursor) const {

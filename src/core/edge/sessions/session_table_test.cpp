@@ -88,6 +88,22 @@ TEST(SessionTable, ALargeSessionIsWrittenInPartsWhileItChanges) {
   }
 }
 
+TEST(SessionTable, ThePartsOfASnapshotAreSmallHoweverLargeASessionIs) {
+  SessionTable source, copy;
+  source.apply(1, entry(SessionTable::SessionOpened{1, "a", 7}));
+  const std::string selector(4000, 'a');
+  for (int id = 0; id < 2000; ++id)
+    source.apply(2 + id, entry(SessionTable::FilterPut{1, id * 7 % 2000 - 1000, selector}));
+  StateMachine::Cursor cursor;
+  for (bool is_whole = false; !is_whole;) {
+    Buffer part;
+    is_whole = source.write_snapshot_part(part, cursor);
+    ASSERT_LT(part.size(), 300'000u);
+    copy.read_snapshot(part.view());
+  }
+  EXPECT_EQ(copy.at(1).selectors.size(), 2000u);
+}
+
 TEST(SessionTable, UsesNumbersAgainOnceTheyHaveRunOut) {
   Buffer notes;
   wire::write(notes, SessionTable::SessionOpened{1, "first", 7});
