@@ -135,6 +135,16 @@ TEST(SegmentWriter, KeepsManySegmentsThatAreFreedTogetherAndLetsThemGoOneAtATime
   EXPECT_EQ(spares(), 29);
 }
 
+TEST(SegmentWriter, DoesNotReuseAFileThatALargeRecordHasStretched) {
+  const os::ScratchFolder folder;
+  SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 4096);
+  writer.do_housekeeping(Instant::clock::now());
+  std::ofstream(folder / segment_file_name(1)) << std::string(100'000, 'x');
+  writer.remove(1);
+  for (const auto& file : std::filesystem::directory_iterator(folder.path()))
+    EXPECT_NE(file.path().extension(), ".spare");
+}
+
 TEST_F(FileDiskTest, TheNextProcessFindsWhatWasAppendedAndNotWhatWasRemoved) {
   open();
   append(9, "gone");

@@ -143,7 +143,11 @@ void SegmentWriter::remove(std::uint64_t segment) {
   const std::string name = segment_file_name(segment);
   // If the ballast is gone, space is short. A file from an earlier process is not reused, since it may hold records of
   // any segment number.
-  const bool keep = ballast_ && spares_.size() < kMostSpares && !std::ranges::binary_search(found_, segment);
+  bool keep = ballast_ && spares_.size() < kMostSpares && !std::ranges::binary_search(found_, segment);
+  // Nor is one that a large record has stretched. It would keep its size, and so its room, through every reuse.
+  struct stat status {};
+  keep = keep && fstatat(*folder_, name.c_str(), &status, 0) == 0 &&
+         static_cast<std::uint64_t>(status.st_size) <= 2 * (segment_bytes_ + kBlockBytes);
   if (keep && renameat(*folder_, name.c_str(), *folder_, spare_file_name(segment).c_str()) == 0) {
     spares_.push_back({segment, Instant::clock::now()});
   } else {

@@ -54,7 +54,7 @@ Machine::Machine(SimNetwork& network, Etcd& etcd, BrokerOptions options, Duratio
       etcd_(etcd),
       options_(std::move(options)),
       host_(network.add_host(options_.self.name, options_.self.site)),
-      drive_(network.world(), flush_time, options_.settings.disk_reserve_bytes) {
+      drive_(network.world(), flush_time, options_.settings.disk_reserve_bytes, options_.settings.segment_bytes) {
   options_.least_share_to_shed = 0;  // The readings are made up, and far above what tenants really hold.
   options_.read_memory = [this] {
     for (const auto& notify : std::exchange(on_next_memory_reading, {})) notify();

@@ -190,7 +190,9 @@ void Drive::hang_reads(bool hung) {
 void Drive::perform(const Write& write) {
   if (write.removal) {
     auto file = files_.extract(write.segment);
-    if (file && !std::ranges::binary_search(found_, write.segment)) recycled_ = std::move(file.mapped());
+    // As on a real disk, a file that a large record has stretched is not used again.
+    if (file && !std::ranges::binary_search(found_, write.segment) && file.mapped().size() <= 2 * segment_bytes_)
+      recycled_ = std::move(file.mapped());
     return;
   }
   if (deleted_.contains(write.segment)) return;

@@ -15,9 +15,9 @@ enum class Damage { emptied, rolled_back, truncated, bits_flipped, segment_missi
 /// ports/disk.h allows.
 class Drive : public Disk {
  public:
-  /// `reserve_bytes` is the broker's setting `disk_reserve_bytes`.
-  Drive(World& world, Duration flush_time, std::uint64_t reserve_bytes = 0)
-      : world_(world), flush_time_(flush_time), reserve_bytes_(reserve_bytes) {}
+  /// The last two arguments are the broker's settings `disk_reserve_bytes` and `segment_bytes`.
+  Drive(World& world, Duration flush_time, std::uint64_t reserve_bytes = 0, std::uint64_t segment_bytes = 1 << 30)
+      : world_(world), flush_time_(flush_time), reserve_bytes_(reserve_bytes), segment_bytes_(segment_bytes) {}
 
   /// Attaches a process that is starting. `flushed` is called whenever one of its flushes ends.
   void mount(std::function<void(std::uint64_t token)> flushed);
@@ -108,7 +108,7 @@ class Drive : public Disk {
 
   World& world_;
   Duration flush_time_, extra_flush_time_{}, busy_until_{}, slowed_until_{};
-  const std::uint64_t reserve_bytes_;
+  const std::uint64_t reserve_bytes_, segment_bytes_;
   Duration crawl_for_each_flush_{}, crawl_for_each_kib_{};
   bool writes_hang_ = false, reads_hang_ = false, has_hung_read_ = false, has_run_out_ = false;
   bool reads_fail_ = false;
