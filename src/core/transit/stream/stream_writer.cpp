@@ -209,7 +209,10 @@ bool StreamWriter::take(Channel& channel, Bytes events, DiskSpace space) {
     }
     ++context_.telemetry.counters.events_published;
     ++event_count_;
-    if (space == DiskSpace::reserve) reserve_used_ += publication.size();
+    if (space == DiskSpace::reserve) {
+      reserve_used_ += publication.size();
+      reserve_used_to_ = 0;
+    }
     events_.append_varint(publication.size());
     publication.write(events_);
   }
@@ -409,12 +412,21 @@ void StreamWriter::redirect_those_awaiting_room() {
   }
 }
 
+/// Once the resent events that were written into the reserve have been trimmed, the next may take their place. They
+/// must not wait until the disk has room, since other publishers' refusals alone can keep it full.
+bool StreamWriter::is_reserve_given_back() {
+  if (reserve_used_ == 0 || !events_.empty() || append_queue_.waiting_bytes() > 0) return false;
+  if (reserve_used_to_ == 0) reserve_used_to_ = replica_.local_log().head();
+  return replica_.local_log().trimmed() >= reserve_used_to_ && !replica_.is_disk_exhausted();
+}
+
 void StreamWriter::work() {
   if (!replica_.is_congested()) uncongested_at_ = context_.clock.now;
   if ((reserve_used_ > 0 || is_anybody_awaiting_room_) && !replica_.is_disk_nearly_full())
     redirect_those_awaiting_room();
   if (!queue_.empty()) take_queued();
   if (replica_.can_append()) append();
+  if (is_reserve_given_back()) redirect_those_awaiting_room();
   if (replica_.is_stuck_without_backup()) redirect_all();
   if (!paused_.empty()) resume_input();
   if (!is_accepting()) handovers_.on_outage(context_.clock.now);

@@ -86,6 +86,7 @@ class StreamWriter {
   void redirect_all();
   void resume_input();
   void redirect_those_awaiting_room();
+  bool is_reserve_given_back();
 
   Context& context_;
   Network& network_;
@@ -96,8 +97,10 @@ class StreamWriter {
   std::map<std::string, ChannelKey, std::less<>> channels_by_name_;  ///< Has every channel that has a name.
   PublishQueue queue_;
   Handovers handovers_;
-  std::set<ChannelKey> paused_;     ///< Channels with so much in the queue that their connections are not read.
-  std::uint64_t reserve_used_ = 0;  ///< The bytes of resent events that were accepted since a disk became full.
+  std::set<ChannelKey> paused_;  ///< Channels with so much in the queue that their connections are not read.
+  /// The bytes of resent events that were accepted since a disk became full, or since the last such were trimmed.
+  std::uint64_t reserve_used_ = 0;
+  Offset reserve_used_to_ = 0;  ///< None of those is in a later entry. It is zero until they are all in the log.
   bool is_anybody_awaiting_room_ = false;
   Instant uncongested_at_ = context_.clock.now;
 
