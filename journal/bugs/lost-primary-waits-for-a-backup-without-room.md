@@ -1,13 +1,17 @@
-# A log waits if its primary is lost while its backup has no room
+# A log waited if its primary was lost while its backup had no room
 
 **How it showed.** No broker had room for a log's history, so its new backup held only the latest entries. Then the primary was lost. The
 log waited until that backup was given room, even after the former backup had returned. Nothing was lost.
 
-**Cause.** Only a broker that the placement names may take over, and only with the whole history.
+**Cause.** Only a broker that the placement names could take over, and only with the whole history.
 
-**Fix.** None yet, and none was written. The backup would have to send its entries to the former holder and name that one as the primary,
-which is a new step of the replication protocol. `weir status` exits 1 before the log gets into this state.
+**Fix.** Such a backup passes the log on. It holds every committed entry that the former holder lacks, and the log's state, so it can bring a
+learner into sync as any holder does. That learner, the *heir*, fetches the history from whoever has it. Once its copy is complete and on disk, the backup
+proposes it as the primary and itself as the backup, which is the proposal that a planned handover makes. The former holder is tried first, since it needs room
+only for what it missed, and then every other broker in turn. The lost primary is never the heir: if it returns with its disk, it takes over by itself, and
+the compare-and-swap in etcd decides between the two.
 
-**Test.** `BackupWithoutHistory.DoesNotYetHandTheLogToTheFormerBackupWhenThePrimaryIsLost`, which is expected to fail.
+**Test.** `BackupWithoutHistory.Hands...`, and `InterruptedHeir.LosesNothing`, which restarts each of the three brokers during the handover.
 
-**Cost.** None.
+**Cost.** No message or record changes, and a broker of an earlier build can be the heir. Each broker that is tried and has no room keeps a snapshot of the
+log until the log has two complete copies. There is a new notice, `heir_chosen`. The log still waits while no broker in reach has the history, or none has room for it.

@@ -26,4 +26,4 @@ both can be taken for a client that has died.
 for the opposite. A reset that a firewall or a foreign TCP proxy makes cannot be told from the client's own
 (`Retention.DoesNotYetSpareASessionThatAFirewallResets...`). A client that stays connected but is paused, or is cut off behind a foreign TCP proxy, is
 still ended (`Retention.DoesNotYetSpareAConnectedSession...`). Clients send no heartbeats, so a broker cannot tell it from one that refuses to
-confirm, which must be ended.
+confirm, which must be ended ([more](end-sessions-cannot-see-why-a-client-stopped.md)).

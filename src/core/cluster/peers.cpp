@@ -138,8 +138,10 @@ bool Peers::is_full(BrokerId peer) const {
   return raw(state.established) && (state.spare_bytes == 0 || context_.clock.now < state.full_until);
 }
 
-bool Peers::may_fill_again(BrokerId peer) const {
-  return raw(peer) < slots_.size() && context_.clock.now < slots_[raw(peer)].may_fill_until;
+bool Peers::may_fill_again(BrokerId peer, Duration more) const {
+  if (raw(peer) >= slots_.size()) return false;
+  const Instant until = slots_[raw(peer)].may_fill_until;
+  return until != Instant{} && context_.clock.now < until + more;
 }
 
 void Peers::note_spare_bytes(Slot& state, std::uint64_t bytes) {

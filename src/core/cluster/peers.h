@@ -106,8 +106,8 @@ class Peers {
     return raw(peer) < slots_.size() && raw(slots_[raw(peer)].established);
   }
   /// Whether it has had room for too short a time to be sent logs that need not move. That time is `failback_delay` at
-  /// first, and doubles whenever it is full again soon afterwards.
-  bool may_fill_again(BrokerId peer) const;
+  /// first, and doubles whenever it is full again soon afterwards. The caller may add `more` to it.
+  bool may_fill_again(BrokerId peer, Duration more) const;
   /// Says how our disk is doing. Heartbeats pass that on.
   void set_disk_health(DiskHealth health) { slot(context_.cluster.self).disk = health; }
   /// As it last told us. The disk of a broker that is not linked counts as healthy.

@@ -200,6 +200,25 @@ BrokerId HolderSelector::find_roomier() {
   return nearly_complete;
 }
 
+/// The former holder comes first, since it needs room only for what it has missed. We do not know how large the history
+/// is, so any other broker has to find out for itself whether that fits. The partner is left alone, because it may have
+/// the only complete copy, and can then take over by itself.
+Link HolderSelector::choose_heir() {
+  const auto reach_if_fit = [this](BrokerId broker) {
+    const Membership& membership = context_.cluster.membership;
+    const bool is_fit = membership.has(broker) && !membership[broker].retired && !placement_.names(broker) &&
+                        !was_passed_over(broker, context_.clock.now) && !peers_.disk_of(broker).is_slow();
+    return is_fit ? peers_.reach(broker) : Link{};
+  };
+  if (const Link link = reach_if_fit(placement_.former)) return link;
+  for (const bool may_share : {false, true})
+    for (const BrokerId holder : holders()) {
+      if (shares_our_machine(holder) != may_share || peers_.is_full(holder) || is_too_small(holder)) continue;
+      if (const Link link = reach_if_fit(holder)) return link;
+    }
+  return {};
+}
+
 bool HolderSelector::can_reach_a_machine_besides(BrokerId broker) {
   return std::ranges::any_of(holders(), [&](BrokerId holder) {
     if (holder == broker || context_.cluster.layout.share_a_machine(broker, holder)) return false;

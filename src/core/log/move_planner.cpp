@@ -41,7 +41,7 @@ Intent MovePlanner::intent_if_leading() {
 }
 
 bool MovePlanner::would_soon_be_handed_back() const {
-  return peers_.may_fill_again(placement_.backup) && !peers_.is_full(context_.cluster.self) &&
+  return may_fill_again(placement_.backup) && !peers_.is_full(context_.cluster.self) &&
          !selector_.is_draining_a_holder();
 }
 
@@ -84,6 +84,26 @@ MovePlanner::RoomNeeded MovePlanner::room_needed() const {
   return {.least = bytes + journal.recent_growth_of(storage_.id()), .ample = 2 * bytes + journal.recent_growth()};
 }
 
+/// Refusing publishes loses nothing, but losing the machine with both copies would. So a small log goes to a full
+/// broker on another machine, as it would after a failure.
+bool MovePlanner::fits_in_reserve_of(BrokerId broker) const {
+  constexpr std::uint64_t kShareOfReserve = 64;
+  return !selector_.shares_our_machine(broker) && peers_.disk_of(broker).is_healthy() &&
+         storage_.local_log().bytes() <= context_.settings.disk_reserve_bytes / kShareOfReserve;
+}
+
+/// A move takes many round trips, and the log is unsettled meanwhile. So on a long path a broker must have had room for
+/// several times as long as a move takes, or logs would follow it back and forth without rest.
+bool MovePlanner::may_fill_again(BrokerId broker) const {
+  constexpr int kRoundTripsOfRoom = 30;
+  const auto round_trip_to = [this](BrokerId peer) {
+    return peers_.has_told_its_room(peer) ? peers_.round_trip(peers_.reach(peer)) : Duration{};
+  };
+  const Duration round_trip =
+      std::max(round_trip_to(broker), round_trip_to(placement_.partner_of(context_.cluster.self)));
+  return peers_.may_fill_again(broker, kRoundTripsOfRoom * std::min(round_trip, kLongestRoundTrip));
+}
+
 std::optional<std::uint64_t> MovePlanner::bytes_of_blocked_move() {
   const bool is_together = selector_.shares_our_machine(placement_.backup);
   if (!is_together && !peers_.is_full(context_.cluster.self) && !peers_.is_full(placement_.backup)) return std::nullopt;
@@ -115,7 +135,7 @@ std::vector<BrokerId> MovePlanner::best_holders() {
   std::optional<RoomNeeded> needed;  // It is costly, and a log that is on its best holders never needs it.
   const auto has_room_for = [&](BrokerId holder, bool is_ample) {
     if (placement_.names(holder)) return peers_.spare_bytes(holder) > 0;
-    if (selector_.is_last_resort(holder) || (is_ample && peers_.may_fill_again(holder))) return false;
+    if (selector_.is_last_resort(holder) || (is_ample && may_fill_again(holder))) return false;
     if (!needed) needed = room_needed();
     return peers_.spare_bytes(holder) > (is_ample ? needed->ample : needed->least);
   };
@@ -129,7 +149,8 @@ std::vector<BrokerId> MovePlanner::best_holders() {
     if (!selector_.is_draining_a_holder()) {
       return first_two([&](BrokerId holder) {
         return placement_.names(holder) ||
-               (selector_.shares_our_machine(partner) ? has_room(holder) : has_ample_room(holder));
+               (selector_.shares_our_machine(partner) ? has_room(holder) || fits_in_reserve_of(holder)
+                                                      : has_ample_room(holder));
       });
     }
     // A drain must go somewhere: to healthy disks if there are any, or else to any that are not far worse than ours.

@@ -67,6 +67,8 @@ class MovePlanner {
   bool would_soon_be_handed_back() const;
   Step make_way_for(const std::vector<BrokerId>& best, replication::Intent backups_intent) const;
   RoomNeeded room_needed() const;
+  bool fits_in_reserve_of(BrokerId broker) const;
+  bool may_fill_again(BrokerId broker) const;
 
   Context& context_;
   Peers& peers_;

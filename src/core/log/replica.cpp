@@ -36,8 +36,12 @@ void Replica::work() {
     lead();
   else
     stand_by();
-  if (learner_ && !proposal_ && context_.clock.housekeeping) replace_slow_learner();
-  if (learner_ && !proposal_ && !is<Founding>()) replace_stalled_learner();
+  if (is_passing_log_on()) {
+    if (learner_ && !proposal_) watch_heir();
+  } else {
+    if (learner_ && !proposal_ && context_.clock.housekeeping) replace_slow_learner();
+    if (learner_ && !proposal_ && !is<Founding>()) replace_stalled_learner();
+  }
   if (may_skip_lost_entries_) skip_lost_entries();
   if (learner_ && !proposal_) advance_learner();
   if (context_.clock.housekeeping && placement_.names(context_.cluster.self)) selector_.keep_links_open();
@@ -103,6 +107,7 @@ void Replica::adopt_placement(const Placement& next) {
                                    proposal_token->second == next.replication_id && next.primary != next.backup &&
                                    (next.backup == self || (next.primary == self && can_lead));
   const bool trusted = is_our_proposal || we_were_its_learner;
+  const bool is_handover = !is_our_proposal && next.backup == placement_.primary;
   placement_ = next;
   proposal_.reset();
   is_same_process_ = trusted;
@@ -131,7 +136,7 @@ void Replica::adopt_placement(const Placement& next) {
   }
   if (!trusted || next.primary != self) return step_back(trusted);
   // If the log was handed over to us, our backup was its primary, and has its history whatever state its disk is in.
-  start_epoch(std::move(new_backup), /*backup_was_complete=*/!is_our_proposal);
+  start_epoch(std::move(new_backup), /*backup_was_complete=*/is_handover);
 }
 
 /// Enters the state for a new placement under which we neither lead nor have a source.
@@ -230,16 +235,25 @@ void Replica::advance_learner() {
     next_invite_ = context_.clock.now + context_.settings.failback_delay;
     return drop_learner();
   }
-  const bool may_be_full =
+  bool may_be_full =
       !backup() || is_evacuating() || selector_.is_draining_a_holder() || backup()->progress().lacks_room;
+  // It is also worth some of the learner's reserve to get the copies onto separate machines, while it has any to give.
+  if (!may_be_full && selector_.shares_our_machine(placement_.backup) && !selector_.shares_our_machine(learner())) {
+    may_be_full = true;
+    if (learner_->replicator->progress().disk_exhausted) {
+      next_invite_ = context_.clock.now + 8 * context_.settings.failback_delay;
+      return drop_learner();
+    }
+  }
   if (learner_->replicator->is_gone() || is_learner_leaving() ||
       (learner_->replicator->progress().disk_nearly_full && !may_be_full)) {
     next_invite_ = context_.clock.now + context_.settings.heartbeat / 4;
     return drop_learner();
   }
   const Progress& progress = learner_->replicator->progress();
-  // A working backup is replaced only by a learner that has a complete copy.
-  bool is_ready = backup() ? progress.complete : learner_->replicator->is_in_sync();
+  const bool is_heir = is_passing_log_on();
+  // A working backup is replaced only by a learner that has a complete copy, and only such a one can lead.
+  bool is_ready = backup() || is_heir ? progress.complete : learner_->replicator->is_in_sync();
   if (is_evacuating()) is_ready = may_evacuate_to(*learner_->replicator);
   const bool counted = learner_->counts;
   learner_->counts = directory_is_answering() && is_ready;
@@ -255,7 +269,9 @@ void Replica::advance_learner() {
   if (progress.flushed == 0 || progress.flushed < (is_leading() ? local_log().saved() : local_log().head())) return;
   // Flush our own copy first. The holder that leaves may be the only one with the log on disk, and a power cut would
   // then lose it.
-  if (!is_leading() && (storage_.flushed() < local_log().head() || !storage_.is_complete_on_disk())) return;
+  if (!is_leading() && storage_.flushed() < local_log().head()) return;
+  if (is_heir) return propose(learner(), *learner_->replicator);
+  if (!is_leading() && !storage_.is_complete_on_disk()) return;
   // The first placement records that a first entry is saved, so that two erased disks are never mistaken for a new log.
   if (placement_.revision == 0) local_log().note_saved(local_log().head());
   propose(context_.cluster.self, *learner_->replicator);
@@ -264,8 +280,8 @@ void Replica::advance_learner() {
 void Replica::propose(BrokerId primary, const Replicator& partner) {
   const BrokerId self = context_.cluster.self, other = partner.link().peer;
   WEIR_CHECK(is<Leading>() || is<TakingOver>() || is<Founding>());
-  WEIR_CHECK(!proposal_ && local_log().is_complete());
-  WEIR_CHECK(primary == self || primary == other);
+  WEIR_CHECK(!proposal_);
+  WEIR_CHECK(primary == self ? local_log().is_complete() : primary == other && partner.progress().complete);
   // The partner has all that has been committed, and from now on nothing commits without it.
   WEIR_CHECK(partner.is_in_sync() && (!is_leading() || partner.progress().head >= committed()));
   WEIR_CHECK(&partner == backup() || (learner_ && learner_->counts));

@@ -129,7 +129,8 @@ class Replica {
   using Leading = replica_state::Leading;
   using Cause = replica_state::Cause;
 
-  /// A broker that we are bringing up to date, so that we can propose it as the backup.
+  /// A broker that we are bringing up to date, so that we can propose it as the backup. If we have no room for the
+  /// log's history, it is our *heir*, and we propose it as the primary.
   struct Learner {
     std::unique_ptr<Replicator> replicator;
     bool counts = false;      ///< Commits wait for it too, since it is about to be proposed.
@@ -217,6 +218,8 @@ class Replica {
   void on_source_lost();
   void follow(Following& following);
   void take_over(const TakingOver& taking_over);
+  bool is_passing_log_on() const;
+  void watch_heir();
   void found_log();
   void report_copy(Waiting& waiting);
   void send_copy_report(Link link);

@@ -59,11 +59,16 @@ void Replica::follow(Following& following) {
 
 void Replica::take_over(const TakingOver& taking_over) {
   WEIR_CHECK(!proposal_);
-  // With no room for the history we can never take over, so a partner that has restarted must. Its disk has all that
+  // With no room for the history we can never take over, but a partner that has restarted can. Its disk has all that
   // was committed, because the disk of a backup without the history does not count for that.
   if (backfill_.lacks_room() && taking_over.partner_restarted && context_.clock.housekeeping)
     if (const Link link = peers_.reach_by_any_path(placement_.partner_of(context_.cluster.self)))
       send_copy_report(link);
+  if (is_passing_log_on() && backfill_.lacks_room() && !learner_ && context_.clock.housekeeping &&
+      context_.clock.now >= changed_at_ + context_.settings.heartbeat_timeout) {
+    add_learner(selector_.choose_heir());
+    if (learner_) notice("heir_chosen", context_.cluster.name_of(learner()));
+  }
   // Wait until our copy is complete on disk, because our snapshot may replace the partner's copy, which may be the only
   // other complete one. The takeover could not be proposed before this flush anyway.
   if (learner_ || !storage_.is_complete_on_disk()) return;
@@ -74,6 +79,24 @@ void Replica::take_over(const TakingOver& taking_over) {
                                 (peers_.reach(partner) || peers_.is_being_redialled(partner));
   if (!partner_may_lead || context_.clock.due(changed_at_ + context_.settings.heartbeat_timeout))
     add_replacement_as_learner();
+}
+
+/// A backup that has no room for the history cannot lead when its primary is lost. But it is trusted, so it can do as a
+/// primary does in a handover: bring a learner into sync, and propose that one as the primary and itself as the backup.
+/// The learner must first have a complete copy, for which it fetches the history from whoever has it.
+bool Replica::is_passing_log_on() const {
+  return is<TakingOver>() && !forced_reset_count() && !local_log().is_complete();
+}
+
+/// Gives up an heir that has no room either, or that makes no progress. take_over() then chooses the next.
+void Replica::watch_heir() {
+  const Replicator& heir = *learner_->replicator;
+  if (!heir.is_gone() && !heir.progress().lacks_room && !peers_.disk_of(learner()).is_slow() &&
+      !learner_watch_.has_stalled(heir, context_.clock.now, selector_.patience_with(heir.link())))
+    return;
+  selector_.pass_over(learner());
+  notice("learner_passed_over", context_.cluster.name_of(learner()));
+  drop_learner();
 }
 
 void Replica::found_log() {
@@ -287,6 +310,7 @@ Error Replica::force(bool empty) {
   if (!empty && !flaw.empty() && !has_only_holes)
     return {Code::data_lost, flaw + "; recover the log on one of its holders, or start it empty if neither is left"};
   const bool is_state_lost = empty || !flaw.empty();
+  if (is_passing_log_on()) drop_learner();
   enter<TakingOver>(Cause::forced).forced_reset_count = placement_.reset_count + is_state_lost;
   proposal_tokens_.clear();
   may_skip_lost_entries_ = !is_state_lost || salvage.is_possible();

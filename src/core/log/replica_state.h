@@ -37,7 +37,8 @@ struct Waiting {
 };
 
 /// We are trusted, but neither lead nor follow. Unless the partner invites us soon, we find a learner and propose to
-/// lead. A primary that has just handed over waits here for the new primary's invitation.
+/// lead. A primary that has just handed over waits here for the new primary's invitation. If we have no room for the
+/// log's history, we propose that the learner leads instead.
 struct TakingOver {
   bool partner_restarted = false;  ///< The partner has said so, and will therefore not invite us.
   /// Set if we are trusted only on an operator's order. It is the `reset_count` of the placement that we will propose.

@@ -58,7 +58,6 @@ void Replicator::work() {
 void Replicator::begin(bool from_snapshot) {
   const LocalLog& local_log = storage_.local_log();
   WEIR_CHECK(!begun_);
-  WEIR_CHECK(local_log.is_complete());  // The follower will fetch from us the history that it lacks.
   begun_ = true;
   const Offset saved = std::max(local_log.saved(), local_log.start());
   storage_.services().peers.send(

@@ -236,6 +236,9 @@ TEST_F(FullDisk, TakesOnlySoManyEventsThatAreSentAgainAndKeepsTheRestWaiting) {
   Publisher& pub = publisher();
   Subscriber& sub = subscriber();
   acknowledged(sub.subscribe(1, topic_is("red")));
+  Subscriber& absent = subscriber("absent");  // It keeps what is taken on the disks.
+  acknowledged(absent.subscribe(1, topic_is("red")));
+  absent.app().kill();
   fill_all_but(nullptr);
 
   // The next primary cannot rule out that these events were delivered, so it may not refuse them.
@@ -250,6 +253,62 @@ TEST_F(FullDisk, TakesOnlySoManyEventsThatAreSentAgainAndKeepsTheRestWaiting) {
 
   empty_all();
   until_received(sub, acknowledged(*last));
+  successor(absent);
+}
+
+/// Found by the simulator. They waited for the disk to have room, and other publishers' refusals kept it full.
+TEST_F(FullDisk, TakesMoreEventsThatAreSentAgainOnceTheFirstHaveBeenTrimmed) {
+  plan.settings.unsaved_bytes = 16 << 10;
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  fill_all_but(nullptr);
+
+  hold(pub.app().host(), primary().host());
+  const Publication* last = nullptr;
+  for (int i = 0; i < 250; ++i) last = &pub.publish({.topic = "red", .payload_bytes = 1000});
+  pass(10ms);
+  kill_for_good(primary());
+  answered(*last);
+  empty_all();
+}
+
+/// Found by the simulator. The file of one large record was used again and again, and kept its size.
+TEST_F(FullDisk, GetsBackTheRoomOfARecordThatIsLargerThanASegment) {
+  plan.settings.segment_bytes = 4 << 10;
+  begin();
+  Publisher& pub = publisher();
+  for (int event = 0; event < 8; ++event) acknowledged(pub.publish({.topic = "red", .payload_bytes = 60'000}));
+  std::uint64_t most_used = 0;
+  for (int round = 0; round < 40; ++round) {
+    acknowledged(pub.publish({.topic = "red", .payload_bytes = 1000}));
+    pass(2s);
+    if (round >= 10) most_used = std::max(most_used, primary().drive().used_bytes());
+  }
+  EXPECT_LT(most_used, 60'000);
+}
+
+/// Found by the simulator. Each move took longer than the broker had to show that it had room.
+TEST_F(FullDisk, AtTheEndOfALongPathGetsItsLogsBackOnlyAfterSeveralTimesTheLengthOfAMove) {
+  begin();
+  cluster->history().disk_was_full = true;
+  backup().host().distance = 250ms;
+  pass(20s);
+  until_replicated();
+  const auto fill_briefly = [&] {
+    backup().drive().set_full(true);
+    pass(5s);
+    backup().drive().set_full(false);
+    pass(10s);
+  };
+  fill_briefly();
+  const std::uint64_t before = epoch();
+  fill_briefly();
+  EXPECT_EQ(epoch(), before);
+  EXPECT_NE(holder(kStream, "backup").name(), backup().name());
+  pass(1min);
+  EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
 }
 
 }  // namespace

@@ -199,6 +199,23 @@ TEST_F(SharedHosts, PartTheCopiesOfALogThatTakesMoreThanHalfOfABrokersRoom) {
   expect_apart_for(10s);
 }
 
+/// Found by the simulator. A log of a few bytes waited for room on the only other host.
+TEST_F(SharedHosts, PartTheCopiesOfSmallLogsThoughTheOtherHostIsFull) {
+  begin_with(2);
+  busy = false;
+  cluster->history().disk_was_full = true;
+  const std::vector<Machine*> absent = host_of("a3");
+  for (Machine* machine : absent) machine->crash();
+  pass(10s);
+  for (Machine* machine : absent) {
+    machine->drive().set_free(plan.settings.disk_reserve_bytes * 9 / 10);
+    machine->start();
+  }
+  pass(20s);
+  expect_apart_for(1s);
+  for (Machine* machine : absent) machine->drive().set_full(false);
+}
+
 TEST_F(SharedHosts, DisksThatHangAreLeftForAnotherHostWhileThereIsOne) {
   begin_with(3);
   const auto hang_disks_of = [this](std::string_view name, bool hung) {

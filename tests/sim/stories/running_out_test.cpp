@@ -2,7 +2,6 @@
 
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -455,15 +454,52 @@ TEST_F(BackupWithoutHistory, TakesOverFromAnEmptiedPrimaryOnceItHasRoomForTheFor
   acknowledged(pub->publish({"red"}));
 }
 
-/// This shows a known issue, so its check is expected to fail. Only a holder can take over, and only with the history.
-TEST_F(BackupWithoutHistory, DoesNotYetHandTheLogToTheFormerBackupWhenThePrimaryIsLost) {
+TEST_F(BackupWithoutHistory, HandsTheLogToTheFormerBackupWhenThePrimaryIsLost) {
   kill_for_good(primary());
   backup().start();
-  const Publication& event = pub->publish({"red"});
+  acknowledged(pub->publish({"red"}));
+  EXPECT_EQ(holder(kStream, "primary").name(), backup().name());
+}
+
+TEST_F(BackupWithoutHistory, HandsItOverWhenTheFormerBackupReturnsLongAfterThePrimaryWasEmptied) {
+  restart_primary_after(Damage::emptied);
   pass(1min);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(event.acknowledged()));
-  stand_in->drive().make_roomy();
+  backup().start();
+  acknowledged(pub->publish({"red"}));
+}
+
+TEST_F(BackupWithoutHistory, HandsItToAThirdBrokerIfTheFormerBackupHasNoRoomForWhatItMissed) {
+  publish_bulk(*pub, "red", 50);
+  kill_for_good(primary());
+  backup().drive().set_capacity(backup().drive().used_bytes() + 16'000);
+  backup().start();
+  const Publication& event = pub->publish({"red"});
+  pass(10s);
+  broker("b2").drive().make_roomy();
+  pass(1min);
   acknowledged(event);
+  EXPECT_EQ(holder(kStream, "primary").name(), "b2");
+}
+
+/// One of the two loses power, or the primary comes back, at each moment of the handover in turn.
+class InterruptedHeir : public BackupWithoutHistory, public testing::WithParamInterface<std::tuple<int, int>> {};
+INSTANTIATE_TEST_SUITE_P(, InterruptedHeir, testing::Combine(testing::Range(0, 3), testing::Range(0, 6)));
+
+TEST_P(InterruptedHeir, LosesNothing) {
+  const auto [victim, moment] = GetParam();
+  primary().crash(Crash::power_cut);
+  const Publication& event = pub->publish({"red"});
+  backup().start();
+  until([this] { return world.counts().contains("broker.heir_chosen"); }, "an heir to be chosen");
+  pass(moment * 600us);
+  Machine& machine = *std::array{&primary(), &backup(), stand_in}[victim];
+  if (machine.up()) machine.crash(Crash::power_cut);
+  machine.start();
+  // A holder that restarts while its partner is down needs that partner.
+  if (&machine == stand_in) primary().start();
+  pass(10s);
+  acknowledged(event);
+  primary().start();
 }
 
 class BackupWithoutHistoryThatEndsSessions : public BackupWithoutHistory {
