@@ -88,6 +88,7 @@ MovePlanner::RoomNeeded MovePlanner::room_needed() const {
 /// broker on another machine, as it would after a failure.
 bool MovePlanner::fits_in_reserve_of(BrokerId broker) const {
   constexpr std::uint64_t kShareOfReserve = 64;
+  if (context_.clock.now < next_try_of_reserve_) return false;
   return !selector_.shares_our_machine(broker) && peers_.disk_of(broker).is_healthy() &&
          storage_.local_log().bytes() <= context_.settings.disk_reserve_bytes / kShareOfReserve;
 }

@@ -44,6 +44,8 @@ class MovePlanner {
   bool is_fit_to_lead(BrokerId backup) const;
   /// Call it when a `make_way` step has begun.
   void on_making_way();
+  /// Call it when a learner has turned out to have none of its reserve to give.
+  void on_reserve_exhausted() { next_try_of_reserve_ = context_.clock.now + 8 * context_.settings.failback_delay; }
   /// Returns the bytes that a copy needs, if one ought to move and no broker that we can reach has so many.
   std::optional<std::uint64_t> bytes_of_blocked_move();
 
@@ -77,6 +79,8 @@ class MovePlanner {
   HolderSelector& selector_;
   Instant next_making_way_;  ///< Until then we do not again hand over just to make way for a broker on our machine.
   int times_made_way_ = 0;   ///< Each time doubles that wait, up to a limit.
+  /// Until then we do not again ask a full broker to take the log.
+  Instant next_try_of_reserve_;
 };
 
 }  // namespace weir
