@@ -1,5 +1,7 @@
 #include "core/cluster/peers.h"
 
+#include <array>
+
 #include "base/check.h"
 #include "protocol/peer_type.h"
 
@@ -9,6 +11,12 @@ namespace {
 constexpr Duration kIdleTimeout = 5s, kFirstRedial = 10ms, kLastRedial = 320ms, kBetweenRefusalNotices = 60s;
 /// A handshake takes a round trip each for TCP, TLS and the greetings. This leaves room for a lost packet.
 constexpr Duration kHandshakeTimeout = 5 * kLongestRoundTrip;
+
+/// Enough to fill a jumbo packet, and less than TCP sends in its first round trip. A connection's first frame may not
+/// be this long.
+constexpr std::array<char, 9000> kZeros{};
+constexpr Bytes kPadding{kZeros.data(), kZeros.size()};
+constexpr Duration kBetweenPaddedHeartbeats = 5s;
 
 using link_messages::Heartbeat;
 using link_messages::NewKnownWrite;
@@ -119,10 +127,13 @@ Fate Peers::fate_of(Incarnation incarnation) {
 }
 
 bool Peers::has_heard_from(Incarnation incarnation, Instant since) {
-  if (fate_of(incarnation) != Fate::running) return false;
-  const std::uint32_t id = raw(incarnation.broker);
-  return incarnation.broker == context_.cluster.self ||
-         std::max(slots_[id].heard_at, proxied_slots_[id].heard_at) >= since;
+  return fate_of(incarnation) == Fate::running && has_heard_from(incarnation.broker, since);
+}
+
+bool Peers::has_heard_from(BrokerId peer, Instant since) const {
+  const std::uint32_t id = raw(peer);
+  return peer == context_.cluster.self ||
+         (id < slots_.size() && std::max(slots_[id].heard_at, proxied_slots_[id].heard_at) >= since);
 }
 
 void Peers::announce_stop() {
@@ -223,7 +234,7 @@ void Peers::dial(Path path) {
   greet(state.dialling, path, via);
 }
 
-void Peers::greet(ConnectionId connection, Path path, BrokerId via, ProcessStart rivals_start) {
+void Peers::greet(ConnectionId connection, Path path, BrokerId via, ProcessStart rivals_start, Bytes padding) {
   const std::uint64_t links_made = context_.cluster.membership.has(path.peer) ? slot(path).links_made : 0;
   wire::write(network_.output(connection), Greeting{Greeting::kMagic,
                                                     wire::kPeerVersions.oldest,
@@ -241,7 +252,27 @@ void Peers::greet(ConnectionId connection, Path path, BrokerId via, ProcessStart
                                                     latest_tenure(context_.cluster.self),
                                                     latest_tenure(path.peer),
                                                     start_,
-                                                    rivals_start});
+                                                    rivals_start,
+                                                    /*echoes_padding=*/true,
+                                                    padding});
+}
+
+/// Sends a greeting that the peer has yet to answer, and starts the handshake's time-out afresh.
+void Peers::continue_handshake(ConnectionId connection, Path path, BrokerId via, Bytes padding) {
+  std::vector<Handshake>& handshakes = slot(path).handshakes;
+  std::erase_if(handshakes, [&](const Handshake& handshake) { return handshake.connection == connection; });
+  handshakes.push_back({connection, context_.clock.now});
+  connections_[connection] = path;
+  greet(connection, path, via, {}, padding);
+}
+
+/// Whether its last link could have lasted until now without carrying anything.
+bool Peers::is_young(const Slot& state) const {
+  return context_.clock.now - state.since < context_.settings.heartbeat_timeout + 4 * kLongestRoundTrip;
+}
+
+bool Peers::is_in_our_site(BrokerId peer) const {
+  return context_.cluster.membership[peer].site == context_.cluster.membership[context_.cluster.self].site;
 }
 
 void Peers::on_accepted(ConnectionId connection) { connections_[connection] = {}; }
@@ -267,8 +298,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
   }
   Slot& state = slot(path);
   note_heard(state);
-  if (context_.cluster.membership[peer].site != context_.cluster.membership[context_.cluster.self].site)
-    context_.telemetry.counters.bytes_between_sites += wire::kLengthBytes + frame.size();
+  if (!is_in_our_site(peer)) context_.telemetry.counters.bytes_between_sites += wire::kLengthBytes + frame.size();
   if (wire::dispatch<NewKnownWrite>(
           frame, [this](const NewKnownWrite& known) { on_known_write(known.write, known.confirmed); }))
     return {};
@@ -285,14 +315,15 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
     state.has_accepted_us = true;
     state.is_wanted_by_peer = heartbeat.wanted;
     if (heartbeat.wanted) state.wanted_by_peer_at = context_.clock.now;
-    if (!heartbeat.is_answer) send_heartbeat(state, /*is_answer=*/true);
+    if (!heartbeat.is_answer) send_heartbeat(path, /*is_answer=*/true);
   });
   frames_since_housekeeping_ += !was_heartbeat;
   return was_heartbeat ? Link{} : Link{peer, connection};
 }
 
 /// The broker that dialled sends a greeting, and the other answers with one. The broker with the lower id then says
-/// that it has chosen this connection: by its answer if it was dialled, and otherwise by greeting a second time.
+/// that it has chosen this connection: by its answer if it was dialled, and otherwise by greeting a second time. If the
+/// last link was short-lived, it first sends a padded greeting, and waits for one in return.
 void Peers::on_greeting(ConnectionId connection, const Greeting& greeting, Bytes frame) {
   const Path expected = connections_.at(connection), path{greeting.from, greeting.via != kNoBroker};
   const BrokerId peer = path.peer;
@@ -322,11 +353,12 @@ void Peers::on_greeting(ConnectionId connection, const Greeting& greeting, Bytes
     const bool is_redundant = raw(state.established) && greeting.incarnation == state.incarnation &&
                               greeting.links_made <= state.links_made_by_peer;
     if (is_redundant) return close(connection);
+    const bool is_path_in_doubt = raw(state.established) ? is_young(state) : state.was_short_lived;
+    if (is_path_in_doubt && greeting.echoes_padding && greeting.padding.empty())
+      return continue_handshake(connection, path, greeting.via, kPadding);
     greet(connection, path, greeting.via);
-  } else if (is_inbound) {
-    connections_[connection] = path;
-    state.handshakes.push_back({connection, context_.clock.now});
-    return greet(connection, path, greeting.via);
+  } else if (is_inbound || !greeting.padding.empty()) {
+    return continue_handshake(connection, path, greeting.via, greeting.padding.empty() ? Bytes{} : kPadding);
   }
   establish(connection, path, greeting);
 }
@@ -379,7 +411,7 @@ void Peers::establish(ConnectionId connection, Path path, const Greeting& greeti
   note_spare_bytes(state, greeting.spare_bytes);
   state.disk = greeting.disk;
   on_known_write(greeting.known.write, greeting.known.confirmed);
-  send_heartbeat(state, /*is_answer=*/true);
+  send_heartbeat(path, /*is_answer=*/true);
 }
 
 std::uint32_t Peers::latest_tenure(BrokerId broker) const {
@@ -524,6 +556,7 @@ void Peers::fail(ConnectionId connection, std::string_view why) {
   Slot& state = slot(path);
   const bool was_established = connection == state.established, was_dialling = connection == state.dialling;
   close(connection);
+  if (was_established) state.was_short_lived = is_young(state);
   if (was_established && !path.is_proxied && context_.clock.now - state.wanted_at <= kIdleTimeout / 2)
     context_.telemetry.notice("peer_down", context_.cluster.name_of(path.peer) + ": " + std::string(why));
   // When two brokers dial each other at once, one connection is closed. That is no failure while the other is open.
@@ -637,13 +670,14 @@ void Peers::check_path(Path path, Slot& state) {
   next_timeout_ = std::min(next_timeout_, times_out_at);
   if (!state.is_wanted_by_peer && now - std::max(state.wanted_at, state.wanted_by_peer_at) > kIdleTimeout)
     return close(state.established);
-  send_heartbeat(state, /*is_answer=*/false);
+  send_heartbeat(path, /*is_answer=*/false);
 }
 
 /// Heartbeats are the only work of an idle broker. It has no long turns that could delay them, so it sends half as
 /// many. A broker answers a heartbeat at once, in place of its own next one, because it is awake anyway. The sender
 /// then gets all its answers together, and wakes less often too.
-void Peers::send_heartbeat(Slot& state, bool is_answer) {
+void Peers::send_heartbeat(Path path, bool is_answer) {
+  Slot& state = slot(path);
   const Duration period =
       context_.settings.heartbeat * (!is_busy_ && context_.settings.has_heartbeats_to_spare() ? 2 : 1);
   if (context_.clock.now - state.heartbeat_sent_at < (is_answer ? period / 2 : period)) return;
@@ -653,8 +687,12 @@ void Peers::send_heartbeat(Slot& state, bool is_answer) {
   const bool must_queue = network_.backlog(state.established) > context_.settings.chunk_bytes;
   const RoundTrip::Stamps stamps =
       must_queue ? RoundTrip::Stamps{} : state.round_trip.stamps_to_send(context_.clock.now);
+  // A primary that gets no large packets from publishers sends none to its backup either, so only this shows the fault.
+  const bool is_padded = is_in_our_site(path.peer) && context_.clock.now >= state.next_padding_at;
+  if (is_padded) state.next_padding_at = context_.clock.now + kBetweenPaddedHeartbeats;
   wire::write(output(state), Heartbeat{stamps, context_.clock.now - state.wanted_at < kIdleTimeout / 2, is_answer,
-                                       spare_bytes(context_.cluster.self), disk_of(context_.cluster.self)});
+                                       spare_bytes(context_.cluster.self), disk_of(context_.cluster.self),
+                                       is_padded ? kPadding : Bytes{}});
 }
 
 }  // namespace weir

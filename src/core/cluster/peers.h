@@ -33,6 +33,10 @@ struct Link {
 /// handshake that goes unanswered for that long marks its peer as down, but stays open while newer ones are started. If
 /// two brokers have several connections, the broker with the lower id chooses which becomes their link.
 ///
+/// A path that loses only large packets, as with a wrong MTU, must count as broken. So within a site the first
+/// heartbeat is padded, and then one every few seconds. After a short-lived link, on any path, there is no other until
+/// a padded greeting has passed each way.
+///
 /// While their direct link is broken, a pair may have a second, proxied link through a third broker.
 ///
 /// A broker's id stands for one process at a time. Once a later tenure of a name is known, from the membership or from
@@ -80,6 +84,8 @@ class Peers {
   Fate fate_of(Incarnation incarnation);
   /// Whether it is linked, and a frame has come from it since then.
   bool has_heard_from(Incarnation incarnation, Instant since);
+  /// Whether a frame has come from any process of that broker since then.
+  bool has_heard_from(BrokerId peer, Instant since) const;
   /// Tells every linked peer that this broker is stopping on request, so that none takes it to have crashed.
   void announce_stop();
 
@@ -183,11 +189,12 @@ class Peers {
     std::uint64_t incarnation = 0;
     std::uint32_t tenure = 0;  ///< Of the process at the other end of the one that is established.
     bool down = false, is_redialling = false;
+    bool was_short_lived = false;  ///< Whether the last link failed soon after it was made.
     /// Whether it has ever sent a heartbeat. A link alone does not show that, since one end makes it before the other.
     bool has_accepted_us = false;
     bool is_wanted_by_peer = true;   ///< As its last heartbeat said. The next may be queued behind a large frame.
     Fate last_call = Fate::pending;  ///< What the last dial showed, while it is down.
-    Instant since, heard_at, heartbeat_sent_at, wanted_at, wanted_by_peer_at, dialled_at, redial_at;
+    Instant since, heard_at, heartbeat_sent_at, next_padding_at, wanted_at, wanted_by_peer_at, dialled_at, redial_at;
     Duration own_delay{};                ///< For how much of the time since `heard_at` this broker was itself delayed.
     bool timeout_was_restarted = false;  ///< Since `heard_at`, because this broker stalled.
     std::uint64_t spare_bytes = 0;
@@ -221,7 +228,10 @@ class Peers {
   Link reach(Path path);
   BrokerId next_proxy(BrokerId peer);
   void dial(Path path);
-  void greet(ConnectionId connection, Path path, BrokerId via, ProcessStart rivals_start = {});
+  void greet(ConnectionId connection, Path path, BrokerId via, ProcessStart rivals_start = {}, Bytes padding = {});
+  void continue_handshake(ConnectionId connection, Path path, BrokerId via, Bytes padding);
+  bool is_young(const Slot& slot) const;
+  bool is_in_our_site(BrokerId peer) const;
   void on_greeting(ConnectionId connection, const Greeting& greeting, Bytes frame);
   void start_proxying(ConnectionId connection, Greeting greeting, Bytes frame);
   void establish(ConnectionId connection, Path path, const Greeting& greeting);
@@ -237,7 +247,7 @@ class Peers {
   void note_spare_bytes(Slot& slot, std::uint64_t bytes);
   void expire_handshakes(Path path, Slot& slot);
   void check_path(Path path, Slot& slot);
-  void send_heartbeat(Slot& slot, bool is_answer);
+  void send_heartbeat(Path path, bool is_answer);
   void fail(ConnectionId connection, std::string_view why);
   void note_failure(Slot& slot);
   void close(ConnectionId connection);

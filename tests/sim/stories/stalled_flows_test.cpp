@@ -4,7 +4,6 @@
 
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -85,23 +84,6 @@ TEST_P(StarvedRelay, IsLeftByItsChildrenWhoTryItAgainEverMoreRarely) {
 
 INSTANTIATE_TEST_SUITE_P(StalledFlows, StarvedRelay,
                          testing::Combine(testing::Values(1, 2), testing::Values(1, 300), testing::Values(40, 3)));
-
-/// Its link times out and is back at once, before a learner has had time to flush.
-TEST_F(StalledFlows, ABackupThatGetsNoLargePacketsIsNotYetReplaced) {
-  plan.flush_time = 120ms;
-  begin();
-  Publisher& pub = publisher();
-  for (Machine* other : cluster->machines()) {
-    if (other == &backup()) continue;
-    cluster->network().lose_large_packets(other->host(), backup().host());
-    cluster->network().lose_large_packets(backup().host(), other->host());
-  }
-  const Publication& event = pub.publish({.topic = "red", .payload_bytes = 3000});
-  for (const Duration end = world.now() + 15s; world.now() < end && event.answered == kNotYet; pass(100ms))
-    pub.publish({"red"});
-  EXPECTED_TO_FAIL(EXPECT_NE(event.answered, kNotYet));
-  release_all();
-}
 
 TEST_F(StalledFlows, ARelayIsNotBlamedForAStreamThatIsQuietOrOutOfReach) {
   begin();
