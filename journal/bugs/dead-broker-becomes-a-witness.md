@@ -4,13 +4,12 @@
 drain was undone 0.06 s later, and it then took a running broker's place as a witness. Another witness died 0.6 s after that, and
 the two brokers that were left never became ready. Nothing was lost.
 
-**Cause.** By the trace, witnesses are chosen by whether they still seem to be alive, and the dead broker had not been silent for
+**Cause.** Witnesses were chosen by whether they still seemed to be alive, and the dead broker had not been silent for
 long enough. The second death came before it was replaced again, which left one witness of three.
 
-**Fix.** None yet. Starting either of the two brokers should end the wait.
+**Fix.** A witness that is running gives up its place only when every newcomer has been heard from since it was chosen. One that is down, or
+whose disk is slow, is still replaced at once.
 
-**Test.** `tests/known_issues/dead-broker-becomes-a-witness`, which is expected to fail.
+**Test.** `SharedHosts.ABrokerThatHasJustLostPowerDisplacesNoRunningWitness`.
 
-**Cost.** None.
-
-**What failed.** No change has been tried. A running witness could keep its place until its successor has answered.
+**Cost.** Draining a witness takes up to about half a second longer.

@@ -1,16 +1,17 @@
-# A drained broker is no spare witness
+# A drained broker was no spare witness
 
 **How it showed.** A simulated run broke `progress`. Of four brokers, one was drained but running, one was dead for good, and the disk of a third then hung.
 Its logs waited until the disk worked again. Nothing was lost.
 
-**Cause.** A drained broker may be a witness only if fewer than three brokers are in service, and a dead broker counts as in service until it is retired. So
+**Cause.** A drained broker could be a witness only if fewer than three brokers were in service, and a dead broker counts as in service until it is retired. So
 the dead one stayed a witness, and the hung disk left one witness of three.
 
-**Fix.** None yet. Retiring the dead broker, or undoing the drain, gives the cluster a third witness again.
+**Fix.** If just two of the brokers in service have been up for `failback_delay`, a drained broker that is running stands in as the third witness. It gives way as
+soon as a third is up again. The other two can do without it, so it may still be stopped.
 
-**Test.** `SharedHosts.ADrainedBrokerDoesNotYetStandIn...`, which is expected to fail.
+**Test.** `SharedHosts.ADrainedBrokerStandsInForADeadWitness` and `SharedHosts.ADrainedBrokerThatStandsIn...`.
 
-**Cost.** None.
+**Cost.** While any broker is drained, each witness keeps links to up to three of the others. If the stand-in is stopped and a second witness then fails, it no longer
+helps to start the dead broker: one of those two must be started.
 
-**What failed.** No change has been tried. Who may be a witness now follows from the membership alone, so that all brokers agree on it. A fix would make it
-depend on who seems to be alive.
+**What failed.** Keeping the stand-in when only one broker in service is left. That one could not have gone on once the drained broker was stopped.

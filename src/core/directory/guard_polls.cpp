@@ -50,8 +50,10 @@ void Guard::keep_polling() {
   if (is_polling() && may_found()) poll_.ask(absent_founders());
   // This is how a broker soon learns that it has been made a witness.
   if (poll_.take_was_asked() && !witnesses_.includes(context_.cluster.self)) next_root_check_ = {};
-  if (is_enrolled() && keeper_.is_review_due(witnesses_))
+  if (is_enrolled() && keeper_.is_review_due(witnesses_)) {
+    keeper_.review_stand_in(witnesses_);
     is_review_due_ = is_keeper_ = keeper_.is_in_charge(witnesses_);
+  }
   if (is_keeper_ && state_ == State::in_use && !is_reading_root_) keep_witnesses();
   if (!is_reading_root_) read_root_if_due();
 }
@@ -146,6 +148,8 @@ std::vector<std::string> Guard::draining_witnesses() const {
   std::erase_if(draining, stays);
   const bool is_kept = draining.size() == 1 && std::ranges::count(possible_witnesses(membership), draining[0]) > 0;
   if ((are_few || is_kept) && witnesses_.can_check(stays)) return {};
+  const auto stays_and_is_up = [&](BrokerId broker) { return stays(broker) && !peers_.is_down(broker); };
+  if (draining == std::vector{keeper_.stand_in()} && witnesses_.can_check(stays_and_is_up)) return {};
   return names_of(draining);
 }
 

@@ -37,12 +37,50 @@ bool WitnessKeeper::is_fit(BrokerId broker) {
   return context_.clock.now - since >= context_.settings.heartbeat && peers_.reach_by_any_path(broker);
 }
 
+bool WitnessKeeper::is_out_of_reach(BrokerId broker) { return !is_fit(broker) && peers_.is_down(broker); }
+
+/// Only the witnesses look, and any draining broker that must say whether a draining witness may be stopped. They ask
+/// the other witnesses first, so that a healthy cluster needs no more links.
+bool WitnessKeeper::are_too_few_up(const Witnesses& witnesses) {
+  const Membership& membership = context_.cluster.membership;
+  const auto is_draining = [&](BrokerId broker) { return membership.has(broker) && membership[broker].draining; };
+  if (std::ranges::none_of(membership.members, [](const Member& one) { return one.draining && !one.retired; }))
+    return false;
+  const std::vector<BrokerId> all = witnesses.all();
+  const BrokerId self = context_.cluster.self;
+  if (!witnesses.includes(self) && !(is_draining(self) && std::ranges::any_of(all, is_draining))) return false;
+  std::vector<BrokerId> possible = possible_witnesses(membership);
+  // With two witnesses that may be stopped, the rest could not go on alone.
+  if (std::ranges::any_of(possible, is_draining)) return false;
+  std::ranges::stable_partition(possible, [&](BrokerId broker) { return std::ranges::count(all, broker) > 0; });
+  std::size_t up = 0;
+  for (const BrokerId broker : possible)
+    if (!is_out_of_reach(broker) && ++up == kFewestTolerantWitnesses) return false;
+  return up == kFewestTolerantWitnesses - 1;  // With fewer, the stand-in could not be stopped.
+}
+
+/// A drained broker may be stopped at any moment, so it does not stand in for one that is only restarting.
+void WitnessKeeper::review_stand_in(const Witnesses& witnesses) {
+  stand_in_ = kNoBroker;
+  too_few_since_ = are_too_few_up(witnesses) ? std::min(too_few_since_, context_.clock.now) : kNever;
+  if (too_few_since_ == kNever || context_.clock.now - too_few_since_ < context_.settings.failback_delay) return;
+  const Membership& membership = context_.cluster.membership;
+  const std::vector<BrokerId> possible = possible_witnesses(membership);
+  for (std::uint32_t id = 0; id < membership.members.size(); ++id) {
+    const BrokerId broker{id};
+    if (membership[broker].retired || std::ranges::count(possible, broker) > 0 || is_out_of_reach(broker)) continue;
+    if (stand_in_ == kNoBroker || (witnesses.includes(broker) && !witnesses.includes(stand_in_))) stand_in_ = broker;
+  }
+}
+
 /// A broker that is still being dialled is neither fit nor lost. One that is draining is usually lost, as it may be
 /// stopped at any moment.
 bool WitnessKeeper::is_lost(BrokerId broker) {
   const Membership& membership = context_.cluster.membership;
   if (membership[broker].retired) return true;
-  if (membership[broker].draining && std::ranges::count(possible_witnesses(membership), broker) == 0) return true;
+  if (membership[broker].draining && broker != stand_in_ &&
+      std::ranges::count(possible_witnesses(membership), broker) == 0)
+    return true;
   return !is_fit(broker) && (peers_.is_down(broker) || has_slow_disk(broker));
 }
 
@@ -61,6 +99,7 @@ bool WitnessKeeper::is_in_charge(const Witnesses& witnesses) {
 
 std::optional<WitnessSet> WitnessKeeper::find_replacement(const WitnessSet& current) {
   const Membership& membership = context_.cluster.membership;
+  const WitnessSet last_choice = std::exchange(chosen_, {});
   std::vector<BrokerId> kept = current.members();
   if (lost_since_ == kNever) seen_lost_.clear();
   const std::size_t lost = std::erase_if(kept, [this](BrokerId broker) {
@@ -79,8 +118,26 @@ std::optional<WitnessSet> WitnessKeeper::find_replacement(const WitnessSet& curr
   if (!(has_lost_any ? is_worth_it(current, choice) : is_better(membership, choice, current))) return std::nullopt;
   const auto would_reply = [this](BrokerId broker) { return is_fit(broker); };
   if (!Witnesses{choice, current}.can_confirm(would_reply)) return std::nullopt;
+  if (choice != last_choice) chosen_at_ = context_.clock.now;
+  if (!have_newcomers_shown_life(current, choice)) {
+    chosen_ = choice;
+    return std::nullopt;
+  }
   searching_since_ = kNever;
   return choice;
+}
+
+/// A broker that has just lost power still seems fit. So a witness that is running gives up its place only to brokers
+/// that have been heard from since they were chosen.
+bool WitnessKeeper::have_newcomers_shown_life(const WitnessSet& current, const WitnessSet& choice) {
+  const std::vector<BrokerId> before = current.members(), after = choice.members();
+  const auto stays_or_has_failed = [&](BrokerId broker) {
+    return std::ranges::count(after, broker) > 0 || peers_.is_down(broker) || has_slow_disk(broker);
+  };
+  const auto is_old_or_alive = [&](BrokerId broker) {
+    return std::ranges::count(before, broker) > 0 || peers_.has_heard_from(broker, chosen_at_);
+  };
+  return std::ranges::all_of(before, stays_or_has_failed) || std::ranges::all_of(after, is_old_or_alive);
 }
 
 bool WitnessKeeper::should_abandon_replacement(const Witnesses& witnesses) {
@@ -110,6 +167,7 @@ bool WitnessKeeper::is_worth_it(const WitnessSet& current, const WitnessSet& cho
 std::vector<BrokerId> WitnessKeeper::find_candidates(std::vector<BrokerId> kept) {
   std::vector<BrokerId> others =
       spread_out(context_.cluster.membership, possible_witnesses(context_.cluster.membership));
+  if (stand_in_ != kNoBroker) others.insert(others.begin(), stand_in_);
   std::erase_if(others, [&](BrokerId broker) { return std::ranges::count(kept, broker) > 0; });
   searching_since_ = std::min(searching_since_, context_.clock.now);
   const std::size_t tried_before = (context_.clock.now - searching_since_) / kTriedFor * kTriedAtOnce;

@@ -16,9 +16,14 @@ class WitnessKeeper {
  public:
   WitnessKeeper(Context& context, Peers& peers) : context_(context), peers_(peers) {}
 
-  /// Whether it is time to call the two functions below. That is once in each heartbeat, which keeps the links by which
+  /// Whether it is time to call the functions below. That is once in each heartbeat, which keeps the links by which
   /// witnesses watch each other, and more often while a witness is down.
   bool is_review_due(const Witnesses& witnesses);
+  /// Looks for a draining broker that should be a witness all the same, because just two of those in service
+  /// have been up for a while.
+  void review_stand_in(const Witnesses& witnesses);
+  /// What the last review found, or kNoBroker.
+  BrokerId stand_in() const { return stand_in_; }
   /// Whether this broker is the first of the witnesses that is not lost.
   bool is_in_charge(const Witnesses& witnesses);
   /// For the broker in charge: a set without the witnesses that are lost, or a better one, if there is any.
@@ -30,7 +35,10 @@ class WitnessKeeper {
  private:
   bool has_slow_disk(BrokerId broker) const;
   bool is_fit(BrokerId broker);
+  bool is_out_of_reach(BrokerId broker);
   bool is_lost(BrokerId broker);
+  bool are_too_few_up(const Witnesses& witnesses);
+  bool have_newcomers_shown_life(const WitnessSet& current, const WitnessSet& choice);
   std::vector<BrokerId> find_candidates(std::vector<BrokerId> kept);
   bool is_worth_it(const WitnessSet& current, const WitnessSet& choice);
 
@@ -42,6 +50,11 @@ class WitnessKeeper {
   /// Since when some witness has been lost at every review, and none that is not among `seen_lost_`.
   Instant lost_since_ = kNever;
   std::set<BrokerId> seen_lost_;
+  Instant too_few_since_ = kNever;
+  BrokerId stand_in_ = kNoBroker;
+  /// The set that has been the choice at every review since `chosen_at_`, and waits for its newcomers' signs of life.
+  WitnessSet chosen_;
+  Instant chosen_at_;
 };
 
 }  // namespace weir::directory

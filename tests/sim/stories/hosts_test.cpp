@@ -1,7 +1,7 @@
 // Brokers that share a host. Each story fails if a log has both copies on one host when it need not.
 
+#include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -30,6 +30,13 @@ class SharedHosts : public Story {
     set_state("a4", "draining");
     until([&] { return cluster->report().why_not_drained("a4").empty(); }, "the drain to finish");
     pass(5s);
+    until_replicated();
+  }
+
+  void begin_with_four_apart() {
+    plan.brokers_in_site = {4};
+    plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+    cluster.emplace(world, plan);
     until_replicated();
   }
 
@@ -91,8 +98,8 @@ TEST_F(SharedHosts, ABrokerMayBeLostSoonAfterTheThirdHostIsDrainedAndStopped) {
   acknowledged(publisher("feed", "a3").publish({"red"}));
 }
 
-/// This shows a known issue that the simulator found, so its check is expected to fail.
-TEST_F(SharedHosts, ADrainedBrokerDoesNotYetStandInForADeadWitness) {
+/// Found by the simulator.
+TEST_F(SharedHosts, ADrainedBrokerStandsInForADeadWitness) {
   plan.brokers_in_site = {4};
   plan.brokers_on_host = {{3, 1}};
   plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
@@ -106,9 +113,38 @@ TEST_F(SharedHosts, ADrainedBrokerDoesNotYetStandInForADeadWitness) {
   broker("a1").drive().hang_writes(true);
   const Publication& event = pub.publish({"red"});
   pass(15s);
-  EXPECTED_TO_FAIL(EXPECT_NE(event.answered, kNotYet));
+  EXPECT_NE(event.answered, kNotYet);
   broker("a1").drive().hang_writes(false);
   acknowledged(event);
+}
+
+TEST_F(SharedHosts, ADrainedBrokerThatStandsInMayStillBeStoppedAndGivesWayAgain) {
+  begin_with_four_apart();
+  broker("a4").crash();
+  pass(10s);
+  set_state("a3", "draining");
+  pass(10s);
+  EXPECT_FALSE(status_of(*cluster, 1s).is_needed_as_witness("a3"));
+  broker("a4").start();
+  pass(5s);
+  kill_for_good(broker("a3"));
+  kill_for_good(broker("a1"));
+  pass(5s);
+  acknowledged(publisher("feed", "a2").publish({"red"}));
+}
+
+/// Found by the simulator. The third witness is a1 while two brokers are drained, and a2 should be once it is not.
+TEST_F(SharedHosts, ABrokerThatHasJustLostPowerDisplacesNoRunningWitness) {
+  begin_with_four_apart();
+  for (const char* name : {"a1", "a2"}) set_state(name, "draining");
+  pass(10s);
+  set_state("a2", "active");
+  broker("a2").crash(Crash::power_cut);
+  broker("a2").gone = true;
+  pass(1s);
+  kill_for_good(broker("a4"));
+  set_state("a1", "active");
+  acknowledged(publisher("feed", "a3").publish({"red"}));
 }
 
 /// Found by the simulator. The wait that the drain began was taken to cover a2 as well, which left two witnesses.
