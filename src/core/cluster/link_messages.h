@@ -14,12 +14,14 @@ namespace weir::link_messages {
 
 struct Heartbeat {
   static constexpr auto kType = wire::PeerType::heartbeat;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
   RoundTrip::Stamps stamps;
   bool wanted = false, is_answer = false;
   std::uint64_t spare_bytes = 0;
   DiskHealth disk;
   Bytes padding;  ///< Now and then, to test that the path carries large packets.
+  /// The sender has no link within its site, so both ends test its links to other sites.
+  bool is_alone_in_site = false;
 };
 
 struct NewKnownWrite {

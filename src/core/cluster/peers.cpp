@@ -313,6 +313,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
     note_spare_bytes(state, heartbeat.spare_bytes);
     state.disk = heartbeat.disk;
     state.has_accepted_us = true;
+    state.is_alone_in_site = heartbeat.is_alone_in_site;
     state.is_wanted_by_peer = heartbeat.wanted;
     if (heartbeat.wanted) state.wanted_by_peer_at = context_.clock.now;
     if (!heartbeat.is_answer) send_heartbeat(path, /*is_answer=*/true);
@@ -625,11 +626,14 @@ void Peers::work() {
     frames_since_housekeeping_ = 0;
   }
   next_timeout_ = kNever;
+  bool has_link_in_site = false;
   for (std::uint32_t id = 0; id < slots_.size(); ++id) {
     if (BrokerId{id} == context_.cluster.self) continue;
     check_path(Path{BrokerId{id}}, slots_[id]);
     check_path(Path{BrokerId{id}, true}, proxied_slots_[id]);
+    has_link_in_site |= raw(slots_[id].established) && is_in_our_site(BrokerId{id});
   }
+  is_alone_in_site_ = !has_link_in_site && linked_peers() > 0;
   context_.clock.wake_at(next_timeout_);
 }
 
@@ -688,11 +692,13 @@ void Peers::send_heartbeat(Path path, bool is_answer) {
   const RoundTrip::Stamps stamps =
       must_queue ? RoundTrip::Stamps{} : state.round_trip.stamps_to_send(context_.clock.now);
   // A primary that gets no large packets from publishers sends none to its backup either, so only this shows the fault.
-  const bool is_padded = is_in_our_site(path.peer) && context_.clock.now >= state.next_padding_at;
+  // Bandwidth between sites is dear, and a log is held across them only by a broker that is alone in its own.
+  const bool is_tested = is_in_our_site(path.peer) || is_alone_in_site_ || state.is_alone_in_site;
+  const bool is_padded = is_tested && context_.clock.now >= state.next_padding_at;
   if (is_padded) state.next_padding_at = context_.clock.now + kBetweenPaddedHeartbeats;
   wire::write(output(state), Heartbeat{stamps, context_.clock.now - state.wanted_at < kIdleTimeout / 2, is_answer,
                                        spare_bytes(context_.cluster.self), disk_of(context_.cluster.self),
-                                       is_padded ? kPadding : Bytes{}});
+                                       is_padded ? kPadding : Bytes{}, is_alone_in_site_});
 }
 
 }  // namespace weir

@@ -190,7 +190,8 @@ class Peers {
     std::uint64_t incarnation = 0;
     std::uint32_t tenure = 0;  ///< Of the process at the other end of the one that is established.
     bool down = false, is_redialling = false;
-    bool was_short_lived = false;  ///< Whether the last link failed soon after it was made.
+    bool is_alone_in_site = false;  ///< As its last heartbeat said.
+    bool was_short_lived = false;   ///< Whether the last link failed soon after it was made.
     /// Whether it has ever sent a heartbeat. A link alone does not show that, since one end makes it before the other.
     bool has_accepted_us = false;
     bool is_wanted_by_peer = true;   ///< As its last heartbeat said. The next may be queued behind a large frame.
@@ -265,6 +266,7 @@ class Peers {
   /// housekeeping.
   Instant next_timeout_ = kNever;
   bool is_busy_ = true;
+  bool is_alone_in_site_ = false;  ///< Whether all its direct links are to other sites.
   Instant redial_on_close_until_;  ///< Peers may have timed us out during a stall.
   Instant next_other_cluster_notice_, other_cluster_forgotten_at_;
   std::map<BrokerId, Incompatible> incompatible_;

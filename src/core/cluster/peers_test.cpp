@@ -107,6 +107,31 @@ TEST(IdleLink, IsNotClosedBeforeThePeerHasSaidThatItIsNotWanted) {
   EXPECT_EQ(broker.peers.linked_peers(), 0u);
 }
 
+/// Links broker 0 to a broker 2 of another site, and returns how many padded heartbeats it sends there in nine seconds.
+std::size_t paddings_between_sites(bool has_neighbour, bool peer_is_alone) {
+  OneBroker broker{0}, neighbour{1};
+  broker.context.cluster.membership.members[2].site = 1;
+  call_speaking(broker, wire::kPeerVersions);
+  neighbour.peers.reach(BrokerId{0});
+  if (has_neighbour) broker.accept_from(neighbour);
+  Buffer frame;
+  wire::write(frame, link_messages::Heartbeat{.wanted = true, .is_alone_in_site = peer_is_alone});
+  broker.context.clock.housekeeping = true;
+  for (int step = 0; step < 30; ++step) {
+    broker.context.clock.now += 300ms;
+    for (std::uint64_t connection = 1; connection <= broker.connections; ++connection)
+      broker.peers.on_frame(ConnectionId{connection}, frame.view().substr(wire::kLengthBytes));
+    broker.peers.work();
+  }
+  return broker.written[ConnectionId{1}].size() / 9000;
+}
+
+TEST(LinkBetweenSites, IsPaddedOnlyIfAnEndHasNoLinkInItsOwnSite) {
+  EXPECT_EQ(paddings_between_sites(/*has_neighbour=*/true, /*peer_is_alone=*/false), 0u);
+  EXPECT_EQ(paddings_between_sites(/*has_neighbour=*/false, /*peer_is_alone=*/false), 2u);
+  EXPECT_EQ(paddings_between_sites(/*has_neighbour=*/true, /*peer_is_alone=*/true), 2u);
+}
+
 /// Broker 2 links to broker 0, and then tells it of a rival. Returns whether broker 0 gives way.
 bool gives_way_to(ProcessStart rival, bool has_used_etcd, bool was_accepted = true) {
   OneBroker broker{0};

@@ -61,6 +61,25 @@ TEST_P(WrongMtu, BetweenAHolderAndItsPublisherTooMovesTheLog) {
   until_replicated();
 }
 
+/// Only the padding is lost here, and it breaks links that were of use.
+TEST_P(WrongMtu, DelaysNoChangeForLongThoughAllEventsAreSmall) {
+  plan.flush_time = 1ms;
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber("desk", "a3");
+  acknowledged(sub.subscribe(0, topic_is("red")));
+  lose_large_packets_between_brokers(victim());
+  for (int round = 0; round < 20; ++round) {
+    const Duration began = world.now();
+    until_received(sub, pub.publish({"red"}));
+    acknowledged(sub.subscribe(round + 1, topic_is(fmt::format("topic-{}", round))));
+    ASSERT_LT(world.now() - began, 12s);
+    pass(1s);
+  }
+  release_all();
+  until_replicated();
+}
+
 INSTANTIATE_TEST_SUITE_P(LargePackets, WrongMtu,
                          testing::Combine(testing::Values(Victim::primary, Victim::backup),
                                           testing::Values(Lost::inward, Lost::outward, Lost::both)));
