@@ -77,6 +77,9 @@ def forgeries(judge):
         judge.notes["fault"] += [{"what": "kill", "node": "z1", "time": 0}]
         judge.notes["order"] += [{"words": ["drain", "z1", *words], "code": 0, "began": time / 100, "time": (time + .5) / 100} for time, words in enumerate(orders)]
         yield f"status exits 0 while a broker is dead, after drains with {orders}", "status", life
+    judge.notes["fault"] += [{"what": "kill", "node": "z1", "time": 0}]
+    judge.notes["order"] += [{"words": ["drain", "z1", "--retire"], "code": 1, "began": -62, "time": -61}]
+    yield "status exits 0 while a broker is dead, long after an order to retire it failed", "status", life
     judge.notes["expect"].append({"rule": "one_failure", "why": "", "began": sub.got[at][0], "limit": 0.001, "sent": {sub.number: len(sub.sent) + 1}})
     yield "a client waits for too long", "one_failure", life
     judge.notes["node_exit"].append({"node": "a1", "code": -6, "expected": False, "log": "", "time": 1})

@@ -229,9 +229,11 @@ class Judge:
         return any(other.signals for other in self.lives[process.life]) or process is not self.lives[process.life][0] \
             or any(fault["what"] in ("cut", "spoil") and time - 30 < fault["time"] < time for fault in self.notes["fault"])
 
-    def is_retired(self, node, status):
-        """Whether an order to retire it may have been in force while that status ran. A mere drain is no excuse."""
-        orders = [order for order in self.notes["order"] if order["words"][:2] == ["drain", node]]
+    def is_retired(self, node, down_since, status):
+        """Whether an order to retire it may have been in force while that status ran. A mere drain is no excuse, and
+        nor is an order that failed more than a minute before the broker went down."""
+        orders = [order for order in self.notes["order"]
+                  if order["words"][:2] == ["drain", node] and (order["code"] == 0 or order["time"] > down_since - 60)]
         undos = [order for order in orders if "--undo" in order["words"] and order["code"] == 0 and order["time"] < status["began"]]
         return any("--retire" in order["words"] and order["began"] < status["time"] and all(undo["began"] < order["time"] for undo in undos)
                    for order in orders)
@@ -276,7 +278,7 @@ class Judge:
         for note in self.notes["status"]:
             self.counts["answers of status"] += 1
             for node, since, until in outages if note["code"] == 0 else []:
-                if since < note["began"] and note["time"] < until and not self.is_retired(node, note) and not self.has_not_joined(node, note):
+                if since < note["began"] and note["time"] < until and not self.is_retired(node, since, note) and not self.has_not_joined(node, note):
                     self.broke("status", note["time"], f"status exited 0 while {node} had been down since {since}")
             note["code"] not in (0, 1) and self.broke("crash", note["time"], f"weir status exited with {note['code']}")
         for order in self.notes["order"]:
