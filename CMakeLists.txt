@@ -10,6 +10,8 @@ if(WEIR_TESTS)
   weir_folders(tests examples bench)
 endif()
 
+# It is off so that the broker builds without Python's headers, and pip turns it on. It changes nothing in the broker, so
+# there is no gain to measure (journal/gateways.md).
 option(WEIR_PYTHON "Build the Python client's extension module, as clients/python/setup.py does" OFF)
 if(WEIR_PYTHON)
   add_subdirectory(clients/python/native)

@@ -1,7 +1,11 @@
 # Compiler settings, and the one function that each folder's CMakeLists.txt calls.
 
 option(WEIR_TESTS "Build the tests, the simulator and the benchmarks" ON)
+# Keeps new warnings out. It is off so that another compiler's warnings cannot stop a user's build. Turn it on before
+# sending a change, as CI does. Nothing was measured, and it has no journal entry.
 option(WEIR_WERROR "Treat warnings as errors" OFF)
+# Finds memory errors, undefined behaviour or data races. It is off because it slows the program, by how much was not
+# measured. Turn it on to run the tests, as CI does (journal/final-check.md).
 set(WEIR_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 
 set(CMAKE_CXX_STANDARD 20)

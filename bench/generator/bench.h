@@ -11,7 +11,11 @@ namespace weir::bench {
 struct Options {
   Recipe recipe;
   std::vector<BrokerAddress> brokers;
-  bool connection_each = false;  ///< If false, a trading firm's sessions share one connection.
+  /// Gives each session its own connection. It is off because a trading firm's sessions share one in the standard load.
+  /// It gains no speed. Turn it on to see what many connections cost (journal/last-hop.md).
+  bool connection_each = false;
+  /// Publishers advertise what they publish, so that streams are sent fewer summary entries. The gain was not measured,
+  /// and it has no journal entry. It is off because clients need not advertise. Turn it on to model those that do.
   bool advertise = false;
   /// The share of sessions to audit. If negative, all in a small run and 2% in a large one.
   double check_share = -1;

@@ -44,8 +44,12 @@ struct RuntimeSettings {
   std::uint32_t strain_percent = 70;  ///< A loop that works for more of the time lets events go first.
   std::uint32_t client_pace_us = 12'000;  ///< Least time between writes to clients, when there are many to write to.
   std::uint64_t stomp_bytes = 1 << 30;    ///< The limit on the STOMP gateway's memory.
-  bool flush_on_thread = false;           ///< Every flush goes through the disk's thread.
-  std::uint32_t brokers_on_host = 1;      ///< They share the machine's memory, unless `memory_limit` is set.
+  /// Every flush goes through the disk's thread, in place of the kernel's asynchronous writes. Beside programs that
+  /// kept busy the processor that takes the disk's interrupts, a lone writer's flush then took 0.4 ms against 4.0. It
+  /// is off because each flush takes nearly three times the processor time (170 µs against 63, at 80 brokers). Turn it
+  /// on if brokers share their machine with such programs (journal/disk.md).
+  bool flush_on_thread = false;
+  std::uint32_t brokers_on_host = 1;  ///< They share the machine's memory, unless `memory_limit` is set.
 };
 
 struct Tuning : Settings, RuntimeSettings {};
@@ -65,7 +69,11 @@ struct Config {
   Membership founders;            ///< Empty if the broker may only join a cluster that exists.
   Tuning tuning;
   std::optional<Security> security;
-  bool insecure = false;  ///< It may listen beyond loopback even without security.
+  /// It may listen beyond loopback even without security. That spares certificates and the cost of TLS: at full load on
+  /// 9 brokers, p99 was about 19 ms without security and 70 ms with it (journal/bugs/README.md). It is off because
+  /// whoever can reach the broker can then do anything. Turn it on only where everybody on the network is trusted
+  /// (journal/security.md).
+  bool insecure = false;
 };
 
 }  // namespace weir::server

@@ -1,5 +1,7 @@
 # weir_fuzzer(NAME library...) builds NAME.cpp, which defines fuzz(Bytes), as NAME_fuzzer. tests/fuzz/run builds it for
 # libFuzzer. Any other build gets a test that replays seeds/NAME, which is also the place for inputs that once crashed.
+# The option lets the fuzzers search for new inputs, a gain that has no figure. It is off because it needs Clang. Turn it
+# on, through tests/fuzz/run, after changing a parser (journal/formats.md).
 option(WEIR_FUZZ "Link the fuzzers with libFuzzer" OFF)
 add_custom_target(fuzzers)
 

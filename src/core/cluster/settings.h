@@ -8,7 +8,9 @@
 namespace weir {
 
 /// Shortcuts that each break a promise. The simulator turns them on to prove that its checkers notice.
-/// No configuration file can.
+/// No configuration file can. They are off because they are bugs, and whatever speed they gain was not measured. Turn
+/// one on, with `weir_sim --plant NAME`, after changing a checker (journal/bugs-found-by-simulation.md, and
+/// journal/etcd-going-back.md for the last two).
 struct PlantedBugs {
   bool acknowledge_covered_change_locally = false;
   bool narrow_before_swap = false;
@@ -36,20 +38,38 @@ struct Settings {
   Duration checkpoint = 250ms;         ///< Least time between a connection's routine checkpoints.
   Duration watermark_interval = 1s;    ///< How often session groups tell the streams what may be trimmed.
 
-  Duration session_limit = kNoTimeLimit;    ///< A session away or behind for longer, by its own fault, is ended.
+  /// A session away or behind for longer, by its own fault, is ended. That keeps one absent subscriber from filling the
+  /// disks and so stopping all publishing; this gain has no measured figure. It is off because ending a session drops
+  /// acknowledged events. Set it if publishing matters more than what an absent subscriber is owed
+  /// (journal/retention.md and journal/bugs/partition-ends-a-session.md).
+  Duration session_limit = kNoTimeLimit;
   Duration temporary_session_limit = 5min;  ///< The same, for a session whose name starts with `~`.
   /// What gives way when the events kept for sessions would fill a disk: "end-sessions" or "refuse-publishes".
+  /// "end-sessions" lets publishing go on at the expense of the sessions at fault; this gain has no measured figure. It
+  /// is off because it drops acknowledged events, and cannot always tell whose fault a delay is. Choose it if
+  /// publishing matters more than what those sessions are owed (journal/bugs/partition-ends-a-session.md).
   std::string when_full = "refuse-publishes";
   std::uint64_t retention_bytes = ~std::uint64_t{0};  ///< A broker whose journal is this large counts as full.
   /// So does one whose logs' entries take this much memory. Zero is a sixth of `memory_limit`.
   std::uint64_t log_index_bytes = 0;
 
   /// How many of its two disks an event must be on before subscribers get it. With fewer than two, a log can forget an
-  /// event that was delivered, and promises can break (journal/delivery-and-the-disk.md).
+  /// event that was delivered, and promises can break, which is why it is two. Waiting for none and not for one took
+  /// the median from 12.3 to 10.5 ms on 80 brokers that shared a disk, and gained nothing on 9. The gain of one over
+  /// two was not measured by itself. Lower it only if subscribers can bear to miss events after a power cut
+  /// (journal/delivery-and-the-disk.md).
   std::uint32_t flushes_before_delivery = 2;
-  bool acknowledge_before_flush = false;  ///< Trades safety in a power cut of both copies for latency.
-  std::string summary_policy = "merged";  ///< "merged", "exact" or "flood".
-  std::uint32_t relay_fanout = 40;        ///< A site with more brokers gets a second tier of relays. 0 is no relays.
+  /// Acknowledges an entry once both copies have it in memory. On 9 brokers at 0.3 of the full load, that took a
+  /// publish from 5.6 to 3.7 ms at the median and from 9.5 to 6.1 ms at p99. It is off because acknowledged events can
+  /// then be lost if both holders lose power or crash together. Turn it on only if publishers need those milliseconds
+  /// more than that promise (journal/flush-policy.md).
+  bool acknowledge_before_flush = false;
+  /// "merged", "exact" or "flood". On 9 brokers, "flood" took 0.8 GB of memory against 1.5 GB, at the same latency. It
+  /// is off because every edge then takes the whole feed, so that more brokers cannot carry more events. Choose it for
+  /// a small cluster on one fast network. "exact" pulls no unwanted event, where "merged" pulls 29% more than it wants,
+  /// but its p99 was 36 ms against 8.5. Choose it only as a yardstick (journal/summary-policy.md).
+  std::string summary_policy = "merged";
+  std::uint32_t relay_fanout = 40;  ///< A site with more brokers gets a second tier of relays. 0 is no relays.
 
   std::uint64_t segment_bytes = 16 << 20;
   std::uint64_t cache_bytes = 4 << 20;              ///< Of each stream's newest entries, kept in memory.

@@ -25,7 +25,10 @@ struct Quotas {
   static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
   Usage most;
   std::uint64_t changes_per_second = 0;
-  std::uint64_t lag_seconds = 0;  ///< How long a session may be away or behind.
+  /// How long a session may be away or behind. A limit keeps this tenant's absent subscribers from filling the disks;
+  /// this gain has no measured figure. There is none by default, because ending a session drops acknowledged events.
+  /// Set it for a tenant that must not be able to stop all publishing (journal/retention.md).
+  std::uint64_t lag_seconds = 0;
   /// How much it may publish in a second.
   struct Publishing {
     static constexpr int kFieldNumbers[] = {1, 2};
@@ -39,6 +42,9 @@ struct Quotas {
 };
 
 /// A new tenant's quotas. They are far more than a typical tenant needs, and far less than a broker can serve.
+/// The limits on subscriptions and on the rates of changes and publishing are off, since no one figure suits every
+/// tenant, and memory and time are bounded without them. They hold a tenant to what was agreed with it, a gain that
+/// was not measured. Set them where there is such an agreement (journal/tenants.md and journal/security.md).
 inline constexpr Quotas kDefaultQuotas{.most = {.connections = 1000,
                                                 .sessions = 1000,
                                                 .filter_bytes = 1'000'000'000,

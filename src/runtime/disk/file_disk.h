@@ -22,6 +22,7 @@ class FileDisk final : public Disk {
   struct Options {
     int event_fd;  ///< An eventfd that is signalled when take_flushed() should be called.
     std::uint64_t segment_bytes;
+    /// The setting `flush_on_thread`, which server/config.h explains (journal/disk.md).
     bool always_on_thread = false;
     std::size_t recent_bytes = 32 << 20;  ///< This much of the latest data is read from memory.
   };

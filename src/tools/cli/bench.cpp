@@ -25,6 +25,9 @@ struct Arguments {
   std::string cluster, connections = "firm", shard, reference = "127.0.0.1", out;
   std::vector<std::string> servers, files;
   int site = -1;
+  /// `check_all` audits every session, where a large run audits 2%. It is off because the record takes 12 bytes for
+  /// each delivery, which is over 10 GB a minute at full load. Turn it on to look for a rare loss
+  /// (journal/load-generator.md).
   bool check_all = false, json = false;
   SecurityFlags security;
 };

@@ -6,6 +6,10 @@ namespace {
 
 struct Arguments {
   std::string folder, host, data, etcd;
+  /// `no_restart` leaves a process that ends stopped, so that a test or another supervisor decides when it comes back.
+  /// It is off because a broker that crashed should return by itself. Nothing was measured, and it has no journal
+  /// entry. `insecure` is as `weir plan --insecure`. The comment on server::Config::insecure has the gain and the risk
+  /// (journal/security.md).
   bool no_restart = false, insecure = false;
 };
 

@@ -13,6 +13,8 @@ struct Arguments {
   std::string inventory, folder;
   std::uint16_t port = 0;
   deploy::Flags flags;
+  /// Plans a cluster without security, and sets server::Config::insecure, whose comment has the gain and the risk. Use
+  /// it only where everybody on the network is trusted (journal/security.md).
   bool insecure = false;
 };
 

@@ -14,6 +14,9 @@ struct Arguments {
   std::uint32_t brokers = 6, sites = 3, streams = 0, lanes = 0;
   std::uint16_t port = server::kDefaultPort;
   std::vector<std::string> settings;
+  /// Uses TLS and credentials, which keep tenants apart. It is off because this cluster listens only on loopback, and
+  /// so that a first client needs no certificate. At full load on 9 brokers it took p99 from about 19 to 70 ms
+  /// (journal/bugs/README.md). Turn it on to try tenants, or on a machine that others use (journal/security.md).
   bool secure = false;
 };
 

@@ -28,7 +28,10 @@ struct Config {
   std::string program = "etcd";
   std::vector<std::string> options;  ///< Passed on to etcd.
   std::optional<tls::Files> security;
-  bool insecure = false;  ///< It may listen beyond loopback although it has no security.
+  /// It may listen beyond loopback although it has no security. That spares certificates; what it gains in speed was
+  /// not measured. It is off because whoever can reach etcd can then rewrite the cluster's records. Turn it on only for
+  /// brokers that are `insecure` too (journal/bugs/etcd-alone-listens-without-security.md).
+  bool insecure = false;
 
   std::string url_of(const os::Address& address) const { return (security ? "https://" : "http://") + address.text(); }
 };
