@@ -152,6 +152,10 @@ void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVe
       state.sessions.erase(number);
       continue;
     }
+    if (has_outlived_its_entitlement(record)) {
+      sessions_.end_permanently(group, record, Code::entitlement_changed);
+      continue;
+    }
     SessionState& session_state = state.sessions[number];
     const Session* session = group.attached(number);
     const Duration limit = time_limit_of(record);
@@ -190,6 +194,13 @@ void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVe
     WEIR_CHECK(round.was_at_fault || session_state.timer.proven() == Duration{});
     if (session_state.timer.proven() >= limit) sessions_.end_permanently(group, record, Code::session_expired);
   }
+}
+
+/// Such a session can never be resumed, so no events are kept for it. A temporary one is left to its time limit, which
+/// also erases its record.
+bool Retention::has_outlived_its_entitlement(const SessionTable::Session& record) const {
+  const Account* account = context_.tenants.accounts.owner_of(record.name);
+  return account && record.entitlement < account->tenant.entitlement_version && !sessions_.is_temporary(record.name);
 }
 
 bool Retention::is_waiting_for_client(const Session& session, const GroupState& state) const {

@@ -92,6 +92,7 @@ class Retention {
   void review(SessionGroup& group, GroupState& state, const OffsetVector& edge);
   void begin_round(SessionGroup& group, GroupState& state);
   void end_round(SessionGroup& group, GroupState& state, const OffsetVector& edge);
+  bool has_outlived_its_entitlement(const SessionTable::Session& record) const;
   bool is_waiting_for_client(const Session& session, const GroupState& state) const;
   bool is_waiting_for_its_share(const Session& session, const GroupState& state) const;
   bool is_name_out_of_reach(const SessionGroup& group, GroupState& state, Duration limit);

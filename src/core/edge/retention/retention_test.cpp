@@ -90,6 +90,19 @@ TEST_F(RetentionTest, ASessionThatIsAwayBeyondItsLimitIsEndedAndNoLongerHoldsThe
   EXPECT_GT(group->saved_low_watermark().front(), kFirstHead);
 }
 
+TEST_F(RetentionTest, ANewEntitlementEndsAnAbsentSessionWithoutWaitingForItsClient) {
+  Account& account = context.tenants.accounts["acme"];
+  account.name = "acme";
+  add_absent_session("acme/absent");
+  add_absent_session("rival/absent", "x > 1");
+  run_for(5s);
+  EXPECT_EQ(fate_of("acme/absent"), Code::ok);
+  ++account.tenant.entitlement_version;
+  run_for(5s);
+  EXPECT_EQ(fate_of("acme/absent"), Code::entitlement_changed);
+  EXPECT_EQ(fate_of("rival/absent"), Code::ok);
+}
+
 TEST_F(RetentionTest, TimeInWhichTheGroupCouldNotServeIsNotCharged) {
   context.settings.session_limit = 30s;
   add_absent_session("absent");
