@@ -4,7 +4,7 @@ import json
 import subprocess
 import unittest
 
-from harness import WEIR, stop, weir
+from harness import WEIR, Subscriber, stop, weir
 from secure_harness import TenantTest, acting_as
 
 
@@ -22,6 +22,20 @@ class Rights(TenantTest):
         self.assertEqual(subscriber.events(1), [{"n": 2}])
         self.tenant("set", "reader", "--rights", "publish")
         self.assert_fatal(subscriber, "forbidden")
+
+    def test_a_publisher_whose_name_changes_with_its_rights_is_told_so(self):
+        acme = self.tenant("add", "acme", "--rights", "publish")
+        for name, rights in ("first", "publish,public-names"), ("second", "publish"):
+            process = self.spawn(WEIR, "pub", "--server", self.server, "--name", name, "--json", "--credential", acme,
+                                 stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            self.addCleanup(process.stdin.close)
+            publisher = Subscriber(process)
+            process.stdin.write('{"n": 1}\n')
+            process.stdin.flush()
+            self.assertEqual(publisher.next()["type"], "ack")
+            self.tenant("set", "acme", "--rights", rights)
+            self.assert_fatal(publisher, "forbidden")
+            self.assertEqual(self.answers(acme, [{"n": 2}], name)[0]["type"], "ack")
 
     def test_revoking_cuts_those_who_use_that_credential_at_every_broker(self):
         old = self.tenant("add", "acme")

@@ -74,6 +74,7 @@ struct FakeLogs : NameResolver::Logs, NameLimits::Counts, LoadMonitor::Load {
   bool leads(LogId log) const override { return names.contains(log); }
   bool is_accepting(LogId log) const override { return leads(log) && are_accepting; }
   bool knows(LogId log, std::string_view name) const override { return names.at(log).contains(name); }
+  bool is_publishing_as(LogId, std::string_view, std::uint64_t) const override { return false; }
   LogId find(wire::Role role, std::string_view name) const override {
     for (const auto& [log, known] : names)
       if (is_stream(log) == (role == wire::Role::publisher) && known.contains(name)) return log;

@@ -14,6 +14,10 @@ bool LedLogs::knows(LogId log, std::string_view name) const {
   return edge_.groups().at(log).session_table().find(name);
 }
 
+bool LedLogs::is_publishing_as(LogId stream, std::string_view name, std::uint64_t instance) const {
+  return streams_.at(stream).stream_writer.is_publishing_as(name, instance);
+}
+
 LogId LedLogs::find(wire::Role role, std::string_view name) const {
   const auto search = [&](const auto& led) {
     for (const auto& entry : led)

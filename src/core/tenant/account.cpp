@@ -16,6 +16,10 @@ Result<std::string> Account::publisher_name(std::string_view own_name) const {
   return std::string(own_name);
 }
 
+std::string Account::other_publisher_name(std::string_view own_name) const {
+  return tenant.rights.public_names ? pseudonym(tenant.pseudonym_key, session_name(own_name)) : std::string(own_name);
+}
+
 bool Account::spend_change(Instant now) {
   if (tenant.quotas.changes_per_second == 0) return true;
   const Duration price = RateLimiter::price_of(1, tenant.quotas.changes_per_second);

@@ -48,6 +48,8 @@ struct Account {
   std::string session_name(std::string_view own_name) const { return name + '/' + std::string(own_name); }
   /// The name under which the cluster keeps one of its publishers, and which subscribers see in event IDs.
   Result<std::string> publisher_name(std::string_view own_name) const;
+  /// The name that it would have if the right to public names were given or taken away.
+  std::string other_publisher_name(std::string_view own_name) const;
 
   /// Takes one change from the quota, if there is one to take. A second's worth may come at once.
   bool spend_change(Instant now);

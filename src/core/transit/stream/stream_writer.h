@@ -23,6 +23,10 @@ class StreamWriter {
   ~StreamWriter();
 
   bool knows(std::string_view name) const { return publisher_table_.find(name); }
+  bool is_publishing_as(std::string_view name, std::uint64_t instance) const {
+    const PublisherTable::Publisher* known = publisher_table_.find(name);
+    return known && known->instance == instance;
+  }
   bool is_accepting() const { return replica_.can_append() && !replica_.is_stuck_without_backup(); }
   const PublisherTable& publisher_table() const { return publisher_table_; }
   std::size_t publishers() const { return channels_.size(); }
