@@ -233,6 +233,11 @@ class SessionChannel(Channel[_native.Session]):
         if self._peeked_at == position:
             self._position = position
 
+    def _check_changes_are_answered(self) -> None:
+        """For closing with an event unread. A change takes effect only after the events before it have been handled."""
+        if self._awaits_answers:
+            raise Ended("unavailable", "a change may not have been made, since events before it were unread: flush first")
+
     def _begin_closing(self, erase: bool) -> None:
         self._is_closing = True
         if self._ending is None and self._held:

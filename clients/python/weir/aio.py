@@ -165,9 +165,10 @@ class Session(SessionChannel):
                 elif erase:
                     self._take(event)
                 else:
+                    self._check_changes_are_answered()
                     break
         except Ended as ending:
-            if ending.code != "closed":
+            if ending.code != "closed" or self._ending is None:  # Otherwise it is the handler's.
                 raise
         finally:
             self.abandon()

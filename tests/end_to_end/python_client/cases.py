@@ -213,6 +213,41 @@ class OneCluster(WeirTest):
             self.assertEqual([session.receive() for _ in range(3)], [weir.Answer("modify", id, None) for id in (1, 1, 2)])
             self.assertEqual(session._native.requests(), 3)
 
+    def check_that_close_tells_of_a_change_that_it_leaves_unanswered(self):
+        with weir.Session(self.server, "hasty") as session:
+            session.subscribe(1, "topic = 'hasty'")
+            session.flush(self.fail, timeout=PATIENCE)
+        self.send("hasty", [1])
+        with self.assertRaisesRegex(weir.Ended, "^unavailable"), weir.Session(self.server, "hasty") as session:
+            session.subscribe(2, "FALSE")
+
+        async def scenario():
+            async with weir.aio.Session(self.server, "hasty") as session:
+                session.subscribe(3, "FALSE")
+
+        self.assertRaisesRegex(weir.Ended, "^unavailable", asyncio.run, asyncio.wait_for(scenario(), PATIENCE))
+        with weir.Session(self.server, "hasty") as session:
+            self.assertEqual(numbers(session, 1), [1])
+
+    def check_that_close_does_not_take_its_handlers_error_for_success(self):
+        def handle(event):
+            raise weir.Ended("closed", "some other channel is closed")
+
+        def resume(kind):
+            session = kind(self.server, "handled")
+            session.modify(1, "FALSE")  # It cannot close before this is answered, and the event comes first.
+            return session
+
+        async def scenario():
+            await resume(weir.aio.Session).close(handle)
+
+        with weir.Session(self.server, "handled") as session:
+            session.subscribe(1, "topic = 'handled'")
+            session.flush(self.fail, timeout=PATIENCE)
+        self.send("handled", [1])
+        for close in lambda: resume(weir.Session).close(handle), lambda: asyncio.run(scenario()):
+            self.assertRaisesRegex(weir.Ended, "some other channel", close)
+
     def check_that_a_forked_child_leaves_its_parents_channels_alone(self):
         with weir.Session(self.server) as session:
             if not (child := os.fork()):
