@@ -224,6 +224,14 @@ class Sub(Case):
         self.expect(id="p:1")
         self.expect_exit(0)
 
+    def test_fails_if_the_count_is_reached_before_a_filter_is_in_force(self):
+        self.open("--session", "s", "--count", "1", "n > 1")
+        self.broker.expect(CHANGE)
+        self.broker.deliver(1)
+        self.broker.deliver(2)
+        self.expect(id="p:1")
+        self.assertEqual(self.weir.wait(), 1)
+
     def test_an_unnamed_session_deletes_itself(self):
         self.open("--stdin", "--count", "1")
         self.broker.deliver(1)
@@ -236,9 +244,8 @@ class Sub(Case):
     def test_for_people_a_filter_argument_replaces_the_one_from_last_time(self):
         self.start("sub", "--session", "s", "n > 1")
         self.broker.open()
-        self.broker.expect(CHANGE)
-        self.broker.say(REFUSED, 1, 1, 1, DUPLICATE_SUBSCRIPTION, "")
-        self.assertEqual(self.broker.expect(CHANGE), b"".join(map(encode, [1, 2, 1, 1, 2, "n > 1"])))
+        # It is one request, `ensure`. A second, after a refusal, would overtake the changes from standard input.
+        self.assertEqual(self.broker.expect(CHANGE), b"".join(map(encode, [1, 1, 0, 3, 2, "n > 1"])))
         self.broker.deliver(5, b"hello")
         self.assertEqual(self.weir.stdout.readline(), b'p:5 [1] n=5 "hello"\n')
 
@@ -305,6 +312,18 @@ class Operating(Case):
         self.assertEqual(self.broker.reply({}), {"op": "drain", "broker": "b", "state": "retired", "revision": 8})
         self.expect(type="ack")
         self.expect_exit(0)
+
+    def test_a_retired_broker_that_still_runs_must_confirm_a_revocation(self):
+        self.membership["members"][2]["retired"] = True
+        self.start("tenant", "revoke", "acme", "--json")
+        for answer in self.membership, {"revision": 7}, {}:
+            self.broker.reply(answer)
+        self.assertEqual(self.members["c"].reply(self.membership)["op"], "membership")
+        self.members["a"].reply({})
+        self.members["b"].reply({})
+        self.members["c"].reply({"error": {"code": "internal", "message": "the record cannot be read"}})
+        self.expect(unconfirmed=["c"])
+        self.expect_exit(1)
 
     def test_an_order_that_another_change_overtook_is_given_again(self):
         self.start("drain", "b", "--undo", "--json")

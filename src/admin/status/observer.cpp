@@ -157,6 +157,22 @@ Reply Observer::ask(const BrokerHealth& broker, const json::value& question) {
   return interpret(client_for(broker).ask(json::serialize(question), timeout_));
 }
 
+void Observer::include_running_retired(Timeout patience) {
+  const std::string question = json::serialize(json::object{{"op", "membership"}, {"cached", true}});
+  std::size_t unanswered = 0;
+  for (const BrokerHealth& broker : membership_.brokers) {
+    if (!broker.retired) continue;
+    while (unanswered == kMaxConnections) loop_.poll(patience);
+    ++unanswered;
+    client_for(broker).ask(question, patience, [&](const Result<std::string>& answer) {
+      if (answer) running_retired_.insert(broker.client);
+      --unanswered;
+      clients_.erase(broker.client);
+    });
+  }
+  while (unanswered > 0) loop_.poll(patience);
+}
+
 void Observer::ask_all(const json::value& question, const std::function<void(std::size_t, const Reply&)>& on_reply,
                        Timeout max_wait) {
   const std::string written = json::serialize(question);
@@ -168,7 +184,7 @@ void Observer::ask_all(const json::value& question, const std::function<void(std
     std::size_t unanswered = 0;
     for (const std::size_t index : std::exchange(to_ask, {})) {
       const BrokerHealth& broker = membership_.brokers[index];
-      if (broker.retired) continue;
+      if (broker.retired && !running_retired_.contains(broker.client)) continue;
       while (unanswered == kMaxConnections) loop_.poll(timeout_);
       ++unanswered;
       client_for(broker).ask(written, timeout_, [&, index](Result<std::string> answer) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "admin/status/health.h"
 #include "weir/client.h"
@@ -60,6 +61,8 @@ class Observer {
   Health wait_longer(Timeout check) { return gather_reports(check, /*same_check=*/true); }
 
   Reply ask(const BrokerHealth& broker, const boost::json::value& question);
+  /// Finds the retired brokers that are still running, so that ask_all() asks them too from now on.
+  void include_running_retired(Timeout patience);
   /// Asks all brokers that are not retired, at once. `on_reply` is told where each is in the membership.
   /// Those that answer `unavailable` are asked again, until `max_wait` is up.
   void ask_all(const boost::json::value& question, const std::function<void(std::size_t, const Reply&)>& on_reply,
@@ -82,6 +85,7 @@ class Observer {
   Loop loop_;
   std::optional<Client> any_;
   std::map<std::string, Client> clients_;  ///< By address.
+  std::set<std::string> running_retired_;  ///< Their addresses.
 };
 
 }  // namespace weir::admin

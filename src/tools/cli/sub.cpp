@@ -53,7 +53,12 @@ class Sub {
   int run() {
     terminal_.catch_signals();
     SubscriptionId id = 0;
-    for (const std::string& filter : flags_.filters) session_.subscribe(++id, filter, kArgument);
+    // Someone who runs the same command again means "this is my filter", whatever the session had under that id.
+    const ChangeOp op = flags_.json || temporary() ? ChangeOp::subscribe : ChangeOp::ensure;
+    for (const std::string& filter : flags_.filters) {
+      ++id;
+      while (session_.try_change(op, id, filter, kArgument) == Queued::full) loop_.poll(std::chrono::seconds(1));
+    }
     while (true) {
       loop_.poll(Timeout::zero());
       if (!terminal_.flush()) {
@@ -118,6 +123,10 @@ class Sub {
 
   /// Called when an event cannot be printed. Nothing is confirmed from here on, so the next process gets that event.
   void discard() {
+    if (!discarding_ && !temporary() && session_.unanswered() > 0) {
+      terminal_.flush();
+      status_ = fail({Code::unavailable, "a change may not have been made, since events before it were not printed"});
+    }
     discarding_ = true;
     finished_ |= !temporary();
     leave();
@@ -143,11 +152,7 @@ class Sub {
     has_progressed_ = true;
     if (flags_.json) return jsonl::write_line(terminal_.output(), change);
 
-    if (answer.tag == kArgument && answer.code == Code::duplicate_subscription) {
-      // Someone who runs the same command again means "this is my filter", whatever the session had under that id.
-      session_.modify(answer.id, flags_.filters[answer.id - 1], kArgument);
-      return;
-    }
+    if (answer.tag == kArgument) change.op = ChangeOp::subscribe;
     tell_people(change);
     if (answer.tag == kArgument && answer.code != Code::ok) {
       status_ = 1;
