@@ -150,6 +150,8 @@ void Backfill::on(Link from, const Fetched& fetched) {
     if (!storage_.state_machine().can_read(entry.body))
       return storage_.services().peers.disconnect(from, "it sent a malformed entry");
   asked_ = {};
+  // A broker that was down may have brought the entries back. They are not lost then, even if we cannot store them yet.
+  if (!fetched.entries.empty() || fetched.is_still_reading) sought_in_vain_ = 0;
   LocalLog& local_log = storage_.local_log();
   // We may be the primary by now, and then no other broker may tell us what is saved or trimmed.
   if (!local_log.is_complete() && fetched.trimmed <= local_log.head()) local_log.trim(fetched.trimmed);

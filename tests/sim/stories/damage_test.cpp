@@ -758,6 +758,33 @@ TEST_P(WhileEtcdDecidesOnAMove, TheEventsThatAreAcknowledgedOutliveTheNextEpochs
   expect_a_loss_after(serials.size());
 }
 
+/// The holders had asked everybody for the entry while the only broker that has it was down.
+TEST_F(DamagedDisk, AnEntryThatAFormerHolderBringsBackIsNotGivenUpForWantOfRoom) {
+  store_events();
+  feed->app().kill();
+  backup().crash();
+  pass(5s);
+  const std::array holders{&primary(), &holder(kStream, "backup")};
+  const Offset lost = record_of(primary(), 10).offset;
+  for (Machine* holder : holders) holder->crash(Crash::power_cut);
+  for (Machine* holder : holders) {
+    for (const StoredRecord& record : records_on(holder->drive()))
+      if (record.log == LogId{0} && record.is_entry() && record.offset == lost)
+        spoil(holder->drive(), record, world.random());
+    holder->start();
+  }
+  pass(10s);
+  cluster->history().disk_was_full = true;
+  for (Machine* holder : holders) holder->drive().set_free(kLessThanTheHistory);
+  pass(2s);
+  backup().start();
+  pass(5s);
+  EXPECT_THAT(cluster->ask(primary(), R"({"op":"recover","log":"stream-0"})"), testing::HasSubstr("still fetching"));
+  pass(2s);
+  for (Machine* holder : holders) holder->drive().set_full(false);
+  expect_every_event();
+}
+
 TEST_F(DamagedDisk, TheEventsOnAFormerHolderAreKeptIfBothHoldersAreGone) {
   store_events();
   absent->life().may_end_with = Code::data_lost;
