@@ -13,7 +13,7 @@ recovery goes on below a gap only from an entry that the list covers, and never 
 decides on its proposal. So the placement also says who proposed it, which shows whose entries beyond the last listed end can be trusted.
 A recovery that keeps the log's state crosses gaps in the same way, so it ends no publisher, and no session that had passed them.
 A broker without room for what is left refuses `--empty`, changes nothing, and names the broker with the largest copy. If room runs out after the order, the
-recovery waits, and the order may be given to another broker.
+recovery waits. The order may then be given to another broker, unless the first is one of the log's holders, which needs room in any case.
 
 **Test.** `AnAbandonedEvent.*`, `TheStartOfAnEpoch.CostsNoOlderEvents...`, `OlderThanTheSnapshot.*`, `WhileEtcdDecidesOnAMove.*`, `NewerThanTheSnapshot.ABrokerThatHasNoRoom...` and
 `RoomRunsOutDuringARecovery.*`. The earlier story of the abandoned event let that event reach the backup, so it was not abandoned at all. The new one checks this.

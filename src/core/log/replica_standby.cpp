@@ -332,6 +332,8 @@ Error Replica::force(bool empty) {
   const Epoch fresh_epoch = std::max(placement_.epoch, epoch_of(newest)) + kEpochsSkippedByForce;
   if (salvage.is_possible()) {
     salvage_.emplace(std::move(salvage));
+    // No placeholder will mark the end, so no entry of ours that may have been acknowledged may be left out.
+    if (is_state_lost && !empty) salvage_->set_end(ours.newest);
     if (is_state_lost) salvage_->begin(fresh_epoch, /*is_end_lost=*/empty);
   } else if (is_state_lost) {
     local_log().trim(offset_at(fresh_epoch, 0));

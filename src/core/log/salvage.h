@@ -30,6 +30,8 @@ class Salvage {
   bool is_possible() const { return is_possible_; }
   /// The broker with the largest copy, if what ours lacks of that would not fit on our disk. Otherwise kNoBroker.
   BrokerId holder_of_more_than_fits() const;
+  /// Takes the operator's word that the log ended with that entry, which the placement may not show.
+  void set_end(Offset entry) { known_.insert(entry); }
   /// Moves the head to a new entry of that epoch. If `is_end_lost`, that entry tells every reader that events are gone.
   void begin(Epoch epoch, bool is_end_lost);
   /// Returns true if it has given up the range that the copy lacks next.

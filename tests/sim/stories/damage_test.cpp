@@ -758,6 +758,33 @@ TEST_P(WhileEtcdDecidesOnAMove, TheEventsThatAreAcknowledgedOutliveTheNextEpochs
   expect_a_loss_after(serials.size());
 }
 
+/// No record says yet that the last event was saved, and the placement lists an earlier end for its epoch.
+TEST_F(NewerThanTheSnapshot, AnEventThatWasAcknowledgedWhileEtcdDecidedOnAHandoverIsKept) {
+  plan.settings.segment_bytes = 1 << 20;
+  store_events();
+  absent->life().may_end_with = Code::data_lost;
+  Subscriber& later = subscriber("later");
+  acknowledged(later.subscribe(1, topic_is("blue")));
+  until_received(later, acknowledged(feed->publish({"blue"})));
+  pass(2s);
+  later.app().kill();
+  cluster->etcd().hold_swaps(primary().host());
+  drain(primary());
+  pass(5s);
+  const Publication& last = acknowledged(feed->publish({"blue"}));
+  feed->app().kill();
+  primary().crash(Crash::power_cut);
+  kill_for_good(backup());
+  cluster->etcd().let_swaps_through();
+  cluster->etcd().stop_holding_swaps();
+  spoil_event(primary(), 35);
+  primary().start();
+  pass(5s);
+  command(primary(), R"({"op":"recover","log":"stream-0"})");
+  until_received(successor(later), last);
+  expect_a_loss_after(35);
+}
+
 /// The holders had asked everybody for the entry while the only broker that has it was down.
 TEST_F(DamagedDisk, AnEntryThatAFormerHolderBringsBackIsNotGivenUpForWantOfRoom) {
   store_events();
