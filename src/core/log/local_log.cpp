@@ -99,6 +99,8 @@ void LocalLog::end_restoring() {
   abandon_draft();
   set_target(furthest_);
   settle_doubt();
+  // Damage may have taken the snapshot and all entries after it. The history that was fetched below it is still needed.
+  if (furthest() < saved_) aim_for(newest_below(saved_ + 1));
   advance();
   drop_other_branches();
 }
