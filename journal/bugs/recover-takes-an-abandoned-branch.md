@@ -12,10 +12,11 @@ none did. Lack of room was treated like a gap.
 recovery goes on below a gap only from an entry that the list covers, and never guesses (`core/log/salvage.h`). A working primary goes on appending while etcd
 decides on its proposal. So the placement also says who proposed it, which shows whose entries beyond the last listed end can be trusted.
 A recovery that keeps the log's state crosses gaps in the same way, so it ends no publisher, and no session that had passed them.
+`--empty` is refused while that is possible.
 A broker without room for what is left refuses `--empty`, changes nothing, and names the broker with the largest copy. If room runs out after the order, the
 recovery waits. The order may then be given to another broker, unless the first is one of the log's holders, which needs room in any case.
 
-**Test.** `AnAbandonedEvent.*`, `TheStartOfAnEpoch.CostsNoOlderEvents...`, `OlderThanTheSnapshot.*`, `WhileEtcdDecidesOnAMove.*`, `NewerThanTheSnapshot.ABrokerThatHasNoRoom...` and
+**Test.** `AnAbandonedEvent.*`, `TheStartOfAnEpoch.CostsNoOlderEvents...`, `OlderThanTheSnapshot.*`, `WholeEpochs.*`, `WhileEtcdDecidesOnAMove.*`, `NewerThanTheSnapshot.ABrokerThatHasNoRoom...` and
 `RoomRunsOutDuringARecovery.*`. The earlier story of the abandoned event let that event reach the backup, so it was not abandoned at all. The new one checks this.
 
 **Cost.** `Placement` has two more fields, which take about ten bytes, and six more for each earlier epoch that a session still needs. `CopyState` has one more.

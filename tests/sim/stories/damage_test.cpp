@@ -627,7 +627,12 @@ class TheStartOfAnEpoch : public DamagedDisk {
     pass(5s);
     command(machine, kStartAfresh);
   }
+  /// The snapshots are damaged too. Otherwise the state is left, and the log need not be started afresh.
   void lose_entries_from_epoch(Epoch first) {
+    for (Machine* machine : {&holder(kStream, "primary"), &holder(kStream, "backup")})
+      for (const StoredRecord& record : records_on(machine->drive()))
+        if (record.log == LogId{0} && record.kind == Record::Kind::draft_end)
+          spoil(machine->drive(), record, world.random());
     lose_entries([=](Offset offset) { return epoch_of(offset) >= first; });
     start_afresh_on(broker("a4"));
   }
@@ -667,6 +672,21 @@ TEST_F(TheStartOfAnEpoch, MayBeLostAndTheEventsOfEarlierEpochsAreKept) {
 TEST_F(TheStartOfAnEpoch, CostsNoOlderEventsEvenIfSeveralEntriesAreLost) {
   fail_over_twice([this] { publish_three_more(); });
   lose_entries_from_epoch(2);
+  expect_a_loss_after(serials.size());
+}
+
+/// The parameter says whether the first of the lost epochs had events.
+class WholeEpochs : public TheStartOfAnEpoch, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, WholeEpochs, testing::Bool());
+
+TEST_P(WholeEpochs, AreGivenUpWithoutStartingAfreshIfASnapshotIsLeft) {
+  fail_over_twice([this] {
+    if (GetParam()) publish_three_more();
+  });
+  lose_entries([](Offset offset) { return epoch_of(offset) >= 2; });
+  pass(5s);
+  EXPECT_THAT(cluster->ask(broker("a4"), kStartAfresh), testing::HasSubstr("the best copy of this log is on a4"));
+  command(broker("a4"), R"({"op":"recover","log":"stream-0"})");
   expect_a_loss_after(serials.size());
 }
 
