@@ -18,6 +18,7 @@ Also `LinkBetweenSites.IsPaddedOnlyIf...`.
 **Cost.** Each link within a site carries 1.8 kB a second more in each direction, which is 90 kB for a broker with 50 such links. Links between
 sites carry no more while they are steady, unless one end is alone in its site. A link that follows a short-lived one takes a round trip and 18 kB more to make. A path with a wrong MTU is no longer
 used even if all its events are small. Greeting and Heartbeat gain optional fields, and a link to an earlier build is not kept down.
+A broker that is alone in its site needs about 256 kbit/s to each other site, or the padding [delays its events](slow-tls-link-is-taken-for-silent.md).
 
 **What failed.** Counting a pairing that ends without progress as declined, so that the primary passes the backup over. The backup's own takeover
 needs only small packets, so it became the primary, and the log stalled there. Padding every greeting would not do either. A connection's first frame may have only

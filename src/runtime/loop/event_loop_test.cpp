@@ -94,6 +94,38 @@ class EventLoopTest : public testing::Test, public Protocol {
   std::map<ConnectionId, std::vector<std::string>> frames;
 };
 
+/// On a slow link, one record can take longer to arrive than a peer may be silent.
+TEST_F(EventLoopTest, PartOfATlsRecordFromAPeerCountsAsPartOfAFrame) {
+  const net::TlsContexts contexts = make_tls();
+  start({.tls = contexts});
+  const auto listener = os::listen_on({"127.0.0.1", 0});
+  const ConnectionId dialled = network().dial(os::local_address(*listener).text());
+  os::Descriptor socket;
+  ASSERT_TRUE(run_until([&] {
+    if (!socket) socket = os::Descriptor(accept4(**listener, nullptr, nullptr, SOCK_NONBLOCK));
+    return static_cast<bool>(socket);
+  }));
+  tls::Stream peer(contexts.for_clients);
+  Buffer received, unsent;
+  unsent.append(framed("first"));
+  ASSERT_TRUE(run_until([&] {
+    peer.receive(*socket, received, 1 << 16);
+    peer.send(*socket, unsent);
+    return frames[dialled].size() == 1;
+  }));
+
+  unsent.append(framed(std::string(9000, 'x')));
+  peer.encrypt(unsent, unsent.size());
+  for (const std::size_t arrived : {3000, 6000}) {
+    ASSERT_EQ(send(*socket, peer.outgoing().data(), 3000, MSG_NOSIGNAL), 3000);
+    peer.outgoing().consume(3000);
+    ASSERT_TRUE(run_until([&] { return network().partial_bytes(dialled) == arrived; }));
+  }
+  peer.send(*socket, unsent);
+  ASSERT_TRUE(run_until([&] { return frames[dialled].size() == 2; }));
+  EXPECT_EQ(network().partial_bytes(dialled), 0u);
+}
+
 TEST_F(EventLoopTest, TheSocketWriterKeepsOrderWhenSocketsFillAndClose) {
   start({.client_pace = 0us, .socket_writer_writes = 1});
   std::vector<std::pair<ConnectionId, ConnectionId>> pairs;

@@ -32,7 +32,10 @@ Buffer& TcpNetwork::output(ConnectionId id) {
 
 std::size_t TcpNetwork::partial_bytes(ConnectionId id) const {
   const Connection* connection = find(id);
-  return connection ? connection->input.size() : 0;
+  if (!connection) return 0;
+  // Only a peer is timed out by this figure. A client is charged for it as memory.
+  const bool counts_records = connection->tls && connection->port == Port::peer;
+  return connection->input.size() + (counts_records ? connection->tls->unfinished_bytes() : 0);
 }
 
 std::size_t TcpNetwork::bytes_held(ConnectionId id) const {

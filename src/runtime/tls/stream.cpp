@@ -84,11 +84,13 @@ bool Stream::decrypt(Bytes encrypted, Buffer& plain) {
     failure_ = "the other side does not speak TLS";
   }
   ERR_clear_error();  // An error that the application left on this thread must not be taken for ours.
+  unfinished_bytes_ += encrypted.size();
   // OpenSSL reads one record at a time, and there is room for a whole one, so it never keeps plaintext back.
   for (incoming_ = encrypted; !over_ && !incoming_.empty();) {
     const int count = SSL_read(ssl_, plain.room(kRecordBytes), kRecordBytes);
     if (count > 0) {
       plain.commit(count);
+      unfinished_bytes_ = incoming_.size();
     } else {
       on_ssl_error(count);
     }

@@ -46,6 +46,8 @@ class Stream {
   /// Whether send() would have anything to do.
   bool has_to_send(const Buffer& plain) const { return !outgoing_.empty() || (established_ && !plain.empty()); }
   bool is_established() const { return established_; }
+  /// How much has arrived since the last plaintext, and cannot be decrypted until its record is whole.
+  std::size_t unfinished_bytes() const { return unfinished_bytes_; }
   /// Hands OpenSSL's state to the caller, which must free it. The stream cannot be used afterwards.
   ssl_st* release() { return std::exchange(ssl_, nullptr); }
   /// Why the stream failed. It is empty if the stream is still open or was closed cleanly.
@@ -64,6 +66,7 @@ class Stream {
   std::mutex mutex_;  ///< Between decrypt() and encrypt_into().
   ssl_st* ssl_;
   Bytes incoming_;
+  std::size_t unfinished_bytes_ = 0;
   HandshakeLimit handshake_limit_;
   Buffer outgoing_;
   Buffer* sink_ = &outgoing_;  ///< Where OpenSSL writes.
