@@ -8,7 +8,7 @@ the two brokers that were left never became ready. Nothing was lost.
 long enough. The second death came before it was replaced again, which left one witness of three.
 
 **Fix.** A witness that is running gives up its place only when every newcomer has been heard from since it was chosen. One that is down, or
-whose disk is slow, is still replaced at once.
+whose disk is slow, is still replaced at once, unless a running witness is to leave in the same change.
 
 **Test.** `SharedHosts.ABrokerThatHasJustLostPowerDisplacesNoRunningWitness`.
 
