@@ -52,7 +52,8 @@ bool WitnessKeeper::are_too_few_up(const Witnesses& witnesses) {
   std::vector<BrokerId> possible = possible_witnesses(membership);
   // With two witnesses that may be stopped, the rest could not go on alone.
   if (std::ranges::any_of(possible, is_draining)) return false;
-  std::ranges::stable_partition(possible, [&](BrokerId broker) { return std::ranges::count(all, broker) > 0; });
+  std::stable_partition(possible.begin(), possible.end(),
+                        [&](BrokerId broker) { return std::ranges::count(all, broker) > 0; });
   std::size_t up = 0;
   for (const BrokerId broker : possible)
     if (!is_out_of_reach(broker) && ++up == kFewestTolerantWitnesses) return false;
