@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "core/log/salvage.h"
 #include "core/log/segment_cleaner.h"
 #include "tests/support/memory_disk.h"
 
@@ -49,6 +50,19 @@ class LocalLogTest : public testing::Test {
   }
   MemoryDisk disk;
 };
+
+TEST_F(LocalLogTest, TakesTheEndsOfTheEpochsThatItLacksFromThePlacement) {
+  Process process(disk);
+  LocalLog& local_log = process.local_log;
+  const std::vector listed{offset_at(1, 10), offset_at(2, 20), offset_at(3, 30)};
+  local_log.write_snapshot(offset_at(3, 31), "");
+  local_log.append(offset_at(3, 32), "");
+  local_log.append(offset_at(4, 33), "");
+  EXPECT_THAT(epoch_ends_of(local_log, listed),
+              ElementsAre(offset_at(1, 10), offset_at(2, 20), offset_at(3, 32), offset_at(4, 33)));
+  local_log.trim(offset_at(1, 10));
+  EXPECT_THAT(epoch_ends_of(local_log, listed), ElementsAre(offset_at(2, 20), offset_at(3, 32), offset_at(4, 33)));
+}
 
 TEST_F(LocalLogTest, SaysHowFarItMustBeTrimmedToFreeTheBytesOfASegment) {
   Process process(disk);

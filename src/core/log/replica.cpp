@@ -301,7 +301,7 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
   next.replication_id = partner.proposal_token();
   next.saved = is_leading() ? local_log().saved() : local_log().head();
   WEIR_CHECK(!learner_ || partner.progress().flushed >= next.saved);
-  if (context_.cluster.membership.is_stream(id())) next.epoch_ends = epoch_ends_of(local_log());
+  if (context_.cluster.membership.is_stream(id())) next.epoch_ends = epoch_ends_of(local_log(), placement_.epoch_ends);
   next.proposed_by_primary = is_leading() ? self : kNoBroker;
   // An earlier process may have started the state afresh on an operator's order, and died before it could say so.
   const bool was_reset = epoch_of(local_log().head()) >= placement_.epoch + kEpochsSkippedByForce;

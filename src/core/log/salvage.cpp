@@ -6,14 +6,19 @@
 
 namespace weir {
 
-std::vector<Offset> epoch_ends_of(const LocalLog& local_log) {
+std::vector<Offset> epoch_ends_of(const LocalLog& local_log, const std::vector<Offset>& listed) {
   std::vector<Offset> ends{local_log.head()};
-  while (ends.size() < kMostEpochEnds && ends.back() > local_log.trimmed() && epoch_of(ends.back()) > 0) {
+  const Offset oldest = std::max(local_log.trimmed(), local_log.start());
+  while (ends.size() < kMostEpochEnds && ends.back() > oldest && epoch_of(ends.back()) > 0) {
     const LocalLog::Iterator first_of_epoch = local_log.after(offset_at(epoch_of(ends.back()), 0) - 1);
     WEIR_CHECK(first_of_epoch != local_log.end());
-    if (first_of_epoch->previous <= local_log.trimmed()) break;
-    ends.push_back(first_of_epoch->previous);
+    const Offset previous = first_of_epoch->previous;
+    if (previous <= local_log.trimmed() || epoch_of(previous) == epoch_of(ends.back())) break;
+    ends.push_back(previous);
   }
+  if (!local_log.is_complete())
+    for (auto end = listed.rbegin(); end != listed.rend() && ends.size() < kMostEpochEnds; ++end)
+      if (*end > local_log.trimmed() && epoch_of(*end) < epoch_of(ends.back())) ends.push_back(*end);
   std::ranges::reverse(ends);
   return ends;
 }

@@ -10,8 +10,9 @@ namespace weir {
 /// A placement lists the ends of so many epochs at most, which keeps it small however often the log moves.
 inline constexpr std::size_t kMostEpochEnds = 64;
 
-/// The head of a complete copy, after the last entries of the earlier epochs that have not been trimmed.
-std::vector<Offset> epoch_ends_of(const LocalLog& local_log);
+/// The head of a copy, after the last entries of the earlier epochs that have not been trimmed. Where the copy lacks
+/// the history, those are taken from `listed`, which are the ends in the present placement.
+std::vector<Offset> epoch_ends_of(const LocalLog& local_log, const std::vector<Offset>& listed);
 
 /// Keeps the events that are left of a stream when an operator orders its recovery. If no copy has all the entries
 /// that its state needs, the state starts afresh at a new head. The history is then fetched from any broker that has
