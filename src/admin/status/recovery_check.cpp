@@ -14,9 +14,14 @@ Error check_recovery(const Health& health, std::string_view log, std::string_vie
       if (copy.holds_role() && copy.complete)
         return refuse(Code::invalid_request,
                       fmt::format("needs no recovery: {} has a complete copy ({})", other.name, copy.state));
-      if (copy.fetching)
+      if (copy.fetching && copy.learner.empty())
         return refuse(Code::unavailable,
                       fmt::format("is still being fetched by {} from other brokers; try again later", other.name));
+      // Only the heir of a backup without room knows whether it can complete its copy, and it refuses if it can.
+      if (copy.fetching && copy.learner != broker)
+        return refuse(Code::unavailable, fmt::format("is being passed to {0} by {1}, which has no room for it; if that "
+                                                     "does not end, make room on {1}, or recover it on {0}",
+                                                     copy.learner, other.name));
       saved = std::max(saved, copy.saved);
       if (!copy.recoverable) continue;
       if (other.name == broker) own_head = copy.head;

@@ -51,5 +51,13 @@ TEST_F(RecoveryCheck, GivesNothingUpWhileAHolderIsStillFetching) {
   EXPECT_THAT(refusal("former", /*empty=*/true), HasSubstr("still being fetched"));
 }
 
+TEST_F(RecoveryCheck, LeavesItToTheHeirOfABackupWithoutRoom) {
+  backup().recoverable = false;
+  backup().fetching = true;
+  backup().learner = "former";
+  EXPECT_THAT(refusal("backup", /*empty=*/true), HasSubstr("recover it on former"));
+  EXPECT_EQ(refusal("former", /*empty=*/true), "");
+}
+
 }  // namespace
 }  // namespace weir::admin

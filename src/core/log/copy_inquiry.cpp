@@ -33,6 +33,10 @@ void CopyInquiry::on(Link from, const PlacementUpdate& update) {
   if (update.answer == question_) answers_[from.peer] = update.copy;
 }
 
+void CopyInquiry::note_fetching_in_vain(BrokerId broker) {
+  if (const auto answer = answers_.find(broker); answer != answers_.end()) answer->second.is_fetching = false;
+}
+
 Error CopyInquiry::judge(const CopyState& ours, bool empty) const {
   std::map<BrokerId, CopyState> copies = answers_;
   copies[context_.cluster.self] = ours;

@@ -18,6 +18,8 @@ class CopyInquiry {
   /// Call it in every turn. Returns true once every broker has answered, is down, or has had long enough.
   bool work(const Placement& placement);
   void on(Link from, const replication::PlacementUpdate& update);
+  /// Says that the broker can never fetch all that it lacks, so that judge() does not wait for it.
+  void note_fetching_in_vain(BrokerId broker);
   /// Returns an error if going on from our own copy, or from nothing if `empty` is set, would give up a better one.
   Error judge(const replication::CopyState& ours, bool empty) const;
   const std::map<BrokerId, replication::CopyState>& copies_elsewhere() const { return answers_; }

@@ -222,6 +222,7 @@ class Replica {
   void take_over(const TakingOver& taking_over);
   bool is_passing_log_on() const;
   void watch_heir();
+  bool is_stranded_learner() const;
   void found_log();
   void report_copy(Waiting& waiting);
   void send_copy_report(Link link);

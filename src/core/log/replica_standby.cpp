@@ -294,9 +294,23 @@ void Replica::advance_inquiries() {
   std::erase_if(inquiries_, [this](Inquiry& inquiry) {
     if (!inquiry.copies.work(placement_)) return false;
     copies_elsewhere_ = inquiry.copies.copies_elsewhere();
-    inquiry.done(inquiry.copies.judge(copy_state(), inquiry.empty));
+    if (is_stranded_learner()) inquiry.copies.note_fetching_in_vain(follower()->link().peer);
+    Error objection = inquiry.copies.judge(copy_state(), inquiry.empty);
+    if (objection.code == Code::unavailable && is_passing_log_on() && learner_) {
+      const std::string heir = context_.cluster.name_of(learner());
+      objection.message = "this broker has no room for the history, and is passing the log to " + heir +
+                          "; if that does not end, make room here, or recover the log on " + heir;
+    }
+    inquiry.done(objection);
     return true;
   });
+}
+
+/// Whether we follow a source, and need an entry that neither it nor any other broker in reach has. An heir would wait
+/// for that for ever, and may be the only broker with room for what is left.
+bool Replica::is_stranded_learner() const {
+  return follower() && !placement_.names(context_.cluster.self) && !local_log().is_complete() &&
+         backfill_.has_asked_everyone();
 }
 
 Error Replica::force(bool empty) {
@@ -305,7 +319,8 @@ Error Replica::force(bool empty) {
     may_skip_lost_entries_ = true;
     return {};
   }
-  if (is_leading() || follower() || proposal_ || (is_trusted() && local_log().is_complete()))
+  if (is_leading() || (follower() && !is_stranded_learner()) || proposal_ ||
+      (is_trusted() && local_log().is_complete()))
     return {Code::invalid_request, "this log is working, or is recovering by itself"};
   std::map<BrokerId, CopyState> copies = std::exchange(copies_elsewhere_, {});
   const CopyState& ours = copies[context_.cluster.self] = copy_state();
@@ -323,6 +338,10 @@ Error Replica::force(bool empty) {
   }
   const bool is_state_lost = empty || !flaw.empty();
   if (is_passing_log_on()) drop_learner();
+  if (follower()) {
+    peers_.send(follower()->link(), Unpair{id(), follower()->replication_id(), placement_});
+    on_source_lost();
+  }
   enter<TakingOver>(Cause::forced).forced_reset_count = placement_.reset_count + is_state_lost;
   proposal_tokens_.clear();
   may_skip_lost_entries_ = !is_state_lost || salvage.is_possible();

@@ -1,5 +1,6 @@
 // Disks that really run out. None may be left without a free byte, and the cluster recovers once the cause has gone.
 
+#include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
 
@@ -339,14 +340,16 @@ class LongHistory : public Story {
     absent = &subscriber();
     acknowledged(absent->subscribe(1, topic_is("red")));
     absent->app().kill();
-    publish_bulk(publisher(), "red", 200);
+    first_pub = &publisher();
+    publish_bulk(*first_pub, "red", 200);
   }
   void TearDown() override {
-    successor(*absent);
+    if (absent) successor(*absent);
     Story::TearDown();
   }
 
   Subscriber* absent = nullptr;
+  Publisher* first_pub = nullptr;
 };
 
 TEST_F(LongHistory, FailsOverToABrokerWhereItFits) {
@@ -405,6 +408,28 @@ TEST_F(LongHistory, IsFreedByAFormerHolderWhoseDiskHasNoFreeByte) {
   until([&] { return backup().drive().has_run_out(); }, "a flush to wait");
   until([&] { return !backup().drive().has_run_out(); }, "the flush to end");
   EXPECT_LT(backup().drive().used_bytes(), used / 2);
+}
+
+/// The new backup has the stream's state, and not one of its entries.
+TEST_F(LongHistory, IsPassedOnByABackupWithoutRoomThatHasNoEntryYet) {
+  for (Machine* machine : cluster->machines())
+    if (machine != &primary() && machine != &backup())
+      machine->drive().set_capacity(plan.settings.disk_reserve_bytes + 100'000);
+  pass(1s);
+  bool is_replaced = false;
+  cluster->on_notice = [&](Machine& machine, std::string_view what) {
+    if (what == "snapshot_installed") hold(primary().host(), machine.host());
+    is_replaced |= &machine == &primary() && what == "backup_replaced";
+  };
+  backup().crash();
+  until([&] { return is_replaced; }, "a new backup");
+  cluster->on_notice = {};
+  kill_for_good(primary());
+  backup().start();
+  pass(10s);
+  release_all();
+  acknowledged(publisher("another").publish({"red"}));
+  EXPECT_EQ(holder(kStream, "primary").name(), backup().name());
 }
 
 /// No broker has room to replace the backup, which is down, so the new backup has only the latest entries.
@@ -479,6 +504,25 @@ TEST_F(BackupWithoutHistory, HandsItToAThirdBrokerIfTheFormerBackupHasNoRoomForW
   pass(1min);
   acknowledged(event);
   EXPECT_EQ(holder(kStream, "primary").name(), "b2");
+}
+
+/// The only copy of an old event is damaged, so the heir can never complete its own.
+TEST_F(BackupWithoutHistory, LeavesTheOperatorToRecoverTheLogOnAnHeirThatLacksAnEntry) {
+  absent->life().may_end_with = Code::data_lost;
+  for (Publisher* open : {first_pub, pub}) open->app().kill();
+  kill_for_good(primary());
+  std::vector<StoredRecord> events = records_on(backup().drive());
+  std::erase_if(events, [](const StoredRecord& record) { return !record.is_entry() || record.location.length < 1000; });
+  spoil(backup().drive(), events.at(events.size() / 2), world.random());
+  backup().start();
+  pass(20s);
+  const char* const start_afresh = R"({"op":"recover","log":"stream-0","empty":true})";
+  EXPECT_THAT(cluster->ask(*stand_in, start_afresh), HasSubstr("recover the log on " + backup().name()));
+  command(backup(), start_afresh);
+  acknowledged(publisher("third").publish({"red"}));
+  Subscriber& back = successor(*std::exchange(absent, nullptr));
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_EQ(back.received().size(), events.size() / 2);
 }
 
 /// One of the two loses power, or the primary comes back, at each moment of the handover in turn.
