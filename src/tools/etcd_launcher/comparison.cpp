@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 #include <sstream>
 
 namespace weir::launcher {
@@ -44,20 +45,21 @@ bool LogComparison::read_notice(std::size_t other, const std::string& notice) {
 }
 
 LogComparison::Step LogComparison::consider(const Survey& survey) {
-  bool is_finished = true;
-  for (const auto& [other, notice] : survey.notices) is_finished &= read_notice(other, notice);
-  if (!is_finished) return Step::await_verdict;
+  std::set<std::size_t> unfinished;
+  for (const auto& [other, notice] : survey.notices)
+    if (!read_notice(other, notice)) unfinished.insert(other);
 
   const bool knows_of_fork = std::ranges::any_of(verdicts_, [](const auto& entry) { return entry.second.has_forked; });
   std::ptrdiff_t with_us = 1;
   for (std::size_t other = 0; other < survey.others.size(); ++other) {
     const Presence presence = survey.others[other];
     const auto verdict = verdicts_.find(other);
-    if (verdict != verdicts_.end() && verdict->second.has_forked) continue;
+    if (unfinished.contains(other) || (verdict != verdicts_.end() && verdict->second.has_forked)) continue;
     // One that seems empty may be a founder that has not heard from a leader yet, and so may have a vote.
     with_us += knows_of_fork ? presence == Presence::has_data || presence == Presence::comparing
                              : presence != Presence::unreachable;
   }
+  if (!unfinished.empty()) return with_us < survey.majority() ? Step::await_verdict : Step::await_the_rest;
   if (with_us < survey.majority()) return knows_of_fork ? Step::stay_apart : Step::await_others;
   return survey.others_can_elect() ? Step::await_election : Step::start;
 }

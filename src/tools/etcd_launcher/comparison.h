@@ -23,8 +23,9 @@ class LogComparison {
   enum class Step {
     start,
     await_election,  ///< The others can elect a leader without us, and nothing is known against our log.
+    await_the_rest,  ///< A majority is with us, but a comparison with another member is not finished, and may never be.
     await_others,    ///< Too few of them are there.
-    await_verdict,   ///< A comparison is not finished.
+    await_verdict,   ///< A comparison that we need for a majority is not finished.
     stay_apart,      ///< Our log has forked from another's, and no majority is known to share ours.
   };
 

@@ -50,6 +50,15 @@ TEST(LogComparison, ALogThatIsOnlyBehindAgreesAndNeitherStartsBeforeTheOtherKnow
   EXPECT_EQ(a.look({&b}), start);
 }
 
+TEST(LogComparison, AMemberThatReadsNoNoticesDoesNotHoldUpAMajority) {
+  Starter a('a', {1, 2}), b('b', {1, 2}), deaf('c', {1, 2});
+  EXPECT_EQ(a.look({&b, &deaf}), await_verdict);
+  EXPECT_EQ(b.look({&a, &deaf}), await_the_rest);
+  EXPECT_EQ(a.look({&b, &deaf}), await_the_rest);
+  EXPECT_EQ(a.look({&deaf}, has_data), await_the_rest);
+  EXPECT_EQ(a.look({&deaf}, unreachable), await_verdict);
+}
+
 TEST(LogComparison, AnEntryThatIsNoLongerKeptShowsNoFork) {
   Starter a('a', {1, 7, 8}), b('b', {1, 2});
   a.log.fingerprints.erase(2);

@@ -23,7 +23,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kPoll = 50ms;
-/// How long the others get to elect a leader, before a member with data starts and votes too.
+/// How long the others get to elect a leader, or to finish comparing logs, before a member with data starts and votes.
 constexpr Duration kElectionWait = 5s;
 /// How long a member with data waits for a majority whose logs agree with its own. Then it tries without, since etcd's
 /// voters need not be those of the plan.
@@ -188,14 +188,16 @@ class Launcher {
     if (!announcement) return announcement.error();
     TrialClock clock;
     const Instant deadline = clock.read() + kLongestComparison;
-    for (Instant electing_since = kNever; !survey.leader && clock.read() < deadline; survey = api_.survey()) {
+    for (Instant free_since = kNever; !survey.leader && clock.read() < deadline; survey = api_.survey()) {
       const Step step = comparison.consider(survey);
       (*announcement)->say(comparison.notice());
-      electing_since = step == Step::await_election ? std::min(electing_since, now()) : kNever;
-      if (step == Step::start || (step == Step::await_election && now() - electing_since > kElectionWait)) break;
+      const bool is_free_to_start = step == Step::await_election || step == Step::await_the_rest;
+      free_since = is_free_to_start ? std::min(free_since, now()) : kNever;
+      if (step == Step::start || (is_free_to_start && now() - free_since > kElectionWait)) break;
       // A founder shows its proposal only while its etcd runs, and has nothing to compare.
       if (step == Step::await_others && log.term <= 1) break;
       if (step == Step::await_others) report_waiting("without a vote, until a majority of the members has started");
+      if (step == Step::await_verdict) report_waiting("without a vote, until another member has compared logs with it");
       if (step == Step::stay_apart) report_waiting("without a vote, because its log and another member's have forked");
       wait_a_moment();
     }
