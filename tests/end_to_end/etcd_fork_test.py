@@ -1,5 +1,6 @@
 """An etcd member whose history has forked from the others' comes back just when they need its vote."""
 
+import time
 import unittest
 from pathlib import Path
 
@@ -52,6 +53,17 @@ class BesideOneThatServes(Fork):
         self.fork(restarts=1, writes_since=60)
         self.start_the_first_before("etcd-3")
 
+    def test_it_is_not_yet_kept_from_making_a_majority_with_it(self):
+        """This shows a known issue, and is expected to fail. A launcher cannot read the log of an etcd that is running."""
+        self.fork(restarts=3, writes_since=1, lost_writes=0)
+        self.crash("etcd-3")
+        self.start("etcd-1")
+        deadline = time.monotonic() + 30
+        while time.monotonic() < deadline:
+            if self.ask("etcd-2", "kv/put", key="YQ==", value="YQ=="):
+                self.skipTest("it failed, as expected: a write was acknowledged on the strength of the forked member's vote")
+            time.sleep(0.05)
+
 
 class StartingFirst(Fork):
     def test_it_rejoins_if_only_its_log_differs(self):
@@ -65,6 +77,14 @@ class StartingFirst(Fork):
     def test_it_makes_no_majority_with_a_sound_member(self):
         """It would seem to acknowledge entries that it does not take, so the other would commit them alone."""
         self.fork(restarts=1, writes_since=1, lost_writes=0)
+        self.assert_the_first_two_stay_apart()
+
+    def test_it_makes_no_majority_with_a_sound_member_that_has_the_same_keys(self):
+        """Here a comparison of their keys would not keep the other from serving."""
+        self.fork(restarts=3, writes_since=0, lost_writes=0)
+        self.assert_the_first_two_stay_apart()
+
+    def assert_the_first_two_stay_apart(self):
         self.crash("etcd-2", "etcd-3")
         self.start("etcd-1")
         self.await_output("etcd-1", "etcd_waiting")
