@@ -14,12 +14,19 @@ the peer port, and compares them with those of the other launchers (`LogComparis
 logs have not forked from its own. A forked member thus stays out until the others have a leader, which then judges its data. A trial that
 is left alone goes back to that wait.
 
-**Test.** `LogComparison.*`, and `test_it_makes_no_majority_with_a_sound_member` in `tests/end_to_end/etcd_fork_test.py`. Without the fix,
-a sound member served clients there with only the forked one beside it.
+The first version of this waited until every comparison was finished. A member that answered calls but could make none then kept two sound ones
+from starting for a minute. A majority whose logs agree now gives the rest five seconds.
 
-**Cost.** Members that start together take a few more polls of 50 ms. A member waits for up to a minute if too few are there or their
-logs have forked, and then tries as before. A launcher has one more answer at its peer port, which an earlier build takes for a member with data.
+**Test.** `LogComparison.*`, and the two `test_it_makes_no_majority_with_a_sound_member...` in `tests/end_to_end/etcd_fork_test.py`. Without the fix,
+a sound member that has the same keys serves clients there with only the forked one beside it.
+
+**Cost.** Members that start together take a few more rounds of questions. A round takes 50 ms if every machine answers, but up to 8 s while one is frozen or
+cut off. With the third member frozen, two that started together served after 11 to 15 s instead of 3 s, and after 23 to 28 s instead of 3 s if one of them had long been
+waiting. A member waits for a minute if too few are there, if their logs have forked, or if the one that it needs cannot call it, and then tries as before.
+A slow round counts as one second, so that minute can last for eight. A launcher has one more answer at its peer port, which an earlier build takes for a member with data.
 
 **What failed.** A launcher cannot read the log of an etcd that is already running without a leader, and two logs show no fork before both
-have committed past it. A forked member still votes in those cases, until a leader has judged it. They need a majority of the members to have
-gone back in time.
+have committed past it. A forked member still votes in those cases, and once its minute is over, until a leader has judged it. They need a majority of the members to have
+gone back in time. `test_it_is_not_yet_kept_from_making_a_majority_with_it` shows the first, and is expected to fail.
+
+**Found by** the end-to-end tests on a starved machine. A reviewer of the fix found the wait for a member that can make no calls.
