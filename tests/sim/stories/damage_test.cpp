@@ -627,7 +627,12 @@ class TheStartOfAnEpoch : public DamagedDisk {
     pass(5s);
     command(machine, kStartAfresh);
   }
+  /// The snapshots are damaged too. Otherwise the state is left, and the log need not be started afresh.
   void lose_entries_from_epoch(Epoch first) {
+    for (Machine* machine : {&holder(kStream, "primary"), &holder(kStream, "backup")})
+      for (const StoredRecord& record : records_on(machine->drive()))
+        if (record.log == LogId{0} && record.kind == Record::Kind::draft_end)
+          spoil(machine->drive(), record, world.random());
     lose_entries([=](Offset offset) { return epoch_of(offset) >= first; });
     start_afresh_on(broker("a4"));
   }
@@ -667,6 +672,21 @@ TEST_F(TheStartOfAnEpoch, MayBeLostAndTheEventsOfEarlierEpochsAreKept) {
 TEST_F(TheStartOfAnEpoch, CostsNoOlderEventsEvenIfSeveralEntriesAreLost) {
   fail_over_twice([this] { publish_three_more(); });
   lose_entries_from_epoch(2);
+  expect_a_loss_after(serials.size());
+}
+
+/// The parameter says whether the first of the lost epochs had events.
+class WholeEpochs : public TheStartOfAnEpoch, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, WholeEpochs, testing::Bool());
+
+TEST_P(WholeEpochs, AreGivenUpWithoutStartingAfreshIfASnapshotIsLeft) {
+  fail_over_twice([this] {
+    if (GetParam()) publish_three_more();
+  });
+  lose_entries([](Offset offset) { return epoch_of(offset) >= 2; });
+  pass(5s);
+  EXPECT_THAT(cluster->ask(broker("a4"), kStartAfresh), testing::HasSubstr("the best copy of this log is on a4"));
+  command(broker("a4"), R"({"op":"recover","log":"stream-0"})");
   expect_a_loss_after(serials.size());
 }
 
@@ -756,6 +776,60 @@ TEST_P(WhileEtcdDecidesOnAMove, TheEventsThatAreAcknowledgedOutliveTheNextEpochs
   cluster->etcd().stop_holding_swaps();
   start_afresh_on(primary());
   expect_a_loss_after(serials.size());
+}
+
+/// No record says yet that the last event was saved, and the placement lists an earlier end for its epoch.
+TEST_F(NewerThanTheSnapshot, AnEventThatWasAcknowledgedWhileEtcdDecidedOnAHandoverIsKept) {
+  plan.settings.segment_bytes = 1 << 20;
+  store_events();
+  absent->life().may_end_with = Code::data_lost;
+  Subscriber& later = subscriber("later");
+  acknowledged(later.subscribe(1, topic_is("blue")));
+  until_received(later, acknowledged(feed->publish({"blue"})));
+  pass(2s);
+  later.app().kill();
+  cluster->etcd().hold_swaps(primary().host());
+  drain(primary());
+  pass(5s);
+  const Publication& last = acknowledged(feed->publish({"blue"}));
+  feed->app().kill();
+  primary().crash(Crash::power_cut);
+  kill_for_good(backup());
+  cluster->etcd().let_swaps_through();
+  cluster->etcd().stop_holding_swaps();
+  spoil_event(primary(), 35);
+  primary().start();
+  pass(5s);
+  command(primary(), R"({"op":"recover","log":"stream-0"})");
+  until_received(successor(later), last);
+  expect_a_loss_after(35);
+}
+
+/// The holders had asked everybody for the entry while the only broker that has it was down.
+TEST_F(DamagedDisk, AnEntryThatAFormerHolderBringsBackIsNotGivenUpForWantOfRoom) {
+  store_events();
+  feed->app().kill();
+  backup().crash();
+  pass(5s);
+  const std::array holders{&primary(), &holder(kStream, "backup")};
+  const Offset lost = record_of(primary(), 10).offset;
+  for (Machine* holder : holders) holder->crash(Crash::power_cut);
+  for (Machine* holder : holders) {
+    for (const StoredRecord& record : records_on(holder->drive()))
+      if (record.log == LogId{0} && record.is_entry() && record.offset == lost)
+        spoil(holder->drive(), record, world.random());
+    holder->start();
+  }
+  pass(10s);
+  cluster->history().disk_was_full = true;
+  for (Machine* holder : holders) holder->drive().set_free(kLessThanTheHistory);
+  pass(2s);
+  backup().start();
+  pass(5s);
+  EXPECT_THAT(cluster->ask(primary(), R"({"op":"recover","log":"stream-0"})"), testing::HasSubstr("still fetching"));
+  pass(2s);
+  for (Machine* holder : holders) holder->drive().set_full(false);
+  expect_every_event();
 }
 
 TEST_F(DamagedDisk, TheEventsOnAFormerHolderAreKeptIfBothHoldersAreGone) {
