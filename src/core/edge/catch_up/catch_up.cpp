@@ -579,12 +579,12 @@ void CatchUp::drop_costly_tenants(ReplayGroup& replay_group, const MatchingWork&
     if (replay_group.has(member) && tenants.insert(member->account).second)
       replay_group.costs.add_work(member->account, after.part_of(member->account) - before.part_of(member->account));
   const Work enough = flows_.context.settings.matching_per_turn / 1ns / 8;
-  for (const Account* tenant : replay_group.costs.take_costly_tenants(enough)) {
-    for (const SessionRef& member : replay_group.members) {
-      if (!replay_group.has(member) || member->account != tenant) continue;
-      dispatcher_.on_costly_replay(*member);
-      drop_from_replay(*member);
-    }
+  const std::vector<const Account*> costly = replay_group.costs.take_costly_tenants(enough);
+  // The tenants are in the order of their addresses, which must not decide who replays first: seeds would not repeat.
+  for (const SessionRef& member : replay_group.members) {
+    if (!replay_group.has(member) || std::ranges::find(costly, member->account) == costly.end()) continue;
+    dispatcher_.on_costly_replay(*member);
+    drop_from_replay(*member);
   }
 }
 
