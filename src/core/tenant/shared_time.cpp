@@ -23,15 +23,14 @@ void SharedTime::charge(Account& account, RateLimiter Account::*meter, Duration 
   // Tenants count in proportion to the busiest, so that many light ones do not cut the share of a single heavy one.
   const double busy_tenants = is_crowded ? double(recent_total_ / 1ns) / double(recent_most_ / 1ns) : 1;
   RateLimiter& limiter = account.*meter;
+  double& slowdown = slowdowns_[&limiter];
+  slowdown = limiter.allowed_at() > now ? std::max(slowdown, busy_tenants) : busy_tenants;
   limiter.charge(Account::price_of_work(Work(double(work / 1ns) * busy_tenants)), now);
-  if (busy_tenants < 2) return;
-  Instant& until = crowded_out_until_[&account];
-  until = std::max(until, limiter.allowed_at());
 }
 
-bool SharedTime::was_crowded_out_since(const Account& account, Instant then) const {
-  const auto found = crowded_out_until_.find(&account);
-  return found != crowded_out_until_.end() && found->second > then;
+double SharedTime::slowdown_of(const RateLimiter& limiter) const {
+  const auto found = slowdowns_.find(&limiter);
+  return found == slowdowns_.end() ? 1 : found->second;
 }
 
 void SharedTime::fade(Instant now) {

@@ -17,8 +17,8 @@ class SharedTime {
  public:
   /// Charges one of the tenant's limiters for so much of the broker's time.
   void charge(Account& account, RateLimiter Account::*meter, Duration work, Instant now);
-  /// Whether the tenant may have had to wait since then because its share was cut to a half or less.
-  bool was_crowded_out_since(const Account& account, Instant then) const;
+  /// How many times as long as usual the present wait for this limiter is, because other tenants are busy. At least 1.
+  double slowdown_of(const RateLimiter& limiter) const;
 
  private:
   /// Halves the recent work for each second that has passed.
@@ -28,7 +28,7 @@ class SharedTime {
   std::map<const Account*, Duration> recent_;
   Duration recent_total_{}, recent_most_{};
   Instant next_fading_;
-  std::map<const Account*, Instant> crowded_out_until_;
+  std::map<const RateLimiter*, double> slowdowns_;
 };
 
 }  // namespace weir

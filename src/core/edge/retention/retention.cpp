@@ -172,9 +172,9 @@ void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVe
       session_state.has_returned = false;
     } else {
       const bool has_had_time = session_state.has_returned || state.served_for > kTimeToReturn;
-      round.was_at_fault =
-          (session && (is_waiting_for_client(*session, state) || is_waiting_for_its_share(*session, state))) ||
-          (was_absent && !was_turned_away && has_had_time);
+      const bool is_waiting = session && (is_waiting_for_client(*session, state) ||
+                                          is_waiting_for_its_share(*session, state, session_state));
+      round.was_at_fault = is_waiting || (was_absent && !was_turned_away && has_had_time);
       session_state.has_returned |= session != nullptr;
     }
     round.unconfirmed = entries_between(needed, *edge);
@@ -208,14 +208,20 @@ bool Retention::is_waiting_for_client(const Session& session, const GroupState& 
 }
 
 /// Whether the session stands still because its tenant has used up its own share of the time for loading filters. That
-/// is the tenant's doing, or it could hold the streams back for ever by keeping the broker busy. It is not its
-/// doing if the share has been cut because others are busy.
-bool Retention::is_waiting_for_its_share(const Session& session, const GroupState& state) const {
-  if (!session.account) return false;
-  if (context_.tenants.accounts.shared_time.was_crowded_out_since(*session.account, state.began)) return false;
-  if (session.state == Session::State::joining) return session.account->loading.allowed_at() > state.began;
-  const bool holds_back = session.batch_size() && (session.is_behind() || !session.logged());
-  return holds_back && session.account->indexing.allowed_at() > state.began;
+/// is the tenant's doing, or it could hold the streams back for ever by keeping the broker busy. If others are busy
+/// too, and the wait is ten times as long for that, then only one round in ten counts. Excusing them all would let
+/// tenants that act together escape their limits.
+bool Retention::is_waiting_for_its_share(const Session& session, const GroupState& state,
+                                         SessionState& session_state) const {
+  const bool is_joining = session.state == Session::State::joining;
+  const bool holds_back = is_joining || (session.batch_size() && (session.is_behind() || !session.logged()));
+  if (!session.account || !holds_back) return false;
+  const RateLimiter& limiter = is_joining ? session.account->loading : session.account->indexing;
+  if (limiter.allowed_at() <= state.began) return false;
+  session_state.rounds_waited += 1 / context_.tenants.accounts.shared_time.slowdown_of(limiter);
+  if (session_state.rounds_waited < 1) return false;
+  session_state.rounds_waited -= 1;
+  return true;
 }
 
 /// A new process may need the directory to find its session. Only a read that began in this round shows that it could

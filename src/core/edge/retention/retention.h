@@ -57,6 +57,8 @@ class Retention {
     Duration grace{};
     Duration suspect_for{};  ///< For how long it has been away while opening it would have put it in quarantine.
     Duration shed_for{};     ///< For how long its tenant has been unloaded for memory, since it last kept up.
+    /// The part of a round for which it has waited for its tenant's share of time, and has not been charged yet.
+    double rounds_waited = 0;
 
     /// Like `timer`, but it starts afresh after each round in which the client was not connected and within reach.
     FaultTimer timer_within_reach;
@@ -93,7 +95,7 @@ class Retention {
   void begin_round(SessionGroup& group, GroupState& state);
   void end_round(SessionGroup& group, GroupState& state, const OffsetVector& edge);
   bool is_waiting_for_client(const Session& session, const GroupState& state) const;
-  bool is_waiting_for_its_share(const Session& session, const GroupState& state) const;
+  bool is_waiting_for_its_share(const Session& session, const GroupState& state, SessionState& session_state) const;
   bool is_name_out_of_reach(const SessionGroup& group, GroupState& state, Duration limit);
   bool is_kept_out(const SessionTable::Session& record, SessionState& session_state) const;
   Duration time_limit_of(const SessionTable::Session& record) const;

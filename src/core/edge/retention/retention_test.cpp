@@ -263,7 +263,7 @@ TEST_F(RetentionTest, CompilingAFilterForTheSurveyIsAMarkedStep) {
   EXPECT_EQ(survey.progress(), 2u) << "one step has begun and ended";
 }
 
-TEST_F(RetentionTest, TimeForWhichASessionWaitsBecauseOtherTenantsAreBusyIsNotCharged) {
+TEST_F(RetentionTest, TimeForWhichASessionWaitsBecauseOtherTenantsAreBusyIsChargedOnlyInPart) {
   context.settings.session_limit = 15s;
   Accounts& accounts = context.tenants.accounts;
   Account& account = accounts["acme"];
@@ -273,10 +273,12 @@ TEST_F(RetentionTest, TimeForWhichASessionWaitsBecauseOtherTenantsAreBusyIsNotCh
   session->state = Session::State::joining;
   for (int rival = 0; rival < 30; ++rival)
     accounts.shared_time.charge(accounts[std::to_string(rival)], &Account::loading, 1s, context.clock.now);
-  accounts.shared_time.charge(account, &Account::loading, 1s, context.clock.now);
-  ASSERT_GT(account.loading.allowed_at(), context.clock.now + 60s);
+  accounts.shared_time.charge(account, &Account::loading, 10s, context.clock.now);
+  ASSERT_GT(account.loading.allowed_at(), context.clock.now + 150s) << "it has a quarter of its usual share";
   run_for(60s);
   EXPECT_EQ(fate_of("acme/desk"), Code::ok);
+  run_for(20s);
+  EXPECT_EQ(fate_of("acme/desk"), Code::session_expired) << "tenants that act together cannot escape their limits";
 }
 
 TEST_F(RetentionTest, ASessionIsNotBlamedWhileItsConfirmationMayBeWaitingToBeRead) {
