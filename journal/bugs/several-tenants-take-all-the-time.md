@@ -7,12 +7,14 @@ tenants there were.
 quarter of it, so five with costly filters could keep every session behind for ever.
 
 **Fix.** All tenants together may have half of the time for compiling and indexing, and two seconds at once. Beyond that the busy ones divide
-a single share (`SharedTime`). A session's wait does not count towards its time limit while its tenant's share is cut to a half or less.
+a single share (`SharedTime`). The extra wait does not count towards a session's time limit.
 Tenants with costly filters that use up a turn together are all held to account, and have half of the time for matching between them. Tenants
 with cheap filters are still never blamed: if they fill the turns, the broker has more events than it can serve.
 
 **Test.** `SeveralTenants.*`, `ManyTenants.*` and `RetentionTest.TimeForWhichASessionWaitsBecauseOtherTenantsAreBusy...`.
 
 **Cost.** If several tenants have over two seconds of filters to load at one broker, the rest takes twice as long. Honest tenants whose filters
-take over 10,000 ns for each event can be unloaded if together they overload a broker. Tenants that act together can keep their sessions
-waiting beyond their time limit, which one alone cannot.
+take over 10,000 ns for each event can be unloaded if together they overload a broker for some seconds.
+
+**What failed.** The first form of this fix [unloaded honest tenants for one burst](burst-unloads-every-costly-tenant.md), and
+[let tenants escape their time limits](tenants-together-escape-their-time-limits.md).

@@ -25,7 +25,8 @@ struct Account {
       loading;  ///< Of this broker's time: for matching its filters, and for compiling and indexing them.
   /// Its filters have made every session here fall behind, so until then its work in replays is charged to `matching`.
   Instant pays_for_replays_until;
-  double shares_matching_with = 1;  ///< Until then, its share for matching is divided by this.
+  double shares_matching_with = 1;  ///< Until then, it earns time for matching so many times more slowly.
+  Instant matching_charged_at;      ///< When that slowing was last applied.
   Work prepaid_for_replays = 0;     ///< What it has already been charged for events that were left to a replay.
   RateLimiter advertising;  ///< Of this broker's time for compiling its advertisements, at the rate of `loading`.
   RateLimiter indexing;     ///< Limits how fast changes are put into the index. It has the rate of `loading`.

@@ -393,7 +393,10 @@ std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t firs
       sort_by_session(matches);
       const flow::Event event = events[first - 1];
       for (Session* session : sessions_) deliver(event, *session);
-      if (must_stop()) return first;
+      if (must_stop()) {
+        work.count_undelivered(matched - at - 1);
+        return first;
+      }
     }
   }
   return first;

@@ -160,6 +160,27 @@ TEST_F(ThePlacesOfClearedFilters, CountAsSpareWhereFiltersThatStayKeepThemFromBe
   EXPECT_GT(dispatcher.spare_bytes(), 150 * kVersions);
 }
 
+TEST_F(DispatcherTest, ATenantIsChargedForABurstAboutWhatItsFiltersWouldTake) {
+  Account tenant{.name = "acme", .tenant = {.quotas = kDefaultQuotas}};
+  session->account = &tenant;
+  add_filter(*session, 99, "x > 0");
+  for (int id = 100; id < 400; ++id) add_filter(*session, id, fmt::format("x > -{} AND s NOT LIKE '%a_%'", id));
+  const auto charge_for_burst = [&](Duration per_turn, bool is_all_delivered) {
+    context.settings.matching_per_turn = per_turn;
+    tenant.matching = {};
+    for (int event = 0; event < 128; ++event) publish_event(Event().set("x", 1).set("s", "ab"));
+    EXPECT_EQ(dispatcher.deliver_live(), is_all_delivered);
+    dispatcher.charge_tenants();
+    dispatcher.end_turn();
+    return tenant.matching.allowed_at(0s) - context.clock.now;
+  };
+  const Duration in_full = charge_for_burst(1s, /*is_all_delivered=*/true);
+  // The price is four times the work, so this turn ends halfway through the first group of events.
+  const Duration cut_short = charge_for_burst(in_full / 8, /*is_all_delivered=*/false);
+  EXPECT_THAT(double(cut_short / 1ns) / double(in_full / 1ns), testing::DoubleNear(1, 0.25));
+  session->account = nullptr;
+}
+
 TEST_F(DispatcherTest, AReplayOfManyShortBatchesStillEndsTheTurn) {
   FakeWorkClock slow(10ms);
   context.work_clock = &slow;

@@ -29,9 +29,8 @@ Work MatchingWork::part_of(const Account* account) const {
 }
 
 std::vector<Account*> MatchingWork::charge_tenants(Instant now) {
-  const auto is_costly = [this](Work work) {
-    return work >= kLeastEvidence && work / (matched_ + 1) > kMostOrdinaryWork;
-  };
+  const std::size_t events = matched_ + undelivered_ + 1;
+  const auto is_costly = [events](Work work) { return work >= kLeastEvidence && work / events > kMostOrdinaryWork; };
   Work costly_total = 0, costly_most = 0;
   for (const auto& [account, work] : parts_) {
     if (!is_costly(work)) continue;
@@ -43,12 +42,15 @@ std::vector<Account*> MatchingWork::charge_tenants(Instant now) {
     // A tenant cannot hide among others like it. One that did far less than those is not one of them.
     const bool is_one_of_several = is_costly(work) && work >= costly_most / 4 && costly_total >= total_ / 2;
     const bool used_up_the_turn = matched_ < arrived_ && (work >= total_ / 4 || is_one_of_several);
-    const Work for_each_event = work / (matched_ + 1);
+    const Work for_each_event = work / events;
     const Work done = work;
     if (used_up_the_turn) work = for_each_event * arrived_;
     const bool is_the_cause = used_up_the_turn && for_each_event > kMostOrdinaryWork;
     if (is_the_cause) {
-      if (now >= account->pays_for_replays_until) account->prepaid_for_replays = 0;
+      if (now >= account->pays_for_replays_until) {
+        account->prepaid_for_replays = 0;
+        account->matching_charged_at = now;
+      }
       account->prepaid_for_replays += work - std::min(work, done);
       account->pays_for_replays_until = now + kReplaysChargedFor;
       account->shares_matching_with = is_one_of_several ? std::max(double(costly_total) / costly_most / 2, 1.0) : 1;
@@ -73,7 +75,13 @@ std::vector<Account*> MatchingWork::charge_for_replays(Work most, bool is_broker
 }
 
 bool MatchingWork::charge_beyond_share(Account& account, Work work, Instant now) {
-  if (now < account.pays_for_replays_until) work = Work(double(work) * account.shares_matching_with);
+  // A smaller share only slows the earning of credit. What the tenant may have at once stays the same, or a single
+  // burst of events would unload every tenant with costly filters.
+  if (now < account.pays_for_replays_until) {
+    const Instant then = std::exchange(account.matching_charged_at, now);
+    const double withheld = 1 - 1 / account.shares_matching_with;
+    account.matching.charge(std::chrono::duration_cast<Duration>((now - then) * withheld), then);
+  }
   account.matching.charge(Account::price_of_work(work), now);
   if (account.matching.allowed_at() <= now) return false;
   // The debt is cancelled, since the tenant is about to be shed or has done no harm.
@@ -84,7 +92,7 @@ bool MatchingWork::charge_beyond_share(Account& account, Work work, Instant now)
 
 void MatchingWork::clear() {
   parts_.clear();
-  total_ = matched_ = arrived_ = 0;
+  total_ = matched_ = undelivered_ = arrived_ = 0;
 }
 
 }  // namespace weir

@@ -33,11 +33,15 @@ class MatchingWork {
   void add(Account* account, Work work);
   /// Of some events that arrived, only the first `matched` were matched before the turn's work was done.
   void count_events(std::size_t matched, std::size_t arrived);
+  /// Events are matched in groups, so the turn may end after the work for a few more has been done. They are not among
+  /// `matched`, but must count when the work for each event is worked out.
+  void count_undelivered(std::size_t events) { undelivered_ += events; }
 
   /// Charges each tenant for its part, and starts afresh. Events that were left unmatched will be matched in a replay,
   /// so a tenant that did much of the work is charged for those too. Returns each such tenant that is now beyond its
   /// share of time, unless its filters are cheap for each event: then the cause is a burst of events, or a stalled
-  /// machine. Tenants with costly filters that have used up the turn together have half of the time between them.
+  /// machine. Tenants with costly filters that have used up the turn together have half of the time between them,
+  /// once each has spent its own credit.
   std::vector<Account*> charge_tenants(Instant now);
   /// The same for the work of replays, which is normally free. But once a tenant has made every session fall behind,
   /// later events reach its filters only in the replay that the other tenants' sessions are waiting for, so it goes on
@@ -56,7 +60,7 @@ class MatchingWork {
   void clear();
 
   Work total_ = 0;
-  std::size_t matched_ = 0, arrived_ = 0;
+  std::size_t matched_ = 0, undelivered_ = 0, arrived_ = 0;
   std::vector<std::pair<Account*, Work>> parts_;
   std::int64_t until_sample_ = kWorkOfASample;
   SplitMix random_{0};

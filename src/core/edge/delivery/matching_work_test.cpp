@@ -64,11 +64,11 @@ TEST_F(MatchingWorkTest, WhoeverUsedUpATurnIsChargedForTheEventsThatWereLeft) {
 
 struct ManyTenants : MatchingWorkTest {
   /// Each has the same part of every turn, and every turn leaves a fifth of its events. Returns those that are blamed.
-  std::set<Account*> overload(std::size_t tenants, std::size_t events_in_a_turn) {
+  std::set<Account*> overload(std::size_t tenants, std::size_t events_in_a_turn, int turns) {
     accounts.resize(tenants, heavy);
     std::set<Account*> blamed;
     MatchingWork work;
-    for (int turn = 0; turn < 25; ++turn) {
+    for (int turn = 0; turn < turns; ++turn) {
       for (Account& account : accounts) work.add(&account, 80'000'000 / tenants);
       work.add(&light, 200'000);
       work.count_events(events_in_a_turn / 5 * 4, events_in_a_turn);
@@ -81,13 +81,26 @@ struct ManyTenants : MatchingWorkTest {
 };
 
 TEST_F(ManyTenants, AreBlamedIfTheirCostlyFiltersUseUpTheTurnsTogether) {
-  const std::set<Account*> blamed = overload(20, /*events_in_a_turn=*/10);
+  // At 6.25% of the time each, against a share of 2.5%, their quarters of a second last for 84 turns.
+  const std::set<Account*> blamed = overload(20, /*events_in_a_turn=*/50, /*turns=*/90);
   EXPECT_EQ(blamed.size(), 20u);
   EXPECT_FALSE(blamed.contains(&light));
 }
 
+TEST_F(ManyTenants, AreNotBlamedForABurstOfWhichEachCouldHaveHadItsPartAlone) {
+  accounts.resize(8, heavy);
+  MatchingWork work;
+  for (Account& account : accounts) work.add(&account, 10'000'000);
+  work.count_events(250, 5000);
+  EXPECT_EQ(work.charge_tenants(now), Tenants{}) << "each is charged a fifth of a second";
+  for (int turn = 0; turn < 19; ++turn) {
+    for (Account& account : accounts) work.add(&account, 10'000'000);
+    ASSERT_EQ(work.charge_for_replays(160'000'000, /*is_broker_shared=*/true, now += 80ms), Tenants{});
+  }
+}
+
 TEST_F(ManyTenants, AreNotBlamedForABrokerThatHasTooManyEvents) {
-  EXPECT_TRUE(overload(36, /*events_in_a_turn=*/5000).empty());
+  EXPECT_TRUE(overload(36, /*events_in_a_turn=*/5000, /*turns=*/500).empty());
 }
 
 struct AfterASmallBurst : MatchingWorkTest {
