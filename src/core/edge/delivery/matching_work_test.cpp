@@ -81,7 +81,7 @@ struct ManyTenants : MatchingWorkTest {
 };
 
 TEST_F(ManyTenants, AreBlamedIfTheirCostlyFiltersUseUpTheTurnsTogether) {
-  // At 6.25% of the time each, against a share of 2.5%, their quarters of a second last for 84 turns.
+  // At about 6% of the time each, against a share of 2.5%, their quarters of a second last for nearly 90 turns.
   const std::set<Account*> blamed = overload(20, /*events_in_a_turn=*/50, /*turns=*/90);
   EXPECT_EQ(blamed.size(), 20u);
   EXPECT_FALSE(blamed.contains(&light));
