@@ -10,8 +10,9 @@ namespace weir {
 /// A placement lists the ends of so many epochs at most, which keeps it small however often the log moves.
 inline constexpr std::size_t kMostEpochEnds = 64;
 
-/// The head of a complete copy, after the last entries of the earlier epochs that have not been trimmed.
-std::vector<Offset> epoch_ends_of(const LocalLog& local_log);
+/// The head of a copy, after the last entries of the earlier epochs that have not been trimmed. Where the copy lacks
+/// the history, those are taken from `listed`, which are the ends in the present placement.
+std::vector<Offset> epoch_ends_of(const LocalLog& local_log, const std::vector<Offset>& listed);
 
 /// Keeps the events that are left of a stream when an operator orders its recovery. If no copy has all the entries
 /// that its state needs, the state starts afresh at a new head. The history is then fetched from any broker that has
@@ -30,6 +31,8 @@ class Salvage {
   bool is_possible() const { return is_possible_; }
   /// The broker with the largest copy, if what ours lacks of that would not fit on our disk. Otherwise kNoBroker.
   BrokerId holder_of_more_than_fits() const;
+  /// Takes the operator's word that the log ended with that entry, which the placement may not show.
+  void set_end(Offset entry) { known_.insert(entry); }
   /// Moves the head to a new entry of that epoch. If `is_end_lost`, that entry tells every reader that events are gone.
   void begin(Epoch epoch, bool is_end_lost);
   /// Returns true if it has given up the range that the copy lacks next.
