@@ -191,7 +191,9 @@ void Drive::perform(const Write& write) {
   if (write.removal) {
     auto file = files_.extract(write.segment);
     // As on a real disk, a file that a large record has stretched is not used again.
-    if (file && !std::ranges::binary_search(found_, write.segment) && file.mapped().size() <= 2 * segment_bytes_)
+    constexpr std::uint64_t kBlockBytes = 4096;
+    if (file && !std::ranges::binary_search(found_, write.segment) &&
+        file.mapped().size() <= 2 * (segment_bytes_ + kBlockBytes))
       recycled_ = std::move(file.mapped());
     return;
   }
