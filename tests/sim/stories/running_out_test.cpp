@@ -1,5 +1,7 @@
 // Disks that really run out. None may be left without a free byte, and the cluster recovers once the cause has gone.
 
+#include <random>
+
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
@@ -544,6 +546,48 @@ TEST_P(InterruptedHeir, LosesNothing) {
   pass(10s);
   acknowledged(event);
   primary().start();
+}
+
+/// The same with random faults in quick succession, while events flow. At most one disk is lost.
+class HarriedHeir : public BackupWithoutHistory, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, HarriedHeir, testing::Range(0, 12));
+
+TEST_P(HarriedHeir, LosesNothing) {
+  std::mt19937 random(GetParam());
+  const std::array machines{&primary(), &backup(), stand_in, &broker("b2")};
+  const auto any = [&] { return machines[random() % machines.size()]; };
+  const auto go_on = [&](Duration longest) {
+    for (int step = 0; step < 3; ++step) {
+      pub->publish({"red"});
+      pass(longest * (random() % 100) / 300);
+    }
+  };
+  if (random() % 2) broker("b2").drive().make_roomy();
+  go_on(2ms);
+  const int loss = random() % 4;
+  if (loss == 0) primary().crash(Crash::power_cut);
+  if (loss == 1) isolate(primary());
+  if (loss == 2) restart_primary_after(Damage::emptied);
+  if (loss == 3) restart_primary_after(Damage::rolled_back);
+  backup().start();
+  world.run_until([this] { return world.counts().contains("broker.heir_chosen"); }, 5s, 100us);
+  for (int fault = 0; fault < 8; ++fault) {
+    go_on(std::array<Duration, 3>{2ms, 20ms, 2s}[random() % 3]);
+    Machine& machine = *any();
+    const int kind = random() % 7;
+    if (kind < 2 && machine.up() && !(loss == 2 && &machine == stand_in)) machine.crash(Crash::power_cut);
+    if (kind > 0 && kind < 4 && !machine.up()) machine.start();
+    if (kind == 4) hold(machine.host(), any()->host());
+    if (kind == 5) isolate(machine);
+    if (kind == 6) release_all();
+  }
+  release_all();
+  for (Machine* machine : cluster->machines()) {
+    if (!machine->up()) machine->start();
+    machine->drive().make_roomy();
+  }
+  pass(20s);
+  acknowledged(pub->publish({"red"}));
 }
 
 class BackupWithoutHistoryThatEndsSessions : public BackupWithoutHistory {
