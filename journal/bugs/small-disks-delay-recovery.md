@@ -24,8 +24,8 @@ grows by thirty round trips. No checker was changed.
 The five seeds are not kept as tests, because every change to the protocol changes what a seed does, and the stories show the causes.
 `FullDisk.GetsBackTheRoom...` depends on the simulated drive, which follows the same rule for reuse as the real one, so only the `SegmentWriter` test checks the real code.
 
-A later seed, 61013539, ended with `subscriptions remain`, and is no fault of the brokers. Two of four were lost, and the other two had too little room for the
-stored filters and a second snapshot of them. A subscribe then waited for room, [as it should](../../docs/disk.md#a-full-disk), and the simulator does not allow for that.
+About one small-disk seed in ten thousand still fails, with a subscribe that gets no answer (61013539 and 63001463 did). In those the workload has stored more filters than a
+disk can hold twice, which a new snapshot needs. The subscribe then waits for room, [as it should](../../docs/disk.md#a-full-disk), and the simulator does not allow for that.
 
 **Cost.** A small stream that moves to a full broker in order to part its copies refuses publishes there, where before it took them with both copies on one host.
 Logs return later to a distant broker that was full. The copies of a larger log still share a host while no other has room, and `weir status` then exits 1.
