@@ -94,13 +94,13 @@ class DataFolders(WeirTest):
 
 
 class PlanAndNode(WeirTest):
-    def plan(self, west):
+    def plan(self, west, *options):
         inventory = self.folder / "sites.toml"
         inventory.write_text(f"""
             site = [{{name = "east", brokers = ["127.7.1.{{1..2}}"]}},
                     {{name = "west", brokers = {json.dumps(west)}}},
                     {{name = "home", brokers = ["localhost"]}}]""")
-        result = weir("plan", inventory, "--out", self.folder / "plan", "--base-port", self.port, "--insecure")
+        result = weir("plan", inventory, "--out", self.folder / "plan", "--base-port", self.port, "--insecure", *options)
         self.assertEqual(result.returncode, 0, result.stderr)
         self.adopt(self.folder / "plan" / "cluster.json")
 
@@ -154,10 +154,11 @@ class PlanAndNode(WeirTest):
         self.assertNotIn("weir@", result.stdout + result.stderr)  # A misspelt key is only a warning.
 
     def test_the_units_command_runs_a_node_that_stops_cleanly_when_it_alone_is_signalled(self):
-        self.plan(["127.7.2.1"])
+        self.plan(["127.7.2.1"], "--data", self.folder / "planned")
         command = re.search("^ExecStart=(.+)$", self.unit(), re.M)[1]
         nodes = [self.spawn(*shlex.split(command.replace("%i", broker["host"])), cwd="/") for broker in self.brokers.values()]
         self.await_health()
+        self.assertLessEqual(set(self.brokers), {folder.name for folder in (self.folder / "planned").iterdir()})
         self.assertEqual([stop(node) for node in nodes], [0] * len(nodes))
         self.assertFalse(any(is_listening(broker["client"]) for broker in self.brokers.values()))
 
