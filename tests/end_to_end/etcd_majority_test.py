@@ -66,6 +66,35 @@ class WithoutAMajority(EtcdTest):
         self.assertEqual(sorted(self.ids()), ALL)
         self.assert_is_back("etcd-3")
 
+    def test_the_machine_that_a_member_has_left_does_not_take_its_place_back(self):
+        self.found()
+        self.crash("etcd-3")
+        former = self.folder / "former"
+        shutil.copytree(self.folder / "plan", former)
+        self.disk("etcd-3").rename(self.folder / "former-disk")
+        self.plan(', etcd = ["127.8.0.1", "127.8.0.2", "127.8.0.4"]')
+        self.start("etcd-3")
+        self.await_serving(*ALL)
+        ids = self.ids()
+        self.crash("etcd-3")
+        self.write("etcd-1", "second", 1)
+        config = former / "hosts" / "127.8.0.3" / "etcd" / "etcd-3.toml"
+        config.write_text(config.read_text().replace(str(self.disk("etcd-3")), str(self.folder / "former-disk")))
+        self.assertIn("has been moved to", weir("etcd", "--config", config).stderr)
+        self.assertEqual(self.ids(), ids)
+
+    def test_a_move_that_failed_does_not_keep_out_the_next(self):
+        self.found()
+        self.crash("etcd-3")
+        former = self.ids()["etcd-3"]
+        wait_until(lambda: self.ask("etcd-1", "cluster/member/remove", ID=former) or "etcd-3" not in self.ids(), "its removal")
+        learner = {"peerURLs": [f"http://127.8.0.9:{self.port}"], "isLearner": True}
+        wait_until(lambda: self.ask("etcd-1", "cluster/member/add", **learner)
+                   or len(self.ask("etcd-1", "cluster/member/list")["members"]) == 3, "a learner that never runs")
+        self.plan(', etcd = ["127.8.0.1", "127.8.0.2", "127.8.0.4"]')
+        self.start("etcd-3")
+        self.assert_is_back("etcd-3")
+
     def test_a_member_without_security_does_not_listen_beyond_loopback(self):
         (self.folder / "open.toml").write_text(f'name = "open"\nhost = "127.8.0.1"\nlisten = "192.0.2.1"\nport = {self.port}\ndata = "open"')
         self.assertIn("without security", weir("etcd", "--config", self.folder / "open.toml").stderr)

@@ -155,7 +155,7 @@ class Launcher {
     if (!elected) return elected.error();
     const std::optional<Leader>& leader = *elected;
     if (leader) {
-      if (const auto flaw = flaw_in(log, *leader, own_url_)) return give_up_data(*leader, *flaw);
+      if (const auto flaw = flaw_in(log, *leader, own_url_)) return give_up_data(*leader, log, *flaw);
     }
     const Outcome outcome = run_trial(Bootstrap::resume(config_), log, leader.has_value());
     if (outcome == Outcome::has_rival) return move_data_to(kLeftOver);
@@ -172,7 +172,7 @@ class Launcher {
     for (const Instant retry_at = now() + kRetryDamaged; now() < retry_at; wait_a_moment()) {
       const Survey survey = api_.survey();
       // Data that failed with no majority to ask gets another trial first, since it may have failed for that reason.
-      if (survey.leader) return leader ? give_up_data(*survey.leader, why) : std::nullopt;
+      if (survey.leader) return leader ? give_up_data(*survey.leader, log, why) : std::nullopt;
       report_waiting("for a majority of the other members, to replace this member's data: " + why);
     }
     return std::nullopt;
@@ -204,7 +204,13 @@ class Launcher {
     return survey.leader;
   }
 
-  std::optional<Error> give_up_data(const Leader& leader, const std::string& why) {
+  std::optional<Error> give_up_data(const Leader& leader, const LogEnd& log, const std::string& why) {
+    // Without its data, this machine could not tell that it is the former one, and would take the name back.
+    const auto namesake = std::ranges::find(leader.members, config_.self.name, &ListedMember::name);
+    if (namesake != leader.members.end() && namesake->peer_url != own_url_ && namesake->id != log.member)
+      return Error{Code::invalid_config,
+                   fmt::format("{} has been moved to {}. To move it back, stop that one and empty {}",
+                               config_.self.name, namesake->peer_url, config_.data.string())};
     os::log("etcd_data_unfit", fmt::format("{}: {}", config_.self.name, why));
     const ListedMember* listed = leader.find(own_url_);
     return move_data_to(listed && listed->is_learner ? kLeftOver : kSetAside);
@@ -263,6 +269,7 @@ class Launcher {
           continue;
         }
       }
+      if (!listed) remove_abandoned_learner(*survey.leader);
       const auto refusal = listed ? api_.remove(*survey.leader, listed->id) : api_.add_self_as_learner(*survey.leader);
       if (refusal) {
         report_waiting("for the others to take this member back: " + *refusal);
@@ -270,6 +277,17 @@ class Launcher {
       } else {
         os::log("etcd_rejoining", config_.self.name + (listed ? " has been removed" : " has been added as a learner"));
       }
+    }
+  }
+
+  /// etcd allows one learner at a time. One that a failed move has left at an address outside the plan has no launcher
+  /// to remove it. A learner has no vote, and if its launcher is alive after all, that adds it again.
+  void remove_abandoned_learner(const Leader& leader) {
+    for (const ListedMember& listed : leader.members) {
+      const auto is_its_plan = [&](const Member& other) { return config_.url_of(other.peer()) == listed.peer_url; };
+      if (!listed.is_learner || std::ranges::any_of(config_.others, is_its_plan)) continue;
+      if (api_.answers_at(listed.peer_url) || api_.remove(leader, listed.id)) continue;
+      os::log("etcd_rejoining", "the abandoned learner at " + listed.peer_url + " has been removed");
     }
   }
 
