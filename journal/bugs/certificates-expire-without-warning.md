@@ -6,7 +6,7 @@
 
 **Fix.** Each broker reports how long its own certificate and the authority's have left, as `weir_certificate_validity_seconds`,
 and status warns for the last 30 days. It stays a warning, since renewing means waiting for status to exit 0 after each host.
-etcd's certificates are not read, but `weir plan` issues them with the brokers'.
+etcd's certificates were [added later](status-misses-expired-etcd-certificates.md).
 
 **Test.** `CertificateExpiry.*` and `TlsTest.AContextKnowsWhenItsFirstCertificateExpires`.
 

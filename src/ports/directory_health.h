@@ -10,6 +10,7 @@ namespace weir {
 struct DirectoryMember {
   std::string address;
   std::string trouble;  ///< Empty if it works. Otherwise the rest of a sentence, such as "has no leader".
+  std::string warning;  ///< The same, for something that will become trouble.
 };
 
 /// Tests every member of etcd afresh. `done` is called exactly once, within a few seconds, on the broker's thread, and

@@ -4,10 +4,11 @@ import base64
 import json
 import os
 import ssl
+import subprocess
 import unittest
 from unittest import mock
 
-from harness import WEIR, connect, http_get, weir
+from harness import WEIR, connect, http_get, wait_until, weir
 from secure_harness import SecureTest, acting_as
 
 INVENTORY = """site = [{name = "east", brokers = ["127.7.1.{1..2}"]}, {name = "west", brokers = ["127.7.2.1"]},
@@ -169,6 +170,23 @@ class Deployment(PlanningTest):
         self.assertNotEqual((west / "west-1.pem").read_text(), certificate)
         self.assertEqual(self.https(self.etcd[0]["client"], "/version", identity=west / "west-1")[0], 200)
         self.assertEqual((plan / "private" / "operator.credential").read_text().strip(), self.operator)
+
+    def test_status_warns_of_an_etcd_members_certificate(self):
+        self.assertEqual(self.make_plan("plan").returncode, 0)
+        plan = self.folder / "plan"
+        self.trust(plan)
+        self.adopt(plan / "cluster.json")
+        certificate = next(plan.glob("hosts/*/tls/etcd-1.pem"))
+        request = subprocess.check_output(["openssl", "x509", "-in", certificate, "-x509toreq", "-copy_extensions", "copy",
+                                           "-key", certificate.with_suffix(".key")])
+        sign_again = ["openssl", "x509", "-req", "-copy_extensions", "copy", "-days", "10",
+                      "-CA", plan / "private" / "ca.pem", "-CAkey", plan / "private" / "ca.key"]
+        certificate.write_bytes(subprocess.check_output(sign_again, input=request))
+        for host in ("localhost", "127.7.2.1", "127.7.1.1", "127.7.1.2"):
+            self.spawn(WEIR, "node", "--plan", plan, "--host", host, "--data", self.folder / host)
+        self.await_health()
+        server = self.brokers["west-1"]["client"]
+        wait_until(lambda: "has a certificate that expires" in weir("status", "--server", server).stdout, "a warning")
 
     def test_a_broker_without_security_stays_on_loopback_unless_told(self):
         config = self.folder / "a1.toml"

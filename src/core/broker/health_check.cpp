@@ -306,8 +306,10 @@ void HealthCheck::add_late_replays(Findings& findings) const {
 
 void HealthCheck::add_etcd_members(Number check, Findings& findings) const {
   const std::size_t risks_before = findings.risks.size();
-  for (const auto& [address, trouble] : members_)
+  for (const auto& [address, trouble, warning] : members_) {
     if (!trouble.empty()) findings.risks.push_back(fmt::format("the etcd member at {} {}", address, trouble));
+    if (!warning.empty()) findings.warnings.push_back(fmt::format("the etcd member at {} {}", address, warning));
+  }
   if (findings.risks.size() == risks_before && etcd_members_.is_late(check, context_.clock.now))
     findings.risks.push_back("not every etcd member has answered it yet");
   if (!members_.empty() && members_.size() < 3)

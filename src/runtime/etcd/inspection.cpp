@@ -13,6 +13,17 @@ constexpr Duration kBetweenRounds = 1s, kTimeout = kRounds * kBetweenRounds;
 
 }  // namespace
 
+void judge_certificate(DirectoryMember& member, std::chrono::seconds left) {
+  constexpr std::chrono::days kNotice{30};
+  const std::string advice = "; renew it with weir plan";
+  if (left <= 0s) {
+    member.trouble = "has a certificate that has expired, so no broker can connect to it again" + advice;
+  } else if (left <= kNotice) {
+    const auto hours = std::chrono::ceil<std::chrono::hours>(left).count();
+    member.warning = "has a certificate that expires within " + std::to_string(hours) + " hours" + advice;
+  }
+}
+
 Inspection::Inspection(http::Client& http, const Members& members, std::string key, Done done)
     : http_(http), members_(members), key_(std::move(key)), done_(std::move(done)), findings_(members.size()) {}
 
@@ -67,8 +78,12 @@ void Inspection::conclude(std::size_t member, std::string trouble) {
   findings_[member].trouble = std::move(trouble);
   if (!std::ranges::all_of(findings_, &Finding::is_final)) return;
   std::vector<DirectoryMember> members;
-  for (std::size_t index = 0; index < findings_.size(); ++index)
+  for (std::size_t index = 0; index < findings_.size(); ++index) {
     members.push_back({members_[index].text(), findings_[index].trouble});
+    // A member that does not answer may have been given another certificate since it last did.
+    const auto left = http_.validity_left_at(members_[index]);
+    if (left && members.back().trouble.empty()) judge_certificate(members.back(), *left);
+  }
   done_(std::move(members));
 }
 

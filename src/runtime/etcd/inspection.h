@@ -7,6 +7,10 @@
 
 namespace weir::etcd {
 
+/// Adds what follows from the time that the member's certificate has left. Open connections go on working after it has
+/// expired, so no request would show that.
+void judge_certificate(DirectoryMember& member, std::chrono::seconds left);
+
 /// One health check of every etcd member, for `weir status`. A member is healthy if it has a leader, raises no alarm,
 /// and commits a transaction. It replies to that only after applying all earlier ones, so a lagging member fails too.
 ///

@@ -46,5 +46,16 @@ TEST(Inspection, FaultsAMemberThatAnswersButCommitsNothing) {
 
 TEST(Inspection, ForgivesATransactionThatWasLostInAnElection) { EXPECT_EQ(trouble_with_a_member_that_ignores(1), ""); }
 
+TEST(Inspection, WarnsOfACertificateForAMonthAndThenFaultsTheMember) {
+  const auto judged = [](std::chrono::seconds left) {
+    DirectoryMember member;
+    judge_certificate(member, left);
+    return std::pair(!member.warning.empty(), !member.trouble.empty());
+  };
+  EXPECT_EQ(judged(std::chrono::days(31)), std::pair(false, false));
+  EXPECT_EQ(judged(std::chrono::days(29)), std::pair(true, false));
+  EXPECT_EQ(judged(-1s), std::pair(false, true));
+}
+
 }  // namespace
 }  // namespace weir::etcd

@@ -24,6 +24,7 @@ struct Client::State {
   tls::Context tls;
   os::Resolver resolver;
   std::map<std::string, std::vector<std::unique_ptr<Transport>>> idle;
+  std::map<std::string, std::optional<std::chrono::seconds>> validity_left;
   std::thread thread;
 };
 
@@ -102,6 +103,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     if (request_.on_line) report_lines();
     if (over_) return;
     if (!parser_.is_done()) return read();
+    state_.validity_left[request_.server.text()] = socket_->peer_validity_left();
     if (parser_.keep_alive() && idle().size() < kMostIdle) idle().push_back(std::move(socket_));
     end();
     done_(parser_.get().result_int(), parser_.get().body());
@@ -148,6 +150,11 @@ Client::Client(std::optional<os::Endpoint> source, tls::Context tls) : state_(st
 }
 
 Client::~Client() { stop(); }
+
+std::optional<std::chrono::seconds> Client::validity_left_at(const os::Address& server) const {
+  const auto found = state_->validity_left.find(server.text());
+  return found == state_->validity_left.end() ? std::nullopt : found->second;
+}
 
 void Client::stop() {
   state_->io.stop();

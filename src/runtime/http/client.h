@@ -35,6 +35,9 @@ class Client {
   void after(Duration delay, std::function<void()> task);
   Cancel send(Request request, Done done);
 
+  /// How long the server's certificate had left at its latest response. A connection that is reused outlasts that.
+  std::optional<std::chrono::seconds> validity_left_at(const os::Address& server) const;
+
   /// Waits for the thread to end. Call it before destroying what the callbacks use.
   void stop();
 

@@ -28,6 +28,11 @@ class Transport {
     tls_->async_handshake(SSL_is_server(tls_->native_handle()) ? tls_->server : tls_->client, std::move(done));
   }
 
+  /// It is empty without TLS.
+  std::optional<std::chrono::seconds> peer_validity_left() {
+    return tls_ ? tls::peer_validity_left(tls_->native_handle()) : std::nullopt;
+  }
+
   /// Takes over OpenSSL's state for a connection whose handshake is done.
   void adopt(ssl_st* established) { tls_.emplace(socket_, established); }
 

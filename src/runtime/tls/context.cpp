@@ -55,12 +55,21 @@ Result<Context> Context::load(Side side, const Files& files) {
   return context;
 }
 
+static std::optional<std::chrono::seconds> validity_left_of(const X509* certificate) {
+  int days = 0, seconds = 0;
+  if (!certificate || ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(certificate)) != 1)
+    return std::nullopt;
+  return std::chrono::days(days) + std::chrono::seconds(seconds);
+}
+
+std::optional<std::chrono::seconds> peer_validity_left(const ssl_st* connection) {
+  return validity_left_of(SSL_get0_peer_certificate(connection));
+}
+
 std::chrono::seconds Context::validity_left() const {
   std::chrono::seconds least = std::chrono::seconds::max();
   const auto consider = [&least](const X509* certificate) {
-    int days = 0, seconds = 0;
-    if (certificate && ASN1_TIME_diff(&days, &seconds, nullptr, X509_get0_notAfter(certificate)) == 1)
-      least = std::min(least, std::chrono::days(days) + std::chrono::seconds(seconds));
+    least = std::min(least, validity_left_of(certificate).value_or(least));
   };
   consider(SSL_CTX_get0_certificate(native_.get()));
   // While authorities are being changed the file has several, and the one that lasts longest is the one that counts.

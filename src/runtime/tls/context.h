@@ -3,6 +3,7 @@
 #include <chrono>
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "weir/error.h"
 
@@ -41,6 +42,9 @@ class Context {
   std::shared_ptr<ssl_ctx_st> native_;
   Side side_ = Side::client;
 };
+
+/// How long is left until the certificate that the other side showed expires. It may be negative.
+std::optional<std::chrono::seconds> peer_validity_left(const ssl_st* connection);
 
 /// Returns why OpenSSL failed on this thread, and clears its error queue.
 std::string take_error();
