@@ -19,6 +19,11 @@ Queued PublisherChannel::publish(Bytes event, Tag tag) {
   return Queued::yes;
 }
 
+void PublisherChannel::keep_alive() {
+  wants_keep_alive_ = search.open();
+  mark_dirty();
+}
+
 wire::Open PublisherChannel::open_message() const {
   wire::Open open = Channel::open_message();
   open.advertisement = advertisement_;
@@ -32,7 +37,8 @@ bool PublisherChannel::on_opened(const wire::Opened& opened) {
 }
 
 void PublisherChannel::send(Buffer& out, wire::Channel number) {
-  while (has_to_send()) {
+  if (std::exchange(wants_keep_alive_, false) && unanswered() == 0) report_refusals(out, number);
+  while (can_send_events()) {
     const Outbox::Run run = outbox_.take(wire::kMaxUnansweredEvents, kBatchBytes);
     wire::write(out, wire::Publish{number, run.first, outbox_.answered(), run.resent, run.bytes});
     reported_ = outbox_.answered();

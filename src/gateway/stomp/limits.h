@@ -43,6 +43,8 @@ inline constexpr Duration kSlowReaderTimeout = 600s;
 /// How long CONNECTED waits for the earlier connections of its client-id, and how long one of those is still read once
 /// a later one has a SEND.
 inline constexpr Duration kHandoverTimeout = 5s;
+/// How often a stream is told that a SEND is being held back. It stops waiting for a publisher after a second.
+inline constexpr Duration kKeepAliveInterval = 250ms;
 /// A connection that has to end first reads the SENDs that have queued up for it, but no more than this, which is more
 /// than the socket buffers of two machines hold.
 inline constexpr std::size_t kMostQueuedInput = 16 << 20;

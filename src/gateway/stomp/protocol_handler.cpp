@@ -35,6 +35,7 @@ ProtocolHandler::ProtocolHandler(Environment& environment, Instant now)
 
 void ProtocolHandler::on_received(Bytes bytes, Instant now) {
   heartbeats_.on_received(now);
+  if (stage_ == Stage::connected) received_since_connected_ += bytes.size();
   if (is_ending()) received_while_ending_ += bytes.size();
   if (stage_ < Stage::closing) transport().on_received(bytes);
 }
@@ -50,10 +51,10 @@ Instant ProtocolHandler::advance(Instant now) {
   if (has_said_all()) return kNever;
   subscriptions_.advance(now);  // A frame may be waiting for a session to close.
   read_frames();
-  look_for_acks();
+  look_ahead();
   has_room_for_large_frame_ |=
       !waiting_ && partial_frame_bytes() > kSmallFrameBytes && !client_.environment.are_buffers_full();
-  const Instant due = std::min(keep_place(), check_timers());
+  const Instant due = std::min({announce_held_send(), keep_place(), check_timers()});
   if (stage_ < Stage::closing && is_superseded_ && !has_backlog())
     client_.fail({Code::fenced, "a later connection is sending under this client-id"});
   if (stage_ < Stage::closing && (client_.failure() || transport().has_hung_up()) && !has_backlog()) begin_close({});
@@ -74,7 +75,7 @@ bool ProtocolHandler::wants_input() const {
   const bool has_room =
       has_room_for_large_frame_ || partial_frame_bytes() <= kSmallFrameBytes || stage_ >= Stage::closing;
   if (received_while_ending_ >= kMostQueuedInput && stage_ < Stage::closing) return false;
-  if (waiting_ && !is_looking_for_acks()) return false;
+  if (waiting_ && !is_looking_ahead()) return false;
   return has_room && !client_.transport.has_hung_up() && client_.transport.backlog() <= kMostBacklog;
 }
 
@@ -116,14 +117,16 @@ void ProtocolHandler::read_frames() {
   }
 }
 
-bool ProtocolHandler::is_looking_for_acks() const {
-  return waiting_ && !client_.failure() && read_ahead_.has_room() && subscriptions_.expect_acks();
+/// Behind a frame that waits it looks for ACKs, and for a SEND that later connections of the client-id must wait for.
+bool ProtocolHandler::is_looking_ahead() const {
+  if (!waiting_ || stage_ != Stage::connected || client_.failure() || !read_ahead_.has_room()) return false;
+  return subscriptions_.expect_acks() || (place_ && !holds_back_a_send());
 }
 
 /// The frame that waits may depend on the ACKs behind it, as when it follows a SEND for which a disk has no room. So
 /// they take effect at once. One that needs an answer is handled again in its turn, which changes nothing more.
-void ProtocolHandler::look_for_acks() {
-  while (is_looking_for_acks()) {
+void ProtocolHandler::look_ahead() {
+  while (is_looking_ahead()) {
     auto next = decoder_.next(transport().input());
     if (next && !*next) return;
     const bool is_ack = next && (*next)->command == "ACK" && !(*next)->find("transaction");
@@ -247,9 +250,7 @@ Result<Step> ProtocolHandler::send(const Frame& frame, const Receipt& receipt) {
     if (frame.find(option)) return Error{Code::invalid_request, "scheduled delivery is not supported"};
   // Programs written for a single broker subscribe, send at once, and count on the subscription having come first.
   if (subscriptions_.are_changing() && !client_.failure()) return Step::wait;
-  // Opening the name fences whoever has it, which would drop the SENDs that an earlier connection still holds.
-  is_send_waiting_for_place_ = !publisher_ && place_ && !place_->is_first();
-  if (is_send_waiting_for_place_) return Step::wait;
+  if (is_send_waiting_for_place()) return Step::wait;
   if (!publisher_) open_publisher();
   if (publisher_->room() != Queued::yes) return Step::wait;
   if (client_.environment.are_buffers_full() && !unanswered_.empty()) return Step::wait;
@@ -296,11 +297,38 @@ void ProtocolHandler::release_publisher() {
   native_client_.reset();
 }
 
+/// Whether the frame that waits is a SEND, or is known to have one behind it.
+bool ProtocolHandler::holds_back_a_send() const {
+  if (!waiting_ || stage_ != Stage::connected) return false;
+  return waiting_->command == "SEND" || read_ahead_.has_a_send() || decoder_.partial().command == "SEND";
+}
+
+/// Opening the name fences whoever has it, which would drop the SENDs that an earlier connection still holds.
+bool ProtocolHandler::is_send_waiting_for_place() const {
+  return !publisher_ && place_ && !place_->is_first() && holds_back_a_send();
+}
+
+/// A later connection at another broker waits only for a publisher that the stream has heard from lately. So while a
+/// SEND is held back here, the name is opened and kept in use. Returns when it is next due.
+Instant ProtocolHandler::announce_held_send() {
+  if (!place_ || !goes_on_sending() || !unanswered_.empty()) return kNever;
+  if (!holds_back_a_send() || is_send_waiting_for_place()) return kNever;
+  if (!publisher_) open_publisher();
+  if (now_ >= keep_alive_at_) {
+    keep_alive_at_ = now_ + kKeepAliveInterval;
+    native_client_->wake();
+    publisher_->keep_alive();
+  }
+  return keep_alive_at_;
+}
+
 /// Whether it has read a SEND, or a part of one, that is still to be published. Before CONNECTED it cannot tell.
 bool ProtocolHandler::may_hold_sends() const {
   if (!unanswered_.empty() && !publisher_->ended()) return true;
   if (stage_ != Stage::connected) return stage_ == Stage::authenticating;
-  if (publisher_ && client_.environment.has_unread_input()) return true;
+  // What came while CONNECT waited is looked at first. But a consumer's endless ACKs must not count as SENDs.
+  const bool is_starting = received_since_connected_ < kSmallFrameBytes && wants_input();
+  if ((publisher_ || is_starting) && client_.environment.has_unread_input()) return true;
   if (read_ahead_.has_a_send() || decoder_.partial().command == "SEND") return true;
   if (!waiting_) return false;
   return waiting_->command == "SEND" || client_.transport.input().view().find("SEND") != Bytes::npos;
@@ -323,7 +351,7 @@ bool ProtocolHandler::has_backlog() const {
 /// long, here or at another broker, it finishes its backlog and ends. Returns when it is next due.
 Instant ProtocolHandler::keep_place() {
   if (!place_) return kNever;
-  const bool is_send_waiting = waiting_ && is_send_waiting_for_place_;
+  const bool is_send_waiting = is_send_waiting_for_place();
   place_->set_busy(may_hold_sends());
   place_->set_waiting(is_send_waiting || stage_ == Stage::authenticating, /*is_urgent=*/is_send_waiting);
   const bool is_awaited = place_->is_awaited() || (publisher_ && publisher_->search.is_awaited);
@@ -340,7 +368,7 @@ Instant ProtocolHandler::check_progress() {
   // A client that has been refused cannot prolong the connection by reading slowly.
   const bool is_served = !client_.failure();
   const std::uint64_t progress = answered_ + (is_served ? std::min(transport().delivered(), client_.end_of_frames) : 0);
-  if (progress_at_ == kNever || progress != progress_ || (waiting_ && is_send_waiting_for_place_)) progress_at_ = now_;
+  if (progress_at_ == kNever || progress != progress_ || is_send_waiting_for_place()) progress_at_ = now_;
   progress_ = progress;
   return progress_at_ + (is_served && !is_superseded_ && awaits_reader() ? kSlowReaderTimeout : kCloseTimeout);
 }
@@ -352,6 +380,8 @@ Instant ProtocolHandler::check_timers() {
   }
   if (stage_ != Stage::connected || !wants_input())
     heartbeats_.on_received(now_);  // Silence does not count while we are not reading.
+  if (now_ >= heartbeats_.receive_deadline() && client_.environment.has_unread_input())
+    heartbeats_.on_received(now_);  // It is we who are late, as after a pause.
   if (now_ >= heartbeats_.receive_deadline())
     client_.fail({Code::unavailable, "the client's heart-beats have stopped"});
 

@@ -31,7 +31,7 @@ class ProtocolHandler {
   void shed(const Error& why);
 
   /// False while a frame waits for the cluster or for memory, which is how a fast publisher is held back. But a little
-  /// more is read if ACKs are expected.
+  /// more is read if ACKs are expected, or to find out whether a SEND follows.
   bool wants_input() const;
   /// The memory that its subscriptions take.
   std::size_t kept_bytes() const { return client_.kept_bytes; }
@@ -52,8 +52,8 @@ class ProtocolHandler {
   enum class Stage : std::uint8_t { awaiting_connect, authenticating, connected, closing, saving, over };
 
   void read_frames();
-  bool is_looking_for_acks() const;
-  void look_for_acks();
+  bool is_looking_ahead() const;
+  void look_ahead();
   std::size_t partial_frame_bytes() const { return decoder_.partial_bytes() + client_.transport.input().size(); }
   Result<Step> handle(const Frame& frame, const Receipt& receipt);
   bool is_in_turn(const Frame& frame) const;
@@ -68,6 +68,9 @@ class ProtocolHandler {
   void release_publisher();
   Instant check_timers();
   Instant check_progress();
+  bool holds_back_a_send() const;
+  bool is_send_waiting_for_place() const;
+  Instant announce_held_send();
   bool may_hold_sends() const;
   bool may_still_publish() const;
   bool is_ending() const { return is_superseded_ || client_.failure(); }
@@ -83,7 +86,7 @@ class ProtocolHandler {
   Stage stage_ = Stage::awaiting_connect;
   bool is_authenticated_ = false, is_admitted_ = false;
   bool is_refused_ = false;  ///< By its owner.
-  std::size_t received_while_ending_ = 0;
+  std::size_t received_since_connected_ = 0, received_while_ending_ = 0;
   bool has_room_for_large_frame_ = false;  ///< Memory is reserved for the frame that is arriving.
   Instant now_;
   const Instant connect_deadline_;
@@ -105,8 +108,8 @@ class ProtocolHandler {
   std::deque<PendingReceipt> unanswered_;
   std::uint64_t answered_ = 0;
   std::optional<SendOrder::Place> place_;  ///< Among the connections of its client-id, if it has one.
-  bool is_send_waiting_for_place_ = false, is_superseded_ = false;
-  Instant supersede_at_ = kNever;
+  bool is_superseded_ = false;
+  Instant supersede_at_ = kNever, keep_alive_at_;
   Event event_;
 };
 

@@ -146,6 +146,7 @@ class Caller final : private Environment {
   }
   void wake() override {}
   bool has_unread_input() const override { return gateway_.has_unread_input; }
+  void count(Counter counter) override { events_taken += counter == Counter::event_taken; }
   void on_sends_given_up(std::size_t count) override { gateway_.sends_given_up += count; }
   std::string borrow_name() override { return "borrowed"; }
   void return_name(std::string name) override { gateway_.returned_names.push_back(std::move(name)); }
@@ -155,6 +156,7 @@ class Caller final : private Environment {
   std::vector<Client*> clients_;
 
  public:
+  std::size_t events_taken = 0;  ///< The SENDs that have been given to the publisher.
   ProtocolHandler protocol{*this, gateway_.now};
 };
 
@@ -603,14 +605,107 @@ TEST_F(Stomp, ASendThatWaitsBehindAChangeIsPublishedThoughTheChangeNeverFinishes
     caller.say(changing, wire::Checkpoint{7});
     caller.send("SUBSCRIBE\nid:1\nreplace:true");
     caller.send("SEND\ndestination:d");
-    ASSERT_THAT(caller.heard(0), IsEmpty());
+    caller.say(0, wire::Opened{1, kLog});
+    ASSERT_EQ(caller.events_taken, 0u);
     if (mishap == Mishap::output_broke) caller.protocol.transport().abort_output();
     if (mishap == Mishap::subscription_taken) caller.say(other, wire::Ended{1, Code::fenced});
     if (mishap == Mishap::outage) caller.protocol.transport().on_hung_up();
     caller.turn();
     if (mishap == Mishap::outage) caller.pass(kSlowReaderTimeout);
-    EXPECT_THAT(caller.heard(0), ElementsAre(StartsWith("open 1 stomp:desk")));
+    EXPECT_THAT(caller.heard(0), Contains(StartsWith("open 1 stomp:desk")));
+    EXPECT_EQ(caller.events_taken, 1u);
   }
+}
+
+/// Otherwise a later connection at another broker would take the name, and the SEND would be fenced.
+TEST_F(Stomp, TheStreamKeepsHearingOfASendThatTheGatewayHoldsBack) {
+  for (const bool is_behind_a_waiting_frame : {false, true}) {
+    Caller caller(gateway);
+    const auto session = caller.subscribe("1");
+    caller.send("SUBSCRIBE\nid:1\nreplace:true");
+    if (is_behind_a_waiting_frame) caller.send("SUBSCRIBE\nid:2\ndestination:*\nactivemq.subscriptionName:s\nreceipt:r");
+    ASSERT_TRUE(caller.protocol.wants_input());
+    caller.send("SEND\ndestination:d");
+    ASSERT_THAT(caller.heard(0), ElementsAre(StartsWith("open 1 stomp:desk")));
+    caller.say(0, wire::Opened{1, kLog});
+    for (int count = 0; count < 10; ++count) {
+      caller.pass(500ms);
+      ASSERT_THAT(caller.heard(0), ElementsAre(StartsWith("publish")));
+    }
+    EXPECT_EQ(caller.events_taken, 0u);
+
+    caller.say(session, wire::Answered{1, 2});
+    if (is_behind_a_waiting_frame) {
+      caller.say(session + 1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
+      caller.say(session + 1, wire::Answered{1, 1});
+    }
+    EXPECT_EQ(caller.events_taken, 1u);
+    caller.say(0, wire::Answered{1, 1});
+    caller.heard(0);
+    caller.pass(500ms);
+    EXPECT_THAT(caller.heard(0), IsEmpty());
+  }
+}
+
+TEST_F(Stomp, AWaitingFrameWithNoSendBehindItDoesNotTakeThePublishersName) {
+  Caller caller(gateway);
+  caller.send("SUBSCRIBE\nid:1\ndestination:*");
+  caller.send("SUBSCRIBE\nid:2\ndestination:*\nactivemq.subscriptionName:s\nreceipt:r");
+  gateway.has_unread_input = true;
+  caller.send("SUBSCRIBE\nid:3\ndestination:SEND");
+  EXPECT_THAT(caller.heard(0), IsEmpty());
+}
+
+TEST_F(Stomp, ASendIsPublishedThoughTheSubscriptionBeforeItIsTakenAwayButNotIfThatIsRefused) {
+  struct Case {
+    bool was_opened;
+    Code ending;
+    std::size_t published;
+  };
+  for (const Case& that : {Case{true, Code::fenced, 1}, Case{false, Code::fenced, 1},
+                           Case{true, Code::session_deleted, 1}, Case{false, Code::quota_exceeded, 0}}) {
+    Caller caller(gateway);
+    caller.send("SUBSCRIBE\nid:1\ndestination:*\nactivemq.subscriptionName:s");
+    caller.send("SEND\ndestination:d\nreceipt:r");
+    caller.say(1, wire::Welcome{"a1", 0, 100'000'000});
+    if (that.was_opened) caller.say(1, wire::Opened{1, kLog});
+    caller.say(1, wire::Ended{1, that.ending});
+    ASSERT_EQ(caller.events_taken, that.published) << name_of(that.ending);
+    if (that.published > 0) {
+      caller.say(0, wire::Opened{1, kLog});
+      caller.say(0, wire::Answered{1, 1});
+    }
+    EXPECT_EQ(caller.read(), (Lines{"CONNECTED ", fmt::format("ERROR {}", name_of(that.ending))}));
+  }
+}
+
+TEST_F(Stomp, AConnectionKeepsItsPlaceUntilItHasReadWhatCameWhileItsConnectWaited) {
+  gateway.has_unread_input = true;
+  Caller first(gateway), second(gateway);
+  EXPECT_EQ(first.read(), Lines{"CONNECTED "});
+  EXPECT_THAT(second.read(), IsEmpty());
+  gateway.has_unread_input = false;
+  first.turn();
+  second.turn();
+  EXPECT_EQ(second.read(), Lines{"CONNECTED "});
+}
+
+TEST_F(Stomp, ABusyConnectionThatOnlyConsumesDoesNotHoldUpALaterOne) {
+  gateway.has_unread_input = true;
+  Caller first(gateway);
+  for (int count = 0; count < 2; ++count) first.send("ACK\nid:1\nfiller:" + std::string(kSmallFrameBytes / 2, 'x'));
+  Caller second(gateway);
+  EXPECT_EQ(second.read(), Lines{"CONNECTED "});
+}
+
+TEST_F(Stomp, AClientWhoseBytesAreWaitingInTheSocketIsNotTakenForSilent) {
+  Caller caller(gateway, "accept-version:1.2\nheart-beat:200,0");
+  gateway.has_unread_input = true;
+  caller.pass(2s);
+  EXPECT_FALSE(caller.protocol.has_failed());
+  gateway.has_unread_input = false;
+  caller.pass(2s);
+  EXPECT_TRUE(caller.protocol.has_failed());
 }
 
 TEST_F(Stomp, AConnectionThatIsAwaitedAtAnotherBrokerFinishesItsBacklogAndEnds) {

@@ -247,9 +247,14 @@ void SessionAdapter::on_ended(const Ending& ending) {
   if (is_as_asked) {
     // A client that was listening takes the receipt to mean that it has had every message, and will get no repeats.
     const bool is_cut_short = is_forwarding_ && has_dropped_;
-    client_.answer(is_cut_short ? Receipt() : last_receipt_);
+    return client_.answer(is_cut_short ? Receipt() : last_receipt_);
+  }
+  const FrameNumber frame = changes_.empty() ? last_receipt_.frame : changes_.front().receipt.frame;
+  // A session that is lost, or that a later connection has taken, is no fault of the frame that was under way.
+  if (session_->search.ever_opened || ending.error.code == Code::fenced) {
+    client_.interrupt(ending.error, frame);
   } else {
-    client_.fail(ending.error, {.frame = changes_.empty() ? last_receipt_.frame : changes_.front().receipt.frame});
+    client_.fail(ending.error, {.frame = frame});
   }
 }
 

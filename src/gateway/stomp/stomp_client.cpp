@@ -27,6 +27,13 @@ void StompClient::answer(const Receipt& receipt, Code code, Bytes message) {
 }
 
 void StompClient::fail(const Error& error, const Receipt& receipt) {
+  has_refused_a_frame_ |= receipt.frame != kNoFrame;
+  note_failure(error, receipt);
+}
+
+void StompClient::interrupt(const Error& error, FrameNumber frame) { note_failure(error, {.frame = frame}); }
+
+void StompClient::note_failure(const Error& error, const Receipt& receipt) {
   environment.wake();
   if (!failure_ || (is_failure_of_a_frame_ && receipt.frame < first_refused_)) {
     failure_ = error_frame(error, version, receipt);

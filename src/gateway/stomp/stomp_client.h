@@ -100,8 +100,10 @@ class StompClient {
   /// Makes the connection close. Its last frame is the ERROR for the first failure, or if that was a frame's, for the
   /// earliest frame that is refused.
   void fail(const Error& error, const Receipt& receipt = {});
+  /// As fail(), but `frame` was not at fault. It only goes unanswered, and so no later one gets a RECEIPT.
+  void interrupt(const Error& error, FrameNumber frame);
   const std::optional<Frame>& failure() const { return failure_; }
-  bool has_refused_a_frame() const { return first_refused_ != kNoFrame; }
+  bool has_refused_a_frame() const { return has_refused_a_frame_; }
 
   Environment& environment;
   Transport transport;
@@ -114,8 +116,10 @@ class StompClient {
   std::uint64_t end_of_frames = 0;
 
  private:
+  void note_failure(const Error& error, const Receipt& receipt);
+
   std::optional<Frame> failure_;
-  bool is_failure_of_a_frame_ = false;
+  bool is_failure_of_a_frame_ = false, has_refused_a_frame_ = false;
   FrameNumber first_refused_ = kNoFrame;
 };
 

@@ -157,6 +157,17 @@ TEST_F(StreamWriterTest, ALowerRankWithALongBacklogIsLeftToFinishAndIsToldThatIt
   EXPECT_THAT(open(kSecond, {.instance = 2, .rank = 2}), ElementsAre("opened after 0"));
 }
 
+/// That is how a gateway keeps the name for a SEND that it is holding back.
+TEST_F(StreamWriterTest, ALowerRankKeepsItsTurnByPublishingNoEvents) {
+  ASSERT_THAT(open(kFirst, {.instance = 1, .rank = 1}), ElementsAre("opened after 0"));
+  for (int count = 0; count < 6; ++count) {
+    publish(kFirst, 1, {});
+    run_for(Handovers::kSilence / 2);
+    ASSERT_THAT(open(kSecond, {.instance = 2, .rank = 2}), ElementsAre("redirected"));
+  }
+  EXPECT_THAT(replies_to(kFirst), testing::Contains("answered 0 awaited"));
+}
+
 TEST_F(StreamWriterTest, ALowerRankThatWaitedAtItsGatewayForTheHolderIsNotOvertaken) {
   constexpr ChannelKey kThird{ConnectionId{3}, 1};
   const wire::Open third{.instance = 3, .rank = 3};
