@@ -623,7 +623,8 @@ TEST_F(Stomp, TheStreamKeepsHearingOfASendThatTheGatewayHoldsBack) {
     Caller caller(gateway);
     const auto session = caller.subscribe("1");
     caller.send("SUBSCRIBE\nid:1\nreplace:true");
-    if (is_behind_a_waiting_frame) caller.send("SUBSCRIBE\nid:2\ndestination:*\nactivemq.subscriptionName:s\nreceipt:r");
+    if (is_behind_a_waiting_frame)
+      caller.send("SUBSCRIBE\nid:2\ndestination:*\nactivemq.subscriptionName:s\nreceipt:r");
     ASSERT_TRUE(caller.protocol.wants_input());
     caller.send("SEND\ndestination:d");
     ASSERT_THAT(caller.heard(0), ElementsAre(StartsWith("open 1 stomp:desk")));

@@ -7,7 +7,8 @@
 
 namespace weir::stomp {
 
-/// What a ProtocolHandler has decoded behind a frame that waits, in its search for ACKs or a SEND, and has yet to handle.
+/// What a ProtocolHandler has decoded behind a frame that waits, in its search for ACKs or a SEND, and has yet to
+/// handle.
 class ReadAhead {
  public:
   /// As Decoder::next() returns it: a frame, or the error after which nothing can be decoded.
