@@ -25,7 +25,7 @@ Guard::Guard(Context& context, Store& store, Peers& peers, Journal& journal, std
 void Guard::work() {
   if (must_restart_) return;
   if (!has_started_) start();
-  if (steps_aside_by_ != kNever && (local_.is_enrolment_on_disk() || context_.clock.due(steps_aside_by_)))
+  if (is_stepping_aside_ && local_.is_enrolment_on_disk())
     return restart_broker("a peer knows of a later process with this broker's name and address");
   for (const auto& callback : std::exchange(next_turn_, {})) callback();
   if (context_.clock.housekeeping) {

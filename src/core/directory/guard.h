@@ -181,8 +181,9 @@ class Guard final : public Directory, private Rebuild::Owner {
   State state_ = State::starting;
   bool has_started_ = false, has_been_in_use_ = false, is_etcd_foreign_ = false, must_restart_ = false;
   bool has_reported_joining_ = false;
-  Instant steps_aside_by_ = kNever;  ///< Even if the disk has not recorded that by then.
-  bool is_founding_ = false;         ///< etcd had no root when it was last read, and this broker knew of no cluster.
+  /// It starts again only once its disk says so. A process that did not know would take the name from its rival.
+  bool is_stepping_aside_ = false;
+  bool is_founding_ = false;  ///< etcd had no root when it was last read, and this broker knew of no cluster.
   std::set<std::string> founding_without_;  ///< An operator has said that these have no data to wait for.
   std::uint64_t interruptions_ = 0;         ///< The highest count in any answer so far.
   std::uint64_t rebuilds_ = 0;              ///< Rises when one begins or ends, which voids all operations in flight.

@@ -201,10 +201,10 @@ void Guard::stop_as_replaced(const std::string& by) {
 }
 
 void Guard::step_aside() {
+  is_stepping_aside_ = true;
   Enrolment enrolment = last_enrolment();
   enrolment.is_displaced = true;
   local_.set_enrolment(enrolment);
-  steps_aside_by_ = std::min(steps_aside_by_, context_.clock.now + context_.settings.failback_delay);
 }
 
 /// A folder that has served a cluster but records no tenure counts as of the first, so that damage cannot make a

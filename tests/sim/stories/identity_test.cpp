@@ -390,6 +390,22 @@ TEST_F(Identity, AMachineThatWakesExitsIfItsAddressHasPassedToAnother) {
   expect_to_exit_unnoticed(old);
 }
 
+/// Found by the simulator. It started again before its disk said that it was displaced, and took the name back.
+TEST_F(Identity, AMachineThatWakesWithAStalledDiskLeavesTheNameToItsReplacement) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  Machine& old = primary();
+  old.process().pause();
+  Machine& successor = replace_primary(/*keeps_address=*/true);
+  old.drive().hang_writes(true);
+  old.process().resume();
+  pass(5 * plan.settings.failback_delay);
+  old.drive().hang_writes(false);
+  pass(30s);
+  EXPECT_FALSE(old.up());
+  EXPECT_TRUE(successor.up());
+}
+
 TEST_F(Identity, OfTwoMachinesThatRunWithOneAddressOnlyOneGoesOn) {
   begin();
   keep_busy(publisher(), subscriber());
