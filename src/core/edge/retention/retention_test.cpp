@@ -90,6 +90,19 @@ TEST_F(RetentionTest, ASessionThatIsAwayBeyondItsLimitIsEndedAndNoLongerHoldsThe
   EXPECT_GT(group->saved_low_watermark().front(), kFirstHead);
 }
 
+TEST_F(RetentionTest, ANewEntitlementEndsAnAbsentSessionWithoutWaitingForItsClient) {
+  Account& account = context.tenants.accounts["acme"];
+  account.name = "acme";
+  add_absent_session("acme/absent");
+  add_absent_session("rival/absent", "x > 1");
+  run_for(5s);
+  EXPECT_EQ(fate_of("acme/absent"), Code::ok);
+  ++account.tenant.entitlement_version;
+  run_for(5s);
+  EXPECT_EQ(fate_of("acme/absent"), Code::entitlement_changed);
+  EXPECT_EQ(fate_of("rival/absent"), Code::ok);
+}
+
 TEST_F(RetentionTest, TimeInWhichTheGroupCouldNotServeIsNotCharged) {
   context.settings.session_limit = 30s;
   add_absent_session("absent");
@@ -263,7 +276,7 @@ TEST_F(RetentionTest, CompilingAFilterForTheSurveyIsAMarkedStep) {
   EXPECT_EQ(survey.progress(), 2u) << "one step has begun and ended";
 }
 
-TEST_F(RetentionTest, TimeForWhichASessionWaitsBecauseOtherTenantsAreBusyIsNotCharged) {
+TEST_F(RetentionTest, TimeForWhichASessionWaitsBecauseOtherTenantsAreBusyIsChargedOnlyInPart) {
   context.settings.session_limit = 15s;
   Accounts& accounts = context.tenants.accounts;
   Account& account = accounts["acme"];
@@ -273,10 +286,12 @@ TEST_F(RetentionTest, TimeForWhichASessionWaitsBecauseOtherTenantsAreBusyIsNotCh
   session->state = Session::State::joining;
   for (int rival = 0; rival < 30; ++rival)
     accounts.shared_time.charge(accounts[std::to_string(rival)], &Account::loading, 1s, context.clock.now);
-  accounts.shared_time.charge(account, &Account::loading, 1s, context.clock.now);
-  ASSERT_GT(account.loading.allowed_at(), context.clock.now + 60s);
+  accounts.shared_time.charge(account, &Account::loading, 10s, context.clock.now);
+  ASSERT_GT(account.loading.allowed_at(), context.clock.now + 150s) << "it has a quarter of its usual share";
   run_for(60s);
   EXPECT_EQ(fate_of("acme/desk"), Code::ok);
+  run_for(20s);
+  EXPECT_EQ(fate_of("acme/desk"), Code::session_expired) << "tenants that act together cannot escape their limits";
 }
 
 TEST_F(RetentionTest, ASessionIsNotBlamedWhileItsConfirmationMayBeWaitingToBeRead) {
