@@ -318,7 +318,7 @@ class Operating(Case):
         self.start("tenant", "revoke", "acme", "--json")
         for answer in self.membership, {"revision": 7}, {}:
             self.broker.reply(answer)
-        self.assertEqual(self.members["c"].reply(self.membership)["op"], "membership")
+        self.members["c"].listener.accept()[0].close()  # That one only finds out whether it is running.
         self.members["a"].reply({})
         self.members["b"].reply({})
         self.members["c"].reply({"error": {"code": "internal", "message": "the record cannot be read"}})

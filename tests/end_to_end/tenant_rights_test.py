@@ -1,6 +1,8 @@
 """Each tenant keeps to its rights and its entitlement, and out of the others' way."""
 
 import json
+import os
+import signal
 import subprocess
 import unittest
 
@@ -36,6 +38,19 @@ class Rights(TenantTest):
             self.tenant("set", "acme", "--rights", rights)
             self.assert_fatal(publisher, "forbidden")
             self.assertEqual(self.answers(acme, [{"n": 2}], name)[0]["type"], "ack")
+
+    def test_a_retired_broker_counts_as_stopped_only_if_nothing_listens_at_its_address(self):
+        self.tenant("add", "acme")
+        staff = self.tenant("add", "staff", "--rights", "administer")
+        self.assertEqual(weir("drain", "a3", "--retire", "--server", self.server).returncode, 0)
+        self.tenant("revoke", "staff", "--credential", staff)
+        os.kill(self.brokers["a3"]["pid"], signal.SIGSTOP)
+        try:
+            result = weir("tenant", "revoke", "acme", "--json", "--server", self.server)
+        finally:
+            self.kill("a3")
+        self.assertIn("a3", json.loads(result.stdout)["unconfirmed"])
+        self.tenant("set", "acme", "--rights", "publish")
 
     def test_revoking_cuts_those_who_use_that_credential_at_every_broker(self):
         old = self.tenant("add", "acme")

@@ -1,2 +1,2 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS json)
-weir_library(admin USES weir_client Boost::json)
+weir_library(admin USES weir_client weir_os Boost::json)

@@ -7,6 +7,7 @@
 
 #include "admin/status/fields.h"
 #include "base/time.h"
+#include "runtime/os/socket.h"
 
 namespace weir::admin {
 namespace {
@@ -157,20 +158,19 @@ Reply Observer::ask(const BrokerHealth& broker, const json::value& question) {
   return interpret(client_for(broker).ask(json::serialize(question), timeout_));
 }
 
+/// A question would not do. A broker that is paused, or that cannot check the caller's credential, gives no answer.
 void Observer::include_running_retired(Timeout patience) {
-  const std::string question = json::serialize(json::object{{"op", "membership"}, {"cached", true}});
-  std::size_t unanswered = 0;
+  std::vector<std::string> names;
+  std::vector<os::Address> addresses;
   for (const BrokerHealth& broker : membership_.brokers) {
-    if (!broker.retired) continue;
-    while (unanswered == kMaxConnections) loop_.poll(patience);
-    ++unanswered;
-    client_for(broker).ask(question, patience, [&](const Result<std::string>& answer) {
-      if (answer) running_retired_.insert(broker.client);
-      --unanswered;
-      clients_.erase(broker.client);
-    });
+    const auto address = os::Address::parse(broker.client);
+    if (!broker.retired || !address) continue;
+    names.push_back(broker.name);
+    addresses.push_back(*address);
   }
-  while (unanswered > 0) loop_.poll(patience);
+  const std::vector<bool> listening = os::are_listening(addresses, patience);
+  for (std::size_t index = 0; index < names.size(); ++index)
+    if (listening[index]) running_retired_.insert(names[index]);
 }
 
 void Observer::ask_all(const json::value& question, const std::function<void(std::size_t, const Reply&)>& on_reply,
@@ -184,7 +184,7 @@ void Observer::ask_all(const json::value& question, const std::function<void(std
     std::size_t unanswered = 0;
     for (const std::size_t index : std::exchange(to_ask, {})) {
       const BrokerHealth& broker = membership_.brokers[index];
-      if (broker.retired && !running_retired_.contains(broker.client)) continue;
+      if (broker.retired && !running_retired_.contains(broker.name)) continue;
       while (unanswered == kMaxConnections) loop_.poll(timeout_);
       ++unanswered;
       client_for(broker).ask(written, timeout_, [&, index](Result<std::string> answer) {

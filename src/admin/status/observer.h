@@ -61,7 +61,7 @@ class Observer {
   Health wait_longer(Timeout check) { return gather_reports(check, /*same_check=*/true); }
 
   Reply ask(const BrokerHealth& broker, const boost::json::value& question);
-  /// Finds the retired brokers that are still running, so that ask_all() asks them too from now on.
+  /// Finds the retired brokers at whose addresses something listens, so that ask_all() asks them too from now on.
   void include_running_retired(Timeout patience);
   /// Asks all brokers that are not retired, at once. `on_reply` is told where each is in the membership.
   /// Those that answer `unavailable` are asked again, until `max_wait` is up.
@@ -85,7 +85,7 @@ class Observer {
   Loop loop_;
   std::optional<Client> any_;
   std::map<std::string, Client> clients_;  ///< By address.
-  std::set<std::string> running_retired_;  ///< Their addresses.
+  std::set<std::string> running_retired_;  ///< Their names.
 };
 
 }  // namespace weir::admin

@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <charconv>
 #include <cstring>
@@ -104,6 +105,25 @@ Descriptor socket_toward(const Endpoint& target, const std::optional<Endpoint>& 
   if (source->is_loopback() && !target.is_loopback()) return made;
   set_option(made, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);  // Lets connections to different targets share a port.
   return bind(*made, source->get(), source->length) == 0 ? std::move(made) : Descriptor();
+}
+
+std::vector<bool> are_listening(const std::vector<Address>& addresses, Duration patience) {
+  std::vector<Descriptor> sockets;
+  for (const Address& address : addresses) {
+    const auto target = Endpoint::resolve(address);
+    Descriptor made = target ? tcp_socket(target->family()) : Descriptor();
+    const bool has_begun = made && (connect(*made, target->get(), target->length) == 0 || errno == EINPROGRESS);
+    sockets.push_back(has_begun ? std::move(made) : Descriptor());
+  }
+  const Instant deadline = Instant::clock::now() + patience;
+  std::vector<bool> listening;
+  for (const Descriptor& socket : sockets) {
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(deadline - Instant::clock::now());
+    pollfd outcome{.fd = *socket, .events = POLLOUT};
+    listening.push_back(socket && poll(&outcome, 1, std::max(0, static_cast<int>(left.count()))) == 1 &&
+                        !(outcome.revents & POLLERR));
+  }
+  return listening;
 }
 
 Address local_address(const Descriptor& socket) {

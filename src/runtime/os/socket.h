@@ -3,7 +3,9 @@
 #include <sys/socket.h>
 
 #include <optional>
+#include <vector>
 
+#include "base/time.h"
 #include "runtime/os/descriptor.h"
 #include "weir/error.h"
 
@@ -44,6 +46,10 @@ Result<Descriptor> listen_on(const Address& address);
 /// Makes a socket that is not yet connected. It is bound to `source`, if `target` can be reached from there, so that
 /// firewalls can tell brokers on one machine apart. The result is empty on failure.
 Descriptor socket_toward(const Endpoint& target, const std::optional<Endpoint>& source);
+
+/// Tries all the addresses at once, and says which took a connection in time. The kernel takes one for a process that
+/// is paused, too.
+std::vector<bool> are_listening(const std::vector<Address>& addresses, Duration patience);
 
 Address local_address(const Descriptor& socket);
 

@@ -138,10 +138,10 @@ int change(const TenantFlags& flags, std::string_view action) {
     if (const auto reply = admin::ask(flags.options(), dry_run, kTimeout); !reply) return fail(reply.error());
     request["checked"] = true;
   }
-  const std::set<std::size_t> admitted_us = brokers_that_admit_the_tenant(flags, cluster);
-  if (const auto reply = submit(flags, request); !reply) return fail(reply.error());
   // A retired broker goes on admitting clients for as long as it runs. Most have been stopped, so the wait is short.
   cluster.include_running_retired(std::chrono::seconds(3));
+  const std::set<std::size_t> admitted_us = brokers_that_admit_the_tenant(flags, cluster);
+  if (const auto reply = submit(flags, request); !reply) return fail(reply.error());
   const auto unconfirmed = refresh_at_every_broker(flags, cluster, admitted_us);
   if (flags.json) {
     const json::object line{{"tenant", flags.name},
