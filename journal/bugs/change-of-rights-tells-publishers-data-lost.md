@@ -7,12 +7,14 @@
 its stream did not know, which otherwise happens only after a loss.
 
 **Fix.** If the stream knows that very process under the other name, the publisher is ended with `forbidden`, and told why. As after any
-ending, its unanswered events may or may not have been saved.
+ending, its unanswered events may or may not have been saved. A publisher that was still opening when the right changed has opened both
+names. The first fix ended it at its next reconnection, however much later; now it goes on, since it published nothing under the other name.
 
-**Test.** `test_a_publisher_whose_name_changes_with_its_rights_is_told_so` in `tests/end_to_end/tenant_rights_test.py`.
+**Test.** `test_a_publisher_whose_name_changes_with_its_rights_is_told_so` in `tests/end_to_end/tenant_rights_test.py`, and
+`NameResolverTest.APublisherThatOpenedBothItsNamesIsEndedOnlyIfItUsedTheOther`.
 
 **Cost.** One more look-up when a publisher resumes.
 
 **What was rejected.** Letting the publisher go on under its former name would keep a right in use after it had been taken away.
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent tester of the operator's tools. A reviewer of the fix found the publisher with two names.

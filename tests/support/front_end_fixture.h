@@ -74,7 +74,9 @@ struct FakeLogs : NameResolver::Logs, NameLimits::Counts, LoadMonitor::Load {
   bool leads(LogId log) const override { return names.contains(log); }
   bool is_accepting(LogId log) const override { return leads(log) && are_accepting; }
   bool knows(LogId log, std::string_view name) const override { return names.at(log).contains(name); }
-  bool is_publishing_as(LogId, std::string_view, std::uint64_t) const override { return false; }
+  std::optional<std::uint64_t> taken_from(LogId stream, std::string_view name, std::uint64_t) const override {
+    return knows(stream, name) ? std::optional(taken_from_each_publisher) : std::nullopt;
+  }
   LogId find(wire::Role role, std::string_view name) const override {
     for (const auto& [log, known] : names)
       if (is_stream(log) == (role == wire::Role::publisher) && known.contains(name)) return log;
@@ -124,6 +126,7 @@ struct FakeLogs : NameResolver::Logs, NameLimits::Counts, LoadMonitor::Load {
   std::vector<Opened> opened;
   bool are_accepting = true;
   std::size_t publishers_of_each_tenant = 0;
+  std::uint64_t taken_from_each_publisher = 0;
   int recounts = 0;
   std::uint64_t loaded = 0, unsheddable = 0, unused_records = 0;
   LoadShedder::Weights session_weights;

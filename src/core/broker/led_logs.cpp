@@ -14,8 +14,8 @@ bool LedLogs::knows(LogId log, std::string_view name) const {
   return edge_.groups().at(log).session_table().find(name);
 }
 
-bool LedLogs::is_publishing_as(LogId stream, std::string_view name, std::uint64_t instance) const {
-  return streams_.at(stream).stream_writer.is_publishing_as(name, instance);
+std::optional<std::uint64_t> LedLogs::taken_from(LogId stream, std::string_view name, std::uint64_t instance) const {
+  return streams_.at(stream).stream_writer.taken_from(name, instance);
 }
 
 LogId LedLogs::find(wire::Role role, std::string_view name) const {

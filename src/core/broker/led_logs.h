@@ -17,7 +17,7 @@ class LedLogs final : public NameResolver::Logs, public NameLimits::Counts, publ
   bool leads(LogId log) const override;
   bool is_accepting(LogId log) const override;
   bool knows(LogId log, std::string_view name) const override;
-  bool is_publishing_as(LogId stream, std::string_view name, std::uint64_t instance) const override;
+  std::optional<std::uint64_t> taken_from(LogId stream, std::string_view name, std::uint64_t instance) const override;
   LogId find(wire::Role role, std::string_view name) const override;
   std::vector<LogId> session_groups() const override;
   void open(LogId log, ChannelKey key, const wire::Open& open, Account* account,

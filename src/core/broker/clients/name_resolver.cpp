@@ -63,7 +63,7 @@ void NameResolver::open(ConnectionId connection, const wire::Open& open) {
   if (!account) return route(key, open);
   const auto name = cluster_name(*account, open);
   if (!name) return refuse(key, name.error());
-  if (has_been_renamed(*account, open))
+  if (has_been_renamed(*account, open, *name))
     return refuse(key, {Code::forbidden, "the right to public names has changed, and with it this publisher's name"});
   wire::Open renamed = open;
   renamed.name = *name;
@@ -72,10 +72,12 @@ void NameResolver::open(ConnectionId connection, const wire::Open& open) {
 
 /// Such a publisher cannot resume, and its stream would take the unknown name for a sign of lost data. The instance
 /// must match, or a tenant could find out which public names exist.
-bool NameResolver::has_been_renamed(const Account& account, const wire::Open& open) const {
+bool NameResolver::has_been_renamed(const Account& account, const wire::Open& open, std::string_view name) const {
   if (open.role != wire::Role::publisher || !open.resuming) return false;
   if (!is_log_for(open.role, open.log) || !logs_.leads(open.log)) return false;
-  return logs_.is_publishing_as(open.log, account.other_publisher_name(open.name), open.instance);
+  const auto taken = logs_.taken_from(open.log, account.other_publisher_name(open.name), open.instance);
+  // One that was still opening when the right changed has opened both names, and has published under only one.
+  return taken && (*taken > 0 || !logs_.taken_from(open.log, name, open.instance));
 }
 
 bool NameResolver::cancel(ChannelKey key) {

@@ -32,8 +32,10 @@ class NameResolver {
     virtual bool is_accepting(LogId log) const = 0;
     /// This broker must lead the log.
     virtual bool knows(LogId log, std::string_view name) const = 0;
-    /// Whether that instance is the last to have opened the publisher's name. This broker must lead the stream.
-    virtual bool is_publishing_as(LogId stream, std::string_view name, std::uint64_t instance) const = 0;
+    /// How many events the stream has taken from that instance, if it is the last to have opened the publisher's name.
+    /// This broker must lead the stream.
+    virtual std::optional<std::uint64_t> taken_from(LogId stream, std::string_view name,
+                                                    std::uint64_t instance) const = 0;
     /// Returns the log that knows the name, or kNoLog.
     virtual LogId find(wire::Role role, std::string_view name) const = 0;
     virtual std::vector<LogId> session_groups() const = 0;
@@ -87,7 +89,7 @@ class NameResolver {
   /// Reads the DeletedRanks for the request's name, or does the swap in `operation`.
   void check_rank(Request request, DirectoryLimiter::Operation operation = {});
   void on_deleted_ranks(const Request& request, const std::string& key, const Directory::Answer& answer);
-  bool has_been_renamed(const Account& account, const wire::Open& open) const;
+  bool has_been_renamed(const Account& account, const wire::Open& open, std::string_view name) const;
   bool is_log_for(wire::Role role, LogId log) const;
   LogId choose_log(ConnectionId connection, wire::Role role);
   void ask_directory(Request request);

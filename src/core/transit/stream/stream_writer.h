@@ -23,9 +23,9 @@ class StreamWriter {
   ~StreamWriter();
 
   bool knows(std::string_view name) const { return publisher_table_.find(name); }
-  bool is_publishing_as(std::string_view name, std::uint64_t instance) const {
+  std::optional<std::uint64_t> taken_from(std::string_view name, std::uint64_t instance) const {
     const PublisherTable::Publisher* known = publisher_table_.find(name);
-    return known && known->instance == instance;
+    return known && known->instance == instance ? std::optional(known->outcomes.taken) : std::nullopt;
   }
   bool is_accepting() const { return replica_.can_append() && !replica_.is_stuck_without_backup(); }
   const PublisherTable& publisher_table() const { return publisher_table_; }
