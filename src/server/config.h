@@ -46,7 +46,7 @@ struct RuntimeSettings {
   std::uint64_t stomp_bytes = 1 << 30;    ///< The limit on the STOMP gateway's memory.
   /// Every flush goes through the disk's thread, in place of the kernel's asynchronous writes. Beside programs that
   /// kept busy the processor that takes the disk's interrupts, a lone writer's flush then took 0.4 ms against 4.0. It
-  /// is off because each flush takes nearly three times the processor time (170 µs against 63, at 80 brokers). Turn it
+  /// is off because a direct write took 238 µs of processor time on a thread, against 30 to 53 without. Turn it
   /// on if brokers share their machine with such programs (journal/disk.md).
   bool flush_on_thread = false;
   std::uint32_t brokers_on_host = 1;  ///< They share the machine's memory, unless `memory_limit` is set.

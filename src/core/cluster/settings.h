@@ -55,19 +55,22 @@ struct Settings {
 
   /// How many of its two disks an event must be on before subscribers get it. With fewer than two, a log can forget an
   /// event that was delivered, and promises can break, which is why it is two. Waiting for none and not for one took
-  /// the median from 12.3 to 10.5 ms on 80 brokers that shared a disk, and gained nothing on 9. The gain of one over
-  /// two was not measured by itself. Lower it only if subscribers can bear to miss events after a power cut
-  /// (journal/delivery-and-the-disk.md).
+  /// the median from 12.3 to 10.5 ms on 80 brokers that shared a disk, and gained nothing on 9. Those were single runs.
+  /// The gain of one over two was not measured by itself: on 9 brokers the median was 8.7 ms with one and 10.2 with
+  /// two, in builds that differ in other fixes too. Lower it only if subscribers can bear to miss events after a power
+  /// cut, or after a disk is lost as its partner crashes (journal/delivery-and-the-disk.md,
+  /// journal/bugs/lost_disk_keeps_order.md and journal/bugs/README.md).
   std::uint32_t flushes_before_delivery = 2;
   /// Acknowledges an entry once both copies have it in memory. On 9 brokers at 0.3 of the full load, that took a
   /// publish from 5.6 to 3.7 ms at the median and from 9.5 to 6.1 ms at p99. It is off because acknowledged events can
   /// then be lost if both holders lose power or crash together. Turn it on only if publishers need those milliseconds
   /// more than that promise (journal/flush-policy.md).
   bool acknowledge_before_flush = false;
-  /// "merged", "exact" or "flood". On 9 brokers, "flood" took 0.8 GB of memory against 1.5 GB, at the same latency. It
-  /// is off because every edge then takes the whole feed, so that more brokers cannot carry more events. Choose it for
-  /// a small cluster on one fast network. "exact" pulls no unwanted event, where "merged" pulls 29% more than it wants,
-  /// but its p99 was 36 ms against 8.5. Choose it only as a yardstick (journal/summary-policy.md).
+  /// "merged", "exact" or "flood". On 9 brokers at 0.3 of the full load, "flood" took 0.8 GB of memory against 1.5 GB,
+  /// at the same latency. It is off because every edge then takes the whole feed, so that more brokers cannot carry
+  /// more events. Choose it for a small cluster on one fast network. "exact" pulls no unwanted event, where "merged"
+  /// pulls 29% more than it wants, but its p99 was 36 ms against 8.5. Choose it only as a yardstick
+  /// (journal/summary-policy.md).
   std::string summary_policy = "merged";
   std::uint32_t relay_fanout = 40;  ///< A site with more brokers gets a second tier of relays. 0 is no relays.
 

@@ -26,8 +26,8 @@ struct Arguments {
   std::vector<std::string> servers, files;
   int site = -1;
   /// `check_all` audits every session, where a large run audits 2%. It is off because the record takes 12 bytes for
-  /// each delivery, which is over 10 GB a minute at full load. Turn it on to look for a rare loss
-  /// (journal/load-generator.md).
+  /// each delivery, of which full load has 11 million a second. How much more it finds was not measured. Turn it on to
+  /// look for a rare loss (journal/load-generator.md).
   bool check_all = false, json = false;
   SecurityFlags security;
 };

@@ -10,6 +10,7 @@ namespace {
 struct Arguments {
   std::string config, data;
   std::vector<std::string> settings;
+  /// `insecure` sets server::Config::insecure, whose comment has the gain and the risk (journal/security.md).
   bool check = false, insecure = false;
 };
 

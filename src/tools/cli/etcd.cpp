@@ -7,6 +7,8 @@ namespace {
 
 struct Arguments {
   std::string config, data, program;
+  /// Sets launcher::Config::insecure, whose comment has the gain and the risk
+  /// (journal/bugs/etcd-alone-listens-without-security.md).
   bool insecure = false;
 };
 
