@@ -15,7 +15,7 @@ constexpr Duration kBetweenRounds = 1s, kTimeout = kRounds * kBetweenRounds;
 
 void judge_certificate(DirectoryMember& member, std::chrono::seconds left) {
   constexpr std::chrono::days kNotice{30};
-  const std::string advice = "; renew it with weir plan";
+  const std::string advice = "; renew it with weir plan, and restart the member";
   if (left <= 0s) {
     member.trouble = "has a certificate that has expired, so no broker can connect to it again" + advice;
   } else if (left <= kNotice) {
