@@ -16,6 +16,9 @@ inline constexpr std::string_view kDeletedRankKeys = "deleted-ranks/";
 /// The prefixes of the keys for the placements of streams and of session groups.
 inline constexpr std::string_view kStreamKeys = "streams/", kGroupKeys = "groups/";
 
+/// The prefix of the keys for tenants' records.
+inline constexpr std::string_view kTenantKeys = "tenants/";
+
 /// Once etcd has been rebuilt, every key in it begins with this, the number of its generation and a slash.
 inline constexpr std::string_view kGenerationKeys = "generation-";
 

@@ -103,6 +103,7 @@ void FrontEnd::work() {
   report_paused_connections();
   resolver_.do_housekeeping();
   if (tenants()) {
+    tenants()->do_housekeeping(clock_.now);
     name_limits_.recount_if_changed();
     connection_limits_.enforce();
   }

@@ -3,6 +3,7 @@
 #include "core/directory/guard.h"
 
 #include "base/check.h"
+#include "ports/name_keys.h"
 
 namespace weir::directory {
 
@@ -32,11 +33,13 @@ void Guard::work() {
     unsent_.expire(context_.clock.now);
     unchecked_.expire(context_.clock.now);
     unconfirmed_.expire(context_.clock.now);
+    provisional_.expire(context_.clock.now);
     local_.compact(context_.settings.segment_bytes);
   }
   if (has_been_in_use_ && local_.is_any_membership_on_disk() && !std::exchange(has_reported_joining_, true))
     runtime_.on_joined(local_.header().identity);
   poll_.send_replies();
+  release_provisional_reads();
   if (state_ == State::rebuilding) return rebuild_->work();
   keep_polling();
   if (state_ != State::starting) fetch_watched_keys();
@@ -194,12 +197,12 @@ void Guard::tell_watchers(const std::string& key, const Value& value) {
     if (key.starts_with(watch.prefix)) watch.changed(key, value);
 }
 
-/// This is how a broker that starts during a rebuild gets the membership, and the tenants with which to let an operator
-/// in.
+/// This is how a broker that starts during a rebuild gets the membership and the placements. Tenants are left out,
+/// because an old disk may have credentials that were revoked since.
 void Guard::tell_watchers_of_local_values() {
   const LocalCopy::Values values = local_.values();  // A watcher may add to them.
   for (const auto& [key, value] : values)
-    if (is_watched(key)) tell_watchers(key, value);
+    if (is_watched(key) && !key.starts_with(kTenantKeys)) tell_watchers(key, value);
 }
 
 bool Guard::is_watched(std::string_view key) const {

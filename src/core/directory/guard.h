@@ -48,6 +48,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   Guard(Context& context, Store& store, Peers& peers, Journal& journal, std::string name, Runtime runtime, Names names);
 
   void get(std::string key, Done done) override;
+  void get_or_provisional(std::string key, Done done) override;
   void swap(std::string key, Revision expected, std::string bytes, Done done) override;
   void watch(std::string prefix, Changed changed) override;
   void remember(const std::string& key, const Value& value) override;
@@ -146,6 +147,11 @@ class Guard final : public Directory, private Rebuild::Owner {
   std::string trouble_with_founding() const;
   bool on_empty_etcd() override;
 
+  // Provisional answers (guard_provisional.cpp).
+  void release_provisional_reads();
+  std::vector<std::string> unheard_brokers();
+  void read_provisionally(const std::string& key, std::uint64_t from_generation, Value newest, Done done);
+
   // Polls and witnesses (guard_polls.cpp).
   bool is_polling() const { return is_enrolled() && (state_ == State::checking || announced_); }
   void want_confirmed(Store::Revision revision);
@@ -156,6 +162,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   void read_membership_if_it_lacks_a_witness();
   void keep_witnesses();
   void swap_witnesses(const Witnesses& next);
+  std::vector<BrokerId> members_yet_to_reply() const;
   std::vector<std::string> names_of(const std::vector<BrokerId>& brokers) const;
   static std::string listed(const std::vector<std::string>& names);
   std::string trouble_with_poll() const;
@@ -180,7 +187,8 @@ class Guard final : public Directory, private Rebuild::Owner {
 
   State state_ = State::starting;
   bool has_started_ = false, has_been_in_use_ = false, is_etcd_foreign_ = false, must_restart_ = false;
-  bool has_reported_joining_ = false;
+  bool has_reported_joining_ = false, has_reported_unheard_ = false;
+  Instant waiting_since_;            ///< When the present check began, or the root began to show the present rebuild.
   Instant steps_aside_by_ = kNever;  ///< Even if the disk has not recorded that by then.
   bool is_founding_ = false;         ///< etcd had no root when it was last read, and this broker knew of no cluster.
   std::set<std::string> founding_without_;  ///< An operator has said that these have no data to wait for.
@@ -204,6 +212,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   HeldAnswers unsent_;       ///< Operations that wait for the first read of the root after a rebuild.
   HeldAnswers unchecked_;    ///< They came after an interruption.
   HeldAnswers unconfirmed_;  ///< They depend on a write that was not known to be confirmed when they were asked for.
+  HeldAnswers provisional_;  ///< Provisional reads that wait to hear from the brokers in reach.
   std::vector<std::function<void()>> next_turn_;  ///< Callbacks that may not run inside the call that caused them.
   std::deque<Watch> watches_;
   std::optional<std::uint64_t> watched_generation_;

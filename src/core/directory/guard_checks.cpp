@@ -47,12 +47,15 @@ void Guard::on_peers_known_write(const KnownWrite& theirs, Store::Revision confi
 void Guard::enter(State state) {
   if (state == State::rebuilding || state == State::starting) ++rebuilds_;
   state_ = state;
+  waiting_since_ = context_.clock.now;
+  has_reported_unheard_ = false;
   next_root_check_ = {};
   context_.clock.wake_at(context_.clock.now);
   wanted_ = 0;
   announced_.reset();
   unconfirmed_.release_all(false);
   unchecked_.release_all(state == State::in_use);
+  provisional_.release_all(false);
   unsent_.release_all(state == State::checking);
 }
 
@@ -159,6 +162,7 @@ void Guard::on_foreign_root() {
 
 void Guard::on_rebuild_joined() {
   is_etcd_foreign_ = false;
+  waiting_since_ = context_.clock.now;
   peers_.raise_start(revision_of(generation() + 1, 0));
   context_.telemetry.notice("etcd_rebuilding",
                             "failover and new names wait until every broker has written what it knows");

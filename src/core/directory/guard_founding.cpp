@@ -15,11 +15,9 @@ bool Guard::may_found() const {
 }
 
 std::vector<BrokerId> Guard::absent_founders() const {
-  std::vector<BrokerId> absent;
-  const std::vector<Member>& members = context_.cluster.membership.members;
-  for (std::uint32_t id = 0; id < members.size(); ++id)
-    if (!members[id].retired && !poll_.has_replied(BrokerId{id}) && !founding_without_.contains(members[id].name))
-      absent.push_back(BrokerId{id});
+  std::vector<BrokerId> absent = members_yet_to_reply();
+  std::erase_if(absent,
+                [this](BrokerId id) { return founding_without_.contains(context_.cluster.membership[id].name); });
   return absent;
 }
 

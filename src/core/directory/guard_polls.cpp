@@ -116,6 +116,14 @@ void Guard::swap_witnesses(const Witnesses& next) {
               });
 }
 
+std::vector<BrokerId> Guard::members_yet_to_reply() const {
+  std::vector<BrokerId> silent;
+  const std::vector<Member>& members = context_.cluster.membership.members;
+  for (std::uint32_t id = 0; id < members.size(); ++id)
+    if (!members[id].retired && !poll_.has_replied(BrokerId{id})) silent.push_back(BrokerId{id});
+  return silent;
+}
+
 /// An id that the membership does not have yet is left out.
 std::vector<std::string> Guard::names_of(const std::vector<BrokerId>& brokers) const {
   std::vector<std::string> names;

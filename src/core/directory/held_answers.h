@@ -19,6 +19,7 @@ class HeldAnswers {
   void add(Instant now, Store::Revision revision, Deliver deliver) {
     answers_.emplace(revision, Answer{now, std::move(deliver)});
   }
+  bool empty() const { return answers_.empty(); }
   bool has_any_through(Store::Revision revision) const {
     return !answers_.empty() && answers_.begin()->first <= revision;
   }

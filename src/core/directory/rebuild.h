@@ -18,8 +18,8 @@ using Entries = std::vector<std::pair<std::string, Directory::Value>>;
 ///  1. It marks the root as incomplete at the next generation, unless another has. That stops all other brokers too.
 ///  2. It writes every value that it knows, unless etcd has a newer one for that key by then.
 ///  3. It writes its "done" key, which says whether etcd still had the newest write that this broker knew of.
-///  4. When every broker on the new membership is done or retired, it sees that the names and placements of the old
-///     generation are carried over, and then marks the root as complete.
+///  4. When every broker on the new membership is done or retired, it sees that the names, placements and tenants of
+///     the old generation are carried over, and then marks the root as complete.
 ///
 /// No broker uses the directory between its steps 1 and 4, so the new generation has all that any of them acted on.
 /// Every step may be repeated. If etcd may have gone back again meanwhile, the broker begins again at step 1.
@@ -59,6 +59,10 @@ class Rebuild {
   bool has_joined() const { return attempt_->generation != 0; }
   /// The brokers that were not done when this one last looked.
   const std::vector<std::string>& waiting_for() const { return attempt_->waiting_for; }
+  /// Whether it has looked yet. It does so once it has done its own part.
+  bool has_looked_for_others() const { return attempt_->has_looked_for_others; }
+  /// An etcd that has this write has all that was written by the brokers that are known to be done.
+  const Store::WriteId& newest_write() const { return attempt_->newest; }
 
  private:
   /// All progress since step 1. Answers hold a weak pointer to it, so they are ignored once it has been replaced.
@@ -73,6 +77,7 @@ class Rebuild {
     Instant disk_deadline = kNever;  ///< Until when step 3 waits for this broker's own disk.
     std::set<std::string> done;      ///< The "done" keys that have been seen.
     std::vector<std::string> waiting_for;
+    bool has_looked_for_others = false;
     bool has_lost_writes = false;   ///< Some "done" key says so.
     bool has_kept_a_write = false;  ///< Some broker found the newest write that it knew of.
     std::deque<Entries::value_type> uncarried;

@@ -1,6 +1,6 @@
 // The last step of a rebuild. If both holders of a log are gone, no broker knows its names, and perhaps none knows its
 // placement. What etcd still has of those is the only evidence that they existed, so it is copied to the new
-// generation.
+// generation. So are tenants, since the brokers that are left may all have disks from before a revocation.
 //
 // One broker does that a page at a time, and records in etcd how far it has got. The others stand by in the order of
 // their ids. It does no harm if several work at once.
@@ -11,11 +11,11 @@
 namespace weir::directory {
 namespace {
 
-constexpr std::string_view kCarriedKeys[] = {kGroupKeys, kPublisherKeys, kSessionKeys, kStreamKeys};
+constexpr std::string_view kCarriedKeys[] = {kGroupKeys, kPublisherKeys, kSessionKeys, kStreamKeys, kTenantKeys};
 static_assert(std::ranges::is_sorted(kCarriedKeys));
 /// All those keys sort between these two.
 constexpr const char* kFirst = "groups";
-constexpr const char* kEnd = "streams0";
+constexpr const char* kEnd = "tenants0";
 constexpr const char* kProgressKey = "carried-to";
 
 bool is_carried(std::string_view key) {

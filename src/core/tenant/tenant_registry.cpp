@@ -2,16 +2,21 @@
 
 #include "base/check.h"
 #include "core/tenant/credential.h"
+#include "ports/name_keys.h"
 #include "protocol/directory_value.h"
 
 namespace weir {
 namespace {
 
-const std::string kPrefix = "tenants/";
+const std::string kPrefix(kTenantKeys), kOperatorName(kOperator);
+constexpr Duration kBetweenOperatorReads = 1s;
 /// Anyone can offer a wrong credential, so this bounds the work that unauthenticated clients can give the directory.
 constexpr std::size_t kMostChecks = 16;
 
 const Error kUnreachable{Code::unavailable, "etcd did not answer"};
+const Error kOnlyTheOperator{Code::unavailable,
+                             "etcd did not answer, or cannot be used yet; until then this broker admits only the "
+                             "tenant \"operator\""};
 /// A tenant that does not exist gets the same error, so that nobody can find out which tenants do.
 const Error kUnknown{Code::unauthenticated, "the credential is wrong, or has been revoked"};
 
@@ -29,14 +34,43 @@ TenantRegistry::TenantRegistry(Directory& directory, Accounts& accounts, std::st
     apply_record(key.substr(kPrefix.size()), value);
   });
   // Read the operator's record at once, because operators need access most when the directory is down.
-  refresh(std::string(kOperator), [](bool) {});
+  refresh(kOperatorName, [](bool) {});
+}
+
+void TenantRegistry::do_housekeeping(Instant now) {
+  if (is_operator_certain_ || now < next_operator_read_) return;
+  next_operator_read_ = kNever;
+  read_operator([this, now](bool) { next_operator_read_ = now + kBetweenOperatorReads; });
+}
+
+void TenantRegistry::read_operator(std::function<void(bool)> done) {
+  if (is_operator_certain_ || !is_operator_wanted_) return refresh(kOperatorName, std::move(done));
+  directory_.get_or_provisional(kPrefix + kOperatorName,
+                                [this, done = std::move(done)](const Directory::Answer& answer) {
+                                  if (answer.is_provisional)
+                                    apply_provisional_record(answer.value);
+                                  else if (answer.reached)
+                                    apply_record(kOperatorName, answer.value);
+                                  done(answer.reached && !answer.is_provisional);
+                                });
+}
+
+void TenantRegistry::apply_provisional_record(const Directory::Value& value) {
+  const Account* known = accounts_.named(kOperator);
+  if (!is_operator_certain_ && (!known || value.revision > known->revision)) set_record(kOperatorName, value);
 }
 
 void TenantRegistry::apply_record(const std::string& name, const Directory::Value& value) {
-  Account* known = accounts_.named(name);
-  if (known ? value.revision <= known->revision : value.revision == 0 && name != kOperator) return;
-  // The absence of a record for the operator is stored too, because it admits the operator while etcd is being rebuilt.
-  directory_.remember(kPrefix + name, value);
+  const Account* known = accounts_.named(name);
+  const Directory::Revision known_revision = known ? known->revision : 0;
+  // The first ordinary answer about the operator counts even if there is no record, or a provisional one seemed newer.
+  const bool is_first_certain = name == kOperator && !std::exchange(is_operator_certain_, true);
+  const bool is_same = known && value.revision == known_revision && value.bytes == known->record;
+  if (is_first_certain ? !is_same : value.revision > known_revision) set_record(name, value);
+}
+
+void TenantRegistry::set_record(const std::string& name, const Directory::Value& value) {
+  const bool known = accounts_.named(name) != nullptr;
   // A change may disconnect the client that made it, and the watch may report it before the write is answered. So that
   // client is answered first.
   for (Write& write : writes_)
@@ -73,15 +107,19 @@ void TenantRegistry::check(std::string credential, OnChecked done) {
   if (credential.empty()) return done(Error{Code::unauthenticated, "this cluster needs a credential"});
   const std::string tenant(tenant_of(credential));
   if (tenant.empty()) return done(kUnknown);
+  is_operator_wanted_ |= tenant == kOperator;
   if (checks_ == kMostChecks || !may_check_())
     return done(Error{Code::unavailable, "too many credentials are being checked"});
   ++checks_;
-  refresh(tenant, [this, credential = std::move(credential), done = std::move(done)](bool reached) {
+  auto judge = [this, tenant, credential = std::move(credential), done = std::move(done)](bool is_certain) {
     WEIR_CHECK(checks_ > 0 && checks_ <= kMostChecks);
     --checks_;
     if (Account* account = recognise(credential)) return done(account);
-    done(reached ? kUnknown : kUnreachable);
-  });
+    if (is_certain) return done(kUnknown);
+    done(is_operator_certain_ || tenant == kOperator ? kUnreachable : kOnlyTheOperator);
+  };
+  if (tenant == kOperator) return read_operator(std::move(judge));
+  refresh(tenant, std::move(judge));
 }
 
 void TenantRegistry::refresh(const std::string& tenant, std::function<void(bool)> done) {

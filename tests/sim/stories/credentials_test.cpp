@@ -1,0 +1,199 @@
+// A broker that has started, but cannot use etcd, must let an operator in to mend that, and no revoked credential.
+
+#include <gmock/gmock.h>
+
+#include "core/tenant/credential.h"
+#include "tests/sim/stories/secure_cluster.h"
+#include "tests/support/known_issue.h"
+
+namespace weir::sim {
+namespace {
+
+using testing::HasSubstr;
+
+/// The operator begins with the first credential, and may replace it with the second.
+const std::string kFirst = "operator." + std::string(32, 'x'), kSecond = "operator." + std::string(32, 'y');
+const std::string kStaff = "staff." + std::string(32, 'x');
+
+class StartedWithoutEtcd : public testing::Test {
+ protected:
+  Cluster& cluster() { return secure.cluster(); }
+  Machine& broker(std::string_view name) { return cluster().machine(name); }
+  void pass(Duration time) { secure.world().run_for(time); }
+  static bool is_admitted(const RawConnection& connection) { return !connection.received<wire::Welcome>().empty(); }
+  static bool is_closed(const RawConnection& connection) { return !connection.received<wire::Ended>().empty(); }
+
+  /// Tries to connect to a1 four times a second for ten seconds, and returns the first connection that is admitted.
+  RawConnection* get_in(const std::string& credential) {
+    std::vector<RawConnection*> attempts;
+    while (attempts.size() < 40) {
+      Host& host = cluster().network().add_host(fmt::format("client{}", connections.size()), 0);
+      const std::string& address = broker("a1").member().client_address;
+      attempts.push_back(&connections.emplace_back(cluster().network(), host, address, credential));
+      pass(250ms);
+      for (RawConnection* attempt : attempts)
+        if (is_admitted(*attempt)) return attempt;
+    }
+    return nullptr;
+  }
+
+  void command(std::string_view fields) {
+    ASSERT_EQ(cluster().ask(broker("a1"), fmt::format(R"({{"op":"tenant",{}}})", fields)), "{}");
+  }
+  void add_staff() {
+    secure.add_tenant("staff");
+    secure.set_terms("staff", R"(,"rights":["administer"])");
+    pass(2s);
+  }
+  void replace_the_operators_credential() {
+    command(fmt::format(R"("action":"issue","name":"operator","hash":"{}")", hash_of(kSecond)));
+    command(fmt::format(R"("action":"revoke","name":"operator","id":"{}")", hash_of(kFirst).substr(0, 8)));
+    pass(2s);
+  }
+
+  /// Stops a1, and gives it a disk from before kFirst and kStaff were revoked. etcd has a backup of that age.
+  void restore_a1_from_before_the_revocations() {
+    add_staff();
+    broker("a1").drive().back_up();
+    cluster().etcd().back_up();
+    command(R"("action":"revoke","name":"staff")");
+    replace_the_operators_credential();
+    broker("a1").crash();
+    broker("a1").drive().damage(Damage::rolled_back);
+  }
+
+  void rebuild_without(RawConnection& connection, std::string_view names) {
+    const std::string order = fmt::format(R"({{"op":"rebuild","replace":0,"without":[{}]}})", names);
+    connection.send(wire::AdminRequest{1, order});
+  }
+  void until_etcd_is_in_use() {
+    secure.until([&] { return cluster().ask(broker("a1"), R"({"op":"membership"})").starts_with(R"({"revision")"); },
+                 "etcd to be in use");
+  }
+
+  SecureCluster secure;
+  std::deque<RawConnection> connections;
+};
+
+TEST_F(StartedWithoutEtcd, TheOperatorCanLeaveOutTheWitnessesThatAreGone) {
+  add_staff();
+  for (Machine* machine : cluster().machines()) machine->crash(Crash::power_cut);
+  broker("a1").start();
+  RawConnection* const connection = get_in(kFirst);
+  ASSERT_TRUE(connection);
+  EXPECT_FALSE(get_in(kStaff)) << "only the operator is admitted on a record that is not confirmed";
+
+  rebuild_without(*connection, R"("a2","a3")");
+  until_etcd_is_in_use();
+  EXPECT_TRUE(get_in(kStaff));
+  EXPECT_FALSE(is_closed(*connection));
+}
+
+TEST_F(StartedWithoutEtcd, TheOperatorCanLeaveOutAFounderThatWillNotStart) {
+  for (Machine* machine : cluster().machines()) {
+    machine->crash();
+    machine->drive().damage(Damage::emptied);
+  }
+  cluster().etcd().lose_data();
+  for (const char* name : {"a1", "a2"}) broker(name).start();
+  RawConnection* const connection = get_in(kFirst);
+  ASSERT_TRUE(connection);
+  rebuild_without(*connection, R"("a3")");
+  until_etcd_is_in_use();
+}
+
+TEST_F(StartedWithoutEtcd, AnOldDiskDoesNotOverruleWhatEtcdHas) {
+  restore_a1_from_before_the_revocations();
+  for (const char* name : {"a2", "a3"}) broker(name).crash();
+  broker("a1").start();
+  EXPECT_FALSE(get_in(kFirst));
+  EXPECT_TRUE(get_in(kSecond));
+
+  cluster().ask(broker("a1"), R"({"op":"rebuild","replace":0})");
+  EXPECT_FALSE(get_in(kFirst));
+}
+
+TEST_F(StartedWithoutEtcd, ARebuildFromAnOldDiskKeepsTheRevocationsThatEtcdHas) {
+  restore_a1_from_before_the_revocations();
+  for (const char* name : {"a2", "a3"}) broker(name).crash();
+  broker("a1").start();
+  pass(5s);
+  cluster().ask(broker("a1"), R"({"op":"rebuild","replace":0,"without":["a2","a3"]})");
+  until_etcd_is_in_use();
+  EXPECT_FALSE(get_in(kStaff));
+  EXPECT_FALSE(get_in(kFirst));
+  EXPECT_TRUE(get_in(kSecond));
+}
+
+TEST_F(StartedWithoutEtcd, AnOldEtcdDoesNotOverruleWhatTheDiskHas) {
+  cluster().etcd().back_up();
+  replace_the_operators_credential();
+  for (Machine* machine : cluster().machines()) machine->crash();
+  cluster().etcd().restore();
+  broker("a1").start();
+  EXPECT_FALSE(get_in(kFirst));
+  EXPECT_TRUE(get_in(kSecond));
+}
+
+TEST_F(StartedWithoutEtcd, AnOldDiskDoesNotOverruleWhatOthersHavePutBack) {
+  restore_a1_from_before_the_revocations();
+  broker("a3").crash();
+  cluster().etcd().lose_data();
+  pass(5s);
+  broker("a1").start();
+  EXPECT_FALSE(get_in(kStaff));
+  EXPECT_FALSE(get_in(kFirst));
+  EXPECT_TRUE(get_in(kSecond));
+}
+
+TEST_F(StartedWithoutEtcd, ABrokerWaitsForOneInReachThatHasYetToPutBackWhatItKnows) {
+  restore_a1_from_before_the_revocations();
+  std::string waits;
+  cluster().on_notice = [&](Machine&, std::string_view what) { waits += what; };
+  broker("a3").crash();
+  cluster().cut({&broker("a2").host()}, {&cluster().etcd().host()});
+  cluster().etcd().restore();
+  broker("a1").start();
+  EXPECT_FALSE(get_in(kFirst));
+  EXPECT_THAT(waits, HasSubstr("credentials_unchecked"));
+  cluster().on_notice = nullptr;
+
+  cluster().network().heal_all();
+  EXPECT_FALSE(get_in(kFirst));
+  EXPECT_TRUE(get_in(kSecond));
+}
+
+TEST_F(StartedWithoutEtcd, ARevokedCredentialIsPutOutOnceABrokerThatKnowsBetterReturns) {
+  restore_a1_from_before_the_revocations();
+  for (const char* name : {"a2", "a3"}) broker(name).crash();
+  cluster().etcd().restore();
+  broker("a1").start();
+  const RawConnection* const connection = get_in(kFirst);
+  broker("a2").start();
+  secure.until([&] { return !connection || is_closed(*connection); }, "the connection to be closed");
+  EXPECT_FALSE(get_in(kFirst));
+}
+
+TEST_F(StartedWithoutEtcd, TheOperatorIsKnownAfterTheRebuildThoughEtcdThenFails) {
+  broker("a1").crash();
+  cluster().etcd().lose_data();
+  pass(5s);
+  broker("a1").start();
+  until_etcd_is_in_use();
+  pass(3s);
+  cluster().etcd().set_down(true);
+  EXPECT_TRUE(get_in(kFirst));
+}
+
+/// A known issue. Nothing that a1 can reach has heard of the revocation.
+TEST_F(StartedWithoutEtcd, ExpectedToFailTheOperatorsRevocationHoldsThoughOnlyStoppedBrokersKnowOfIt) {
+  restore_a1_from_before_the_revocations();
+  for (const char* name : {"a2", "a3"}) broker(name).crash();
+  cluster().etcd().restore();
+  broker("a1").start();
+  EXPECT_FALSE(get_in(kStaff));
+  EXPECTED_TO_FAIL(EXPECT_FALSE(get_in(kFirst)));
+}
+
+}  // namespace
+}  // namespace weir::sim
