@@ -90,7 +90,7 @@ struct FakeLogs : NameResolver::Logs, NameLimits::Counts, LoadMonitor::Load {
     names.at(log).emplace(open.name);
     opened.push_back({log, std::string(open.name), binding});
   }
-  void release_if_unused(LogId, const std::string&, std::uint64_t) override {}
+  void release_if_unused(LogId, const std::string& name, std::uint64_t revision) override { release(name, revision); }
 
   std::size_t sessions() const override {
     std::size_t count = 0;
@@ -122,6 +122,8 @@ struct FakeLogs : NameResolver::Logs, NameLimits::Counts, LoadMonitor::Load {
   Context& context;
   std::map<LogId, std::set<std::string, std::less<>>> names;  ///< For each log that this broker leads.
   std::vector<Opened> opened;
+  /// By default it does nothing, like a group whose log can save nothing more.
+  std::function<void(const std::string&, std::uint64_t)> release = [](const std::string&, std::uint64_t) {};
   bool are_accepting = true;
   std::size_t publishers_of_each_tenant = 0;
   int recounts = 0;

@@ -32,9 +32,11 @@ class Invitations {
     Instant expires_at;
   };
 
-  /// `unbind` deletes a name's binding, unless that has been written again since the revision.
-  explicit Invitations(std::function<void(const std::string& name, std::uint64_t revision)> unbind)
-      : unbind_(std::move(unbind)) {}
+  /// Has a name's binding deleted, if the log shows that it is unused and it has not been written since the revision.
+  /// This broker's own table is no proof, since it may have been deposed by one that has the session.
+  using Release = std::function<void(LogId log, const std::string& name, std::uint64_t revision)>;
+
+  explicit Invitations(Release release) : release_(std::move(release)) {}
 
   /// Call these around every attempt to write a session's binding. `revision` is the one that it wrote, or zero.
   ///
@@ -79,7 +81,7 @@ class Invitations {
       const auto entry = next++;
       if (entry->second.expires_at > now) continue;
       const auto expired = by_name_.extract(entry);
-      unbind_(expired.key(), expired.mapped().binding_revision);
+      release_(expired.mapped().log, expired.key(), expired.mapped().binding_revision);
     }
   }
 
@@ -89,7 +91,7 @@ class Invitations {
     std::uint64_t latest_revision = 0;
   };
 
-  const std::function<void(const std::string&, std::uint64_t)> unbind_;
+  const Release release_;
   std::map<std::string, Invitation, std::less<>> by_name_;
   std::map<std::string, Writes> writes_;  ///< Only for names with a write that is unanswered.
 };

@@ -299,7 +299,7 @@ bool NameResolver::accept_invitation(ChannelKey key, const wire::Open& open) {
   const Invitations::Invitation invitation = *found;
   invitations_.remove(open.name);
   open_new_name(key, open, invitation.log, {invitation.binding_revision});
-  if (!logs_.knows(invitation.log, open.name)) unbind(std::string(open.name), invitation.binding_revision);
+  logs_.release_if_unused(invitation.log, std::string(open.name), invitation.binding_revision);
   return true;
 }
 

@@ -112,7 +112,7 @@ class NameResolver {
   Logs& logs_;
   boost::unordered_flat_map<ConnectionId, Channels> channels_;  ///< For each open connection that has sent an Open.
   std::map<const Account*, RoundRobin> round_robins_;
-  Invitations invitations_{std::bind_front(&NameResolver::unbind, this)};
+  Invitations invitations_{std::bind_front(&Logs::release_if_unused, &logs_)};
 };
 
 }  // namespace weir

@@ -205,7 +205,19 @@ TEST_F(NameResolverTest, CreatesASessionOnlyWhenItsInvitationIsQuoted) {
   EXPECT_TRUE(directory.answers.empty());
 }
 
+/// The broker has been deposed without knowing it, and its successor has the session.
+TEST_F(NameResolverTest, ABindingOutlastsItsInvitationUnlessTheLogShowsThatItIsUnused) {
+  bind("acme/s", kOwnGroup);
+  open(client, {.name = "s", .claim = wire::kUnclaimed});
+  invited_open();
+  context.clock.now += Invitations::kLifetime;
+  resolver.do_housekeeping();
+  directory.answer();
+  EXPECT_NE(binding_of("acme/s").revision, 0u);
+}
+
 TEST_F(NameResolverTest, AnInvitationDoesNotOutlastARebuildOrAnEpoch) {
+  logs.release = std::bind_front(&NameResolver::unbind, &resolver);
   open(client, {.name = "s", .claim = wire::kUnclaimed});
   wire::Open accepting = invited_open();
   resolver.withdraw_invitations();
