@@ -7,8 +7,11 @@
 
 **Fix.** It forgets as soon as any broker answers that it has the entry (`core/log/backfill.cpp`). The command is then refused, and the log repairs itself once there is room.
 
-**Test.** `DamagedDisk.AnEntryThatAFormerHolderBringsBackIsNotGivenUpForWantOfRoom`.
+**Test.** `AnEntryThatAFormerHolderBringsBack.IsNotGivenUpForWantOfRoom`.
 
 **Cost.** The operator must make room in this case, as was already so if the former holder had never been down.
 
-**Found by** a reviewer of the fix for [abandoned branches](recover-takes-an-abandoned-branch.md).
+**What failed.** The first fix kept that broker's own earlier answer. If it had first come back without its disk, and said that it lacked the entry, the copy
+took the entry for lost again each time that it asked anew, and an order that came before the reply was obeyed. Each answer now replaces the broker's last.
+
+**Found by** a reviewer of the fix for [abandoned branches](recover-takes-an-abandoned-branch.md). A reviewer of the first fix found the rest.

@@ -150,8 +150,11 @@ void Backfill::on(Link from, const Fetched& fetched) {
     if (!storage_.state_machine().can_read(entry.body))
       return storage_.services().peers.disconnect(from, "it sent a malformed entry");
   asked_ = {};
-  // A broker that was down may have brought the entries back. They are not lost then, even if we cannot store them yet.
-  if (!fetched.entries.empty() || fetched.is_still_reading) sought_in_vain_ = 0;
+  // A broker that was down, or lacked the entries before, may have brought them back. They are not lost then, even if
+  // we cannot store them yet.
+  const bool has_entries = !fetched.entries.empty() || fetched.is_still_reading;
+  if (has_entries) sought_in_vain_ = 0;
+  std::erase_if(refusals_, [&](const Refusal& refusal) { return refusal.holder == from.peer; });
   LocalLog& local_log = storage_.local_log();
   // We may be the primary by now, and then no other broker may tell us what is saved or trimmed.
   if (!local_log.is_complete() && fetched.trimmed <= local_log.head()) local_log.trim(fetched.trimmed);
@@ -171,9 +174,7 @@ void Backfill::on(Link from, const Fetched& fetched) {
     ask_again_at_ = context.clock.now + kPauseForReading;
     context.clock.wake_at(ask_again_at_);
   }
-  if (!fetched.entries.empty() || fetched.is_still_reading) return;
-  std::erase_if(refusals_, [&](const Refusal& refusal) { return refusal.holder == from.peer; });
-  refusals_.push_back({from.peer, asked_for_, context.clock.now, fetched.newest_below});
+  if (!has_entries) refusals_.push_back({from.peer, asked_for_, context.clock.now, fetched.newest_below});
 }
 
 }  // namespace weir

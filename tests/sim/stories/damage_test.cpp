@@ -805,8 +805,12 @@ TEST_F(NewerThanTheSnapshot, AnEventThatWasAcknowledgedWhileEtcdDecidedOnAHandov
   expect_a_loss_after(35);
 }
 
-/// The holders had asked everybody for the entry while the only broker that has it was down.
-TEST_F(DamagedDisk, AnEntryThatAFormerHolderBringsBackIsNotGivenUpForWantOfRoom) {
+/// The holders had asked everybody for the entry while the only broker that has it was down. The parameter says whether
+/// that broker first came back without its disk, and so told them that it did not have the entry.
+class AnEntryThatAFormerHolderBringsBack : public DamagedDisk, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, AnEntryThatAFormerHolderBringsBack, testing::Bool());
+
+TEST_P(AnEntryThatAFormerHolderBringsBack, IsNotGivenUpForWantOfRoom) {
   store_events();
   feed->app().kill();
   backup().crash();
@@ -821,14 +825,26 @@ TEST_F(DamagedDisk, AnEntryThatAFormerHolderBringsBackIsNotGivenUpForWantOfRoom)
     holder->start();
   }
   pass(10s);
+  if (GetParam()) {
+    backup().drive().back_up();
+    backup().drive().damage(Damage::emptied);
+    backup().start();
+    pass(5s);
+    backup().crash();
+    backup().drive().damage(Damage::rolled_back);
+  }
   cluster->history().disk_was_full = true;
   for (Machine* holder : holders) holder->drive().set_free(kLessThanTheHistory);
   pass(2s);
+  if (GetParam()) holders[1]->crash();
+  backup().host().distance = 50ms;  // The holders take a while to ask it again, and must not give up meanwhile.
   backup().start();
   pass(5s);
-  EXPECT_THAT(cluster->ask(primary(), R"({"op":"recover","log":"stream-0"})"), testing::HasSubstr("still fetching"));
+  for (int attempt = 0; attempt < 50; ++attempt, pass(30ms))
+    ASSERT_THAT(cluster->ask(primary(), R"({"op":"recover","log":"stream-0"})"), testing::HasSubstr("still fetching"));
   pass(2s);
   for (Machine* holder : holders) holder->drive().set_full(false);
+  if (GetParam()) holders[1]->start();
   expect_every_event();
 }
 
