@@ -17,7 +17,7 @@ worked out from all the events that were matched, whether or not they were deliv
 `DispatcherTest.ATenantIsChargedForABurstAboutWhatItsFiltersWouldTake`.
 
 **Cost.** Tenants that overload a broker together are unloaded later, since each first spends its own quarter of a second. Twenty of them
-last about 7 s in `ManyTenants.AreBlamedIf...`, which therefore runs for 90 turns, and not 25.
+last about 8 s in `ManyTenants.AreBlamedIf...`, and not 2 s as before.
 
 **What failed.** With only the first cause fixed, the eight tenants were still unloaded. They still are by a burst of 2,500 events, which takes
 each beyond its own quarter of a second, and would unload it without the other seven too.

@@ -9,7 +9,7 @@ whenever other busy tenants had cut its share to a half or less. Each of the six
 **Fix.** Only the extra wait is excused. If a crowd makes the wait six times as long, one round in six counts. So a session that is being
 loaded is charged about what it would have been charged at a quiet broker.
 
-**Test.** `RetentionTest.TimeForWhichASessionWaitsBecauseOtherTenantsAreBusyIsChargedOnlyInPart`.
+**Test.** `RetentionTest.TimeForWhichASessionWaitsBecauseOtherTenantsAreBusyIsChargedOnlyInPart` and `.ASessionThatWouldLoadWithinItsLimit...`.
 
 **Cost.** Six such tenants can still hold the streams for about six times their limit. A session that is behind, and whose tenant goes on
 making more changes than its cut share allows, is charged a part of that time even if the whole share would have been enough.

@@ -81,8 +81,17 @@ struct ManyTenants : MatchingWorkTest {
 };
 
 TEST_F(ManyTenants, AreBlamedIfTheirCostlyFiltersUseUpTheTurnsTogether) {
-  // At about 6% of the time each, against a share of 2.5%, their quarters of a second last for nearly 90 turns.
-  const std::set<Account*> blamed = overload(20, /*events_in_a_turn=*/50, /*turns=*/90);
+  // Each is charged 4.44 ms a turn and earns 2 ms, so its quarter of a second lasts for just over 100 turns.
+  EXPECT_TRUE(overload(20, /*events_in_a_turn=*/10, /*turns=*/100).empty());
+  const std::set<Account*> blamed = overload(20, /*events_in_a_turn=*/10, /*turns=*/3);
+  EXPECT_EQ(blamed.size(), 20u);
+  EXPECT_FALSE(blamed.contains(&light));
+}
+
+TEST_F(ManyTenants, AreBlamedWithinTwoSecondsIfTheyHaveSpentTheirCredit) {
+  accounts.resize(20, heavy);
+  for (Account& account : accounts) account.matching.charge(RateLimiter::kDefaultBurst, now);
+  const std::set<Account*> blamed = overload(20, /*events_in_a_turn=*/10, /*turns=*/25);
   EXPECT_EQ(blamed.size(), 20u);
   EXPECT_FALSE(blamed.contains(&light));
 }

@@ -276,6 +276,22 @@ TEST_F(RetentionTest, CompilingAFilterForTheSurveyIsAMarkedStep) {
   EXPECT_EQ(survey.progress(), 2u) << "one step has begun and ended";
 }
 
+TEST_F(RetentionTest, ASessionThatWouldLoadWithinItsLimitAtAQuietBrokerOutlastsItsWholeWaitInACrowd) {
+  context.settings.session_limit = 15s;
+  Accounts& accounts = context.tenants.accounts;
+  Account& account = accounts["acme"];
+  const SessionRef session = add_session("acme/desk");
+  group->write(SessionTable::FilterPut{session->number(), 7, "x > 0"});
+  session->account = &account;
+  session->state = Session::State::joining;
+  for (int rival = 0; rival < 30; ++rival)
+    accounts.shared_time.charge(accounts[std::to_string(rival)], &Account::loading, 1s, context.clock.now);
+  accounts.shared_time.charge(account, &Account::loading, 1s, context.clock.now);
+  ASSERT_GT(account.loading.allowed_at(), context.clock.now + 60s);
+  run_for(account.loading.allowed_at() - context.clock.now);
+  EXPECT_EQ(fate_of("acme/desk"), Code::ok);
+}
+
 TEST_F(RetentionTest, TimeForWhichASessionWaitsBecauseOtherTenantsAreBusyIsChargedOnlyInPart) {
   context.settings.session_limit = 15s;
   Accounts& accounts = context.tenants.accounts;
