@@ -282,7 +282,7 @@ TEST_F(RetentionTest, ASessionThatWouldLoadWithinItsLimitAtAQuietBrokerOutlastsI
   Account& account = accounts["acme"];
   const SessionRef session = add_session("acme/desk");
   group->write(SessionTable::FilterPut{session->number(), 7, "x > 0"});
-  session->account = &account;
+  group->write_offsets(*session, offsets.current());
   session->state = Session::State::joining;
   for (int rival = 0; rival < 30; ++rival)
     accounts.shared_time.charge(accounts[std::to_string(rival)], &Account::loading, 1s, context.clock.now);
