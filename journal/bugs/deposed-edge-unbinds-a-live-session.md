@@ -10,7 +10,8 @@ afresh. Invitations were themselves [a fix](late-open-revives-a-deleted-session.
 **Fix.** An unused invitation's binding is deleted as any other that may be in use: only once the group's log has saved an entry and still
 lacks the name. A deposed primary can save nothing.
 
-**Test.** `NameResolverTest.ABindingOutlastsItsInvitationUnlessTheLogShowsThatItIsUnused`.
+**Test.** `NameResolverTest.ABindingOutlastsItsInvitationUnlessTheLogShowsThatItIsUnused`, and the story
+`EdgesInvitation.DoesNotTakeTheNameOfASessionThatItsSuccessorHas`, which loses an event without the fix.
 
 **Cost.** One log entry for each invitation that goes unused. Its binding stays in etcd if the group has moved meanwhile, which does no
 harm.

@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "tests/sim/nodes/stranding.h"
 #include "tests/sim/stories/story.h"
 #include "tests/support/known_issue.h"
 
@@ -89,6 +90,43 @@ TEST_P(EdgeWithASlowClock, StillDeliversAfterItIsDeposed) {
   cluster->network().stop_refusing();
   release_all();
   EXPECT_EQ(ending_of(old), Code::fenced);
+}
+
+using EdgesInvitation = Story;
+
+/// The edge erases the session and invites a client to make a new one. Its backup hears of neither, and takes over.
+TEST_F(EdgesInvitation, DoesNotTakeTheNameOfASessionThatItsSuccessorHas) {
+  plan.settings.heartbeat_timeout = 2s;
+  begin();
+  Subscriber& first = subscriber();
+  acknowledged(first.subscribe(1, topic_is("red")));
+  first.close();
+  ending_of(first);
+
+  App &command = app_near("b5"), &dying = app_near("b5");
+  Subscriber& deletion = command.subscriber(cluster->new_session("desk"));
+  deletion.erase();
+  cluster->network().strands = [&, opens = std::map<Host*, int>()](Socket& socket, Bytes bytes) mutable {
+    if (socket.peer->host != &edge().host() || !first_open_in(bytes) || ++opens[socket.host] < 2) return false;
+    if (socket.host == &command.host()) hold(edge().host(), broker("b1").host());
+    return socket.host == &dying.host();
+  };
+  pass(200ms);
+  deletion.drop();
+  const Store::Revision bound = cluster->etcd().keys().at("sessions/desk").revision;
+  Subscriber& invited = dying.subscriber(cluster->new_session("desk"));
+  pass(500ms);
+  ASSERT_GT(cluster->etcd().keys().at("sessions/desk").revision, bound);
+  invited.drop();
+  edge().process().pause();
+  pass(5s);
+  release_all();
+  edge().process().resume();
+  pass(15s);
+
+  EXPECT_TRUE(cluster->etcd().keys().contains("sessions/desk"));
+  const Publication& event = acknowledged(publisher().publish({"red"}));
+  until_received(app_near("a4").subscriber(first.life()), event);
 }
 
 using EdgesLease = Story;
