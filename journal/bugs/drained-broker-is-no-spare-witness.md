@@ -9,7 +9,8 @@ the dead one stayed a witness, and the hung disk left one witness of three.
 **Fix.** If just two of the brokers in service have been up for `failback_delay`, a drained broker that is running stands in as the third witness. It gives way as
 soon as a third is up again. The other two can do without it, so it may still be stopped.
 
-**Test.** `SharedHosts.ADrainedBrokerStandsInForADeadWitness` and `SharedHosts.ADrainedBrokerThatStandsIn...`.
+**Test.** `SharedHosts.ADrainedBrokerStandsInForADeadWitness` and `SharedHosts.ADrainedBrokerThatStandsIn...`. The simulator also insists on
+the stand-in before its next round. It used not to, and in small-disk seed 61012002 it killed a second of three witnesses within `failback_delay` of the first.
 
 **Cost.** While any broker is drained, each witness keeps links to up to three of the others. If the stand-in is stopped and a second witness then fails, it no longer
 helps to start the dead broker: one of those two must be started.

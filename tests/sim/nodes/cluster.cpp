@@ -144,6 +144,13 @@ std::string Cluster::why_witnesses_are_unsettled() {
   const directory::Tolerance possible =
       directory::tolerance_of(membership, directory::choose_witnesses(membership, present));
   if (!std::ranges::all_of(current.members(), is_present)) {
+    const auto is_gone = [&](BrokerId broker) { return machine(membership[broker].name).gone; };
+    const auto is_draining = [&](BrokerId broker) { return membership[broker].draining; };
+    const auto is_spare = [this](const Member& one) { return one.draining && !one.retired && !machine(one.name).gone; };
+    const bool is_stand_in_due = present.size() == 2 && std::ranges::any_of(membership.members, is_spare) &&
+                                 std::ranges::none_of(directory::possible_witnesses(membership), is_draining);
+    if (is_stand_in_due && std::ranges::any_of(current.members(), is_gone))
+      return "no drained broker stands in for a witness that is gone";
     const bool are_last_two_of_three = !possible.checks_without_any_broker && current.can_check(is_present);
     return are_last_two_of_three ? "" : "a broker that is gone is still a witness";
   }
