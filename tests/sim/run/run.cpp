@@ -725,8 +725,16 @@ class Run {
       const Violations found = check_all(cluster_.history(), true);
       return found.empty() ? "" : found[0].detail;
     };
-    const bool has_settled = await("progress", settled);
+    bool has_settled = await("progress", settled);
     stuck_.reset();  // The checkers will report the same with more detail.
+    if (!has_settled && changes_must_await_room()) {
+      world_.note("nemesis", "LENDS ROOM");
+      for (Machine* machine : cluster_.machines()) machine->drive().make_roomy();
+      has_settled = await("progress", settled);
+      stuck_.reset();
+      if (!has_settled) return;
+      for (Machine* machine : cluster_.machines()) machine->drive().set_capacity(*cluster_.plan().disk_bytes);
+    }
     if (!has_settled && !only_resent_events_await_room()) return;
 
     await("progress", [this] {
@@ -746,6 +754,14 @@ class Run {
       world_.run_for(3s);  // Until the link is back, an alarm about it is true.
     }
     expect_no_false_alarm();
+  }
+
+  /// A subscribe waits while its disk is full, and so do the session's later changes. If stored filters have filled it,
+  /// only an operator can help.
+  bool changes_must_await_room() {
+    const History& history = cluster_.history();
+    return cluster_.plan().disk_bytes && world_.counts().contains("broker.change_awaits_room") &&
+           !check_changes_answered(history, history.latest).empty() && filters_fill_a_broker(cluster_.report());
   }
 
   /// Events that are sent again to a full stream are promised an answer only once there is room. If stored filters have
