@@ -208,6 +208,7 @@ void NameResolver::ask_directory(Request request) {
                                         .is_wanted = [this, key] { return is_resolving(key); }};
   if (!only_reads) {
     WEIR_CHECK(is_log_for(role, choice));
+    request.epoch = placements_.of(choice).epoch;
     operation.expected = 0;
     operation.bytes = encode_directory_value(NameBinding{choice, placements_.of(choice).reset_count});
   }
@@ -244,7 +245,9 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
   const LogId log = stored->log;
   const Binding binding{answer.value.revision, stored->reset_count < placements_.of(log).reset_count};
   if (!logs_.leads(log) || logs_.knows(log, open.name)) return open_or_redirect(key, open, log, binding);
-  if (is_overtaken) return redirect(key, log);
+  // If the log has moved away and back since the write, another primary may have had the binding deleted.
+  const bool has_log_moved = answer.swapped && request.epoch != placements_.of(log).epoch;
+  if (is_overtaken || has_log_moved) return redirect(key, log);
   if (answer.swapped) return on_bound_here(key, open, log, binding);
   rewrite_binding(request, log, answer.value, binding.predates_loss);
 }
@@ -252,9 +255,9 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
 /// The name is bound to a log here that does not know it, and this request did not write the binding. It is written
 /// again for two reasons. It may belong to a deleted session and be about to be deleted itself, and a new revision
 /// makes that deletion fail. And only for a write of our own does the directory ensure that its loss would be noticed.
-void NameResolver::rewrite_binding(const Request& request, LogId log, const Directory::Value& value,
-                                   bool predates_loss) {
+void NameResolver::rewrite_binding(Request request, LogId log, const Directory::Value& value, bool predates_loss) {
   const ChannelKey key = request.key;
+  request.epoch = placements_.of(log).epoch;
   if (request.fields.role == wire::Role::subscriber) {
     invitations_.withdraw(request.name);
     invitations_.on_write_begun(request.name);

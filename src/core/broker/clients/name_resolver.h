@@ -72,6 +72,7 @@ class NameResolver {
     wire::Open fields;  ///< Its views are no longer valid. Use open().
     std::string name, advertisement;
     Error over_limit;  ///< Why no new binding was offered for it, if a limit prevented that.
+    Epoch epoch = 0;   ///< That of the log to which it binds the name, when it asked for the write.
 
     wire::Open open() const;
     std::size_t bytes() const;
@@ -93,7 +94,7 @@ class NameResolver {
   void ask_directory(Request request);
   bool is_resolving(ChannelKey key) const;
   void on_binding(const Request& request, const Directory::Answer& answer);
-  void rewrite_binding(const Request& request, LogId log, const Directory::Value& value, bool predates_loss);
+  void rewrite_binding(Request request, LogId log, const Directory::Value& value, bool predates_loss);
   void on_bound_here(ChannelKey key, const wire::Open& open, LogId log, Binding binding);
   /// Returns false, and does nothing, unless the Open quotes an invitation that still stands.
   bool accept_invitation(ChannelKey key, const wire::Open& open);

@@ -236,6 +236,18 @@ TEST_F(NameResolverTest, AnInvitationDoesNotOutlastARebuildOrAnEpoch) {
   EXPECT_EQ(binding_of("acme/s").revision, 0u);
 }
 
+/// Another primary may have had the binding deleted in between, and the name may now have a session in another group.
+TEST_F(NameResolverTest, ABindingThatWasWrittenInAnEarlierEpochIsNotUsed) {
+  bind("acme/old", kOwnGroup);
+  open(client, {.name = "old"});
+  directory.answer_at(0);
+  open(client, {.name = "new"});
+  for (const LogId group : {kOwnGroup, kSecondOwnGroup}) placements.learn(group, {.revision = 9, .epoch = 9});
+  directory.answer();
+  EXPECT_TRUE(logs.opened.empty());
+  EXPECT_EQ(sent(client), "retry, retry");
+}
+
 /// The second request writes the binding again, and since nobody is left to use it, has it deleted. A session that was
 /// then created would have no binding, and its next process might be given a new, empty one.
 TEST_F(NameResolverTest, AnInvitationDoesNotOutlastALaterWriteOfItsBinding) {
