@@ -25,6 +25,12 @@ Queued SessionChannel::change(ChangeOp op, SubscriptionId id, Bytes filter, Tag 
   return Queued::yes;
 }
 
+void SessionChannel::close_at(std::string bookmark) {
+  bookmark_ = std::move(bookmark);
+  close_sent_ = false;
+  close();
+}
+
 void SessionChannel::set_intent(Intent intent) {
   Channel::set_intent(intent);
   listener_.listening = listening();
@@ -38,19 +44,21 @@ wire::Open SessionChannel::open_message() const {
 
 bool SessionChannel::on_opened(const wire::Opened& opened) {
   close_sent_ = false;
+  takes_bookmark_ = opened.takes_bookmark;
+  if (!search.ever_opened) earlier_bookmark_ = opened.bookmark;
   return Channel::on_opened(opened);
 }
 
 void SessionChannel::send(Buffer& out, wire::Channel number) {
-  while (outbox_.can_send(wire::kMaxUnansweredChanges)) {
+  while (bookmark_.empty() && outbox_.can_send(wire::kMaxUnansweredChanges)) {
     const Outbox::Run run = outbox_.take_one();
     const Request& request = outbox_.request(run.first);
     wire::write(out,
                 wire::Change{number, run.first, outbox_.answered(), wire::Op{raw(request.op)}, request.id, run.bytes});
   }
-  if (intent() == Intent::close && unanswered() == 0 && !close_sent_) {
+  if (intent() == Intent::close && (unanswered() == 0 || !bookmark_.empty()) && !close_sent_) {
     close_sent_ = true;
-    wire::write(out, wire::Close{.channel = number, .graceful = true, .has_left = has_left()});
+    wire::write(out, wire::Close{.channel = number, .graceful = true, .has_left = has_left(), .bookmark = bookmark_});
   }
 }
 

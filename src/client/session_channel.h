@@ -16,6 +16,12 @@ class SessionChannel final : public Channel {
   Queued change(ChangeOp op, SubscriptionId id, Bytes filter, Tag tag = 0);
   /// Stops delivering, and deletes the session from the brokers. It then ends with Code::closed.
   void erase() { set_intent(Intent::erase); }
+  /// Closes without waiting for answers or confirmations, once the broker has saved the bookmark (see wire::Close).
+  /// It needs takes_bookmark(), and a bookmark that is not empty.
+  void close_at(std::string bookmark);
+  bool takes_bookmark() const { return takes_bookmark_; }
+  /// What an earlier process left, or nothing if it has been taken already. It is known before the first event.
+  std::string take_earlier_bookmark() { return std::exchange(earlier_bookmark_, {}); }
 
   // ---- For the core ----
 
@@ -36,7 +42,8 @@ class SessionChannel final : public Channel {
 
   Listener& listener_;
   bool temporary_;
-  bool close_sent_ = false;
+  bool close_sent_ = false, takes_bookmark_ = false;
+  std::string earlier_bookmark_, bookmark_;
   std::function<void(const ChangeAnswer&)> on_answer_;
 };
 

@@ -162,6 +162,8 @@ struct Confirm {
   std::uint64_t checkpoint = 0;
 };
 
+inline constexpr std::size_t kMaxBookmarkBytes = 16 << 10;
+
 struct Close {
   static constexpr auto kType = ClientType::close;
   static constexpr std::size_t kRequiredFields = 2;
@@ -170,6 +172,10 @@ struct Close {
   /// False: the channel is gone at once with no answer, and later confirmations do not apply to it.
   bool graceful = false;
   bool has_left = false;  ///< The subscriber has given the session up or has died, and is not trying to get back.
+  /// For a graceful Close of a session with a rank, whose client cannot confirm all that it was sent. It says which
+  /// unconfirmed events the client has consumed, in a form that only gateways read. The broker saves it for the next
+  /// process, and then closes the session without waiting for confirmations or changes.
+  Bytes bookmark;
 };
 
 /// An operator's question or command, as a JSON object with an "op". Answered by Reply.
@@ -202,7 +208,9 @@ struct Opened {
   std::uint64_t taken = 0;    ///< The broker has all requests up to this one. The client sends the rest.
   std::uint64_t id_base = 0;  ///< A publisher's request n is the event NAME:(id_base + n).
   Bytes id_name;  ///< That NAME, which in a secure cluster may be a pseudonym. If empty, it is the opened name.
-  Claim claim = kNoClaim;  ///< This process's claim, for its later Opens. It is given only if the Open quoted one.
+  Claim claim = kNoClaim;       ///< This process's claim, for its later Opens. It is given only if the Open quoted one.
+  bool takes_bookmark = false;  ///< The Close of this session may have a bookmark.
+  Bytes bookmark;               ///< The last that a Close has left, unless the session has been changed since.
 };
 
 /// The channel is closed, at any point in its life, and should be opened again at `address`. If that is empty, the

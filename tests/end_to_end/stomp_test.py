@@ -351,6 +351,24 @@ class Failover(StompTest):
         self.assertEqual(resumed, list(range(resumed[0], 200)))
         self.assertEqual(numbers(bystander.messages(200)), list(range(200)))
 
+    def test_what_was_acknowledged_before_a_disconnect_does_not_come_again_at_any_broker(self):
+        self.up()
+        identity = {"client-id": "worker"}
+        founder = self.call("b1", headers=identity)
+        founder.subscribe("/topic/n", **DURABLE)
+        founder.disconnect()
+        self.call("a1").send_numbers(range(100))
+        for turn, via in enumerate(["b1", "c1", "b2", "a2"]):
+            if turn == 2:
+                self.kill("b1")  # The session is there.
+            worker = self.call(via, headers=identity)
+            worker.wire.subscribe("/topic/n", "1", "client", headers=DURABLE)
+            backlog = worker.messages(100 - 10 * turn)
+            self.assertEqual(numbers(backlog), list(range(10 * turn, 100)))
+            worker.wire.ack(backlog[9].headers["ack"])
+            worker.disconnect()
+        self.assertEqual(numbers(self.call("c2", headers=identity).subscribe("/topic/n", **DURABLE)), list(range(40, 100)))
+
     def test_a_connection_that_was_given_up_cannot_undo_what_its_successor_did(self):
         self.up()
         identity = {"client-id": "desk"}

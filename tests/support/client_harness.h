@@ -98,7 +98,10 @@ class Harness final : public Network {
       const bool known =
           wire::dispatch<wire::Open, wire::Publish, wire::Change, wire::Confirm, wire::Close, wire::AdminRequest>(
               frame, [&](const auto& message) { lines.push_back(describe(message)); });
-      wire::dispatch<wire::Close>(frame, [this](const wire::Close& close) { has_said_left = close.has_left; });
+      wire::dispatch<wire::Close>(frame, [this](const wire::Close& close) {
+        has_said_left = close.has_left;
+        bookmark = close.bookmark;
+      });
       const bool is_opening = wire::dispatch<wire::Hello, wire::Forward>(frame, [](const auto&) {});
       WEIR_CHECK(known || is_opening);
       wire::dispatch<wire::Publish>(frame, [&](const auto& publish) {
@@ -125,6 +128,7 @@ class Harness final : public Network {
 
   Instant now{1h}, due = kNever;
   std::optional<bool> has_said_left;  ///< In the last Close that heard() has returned.
+  std::string bookmark;               ///< That of the last Close.
   Duration round_trip_to_all{};
   std::map<ConnectionId, Dialled> dialled;
   Core core;

@@ -58,6 +58,12 @@ void Edge::close(ChannelKey channel_key, const wire::Close& close) {
   // Clients of earlier builds do not say that they have left.
   if (has_offsets(*session) && (close.has_left || (close.graceful && !is_of_a_gateway(*session))))
     session->group->write_has_left(*session);
+  if (close.graceful && !close.bookmark.empty() && has_offsets(*session) && is_of_a_gateway(*session)) {
+    // Without the bookmark there are only repeats, so it does not get the last room on a disk.
+    if (close.bookmark.size() <= wire::kMaxBookmarkBytes && !session->group->log().is_disk_exhausted())
+      session->group->write_bookmark(*session, close.bookmark);
+    return sessions_.end(*session, {Code::closed, "closed"});
+  }
   if (close.graceful)
     changes_.close_gracefully(*session);
   else

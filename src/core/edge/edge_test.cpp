@@ -95,5 +95,36 @@ TEST_F(EdgeTest, OnlyAGatewayCanSayThatItsClientHasLeft) {
   EXPECT_TRUE(has_left_after([this] { edge.close({kClient, 2}, {.graceful = true, .has_left = true}); }));
 }
 
+TEST_F(EdgeTest, ABookmarkClosesASessionWithoutConfirmingAndIsKeptUntilItsNextChange) {
+  const ChannelKey key{kClient, 2};
+  const auto reopen = [&](std::uint64_t instance) {
+    edge.disconnect(kClient);
+    edge.open(FakeGroupLog::kId, key, {.name = "s", .instance = instance, .rank = instance}, {});
+    run();
+  };
+  reopen(5);
+  const Offsets confirmed = *log->table.find("s")->cursor;
+  publish(1);
+  run();
+  edge.close(key, {.graceful = true});
+  run();
+  edge.close(key, {.graceful = true, .bookmark = "mark"});
+  run();
+  EXPECT_EQ(clients.read(kClient).back(), "ended closed");
+  EXPECT_EQ(*log->table.find("s")->cursor, confirmed);
+
+  reopen(6);
+  Buffer snapshot;
+  for (StateMachine::Cursor cursor; !log->table.write_snapshot_part(snapshot, cursor);) continue;
+  SessionTable copy;
+  copy.read_snapshot(snapshot.view());
+  EXPECT_EQ(copy.find("s")->bookmark, "mark");
+
+  Buffer change;
+  wire::write(change, SessionTable::RequestsTaken{copy.find("s")->number, 1, 0});
+  copy.apply(1, change.view());
+  EXPECT_EQ(copy.find("s")->bookmark, "");
+}
+
 }  // namespace
 }  // namespace weir

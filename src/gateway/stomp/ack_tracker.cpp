@@ -25,6 +25,7 @@ void AckTracker::on_acknowledged(const std::string& message_id) {
   unacknowledged_.erase(found);
   for (; !window_.empty() && (finished_ < covered || !unacknowledged_.contains(window_.front())); ++finished_) {
     unacknowledged_.erase(window_.front());
+    consumed_.add(window_.front());
     window_.pop_front();
   }
 }

@@ -6,6 +6,7 @@
 
 #include "base/buffer.h"
 #include "base/keyed_hash.h"
+#include "gateway/stomp/bookmark.h"
 #include "weir/client_options.h"
 
 namespace weir::stomp {
@@ -29,6 +30,9 @@ class AckTracker {
 
   /// Returns the latest checkpoint that has become safe to confirm since the last call.
   std::optional<Checkpoint> take_safe(std::uint64_t bytes_delivered);
+
+  /// How far the messages of this connection have been acknowledged without a gap.
+  const Bookmark& consumed() const { return consumed_; }
 
   AckMode mode() const { return mode_; }
   /// The number of messages from the oldest unacknowledged one onward.
@@ -54,6 +58,7 @@ class AckTracker {
   std::unordered_map<Bytes, std::uint64_t, KeyedHash>
       unacknowledged_;  ///< Ids in the window, and their places in the order.
   std::deque<PendingCheckpoint> checkpoints_;
+  Bookmark consumed_;
 };
 
 }  // namespace weir::stomp

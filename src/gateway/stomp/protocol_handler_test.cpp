@@ -95,6 +95,10 @@ class Caller final : private Environment {
     heard(client);
     return harness(client).has_said_left;
   }
+  std::string bookmark_left(std::size_t client) {
+    heard(client);
+    return harness(client).bookmark;
+  }
   void deliver(std::size_t client, std::uint64_t number, std::size_t bytes = 1) {
     Event event;
     event.set_payload(std::string(bytes, 'x'));
@@ -253,6 +257,53 @@ TEST_F(Stomp, ADisconnectGetsNoReceiptUnlessItsDurableSubscriptionsHaveClosed) {
   caller.send("DISCONNECT\nreceipt:bye");
   caller.pass(kCloseTimeout);
   EXPECT_EQ(caller.read(), Lines{"ERROR unavailable"});
+}
+
+TEST_F(Stomp, MessagesThatWereAcknowledgedBetweenTwoCheckpointsDoNotComeAgain) {
+  std::string bookmark;
+  for (const std::uint64_t next : {1, 2, 3}) {
+    Caller caller(gateway);
+    caller.send("SUBSCRIBE\nid:1\ndestination:*\nack:client-individual\nactivemq.subscriptionName:s");
+    caller.say(1, wire::Welcome{"a1", 0, 100'000'000},
+               wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true, .bookmark = bookmark});
+    for (const std::uint64_t number : {1, 2, 3, 4, 5}) caller.deliver(1, number);
+    caller.say(1, wire::Checkpoint{7});
+    ASSERT_EQ(caller.read().at(1), fmt::format("MESSAGE p:{}", next));
+    caller.send(fmt::format("ACK\nid:p\\c{} 1", next));
+    caller.send("ACK\nid:p\\c5 1");  // It must not cover those before it.
+    caller.send("DISCONNECT\nreceipt:bye");
+    caller.pass(1s);
+    ASSERT_THAT(caller.read(), IsEmpty());
+    EXPECT_THAT(caller.heard(1), Not(Contains("confirm 7")));
+    bookmark = caller.bookmark_left(1);
+    caller.say(1, wire::Ended{1, Code::closed});
+    EXPECT_EQ(caller.read(), Lines{"RECEIPT bye"});
+  }
+}
+
+TEST_F(Stomp, ADisconnectDoesNotWaitForABrokerThatKnowsNoBookmarks) {
+  Caller caller(gateway);
+  const auto session = caller.subscribe("1", "s", "client");
+  for (const std::uint64_t number : {1, 2}) caller.deliver(session, number);
+  caller.read();
+  caller.send("ACK\nid:p\\c1 1");
+  caller.send("DISCONNECT\nreceipt:bye");
+  caller.pass(1s);
+  EXPECT_EQ(caller.read(), Lines{"RECEIPT bye"});
+}
+
+TEST_F(Stomp, ADurableSubscriptionThatIsClosingIsWaitedForAtTheLimit) {
+  for (const Bytes next : {"SUBSCRIBE\nid:new\ndestination:*", "UNSUBSCRIBE"}) {
+    Caller caller(gateway);
+    for (std::size_t id = 0; id < kMostDurables; ++id) caller.subscribe(std::to_string(id), std::to_string(id));
+    caller.send("UNSUBSCRIBE\nid:0");
+    caller.send(fmt::format("{}\nactivemq.subscriptionName:new", next));
+    ASSERT_FALSE(caller.protocol.has_failed());
+    caller.say(1, wire::Ended{1, Code::closed});
+    EXPECT_THAT(caller.heard(kMostDurables + 1), ElementsAre(StartsWith("open 1 stomp:desk:new")));
+    caller.send("SUBSCRIBE\nid:more\ndestination:*\nactivemq.subscriptionName:more");
+    EXPECT_EQ(caller.protocol.has_failed(), next != "UNSUBSCRIBE");
+  }
 }
 
 TEST_F(Stomp, MessagesGoOnUpToAReceiptAlthoughTheClientHasSaidThatItIsLeaving) {

@@ -135,13 +135,23 @@ Instant SessionAdapter::advance(Instant now) {
   drain_queue();
   if (const auto safe = acks_.take_safe(client_.transport.delivered())) native_client_->core().confirm(*safe);
   update_pause();
-  dedup_reservation_ = MemoryReservation(client_.kept_bytes, native_client_->dedup_table_bytes());
+  dedup_reservation_ = MemoryReservation(
+      client_.kept_bytes, native_client_->dedup_table_bytes() + acks_.consumed().bytes() + consumed_earlier_.bytes());
 
-  // A clean close needs everything confirmed. Failing that the session is dropped, and the rest comes again next time.
-  if (is_durable() && is_detaching_ && !is_erasing_ && is_stuck())
+  // A clean close needs everything confirmed. Failing that, the rest comes again next time.
+  if (is_durable() && is_detaching_ && !is_erasing_ && !has_left_bookmark_ && is_stuck())
     abandon_at_ = std::min(abandon_at_, now + kConfirmationGrace);
-  if (now >= abandon_at_) on_ended({{Code::closed}});
+  if (now >= abandon_at_) close_unconfirmed();
   return abandon_at_;
+}
+
+/// Checkpoints are far apart, so the client may have acknowledged many messages since the last that was confirmed. A
+/// bookmark lets the next connection skip those. If there is nothing new to say, the session is simply dropped.
+void SessionAdapter::close_unconfirmed() {
+  abandon_at_ = kNever;
+  if (acks_.consumed().empty() || !session_->takes_bookmark()) return on_ended({{Code::closed}});
+  has_left_bookmark_ = true;
+  session().close_at(acks_.consumed().encode_with(consumed_earlier_));
 }
 
 void SessionAdapter::on_checkpoint(Checkpoint checkpoint) {
@@ -150,6 +160,9 @@ void SessionAdapter::on_checkpoint(Checkpoint checkpoint) {
 }
 
 void SessionAdapter::on_event(const Delivery& delivery) {
+  if (const std::string earlier = session_->take_earlier_bookmark(); !earlier.empty())
+    consumed_earlier_ = Bookmark::decode(earlier);
+  if (consumed_earlier_.covers(delivery.publisher, delivery.number)) return;
   queue_.push(delivery);
   // Pause now, since the protocol handler may not run for a while.
   if (queue_.bytes() > kPauseAtBacklog) pause(true);
@@ -236,6 +249,10 @@ void SessionAdapter::on_answer(ChangeOp op, SubscriptionId number, const Error& 
     --subscriptions_.at(number).receipts_due;
   }
   if (op == ChangeOp::unsubscribe) subscriptions_.erase(number);
+  if (outcome.code == Code::ok) {
+    session_->take_earlier_bookmark();
+    consumed_earlier_ = {};
+  }
   if (has_dropped_ && outcome.code == Code::ok) return client_.environment.wake();
   client_.answer(change.receipt, outcome.code, outcome.message);
 }

@@ -97,6 +97,7 @@ class SessionAdapter {
   void keep(SubscriptionId number, Subscription subscription);
   /// Whether something that was delivered is unconfirmed, and will stay so unless the client sends an ACK.
   bool is_stuck() const;
+  void close_unconfirmed();
   bool is_large_frame_arriving() const;
   void update_pause();
   void pause(bool is_paused);
@@ -117,15 +118,17 @@ class SessionAdapter {
   std::map<SubscriptionId, Kept> subscriptions_;
   SubscriptionId last_number_ = 0;
   std::deque<PendingReceipt> changes_;   ///< Unanswered, in order.
-  MemoryReservation dedup_reservation_;  ///< For the native client's table of what it has had from each publisher.
+  MemoryReservation dedup_reservation_;  ///< For what it and its native client remember of each publisher.
   DeliveryQueue queue_;
   std::deque<Deferred> deferred_;
   std::string message_id_, attributes_;  ///< Of the event whose copies are being forwarded.
   AckTracker acks_;
+  Bookmark consumed_earlier_;  ///< By earlier connections. It matters until the session's first change has been made.
   Receipt last_receipt_;
   std::size_t receipts_due_ = 0;  ///< For changes.
   bool has_dropped_ = false;      ///< A message was thrown away, so no receipt may vouch for the messages before it.
   bool is_forwarding_ = true, is_paused_ = false, is_detaching_ = false, is_erasing_ = false, is_over_ = false;
+  bool has_left_bookmark_ = false;
   Instant abandon_at_ = kNever;
 };
 

@@ -49,6 +49,7 @@ Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt
   if (!name) return name.error();
   SessionAdapter* adapter = find(*name);
   if (adapter && (adapter->is_detaching() || !adapter->has_room())) return Step::wait;
+  if (!adapter && !name->empty() && awaits_room_for_durable()) return Step::wait;
   if (adapter && adapter->is_durable())
     return Error{Code::duplicate_subscription, "that durable subscription is already in use on this connection"};
 
@@ -137,6 +138,7 @@ Result<Step> Subscriptions::unsubscribe(const Frame& frame, const Receipt& recei
 Result<Step> Subscriptions::erase(const std::string& name, const Receipt& receipt) {
   SessionAdapter* const present = find(name);
   if (present && (present->is_detaching() || (present->is_changing() && present->owes_receipts()))) return Step::wait;
+  if (!present && awaits_room_for_durable()) return Step::wait;
   const Result<SessionAdapter*> adapter = present ? present : open(name, AckMode::automatic);
   if (!adapter) return adapter.error();
   ids_given_up_ += present != nullptr;
@@ -230,8 +232,15 @@ Result<std::string> Subscriptions::durable_name(const Frame& frame) const {
   return fmt::format("stomp:{}:{}", name_part(client_.client_id), name_part(*name));
 }
 
+bool Subscriptions::has_most_durables() const { return adapters_.size() - (find("") != nullptr) >= kMostDurables; }
+
+/// One that the client has left still takes its room until it has closed, but is no reason to refuse another.
+bool Subscriptions::awaits_room_for_durable() const {
+  return has_most_durables() && std::ranges::any_of(adapters_, &SessionAdapter::is_detaching);
+}
+
 Result<SessionAdapter*> Subscriptions::open(const std::string& name, AckMode ack) {
-  if (!name.empty() && adapters_.size() - (find("") != nullptr) >= kMostDurables)
+  if (!name.empty() && has_most_durables())
     return Error{Code::quota_exceeded, fmt::format("a connection may have {} durable subscriptions", kMostDurables)};
   auto adapter = SessionAdapter::open(client_, name, ack);
   if (!adapter) return adapter.error();

@@ -48,6 +48,8 @@ class Subscriptions {
   Result<Step> erase(const std::string& name, const Receipt& receipt);
   /// Returns the session name of a durable subscription, which is empty if the frame names none.
   Result<std::string> durable_name(const Frame& frame) const;
+  bool has_most_durables() const;
+  bool awaits_room_for_durable() const;
   Result<SessionAdapter*> open(const std::string& name, AckMode ack);
   SessionAdapter* find(const std::string& name) const;
   SessionAdapter* adapter_for(const Frame& frame) const;

@@ -140,10 +140,13 @@ void SessionOpener::work(TurnClock& clock) {
 void SessionOpener::finish(const Saved& open) {
   Session& session = *open.session;
   if (session.state != Session::State::opening) return;
-  wire::write(network_.output(session.connection->id), wire::Opened{.channel = session.channel,
-                                                                    .log = session.group->id(),
-                                                                    .taken = session.record().outcomes.taken,
-                                                                    .claim = open.claim});
+  wire::write(network_.output(session.connection->id),
+              wire::Opened{.channel = session.channel,
+                           .log = session.group->id(),
+                           .taken = session.record().outcomes.taken,
+                           .claim = open.claim,
+                           .takes_bookmark = session.record().rank != wire::kNoRank,
+                           .bookmark = session.record().bookmark});
   loader_.start(session, open.client_has, open.is_resuming);
 }
 

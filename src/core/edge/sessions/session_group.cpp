@@ -18,13 +18,13 @@ Instant SessionGroup::takes_events_until() const {
   return log_->lease() && std::ranges::any_of(attached_, is_served) ? log_->lease()->ends_at() : kNever;
 }
 
-void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets, bool has_left) {
+void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets, bool has_left, Bytes bookmark) {
   WEIR_CHECK(offsets && session.number() != 0 && session.group == this);
   if (last_offsets_ != offsets) {
     last_offsets_ = offsets;
     write(SessionTable::CurrentOffsets{*offsets});
   }
-  write(SessionTable::OffsetsReached{session.number(), has_left});
+  write(SessionTable::OffsetsReached{session.number(), has_left, bookmark});
   session.logged.edit() = offsets;
 }
 

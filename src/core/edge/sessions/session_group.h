@@ -40,9 +40,13 @@ class SessionGroup {
     wire::write(entry_, note);
   }
   /// Writes that the session's client has handled every event up to `offsets`.
-  void write_offsets(Session& session, const OffsetVector& offsets, bool has_left = false);
+  void write_offsets(Session& session, const OffsetVector& offsets, bool has_left = false, Bytes bookmark = {});
   /// Writes that the session's subscriber has left by itself. That holds until the session is next opened.
   void write_has_left(Session& session) { write_offsets(session, OffsetVector(session.logged()), /*has_left=*/true); }
+  /// Writes what a gateway's client has consumed beyond the session's offsets. See wire::Close.
+  void write_bookmark(Session& session, Bytes bookmark) {
+    write_offsets(session, OffsetVector(session.logged()), /*has_left=*/false, bookmark);
+  }
   /// Writes the cost of the session's filters, if that has changed.
   void write_cost(Session& session, Cost cost);
   /// Calls `saved` when all that has been written so far is saved. That also proves that this broker still led the

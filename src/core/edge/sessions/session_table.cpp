@@ -12,7 +12,7 @@ constexpr std::size_t kMostUnreadBytes = 48 << 10;
 std::size_t SessionTable::Session::bytes_held() const {
   std::size_t bytes = sizeof *this + selectors.bytes_held() + outcomes.refusals.capacity() * sizeof(Refusal);
   for (const Refusal& refusal : outcomes.refusals) bytes += refusal.message.capacity();
-  return bytes;
+  return bytes + bookmark.size();
 }
 
 const SessionTable::Session* SessionTable::find(std::string_view name) const {
@@ -42,6 +42,12 @@ void SessionTable::apply(const AboutOne& note) {
 void SessionTable::apply(Session& session, const OffsetsReached& note) {
   session.cursor = at_;
   session.has_left |= note.has_left;
+  if (!note.bookmark.empty()) session.bookmark = note.bookmark;
+}
+
+void SessionTable::apply(Session& session, const RequestsTaken& note) {
+  session.outcomes.take(note.through, note.answered);
+  if (!session.bookmark.empty()) std::string().swap(session.bookmark);
 }
 
 /// Removing a long filter does not fill its block, so its text would stay although its tenant has been refunded.
@@ -57,6 +63,7 @@ void SessionTable::apply(Session& session, const Ended& note) {
   session.cursor = nullptr;
   session.outcomes = {};
   session.selectors = {};
+  std::string().swap(session.bookmark);
   session.cost = {};
 }
 
@@ -143,7 +150,7 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
   if (!session.cursor) return;
   wire::write(out, CurrentOffsets{*session.cursor});
-  wire::write(out, OffsetsReached{number, session.has_left});
+  wire::write(out, OffsetsReached{number, session.has_left, session.bookmark});
 }
 
 /// Entries that come between two parts put and remove filters by id, so they are right whether or not that id has been

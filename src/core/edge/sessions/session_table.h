@@ -44,6 +44,8 @@ class SessionTable : public StateMachine {
     wire::Claim claim = wire::kNoClaim;
     wire::Rank rank = wire::kNoRank;
     bool has_left = false;  ///< Its last subscriber closed it or hung up, and so was not merely cut off.
+    /// See wire::Close. A change drops it, since the offsets then cover all that earlier processes were sent.
+    std::string bookmark;
 
     /// The memory that the record takes, at the group's primary and again at its backup.
     std::size_t bytes_held() const;
@@ -83,9 +85,10 @@ class SessionTable : public StateMachine {
   };
   struct OffsetsReached {
     static constexpr auto kType = Note::offsets_reached;
-    static constexpr int kFieldNumbers[] = {1, 2};
+    static constexpr int kFieldNumbers[] = {1, 2, 3};
     Number session;
     bool has_left = false;  ///< Its subscriber has closed it or hung up.
+    Bytes bookmark;         ///< If it is empty, the session keeps the one that it has.
   };
   struct FilterPut {
     static constexpr auto kType = Note::filter_put;
@@ -178,7 +181,7 @@ class SessionTable : public StateMachine {
   void apply(Session& session, const FilterPut& note) { session.selectors.put(note.id, note.selector); }
   void apply(Session& session, const FilterRemoved& note) { session.selectors.remove(note.id); }
   void apply(Session& session, const Refused& note) { session.outcomes.refusals.push_back(note.refusal); }
-  void apply(Session& session, const RequestsTaken& note) { session.outcomes.take(note.through, note.answered); }
+  void apply(Session& session, const RequestsTaken& note);
   void apply(Session& session, const FilterCost& note);
   void apply(Session& session, const LoadAttempts& note) { session.unfinished_loads = note.unfinished; }
   void apply(Session& session, const CrashReported& note) {

@@ -1,0 +1,26 @@
+# A durable STOMP consumer got acknowledged messages again after a clean DISCONNECT
+
+**How it showed.** A worker with `ack:client` took 10 messages of a backlog of 100, acknowledged them, and got the RECEIPT for its
+DISCONNECT. Every later connection was given the same 10.
+
+**Cause.** Brokers store progress only at checkpoints, which are about 32 KiB of events apart. If a message before the next checkpoint
+was unacknowledged, the gateway dropped the session, and with it all ACKs since the last one.
+
+**Fix.** The gateway closes such a session with a [bookmark](../../docs/wire.md#ranks): the last event consumed from each publisher. It is
+saved in the session's record before the RECEIPT is sent. The next connection, at any broker, skips what it covers. The bookmark is
+dropped when that connection's SUBSCRIBE takes effect, since the offsets then cover it.
+
+**Test.** `test_what_was_acknowledged_before_a_disconnect_does_not_come_again_at_any_broker` in `tests/end_to_end/stomp_test.py` failed
+before the fix. The parts have `Stomp.MessagesThatWereAcknowledgedBetweenTwoCheckpoints...`, `EdgeTest.ABookmarkCloses...` and `Bookmark.*`.
+
+**Cost.** Close, Opened and the note `OffsetsReached` have new optional fields. A broker of an earlier build ignores them, and its sessions repeat as before.
+A record may hold 16 KiB more, which counts toward no quota. Such a DISCONNECT now waits for one saved entry, and gets an ERROR if that takes 20 s.
+The gateway updates a map for each acknowledged message.
+
+**What is left.** Messages can still repeat if the ACKs since the last checkpoint were for more publishers than fit in 16 KiB
+(`Bookmark.DoesNotYetHoldEveryPublisher`), or if the session's disk has no room at all.
+
+**What was rejected.** A Confirm that names an offset, or more checkpoints, would not do: all the events of one log entry have the same
+offset, and a batch of 100 is one entry. Keeping the marks in the gateway's memory would help only at the same broker.
+
+**Found by** an independent tester of the clients.

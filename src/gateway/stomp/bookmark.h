@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "base/buffer.h"
+
+namespace weir::stomp {
+
+/// The number of the last event that a durable subscription's client has consumed from each publisher. Brokers store
+/// progress only at checkpoints, so this is what lets a later connection resume between two of them (see wire::Close).
+///
+/// It has room only for the publishers that were heard from most recently. Forgetting one can cause repeats, but no
+/// loss.
+class Bookmark {
+ public:
+  /// Whatever is malformed is left out.
+  static Bookmark decode(Bytes encoded);
+  /// Encodes this, and then as much as fits of what `earlier` says about other publishers.
+  std::string encode_with(const Bookmark& earlier) const;
+
+  /// The client has consumed the message PUBLISHER:NUMBER, and all that it was sent before it.
+  void add(Bytes message_id);
+  bool covers(Bytes publisher, std::uint64_t number) const;
+
+  bool empty() const { return marks_.empty(); }
+  /// Roughly the memory that it takes.
+  std::size_t bytes() const { return marks_.size() * 96 + name_bytes_; }
+
+ private:
+  struct Mark {
+    std::uint64_t number = 0;
+    std::uint64_t added = 0;  ///< It is higher for a more recent one.
+  };
+
+  std::map<std::string, Mark, std::less<>> marks_;
+  std::uint64_t last_added_ = 0;
+  std::size_t name_bytes_ = 0;
+};
+
+}  // namespace weir::stomp
