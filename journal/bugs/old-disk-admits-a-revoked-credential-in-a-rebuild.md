@@ -19,7 +19,7 @@ Tenants are now carried over by the same rule as names.
 linked to a broker that cannot do its part, it refuses the operator too, and logs `credentials_unchecked` with that broker's name. Brokers that have not restarted admit whom they did before.
 
 **What is still open.** If the broker's disk and etcd are both from before the revocation of one of the operator's own credentials, and every broker that knows of it is down or cut off from both, that credential is accepted
-until one of them returns (`StartedWithoutEtcd.ExpectedToFailTheOperatorsRevocationHolds...`). Everything that the broker can see is then just as if there had been no revocation and those brokers were lost for good, in
+until one of them reaches etcd (`StartedWithoutEtcd.ExpectedToFailTheOperatorsRevocationHolds...`). Everything that the broker can see is then just as if there had been no revocation and those brokers were lost for good, in
 which case it must obey the credential. So no rule at the broker can tell the two apart.
 
 **What failed.** Nothing was undone. Reading only the new generation would have left a gap: a running broker that is slow to do its part, or cannot reach etcd, has not written the revocation there yet.

@@ -131,6 +131,7 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
                         const std::function<Moment()>& now, std::function<void(Result<json::object>)> reply) {
   const std::string action = text(request, "action"), name = text(request, "name");
   if (action == "list") {
+    if (!tenants.has_used_directory()) return reply(kUnreachable);
     json::array all;
     for (const auto& [_, account] : accounts) all.push_back(describe(account));
     return reply(json::object{{"tenants", std::move(all)}});

@@ -26,6 +26,15 @@ void Guard::release_provisional_reads() {
   // This wait is for a broker that reaches etcd but not this one. It needs time to notice a loss and do its part.
   const Duration waited = context_.clock.now - waiting_since_;
   if (waited < context_.settings.failback_delay) return;
+  // A broker of another cluster shows that the empty disk and the empty etcd are a loss. It may know of revocations,
+  // but cannot be asked.
+  if (is_founding_ && peers_.has_met_another_cluster()) {
+    if (std::exchange(has_reported_unheard_, true)) return;
+    return context_.telemetry.notice(
+        "credentials_unchecked",
+        "nobody is admitted here, because a broker has the data of an earlier cluster; let "
+        "that broker reach etcd, or stop it and restart this one");
+  }
   if (unheard.empty()) return provisional_.release_all(true);
   if (rebuild_ && waited >= 2 * context_.settings.failback_delay && !std::exchange(has_reported_unheard_, true)) {
     context_.telemetry.notice(

@@ -30,6 +30,10 @@ class TenantRegistry {
   /// Reads the operator's record about once a second until an ordinary answer has come. Call it at each housekeeping.
   void do_housekeeping(Instant now);
 
+  /// False until the directory has given an ordinary answer. Until then this broker knows of no tenant but the
+  /// operator.
+  bool has_used_directory() const { return is_operator_certain_; }
+
   /// Null if the credential is not known here, which may only mean that this broker is behind.
   Account* recognise(std::string_view credential);
   /// Checks a credential, asking the directory if it is well formed but not known here. If the directory cannot be

@@ -163,6 +163,35 @@ TEST_F(StartedWithoutEtcd, ABrokerWaitsForOneInReachThatHasYetToPutBackWhatItKno
   EXPECT_TRUE(get_in(kSecond));
 }
 
+TEST_F(StartedWithoutEtcd, AnEmptyDiskDoesNotBringBackTheFirstCredentialWhileBrokersWithDataAnswer) {
+  replace_the_operators_credential();
+  broker("a1").crash();
+  broker("a1").drive().damage(Damage::emptied);
+  cluster().cut({&broker("a2").host(), &broker("a3").host()}, {&cluster().etcd().host()});
+  cluster().etcd().lose_data();
+  broker("a1").start();
+  EXPECT_FALSE(get_in(kFirst));
+
+  cluster().network().heal_all();
+  until_etcd_is_in_use();
+  EXPECT_FALSE(get_in(kFirst));
+  EXPECT_TRUE(get_in(kSecond));
+}
+
+TEST_F(StartedWithoutEtcd, TenantsAreNotListedWhileOnlyTheOperatorIsKnown) {
+  const auto list = [&] { return cluster().ask(broker("a1"), R"({"op":"tenant","action":"list"})"); };
+  add_staff();
+  for (Machine* machine : cluster().machines()) machine->crash();
+  broker("a1").start();
+  ASSERT_TRUE(get_in(kFirst));
+  EXPECT_THAT(list(), HasSubstr("etcd did not answer"));
+
+  broker("a2").start();
+  until_etcd_is_in_use();
+  pass(3s);
+  EXPECT_THAT(list(), HasSubstr("staff"));
+}
+
 TEST_F(StartedWithoutEtcd, ARevokedCredentialIsPutOutOnceABrokerThatKnowsBetterReturns) {
   restore_a1_from_before_the_revocations();
   for (const char* name : {"a2", "a3"}) broker(name).crash();
