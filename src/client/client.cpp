@@ -196,7 +196,7 @@ Error Client::delete_existing_session(std::string name, Timeout timeout) {
   if (name.empty()) return {Code::invalid_name, "a session's name cannot be empty"};
   Call call(driver_);
   SessionChannel& channel = call.core().open_session({.name = std::move(name)});
-  channel.erase();
+  channel.erase_by_name();
   Error outcome = call.wait_for_end(channel, timeout);
   if (channel.search.found_no_session) outcome = {Code::no_such_session, "there is no session of that name"};
   call.core().release(channel);

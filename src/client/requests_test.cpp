@@ -226,6 +226,13 @@ TEST_F(Subscribing, GoesOnDeliveringAndConfirmingThroughAGracefulCloseAndAFailov
   EXPECT_EQ(told(), (Lines{"s gets p:1 for 1", "ended closed with 0 unanswered"}));
 }
 
+TEST_F(Subscribing, ASessionThatDeletesItselfSaysThatANameWithASlashIsItsOwn) {
+  auto& desk = session("acme/s");
+  open_at_a();
+  desk.erase();
+  EXPECT_EQ(harness.heard("a"), (Lines{"close 1", "open 2 acme/s resuming erase own"}));
+}
+
 TEST_F(Subscribing, AnUnnamedSessionDeletesItselfWhenClosed) {
   auto& desk = session("");
   open_at_a();

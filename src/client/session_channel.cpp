@@ -33,6 +33,7 @@ void SessionChannel::set_intent(Intent intent) {
 wire::Open SessionChannel::open_message() const {
   wire::Open open = Channel::open_message();
   open.erase = search.erasing;
+  open.is_own_name = open.erase && is_own_name_ && open.name.find('/') != open.name.npos;
   return open;
 }
 

@@ -16,6 +16,11 @@ class SessionChannel final : public Channel {
   Queued change(ChangeOp op, SubscriptionId id, Bytes filter, Tag tag = 0);
   /// Stops delivering, and deletes the session from the brokers. It then ends with Code::closed.
   void erase() { set_intent(Intent::erase); }
+  /// The same, but an administrator's name for the session may be TENANT/NAME.
+  void erase_by_name() {
+    is_own_name_ = false;
+    erase();
+  }
 
   // ---- For the core ----
 
@@ -37,6 +42,7 @@ class SessionChannel final : public Channel {
   Listener& listener_;
   bool temporary_;
   bool close_sent_ = false;
+  bool is_own_name_ = true;
   std::function<void(const ChangeAnswer&)> on_answer_;
 };
 

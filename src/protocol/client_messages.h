@@ -122,6 +122,8 @@ struct Open {
   /// nothing unless that is still the name's claim.
   Claim claim = kNoClaim;
   Rank rank = kNoRank;  ///< If it has one, the request is fenced once a higher rank has opened the name.
+  /// With `erase`: the session is the sender's own, even if it is an administrator and the name looks like TENANT/NAME.
+  bool is_own_name = false;
 };
 
 struct Publish {

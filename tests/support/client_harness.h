@@ -138,9 +138,9 @@ class Harness final : public Network {
   }
 
   static std::string describe(const wire::Open& open) {
-    return fmt::format("open {} {}{}{}{}{}", open.channel, open.name, open.resuming ? " resuming" : "",
+    return fmt::format("open {} {}{}{}{}{}{}", open.channel, open.name, open.resuming ? " resuming" : "",
                        open.answered ? fmt::format(" after {}", open.answered) : "", open.erase ? " erase" : "",
-                       open.rank ? fmt::format(" rank {}", open.rank) : "");
+                       open.rank ? fmt::format(" rank {}", open.rank) : "", open.is_own_name ? " own" : "");
   }
   static std::string describe(const wire::Publish& publish) {
     std::uint64_t last = publish.first - 1;

@@ -45,6 +45,27 @@ TEST_F(ATenant, WritesNothingByDeletingSessionsThatDoNotExist) {
   EXPECT_EQ(etcd().revision(), before);
 }
 
+/// The parameter says whether it has heard that the session is open.
+class AnAdministrator : public ATenant, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, AnAdministrator, testing::Bool());
+
+TEST_P(AnAdministrator, ThatDeletesItsOwnSessionIsNotTakenToMeanAnothers) {
+  secure.set_terms("acme", R"(,"rights":["subscribe","administer"])");
+  open("rival", Role::subscriber, "algo");
+  RawConnection& connection = *open("acme", Role::subscriber, "rival/algo").connection;
+  const wire::Channel channel = connection.new_channel();
+  connection.send(wire::Open{.channel = channel,
+                             .role = Role::subscriber,
+                             .name = "rival/algo",
+                             .instance = 1,
+                             .resuming = GetParam(),
+                             .erase = true,
+                             .is_own_name = !GetParam()});
+  secure.world().run_for(2s);
+  EXPECT_TRUE(etcd().keys().contains("sessions/rival/algo"));
+  EXPECT_FALSE(etcd().keys().contains("sessions/acme/rival/algo"));
+}
+
 TEST_F(ATenant, ThatFloodsEveryBrokerGetsOneQuotaInAllAndIsToldWhyWhileARivalGoesOn) {
   secure.set_terms("acme", R"(,"lookups_per_second":20)");
   std::vector<RawConnection*> connections;

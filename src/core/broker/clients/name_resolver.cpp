@@ -22,8 +22,10 @@ Result<std::string> cluster_name(const Account& account, const wire::Open& open)
     if (!rights.publish) return Error{Code::forbidden, account.name + " has no right to publish"};
     return account.publisher_name(open.name);
   }
-  // An administrator may delete TENANT/NAME, but not even an administrator may open it.
-  if (open.erase && rights.administer && open.name.find('/') != open.name.npos) return std::string(open.name);
+  // An administrator may delete TENANT/NAME, but not even an administrator may open it. So a name that the sender
+  // has had open is its own.
+  const bool may_be_anothers = open.erase && !open.resuming && !open.is_own_name;
+  if (may_be_anothers && rights.administer && open.name.find('/') != open.name.npos) return std::string(open.name);
   if (!rights.subscribe) return Error{Code::forbidden, account.name + " has no right to subscribe"};
   return account.session_name(open.name);
 }
