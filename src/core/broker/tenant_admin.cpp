@@ -152,6 +152,9 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
       return outdated;
     if (Error expired = check_moment(request, now()); expired.code != Code::ok) return expired;
     const Error error = apply(tenant, request);
+    // The order that lifts the limit would need a connection itself.
+    if (name == kOperator && request.contains(kConnections.key) && tenant.quotas.most.connections != 0)
+      return invalid("a limit on the operator's connections could lock it out");
     const bool is_lockout = name == kOperator && (tenant.hashes.empty() || !tenant.rights.administer);
     return error.code == Code::ok && is_lockout ? invalid("the operator must keep a credential, and administer")
                                                 : error;

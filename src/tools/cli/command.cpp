@@ -30,6 +30,11 @@ int run_to_the_end(const std::function<int()>& action) {
   }
 }
 
+std::string without_leading_zeros(std::string number) {
+  while (number.size() > 1 && number[0] == '0' && number[1] >= '0' && number[1] <= '9') number.erase(0, 1);
+  return number;
+}
+
 }  // namespace
 
 struct Command::Program {
@@ -39,6 +44,11 @@ struct Command::Program {
 
 Option& Option::required() {
   option_.required();
+  return *this;
+}
+
+Option& Option::not_empty() {
+  option_.check([](const std::string& text) { return text.empty() ? "must not be empty" : std::string(); });
   return *this;
 }
 
@@ -74,6 +84,9 @@ Option& Option::range(double least, double most) {
 
 Option Command::add_option(const std::string& name, Target target, const std::string& help) {
   CLI::Option* option = std::visit([&](auto* value) { return app_.add_option(name, *value, help); }, target);
+  // CLI11 would read an empty number as zero, which often means no limit, and one with a leading zero as octal.
+  if (std::visit([](auto* value) { return std::is_arithmetic_v<std::remove_pointer_t<decltype(value)>>; }, target))
+    Option(*option->transform(without_leading_zeros)).not_empty();
   if (!std::holds_alternative<std::vector<std::string>*>(target)) {
     option->capture_default_str();
   } else if (!option->get_positional()) {

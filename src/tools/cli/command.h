@@ -36,6 +36,8 @@ class Option {
   explicit Option(CLI::Option& option) : option_(option) {}
 
   Option& required();
+  /// For a string whose absence has a meaning. An empty one is likelier to be a script's unset variable.
+  Option& not_empty();
   Option& one_of(std::vector<std::string> choices);
   Option& range(double least, double most);
   /// For a list: also splits each value at commas.

@@ -65,7 +65,9 @@ void declare_terms(Command& command, TenantFlags& flags) {
   command.option("--rights", flags.rights, "What it may do")
       .comma_separated()
       .one_of({"publish", "subscribe", "administer", "public-names"});
-  command.option("--entitlement", flags.entitlement, "All that it may receive and publish").value_name("FILTER");
+  command.option("--entitlement", flags.entitlement, "All that it may receive and publish")
+      .value_name("FILTER")
+      .not_empty();
   for (const auto& [option, field, help] : kQuotaFlags) {
     flags.quotas[field] = -1;
     command.option(option, flags.quotas[field], fmt::format("{}; 0 for no limit, -1 to leave it", help)).range(-1, 1e9);
@@ -223,7 +225,7 @@ void declare_issue(Command command) {
 
 void declare_revoke(Command command) {
   TenantFlags& flags = declare_tenant(command);
-  command.option("ID", flags.id, "One credential, as weir tenant list shows it (default: all)");
+  command.option("ID", flags.id, "One credential, as weir tenant list shows it (default: all)").not_empty();
   command.examples("weir tenant revoke acme\nweir tenant revoke acme 5f3a09c1");
   command.run([&] { return change(flags, "revoke"); });
 }
