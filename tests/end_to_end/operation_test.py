@@ -107,6 +107,19 @@ class PlanAndNode(WeirTest):
     def start_node(self, host):
         return self.spawn(WEIR, "node", "--plan", self.folder / "plan", "--host", host, "--data", self.folder / host)
 
+    def test_planning_again_keeps_the_base_port(self):
+        # etcd's ports are given, since a plan that moves etcd is refused anyway.
+        inventory, described = self.folder / "sites.toml", self.folder / "plan" / "cluster.json"
+        inventory.write_text('site = [{name = "a", brokers = ["127.7.1.{1..3}"], etcd = ["127.7.1.{1..3}:2379"]}]')
+        again = ["plan", inventory, "--out", self.folder / "plan", "--insecure"]
+        self.assertEqual(weir(*again, "--base-port", 9000).returncode, 0)
+        before = described.read_text()
+        for _ in range(2):
+            self.assertEqual(weir(*again).returncode, 0)
+            self.assertEqual(described.read_text(), before)
+        self.assertEqual(weir(*again, "--base-port", 0).returncode, 0)
+        self.assertNotEqual(described.read_text(), before)
+
     def test_machines_start_in_any_order_and_more_can_join(self):
         self.plan(["127.7.2.1"])
         lonely = self.brokers["east-2"]  # The one with no etcd beside it.

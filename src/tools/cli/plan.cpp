@@ -11,7 +11,7 @@ namespace {
 
 struct Arguments {
   std::string inventory, folder;
-  std::uint16_t port = 0;
+  int port = -1;
   deploy::Flags flags;
   /// Plans a cluster without security, and sets server::Config::insecure, whose comment has the gain and the risk. Use
   /// it only where everybody on the network is trusted (journal/security.md).
@@ -19,14 +19,15 @@ struct Arguments {
 };
 
 int run(const Arguments& arguments) {
-  auto inventory = deploy::read_inventory(deploy::Table::load(arguments.inventory), arguments.port);
-  if (!inventory) return fail(inventory.error());
   std::optional<deploy::Inventory> earlier;
   if (deploy::Plan::exists(arguments.folder)) {
     const auto read = deploy::Plan::read(arguments.folder);
     if (!read) return fail(read.error());
     earlier = *read;
   }
+  const int port = arguments.port >= 0 ? arguments.port : earlier ? earlier->port_by_flag : 0;
+  auto inventory = deploy::read_inventory(deploy::Table::load(arguments.inventory), static_cast<std::uint16_t>(port));
+  if (!inventory) return fail(inventory.error());
   if (const auto error = deploy::apply(arguments.flags, earlier, *inventory)) return fail(*error);
   if (arguments.insecure) inventory->security = deploy::Inventory::Security::none;
 
@@ -58,8 +59,8 @@ const Registration registration("plan", "Write every machine's configuration fro
       .required()
       .value_name("DIR");
   command.option("--data", arguments.flags.data, "Where each machine keeps its data").value_name("DIR");
-  command.option("--base-port", arguments.port, "The client port; 0 leaves it to the inventory")
-      .range(0, deploy::kHighestBasePort);
+  command.option("--base-port", arguments.port, "The client port; 0 leaves it to the inventory, -1 as it was")
+      .range(-1, deploy::kHighestBasePort);
   command.option("--etcd", arguments.flags.etcd_program, "The etcd program on those machines").value_name("PATH");
   command.option("--set", arguments.flags.settings, "A setting for every broker; may be repeated")
       .value_name("NAME=VALUE");

@@ -143,6 +143,8 @@ Result<Inventory> read_inventory(Table file, std::uint16_t port) {
   inventory.data = file.text("data", inventory.data);
   inventory.etcd_program = file.text("etcd_program", inventory.etcd_program);
   const std::uint16_t port_in_file = file.integer("port", 1, kHighestBasePort, server::kDefaultPort);
+  const std::uint16_t port_by_flag = file.integer("port_by_flag", 0, kHighestBasePort, 0);
+  inventory.port_by_flag = port != 0 ? port : port_by_flag;
   if (port == 0) port = port_in_file;
   for (Table& machine : file.tables("machine")) read_machine(machine, inventory);
   for (Table& site : file.tables("site")) read_site(site, port, inventory);
@@ -189,6 +191,7 @@ std::string to_toml(const Inventory& inventory) {
   std::string text = fmt::format("cluster = {}\ndata = {}\netcd_program = {}\n", quote(inventory.cluster),
                                  quote(inventory.data.string()), quote(inventory.etcd_program));
   text += fmt::format("security = {}\n", quote(kSecurityNames[raw(inventory.security)]));
+  if (inventory.port_by_flag != 0) text += fmt::format("port_by_flag = {}\n", inventory.port_by_flag);
   if (!inventory.set_by_flag.empty())
     text += fmt::format("set_by_flag = {}\n", quote_all({inventory.set_by_flag.begin(), inventory.set_by_flag.end()}));
   for (std::uint32_t site = 0; site < inventory.sites.size(); ++site) {

@@ -30,6 +30,7 @@ struct Inventory {
   Shape shape;
   Overrides settings;
   std::set<std::string> set_by_flag;  ///< The names of the settings that came from `weir plan --set`.
+  std::uint16_t port_by_flag = 0;     ///< What `weir plan --base-port` gave, if anything.
 
   std::string name_of_etcd(std::size_t index) const { return "etcd-" + std::to_string(index + 1); }
 
