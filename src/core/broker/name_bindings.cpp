@@ -6,10 +6,14 @@
 namespace weir {
 namespace {
 
-std::uint32_t reset_count_of(LogId log, const Membership& membership, const directory::LocalCopy& known) {
+/// Returns a count below the placement's if the copy may be from before the log was last restarted from nothing. Its
+/// sessions were lost then, and only a binding with a lower count tells their owners so.
+std::uint32_t reset_count_of(LogId log, Offset head, const Membership& membership, const directory::LocalCopy& known) {
   const auto found = known.values().find(Placements::key_of(membership, log));
   if (found == known.values().end()) return 0;
-  return decode_directory_value<Placement>(found->second.bytes).value_or(Placement{}).reset_count;
+  const Placement placement = decode_directory_value<Placement>(found->second.bytes).value_or(Placement{});
+  const bool may_predate_reset = placement.reset_count > 0 && epoch_of(head) + kEpochsSkippedByForce <= placement.epoch;
+  return placement.reset_count - may_predate_reset;
 }
 
 }  // namespace
@@ -19,7 +23,8 @@ std::optional<directory::Entries> bindings_in(const Logs& logs, const Membership
   if (!logs.has_replicas_for_all_found()) return std::nullopt;
   directory::Entries bindings;
   for (const auto& [log, replica] : logs.replicas()) {
-    const std::string binding = encode_directory_value(NameBinding{log, reset_count_of(log, membership, known)});
+    const std::uint32_t reset_count = reset_count_of(log, replica->local_log().head(), membership, known);
+    const std::string binding = encode_directory_value(NameBinding{log, reset_count});
     if (membership.is_stream(log)) {
       // A publisher stays in one stream for life, so any revision will do.
       for (const auto& [name, publisher] : static_cast<const PublisherTable&>(replica->state_machine()).publishers())
