@@ -27,7 +27,7 @@ json::array logs_of(Roles& roles) {
                     {"in_sync", status.settled},
                     {"state", status.state},
                     {"head", local_log.head()},
-                    {"saved", local_log.saved()},
+                    {"saved", replica->copy_state().saved},
                     {"recoverable", replica->flaw_in_copy().empty()},
                     {"fetching", replica->is_fetching_history()},
                     {"trimmed", local_log.trimmed()},

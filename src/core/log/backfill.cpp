@@ -64,24 +64,26 @@ Link Backfill::choose_whom_to_ask(std::array<BrokerId, 2> holders) {
   const Context& context = storage_.services().context;
   Peers& peers = storage_.services().peers;
   bool is_dialling = false;
-  const auto first_that_may_have_it = [&](std::vector<BrokerId> brokers) {
+  const auto first_that_may_have_it = [&](std::vector<BrokerId> brokers, bool awaits_retired) {
     std::stable_partition(brokers.begin(), brokers.end(),
                           [&](BrokerId broker) { return !peers.disk_of(broker).is_slow(); });
     for (const BrokerId broker : brokers) {
       if (broker == context.cluster.self || !context.cluster.membership.has(broker) || was_refused_by(broker)) continue;
       if (const Link link = peers.reach_by_any_path(broker)) return link;
-      is_dialling |= !context.cluster.membership[broker].retired && !peers.is_down(broker);
+      is_dialling |= (awaits_retired || !context.cluster.membership[broker].retired) && !peers.is_down(broker);
     }
     return Link{};
   };
   // If it took a search to find the last entries, the next are probably in the same place.
-  if (const Link link = first_that_may_have_it({found_on_, holders[0], holders[1]}); link || is_dialling) return link;
+  if (const Link link = first_that_may_have_it({found_on_, holders[0], holders[1]}, /*awaits_retired=*/false);
+      link || is_dialling)
+    return link;
 
-  // Any broker may have been a backup for a while, and have the only other copy of what was saved then.
+  // Any broker may have been a backup for a while, and have the only other copy of what was saved then. That
+  // includes one that has been retired since, and runs again.
   std::vector<BrokerId> everyone;
-  for (std::uint32_t id = 0; id < context.cluster.membership.members.size(); ++id)
-    if (!context.cluster.membership[BrokerId{id}].retired) everyone.push_back(BrokerId{id});
-  if (const Link link = first_that_may_have_it(std::move(everyone)); link || is_dialling) {
+  for (std::uint32_t id = 0; id < context.cluster.membership.members.size(); ++id) everyone.push_back(BrokerId{id});
+  if (const Link link = first_that_may_have_it(std::move(everyone), /*awaits_retired=*/true); link || is_dialling) {
     found_on_ = link ? link.peer : kNoBroker;
     return link;
   }
@@ -103,7 +105,11 @@ bool Backfill::was_refused_by(BrokerId holder) const {
 
 void Backfill::on(Link from, const Fetch& fetch) {
   LocalLog& local_log = storage_.local_log();
-  Fetched reply{storage_.id(), local_log.trimmed()};
+  // A recovery from nothing trims all the old log, which holds for nobody else until the directory has recorded it.
+  const Offset trimmed = local_log.trimmed();
+  const bool is_only_ours =
+      count_of(trimmed) == 0 && epoch_of(trimmed) > storage_.services().placements.of(storage_.id()).epoch;
+  Fetched reply{storage_.id(), is_only_ours ? 0 : trimmed};
   // Entries that we have set aside will do too. They may be cut off from our head by damage of our own.
   if (const EntryIndex* run = local_log.run_with(fetch.offset)) {
     const LogServices& services = storage_.services();

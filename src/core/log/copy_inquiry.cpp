@@ -19,7 +19,6 @@ bool CopyInquiry::work(const Placement& placement) {
   for (std::uint32_t id = 0; id < membership.members.size(); ++id) {
     const BrokerId broker{id};
     if (broker == context_.cluster.self || answers_.contains(broker)) continue;
-    if (membership[broker].retired && !placement.names(broker)) continue;
     const Link link = peers_.reach_by_any_path(broker);
     if (link && std::exchange(asked_[broker], link) != link)
       peers_.send(link, PlacementUpdate{log_, placement, question_});

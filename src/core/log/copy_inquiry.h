@@ -8,9 +8,9 @@
 
 namespace weir {
 
-/// Asks every other broker about its copy of a log, before an operator's order to recover that log is obeyed. `weir
-/// recover` compares the copies too, but an order may come from another program, or a holder may have returned since. A
-/// Replica owns one for each order that is waiting.
+/// Asks every other broker, retired or not, about its copy of a log, before an operator's order to recover that log is
+/// obeyed. `weir recover` compares the copies too, but an order may come from another program, or a holder may have
+/// returned since. A Replica owns one for each order that is waiting.
 class CopyInquiry {
  public:
   explicit CopyInquiry(ReplicaStorage& storage);

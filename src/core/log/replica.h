@@ -89,6 +89,8 @@ class Replica {
   void compare_copies(bool empty, std::function<void(const Error&)> done);
   /// Says why the log cannot be forced to go on from this broker's copy. It is empty if it can.
   std::string flaw_in_copy() const;
+  /// What this copy has of the log, for those who compare copies.
+  replication::CopyState copy_state() const;
   /// Whether we hold the log, and lack entries that a broker in reach may yet supply.
   bool is_fetching_history() const;
   /// Whether this broker has nothing more to do with the log.
@@ -180,7 +182,7 @@ class Replica {
   Offset last_needed() const;
   bool is_last_entry_spoiled_on_both(const replication::CopyReport& theirs) const;
   void advance_inquiries();
-  replication::CopyState copy_state() const;
+  bool has_unrecorded_restart() const;
   void check_invariants() const;
 
   // Changes of placement (replica.cpp).

@@ -193,9 +193,10 @@ bool Replica::is_last_entry_spoiled_on_both(const CopyReport& theirs) const {
 void Replica::on(Link, const DiscardCopy& discard) {
   const bool is_spare = !placement_.names(context_.cluster.self) && !follower() && !is_trusted();
   // A copy with entries of a later epoch is kept: the sender may have been deposed, with us as the new backup, although
-  // neither of us knows it yet.
-  if (!is_spare || discard.placement.revision != placement_.revision || epoch_of(local_log().head()) > placement_.epoch)
-    return;
+  // neither of us knows it yet. Of a recovery, the directory can tell us that it never took effect.
+  const bool is_abandoned = has_unrecorded_restart() && placements_.read_at(id()) > changed_at_;
+  const bool may_be_newer = epoch_of(local_log().head()) > placement_.epoch && !is_abandoned;
+  if (!is_spare || discard.placement.revision != placement_.revision || may_be_newer) return;
   storage_.discard();
   proposal_tokens_.clear();  // An empty copy must not be trusted, even if such a placement appears later.
 }
@@ -234,6 +235,11 @@ void Replica::on(Link from, const Invite& invite) {
   if (follows_another_than(from.peer)) source_lock_.on_source_changed(context_.clock.now, context_.settings.heartbeat);
   if (follower()) peers_.send(follower()->link(), Unpair{id(), follower()->replication_id(), placement_});
   if (invite.forced) proposal_tokens_.clear();
+  // Its marks of what is saved and trimmed may lie beyond all the source's entries, and a forced source has every one.
+  if (invite.forced && has_unrecorded_restart()) {
+    storage_.abandon_incoming_snapshot();
+    storage_.discard();
+  }
   // Trust that rests only on an operator's order ends when we give way to another source.
   const bool trusted = is_trusted() && !forced_reset_count();
   enter<Following>(Cause::invited, storage_, from, invite, is_same_process_, trusted);
@@ -278,11 +284,26 @@ bool Replica::is_fetching_history() const {
   return placement_.names(context_.cluster.self) && lacks_entries && !backfill_.has_asked_everyone();
 }
 
+/// Whether our head only marks where a recovery would start the log afresh, and no placement has come of that. The
+/// holders may have returned and gone on in their own, far lower epochs, so that head says nothing of the log.
+bool Replica::has_unrecorded_restart() const {
+  const Offset head = local_log().head();
+  return placement_.revision != 0 && !placement_.names(context_.cluster.self) && local_log().furthest() == head &&
+         epoch_of(head) > placement_.epoch + kEpochsSkippedByForce / 2 &&
+         epoch_of(local_log().newest_below(head)) < epoch_of(head);
+}
+
 CopyState Replica::copy_state() const {
-  return {
-      local_log().head(),         local_log().saved(),    placement_.names(context_.cluster.self) && status().complete,
-      is_fetching_history(),      flaw_in_copy().empty(), std::max(local_log().furthest(), local_log().spoiled()),
-      local_log().history_bytes()};
+  const LocalLog& ours = local_log();
+  if (has_unrecorded_restart())
+    return {.head = ours.head(), .newest = ours.newest_below(ours.head()), .history_bytes = ours.history_bytes()};
+  return {.head = ours.head(),
+          .saved = ours.saved(),
+          .is_working = placement_.names(context_.cluster.self) && status().complete,
+          .is_fetching = is_fetching_history(),
+          .is_recoverable = flaw_in_copy().empty(),
+          .newest = std::max(ours.furthest(), ours.spoiled()),
+          .history_bytes = ours.history_bytes()};
 }
 
 void Replica::compare_copies(bool empty, std::function<void(const Error&)> done) {
@@ -347,7 +368,11 @@ Error Replica::force(bool empty) {
   may_skip_lost_entries_ = !is_state_lost || salvage.is_possible();
   salvage_.reset();
   // The new log begins above every offset of the old one, so a reader of the old log finds a gap before it.
-  const Offset newest = std::max(ours.newest, salvage.newest());
+  Offset newest = std::max(ours.newest, salvage.newest());
+  for (const auto& [broker, copy] : copies)
+    if (is_plausible(copy.head)) newest = std::max(newest, copy.head);
+  // An earlier recovery from nothing has left no entry, but would make all that we fetch seem trimmed.
+  if (has_unrecorded_restart() && local_log().trimmed() == local_log().head()) storage_.discard();
   const Epoch fresh_epoch = std::max(placement_.epoch, epoch_of(newest)) + kEpochsSkippedByForce;
   if (salvage.is_possible()) {
     salvage_.emplace(std::move(salvage));

@@ -24,9 +24,11 @@ std::vector<Offset> epoch_ends_of(const LocalLog& local_log, const std::vector<O
 }
 
 Salvage::Salvage(ReplicaStorage& storage, Placement placement, const std::map<BrokerId, replication::CopyState>& copies)
-    : storage_(storage),
-      placement_(std::move(placement)),
-      known_{0, placement_.saved, storage.local_log().saved_and_applied()} {
+    : storage_(storage), placement_(std::move(placement)), known_{0, placement_.saved} {
+  // It is beyond the newest entry if it is only the start of a recovery that was never recorded.
+  if (const Offset applied = storage.local_log().saved_and_applied();
+      applied <= copies.at(storage.services().context.cluster.self).newest)
+    known_.insert(applied);
   for (const auto& [holder, copy] : copies)
     if (is_plausible(copy.saved) && is_plausible(copy.newest)) known_.insert(copy.saved);
   is_placement_last_ = placement_.revision != 0 && epoch_of(newest()) <= placement_.epoch;

@@ -1,0 +1,175 @@
+// Copies on brokers that no longer hold a log, or never did. A recovery must use what they have, and nobody may be
+// misled by them.
+
+#include "admin/status/recovery_check.h"
+#include "tests/sim/nodes/status.h"
+#include "tests/sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+constexpr const char* kStartAfresh = R"({"op":"recover","log":"stream-0","empty":true})";
+
+class StaleCopy : public Story {
+ protected:
+  /// Leaves a session that is away, and is owed every event.
+  void SetUp() override {
+    begin();
+    absent = &subscriber("absent");
+    acknowledged(absent->subscribe(1, everything()));
+    absent->app().kill();
+    publish(40);
+  }
+  void publish(int count) {
+    Publisher& feed = publisher(fmt::format("feed{}", owed.size()), "a4");
+    for (const std::uint64_t serial : publish_bulk(feed, "red", count)) owed.push_back(serial);
+    feed.app().kill();
+  }
+  std::array<Machine*, 2> holders_of(const std::string& log) {
+    return {&holder(log, "primary"), &holder(log, "backup")};
+  }
+  void wipe(std::array<Machine*, 2> holders) {
+    absent->life().may_end_with = Code::data_lost;
+    for (Machine* gone : holders) gone->crash();
+    for (Machine* gone : holders) gone->drive().damage(Damage::emptied);
+    for (Machine* gone : holders) gone->start();
+  }
+  void expect_every_event_and_then_a_loss() {
+    Subscriber& back = successor(*absent);
+    EXPECT_EQ(ending_of(back), Code::data_lost);
+    EXPECT_EQ(back.received(), owed);
+  }
+
+  Subscriber* absent = nullptr;
+  std::vector<std::uint64_t> owed;
+};
+
+TEST_F(StaleCopy, OnARetiredBrokerSuppliesItsEventsToARecovery) {
+  backup().crash();
+  command(broker("b2"), R"({"op":"drain","broker":"a2","state":"retired"})");
+  pass(5s);
+  // After this the placement no longer names the retired broker even as the former holder.
+  kill_for_good(primary());
+  pass(10s);
+  const auto holders = holders_of(kStream);
+  wipe(holders);
+  backup().start();
+  pass(5s);
+  command(*holders[0], kStartAfresh);
+  expect_every_event_and_then_a_loss();
+}
+
+/// The parameter says whether the stale copy is there. Without it, the rebuild has only what etcd has kept.
+class ALostSessionGroup : public StaleCopy, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, ALostSessionGroup, testing::Bool());
+
+TEST_P(ALostSessionGroup, IsStillReportedAfterARebuildOfEtcd) {
+  std::string group;
+  for (const auto& [log, copies] : cluster->report().logs)
+    if (log != kStream && &holder(log, "primary") == &edge()) group = log;
+  Machine& former = holder(group, "backup");
+  former.crash();
+  pass(5s);
+  const auto holders = holders_of(group);
+  wipe(holders);
+  pass(5s);
+  recover_stuck_logs(/*empty=*/true);
+  pass(5s);
+  cluster->etcd().back_up();  // It has the session's binding, which is older than the recovery.
+  publish(1);
+
+  // The former holder learns of the new placement, but is not told to discard its copy.
+  for (Machine* machine : holders_of(group)) machine->crash();
+  if (!GetParam()) former.drive().damage(Damage::emptied);
+  former.start();
+  pass(3s);
+  cluster->etcd().restore();
+  pass(5s);
+  for (Machine* machine : cluster->machines())
+    if (!machine->up()) machine->start();
+  until([&] { return cluster->report().totals["etcd_generation"] >= cluster->machines().size(); }, "a rebuild");
+  EXPECT_EQ(ending_of(successor(*absent)), Code::data_lost);
+}
+
+/// A broker that is no holder is told to start the log afresh, but stops before it has told etcd. The holders return.
+/// The parameter says whether that broker once held the log, and so had events to keep.
+class AnAbandonedRecovery : public StaleCopy, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    StaleCopy::SetUp();
+    bystander = GetParam() ? &backup() : &replacement();
+    bystander->crash();
+    pass(5s);
+    const auto holders = holders_of(kStream);
+    for (Machine* holder : holders) holder->crash();
+    bystander->start();
+    pass(3s);
+    command(*bystander, kStartAfresh);
+    isolate(*bystander);
+    pass(1s);
+    bystander->crash();
+    release_all();
+    for (Machine* holder : holders) holder->start();
+    pass(10s);
+    publish(10);
+  }
+  void expect_every_event() {
+    Subscriber& back = successor(*absent);
+    until([&] { return back.received().size() >= owed.size(); }, "every event");
+    EXPECT_EQ(back.received(), owed);
+  }
+  /// Leaves the events only on a former holder, and returns a present one.
+  Machine& lose_both_holders() {
+    Machine& former = holder(kStream, "backup");
+    former.crash();
+    pass(5s);
+    const auto holders = holders_of(kStream);
+    wipe(holders);
+    for (Machine* machine : {&former, bystander}) machine->start();
+    pass(5s);
+    return *holders[0];
+  }
+
+  Machine* bystander = nullptr;
+};
+INSTANTIATE_TEST_SUITE_P(, AnAbandonedRecovery, testing::Bool());
+
+TEST_P(AnAbandonedRecovery, DoesNotKeepItsBrokerFromHoldingTheLog) {
+  bystander->start();
+  pass(5s);
+  if (bystander != &backup()) kill_for_good(backup());  // Otherwise the log moves back to it unprompted.
+  pass(15s);
+  EXPECT_THAT(holders_of(kStream), testing::Contains(bystander));
+  kill_for_good(holder(kStream, "primary"));
+  expect_every_event();
+}
+
+TEST_P(AnAbandonedRecovery, DoesNotMakeAnIntactCopySeemOutOfDate) {
+  const auto [gone, survivor] = holders_of(kStream);
+  kill_for_good(*gone);
+  survivor->crash();
+  for (Machine* machine : {survivor, bystander}) machine->start();
+  pass(5s);
+  const admin::Health health = status_of(*cluster, 1s);
+  EXPECT_EQ(admin::check_recovery(health, kStream, survivor->name(), /*empty=*/false).message, "");
+  EXPECT_THAT(cluster->ask(*survivor, kStartAfresh), testing::HasSubstr("the best copy"));
+  command(*survivor, R"({"op":"recover","log":"stream-0"})");
+  pass(10s);
+  EXPECT_THAT(holders_of(kStream), testing::Contains(bystander));
+  kill_for_good(*survivor);
+  expect_every_event();
+}
+
+TEST_P(AnAbandonedRecovery, DoesNotCostALaterOneItsEvents) {
+  command(lose_both_holders(), kStartAfresh);
+  expect_every_event_and_then_a_loss();
+}
+
+TEST_P(AnAbandonedRecovery, DoesNotCostALaterOneOnTheSameBrokerItsEvents) {
+  lose_both_holders();
+  command(*bystander, kStartAfresh);
+  expect_every_event_and_then_a_loss();
+}
+
+}  // namespace
+}  // namespace weir::sim
