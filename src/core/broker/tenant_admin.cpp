@@ -131,6 +131,7 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
                         const std::function<Moment()>& now, std::function<void(Result<json::object>)> reply) {
   const std::string action = text(request, "action"), name = text(request, "name");
   if (action == "list") {
+    if (!tenants.has_used_directory()) return reply(kUnreachable);
     json::array all;
     for (const auto& [_, account] : accounts) all.push_back(describe(account));
     return reply(json::object{{"tenants", std::move(all)}});
@@ -152,6 +153,9 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
       return outdated;
     if (Error expired = check_moment(request, now()); expired.code != Code::ok) return expired;
     const Error error = apply(tenant, request);
+    // The order that lifts the limit would need a connection itself.
+    if (name == kOperator && request.contains(kConnections.key) && tenant.quotas.most.connections != 0)
+      return invalid("a limit on the operator's connections could lock it out");
     const bool is_lockout = name == kOperator && (tenant.hashes.empty() || !tenant.rights.administer);
     return error.code == Code::ok && is_lockout ? invalid("the operator must keep a credential, and administer")
                                                 : error;
