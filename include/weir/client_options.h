@@ -127,6 +127,9 @@ struct ClientOptions {
   /// what the client can.
   bool is_inside_first_server = false;
   std::string source_host;  ///< The numeric address that connections are made from. If empty, the system chooses.
+  /// Added to the names that are generated for sessions. A client inside a broker names that broker's process here, so
+  /// that its sessions are deleted once the process is gone. Applications leave it empty.
+  std::string session_suffix;
 };
 
 }  // namespace weir

@@ -21,7 +21,8 @@ struct Core::Parts {
       : book(options.servers, options.is_inside_first_server),
         links(network, book, std::move(options.credential), std::move(options.on_unreachable)),
         random(options.seed),
-        on_checkpoint(std::move(options.on_checkpoint)) {
+        on_checkpoint(std::move(options.on_checkpoint)),
+        session_suffix(std::move(options.session_suffix)) {
     for (const std::string& address : options.forwarders) book.learn(address);
   }
 
@@ -93,6 +94,7 @@ struct Core::Parts {
   bool pause_wanted = false;
 
   std::function<void(Checkpoint)> on_checkpoint;
+  std::string session_suffix;
   /// The latest checkpoint that has arrived, that the application has been told of, and that it has confirmed.
   Checkpoint received{}, announced{}, confirmed{};
 };
@@ -374,7 +376,7 @@ PublisherChannel& Core::open_publisher(PublisherOptions options) {
 
 SessionChannel& Core::open_session(SessionOptions options) {
   const bool temporary = options.name.empty();
-  if (temporary) options.name = parts_->random_name(wire::kTemporaryMark + std::string("sub"));
+  if (temporary) options.name = parts_->random_name(wire::kTemporaryMark + std::string("sub")) + parts_->session_suffix;
   return parts_->adopt(std::make_unique<SessionChannel>(std::move(options), temporary, parts_->inbox,
                                                         parts_->new_identity(), parts_->dirty_channels));
 }

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "core/broker/broker.h"
+#include "core/cluster/session_owner.h"
 #include "gateway/service/gateway.h"
 #include "protocol/stored_records.h"
 #include "runtime/disk/file_disk.h"
@@ -151,11 +152,12 @@ BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, const 
 
 /// Options for a native client inside this process. It uses the broker's source address, so that a firewall treats the
 /// two alike.
-ClientOptions as_own_client(const Config& config, const net::TcpNetwork::Options& network) {
+ClientOptions as_own_client(const Config& config, const net::TcpNetwork::Options& network, const Broker& broker) {
   return {.servers = {config.broker.address.text()},
           .ca = config.security ? config.security->files.authority : "",
           .is_inside_first_server = true,
-          .source_host = network.source ? network.source->address().host : ""};
+          .source_host = network.source ? network.source->address().host : "",
+          .session_suffix = owner_suffix(config.broker.name, broker.incarnation())};
 }
 
 /// A secure cluster needs none, since a foreign page has no credential.
@@ -163,10 +165,10 @@ std::optional<WebPolicy> web_policy_for(const Config& config) {
   return config.security ? std::nullopt : std::optional(WebPolicy(config.broker.address.host));
 }
 
-gateway::Options gateway_options(const Config& config, const net::TcpNetwork::Options& network,
+gateway::Options gateway_options(const Config& config, const net::TcpNetwork::Options& network, const Broker& broker,
                                  gateway::Options::Authenticate authenticate, gateway::Options::IssueRank issue_rank) {
   return {.broker = config.broker.name,
-          .cluster = as_own_client(config, network),
+          .cluster = as_own_client(config, network, broker),
           .tls = network.tls.for_clients,
           .authenticate = std::move(authenticate),
           .issue_rank = std::move(issue_rank),
@@ -209,10 +211,10 @@ class BrokerProcess final : public loop::Protocol {
                 loop_.network(), disk_, store_, Instant::clock::now()),
         crash_reporter_(reporter_options(config, network, broker_)),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
-                   as_own_client(config, network)),
+                   as_own_client(config, network, broker_)),
         web_policy_(web_policy_for(config)),
         http_(std::bind_front(&BrokerProcess::answer_http, this)),
-        gateway_(gateway_options(config, network, std::bind_front(&BrokerProcess::authenticate, this),
+        gateway_(gateway_options(config, network, broker_, std::bind_front(&BrokerProcess::authenticate, this),
                                  std::bind_front(&BrokerProcess::issue_rank, this)),
                  stomp_metrics_),
         acceptor_(listeners(resources, network.tls), acceptor_options(config.tuning, loop_.network(), stomp_metrics_),

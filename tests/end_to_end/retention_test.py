@@ -5,7 +5,8 @@ import re
 import unittest
 
 import hostile_client_test as raw
-from harness import http_get, stop, wait_until, weir
+from harness import connect, http_get, stop, wait_until, weir
+from stomp_socket import frame
 
 SMALL_DISKS = ("--set", "retention_bytes=4MiB", "--set", "segment_bytes=64KiB", "--set", "watermark_interval=100ms")
 END_SESSIONS = ("--set", "when_full=end-sessions")
@@ -127,6 +128,40 @@ class Room(RetentionTest):
         self.assertEqual(len(self.resume("a1", "absent").events(saved)), saved)
         wait_until(lambda: not self.metric("weir_disk_nearly_full"), "the logs to be trimmed")
         self.publish("a1", BATCH)
+
+
+class GatewaySessions(RetentionTest):
+    def read_until(self, connection, wanted):
+        received = b""
+        while wanted not in received:
+            more = connection.recv(4096)
+            self.assertTrue(more, received)
+            received += more
+
+    def subscribe_by_stomp(self, via):
+        connection = self.enterContext(connect(self.brokers[via]["stomp"]))
+        connection.sendall(frame("CONNECT", {"accept-version": "1.2"}) +
+                           frame("SUBSCRIBE", {"id": 1, "destination": "/topic/t", "receipt": "r"}))
+        self.read_until(connection, b"RECEIPT")
+        return connection
+
+    def test_those_of_a_killed_broker_hold_no_events_once_it_has_started_again(self):
+        self.up("--brokers", 3, "--sites", 1, "--streams", 1, *SMALL_DISKS, "--set", "temporary_session_limit=10h")
+        self.await_health()
+        survivor = self.subscribe_by_stomp("a2")
+        self.subscribe_by_stomp("a3")
+        self.kill("a3")
+        survivor.sendall(frame("SEND", {"destination": "/topic/t"}, "while it is down"))
+        self.read_until(survivor, b"while it is down")
+        self.brokers["a3"]["pid"] = self.spawn(*self.brokers["a3"]["command"]).pid
+
+        def is_trimmed(broker):
+            logs = json.loads(http_get(self.brokers[broker]["http"], "/status")[1] or "{}").get("logs", [])
+            return any(log["log"] == "stream-0" and log["trimmed"] >= log["head"] > 0 for log in logs)
+
+        wait_until(lambda: is_trimmed("a1") or is_trimmed("a2"), "the stream to be trimmed")
+        survivor.sendall(frame("SEND", {"destination": "/topic/t"}, "afterwards"))
+        self.read_until(survivor, b"afterwards")
 
 
 class NeverConfirming(RetentionTest):

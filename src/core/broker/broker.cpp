@@ -184,6 +184,8 @@ std::uint64_t Broker::filter_progress() const { return parts_->roles ? parts_->r
 
 void Broker::announce_stop() { parts_->peers.announce_stop(); }
 
+std::uint64_t Broker::incarnation() const { return parts_->peers.incarnation(); }
+
 void Broker::on_accepted(ConnectionId connection, Port port) {
   if (parts_->roles && port == Port::peer) {
     parts_->peers.on_accepted(connection);

@@ -60,6 +60,8 @@ class Broker {
 
   /// Call it after the last turn if the broker is stopping on request, so that no session is blamed for that.
   void announce_stop();
+  /// Different for every start of a broker.
+  std::uint64_t incarnation() const;
 
   void on_accepted(ConnectionId connection, Port port);
   /// One frame without its length (protocol/frame.h). The bytes need only last for the call.

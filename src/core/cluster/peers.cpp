@@ -126,6 +126,22 @@ Fate Peers::fate_of(Incarnation incarnation) {
   return slots_[raw(peer)].last_call;
 }
 
+bool Peers::is_gone(Incarnation incarnation, Instant started_by) {
+  const BrokerId peer = incarnation.broker;
+  if (peer == context_.cluster.self) return incarnation.number != incarnation_;
+  if (!context_.cluster.membership.has(peer)) return false;
+  if (const auto found = stopped_.find(peer); found != stopped_.end() && found->second == incarnation.number)
+    return true;
+  if (context_.cluster.membership[peer].retired) return false;
+  reach(peer);
+  // A link to another process is not enough, since that may be a predecessor whose link has yet to time out.
+  const auto shows_a_successor = [&](const Slot& state) {
+    return raw(state.established) && state.incarnation != incarnation.number &&
+           state.round_trip.peer_ran_at() > started_by;
+  };
+  return shows_a_successor(slots_[raw(peer)]) || shows_a_successor(proxied_slots_[raw(peer)]);
+}
+
 bool Peers::has_heard_from(Incarnation incarnation, Instant since) {
   return fate_of(incarnation) == Fate::running && has_heard_from(incarnation.broker, since);
 }

@@ -82,6 +82,9 @@ class Peers {
   std::uint64_t incarnation_of(BrokerId peer) const { return slots_[raw(peer)].incarnation; }
   /// Dials its broker, unless that is linked already.
   Fate fate_of(Incarnation incarnation);
+  /// Whether there is proof that a process, which had started by that time, is gone: it said that it was stopping, or
+  /// another has run as its broker since. Neither silence nor a refused call is proof. It may dial that broker.
+  bool is_gone(Incarnation incarnation, Instant started_by);
   /// Whether it is linked, and a frame has come from it since then.
   bool has_heard_from(Incarnation incarnation, Instant since);
   /// Whether a frame has come from any process of that broker since then.

@@ -87,6 +87,51 @@ TEST(PeerVersions, ACallerWithNoneInCommonIsReportedUntilItHasOne) {
   EXPECT_THAT(broker.peers.incompatible_peers(), ElementsAre());
 }
 
+/// Broker 0 asks about a process of broker 2, which it has just learned of.
+class ProofThatAProcessIsGone : public testing::Test {
+ protected:
+  static constexpr Incarnation kCaller{BrokerId{2}, 0}, kAnother{BrokerId{2}, 7};
+
+  template <class Message>
+  void hear(const Message& message) {
+    Buffer frame;
+    wire::write(frame, message);
+    broker.context.clock.now += 100ms;
+    broker.peers.on_frame(ConnectionId{broker.connections}, frame.view().substr(wire::kLengthBytes));
+  }
+  void hear_heartbeat_sent_at(Instant time) {
+    hear(link_messages::Heartbeat{.stamps = {.sent_us = 1, .echo_us = std::uint64_t(time.time_since_epoch() / 1us)}});
+  }
+  bool is_gone(Incarnation incarnation) { return broker.peers.is_gone(incarnation, learned_at); }
+
+  OneBroker broker{0};
+  const Instant learned_at = broker.context.clock.now;
+};
+
+TEST_F(ProofThatAProcessIsGone, IsNeitherSilenceNorARefusedCall) {
+  EXPECT_FALSE(is_gone(kAnother));
+  broker.peers.on_closed(broker.last_dialled);
+  broker.context.clock.now += 1h;
+  EXPECT_FALSE(is_gone(kAnother));
+}
+
+TEST_F(ProofThatAProcessIsGone, IsAnotherProcessThatHasRunSince) {
+  call_speaking(broker, wire::kPeerVersions);
+  EXPECT_FALSE(is_gone(kAnother)) << "the link may be to its predecessor";
+  hear_heartbeat_sent_at(learned_at - 1ms);
+  EXPECT_FALSE(is_gone(kAnother)) << "the predecessor's heartbeat may have come late";
+  hear_heartbeat_sent_at(learned_at + 1ms);
+  EXPECT_TRUE(is_gone(kAnother));
+  EXPECT_FALSE(is_gone(kCaller));
+}
+
+TEST_F(ProofThatAProcessIsGone, IsItsOwnWordThatItIsStopping) {
+  call_speaking(broker, wire::kPeerVersions);
+  hear(link_messages::Stopping{});
+  EXPECT_TRUE(is_gone(kCaller));
+  EXPECT_FALSE(is_gone(kAnother));
+}
+
 /// The caller's heartbeats are queued behind what it sends, which on a long path can be many seconds of one summary.
 TEST(IdleLink, IsNotClosedBeforeThePeerHasSaidThatItIsNotWanted) {
   OneBroker broker{0};

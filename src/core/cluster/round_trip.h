@@ -28,6 +28,8 @@ class RoundTrip {
   Duration least() const { return least_; }
   /// The shortest of the last 16 to 31 measurements.
   Duration recent() const { return std::min(least_of_last_run_, least_of_this_run_); }
+  /// A time on our clock at which the peer was still running, however long its heartbeats took to arrive.
+  Instant peer_ran_at() const { return Instant{std::chrono::microseconds(latest_echo_us_)}; }
 
   Stamps stamps_to_send(Instant now) const {
     return {micros(now), their_stamp_us_ ? their_stamp_us_ + (micros(now) - received_us_) : 0};
@@ -37,7 +39,8 @@ class RoundTrip {
     their_stamp_us_ = stamps.sent_us;
     received_us_ = micros(now);
     if (stamps.echo_us == 0) return;
-    const std::uint64_t measured_us = received_us_ - std::min(stamps.echo_us, received_us_);
+    latest_echo_us_ = std::min(stamps.echo_us, received_us_);
+    const std::uint64_t measured_us = received_us_ - latest_echo_us_;
     const Duration measured = std::chrono::microseconds(measured_us);
     least_ = std::min(least_, measured);
     least_of_this_run_ = std::min(least_of_this_run_, measured);
@@ -53,7 +56,7 @@ class RoundTrip {
 
   Duration least_, least_of_last_run_, least_of_this_run_ = Duration::max();
   std::uint64_t measurements_ = 0;
-  std::uint64_t their_stamp_us_ = 0, received_us_ = 0;
+  std::uint64_t their_stamp_us_ = 0, received_us_ = 0, latest_echo_us_ = 0;
 };
 
 }  // namespace weir

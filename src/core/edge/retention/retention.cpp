@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "core/cluster/session_owner.h"
 
 namespace weir {
 namespace {
@@ -21,6 +22,7 @@ Retention::Retention(FlowTable& flows, const Network& network, Placements& place
                      SessionRegistry& sessions, LiveOffsets& offsets, const Quarantine& quarantine)
     : context_(flows.context),
       network_(network),
+      peers_(flows.peers),
       placements_(placements),
       upstream_(upstream),
       sessions_(sessions),
@@ -158,6 +160,10 @@ void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVe
     }
     SessionState& session_state = state.sessions[number];
     const Session* session = group.attached(number);
+    if (!session && has_outlived_its_owner(record, session_state)) {
+      sessions_.end_permanently(group, record, Code::session_expired);
+      continue;
+    }
     const Duration limit = time_limit_of(record);
     const OffsetVector needed = needed_from(group, record);
     const bool has_left = departed.contains(number);
@@ -201,6 +207,14 @@ void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVe
 bool Retention::has_outlived_its_entitlement(const SessionTable::Session& record) const {
   const Account* account = context_.tenants.accounts.owner_of(record.name);
   return account && record.entitlement < account->tenant.entitlement_version && !sessions_.is_temporary(record.name);
+}
+
+bool Retention::has_outlived_its_owner(const SessionTable::Session& record, SessionState& session_state) {
+  if (!sessions_.is_temporary(record.name)) return false;
+  const std::optional<Incarnation> owner = owner_named_in(record.name, context_.cluster.membership);
+  if (!owner) return false;
+  if (std::exchange(session_state.owner, *owner) != *owner) session_state.owner_seen_at = context_.clock.now;
+  return peers_.is_gone(*owner, session_state.owner_seen_at);
 }
 
 bool Retention::is_waiting_for_client(const Session& session, const GroupState& state) const {

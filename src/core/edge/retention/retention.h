@@ -22,6 +22,8 @@ namespace weir {
 /// Ending a session for room takes proof, because publishes can always be refused instead. Either its client is within
 /// reach and does not keep up, or its client has closed it or hung up, and most of what it keeps in the streams is owed
 /// to it. A client that merely fell silent may have been cut off, and so may the client of a connected STOMP gateway.
+///
+/// A temporary session that a broker's process made is deleted as soon as that process is proved to be gone.
 class Retention {
  public:
   Retention(FlowTable& flows, const Network& network, Placements& placements, Upstream& upstream,
@@ -59,6 +61,9 @@ class Retention {
     Duration shed_for{};     ///< For how long its tenant has been unloaded for memory, since it last kept up.
     /// The part of a round for which it has waited for its tenant's share of time, and has not been charged yet.
     double rounds_waited = 0;
+    /// The process that its name ends with, if any, and when the name was first read here.
+    Incarnation owner;
+    Instant owner_seen_at;
 
     /// Like `timer`, but it starts afresh after each round in which the client was not connected and within reach.
     FaultTimer timer_within_reach;
@@ -95,6 +100,7 @@ class Retention {
   void begin_round(SessionGroup& group, GroupState& state);
   void end_round(SessionGroup& group, GroupState& state, const OffsetVector& edge);
   bool has_outlived_its_entitlement(const SessionTable::Session& record) const;
+  bool has_outlived_its_owner(const SessionTable::Session& record, SessionState& session_state);
   bool is_waiting_for_client(const Session& session, const GroupState& state) const;
   bool is_waiting_for_its_share(const Session& session, const GroupState& state, SessionState& session_state) const;
   bool is_name_out_of_reach(const SessionGroup& group, GroupState& state, Duration limit);
@@ -111,6 +117,7 @@ class Retention {
 
   Context& context_;
   const Network& network_;
+  Peers& peers_;
   Placements& placements_;
   Upstream& upstream_;
   SessionRegistry& sessions_;

@@ -1,6 +1,8 @@
 #include "core/edge/retention/retention.h"
 
+#include "core/cluster/session_owner.h"
 #include "tests/support/edge_fixtures.h"
+#include "tests/support/known_issue.h"
 
 namespace weir {
 namespace {
@@ -88,6 +90,26 @@ TEST_F(RetentionTest, ASessionThatIsAwayBeyondItsLimitIsEndedAndNoLongerHoldsThe
   run_for(30s);
   EXPECT_EQ(fate_of("absent"), Code::session_expired);
   EXPECT_GT(group->saved_low_watermark().front(), kFirstHead);
+}
+
+TEST_F(RetentionTest, ATemporarySessionOfAnEarlierProcessIsDeletedAndNoOtherIs) {
+  context.cluster.membership.members[0].name = "a1";
+  const std::string earlier = owner_suffix("a1", peers.incarnation() + 1);
+  const std::vector<std::string> spared{"~sub" + owner_suffix("a1", peers.incarnation()), "durable" + earlier,
+                                        "~sub" + owner_suffix("unknown", 1), "~sub@a1.5", "~sub"};
+  for (const std::string& name : spared) add_absent_session(name);
+  add_absent_session("~sub" + earlier);
+  add_session("~open" + earlier);
+  run_for(30s);
+  EXPECT_THAT(erased, ElementsAre("~sub" + earlier));
+  for (const std::string& name : spared) EXPECT_EQ(fate_of(name), Code::ok) << name;
+}
+
+TEST_F(RetentionTest, DoesNotYetDeleteTheTemporarySessionsOfABrokerThatStaysDead) {
+  context.cluster.membership.members.emplace_back().name = "a2";
+  add_absent_session("~sub" + owner_suffix("a2", 1));
+  run_for(60s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(erased.size(), 1u));
 }
 
 TEST_F(RetentionTest, ANewEntitlementEndsAnAbsentSessionWithoutWaitingForItsClient) {
