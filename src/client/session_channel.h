@@ -16,6 +16,11 @@ class SessionChannel final : public Channel {
   Queued change(ChangeOp op, SubscriptionId id, Bytes filter, Tag tag = 0);
   /// Stops delivering, and deletes the session from the brokers. It then ends with Code::closed.
   void erase() { set_intent(Intent::erase); }
+  /// The same, but an administrator's name for the session may be TENANT/NAME.
+  void erase_by_name() {
+    is_own_name_ = false;
+    erase();
+  }
   /// Closes without waiting for answers or confirmations, once the broker has saved the bookmark (see wire::Close).
   /// It needs takes_bookmark(), and a bookmark that is not empty.
   void close_at(std::string bookmark);
@@ -42,6 +47,7 @@ class SessionChannel final : public Channel {
 
   Listener& listener_;
   bool temporary_;
+  bool is_own_name_ = true;
   bool close_sent_ = false, takes_bookmark_ = false;
   std::string earlier_bookmark_, bookmark_;
   std::function<void(const ChangeAnswer&)> on_answer_;
