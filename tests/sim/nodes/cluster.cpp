@@ -157,6 +157,13 @@ std::string Cluster::why_witnesses_are_unsettled() {
   return directory::tolerance_of(membership, current) < possible ? "the witnesses could be spread better" : "";
 }
 
+bool Cluster::has_in_directory(const std::string& key) const {
+  const auto stored = etcd_.keys().find(directory::Root::kKey);
+  if (stored == etcd_.keys().end()) return false;
+  const auto root = decode_directory_value<directory::Root>(stored->second.bytes);
+  return root && etcd_.keys().contains(directory::prefix_of(root->generation) + key);
+}
+
 std::string Cluster::ask(Machine& machine, std::string json) {
   const auto reply = std::make_shared<std::string>();
   machine.process().ask(json, [reply](std::string answer) { *reply = std::move(answer); });

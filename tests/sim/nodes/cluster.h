@@ -50,6 +50,8 @@ class Cluster {
 
   /// Empty if no witness that etcd names is gone, and no other choice of witnesses would tolerate more failures.
   std::string why_witnesses_are_unsettled();
+  /// Whether etcd's present generation has that key.
+  bool has_in_directory(const std::string& key) const;
 
   // ---- These let time pass ----
 

@@ -708,6 +708,7 @@ class Run {
       std::string why =
           report.totals["tenants_shed"] ? "a broker is still shedding its clients" : report.why_not_replicated();
       if (why.empty()) why = cluster_.why_witnesses_are_unsettled();
+      if (why.empty()) why = workload_.why_not_bound();
       // A publisher cannot finish closing until its events have been answered.
       const bool may_be_closing = world_.now() > excuses_from && resent_events_must_wait(sent_by);
       const bool are_present = may_be_closing ? workload_.all_present_or_closing() : workload_.all_present();

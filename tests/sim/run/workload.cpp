@@ -3,6 +3,8 @@
 #include "tests/sim/run/content.h"
 #include "tests/sim/run/plan.h"
 
+#include "ports/name_keys.h"
+
 namespace weir::sim {
 namespace {
 
@@ -149,6 +151,18 @@ bool Workload::all_subscribers_present() const {
     if (session.life->over) return session.subscriber->ending().has_value();
     return is_connected(session.subscriber) && session.subscriber->active();
   });
+}
+
+std::string Workload::why_not_bound() const {
+  std::vector<std::string> keys;
+  for (const PublisherSlot& slot : publishers_)
+    if (is_connected(slot.publisher)) keys.push_back(std::string(kPublisherKeys) + slot.name);
+  for (const Session& session : sessions_)
+    if (is_connected(session.subscriber) && session.subscriber->active())
+      keys.push_back(std::string(kSessionKeys) + session.life->name);
+  for (const std::string& key : keys)
+    if (!cluster_.has_in_directory(key)) return "etcd lacks " + key;
+  return {};
 }
 
 void Workload::reopen_one() {

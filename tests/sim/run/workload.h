@@ -26,6 +26,8 @@ class Workload {
   /// The same, but a publisher that is still closing counts as present.
   bool all_present_or_closing() const;
   bool all_subscribers_present() const;
+  /// Names a publisher or a session that is open but has no binding, so that its next process might start afresh.
+  std::string why_not_bound() const;
 
   /// Call it as a round begins. An application that has no connection now cannot hear of new brokers. If every broker
   /// that it was ever told of then goes for good, it is started again with the present addresses.

@@ -216,6 +216,17 @@ TEST_F(NameResolverTest, ABindingOutlastsItsInvitationUnlessTheLogShowsThatItIsU
   EXPECT_NE(binding_of("acme/s").revision, 0u);
 }
 
+/// The same, but the invitation is accepted, and the log cannot take the session since it has lost its backup.
+TEST_F(NameResolverTest, ABindingOutlastsAnInvitationThatItsLogCannotHonour) {
+  bind("acme/s", kOwnGroup);
+  logs.are_accepting = false;
+  open(client, {.name = "s", .claim = wire::kUnclaimed});
+  open(client, invited_open());
+  directory.answer();
+  EXPECT_EQ(sent(client), "retry");
+  EXPECT_NE(binding_of("acme/s").revision, 0u);
+}
+
 TEST_F(NameResolverTest, AnInvitationDoesNotOutlastARebuildOrAnEpoch) {
   logs.release = std::bind_front(&NameResolver::unbind, &resolver);
   open(client, {.name = "s", .claim = wire::kUnclaimed});
