@@ -36,6 +36,7 @@ class Run {
     for (auto rounds = random_.between(1, 5); rounds > 0 && recover(); --rounds) {
       world_.run_for(random_.scaled(10ms, 500ms));
       if (!recover()) break;
+      has_lost_one_of_two_hosts_ = false;  // The witnesses have been replaced, so the operator has no more to do.
       if (random_.percent(12) && !overload()) break;
       if (random_.percent(15) && !test_status()) break;
       if (random_.percent(cluster_.plan().settings.session_limit != kNoTimeLimit ? 25 : 1) && !play_silent_client())
