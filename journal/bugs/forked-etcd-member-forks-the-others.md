@@ -17,16 +17,27 @@ is left alone goes back to that wait.
 The first version of this waited until every comparison was finished. A member that answered calls but could make none then kept two sound ones
 from starting for a minute. A majority whose logs agree now gives the rest five seconds.
 
-**Test.** `LogComparison.*`, and the two `test_it_makes_no_majority_with_a_sound_member...` in `tests/end_to_end/etcd_fork_test.py`. Without the fix,
+Three gaps were closed later:
+
+- A forked member voted beside an etcd that was already running without a leader, since that shows no notice. Now its watchdog, or its launcher during a trial, reads
+  its log and sends the notice to each member that is comparing. A running member counts only once it has done so. A member that knows of a fork no longer gives up
+  after a minute while another is out of reach.
+- Two members that had forked from each other both started if the third was behind both. Now only one may count on it: the one that is running, or else the one with the later term.
+- A launcher's peer port was closed during its first round of questions, so two empty members could take it for absent. It now opens the port first.
+
+**Test.** `LogComparison.*`, `test_it_shows_that_it_has_data...`, `test_it_makes_no_majority_with_it`, and the two `test_it_makes_no_majority_with_a_sound_member...` in `tests/end_to_end/etcd_fork_test.py`. Without the fix,
 a sound member that has the same keys serves clients there with only the forked one beside it.
 
 **Cost.** Members that start together take a few more rounds of questions. A round takes 50 ms if every machine answers, but up to 8 s while one is frozen or
 cut off. With the third member frozen, two that started together served after 11 to 15 s instead of 3 s, and after 23 to 28 s instead of 3 s if one of them had long been
 waiting. A member waits for a minute if too few are there, if their logs have forked, or if the one that it needs cannot call it, and then tries as before.
 A slow round counts as one second, so that minute can last for eight. A launcher has one more answer at its peer port, which an earlier build takes for a member with data.
+A member that is needed for a majority beside a running one starts about a second later, or a minute later if that one is of an earlier build. Two members that have forked from each
+other make no majority until the third answers, if only with an empty folder.
 
-**What failed.** A launcher cannot read the log of an etcd that is already running without a leader, and two logs show no fork before both
-have committed past it. A forked member still votes in those cases, and once its minute is over, until a leader has judged it. They need a majority of the members to have
-gone back in time. `test_it_is_not_yet_kept_from_making_a_majority_with_it` shows the first, and is expected to fail.
+**What failed.** Two logs show no fork before both have committed past it. Entries that are not committed may differ between sound members too, so they are not compared.
+A forked member still votes in that case, which `LogComparison.DoesNotYetSeeAForkThatOnlyOneHasCommitted` shows as an expected failure. It also votes once its minute is over, beside
+an etcd that is replaying its log and so looks empty, and [for ten seconds](running-etcd-member-stays-forked.md) if it forked while it ran. Each needs a majority of the members to
+have gone back in time. Only a change to etcd's Raft, which takes the forked member's answer for an acknowledgement, would close them all.
 
-**Found by** the end-to-end tests on a starved machine. A reviewer of the fix found the wait for a member that can make no calls.
+**Found by** the end-to-end tests on a starved machine. A reviewer of the fix found the wait for a member that can make no calls, and the three gaps.

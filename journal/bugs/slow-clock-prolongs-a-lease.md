@@ -13,4 +13,6 @@ lost, but the new process could then get an earlier event of that publisher unde
 **Cost.** None.
 
 **What failed.** No lease can do without a clock. An edge that is cut off hears the same whether or not it has been deposed, so it must either trust its clock or
-ask its backup after each event has arrived. Asking would be correct. It would add a round trip, and the backup's longest turn, to every delivery, and it has not been tried.
+ask its backup after each event has arrived. Asking would be correct. It would add a round trip, and the backup's longest turn, to every delivery.
+That has been tried: the lease covered only what had arrived before the last confirmed question, and the edge asked as soon as a batch waited. The story then passes. At a tenth of the
+load, on an overloaded machine, the p99 went from 27-28 ms to 37-45 ms. It has been held back because with its timing seed 886 of the simulator ends with a broker that is not ready.

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <set>
 #include <sstream>
+#include <tuple>
 
 namespace weir::launcher {
 namespace {
@@ -15,6 +15,25 @@ std::string subject_of(const std::string& name, std::uint64_t commit, std::uint6
 
 std::string verdict_line(const std::string& subject, bool has_forked) {
   return fmt::format("{} {}\n", has_forked ? "forked from" : "agrees with", subject);
+}
+
+/// A notice's second line.
+struct Subject {
+  explicit Subject(const std::string& notice) {
+    std::istringstream(notice.substr(kSaysComparing.size())) >> commit >> fingerprint >> name;
+  }
+  std::string text() const { return subject_of(name, commit, fingerprint); }
+  /// Of two forked logs, the one with the later term goes first. A fingerprint has the term in its upper half.
+  bool goes_before(const Subject& other) const {
+    return std::tie(fingerprint, name) > std::tie(other.fingerprint, other.name);
+  }
+
+  std::uint64_t commit = 0, fingerprint = 0;
+  std::string name;
+};
+
+bool says_forked_from(const std::string& notice, const Subject& subject) {
+  return notice.find(verdict_line(subject.text(), true)) != notice.npos;
 }
 
 }  // namespace
@@ -30,8 +49,8 @@ std::string LogComparison::notice() const {
 }
 
 bool LogComparison::read_notice(std::size_t other, const std::string& notice) {
-  std::uint64_t commit = 0, theirs = 0;
-  std::istringstream(notice.substr(kSaysComparing.size())) >> commit >> theirs;
+  notices_[other] = notice;
+  const std::uint64_t commit = Subject(notice).commit, theirs = Subject(notice).fingerprint;
   const std::string subject = subject_of(config_.others[other].name, commit, theirs);
   const bool says_forked = notice.find(verdict_line(own_subject(), true)) != notice.npos;
   const bool has_verdict = says_forked || notice.find(verdict_line(own_subject(), false)) != notice.npos;
@@ -44,23 +63,58 @@ bool LogComparison::read_notice(std::size_t other, const std::string& notice) {
   return has_verdict;
 }
 
+void LogComparison::receive(const std::string& notice) {
+  if (!notice.starts_with(kSaysComparing)) return;
+  const Subject subject(notice);
+  const auto sender = std::ranges::find(config_.others, subject.name, &Member::name);
+  if (sender == config_.others.end()) return;
+  const std::size_t other = sender - config_.others.begin();
+  // It votes already, so it need not learn a verdict that is ours to give.
+  if (read_notice(other, notice) || subject.commit <= log_.commit) compared_.insert(other);
+}
+
+bool LogComparison::has_forked_from(std::size_t other) const {
+  const auto verdict = verdicts_.find(other);
+  return verdict != verdicts_.end() && verdict->second.has_forked;
+}
+
+bool LogComparison::is_claimed_by_a_rival(std::size_t other, const Survey& survey) const {
+  const auto theirs = notices_.find(other);
+  if (theirs == notices_.end()) return false;
+  return std::ranges::any_of(notices_, [&](const auto& entry) {
+    const auto& [rival, rivals] = entry;
+    const Presence presence = survey.others[rival];
+    const bool goes_first = presence == Presence::has_data ||
+                            (presence == Presence::comparing && Subject(rivals).goes_before(Subject(notice())));
+    return has_forked_from(rival) && goes_first && !says_forked_from(rivals, Subject(theirs->second)) &&
+           !says_forked_from(theirs->second, Subject(rivals));
+  });
+}
+
 LogComparison::Step LogComparison::consider(const Survey& survey) {
-  std::set<std::size_t> unfinished;
-  for (const auto& [other, notice] : survey.notices)
-    if (!read_notice(other, notice)) unfinished.insert(other);
+  for (const auto& [other, notice] : survey.notices) {
+    compared_.erase(other);
+    if (read_notice(other, notice)) compared_.insert(other);
+  }
 
   const bool knows_of_fork = std::ranges::any_of(verdicts_, [](const auto& entry) { return entry.second.has_forked; });
   std::ptrdiff_t with_us = 1;
+  bool is_unfinished = false;
   for (std::size_t other = 0; other < survey.others.size(); ++other) {
     const Presence presence = survey.others[other];
-    const auto verdict = verdicts_.find(other);
-    if (unfinished.contains(other) || (verdict != verdicts_.end() && verdict->second.has_forked)) continue;
-    // One that seems empty may be a founder that has not heard from a leader yet, and so may have a vote.
-    with_us += knows_of_fork ? presence == Presence::has_data || presence == Presence::comparing
-                             : presence != Presence::unreachable;
+    if (presence != Presence::has_data && presence != Presence::comparing) {
+      compared_.erase(other);
+      // One that seems empty may be a founder that has not heard from a leader yet, and so may have a vote.
+      with_us += presence != Presence::unreachable && !knows_of_fork;
+    } else if (compared_.contains(other)) {
+      with_us += !has_forked_from(other) && !is_claimed_by_a_rival(other, survey);
+    } else {
+      is_unfinished = true;
+    }
   }
-  if (!unfinished.empty()) return with_us < survey.majority() ? Step::await_verdict : Step::await_the_rest;
-  if (with_us < survey.majority()) return knows_of_fork ? Step::stay_apart : Step::await_others;
+  if (with_us < survey.majority() && knows_of_fork) return Step::stay_apart;
+  if (with_us < survey.majority()) return is_unfinished ? Step::await_verdict : Step::await_others;
+  if (is_unfinished) return Step::await_the_rest;
   return survey.others_can_elect() ? Step::await_election : Step::start;
 }
 

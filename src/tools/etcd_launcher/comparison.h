@@ -7,6 +7,7 @@
 // forked member stays out until the others have a leader, and they do not count on it.
 
 #include <map>
+#include <set>
 
 #include "tools/etcd_launcher/config.h"
 #include "tools/etcd_launcher/survey.h"
@@ -18,6 +19,7 @@ inline constexpr std::string_view kSaysComparing = "waiting to compare logs\n";
 
 /// One member's side of that comparison. Each member shows a notice with its last committed entry, and reads the
 /// others'. Of any two, the one that has committed more gives the verdict in its notice, and the other repeats it.
+/// A member whose etcd is already running cannot show a notice, so it sends one to each member that does.
 class LogComparison {
  public:
   enum class Step {
@@ -33,6 +35,8 @@ class LogComparison {
   LogComparison(const Config& config, const LogEnd& log) : config_(config), log_(log) {}
 
   std::string notice() const;
+  /// Takes a notice that a running member has sent. Anything else is ignored.
+  void receive(const std::string& notice);
   /// Reads the others' notices, and says what to do. Call notice() again afterwards.
   Step consider(const Survey& survey);
 
@@ -45,10 +49,16 @@ class LogComparison {
   std::string own_subject() const;
   /// Returns whether both members have the verdict.
   bool read_notice(std::size_t other, const std::string& notice);
+  bool has_forked_from(std::size_t other) const;
+  /// Whether that member may be needed by another, whose log has forked from ours and goes before it. A member that is
+  /// behind the fork agrees with both, and only one of them may count on it.
+  bool is_claimed_by_a_rival(std::size_t other, const Survey& survey) const;
 
   const Config& config_;
   const LogEnd& log_;
-  std::map<std::size_t, Verdict> verdicts_;  ///< By the index in Config::others. They outlast the member's notice.
+  std::map<std::size_t, Verdict> verdicts_;     ///< By the index in Config::others. They outlast the member's notice.
+  std::map<std::size_t, std::string> notices_;  ///< The last that was read, by the same index.
+  std::set<std::size_t> compared_;  ///< Those whose last notice settled the matter, and that are still there.
 };
 
 }  // namespace weir::launcher

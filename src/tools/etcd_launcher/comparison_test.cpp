@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/support/known_issue.h"
+
 namespace weir::launcher {
 namespace {
 
@@ -28,6 +30,12 @@ struct Starter {
     return comparison.consider(survey);
   }
 
+  /// Answers that member's notice, as this one does while its etcd runs.
+  void send_to(Starter& starter) {
+    look({&starter});
+    starter.comparison.receive(comparison.notice());
+  }
+
   Config config;
   LogEnd log;
   LogComparison comparison{config, log};
@@ -36,10 +44,41 @@ struct Starter {
 TEST(LogComparison, AMemberThatIsAloneWaits) { EXPECT_EQ(Starter('a', {1}).look({}), await_others); }
 
 TEST(LogComparison, AMemberJoinsOneThatRunsAndLetsTwoElectALeader) {
-  Starter a('a', {1});
-  EXPECT_EQ(a.comparison.consider({.others = {has_data, unreachable}}), start);
+  Starter a('a', {1, 2}), b('b', {1}), c('c', {1, 2, 3});
   EXPECT_EQ(a.comparison.consider({.others = {empty, unreachable}}), start);
+  EXPECT_EQ(a.comparison.consider({.others = {has_data, unreachable}}), await_verdict);
+  b.send_to(a);
+  EXPECT_EQ(a.comparison.consider({.others = {has_data, unreachable}}), start);
+  c.send_to(a);
   EXPECT_EQ(a.look({}, has_data), await_election);
+}
+
+TEST(LogComparison, AMemberDoesNotJoinOneThatRunsWithAForkedLog) {
+  for (const auto& forked : std::vector<std::vector<std::uint64_t>>{{1, 7}, {1, 7, 8}, {1, 7, 8, 9}}) {
+    Starter a('a', forked), b('b', {1, 2, 3});
+    b.send_to(a);
+    EXPECT_EQ(a.comparison.consider({.others = {has_data, unreachable}}), stay_apart);
+  }
+}
+
+/// This shows a known issue. Raft would elect b for its later term, and a would seem to acknowledge its entries.
+TEST(LogComparison, DoesNotYetSeeAForkThatOnlyOneHasCommitted) {
+  Starter a('a', {1, 2, 3}), b('b', {1});
+  b.log.fingerprints[2] = std::uint64_t{9} << 32;
+  b.send_to(a);
+  EXPECTED_TO_FAIL(EXPECT_NE(a.comparison.consider({.others = {has_data, unreachable}}), start));
+}
+
+TEST(LogComparison, OnlyOneOfTwoForkedMembersCountsOnAThirdThatIsBehindBoth) {
+  Starter a('a', {1, 7}), b('b', {1, 2, 3}), c('c', {1});
+  for (int round = 0; round < 3; ++round) {
+    a.look({&b, &c});
+    EXPECT_NE(b.look({&a, &c}), start);
+    c.look({&a, &b});
+  }
+  EXPECT_EQ(a.look({&b, &c}), start);
+  EXPECT_EQ(c.look({&a, &b}), start);
+  EXPECT_EQ(b.look({}, has_data), stay_apart);
 }
 
 TEST(LogComparison, ALogThatIsOnlyBehindAgreesAndNeitherStartsBeforeTheOtherKnows) {
@@ -77,6 +116,7 @@ TEST(LogComparison, AForkedMemberStaysOutWhileTheOthersStartAndRestart) {
     c.look({&a, &b});
     a.look({&b, &c});
     EXPECT_EQ(b.look({&a, &c}), start);
+    b.send_to(c);
     EXPECT_EQ(c.look({&a}, has_data), start);
     EXPECT_EQ(a.look({&c}, has_data), stay_apart);
     EXPECT_EQ(a.look({}, has_data), stay_apart);

@@ -12,7 +12,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr Duration kMaxTimeout = 8s;
+constexpr Duration kMaxTimeout = 8s, kNoticeTimeout = 3s;
 
 json::value parse(std::string_view text) {
   json::error_code failure;
@@ -68,15 +68,20 @@ void note_empty(Survey& survey, const std::string& name, std::string_view body, 
   }
 }
 
-/// Parses /debug/vars, which has one variable on each line. Returns null unless the member believes that it leads.
-json::value leaders_status_in(std::string_view body) {
+/// Parses /debug/vars, which has one variable on each line. Returns null if Raft's status is not there.
+json::value raft_status_in(std::string_view body) {
   constexpr std::string_view kName = "\"raft.status\": ";
   const std::size_t start = body.find(kName);
   if (start == body.npos) return nullptr;
   body.remove_prefix(start + kName.size());
   body = body.substr(0, body.find('\n'));
   if (body.ends_with(',')) body.remove_suffix(1);
-  const json::value status = parse(body);
+  return parse(body);
+}
+
+/// Returns null unless the member believes that it leads.
+json::value leaders_status_in(std::string_view body) {
+  const json::value status = raft_status_in(body);
   return at(status, "/raftState") == "StateLeader" ? status : json::value();
 }
 
@@ -158,6 +163,31 @@ std::optional<Leader> EtcdApi::confirm_leader(std::size_t index) {
 
 std::optional<std::vector<ListedMember>> EtcdApi::members_at(const Member& member) {
   return members_in(ask({member.peer(), "/members", "", timeout_}).body);
+}
+
+std::optional<Standing> EtcdApi::standing_of(const Member& member) {
+  const json::value status = raft_status_in(ask({member.client, "/debug/vars", "", timeout_}).body);
+  if (status.is_null()) return std::nullopt;
+  return Standing{.term = number(at(status, "/term")),
+                  .commit = number(at(status, "/commit")),
+                  .hears_leader = at(status, "/raftState") == "StateFollower" && at(status, "/lead") != "0"};
+}
+
+std::map<std::size_t, std::string> EtcdApi::notices() {
+  std::vector<http::Client::Request> questions;
+  for (const Member& other : config_.others) questions.push_back({other.peer(), "/members", "", kNoticeTimeout});
+  const std::vector<Reply> replies = ask_all(questions);
+  std::map<std::size_t, std::string> notices;
+  for (std::size_t other = 0; other < replies.size(); ++other)
+    if (replies[other].body.starts_with(kSaysComparing)) notices[other] = replies[other].body;
+  return notices;
+}
+
+void EtcdApi::answer_notices(const std::map<std::size_t, std::string>& notices, const LogEnd& log) {
+  LogComparison comparison(config_, log);
+  comparison.consider({.notices = notices});
+  for (const auto& [other, notice] : notices)
+    ask({config_.others[other].peer(), "/notice", comparison.notice(), kNoticeTimeout});
 }
 
 bool EtcdApi::answers_at(const std::string& peer_url) {

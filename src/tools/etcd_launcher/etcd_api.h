@@ -30,6 +30,12 @@ class EtcdApi {
   Survey survey();
   /// The list of members as that member knows it, which may be out of date. It is empty if the member does not answer.
   std::optional<std::vector<ListedMember>> members_at(const Member& member);
+  /// Nothing if the member does not answer clients.
+  std::optional<Standing> standing_of(const Member& member);
+  /// The part of a survey that has this name. A frozen member holds it up for less long.
+  std::map<std::size_t, std::string> notices();
+  /// Sends our own notice to the launchers that show these. It is for a member whose etcd has the peer port.
+  void answer_notices(const std::map<std::size_t, std::string>& notices, const LogEnd& log);
   /// Whether an etcd is running there.
   bool answers_at(const std::string& peer_url);
   /// Revision 0 stands for that member's latest.

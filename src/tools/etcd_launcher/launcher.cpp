@@ -54,11 +54,13 @@ std::string random_token() {
   return fmt::format("{}{:08x}{:08x}", kTokenMark, random(), random());
 }
 
-/// An HTTP server that answers every request with status 503 and a text, until it is destroyed.
+/// An HTTP server that answers every request with status 503 and a text, until it is destroyed. It keeps the
+/// bodies of the requests, in which running members send their notices.
 class Announcement {
  public:
   Announcement(os::Descriptor socket, const tls::Context& tls, std::string_view text)
-      : text_(text), server_([this](http::Server::Request, http::Server::Respond respond) {
+      : text_(text), server_([this](http::Server::Request request, http::Server::Respond respond) {
+          keep(std::move(request.body));
           respond({503, current_text()});
         }) {
     static constexpr std::size_t kMaxPending = 128;
@@ -73,7 +75,19 @@ class Announcement {
     text_ = std::move(text);
   }
 
+  std::vector<std::string> take_received() {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(received_, {});
+  }
+
  private:
+  void keep(std::string body) {
+    static constexpr std::size_t kMostKept = 256, kLongest = 4096;
+    const std::scoped_lock lock(mutex_);
+    if (body.starts_with(kSaysComparing) && body.size() <= kLongest && received_.size() < kMostKept)
+      received_.push_back(std::move(body));
+  }
+
   std::string current_text() {
     const std::scoped_lock lock(mutex_);
     return text_;
@@ -81,6 +95,7 @@ class Announcement {
 
   std::mutex mutex_;
   std::string text_;
+  std::vector<std::string> received_;
   http::Server server_;
   accept::Metrics metrics_;
   std::optional<accept::Acceptor> acceptor_;
@@ -181,15 +196,19 @@ class Launcher {
   /// Waits for the others to elect a leader. It returns none if they need our vote, and our log agrees with theirs.
   Result<std::optional<Leader>> await_election(const LogEnd& log) {
     using Step = LogComparison::Step;
-    Survey survey = api_.survey();
-    if (survey.leader) return survey.leader;
     LogComparison comparison(config_, log);
     const auto announcement = announce(config_, as_server_, comparison.notice());
     if (!announcement) return announcement.error();
+    // Only now, or members without data would take us for absent while a frozen one holds up the survey.
+    Survey survey = api_.survey();
     TrialClock clock;
-    const Instant deadline = clock.read() + kLongestComparison;
+    Instant deadline = clock.read() + kLongestComparison;
     for (Instant free_since = kNever; !survey.leader && clock.read() < deadline; survey = api_.survey()) {
+      for (const std::string& notice : (*announcement)->take_received()) comparison.receive(notice);
       const Step step = comparison.consider(survey);
+      // The member that is away can settle which of two forked logs goes on.
+      if (step == Step::stay_apart && std::ranges::count(survey.others, Presence::unreachable) > 0)
+        deadline = clock.read() + kLongestComparison;
       (*announcement)->say(comparison.notice());
       const bool is_free_to_start = step == Step::await_election || step == Step::await_the_rest;
       free_since = is_free_to_start ? std::min(free_since, now()) : kNever;
@@ -309,6 +328,7 @@ class Launcher {
       const Survey survey = api_.survey();
       const std::optional<Leader>& leader = survey.leader;
       if (!leader) {
+        api_.answer_notices(survey.notices, log);
         if (own_list && has_never_served(*own_list) && !trial.has_reached_majority() &&
             survey.must_give_way(config_.self.name, log))
           return Outcome::has_rival;

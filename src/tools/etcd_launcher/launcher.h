@@ -10,7 +10,8 @@
 // - It founds one only if a majority of the members have no data, and none that can be reached has any.
 // - Every etcd that is founded has IDs of its own, so it refuses the members of an earlier one. Their watchdogs send
 //   those back to the launcher, and they rejoin.
-// - Members that start while there is no leader compare their logs first, and one that has forked stays out.
+// - Members that start while there is no leader compare their logs with the others' first, and one that has forked
+//   stays out. One that forks while it runs is sent back to the launcher by its watchdog.
 // - Each step is chosen from what the disk and the others say now, so the launcher may be killed at any point.
 //
 // docs/operations.md has the operator's view, and journal/etcd-launcher.md the reasons.

@@ -58,4 +58,10 @@ std::optional<std::string> flaw_in(const LogEnd& log, const Leader& leader, cons
   return std::nullopt;
 }
 
+bool is_out_of_step(const Standing& standing, const Leader& leader, const std::string& own_peer_url) {
+  const ListedMember* listed = leader.find(own_peer_url);
+  if (!listed || listed->awaits_snapshot) return false;
+  return standing.hears_leader && standing.term == leader.term && standing.commit != leader.commit;
+}
+
 }  // namespace weir::launcher

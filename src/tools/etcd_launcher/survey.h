@@ -42,6 +42,14 @@ struct Leader {
   const ListedMember* find(const std::string& peer_url) const;
 };
 
+/// Where a running member stands in Raft, by its own account.
+struct Standing {
+  std::uint64_t term = 0, commit = 0;
+  bool hears_leader = false;
+
+  bool operator==(const Standing&) const = default;
+};
+
 /// A token begins with this, which no member's name contains.
 inline constexpr char kTokenMark = '.';
 
@@ -84,5 +92,9 @@ bool has_never_served(const std::vector<ListedMember>& members);
 /// Returns why this Raft log is unfit for the leader's cluster, or nothing if it shows no fault. The member must
 /// have been stopped since before the leader was asked.
 std::optional<std::string> flaw_in(const LogEnd& log, const Leader& leader, const std::string& own_peer_url);
+
+/// Whether a running member hears this leader and yet has not committed what the leader has. If it stays like that, its
+/// log has forked. The member must have been asked before the leader.
+bool is_out_of_step(const Standing& standing, const Leader& leader, const std::string& own_peer_url);
 
 }  // namespace weir::launcher

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <fstream>
 #include <thread>
+#include <utility>
 
 #include "runtime/os/process.h"
 #include "tools/etcd_launcher/etcd_api.h"
@@ -17,6 +18,8 @@ namespace weir::launcher {
 namespace {
 
 constexpr Duration kBetweenChecks = 1s;
+/// A sound member may be out of step for a moment. Counting checks, and not seconds, keeps a pause from looking long.
+constexpr int kMostChecksOutOfStep = 10;
 
 /// Zero if that member does not answer, or does not list ours.
 std::uint64_t our_id_in(const std::optional<std::vector<ListedMember>>& members, const Config& config) {
@@ -37,6 +40,32 @@ bool is_shut_out(EtcdApi& api, const Config& config, bool is_founding) {
   const Survey survey = api.survey();
   if (survey.leader) return our_id_in(survey.leader->members, config) != own_id;
   return is_founding && has_never_served(*own_list) && survey.has_rival_proposal(config.self.name, own_id);
+}
+
+/// Notices that the member has stopped following the leader, as one does whose log has forked from the leader's.
+class StallWatch {
+ public:
+  bool is_stalled(EtcdApi& api, const Config& config) {
+    const std::optional<Standing> previous = std::exchange(standing_, api.standing_of(config.self));
+    const bool stands_still = standing_ && standing_ == previous && standing_->hears_leader;
+    const std::optional<Leader> leader = stands_still ? api.survey().leader : std::nullopt;
+    const bool is_out = leader && is_out_of_step(*standing_, *leader, config.url_of(config.self.peer()));
+    checks_ = is_out ? checks_ + 1 : 0;
+    return checks_ >= kMostChecksOutOfStep;
+  }
+
+ private:
+  std::optional<Standing> standing_;
+  int checks_ = 0;
+};
+
+/// Compares logs with each member that starts. It has a thread of its own, since they wait for it.
+[[noreturn]] void answer_starting_members(const Config& config, const tls::Context& tls) {
+  for (EtcdApi api(config, tls);; std::this_thread::sleep_for(kBetweenChecks)) {
+    const auto notices = api.notices();
+    if (notices.empty()) continue;
+    if (const auto log = read_log_end(config.data)) api.answer_notices(notices, *log);
+  }
 }
 
 /// Turns the member back into the launcher that it began as. This process is a copy of that, so it has the same program
@@ -65,10 +94,16 @@ void start_watchdog(const Config& config, const tls::Context& tls, bool is_found
   if (child != 0) return;
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   EtcdApi api(config, tls);
+  std::thread(answer_starting_members, std::cref(config), std::cref(tls)).detach();
+  StallWatch stall_watch;
   while (getppid() == member) {
     std::this_thread::sleep_for(kBetweenChecks);
-    if (!is_shut_out(api, config, is_founding)) continue;
-    os::log("etcd_shut_out", config.self.name + " starts again, because the others have founded a new etcd");
+    if (is_shut_out(api, config, is_founding))
+      os::log("etcd_shut_out", config.self.name + " starts again, because the others have founded a new etcd");
+    else if (stall_watch.is_stalled(api, config))
+      os::log("etcd_stalled", config.self.name + " starts again, because it takes no entries from the leader");
+    else
+      continue;
     relaunch(member, config);
     break;
   }

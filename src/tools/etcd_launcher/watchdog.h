@@ -7,7 +7,10 @@ namespace weir::launcher {
 /// Starts a child process that watches for the other members founding a new etcd without this one. That happens to a
 /// member that was frozen or cut off while they lost their data. They refuse it, and etcd would go on trying for ever.
 /// So the child makes this process run the launcher again, which makes it rejoin. If it cannot, it kills this process,
-/// and leaves that to its supervisor.
+/// and leaves that to its supervisor. It does the same for a member that hears the leader but takes none of its
+/// entries, as happens when the others go back to old disks while it runs.
+///
+/// The child also speaks for this member when another one starts and wants to compare logs (comparison.h).
 ///
 /// Call it just before become_etcd(), with no other thread running. The child ends with this process.
 void start_watchdog(const Config& config, const tls::Context& tls, bool is_founding);

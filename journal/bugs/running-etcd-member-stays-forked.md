@@ -1,0 +1,19 @@
+# An etcd member whose log forked while it ran stayed stuck
+
+**How it showed.** Two members were put back to copies of their folders that were a moment old, while the third went on running. The brokers carried on with the two.
+The third answered but committed nothing, so status exited 1 and etcd could bear no failure, until that member was restarted.
+
+**Cause.** The two elected a leader that lacked entries which the third had committed. Raft never replaces those. The launcher looks for such a fork only when a member starts.
+
+**Fix.** The watchdog beside each member reads its commit index every second. If that stands still while the member hears a confirmed leader whose commit index
+is another, ten times in a row, the member runs the launcher again. The launcher judges its data as at any start.
+
+**Test.** `WhileItRuns` in `tests/end_to_end/etcd_fork_test.py`.
+
+**Cost.** A few small requests a second for each member, and a linearizable read while it is idle. A sound member that takes no entry for ten seconds, as with a hung disk,
+may be restarted too.
+
+**What failed.** Nothing else was tried. The member [still votes](forked-etcd-member-forks-the-others.md) during those ten seconds. Two histories with the same terms and
+different entries are not noticed until the member next starts.
+
+**Found by** an independent tester of the operator's tools.
