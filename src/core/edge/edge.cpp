@@ -213,6 +213,7 @@ void Edge::do_housekeeping() {
   for (auto& [id, connection] : sessions_.connections())
     if (connection.backlog().bytes) check_backlog(connection);
   sessions_.redirect_from_stuck_groups();
+  sessions_.release_what_was_put_off();
   const Instant now = context_.clock.now;
   sessions_.redirect_from_unconfirmed_groups(now - 4 * context_.settings.heartbeat_timeout, now);
   for (auto& [id, group] : sessions_.groups()) group.reserve_allowance().renew(context_.settings.disk_reserve_bytes);

@@ -178,14 +178,25 @@ void SessionRegistry::erase(SessionGroup& group, const SessionTable::Session* re
 
 void SessionRegistry::release_if_unused(LogId log, const std::string& name, std::uint64_t binding_revision) {
   const auto found = groups_.find(log);
-  if (found == groups_.end() || !found->second.is_accepting()) return;
-  SessionGroup& group = found->second;
-  if (group.session_table().find(name)) return;
+  if (found == groups_.end()) return;
+  // A full disk refuses new sessions, and could not afford an entry for each refusal.
+  if (found->second.log().is_disk_nearly_full()) return put_off_.push_back({log, name, binding_revision});
+  if (release_once_saved(found->second, name, binding_revision)) found->second.flush();
+}
+
+void SessionRegistry::release_what_was_put_off() {
+  for (const Release& release : std::exchange(put_off_, {}))
+    if (const auto found = groups_.find(release.log); found != groups_.end())
+      release_once_saved(found->second, release.name, release.binding_revision);
+}
+
+bool SessionRegistry::release_once_saved(SessionGroup& group, const std::string& name, std::uint64_t binding_revision) {
+  if (!group.is_accepting() || group.session_table().find(name)) return false;
   // The log must first show that we are not a deposed primary, whose successor might have such a session.
   group.when_saved([this, &group, name, binding_revision] {
     if (!group.session_table().find(name)) on_erased_(name, binding_revision);
   });
-  group.flush();
+  return true;
 }
 
 }  // namespace weir

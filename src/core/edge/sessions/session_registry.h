@@ -80,8 +80,18 @@ class SessionRegistry {
              std::uint64_t binding_revision);
   /// Reports the name to OnErased unless the group has a session of that name.
   void release_if_unused(LogId group, const std::string& name, std::uint64_t binding_revision);
+  /// On a full disk those releases wait for this, and then share one entry. Call it in each round of housekeeping.
+  void release_what_was_put_off();
 
  private:
+  struct Release {
+    LogId log;
+    std::string name;
+    std::uint64_t binding_revision;
+  };
+
+  /// Returns whether it has begun to. The group must then be flushed.
+  bool release_once_saved(SessionGroup& group, const std::string& name, std::uint64_t binding_revision);
   void redirect_all(const SessionGroup& group);
 
   Tenancy& tenants_;
@@ -93,6 +103,7 @@ class SessionRegistry {
   std::map<ConnectionId, ClientConnection> connections_;
   boost::unordered_flat_map<ChannelKey, Session*, KeyedHash> by_channel_;
   std::uint64_t turnover_ = 0;
+  std::vector<Release> put_off_;
 };
 
 /// What a client is told when its session is ended with that code.
