@@ -13,7 +13,7 @@ namespace weir {
 /// A change is written long after it is admitted, and a record that has been replaced takes room until the next
 /// snapshot. So a burst could use the whole reserve before the disk showed any of it, and a disk with no free byte
 /// cannot save the progress that would let it be trimmed. Changes are therefore paced. New sessions stay for good, so
-/// they have a total instead.
+/// they have a total too, once the disk is exhausted.
 ///
 /// The changes that have waited may be larger than the first room that is freed. So a faster pace goes on until they
 /// have all been admitted.
@@ -29,6 +29,7 @@ class ReserveAllowance {
     const std::int64_t step = std::max(bytes / (log_.is_disk_exhausted() ? 256 : is_full ? 64 : 16), kLeastStep);
     for_changes_ = std::min(for_changes_ + step, step);
     if (!log_.is_disk_nearly_full()) taken_by_new_sessions_ = 0;
+    new_in_this_round_ = 0;
     progressed_.clear();
     is_room_awaited_ &= log_.is_disk_nearly_full();
     most_for_new_sessions_ = std::max(bytes / 32, kLeastStep);
@@ -53,7 +54,13 @@ class ReserveAllowance {
 
   /// Returns false if the session must wait for room.
   bool admit_new_session(std::size_t name_bytes) {
-    if (!log_.is_disk_exhausted()) return true;
+    if (!log_.is_disk_nearly_full()) return true;
+    if (!log_.is_disk_exhausted()) {
+      // A burst would otherwise be let in whole before the disk showed any of it.
+      if (new_in_this_round_ > most_for_new_sessions_) return false;
+      new_in_this_round_ += std::int64_t(name_bytes) + kBytesOfNotes;
+      return true;
+    }
     if (taken_by_new_sessions_ > most_for_new_sessions_) return false;
     taken_by_new_sessions_ += std::int64_t(name_bytes) + kBytesOfNotes;
     return true;
@@ -67,7 +74,7 @@ class ReserveAllowance {
   static constexpr std::uint64_t kLargestReserve = std::uint64_t{1} << 56;
 
   const GroupLog& log_;
-  std::int64_t for_changes_ = 0, taken_by_new_sessions_ = 0, most_for_new_sessions_ = 0;
+  std::int64_t for_changes_ = 0, taken_by_new_sessions_ = 0, new_in_this_round_ = 0, most_for_new_sessions_ = 0;
   int paced_rounds_ = 0;
   bool is_room_awaited_ = false;
   std::set<SessionTable::Number> progressed_;

@@ -46,6 +46,18 @@ class ReserveAllowanceTest : public testing::Test {
 
 TEST_F(ReserveAllowanceTest, PacesNothingOnADiskThatHasNotBeenFull) { EXPECT_EQ(offer_a_burst(), kReserve); }
 
+TEST_F(ReserveAllowanceTest, PacesNewSessionsOnADiskThatIsNearlyFull) {
+  constexpr std::size_t kNameBytes = 100;
+  log.is_full = true;
+  for (int round = 0; round < 3; ++round) {
+    allowance.renew(kReserve);
+    std::uint64_t bytes = 0;
+    while (bytes < kReserve && allowance.admit_new_session(kNameBytes)) bytes += kNameBytes;
+    EXPECT_GT(bytes, 0);
+    EXPECT_LT(bytes, kReserve / 16);
+  }
+}
+
 TEST_F(ReserveAllowanceTest, PacesTheChangesThatHaveWaitedUntilNoneIsLeft) {
   log.is_full = true;
   allowance.renew(kReserve);
