@@ -34,6 +34,10 @@ class Backfill {
   std::map<BrokerId, Offset> newest_below_elsewhere() const;
   /// Whether the copy stays incomplete for want of room.
   bool lacks_room() const { return stopped_at_ == storage_.local_log().start() && !storage_.local_log().is_complete(); }
+  /// Forgets that it lacked room, if that is not a recent finding. A copy that follows nobody does not ask again.
+  void forget_old_lack_of_room() {
+    if (storage_.services().context.clock.now >= ask_again_at_) stopped_at_ = 0;
+  }
 
  private:
   struct Refusal {

@@ -242,6 +242,8 @@ void Replica::on(Link from, const Invite& invite) {
   }
   // Trust that rests only on an operator's order ends when we give way to another source.
   const bool trusted = is_trusted() && !forced_reset_count();
+  // A source drops a learner that lacks room at once, before it could find out that room has been made.
+  if (!placement_.names(context_.cluster.self)) backfill_.forget_old_lack_of_room();
   enter<Following>(Cause::invited, storage_, from, invite, is_same_process_, trusted);
 }
 
