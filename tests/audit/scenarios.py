@@ -273,7 +273,10 @@ def rolling_restart(cluster, workload, rng):
 
 def foreign_folders(cluster, workload, rng):
     """A stream's primary dies and is started on its namesake's folder from another cluster, then on its backup's."""
-    _, primary, backup = any_stream(cluster, rng)
+    # A broker that has joined since has no namesake. If such brokers lead every stream, a session group's primary dies.
+    pairs = {log: pair for log, pair in holders(cluster.await_health()).items()
+             if (cluster.folder / "earlier-life" / pair[0]).exists()}
+    primary, backup = pairs[rng.choice(sorted(log for log in pairs if log.startswith("stream")) or sorted(pairs))]
 
     def offer(folder, words):
         contents = lambda: {path.name: path.read_bytes() for path in folder.iterdir() if path.suffix != ".spare"}
