@@ -60,7 +60,8 @@ void Edge::close(ChannelKey channel_key, const wire::Close& close) {
     session->group->write_has_left(*session);
   if (close.graceful && !close.bookmark.empty() && has_offsets(*session) && is_of_a_gateway(*session)) {
     // Without the bookmark there are only repeats, so it does not get the last room on a disk.
-    if (close.bookmark.size() <= wire::kMaxBookmarkBytes && !session->group->log().is_disk_exhausted())
+    if (close.bookmark.size() <= wire::kMaxBookmarkBytes && !session->group->log().is_disk_exhausted() &&
+        quotas_.charge_for_bookmark(*session, close.bookmark.size()))
       session->group->write_bookmark(*session, close.bookmark);
     return sessions_.end(*session, {Code::closed, "closed"});
   }

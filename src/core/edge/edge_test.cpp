@@ -126,5 +126,27 @@ TEST_F(EdgeTest, ABookmarkClosesASessionWithoutConfirmingAndIsKeptUntilItsNextCh
   EXPECT_EQ(copy.find("s")->bookmark, "");
 }
 
+TEST_F(EdgeTest, ABookmarkIsNotKeptBeyondItsTenantsShareOfThePoolForRecords) {
+  context.settings.memory_limit = 1 << 20;
+  context.tenants.accounts["t"].tenant.quotas.most.filter_bytes = 1 << 20;
+  std::vector<std::string> names;
+  for (wire::Channel channel = 2; channel < 34; ++channel) {
+    names.push_back("t/" + std::to_string(channel));
+    edge.open(FakeGroupLog::kId, {kClient, channel}, {.name = names.back(), .instance = 1, .rank = 1}, {});
+    run();
+    edge.change({kClient, channel}, {.channel = channel, .number = 1, .id = 7, .selector = "x > 0"});
+    run();
+  }
+  const std::string bookmark(wire::kMaxBookmarkBytes, 'x');
+  for (wire::Channel channel = 2; channel < 34; ++channel)
+    edge.close({kClient, channel}, {.graceful = true, .bookmark = bookmark});
+  run();
+  std::size_t kept = 0;
+  for (const std::string& name : names) kept += log->table.find(name)->bookmark.size();
+  EXPECT_GT(kept, 0u);
+  EXPECT_LE(kept, StoredBytes::pool(context.settings.memory_limit) / 2 + bookmark.size());
+  EXPECT_EQ(std::ranges::count(clients.read(kClient), "ended closed"), 32);
+}
+
 }  // namespace
 }  // namespace weir

@@ -12,6 +12,12 @@ void AckTracker::on_forwarded(const std::string& message_id) {
   unacknowledged_.emplace(window_.back(), finished_ + window_.size() - 1);
 }
 
+void AckTracker::give_up() {
+  on_dropped();
+  unacknowledged_ = decltype(unacknowledged_)();
+  window_.clear();
+}
+
 void AckTracker::on_checkpoint(Checkpoint checkpoint, std::uint64_t bytes_written) {
   if (has_dropped_) return;
   if (checkpoints_.size() == kMostCheckpoints) checkpoints_.pop_back();

@@ -24,6 +24,8 @@ class AckTracker {
   void on_forwarded(const std::string& message_id);
   /// An event was not passed on, so no checkpoint from now on may be confirmed.
   void on_dropped() { has_dropped_ = true; }
+  /// No more ACKs will come, so the outstanding messages are forgotten as if they had been dropped.
+  void give_up();
   void on_checkpoint(Checkpoint checkpoint, std::uint64_t bytes_written);
   /// An id that is unknown, or was acknowledged before, changes nothing.
   void on_acknowledged(const std::string& message_id);

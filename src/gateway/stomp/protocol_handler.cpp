@@ -252,6 +252,7 @@ Result<Step> ProtocolHandler::send(const Frame& frame, const Receipt& receipt) {
   if (subscriptions_.are_changing() && !client_.failure()) return Step::wait;
   if (is_send_waiting_for_place()) return Step::wait;
   if (!publisher_) open_publisher();
+  if (publisher_->ended()) return publisher_->ending();
   if (publisher_->room() != Queued::yes) return Step::wait;
   if (client_.environment.are_buffers_full() && !unanswered_.empty()) return Step::wait;
   make_event(frame, event_);
@@ -272,7 +273,9 @@ void ProtocolHandler::open_publisher() {
     ++answered_;
   };
   const auto on_ended = [this](const Ending& ending) {
-    if (ending.error.code == Code::closed) {
+    // If the name was opened for a SEND that is still held back, that SEND is refused in its turn.
+    const bool is_unused = answered_ == 0 && unanswered_.empty();
+    if (ending.error.code == Code::closed || is_unused) {
       client_.environment.wake();
     } else {
       client_.fail(ending.error, {.frame = first_unanswered_send()});

@@ -281,6 +281,23 @@ TEST_F(Stomp, MessagesThatWereAcknowledgedBetweenTwoCheckpointsDoNotComeAgain) {
   }
 }
 
+/// While the tenant's buffers are full the broker's answer is not read, so that must not be what frees them.
+TEST_F(Stomp, ASubscriptionThatWaitsForItsBookmarkHoldsNoUnacknowledgedMessages) {
+  Caller caller(gateway);
+  caller.send("SUBSCRIBE\nid:1\ndestination:*\nack:client\nactivemq.subscriptionName:s");
+  caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+  for (std::uint64_t number = 1; number <= 500; ++number) caller.deliver(1, number);
+  caller.say(1, wire::Checkpoint{7});
+  caller.read_all();
+  caller.send("ACK\nid:p\\c1 1");
+  const std::size_t held = caller.protocol.buffered_bytes();
+  caller.send("DISCONNECT\nreceipt:bye");
+  caller.pass(1s);
+  EXPECT_LT(caller.protocol.buffered_bytes(), held / 10);
+  EXPECT_THAT(caller.heard(1), Not(Contains("confirm 7")));
+  EXPECT_EQ(caller.bookmark_left(1), "p:1\n");
+}
+
 TEST_F(Stomp, ADisconnectDoesNotWaitForABrokerThatKnowsNoBookmarks) {
   Caller caller(gateway);
   const auto session = caller.subscribe("1", "s", "client");
@@ -696,6 +713,25 @@ TEST_F(Stomp, TheStreamKeepsHearingOfASendThatTheGatewayHoldsBack) {
     caller.heard(0);
     caller.pass(500ms);
     EXPECT_THAT(caller.heard(0), IsEmpty());
+  }
+}
+
+TEST_F(Stomp, ASendWhoseNameIsRefusedWhileItIsHeldBackDoesNotCancelTheFramesBeforeIt) {
+  for (const Code refusal : {Code::forbidden, Code::fenced}) {
+    Caller caller(gateway);
+    caller.send("SUBSCRIBE\nid:1\ndestination:*\nactivemq.subscriptionName:s\nreceipt:first");
+    caller.send("SUBSCRIBE\nid:2\ndestination:*\nactivemq.subscriptionName:t\nreceipt:second");
+    caller.send("SEND\ndestination:d");
+    caller.say(0, wire::Ended{1, refusal});
+    for (const std::size_t session : {1, 2}) {
+      ASSERT_FALSE(caller.protocol.has_failed());
+      caller.say(session, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
+      caller.say(session, wire::Answered{1, 1});
+    }
+    for (const std::size_t session : {1, 2}) caller.say(session, wire::Ended{1, Code::closed});
+    EXPECT_EQ(caller.read(),
+              (Lines{"CONNECTED ", "RECEIPT first", "RECEIPT second", fmt::format("ERROR {}", name_of(refusal))}));
+    EXPECT_EQ(caller.events_taken, 0u);
   }
 }
 

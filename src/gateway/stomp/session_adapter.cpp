@@ -151,6 +151,7 @@ void SessionAdapter::close_unconfirmed() {
   abandon_at_ = kNever;
   if (acks_.consumed().empty() || !session_->takes_bookmark()) return on_ended({{Code::closed}});
   has_left_bookmark_ = true;
+  acks_.give_up();  // The broker's answer is not read for as long as such memory fills the tenant's buffers.
   session().close_at(acks_.consumed().encode_with(consumed_earlier_));
 }
 

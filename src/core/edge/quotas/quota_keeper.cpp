@@ -191,6 +191,14 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& 
   return {};
 }
 
+bool QuotaKeeper::charge_for_bookmark(const Session& session, std::size_t bytes) {
+  const std::size_t before = session.record().bookmark.size();
+  if (bytes <= before) return true;
+  if (!stored_.has_room(session.account, context_.settings.memory_limit)) return false;
+  stored_.add(session.account, bytes - before);
+  return true;
+}
+
 void QuotaKeeper::refund_subscription(const Session& session) {
   if (!session.account) return;
   --session.account->here.subscriptions;

@@ -34,6 +34,8 @@ class QuotaKeeper {
   bool lacks_disk_room(const Session& session, const Filter& filter, Cost cost, Version replaces) const;
   /// Charges for the filter of a change, or returns why it is refused. `replaces` is kNoVersion for a new subscription.
   Error charge(const Session& session, Change& change, const Filter& filter, Cost cost, Version replaces);
+  /// Returns false if a bookmark of that size would make the record larger, and its tenant has no room in the pool.
+  bool charge_for_bookmark(const Session& session, std::size_t bytes);
   /// Call it for each new version, so that charge() can tell whether a modify makes the session's record larger.
   void note_selector(const Session& session, Version version, Bytes selector);
   void refund_subscription(const Session& session);

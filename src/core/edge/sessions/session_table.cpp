@@ -42,7 +42,7 @@ void SessionTable::apply(const AboutOne& note) {
 void SessionTable::apply(Session& session, const OffsetsReached& note) {
   session.cursor = at_;
   session.has_left |= note.has_left;
-  if (!note.bookmark.empty()) session.bookmark = note.bookmark;
+  if (!note.bookmark.empty()) std::string(note.bookmark).swap(session.bookmark);  // A longer one's room is freed.
 }
 
 void SessionTable::apply(Session& session, const RequestsTaken& note) {
