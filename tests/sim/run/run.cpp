@@ -36,6 +36,7 @@ class Run {
     for (auto rounds = random_.between(1, 5); rounds > 0 && recover(); --rounds) {
       world_.run_for(random_.scaled(10ms, 500ms));
       if (!recover()) break;
+      has_lost_one_of_two_hosts_ = false;  // The witnesses have been replaced, so the operator has no more to do.
       if (random_.percent(12) && !overload()) break;
       if (random_.percent(15) && !test_status()) break;
       if (random_.percent(cluster_.plan().settings.session_limit != kNoTimeLimit ? 25 : 1) && !play_silent_client())
@@ -708,6 +709,7 @@ class Run {
       std::string why =
           report.totals["tenants_shed"] ? "a broker is still shedding its clients" : report.why_not_replicated();
       if (why.empty()) why = cluster_.why_witnesses_are_unsettled();
+      if (why.empty()) why = workload_.why_not_bound();
       // A publisher cannot finish closing until its events have been answered.
       const bool may_be_closing = world_.now() > excuses_from && resent_events_must_wait(sent_by);
       const bool are_present = may_be_closing ? workload_.all_present_or_closing() : workload_.all_present();
