@@ -8,9 +8,9 @@ report to a new source repeated the old finding, and the source dropped it befor
 
 **Fix.** A learner that accepts an invitation forgets that finding, unless it is recent.
 
-**Test.** `BackupWithoutHistory.HandsItToAThirdBrokerIfTheFormerBackupHasNoRoomForWhatItMissed`. It had passed by the luck of its timing. With
-[the change to the edge's lease](slow-clock-prolongs-a-lease.md) it fails without this fix.
+**Test.** `BackupWithoutHistory.HandsItToABrokerThatLackedRoomWhenItWasLastInvited` fails without the fix. It puts the broker that has the history 20 ms away, so that
+the heir's first report always comes before the answer to its fetch. The older stories have all the brokers close together, and pass either way.
 
 **Cost.** A learner that still has no room fetches one chunk before it says so again.
 
-**Found by** a story of the simulator.
+**Found by** a story of the simulator, whose timing [an attempt to change the edge's lease](slow-clock-prolongs-a-lease.md) had shifted. That change is not in the code.

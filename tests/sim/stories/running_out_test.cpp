@@ -508,6 +508,27 @@ TEST_F(BackupWithoutHistory, HandsItToAThirdBrokerIfTheFormerBackupHasNoRoomForW
   EXPECT_EQ(holder(kStream, "primary").name(), "b2");
 }
 
+/// The history is far away, so the heir reports to its source long before it can learn whether that now fits.
+TEST_F(BackupWithoutHistory, HandsItToABrokerThatLackedRoomWhenItWasLastInvited) {
+  backup().host().distance = 20ms;
+  publish_bulk(*pub, "red", 50);
+  kill_for_good(primary());
+  backup().drive().set_capacity(backup().drive().used_bytes() + 16'000);
+  bool has_lacked_room = false;
+  cluster->on_notice = [&](Machine& machine, std::string_view what) {
+    has_lacked_room |= &machine == &broker("b2") && what == "no_room_for_history";
+  };
+  backup().start();
+  const Publication& event = pub->publish({"red"});
+  until([&] { return has_lacked_room; }, "b2 to find that the history does not fit");
+  cluster->on_notice = {};
+  pass(10s);
+  broker("b2").drive().make_roomy();
+  pass(3min);
+  acknowledged(event);
+  EXPECT_EQ(holder(kStream, "primary").name(), "b2");
+}
+
 /// The only copy of an old event is damaged, so the heir can never complete its own.
 TEST_F(BackupWithoutHistory, LeavesTheOperatorToRecoverTheLogOnAnHeirThatLacksAnEntry) {
   absent->life().may_end_with = Code::data_lost;
