@@ -105,11 +105,8 @@ bool Backfill::was_refused_by(BrokerId holder) const {
 
 void Backfill::on(Link from, const Fetch& fetch) {
   LocalLog& local_log = storage_.local_log();
-  // A recovery from nothing trims all the old log, which holds for nobody else until the directory has recorded it.
-  const Offset trimmed = local_log.trimmed();
-  const bool is_only_ours =
-      count_of(trimmed) == 0 && epoch_of(trimmed) > storage_.services().placements.of(storage_.id()).epoch;
-  Fetched reply{storage_.id(), is_only_ours ? 0 : trimmed};
+  // A recovery from nothing trims all the old log, but it may have been abandoned if no entry has followed.
+  Fetched reply{storage_.id(), local_log.is_bare_restart() ? 0 : local_log.trimmed()};
   // Entries that we have set aside will do too. They may be cut off from our head by damage of our own.
   if (const EntryIndex* run = local_log.run_with(fetch.offset)) {
     const LogServices& services = storage_.services();

@@ -68,7 +68,20 @@ std::string LocalLog::stored_snapshot() {
   return state;
 }
 
+/// Discarding a copy writes nothing, so its records may be read again. Those of an abandoned recovery would say that
+/// all of the copy which replaced it is trimmed, or that it lacks saved entries. But within one copy neither mark ever
+/// goes back, so a later record with a lower one shows what has happened.
+void LocalLog::forget_abandoned_recovery(const Record& next) {
+  if (epoch_of(saved_) > epoch_of(next.saved) + kEpochsSkippedByForce / 2) {
+    drop_doubtful_snapshot();
+    discard();
+  }
+  const bool ends_snapshot = next.kind == Record::Kind::snapshot || next.kind == Record::Kind::draft_end;
+  if (ends_snapshot && count_of(trimmed_) == 0) trimmed_ = std::min(trimmed_, next.previous);
+}
+
 void LocalLog::restore(const Record& record, Location location) {
+  forget_abandoned_recovery(record);
   note_saved(record.saved);
   if (record.saved <= head_) saved_and_applied_ = std::max(saved_and_applied_, record.saved);
   const Entry entry{record.previous, record.offset, location};

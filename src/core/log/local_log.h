@@ -8,6 +8,10 @@
 
 namespace weir {
 
+/// A recovery that an operator forces skips this many epochs. The directory may have forgotten the log's last ones, and
+/// a holder that was given up may return with entries of those.
+inline constexpr Epoch kEpochsSkippedByForce = 1000;
+
 /// The journal's records for one log: a snapshot, and an unbroken run of entries that ends at the head. A
 /// ReplicaStorage owns it. It releases each record to the journal once that is no longer needed.
 ///
@@ -45,6 +49,8 @@ class LocalLog {
   Offset saved() const { return saved_; }
   /// Whether every entry that has not been trimmed is here.
   bool is_complete() const { return start() <= trimmed_; }
+  /// Whether a recovery has started this copy from nothing, and no entry has followed.
+  bool is_bare_restart() const { return head_ != 0 && count_of(head_) == 0 && trimmed_ == furthest(); }
   /// Whether `offset` is that of an entry in the run, or is start().
   bool passes_through(Offset offset) const;
 
@@ -177,6 +183,7 @@ class LocalLog {
   /// Null if that record's body has been evicted.
   Cached* find_cached(Location location);
   Entry write(Record::Kind kind, Offset previous, Offset offset, Bytes body);
+  void forget_abandoned_recovery(const Record& next);
   void restore_draft(const Record& record, Location location);
   std::string draft_identity() const;
   void adopt_snapshot(Offset offset, std::vector<Location> records);

@@ -18,10 +18,6 @@ namespace weir {
 /// This many brokers at the top of a new log's list of holders create a Replica for it, and may found it.
 inline constexpr std::size_t kPossibleFounders = 3;
 
-/// A recovery that an operator forces skips this many epochs. The directory may have forgotten the log's last ones, and
-/// a holder that was given up may return with entries of those.
-inline constexpr Epoch kEpochsSkippedByForce = 1000;
-
 /// This broker's share in one replicated log, as its primary, its backup, a learner or a former holder. Logs owns one
 /// for each log that involves this broker, passes it messages, and calls work() in every turn. Its states and their
 /// transitions are in replica_state.h.

@@ -236,9 +236,12 @@ void Replica::on(Link from, const Invite& invite) {
   if (follower()) peers_.send(follower()->link(), Unpair{id(), follower()->replication_id(), placement_});
   if (invite.forced) proposal_tokens_.clear();
   // Its marks of what is saved and trimmed may lie beyond all the source's entries, and a forced source has every one.
-  if (invite.forced && has_unrecorded_restart()) {
+  // A restart from nothing has no entry to lose, and its mark would trim a log that has since passed that epoch.
+  const bool has_only_a_mark = !placement_.names(context_.cluster.self) && local_log().is_bare_restart();
+  if (has_only_a_mark || (invite.forced && has_unrecorded_restart())) {
     storage_.abandon_incoming_snapshot();
     storage_.discard();
+    proposal_tokens_.clear();
   }
   // Trust that rests only on an operator's order ends when we give way to another source.
   const bool trusted = is_trusted() && !forced_reset_count();

@@ -118,6 +118,12 @@ class AnAbandonedRecovery : public StaleCopy, public testing::WithParamInterface
     until([&] { return back.received().size() >= owed.size(); }, "every event");
     EXPECT_EQ(back.received(), owed);
   }
+  /// The journal still has the records of a copy that was discarded, and a restart reads them again.
+  void restart(std::array<Machine*, 2> holders) {
+    for (Machine* holder : holders) holder->crash();
+    for (Machine* holder : holders) holder->start();
+    pass(10s);
+  }
   /// Leaves the events only on a former holder, and returns a present one.
   Machine& lose_both_holders() {
     Machine& former = holder(kStream, "backup");
@@ -156,6 +162,68 @@ TEST_P(AnAbandonedRecovery, DoesNotMakeAnIntactCopySeemOutOfDate) {
   command(*survivor, R"({"op":"recover","log":"stream-0"})");
   pass(10s);
   EXPECT_THAT(holders_of(kStream), testing::Contains(bystander));
+  kill_for_good(*survivor);
+  expect_every_event();
+}
+
+TEST_P(AnAbandonedRecovery, DoesNotComeBackWhenItsBrokerRestartsAsAHolder) {
+  bystander->start();
+  pass(5s);
+  if (bystander != &backup()) kill_for_good(backup());
+  pass(15s);
+  ASSERT_THAT(holders_of(kStream), testing::Contains(bystander));
+  restart(holders_of(kStream));
+  expect_every_event();
+}
+
+TEST_P(AnAbandonedRecovery, DoesNotComeBackAfterARecoveryFromAnIntactCopy) {
+  const auto [gone, survivor] = holders_of(kStream);
+  kill_for_good(*gone);
+  survivor->crash();
+  for (Machine* machine : {survivor, bystander}) machine->start();
+  pass(5s);
+  command(*survivor, R"({"op":"recover","log":"stream-0"})");
+  pass(10s);
+  ASSERT_THAT(holders_of(kStream), testing::Contains(bystander));
+  restart(holders_of(kStream));
+  kill_for_good(*survivor);
+  expect_every_event();
+}
+
+TEST_P(AnAbandonedRecovery, DoesNotComeBackAfterALaterOneOnTheSameBroker) {
+  lose_both_holders();
+  command(*bystander, kStartAfresh);
+  pass(500ms);
+  const auto holders = holders_of(kStream);
+  ASSERT_EQ(holders[0], bystander);
+  restart(holders);
+  kill_for_good(*holders[1]);
+  expect_every_event_and_then_a_loss();
+}
+
+TEST_P(AnAbandonedRecovery, DoesNotTrimALogThatHasSincePassedItsEpoch) {
+  const auto [gone, survivor] = holders_of(kStream);
+  kill_for_good(*gone);
+  survivor->crash();
+  survivor->start();
+  pass(5s);
+  command(*survivor, R"({"op":"recover","log":"stream-0"})");
+  pass(10s);
+  // The bystander is invited before it can be told to discard its copy, since nobody else could be the backup.
+  const auto holders = holders_of(kStream);
+  Machine* const partner = holders[holders[0] == survivor];
+  std::vector<Machine*> others;
+  for (Machine* machine : cluster->machines())
+    if (machine->up() && machine != survivor) others.push_back(machine);
+  kill_for_good(*partner);
+  std::erase(others, partner);
+  for (Machine* machine : others) machine->crash();
+  pass(1s);
+  bystander->start();
+  pass(5s);
+  for (Machine* machine : others) machine->start();
+  pass(2s);
+  ASSERT_THAT(holders_of(kStream), testing::Contains(bystander));
   kill_for_good(*survivor);
   expect_every_event();
 }
