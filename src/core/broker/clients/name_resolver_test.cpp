@@ -216,6 +216,17 @@ TEST_F(NameResolverTest, ABindingOutlastsItsInvitationUnlessTheLogShowsThatItIsU
   EXPECT_NE(binding_of("acme/s").revision, 0u);
 }
 
+/// The same, but the invitation is accepted, and the log cannot take the session since it has lost its backup.
+TEST_F(NameResolverTest, ABindingOutlastsAnInvitationThatItsLogCannotHonour) {
+  bind("acme/s", kOwnGroup);
+  logs.are_accepting = false;
+  open(client, {.name = "s", .claim = wire::kUnclaimed});
+  open(client, invited_open());
+  directory.answer();
+  EXPECT_EQ(sent(client), "retry");
+  EXPECT_NE(binding_of("acme/s").revision, 0u);
+}
+
 TEST_F(NameResolverTest, AnInvitationDoesNotOutlastARebuildOrAnEpoch) {
   logs.release = std::bind_front(&NameResolver::unbind, &resolver);
   open(client, {.name = "s", .claim = wire::kUnclaimed});
@@ -295,6 +306,25 @@ TEST_F(NameResolverTest, AnUnloadedTenantMayDeleteASessionButNotOpenIt) {
   open(client, {.name = "s"});
   EXPECT_EQ(logs.opened.size(), 1u);
   EXPECT_EQ(sent(client), "closed: unavailable");
+}
+
+TEST_F(NameResolverTest, APublisherThatOpenedBothItsNamesIsEndedOnlyIfItUsedTheOther) {
+  const auto resume = [&] {
+    resolver.open(client, {.channel = ++last_channel,
+                           .role = wire::Role::publisher,
+                           .name = "p",
+                           .instance = 1,
+                           .resuming = true,
+                           .log = kStream});
+    return sent(client);
+  };
+  logs.names[kStream] = {acme.other_publisher_name("p")};
+  EXPECT_EQ(resume(), "refused: forbidden");
+  logs.names[kStream].insert("p");
+  EXPECT_EQ(resume(), "");
+  EXPECT_EQ(logs.opened.size(), 1u);
+  logs.taken_from_each_publisher = 1;
+  EXPECT_EQ(resume(), "refused: forbidden");
 }
 
 TEST_F(NameResolverTest, AnOpenThatWaitsForTheDirectoryASecondTimeStillCounts) {
