@@ -60,7 +60,8 @@ void Edge::close(ChannelKey channel_key, const wire::Close& close) {
     session->group->write_has_left(*session);
   if (close.graceful && !close.bookmark.empty() && has_offsets(*session) && is_of_a_gateway(*session)) {
     // Without the bookmark there are only repeats, so it does not get the last room on a disk.
-    if (close.bookmark.size() <= wire::kMaxBookmarkBytes && !session->group->log().is_disk_exhausted())
+    if (close.bookmark.size() <= wire::kMaxBookmarkBytes && !session->group->log().is_disk_exhausted() &&
+        quotas_.charge_for_bookmark(*session, close.bookmark.size()))
       session->group->write_bookmark(*session, close.bookmark);
     return sessions_.end(*session, {Code::closed, "closed"});
   }
@@ -213,6 +214,7 @@ void Edge::do_housekeeping() {
   for (auto& [id, connection] : sessions_.connections())
     if (connection.backlog().bytes) check_backlog(connection);
   sessions_.redirect_from_stuck_groups();
+  sessions_.release_what_was_put_off();
   const Instant now = context_.clock.now;
   sessions_.redirect_from_unconfirmed_groups(now - 4 * context_.settings.heartbeat_timeout, now);
   for (auto& [id, group] : sessions_.groups()) group.reserve_allowance().renew(context_.settings.disk_reserve_bytes);
