@@ -32,7 +32,8 @@ a sound member that has the same keys serves clients there with only the forked 
 cut off. With the third member frozen, two that started together served after 11 to 15 s instead of 3 s, and after 23 to 28 s instead of 3 s if one of them had long been
 waiting. A member waits for a minute if too few are there, if their logs have forked, or if the one that it needs cannot call it, and then tries as before.
 A slow round counts as one second, so that minute can last for eight. A launcher has one more answer at its peer port, which an earlier build takes for a member with data.
-A member that is needed for a majority beside a running one starts about a second later, or a minute later if that one is of an earlier build. Two members that have forked from each
+A member that is needed for a majority beside a running one starts about a second later, or a minute later if that one is of an earlier build. With the third member frozen, the
+two had a majority after 10 s instead of 1 s. Two members that have forked from each
 other make no majority until the third answers, if only with an empty folder.
 
 **What failed.** Two logs show no fork before both have committed past it. Entries that are not committed may differ between sound members too, so they are not compared.

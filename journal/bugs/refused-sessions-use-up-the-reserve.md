@@ -8,12 +8,16 @@ an empty entry to show that. Hundreds of clients that kept trying wrote more tha
 disk was nearly full but not yet exhausted, so at one of those moments 505 were let in at once.
 
 **Fix.** While a group's disk is nearly full, those deletions wait for the next round of housekeeping, and share one entry. New sessions are then let in at a pace
-(`ReserveAllowance`).
+(`ReserveAllowance`). Once the disk is exhausted, the deletions wait until there is room again, or until 1,024 names are waiting.
 
 **Test.** That story, which fails without the first part of the fix, and `ReserveAllowanceTest.PacesNewSessions...`. With both parts the story passes for all 12 moments.
+`SmallDisks.HaveRoomWhileTheLastOfManyNewSessionsKeepTrying` fails if the deletions do not wait on an exhausted disk.
 
 **Cost.** On a full disk an unused binding stays for up to one more heartbeat, and a group takes a thirty-second of the reserve in new sessions in each heartbeat. The rest try again.
+On an exhausted disk a refused name stays bound to its group, so its client waits until that group has room or has moved. If the group's primary changes meanwhile and
+the client never returns, the unused binding stays in etcd.
 
-**What failed.** The first part alone left one of the 12 moments failing.
+**What failed.** The first part alone left one of the 12 moments failing. One shared entry in each heartbeat was still too much: with 530 sessions in the group and 70 clients that kept
+trying, a backup's disk ran out within a minute.
 
-**Found by** a story of the simulator.
+**Found by** a story of the simulator. A reviewer of the fix found that the shared entries could fill the disk too.

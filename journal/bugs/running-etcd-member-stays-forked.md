@@ -11,7 +11,7 @@ is another, ten times in a row, the member runs the launcher again. The launcher
 **Test.** `WhileItRuns` in `tests/end_to_end/etcd_fork_test.py`.
 
 **Cost.** A few small requests a second for each member, and a linearizable read while it is idle. A sound member that takes no entry for ten seconds, as with a hung disk,
-may be restarted too.
+may be restarted too. In a test whose disk hung for 16 s at a time, it was restarted four times in 85 s, and kept its data and its ID.
 
 **What failed.** Nothing else was tried. The member [still votes](forked-etcd-member-forks-the-others.md) during those ten seconds. Two histories with the same terms and
 different entries are not noticed until the member next starts.

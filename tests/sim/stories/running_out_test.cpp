@@ -259,6 +259,16 @@ TEST_F(SmallDisks, HaveRoomForABurstOfNewSessions) {
   expect_recovery_once_the_subscriber_is_back();
 }
 
+/// Most are let in before the disks are exhausted. The group's snapshot is then large, so its log is seldom trimmed.
+TEST_F(SmallDisks, HaveRoomWhileTheLastOfManyNewSessionsKeepTrying) {
+  begin_filled(100);
+  keep_publishing(5s, 50ms);
+  App& app = app_near("a1");
+  for (int number = 0; number < 600; ++number) app.subscriber(cluster->new_session(fmt::format("{:0100}", number)));
+  pass(2min);
+  expect_recovery_once_the_subscriber_is_back();
+}
+
 TEST_F(SmallDisks, HaveRoomForTheProgressOfManySessionsThatKeepComingBack) {
   begin_filled(50);
   App& app = app_near("a1");

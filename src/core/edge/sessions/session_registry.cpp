@@ -178,16 +178,28 @@ void SessionRegistry::erase(SessionGroup& group, const SessionTable::Session* re
 
 void SessionRegistry::release_if_unused(LogId log, const std::string& name, std::uint64_t binding_revision) {
   const auto found = groups_.find(log);
-  if (found == groups_.end()) return;
+  if (found == groups_.end() || found->second.session_table().find(name)) return;
   // A full disk refuses new sessions, and could not afford an entry for each refusal.
-  if (found->second.log().is_disk_nearly_full()) return put_off_.push_back({log, name, binding_revision});
-  if (release_once_saved(found->second, name, binding_revision)) found->second.flush();
+  if (found->second.log().is_disk_nearly_full()) {
+    std::uint64_t& latest = put_off_[{log, name}];
+    latest = std::max(latest, binding_revision);
+  } else if (release_once_saved(found->second, name, binding_revision)) {
+    found->second.flush();
+  }
 }
 
 void SessionRegistry::release_what_was_put_off() {
-  for (const Release& release : std::exchange(put_off_, {}))
-    if (const auto found = groups_.find(release.log); found != groups_.end())
-      release_once_saved(found->second, release.name, release.binding_revision);
+  constexpr std::size_t kMostPutOff = 1024;
+  const bool may_wait = put_off_.size() < kMostPutOff;
+  std::erase_if(put_off_, [&](const auto& release) {
+    const auto& [log, name] = release.first;
+    const auto found = groups_.find(log);
+    if (found == groups_.end() || found->second.session_table().find(name)) return true;
+    // Refused clients try again for as long as the disk is exhausted, and even one entry in each round would fill it.
+    if (may_wait && found->second.log().is_disk_exhausted()) return false;
+    release_once_saved(found->second, name, release.second);
+    return true;
+  });
 }
 
 bool SessionRegistry::release_once_saved(SessionGroup& group, const std::string& name, std::uint64_t binding_revision) {

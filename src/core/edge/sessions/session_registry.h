@@ -81,15 +81,10 @@ class SessionRegistry {
   /// Reports the name to OnErased unless the group has a session of that name.
   void release_if_unused(LogId group, const std::string& name, std::uint64_t binding_revision);
   /// On a full disk those releases wait for this, and then share one entry. Call it in each round of housekeeping.
+  /// On an exhausted disk they wait on, until there is room or they are many.
   void release_what_was_put_off();
 
  private:
-  struct Release {
-    LogId log;
-    std::string name;
-    std::uint64_t binding_revision;
-  };
-
   /// Returns whether it has begun to. The group must then be flushed.
   bool release_once_saved(SessionGroup& group, const std::string& name, std::uint64_t binding_revision);
   void redirect_all(const SessionGroup& group);
@@ -103,7 +98,7 @@ class SessionRegistry {
   std::map<ConnectionId, ClientConnection> connections_;
   boost::unordered_flat_map<ChannelKey, Session*, KeyedHash> by_channel_;
   std::uint64_t turnover_ = 0;
-  std::vector<Release> put_off_;
+  std::map<std::pair<LogId, std::string>, std::uint64_t> put_off_;  ///< The latest revision of each unused binding.
 };
 
 /// What a client is told when its session is ended with that code.
