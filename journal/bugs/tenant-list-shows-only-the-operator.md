@@ -5,12 +5,12 @@ A script that checks whether a credential is gone would have concluded that it w
 
 **Cause.** Such a broker admits the operator by [a provisional record](secure-cluster-locks-out-rebuild-etcd.md), and has no other tenant's. It listed what it had.
 
-**Fix.** It answers `unavailable` until it has been able to use etcd.
+**Fix.** After each start, a broker lists the tenants' keys in etcd and reads those that it has not heard of. Until that has succeeded once, `weir tenant list` waits for it, or fails with `unavailable`.
 
-**Test.** `StartedWithoutEtcd.TenantsAreNotListedWhileOnlyTheOperatorIsKnown`.
+**Test.** `StartedWithoutEtcd.TenantsAreNotListedWhileOnlyTheOperatorIsKnown` and `StartedWithoutEtcd.TheFirstListOfTenantsAfterAStartIsComplete`.
 
-**Cost.** None. A broker that has used etcd since it started still lists its tenants while etcd is down.
+**Cost.** A few more reads of etcd at each start of a secure broker. One that has made them still lists its tenants while etcd is down.
 
-**What failed.** Nothing was undone.
+**What failed.** The first fix waited only for the operator's record. The others arrive one by one, so just after an ordinary restart the list could still be partial: it had 35 to 51 of 101 tenants after four of nine restarts.
 
-**Found by** a reviewer of the fix for the operator's lock-out.
+**Found by** a reviewer of the fix for the operator's lock-out. A reviewer of the first fix found the rest.

@@ -47,6 +47,12 @@ class Directory {
   /// that were overwritten. Deletions are not reported.
   virtual void watch(std::string prefix, Changed changed) = 0;
 
+  /// Calls `done` once the watch of `prefix` has reported every key that is there now, or with false if that fails.
+  /// A directory whose watches do not lag has nothing to wait for.
+  virtual void catch_up(const std::string& prefix, std::function<void(bool reached)> done) {
+    get(prefix, [done = std::move(done)](const Answer& answer) { done(answer.reached); });
+  }
+
   /// Keeps a value on this broker's disk, to be put back if etcd loses it. Watched keys are kept without this call.
   /// The key must be one that is never deleted.
   virtual void remember(const std::string& /*key*/, const Value&) {}

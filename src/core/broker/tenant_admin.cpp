@@ -131,10 +131,12 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
                         const std::function<Moment()>& now, std::function<void(Result<json::object>)> reply) {
   const std::string action = text(request, "action"), name = text(request, "name");
   if (action == "list") {
-    if (!tenants.has_used_directory()) return reply(kUnreachable);
-    json::array all;
-    for (const auto& [_, account] : accounts) all.push_back(describe(account));
-    return reply(json::object{{"tenants", std::move(all)}});
+    return tenants.learn_of_all([&accounts, reply](bool reached) {
+      if (!reached) return reply(kUnreachable);
+      json::array all;
+      for (const auto& [_, account] : accounts) all.push_back(describe(account));
+      reply(json::object{{"tenants", std::move(all)}});
+    });
   }
   if (!is_tenant_name(name))
     return reply(Error{Code::invalid_name, "a tenant's name is 1 to 32 letters, digits, - and _"});

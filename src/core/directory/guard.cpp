@@ -173,6 +173,41 @@ void Guard::start_watch(const Watch& watch) {
   });
 }
 
+void Guard::catch_up(const std::string& prefix, std::function<void(bool reached)> done) {
+  get(prefix, [=, this](const Answer& answer) { answer.reached ? catch_up_after(prefix, prefix, done) : done(false); });
+}
+
+/// Like a report from the watch, a page only says which keys to read. One read follows it even if all are known, since
+/// that shows whether etcd had lost writes.
+void Guard::catch_up_after(const std::string& key, const std::string& prefix, const std::function<void(bool)>& done) {
+  const std::string stored_prefix = prefix_of(generation());
+  std::string end = stored_prefix + prefix;
+  ++end.back();
+  store_.list(stored_prefix + key, end, [=, this, listed = generation()](const Store::Page& page) {
+    if (!page.reached || listed != generation()) return done(false);
+    std::vector<std::string> keys{prefix};
+    std::string last;
+    for (const auto& [stored_key, stored] : page.values) {
+      last = stored_key.substr(stored_prefix.size());
+      if (value_from(listed, stored).revision != reported_revisions_[last]) keys.push_back(last);
+    }
+    const bool has_more = page.has_more && !last.empty();
+    struct Reads {
+      std::size_t unanswered = 0;
+      bool has_failed = false;
+    };
+    const auto reads = std::make_shared<Reads>(Reads{.unanswered = keys.size()});
+    for (const std::string& unread : keys)
+      get(unread, [=, this](const Answer& answer) {
+        reads->has_failed |= !answer.reached || listed != generation();
+        if (answer.reached && answer.value.revision != 0) tell_watchers(unread, answer.value);
+        if (--reads->unanswered > 0) return;
+        if (has_more && !reads->has_failed) return catch_up_after(last, prefix, done);
+        done(!reads->has_failed);
+      });
+  });
+}
+
 void Guard::fetch_watched_keys() {
   std::erase_if(unfetched_, [this](const auto& entry) {
     const auto& [key, unfetched] = entry;

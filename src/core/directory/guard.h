@@ -51,6 +51,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   void get_or_provisional(std::string key, Done done) override;
   void swap(std::string key, Revision expected, std::string bytes, Done done) override;
   void watch(std::string prefix, Changed changed) override;
+  void catch_up(const std::string& prefix, std::function<void(bool reached)> done) override;
   void remember(const std::string& key, const Value& value) override;
   void expect_change() override;
   void set_unreadable(const std::string& key, bool is_unreadable) override;
@@ -122,6 +123,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   Store::Done when_usable(const std::string& key, Done done);
   void deliver_when_confirmed(Store::Revision revision, Store::Revision confirmed, HeldAnswers::Deliver deliver);
   void start_watch(const Watch& watch);
+  void catch_up_after(const std::string& key, const std::string& prefix, const std::function<void(bool)>& done);
   void fetch_watched_keys();
   void fetch_watched(const std::string& key);
   void tell_watchers(const std::string& key, const Value& value);

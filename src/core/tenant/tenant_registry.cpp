@@ -9,7 +9,7 @@ namespace weir {
 namespace {
 
 const std::string kPrefix(kTenantKeys), kOperatorName(kOperator);
-constexpr Duration kBetweenOperatorReads = 1s;
+constexpr Duration kBetweenReads = 1s;
 /// Anyone can offer a wrong credential, so this bounds the work that unauthenticated clients can give the directory.
 constexpr std::size_t kMostChecks = 16;
 
@@ -38,9 +38,20 @@ TenantRegistry::TenantRegistry(Directory& directory, Accounts& accounts, std::st
 }
 
 void TenantRegistry::do_housekeeping(Instant now) {
-  if (is_operator_certain_ || now < next_operator_read_) return;
-  next_operator_read_ = kNever;
-  read_operator([this, now](bool) { next_operator_read_ = now + kBetweenOperatorReads; });
+  if ((is_operator_certain_ && has_learnt_of_all_) || now < next_read_) return;
+  next_read_ = kNever;
+  const auto done = [this, now](bool) { next_read_ = now + kBetweenReads; };
+  if (is_operator_certain_) return learn_of_all(done);
+  read_operator(done);
+}
+
+void TenantRegistry::learn_of_all(std::function<void(bool)> done) {
+  if (has_learnt_of_all_) return done(true);
+  if (!is_operator_certain_) return done(false);
+  directory_.catch_up(kPrefix, [this, done = std::move(done)](bool reached) {
+    has_learnt_of_all_ |= reached;
+    done(has_learnt_of_all_);
+  });
 }
 
 void TenantRegistry::read_operator(std::function<void(bool)> done) {

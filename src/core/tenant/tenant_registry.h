@@ -27,12 +27,13 @@ class TenantRegistry {
       Directory& directory, Accounts& accounts, std::string operator_hash, OnChanged on_changed,
       MayCheck may_check = [] { return true; });
 
-  /// Reads the operator's record about once a second until an ordinary answer has come. Call it at each housekeeping.
+  /// Reads the operator's record about once a second until an ordinary answer has come, and then does the same for
+  /// learn_of_all(). Call it at each housekeeping.
   void do_housekeeping(Instant now);
 
-  /// False until the directory has given an ordinary answer. Until then this broker knows of no tenant but the
-  /// operator.
-  bool has_used_directory() const { return is_operator_certain_; }
+  /// A broker that has started learns of the tenants one by one. This calls `done` once it has heard of them all,
+  /// which may be before it returns, or with false if the directory cannot be asked.
+  void learn_of_all(std::function<void(bool reached)> done);
 
   /// Null if the credential is not known here, which may only mean that this broker is behind.
   Account* recognise(std::string_view credential);
@@ -67,7 +68,8 @@ class TenantRegistry {
   bool is_operator_certain_ = false;  ///< Otherwise its account is provisional, or there is none.
   /// Some client has claimed to be the operator. A provisional read calls every broker, so none is made before that.
   bool is_operator_wanted_ = false;
-  Instant next_operator_read_;  ///< kNever while housekeeping's last read is under way.
+  bool has_learnt_of_all_ = false;
+  Instant next_read_;  ///< kNever while housekeeping's last read is under way.
 };
 
 }  // namespace weir

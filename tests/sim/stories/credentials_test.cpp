@@ -192,6 +192,23 @@ TEST_F(StartedWithoutEtcd, TenantsAreNotListedWhileOnlyTheOperatorIsKnown) {
   EXPECT_THAT(list(), HasSubstr("staff"));
 }
 
+TEST_F(StartedWithoutEtcd, TheFirstListOfTenantsAfterAStartIsComplete) {
+  constexpr int kTenants = 50;  // More than a page of keys.
+  for (int number = 0; number < kTenants; ++number) secure.add_tenant(fmt::format("firm{}", number));
+  for (Machine* machine : cluster().machines()) {
+    machine->crash();
+    machine->start();
+    std::string list;
+    for (int tries = 0; tries < 100'000 && !list.starts_with(R"({"tenants")"); ++tries) {
+      pass(100us);
+      if (machine->process().running()) list = cluster().ask(*machine, R"({"op":"tenant","action":"list"})");
+    }
+    for (int number = 0; number < kTenants; ++number) ASSERT_THAT(list, HasSubstr(fmt::format(R"("firm{}")", number)));
+    EXPECT_THAT(list, HasSubstr(R"("operator")"));
+    pass(5s);
+  }
+}
+
 TEST_F(StartedWithoutEtcd, ARevokedCredentialIsPutOutOnceABrokerThatKnowsBetterReturns) {
   restore_a1_from_before_the_revocations();
   for (const char* name : {"a2", "a3"}) broker(name).crash();
