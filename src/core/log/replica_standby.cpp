@@ -236,12 +236,17 @@ void Replica::on(Link from, const Invite& invite) {
   if (follower()) peers_.send(follower()->link(), Unpair{id(), follower()->replication_id(), placement_});
   if (invite.forced) proposal_tokens_.clear();
   // Its marks of what is saved and trimmed may lie beyond all the source's entries, and a forced source has every one.
-  if (invite.forced && has_unrecorded_restart()) {
+  // A restart from nothing has no entry to lose, and its mark would trim a log that has since passed that epoch.
+  const bool has_only_a_mark = !placement_.names(context_.cluster.self) && local_log().is_bare_restart();
+  if (has_only_a_mark || (invite.forced && has_unrecorded_restart())) {
     storage_.abandon_incoming_snapshot();
     storage_.discard();
+    proposal_tokens_.clear();
   }
   // Trust that rests only on an operator's order ends when we give way to another source.
   const bool trusted = is_trusted() && !forced_reset_count();
+  // A source drops a learner that lacks room at once, before it could find out that room has been made.
+  if (!placement_.names(context_.cluster.self)) backfill_.forget_old_lack_of_room();
   enter<Following>(Cause::invited, storage_, from, invite, is_same_process_, trusted);
 }
 
