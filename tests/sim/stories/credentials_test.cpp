@@ -195,6 +195,7 @@ TEST_F(StartedWithoutEtcd, TenantsAreNotListedWhileOnlyTheOperatorIsKnown) {
 TEST_F(StartedWithoutEtcd, TheFirstListOfTenantsAfterAStartIsComplete) {
   constexpr int kTenants = 50;  // More than a page of keys.
   for (int number = 0; number < kTenants; ++number) secure.add_tenant(fmt::format("firm{}", number));
+  cluster().etcd().set_watch_lag(1s);
   for (Machine* machine : cluster().machines()) {
     machine->crash();
     machine->start();
