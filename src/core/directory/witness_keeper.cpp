@@ -128,17 +128,17 @@ std::optional<WitnessSet> WitnessKeeper::find_replacement(const WitnessSet& curr
   return choice;
 }
 
-/// A broker that has just lost power still seems fit. So a witness that is running gives up its place only to brokers
-/// that have been heard from since they were chosen.
+/// A broker that has just lost power still seems fit. So a witness that is running, even with a slow disk, gives up its
+/// place only to brokers that have been heard from since they were chosen.
 bool WitnessKeeper::have_newcomers_shown_life(const WitnessSet& current, const WitnessSet& choice) {
   const std::vector<BrokerId> before = current.members(), after = choice.members();
-  const auto stays_or_has_failed = [&](BrokerId broker) {
-    return std::ranges::count(after, broker) > 0 || peers_.is_down(broker) || has_slow_disk(broker);
+  const auto stays_or_is_down = [&](BrokerId broker) {
+    return std::ranges::count(after, broker) > 0 || peers_.is_down(broker);
   };
   const auto is_old_or_alive = [&](BrokerId broker) {
     return std::ranges::count(before, broker) > 0 || peers_.has_heard_from(broker, chosen_at_);
   };
-  return std::ranges::all_of(before, stays_or_has_failed) || std::ranges::all_of(after, is_old_or_alive);
+  return std::ranges::all_of(before, stays_or_is_down) || std::ranges::all_of(after, is_old_or_alive);
 }
 
 bool WitnessKeeper::should_abandon_replacement(const Witnesses& witnesses) {

@@ -147,6 +147,28 @@ TEST_F(SharedHosts, ABrokerThatHasJustLostPowerDisplacesNoRunningWitness) {
   acknowledged(publisher("feed", "a3").publish({"red"}));
 }
 
+/// Found by the simulator. The witnesses are a1, a2 and a3, and a4 is about to take the place of a1.
+TEST_F(SharedHosts, AHostThatHasJustLostPowerDisplacesNoWitnessWhoseDiskIsSlow) {
+  plan.brokers_in_site = {4};
+  plan.brokers_on_host = {{1, 1, 2}};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  begin();
+  broker("a1").drive().hang_writes(true);
+  until([this] { return world.counts().contains("broker.disk_became_slow"); }, "the disk to be called slow");
+  pass(plan.settings.failback_delay - plan.settings.heartbeat_timeout / 8);
+  for (Machine* machine : host_of("a3")) {
+    machine->crash(Crash::power_cut);
+    machine->gone = true;
+  }
+  pass(2 * plan.settings.heartbeat_timeout);
+  // After a break in contact with etcd, a broker needs more than half of every set of witnesses that etcd names.
+  cluster->etcd().set_down(true);
+  pass(5s);
+  cluster->etcd().set_down(false);
+  broker("a1").drive().hang_writes(false);
+  acknowledged(publisher("feed", "a2").publish({"red"}));
+}
+
 /// Found by the simulator. The wait that the drain began was taken to cover a2 as well, which left two witnesses.
 TEST_F(SharedHosts, AWitnessThatRestartsDuringADrainGetsItsOwnTimeToReturn) {
   plan.brokers_in_site = {2, 2};
