@@ -93,15 +93,17 @@ bool MovePlanner::fits_in_reserve_of(BrokerId broker) const {
          storage_.local_log().bytes() <= context_.settings.disk_reserve_bytes / kShareOfReserve;
 }
 
-/// A move takes many round trips, and the log is unsettled meanwhile. So on a long path a broker must have had room for
-/// several times as long as a move takes, or logs would follow it back and forth without rest.
+/// A move takes many round trips, to brokers and to the directory, and the log is unsettled meanwhile. So if either
+/// path is long, a broker must have had room for several times as long as a move takes, or logs would follow it back
+/// and forth without rest.
 bool MovePlanner::may_fill_again(BrokerId broker) const {
   constexpr int kRoundTripsOfRoom = 30;
   const auto round_trip_to = [this](BrokerId peer) {
     return peers_.has_told_its_room(peer) ? peers_.round_trip(peers_.reach(peer)) : Duration{};
   };
   const Duration round_trip =
-      std::max(round_trip_to(broker), round_trip_to(placement_.partner_of(context_.cluster.self)));
+      std::max({round_trip_to(broker), round_trip_to(placement_.partner_of(context_.cluster.self)),
+                storage_.services().placements.read_took(storage_.id())});
   return peers_.may_fill_again(broker, kRoundTripsOfRoom * std::min(round_trip, kLongestRoundTrip));
 }
 

@@ -311,5 +311,27 @@ TEST_F(FullDisk, AtTheEndOfALongPathGetsItsLogsBackOnlyAfterSeveralTimesTheLengt
   EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
 }
 
+/// Found by the simulator. Every step of a move waits for etcd, however near to each other the brokers are.
+TEST_F(FullDisk, FarFromEtcdGetsItsLogsBackOnlyAfterSeveralTimesTheLengthOfAMove) {
+  begin();
+  cluster->history().disk_was_full = true;
+  cluster->etcd().host().distance = 500ms;
+  pass(20s);
+  until_replicated();
+  const auto fill_briefly = [&] {
+    backup().drive().set_full(true);
+    pass(10s);
+    backup().drive().set_full(false);
+    pass(15s);
+  };
+  fill_briefly();
+  const std::uint64_t before = epoch();
+  fill_briefly();
+  EXPECT_EQ(epoch(), before);
+  EXPECT_NE(holder(kStream, "backup").name(), backup().name());
+  pass(1min);
+  EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
+}
+
 }  // namespace
 }  // namespace weir::sim
