@@ -7,8 +7,8 @@ the two brokers that were left never became ready. Nothing was lost.
 **Cause.** Witnesses were chosen by whether they still seemed to be alive, and the dead broker had not been silent for
 long enough. The second death came before it was replaced again, which left one witness of three.
 
-**Fix.** A witness that is running gives up its place only when every newcomer has been heard from since it was chosen. One that is down, or
-whose disk is slow, is still replaced at once, unless a running witness is to leave in the same change.
+**Fix.** A witness that is running gives up its place only when every newcomer has been heard from since it was chosen. One that is down
+is still replaced at once, unless a running witness is to leave in the same change. So was one whose disk is slow, which was [a bug too](dead-broker-displaces-a-slow-witness.md).
 
 **Test.** `SharedHosts.ABrokerThatHasJustLostPowerDisplacesNoRunningWitness`.
 

@@ -1,6 +1,7 @@
 // Logs move to where there is room. Where there is none, publishes are refused.
 
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -331,6 +332,21 @@ TEST_F(FullDisk, FarFromEtcdGetsItsLogsBackOnlyAfterSeveralTimesTheLengthOfAMove
   EXPECT_NE(holder(kStream, "backup").name(), backup().name());
   pass(1min);
   EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
+}
+
+/// This shows a known issue, so its check is expected to fail. The logs have two complete copies throughout.
+TEST_F(FullDisk, FarFromEtcdStillMakesItsPartnersUnreadyWhileItsLogsMove) {
+  begin();
+  cluster->history().disk_was_full = true;
+  cluster->etcd().host().distance = 500ms;
+  pass(20s);
+  until_replicated();
+  backup().drive().set_full(true);
+  int times_unready = 0;
+  for (int look = 0; look < 20; ++look, pass(500ms))
+    times_unready += std::ranges::count(cluster->report().unready, primary().name()) > 0;
+  EXPECTED_TO_FAIL(EXPECT_EQ(times_unready, 0));
+  empty_all();
 }
 
 }  // namespace
