@@ -26,6 +26,16 @@ figures in the same place of each list ran side by side.
 | `6f17164` | On | 11.5, 11.0, 9.5 | 70, 59, 37 | 184, 168, 172 | 8.95, 9.08, 8.33 | 3,372, 3,337, 3,319 |
 | `16287b1` | On | 15.1, 11.8, 12.0 | 84, 68, 70 | 193, 168, 172 | 9.65, 8.89, 8.85 | 3,404, 3,381, 3,363 |
 
+The same comparison was made once more at `857594b2`, after nearly all the fixes. No run had an error. The median of p99 rose from 15.4 to
+18.9 ms without security, and from 41 to 65 ms with it. The brokers take 3 to 6% more processor time.
+
+| Build | Security | p50, ms | p99, ms | Change p99, ms | Brokers' cores | Brokers' memory, MB |
+|---|---|---|---|---|---|---|
+| `6f17164` | Off | 8.7, 8.7, 8.7 | 15.9, 15.4, 15.4 | 135, 115, 109 | 6.24, 5.92, 6.12 | 3,025, 3,037, 3,019 |
+| `857594b2` | Off | 10.0, 10.2, 10.0 | 18.9, 18.9, 19.5 | 129, 135, 135 | 6.43, 6.50, 6.46 | 3,078, 3,076, 3,083 |
+| `6f17164` | On | 9.7, 10.0, 9.5 | 42, 41, 37 | 172, 176, 172 | 8.49, 8.45, 8.33 | 3,319, 3,306, 3,312 |
+| `857594b2` | On | 11.8, 13.3, 11.8 | 52, 72, 65 | 164, 160, 164 | 8.70, 9.21, 8.75 | 3,350, 3,405, 3,358 |
+
 `bench/load/faults --calm --tenants 36 --seconds 15` spread the load over 36 tenants with default quotas, three times at `d2c5f58`. Nothing
 was wrong or refused, and no tenant was shed. The machine was overloaded then, so its latencies say nothing.
 
