@@ -12,7 +12,7 @@ only while its epoch was far beyond the placement's.
 
 **Fix.** Within one copy neither mark ever goes back. So a restart forgets the earlier records when a later one's saved mark is hundreds of
 epochs lower, and a later snapshot overrides the trimmed mark of a recovery. A copy that is nothing but such a mark never passes it on, and is
-discarded when a broker that is no holder accepts an invitation.
+discarded when a broker that is no holder accepts an invitation. The first of these rules [had to be narrowed](upgrade-forgets-a-copy-in-use.md).
 
 **Test.** `AnAbandonedRecovery.DoesNotComeBack*` and `AnAbandonedRecovery.DoesNotTrimALogThatHasSincePassedItsEpoch`.
 

@@ -72,9 +72,14 @@ std::string LocalLog::stored_snapshot() {
 /// all of the copy which replaced it is trimmed, or that it lacks saved entries. But within one copy neither mark ever
 /// goes back, so a later record with a lower one shows what has happened.
 void LocalLog::forget_abandoned_recovery(const Record& next) {
-  if (epoch_of(saved_) > epoch_of(next.saved) + kEpochsSkippedByForce / 2) {
+  // Every new copy's draft has no mark yet, also after an ordinary discard, and an earlier build may have gone on from
+  // the discarded records. So such a part counts only after a recovery's mark, whose count is zero.
+  const bool proves_nothing = next.kind == Record::Kind::draft_part && next.saved == 0 && count_of(saved_) != 0;
+  if (!proves_nothing && epoch_of(saved_) > epoch_of(next.saved) + kEpochsSkippedByForce / 2) {
+    std::vector<Location> draft = std::exchange(draft_, {});  // It may be the new copy's.
     drop_doubtful_snapshot();
     discard();
+    draft_ = std::move(draft);
   }
   const bool ends_snapshot = next.kind == Record::Kind::snapshot || next.kind == Record::Kind::draft_end;
   if (ends_snapshot && count_of(trimmed_) == 0) trimmed_ = std::min(trimmed_, next.previous);

@@ -64,6 +64,39 @@ TEST_F(LocalLogTest, TakesTheEndsOfTheEpochsThatItLacksFromThePlacement) {
   EXPECT_THAT(epoch_ends_of(local_log, listed), ElementsAre(offset_at(2, 20), offset_at(3, 32), offset_at(4, 33)));
 }
 
+/// A copy is discarded, and a snapshot for the next is begun. Builds that forgot nothing at a restart then took the
+/// first copy up again, and went on from it.
+TEST_F(LocalLogTest, KeepsADiscardedCopyThatAnEarlierBuildTookUpAgain) {
+  const Offset first = offset_at(kEpochsSkippedByForce, 1);
+  {
+    Process process(disk);
+    process.journal.write({Record::Kind::entry, LogId{0}, 0, first, 0, "one"});
+    process.journal.write({Record::Kind::entry, LogId{0}, first, first + 1, first, "two"});
+    process.journal.write({Record::Kind::draft_part, LogId{0}, 0, 0, 0, "part"});
+    process.journal.write({Record::Kind::entry, LogId{0}, first + 1, first + 2, first + 1, "three"});
+    process.flush();
+  }
+  EXPECT_THAT(Process(disk).bodies(), ElementsAre("one", "two", "three"));
+}
+
+TEST_F(LocalLogTest, KeepsTheSnapshotThatReplacedAnAbandonedRecovery) {
+  for (const std::uint32_t count : {0, 2}) {
+    MemoryDisk own_disk;
+    {
+      Process process(own_disk);
+      process.journal.write({Record::Kind::snapshot, LogId{0}, 0, offset_at(kEpochsSkippedByForce, count),
+                             offset_at(kEpochsSkippedByForce, count), "abandoned"});
+      process.local_log.add_to_draft("state");
+      process.local_log.trim(offset_at(1, 1));
+      process.local_log.end_draft(offset_at(1, 1));
+      process.flush();
+    }
+    Process process(own_disk);
+    EXPECT_EQ(process.local_log.saved(), offset_at(1, 1));
+    EXPECT_EQ(process.local_log.stored_snapshot(), "state");
+  }
+}
+
 TEST_F(LocalLogTest, SaysHowFarItMustBeTrimmedToFreeTheBytesOfASegment) {
   Process process(disk);
   LocalLog& local_log = process.local_log;
