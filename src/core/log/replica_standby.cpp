@@ -207,7 +207,9 @@ bool Replica::follows_another_than(BrokerId source) const {
 
 bool Replica::may_accept(Link from, const Invite& invite) const {
   if (invite.placement.revision < placement_.revision || is_leading() || proposal_) return false;
-  if (invite.forced) return true;
+  // If two forced recoveries invite each other and both give way, both discard the entries that they have salvaged.
+  if (invite.forced)
+    return !(forced_reset_count() && learner_ && learner() == from.peer && context_.cluster.self < from.peer);
   // While our disk hangs, whatever we are sent stays in memory. So we take on no further logs, and accept only for
   // those that we already hold.
   const Journal& journal = storage_.services().journal;

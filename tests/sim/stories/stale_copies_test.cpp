@@ -2,8 +2,10 @@
 // misled by them.
 
 #include "admin/status/recovery_check.h"
+#include "core/log/local_log.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -237,6 +239,83 @@ TEST_P(AnAbandonedRecovery, DoesNotCostALaterOneOnTheSameBrokerItsEvents) {
   lose_both_holders();
   command(*bystander, kStartAfresh);
   expect_every_event_and_then_a_loss();
+}
+
+/// The stream has lost both holders for good. Its first backup has the first 40 events, and its second has all 50.
+class OnlyFormerHolders : public StaleCopy {
+ protected:
+  void SetUp() override {
+    StaleCopy::SetUp();
+    backup().crash();
+    pass(5s);
+    publish(10);
+    replacement().crash();
+    pass(5s);
+    for (Machine* holder : holders_of(kStream)) kill_for_good(*holder);
+    absent->life().may_end_with = Code::data_lost;
+  }
+  /// Only that broker is up, so it gives up whatever events it lacks. Afterwards both former holders are up.
+  void abandon_a_recovery_on(Machine& machine) {
+    machine.start();
+    pass(3s);
+    command(machine, kStartAfresh);
+    isolate(machine);
+    pass(10s);
+    machine.crash();
+    release_all();
+    for (Machine* former : {&backup(), &replacement()}) former->start();
+    pass(5s);
+  }
+  std::uint64_t head_on(const Machine& machine) {
+    ClusterReport report = cluster->report();
+    for (const ClusterReport::Copy& copy : report.logs[kStream])
+      if (copy.broker == machine.name()) return copy.head;
+    return 0;
+  }
+  std::vector<std::uint64_t> received_before_the_loss() {
+    Subscriber& back = successor(*absent);
+    EXPECT_EQ(ending_of(back), Code::data_lost);
+    return back.received();
+  }
+};
+
+TEST_F(OnlyFormerHolders, DoNotYetReplaceAPlaceholderThatAnAbandonedRecoveryLeft) {
+  abandon_a_recovery_on(backup());
+  command(backup(), kStartAfresh);
+  const auto received = received_before_the_loss();
+  EXPECTED_TO_FAIL(EXPECT_EQ(received, owed));
+}
+
+TEST_F(OnlyFormerHolders, DoNotYetKeepTheEventsOfAnAbandonedRecoveryUntilTheyAreFetchedAgain) {
+  abandon_a_recovery_on(replacement());
+  const std::uint64_t abandoned = head_on(replacement());
+  command(backup(), kStartAfresh);
+  until([&] { return head_on(replacement()) != abandoned; }, "an invitation");
+  kill_for_good(backup());
+  pass(5s);
+  command(replacement(), kStartAfresh);
+  const auto received = received_before_the_loss();
+  EXPECTED_TO_FAIL(EXPECT_EQ(received, owed));
+}
+
+TEST_F(OnlyFormerHolders, KeepTheEventsIfTwoRecoveriesInviteEachOther) {
+  Machine &one = backup(), &other = replacement();
+  for (Machine* machine : {&one, &other}) machine->start();
+  pass(3s);
+  // Each has fetched all the events before its disk lets it invite the other, and the invitations cross.
+  for (Machine* machine : {&one, &other}) {
+    machine->drive().set_slow(30ms);
+    machine->process().ask(kStartAfresh, [](const std::string&) {});
+  }
+  pass(1990ms);  // They wait two seconds for the holders to answer.
+  until([&] { return epoch_of(std::min(head_on(one), head_on(other))) > kEpochsSkippedByForce; }, "both recoveries");
+  pass(10ms);
+  hold(one.host(), other.host());
+  hold(other.host(), one.host());
+  pass(120ms);
+  release_all();
+  pass(10s);
+  EXPECT_EQ(received_before_the_loss(), owed);
 }
 
 }  // namespace
