@@ -36,6 +36,14 @@ def connect(address):
     return socket.create_connection((host, int(port)), timeout=PATIENCE)
 
 
+def is_listening(address):
+    try:
+        connect(address).close()
+        return True
+    except ConnectionError:
+        return False
+
+
 def http_get(address, path):
     """Returns the status and the body."""
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))

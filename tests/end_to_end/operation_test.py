@@ -11,15 +11,7 @@ import subprocess
 import unittest
 from pathlib import Path
 
-from harness import WEIR, WeirTest, connect, http_get, is_running, stop, wait_until, weir
-
-
-def is_listening(address):
-    try:
-        connect(address).close()
-        return True
-    except ConnectionError:
-        return False
+from harness import WEIR, WeirTest, http_get, is_listening, is_running, stop, wait_until, weir
 
 
 class Up(WeirTest):

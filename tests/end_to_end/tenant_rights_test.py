@@ -6,7 +6,7 @@ import signal
 import subprocess
 import unittest
 
-from harness import WEIR, Subscriber, stop, weir
+from harness import WEIR, Subscriber, is_listening, stop, wait_until, weir
 from secure_harness import TenantTest, acting_as
 
 
@@ -50,6 +50,8 @@ class Rights(TenantTest):
         finally:
             self.kill("a3")
         self.assertIn("a3", json.loads(result.stdout)["unconfirmed"])
+        # A killed process keeps its sockets until the last of its threads has ended.
+        wait_until(lambda: not is_listening(self.brokers["a3"]["client"]), "a3's port to close")
         self.tenant("set", "acme", "--rights", "publish")
 
     def test_revoking_cuts_those_who_use_that_credential_at_every_broker(self):
