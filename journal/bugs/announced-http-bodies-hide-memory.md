@@ -11,3 +11,5 @@ a broker would have let its tenants go 128 MiB beyond `memory_limit`.
 **Test.** `HttpServer.DoesNotCountABodyThatIsOnlyAnnounced`.
 
 **Cost.** None.
+
+**Found by** a developer who was reading the code.

@@ -9,3 +9,5 @@
 **Test.** `Event.RefusesNanAndBadNames`.
 
 **Cost.** The name can no longer be used. An event that was saved with it earlier is printed as before.
+
+**Found by** the independent review of `6f17164`.

@@ -16,3 +16,5 @@ is read, but sooner, which leaves the checker less slack.
 **Test.** `tests/audit/run --secure --series crashes --seed 505030` is the run that failed.
 
 **Cost.** None for users. The brokers now get the audit's whole load on a slow machine too.
+
+**Found by** the audit.

@@ -10,3 +10,5 @@ its log.
 **Test.** `tests/end_to_end/blocked_stderr_test.py`.
 
 **Cost.** None.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

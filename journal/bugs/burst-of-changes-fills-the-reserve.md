@@ -17,3 +17,5 @@ is not held back.
 
 **Cost.** On a full disk a session group takes about 27 MiB of filters a second with the default reserve, and a quarter of that once it is
 exhausted.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -12,3 +12,5 @@ busy the journal is (`WriteAllowance`). A learner that makes no progress is pass
 **Test.** `Learner.FetchesTheHistoryHoweverBusyItsDiskIs` and `FindingCopies.IsNotHeldUpByALearnerThatSeemsWellButGetsNowhere`.
 
 **Cost.** While a log is being copied to a busy disk, a flush there may carry a megabyte more.
+
+**Found by** the independent review of `6f17164`.

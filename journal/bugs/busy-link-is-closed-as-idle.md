@@ -12,3 +12,5 @@ worked out from the times in the brokers' logs.
 **Test.** `IdleLink.IsNotClosedBeforeThePeerHasSaidThatItIsNotWanted`.
 
 **Cost.** None.
+
+**Found by** the audit.

@@ -12,3 +12,5 @@ which lacked the other ten. The client then took those for repeats.
 **Test.** `ADiskIsLostAsItsPartnerCrashes.AndASubscriberThatIsCatchingUpMissesNothing`.
 
 **Cost.** Delivery waits for the slower of the two flushes.
+
+**Found by** the independent review of `6f17164`.

@@ -11,3 +11,5 @@ etcd's certificates were [added later](status-misses-expired-etcd-certificates.m
 **Test.** `CertificateExpiry.*` and `TlsTest.AContextKnowsWhenItsFirstCertificateExpires`.
 
 **Cost.** None.
+
+**Found by** the independent review of `6f17164`.

@@ -20,3 +20,5 @@ saturated broker's reading time than a tenant with one.
 **What failed.** At first a tenant was charged for all the time that passed during a read. If the process was paused or lost its
 processor just then, that tenant went unread until busy tenants had used as much time. One read now counts as 50 ms at most
 (`ReadQueue.AGroupDoesNotPayForAPause...`).
+
+**Found by** the independent review of `6f17164`.

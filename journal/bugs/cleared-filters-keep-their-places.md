@@ -16,3 +16,5 @@ places in chunks that other filters still use.
 that it once had at the same time, or about 200 if a tenant takes care to leave one filter in every chunk.
 
 **What failed.** Trimming the end of the tables was considered and not built, since it frees nothing if one filter with a high number stays.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -13,3 +13,5 @@ has one of the channel's.
 
 **Cost.** An Open is sent before the Welcome arrives, so the first use of an unknown address can still reopen the
 session once. Waiting for the Welcome would add a round trip to failovers.
+
+**Found by** the independent review of `6f17164`.

@@ -12,3 +12,5 @@ The simulator's workload now restarts such an application, but only if it had no
 **Test.** `Identity.AClientThatSlept...` is expected to fail. `Identity.AClientFollowsBothReplacements...` shows that a connected client keeps up.
 
 **Cost.** None.
+
+**Found by** the simulator.

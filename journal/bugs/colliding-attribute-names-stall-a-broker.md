@@ -12,3 +12,5 @@ string does.
 **Test.** `KeyedHash.*` shows that the secret matters, and `tests/end_to_end/hash_tables_test.py` that no table lacks it.
 
 **Cost.** Two multiplications for each look-up. Two brokers may estimate the number of distinct values slightly differently.
+
+**Found by** the independent review of `6f17164`.

@@ -13,3 +13,5 @@ dropped as often. The cheapest always stays, so the replay always makes progress
 **Test.** `ASharedReplay.*` and `ReplaySchedulerTest.ATenantThatWasDropped...`.
 
 **Cost.** A tenant that is dropped has the rest of its range fetched again. A tenant with `--max-filter-work 0` is never dropped.
+
+**Found by** an end-to-end test on a busy machine.

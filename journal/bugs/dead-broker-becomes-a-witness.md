@@ -13,3 +13,5 @@ is still replaced at once, unless a running witness is to leave in the same chan
 **Test.** `SharedHosts.ABrokerThatHasJustLostPowerDisplacesNoRunningWitness`.
 
 **Cost.** Draining a witness takes up to about half a second longer.
+
+**Found by** the simulator.

@@ -10,3 +10,5 @@ log has two copies.
 **Test.** `ClusterHealth.ADeadBrokerHoldsUpOnlyTheDrainOfALiveOne...`.
 
 **Cost.** None.
+
+**Found by** the independent review of `6f17164`.

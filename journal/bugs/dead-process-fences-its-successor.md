@@ -12,3 +12,5 @@ healed, the kernel delivered the dead process's Open, and the only live process 
 one started.
 
 **Cost.** See [the cost of claims](fenced-publisher-takes-its-name-back.md).
+
+**Found by** the independent review of `6f17164`.

@@ -11,3 +11,5 @@ although other brokers could have taken its place.
 **Test.** `Learner.ReplacesABackupThatIsLinkedButKeepsDeclining`.
 
 **Cost.** A backup that would have accepted a moment later is replaced, and its history is copied.
+
+**Found by** a developer who was reading the code.

@@ -21,3 +21,5 @@ sent away so that other groups can go on. A new process waits until a group's pr
 
 **What failed.** Asking the backup before every delivery would need no clock, but would add a round trip to every event, and let each long turn of the
 backup delay the edge's subscribers. The lease instead assumes that one broker's clock does not run a third faster than another's.
+
+**Found by** the promise check.

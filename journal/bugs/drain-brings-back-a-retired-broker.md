@@ -11,3 +11,5 @@ undid the drain while it waited.
 **Test.** `LateOrder.ToDrainLeavesARetiredBrokerRetired`.
 
 **Cost.** None.
+
+**Found by** the independent review of `6f17164`.

@@ -13,3 +13,5 @@ and a draining witness counts as lost. So the second was given no time to return
 **Cost.** When witnesses are lost in quick succession, a smaller set is chosen up to `failback_delay` later for each.
 
 **What failed.** At first only the number of lost witnesses was watched, so one that stopped after another had returned was again given too little time.
+
+**Found by** the simulator.

@@ -16,3 +16,5 @@ the stand-in before its next round. It used not to, and in small-disk seed 61012
 helps to start the dead broker: one of those two must be started.
 
 **What failed.** Keeping the stand-in when only one broker in service is left. That one could not have gone on once the drained broker was stopped.
+
+**Found by** the simulator.

@@ -14,3 +14,5 @@ the other witnesses can do without it. Once it has stopped or is retired, it is 
 
 **Cost.** From when such a broker stops until the others have noticed and replaced it, the loss of a second witness stops failover.
 No format changes.
+
+**Found by** the simulator.

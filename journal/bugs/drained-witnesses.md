@@ -11,3 +11,5 @@ than three brokers in service it may stay a witness, if the others can do withou
 **Test.** `EtcdLoss.BrokersThatWereDrainedMayAllBeStoppedAtOnce` and `ClusterHealth.ABrokerCannotBeSparedWhileAnyOther...`.
 
 **Cost.** A drain may take a few seconds longer. A broker's report has a new field, `draining_witnesses`.
+
+**Found by** the independent review of `6f17164`.

@@ -10,3 +10,5 @@ client that had been connected all along never found a broker again.
 **Test.** `Identity.AClientFollowsBothReplacementsAlthoughOneBrokerIsDraining`.
 
 **Cost.** None.
+
+**Found by** the simulator.

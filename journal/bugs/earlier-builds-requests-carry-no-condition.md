@@ -14,3 +14,5 @@ same bytes at the same times in both. It must obey in the second run, so it obey
 
 **What failed.** The broker could answer with a Redirect and obey only a second Open. But an old client's second Open quotes nothing from that answer, and can be
 stranded just as the first was. That would only move the fault, and would break the clients that expect Opened.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -25,3 +25,5 @@ The operator makes that choice with `when_full`.
 ([partition-ends-a-session](partition-ends-a-session.md)). Two more ways were considered and not built. Sparing a connected session that is owed little of what it keeps, as an absent one is spared,
 would let the client that never confirms stop all publishing. Copying the few events that such a session is owed out of the streams, so that those can be trimmed, would put the choice off for narrow
 filters. But it needs a second store of events, and the same choice returns when that is full.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

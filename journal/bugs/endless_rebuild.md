@@ -13,3 +13,5 @@ the membership is on disk.
 **Test.** `Identity.AClusterFormsAfterAPowerCutAndALossOfEtcdWhileItIsFounded`.
 
 **Cost.** None.
+
+**Found by** the independent review of `6f17164`.

@@ -10,3 +10,5 @@ that.
 **Test.** `test_a_member_without_security_does_not_listen_beyond_loopback` in `etcd_majority_test.py`.
 
 **Cost.** A member that is supervised by hand, and is meant to have no security, needs the new line in its file.
+
+**Found by** the independent review of `6f17164`.

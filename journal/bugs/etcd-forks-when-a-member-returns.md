@@ -15,3 +15,5 @@ the member whose name sorts later gives way.
 
 **Cost.** Each member has a second, small process, which asks every member one question a second. A member that was shut out at first
 [needed its supervisor](shut-out-etcd-member-exits.md). Founding takes a moment longer.
+
+**Found by** the independent review of `6f17164`.

@@ -11,3 +11,5 @@ while one of its voters is out of reach.
 **Test.** `test_a_member_moves_to_a_new_address` in `etcd_majority_test.py`.
 
 **Cost.** None. Brokers and the other launchers learn the new address only from their files, at their next start.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -13,3 +13,5 @@ member was started as a founder.
 **Test.** `Founding.NeverDisplacesALogThatALeaderHasWrittenTo` checks the rule. The race itself has no test but the audit.
 
 **Cost.** None.
+
+**Found by** the audit.

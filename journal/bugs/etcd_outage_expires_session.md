@@ -11,3 +11,5 @@ etcd.
 **Test.** `AnOutageOfEtcd.*`, which scripts what that seed did, and `RetentionTest.NoPartOfAnOutageOfTheDirectoryIsCharged`.
 
 **Cost.** A group reads etcd once in each round while it has an absent session with a time limit, which includes a temporary one.
+
+**Found by** the independent review of `6f17164`.

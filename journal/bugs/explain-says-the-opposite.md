@@ -16,3 +16,5 @@ characters.
 **Test.** `test_it_is_right_about...` in `monitoring_test.py`, and `base/text_test.cpp`.
 
 **Cost.** Explaining takes one question for each 32 KiB of an absent session's filters.
+
+**Found by** the independent review of `6f17164`.

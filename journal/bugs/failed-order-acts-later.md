@@ -17,3 +17,5 @@ is tried again if it does not, with both steps on one connection so that a load 
 No fix is possible for that. A command that has no answer cannot tell whether the write has happened, will happen or was lost, and can only stop it by
 reaching etcd, which is just what has failed. Any later order for the same key does stop it. Tying the write to an etcd lease would not:
 the write may already be in the log of a leader that has lost its majority, where it is committed when that returns, ahead of the lease's end.
+
+**Found by** a developer who was reading the code.

@@ -12,3 +12,5 @@ writes that wait for room. An incomplete copy also gives up the trimmed part of 
 **Test.** `LongHistory.*` and `FileDiskTest.ARemovalOvertakesWritesThatWaitForRoom`.
 
 **Cost.** The disk's thread measures the free space after each write or removal that it makes.
+
+**Found by** the independent review of `6f17164`.

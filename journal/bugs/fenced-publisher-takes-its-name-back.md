@@ -15,3 +15,5 @@ session again.
 **Cost.** Taking over an existing name takes one more round trip, and counts twice against a tenant's rate of reopening. New names
 and failovers take none. Open, Opened and Redirect gain an optional field, and so do the records of publishers and sessions. No
 version changes. An Open without a claim still works, and is still unconditional.
+
+**Found by** the independent review of `6f17164`.

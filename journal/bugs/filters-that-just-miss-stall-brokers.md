@@ -28,3 +28,5 @@ Retiring all of the session's filters in one turn still had the broker taken for
 Slices alone left others waiting 4.7 s, because taking a million rows out of the index took three seconds, much of it in repacking
 trees that were about to be empty. Without the repacking they still waited 3.5 s: the tenant came back, and its walk took over three times
 its estimate, so it had most of the broker's time while it seemed to keep within its share.
+
+**Found by** the independent review of `6f17164`.

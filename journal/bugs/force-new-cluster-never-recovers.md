@@ -13,3 +13,5 @@ they had to be ready to do after forcing anyway.
 `test_the_last_member_with_data_is_emptied_too...` in `etcd_loss_test.py` runs it under a cluster. The test of the flag went with it.
 
 **Cost.** A rebuild needs every broker, or an operator's word that one is gone.
+
+**Found by** the independent review of `6f17164`.

@@ -14,3 +14,5 @@ the rebuild is raised likewise when it is sent again.
 **Test.** `PowerCut.LeavesNoEntriesThatPassForThoseOfALaterEpoch`. It writes the torn journal by hand, because a random power cut seldom leaves exactly that.
 
 **Cost.** Epochs are no longer consecutive across a rebuild. No format changes.
+
+**Found by** an independent checker of the promises, who followed up a known gap.

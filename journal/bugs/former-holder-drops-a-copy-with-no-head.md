@@ -10,3 +10,5 @@ too, in another place. The only intact copy of that entry was thrown away, and t
 **Test.** `DamagedDisk.AFormerHolderWhoseCopyLeadsToNoHeadStillSuppliesItsEntries`.
 
 **Cost.** After a restart, what is left of a discarded copy keeps its room until the primary has answered.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

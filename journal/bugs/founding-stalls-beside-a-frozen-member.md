@@ -12,3 +12,5 @@ row.
 **Test.** `EtcdApi.AMemberThatClosedAnIdleConnectionStillAnswers`.
 
 **Cost.** A member that refuses connections is called twice.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

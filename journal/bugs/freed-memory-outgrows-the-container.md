@@ -14,3 +14,5 @@ would fill the gaps again. Spare memory that still exceeds the limit, in pages t
 
 **Cost.** A broker at its limit of spare memory makes a system call for each range that it frees, and takes page faults to use it
 again. That was not measured. Below the limit nothing changes.
+
+**Found by** the independent review of `6f17164`.

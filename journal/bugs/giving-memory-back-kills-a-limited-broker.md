@@ -14,3 +14,5 @@ the console with `unavailable`. It tries again the next time.
 `EventLoopTest.WritesAndDialsFailNoWorseThanAConnectionWhenNoThreadCanBeStarted`.
 
 **Cost.** None.
+
+**Found by** the independent review of `6f17164`.

@@ -11,3 +11,5 @@ fence had passed, which a partition can delay for ever.
 **Test.** `OpeningTest.TheLogNamesTheBrokerThatIsLoadingAHeavySessionUntilItsFiltersAreIndexed`, and `InterruptedLoads.*`.
 
 **Cost.** None beyond that of the other.
+
+**Found by** the independent review of `6f17164`.

@@ -14,3 +14,5 @@ would have had to be bounded, and would be lost with etcd.
 
 **Cost.** A broker with a hole that neither of the two can fill links to all the others. After a restart of both holders, such a
 log waits until each has answered or is found to be down.
+
+**Found by** the independent review of `6f17164`.

@@ -23,3 +23,5 @@ tells such a holder from a dead one, so silence no longer gives the name to an e
 
 **Cost.** Every broker dials a holder while it is challenged. Moving a broker back to a former address with an empty folder now takes
 `weir drain --retire` and `--undo`, or else a port that the broker has never had. No format changes.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

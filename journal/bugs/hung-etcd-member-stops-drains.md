@@ -11,3 +11,5 @@ watches to the next.
 **Test.** `EtcdStoreTest.AWatchLeavesAMemberThatNamesALeaderButAppliesNothing`.
 
 **Cost.** A member that is more than a second behind is left, which makes the broker poll the witnesses once.
+
+**Found by** the independent review of `6f17164`.

@@ -15,3 +15,5 @@ simulator has no such clock, so seeds replay exactly, and builds with sanitizers
 
 **Cost.** The steady clock is read about five times for each change, and the kernel is asked for processor time up to twice a
 millisecond. On a slow machine a tenant that shares its broker loads fewer filters a second.
+
+**Found by** the independent review of `6f17164`.

@@ -24,3 +24,5 @@ A broker that is alone in its site needs about 256 kbit/s to each other site, or
 needs only small packets, so it became the primary, and the log stalled there. Padding every greeting would not do either. A connection's first frame may have only
 4 kB, which does not fill a jumbo packet, and the broker that chooses a connection would never learn that its answer was lost.
 With no padding between sites, the broker took a backup in another site, and kept a stream that its own site could not reach.
+
+**Found by** the promise check.

@@ -17,3 +17,5 @@ the relays while a whole site is away. A replay of which the relay sends nothing
 **Cost.** An edge with a quiet stream sends a fence about every 1.5 s, and each primary checks with its backup for it. While a
 stream is out of reach, every edge dials its primary. Each return to a relay that is still faulty delays deliveries by about 4 s.
 No message has changed.
+
+**Found by** the independent review of `6f17164`.

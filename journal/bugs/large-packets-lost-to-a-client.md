@@ -16,3 +16,5 @@ cuts a client's link both ways when it meant to cut one.
 
 **Cost.** A reconnection after a failure carries 14 to 20 kB more, and each connection makes a system call twice a second. Hello, Forward and
 Welcome gain optional fields.
+
+**Found by** the independent review of `6f17164`.

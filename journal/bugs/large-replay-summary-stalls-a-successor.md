@@ -12,3 +12,5 @@ looked at only if its cost is within the limit.
 **Test.** `CatchingUpAfterAFailover.*`.
 
 **Cost.** After a failover, sessions with over 21 MiB of filters catch up through the relay, which fetches every event of the range.
+
+**Found by** a developer who was reading the code.

@@ -15,3 +15,5 @@ holds up Opens at random.
 
 **Cost.** A deletion by a process that does not hold the session takes one more round trip and one more flush. See also [the cost
 of claims](fenced-publisher-takes-its-name-back.md).
+
+**Found by** the independent review of `6f17164`.

@@ -13,3 +13,5 @@ still there can learn and quote.
 **Test.** `OpeningTest.ALateDeletionDoesNotHideThatASessionWasLost`.
 
 **Cost.** Deleting a lost session takes one more round trip, as deleting any other does.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

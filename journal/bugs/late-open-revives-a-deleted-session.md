@@ -19,3 +19,5 @@ stays for 10 s, or for good if its broker dies meanwhile. Such a binding holds n
 went away, so that the binding was deleted. The first still created its session, which a later process at another broker would not have found: that one would
 have got a new, empty session. Now every answered write of a binding withdraws the invitation, and a write whose answer comes after that of a later one is not
 used (`NameResolverTest.AnInvitationDoesNotOutlastALaterWrite...`, `NameResolverTest.ABindingThatWasWrittenAgain...`).
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

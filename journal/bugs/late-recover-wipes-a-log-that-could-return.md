@@ -14,3 +14,5 @@ no answer does not exit before then.
 
 **Cost.** `weir recover` asks one more question, and must be run again if its order takes 8 s to arrive. The reply to `placement`
 and the order have a new optional field, `moment`.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -16,3 +16,5 @@ revision, and retry.
 
 **Cost.** Each command makes one more read of etcd. There is a new error code, `conflict`, and a new question, `placement`, which
 `weir recover` needs the broker to know.
+
+**Found by** the independent review of `6f17164`.

@@ -17,3 +17,5 @@ refused, and is unloaded only beyond the limit.
 
 **Cost.** For that minute, a second tenant that fills the broker is unloaded without having been refused first, and a tenant that
 has come back with little can be refused in its place.
+
+**Found by** the audit.

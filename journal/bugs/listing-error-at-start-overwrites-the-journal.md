@@ -12,3 +12,5 @@ segment whose file exists already.
 **Test.** `FileDiskTest.AFailedListingIsNotAnEmptyFolder` and `FileDiskTest.AFileThatTheListingMissedIsNeverOverwritten`.
 
 **Cost.** One more system call for each new segment.
+
+**Found by** the independent review of `6f17164`.

@@ -12,3 +12,5 @@ amount in proportion to the entry's size. If that does not settle it, the entry 
 
 **Cost.** A primary may be sent entries that none of its events can match: ranges or patterns on an attribute for which it
 advertises a long list, and any entry once it advertises some hundreds of terms.
+
+**Found by** the independent review of `6f17164`.

@@ -18,3 +18,5 @@ turn to turn.
 **What failed.** At first each turn of the replay went back through the index to reach the unfinished check. The index read the
 whole string each time, which took longer than the slice. The replay now keeps its unfinished checks, and returns to the index
 only when they are done.
+
+**Found by** the independent review of `6f17164`.

@@ -13,3 +13,5 @@ old cluster instead. `weir plan` lists brokers that are added later as founders 
 
 **Cost.** A new cluster waits for its last broker. A machine that is set up again from a plan older than the cluster's growth does
 [not know whom to wait for](wiped-founders-of-an-old-plan.md).
+
+**Found by** the independent review of `6f17164`.

@@ -12,3 +12,5 @@ it while the name is looked up again.
 
 **Cost.** The first connection to a name takes up to 5 ms longer. After a name has moved, connections go to the old
 address until a new look-up has ended.
+
+**Found by** the independent review of `6f17164`.

@@ -16,3 +16,5 @@ the compare-and-swap in etcd decides between the two.
 **Cost.** No message or record changes, and a broker of an earlier build can be the heir. Each broker that is tried and has no room keeps a snapshot of the
 log until the log has two complete copies. There is a new notice, `heir_chosen`. The log still waits while no broker in reach has the history, or none has room for it.
 The fix brought two bugs of its own, [an abort](passing-a-log-on-aborts-the-backup.md) and [a refused recovery](recover-is-refused-on-an-heir.md).
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -21,3 +21,5 @@ other work kept fully busy, so the figures are rough. The new build has other fi
 |---|---|---|
 | 6f17164, one flush | 8.2, 16.9, 10.8 | 16, 82, 30 |
 | Two flushes | 11.3, 24.6, 10.8 | 27, 82, 30 |
+
+**Found by** the independent review of `6f17164`.

@@ -11,3 +11,5 @@ again. With few values on each, nearly every test in every filter did that.
 **Test.** `Axes.AreNotAllSortedForEachNewValueOfThousandsOfAttributes`.
 
 **Cost.** A summary of very many attributes may keep a poor key for one more sweep, which costs unwanted events at the broker only.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -19,3 +19,5 @@ filters in each turn.
 
 **Cost.** Each match reads the state of its session, which is in a cache line that it reads anyway. Copying the numbers is still one
 step, of about 10 ms for a million.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

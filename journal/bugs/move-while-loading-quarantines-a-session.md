@@ -21,3 +21,5 @@ the machine of a killed broker answers in the same way, and `InterruptedLoads.St
 a session in quarantine was let in early. Now silence does not undo a refused call, and the deaths that led to a quarantine are logged as certain.
 For the same reason a session could be handed on once too often, which `shedding_test.py` showed under ThreadSanitizer. So a session with two
 unfinished loads now waits up to ten times `heartbeat_timeout` after a failover for a silent broker to answer.
+
+**Found by** the independent review of `6f17164`.

@@ -13,3 +13,5 @@ charged too.
 **Test.** `Index.NarrowBandsDoNotGiveEachFilterOfAFormATreeOfItsOwn`.
 
 **Cost.** Beyond that limit, narrow bands far from zero are slower to match.
+
+**Found by** the independent review of `6f17164`.

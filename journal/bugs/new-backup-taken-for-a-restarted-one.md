@@ -14,3 +14,5 @@ the same process, so nothing needs to be asked of it.
 **Test.** `Learner.IsNotTakenForARestartedBackupIfItsAnswerCrossesTheNewPlacement`.
 
 **Cost.** None.
+
+**Found by** the simulator.

@@ -17,3 +17,5 @@ it.
 **Cost.** A busy connection has more checkpoints, and its sessions' offsets are logged more often. With over eight
 sessions the spacing grows by 4 KiB for each. Up to 1,000 checkpoints, or 8,192 items, may be unconfirmed. Progress
 within one log entry still cannot be saved, since its events share an offset.
+
+**Found by** the independent review of `6f17164`.

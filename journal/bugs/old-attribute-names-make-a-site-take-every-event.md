@@ -15,3 +15,5 @@ and a sweep numbers them once there is room.
 **Cost.** One flag is written for each test that a sweep visits. The limit remains for names that are in use at the same time: a
 filter that is added while 4,096 are taken is sent upstream without its new names until some are free. That draws unwanted
 events to its broker, as any broad filter does, but none to a subscriber.
+
+**Found by** the independent review of `6f17164`.

@@ -13,3 +13,5 @@ disk may be used at the listed address.
 
 **Cost.** To move a broker back to its old machine, the operator must empty the folder there. An old machine that boots with an
 empty folder [needed another fix](replaced-machine-boots-empty.md).
+
+**Found by** the independent review of `6f17164`.

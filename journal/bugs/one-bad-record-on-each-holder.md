@@ -21,3 +21,5 @@ file to its end. A log whose saved entry is intact on no disk now waits for an o
 **What failed.** The search first skipped a bad record by the length in its header. A flipped bit in that length then hid the next
 record too. And a holder at first tried only to reach its newest entry. The simulator lost an unsaved entry just below that, and saved entries
 further down were then never applied. A holder now falls back to the newest entry below such a hole that either copy has.
+
+**Found by** the independent review of `6f17164`.

@@ -16,3 +16,5 @@ log that has moved off a full disk, until the history that it took along has bee
 failover also sends logs to learners, when its first choice is too small or becomes full. A broker that restarted judged its room once
 before it had opened its logs. And the room of a discarded copy stayed in use, and counted, wherever it shared segments with other logs.
 Now all history that is fetched outside a log's usual holders is left out, that first judgement is ignored, and such segments are cleaned.
+
+**Found by** the independent review of `6f17164`.

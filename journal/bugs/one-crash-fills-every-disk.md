@@ -16,3 +16,5 @@ simulator now waits when it does not fit, and a tenth of the seeds have disks th
 
 **Cost.** While its history fits nowhere, a log has one complete copy, and waits if that broker fails too. Status exits 1 sooner.
 `Progress`, `CopyReport` and `Fetched` have new fields.
+
+**Found by** the independent review of `6f17164`.

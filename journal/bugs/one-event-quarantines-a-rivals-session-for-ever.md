@@ -14,3 +14,5 @@ Besides, whichever broker leads the group withdraws a report of a hang once it h
 `tests/sim/stories/quarantine_test.cpp` for the withdrawal.
 
 **Cost.** Nothing beyond that of the slices.
+
+**Found by** the independent review of `6f17164`.

@@ -17,3 +17,5 @@ not sent what the lost stream took after its new start, since that would come af
 
 **What failed.** At first a session that had been sent everything began a new replay in every turn, so its broker never rested while
 another stream was down. It now waits until there is something to send (`CatchUpTest.ASessionThatHasStoppedAtAGap...`).
+
+**Found by** the independent review of `6f17164`.

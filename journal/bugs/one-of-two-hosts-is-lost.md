@@ -17,3 +17,5 @@ back with etcd. A broker on that machine can.
 **Test.** `SharedHosts.TwoHostsGetAWarningUntilThereIsAThird` and `Inventory.WarnsOfEveryHostThatCannotBeSpared`.
 
 **Cost.** The promise that any one machine may be lost unaided now needs three.
+
+**Found by** the independent review of `6f17164`.

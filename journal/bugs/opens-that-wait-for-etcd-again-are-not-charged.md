@@ -12,3 +12,5 @@ advertisement is kept than the parser needs to refuse it as too long.
 **Test.** `NameResolverTest.AnOpenThatWaitsForTheDirectoryASecondTimeStillCounts`, with an advertisement of legal size.
 
 **Cost.** None.
+
+**Found by** the independent review of `6f17164`.

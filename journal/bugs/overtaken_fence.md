@@ -11,3 +11,5 @@ stands for all earlier ones.
 **Test.** `src/core/transit/stream/overtaken_fence_test.cpp`.
 
 **Cost.** None.
+
+**Found by** the independent review of `6f17164`.

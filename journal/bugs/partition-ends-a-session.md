@@ -27,3 +27,5 @@ for the opposite. A reset that a firewall or a foreign TCP proxy makes cannot be
 (`Retention.DoesNotYetSpareASessionThatAFirewallResets...`). A client that stays connected but is paused, or is cut off behind a foreign TCP proxy, is
 still ended (`Retention.DoesNotYetSpareAConnectedSession...`). Clients send no heartbeats, so a broker cannot tell it from one that refuses to
 confirm, which must be ended ([more](end-sessions-cannot-see-why-a-client-stopped.md)).
+
+**Found by** the independent review of `6f17164`.

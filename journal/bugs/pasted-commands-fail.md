@@ -10,3 +10,5 @@
 of `bench/field` and the kernel's settings need real machines, and are not run.
 
 **Cost.** None.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -11,3 +11,5 @@ earlier flag disagree. It also refuses a finished plan that has lost its `invent
 **Test.** `PlanningAgain.*` in `src/tools/deploy/plan_test.cpp`.
 
 **Cost.** A plan's `inventory.toml` has a new key, `set_by_flag`. To move the data, an operator must edit that file.
+
+**Found by** the independent review of `6f17164`.

@@ -13,3 +13,5 @@ refuses before it changes anything.
 `Plan.RefusesToGoOnWithoutItsSecretsAndChangesNothing`.
 
 **Cost.** A plan has one more file, `private/ca.pem`.
+
+**Found by** the independent review of `6f17164`.

@@ -17,3 +17,5 @@ it.
 
 **Cost.** A failover waits for one flush on the learner, and saves one round trip to it. SnapshotPart has three new fields,
 which an older broker ignores.
+
+**Found by** the independent review of `6f17164`.

@@ -10,3 +10,5 @@ lines before it, and then end with `io_error` and exit status 1.
 **Test.** The class `FailingInput` in `tests/end_to_end/client_commands_test.py`.
 
 **Cost.** None.
+
+**Found by** the independent review of `6f17164`.

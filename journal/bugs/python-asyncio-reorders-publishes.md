@@ -10,3 +10,5 @@ the order of a set.
 **Test.** In `tests/end_to_end/python_client/cases.py`, `check_that_the_calls_of_tasks_take_effect_in_the_order_made`.
 
 **Cost.** Calls that have had to queue take one turn of the loop each.
+
+**Found by** the independent review of `6f17164`.

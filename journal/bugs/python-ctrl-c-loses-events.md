@@ -16,3 +16,5 @@ each place where a signal handler can run, and `check_that_an_event_whose_handle
 **Cost.** There is one native call for each event, where there was one for each batch. A handler of `flush` or `close`
 that raises now gets the same event again. An interrupt in the application's own code, after it was given an event, is
 still the application's to deal with.
+
+**Found by** the independent review of `6f17164`.

@@ -12,3 +12,5 @@ been written into the receipt, and writing it twice does no harm.
 `check_that_an_interrupt_at_any_point_leaves_each_receipt_its_own_answer`.
 
 **Cost.** There are two native calls for each answer.
+
+**Found by** the independent review of `6f17164`.

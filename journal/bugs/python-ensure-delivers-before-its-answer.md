@@ -13,3 +13,5 @@ Python cases.
 
 **Cost.** Change has a new value of `op`, 3. The protocol's version is unchanged, because an older broker refuses that
 value with `invalid_request`. Brokers must therefore be upgraded before clients that use it.
+
+**Found by** the independent review of `6f17164`.

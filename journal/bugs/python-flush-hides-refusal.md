@@ -13,3 +13,5 @@ only the first and last are kept.
 `check_that_flush_raises_exactly_if_wait_has_left_a_refusal_untold`.
 
 **Cost.** A little memory for each refused receipt that the program still holds.
+
+**Found by** the independent review of `6f17164`.

@@ -13,3 +13,5 @@ parent shuts a socket down before closing it, since the child may still have the
 `check_that_a_forked_child_leaves_its_parents_channels_alone` among the Python cases.
 
 **Cost.** The child keeps the memory and descriptors of a threaded client until it exits.
+
+**Found by** the independent review of `6f17164`.

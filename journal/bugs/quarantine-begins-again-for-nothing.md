@@ -11,3 +11,5 @@ by a reconnection or a failback, they counted again.
 **Test.** `OpeningTest.AQuarantineThatHasEndedBeginsAgainOnlyIfAnotherBrokerDies`.
 
 **Cost.** None. A session that really kills brokers still costs one for each quarantine.
+
+**Found by** an end-to-end test on a busy machine.

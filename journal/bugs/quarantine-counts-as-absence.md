@@ -11,3 +11,5 @@ which its tenant is shed for memory. That excuse has an end, or a heavy tenant c
 **Test.** `RetentionTest.TimeInQuarantine...`, `RetentionTest.ASessionThatIsKeptOut...` and `RetentionTest.ATenantThatIsUnloaded...`.
 
 **Cost.** A session in a quarantine without end holds its events until the operator acts.
+
+**Found by** the independent review of `6f17164`.

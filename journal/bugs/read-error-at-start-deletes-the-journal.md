@@ -14,3 +14,5 @@ has been changed. The server tries ten times in five seconds, and then exits and
 
 **Cost.** A broker with a sector that can never be read no longer starts until an operator has replaced that file with what can be
 read of it, or has emptied the folder. Its logs fail over meanwhile.
+
+**Found by** the independent review of `6f17164`.

@@ -12,3 +12,5 @@ library that the command installs.
 `tests/end_to_end/snippets_test.py` runs them.
 
 **Cost.** None.
+
+**Found by** the independent review of `6f17164`.

@@ -14,3 +14,5 @@ generation only fills keys that no broker knew, since it may hold writes that we
 
 **Cost.** A rebuild reads every name once more, and takes a few more round trips to etcd. After a restore of etcd, the binding of
 a session that had been deleted may come back, unused.
+
+**Found by** the independent review of `6f17164`.

@@ -14,3 +14,5 @@ that was held up in the network could do the same.
 as the guide already said.
 
 **What failed.** Dropping the order as soon as the broker was seen to be linked. A link outlives its peer for a moment, so a true order was dropped too.
+
+**Found by** a developer who was reading the code.

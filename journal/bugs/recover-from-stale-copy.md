@@ -14,3 +14,5 @@ command first compares the copies on all brokers in reach. It refuses any but th
 
 **Cost.** If only a former holder's copy is left, the log can only be started empty, which tells sessions of the loss but gives
 up that copy's events too. A broker's report has three more fields for each log.
+
+**Found by** the independent review of `6f17164`.

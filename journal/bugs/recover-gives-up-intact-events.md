@@ -37,3 +37,5 @@ rightly called that a `hole`. The second is ruled out by the only way in which a
 and every later process must be told the same until the session is deleted. So no fix keeps both promises for a publisher that may have had events in the entry.
 A session that could accept a gap and go on would be a new feature of the protocol and of every client. One part is possible and has not been built: a publisher's IDs
 can show that it had nothing in the lost entry, but the stream would have to keep each publisher's last ID before every gap, and replays would have to go by it.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -12,3 +12,5 @@ more just before it is given up.
 
 **Cost.** The order takes two seconds longer if a holder is out of reach. `PlacementUpdate` has three more fields. An older broker ignores
 them, and so counts as out of reach for the broker, although not for the command.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -25,3 +25,5 @@ A recovery with `--empty` may now need an operator to make room.
 **What failed.** The list holds 64 epochs at most, since a placement is written to etcd at each move and travels in many messages, and an absent session could
 otherwise make it grow without limit. At an older boundary the recovery errs on the safe side, and gives up the events before it
 (`TheStartOfAnEpoch.CanStillCost...`). Keeping the rule of counts for that case would bring the abandoned event back.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -18,3 +18,5 @@ So does a change to a larger filter, and its session's later changes wait behind
 that one new epoch's entry kept alive. Looking for a snapshot to write in every turn made the disk run out sooner, because the old ones
 are freed only after a flush. Larger filters were at first refused with `disk_full`, but clients are promised that code only for publishes.
 Letting a waiting change go on as soon as a little was freed made the disk run out while the streams were being trimmed.
+
+**Found by** the independent review of `6f17164`.

@@ -26,3 +26,5 @@ answer needs no checkpoint at all (`AClientWhoseChangesSayThatItHeardItsRefusals
 **Still open.** Sending the session away retires all its filters in one turn. With 500,000 filters and 4,000 unread refusals, that turn took
 0.3 to 1.5 s on an overloaded machine, where `6f17164` had no long turn. The fix is kept, since the old bug let one tenant get another unloaded
 again and again, and a tenant could already cause this turn by disconnecting. The remedy is to retire a session's filters over several turns.
+
+**Found by** the independent review of `6f17164`.

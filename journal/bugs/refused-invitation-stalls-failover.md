@@ -14,3 +14,5 @@ skips a thousand epochs, so that a returning copy counts as old.
 
 **Cost.** Each broker that declines adds about 0.7 s to a failover. A log may stay off its preferred broker for up to 32 times
 `failback_delay`.
+
+**Found by** the independent review of `6f17164`.

@@ -11,3 +11,5 @@ that turn, the channel sent its Open again, and now quoted the claim.
 **Test.** `Finding.AChannelThatHasJustBeenReleasedTakesNoName`.
 
 **Cost.** None.
+
+**Found by** the simulator.

@@ -16,3 +16,5 @@ the new simulator round showed that they were not (seed 1564).
 
 **Cost.** The membership, the greeting and the journal's copy of the directory gain fields. Two machines that use the same address
 in their files [needed another fix](two-machines-share-an-address.md).
+
+**Found by** the independent review of `6f17164`.

@@ -14,3 +14,5 @@ for ten times `heartbeat_timeout`, and an operator has retired the holder, the n
 
 **Cost.** A member has two more fields. Moving a broker back to a former address takes seven seconds longer, and the holder must
 be stopped and retired first. A holder that cannot use etcd [needed another fix](holder-without-etcd-loses-its-name.md).
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

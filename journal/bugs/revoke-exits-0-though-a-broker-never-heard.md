@@ -11,3 +11,5 @@ the change. Only a newer record explains that.
 **Test.** `test_a_refusal_does_not_confirm_a_revocation` in `client_commands_test.py`.
 
 **Cost.** A change to the caller's own tenant asks every broker twice, which adds up to 5 s if one does not answer.
+
+**Found by** the independent review of `6f17164`.

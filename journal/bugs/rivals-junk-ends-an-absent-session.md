@@ -15,3 +15,5 @@ owed more than half of those bytes, counted up to when the stream asked for its 
 **Cost.** All tenants' publishes are refused, and not only the rival's. So `end-sessions` no longer ends an absent session with narrow
 filters. While a stream is over half of its room, an edge with such sessions that hold it back reads all streams unfiltered, for up to 5
 ms of each turn. A session that is suspected of crashing a broker is not surveyed, and is spared.
+
+**Found by** the independent review of `6f17164`.

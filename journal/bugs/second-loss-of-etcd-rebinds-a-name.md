@@ -14,3 +14,5 @@ found its newest write, and none missed one.
 
 **Cost.** The "done" keys have a third value. A broker that does not know it takes it to mean that writes were lost, which is the
 cautious reading.
+
+**Found by** the simulator.

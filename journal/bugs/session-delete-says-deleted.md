@@ -12,3 +12,5 @@ same distinction.
 **Test.** `test_no_tenant_can_resume_fence_or_delete_the_session_of_another` in `tenant_rights_test.py`.
 
 **Cost.** There is one new error code, which is sent only to clients that quote claims.
+
+**Found by** the independent review of `6f17164`.

@@ -10,3 +10,5 @@ both holders.
 **Test.** `SessionTable.UsesNumbersAgainOnceTheyHaveRunOut`.
 
 **Cost.** None.
+
+**Found by** a developer who was reading the code.

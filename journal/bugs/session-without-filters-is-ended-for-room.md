@@ -9,3 +9,5 @@
 **Test.** `Retention.EndsNoOpenSessionThatHasNoFilters...`.
 
 **Cost.** Its client opens the session once more.
+
+**Found by** the independent review of `6f17164`.

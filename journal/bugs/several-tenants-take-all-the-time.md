@@ -18,3 +18,5 @@ take over 10,000 ns for each event can be unloaded if together they overload a b
 
 **What failed.** The first form of this fix [unloaded honest tenants for one burst](burst-unloads-every-costly-tenant.md), and
 [let tenants escape their time limits](tenants-together-escape-their-time-limits.md).
+
+**Found by** a developer who was reading the code.

@@ -9,3 +9,5 @@
 **Test.** `StalledFlows.ASessionDoesNotWaitWhileTwoLongReplaysHoldBothPlaces`.
 
 **Cost.** An edge may run one more replay of each kind.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

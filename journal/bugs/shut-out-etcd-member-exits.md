@@ -16,3 +16,5 @@ goes on until it is signalled again.
 
 **What failed.** A parent that runs etcd as its child would be more usual. But it cannot catch SIGSTOP, so whoever paused that process, to
 copy its folder or to test a failure, would leave etcd running.
+
+**Found by** the promise check.

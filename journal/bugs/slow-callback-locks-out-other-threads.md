@@ -13,3 +13,5 @@ its callback has returned, and destroying a publisher or session still waits for
 
 **Cost.** Each callback of a threaded client unlocks and locks a mutex. A program can no longer rely on a call to the
 library to wait for a running callback.
+
+**Found by** the independent review of `6f17164`.

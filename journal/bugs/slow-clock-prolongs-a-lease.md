@@ -24,3 +24,5 @@ ask its backup after each event has arrived. Asking would be correct. It would a
   an earlier revision, at a tenth of the load on an overloaded machine, the p50 went from 12-13 ms to 15-17 ms and the p99 from 27-28 ms to 37-45 ms. No format changes.
 - *What remains before it can go in.* Seed 886 must pass, by a fix of its cause. The patch needs a review, and a run of the whole CI, since only the simulator has been run on this revision. Its cost should be measured at
   full load on a quiet machine. It updates the other documents, but not this entry.
+
+**Found by** a developer who was reading the code.

@@ -14,3 +14,5 @@ instead.
 
 **Cost.** A log does not return to a broker whose link is too narrow for it. Each attempt delays other traffic on that link
 until the queue, about 24 MB, has drained. A drain over such a link slows publishers.
+
+**Found by** the independent review of `6f17164`.

@@ -12,3 +12,5 @@ earlier answer if no new one has come after 50 ms.
 
 **Cost.** One look-up for each broker of the site at each start. A backup that is not in the broker's file has no earlier answer, so a
 report to it still waits for the name server.
+
+**Found by** a developer who was reading the code.

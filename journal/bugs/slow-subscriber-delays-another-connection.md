@@ -16,3 +16,5 @@ that were in flight.
 
 **What failed.** Skipping alone left a wait of 1.5 s on a busy machine, which is how long it took to fill the slow client's 32
 MiB. Grouping by the number of entries behind was not built, because entries differ too much in size.
+
+**Found by** the independent review of `6f17164`.

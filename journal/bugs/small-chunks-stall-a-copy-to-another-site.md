@@ -10,3 +10,5 @@ in another site, and were still waiting for its copy 75 s after the last fault.
 **Test.** `CachedHistory.IsCopiedToAFarSiteInFewRoundTrips`.
 
 **Cost.** None at the default `chunk_bytes`, where nothing changes. There a log's history still crosses a round trip of 60 ms at about 2 MB a second.
+
+**Found by** the promise check.

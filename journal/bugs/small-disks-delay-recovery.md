@@ -30,3 +30,5 @@ It now lends the disks room in just that case, as an operator would. Every reque
 
 **Cost.** A small stream that moves to a full broker in order to part its copies refuses publishes there, where before it took them with both copies on one host.
 Logs return later to a distant broker that was full. The copies of a larger log still share a host while no other has room, and `weir status` then exits 1.
+
+**Found by** the simulator.

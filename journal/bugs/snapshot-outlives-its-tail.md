@@ -12,3 +12,5 @@ it was released with the older snapshot, and a second restart forgot what was sa
 **Test.** `ATornTail.*`, and the shortcut `KEEP_SNAPSHOT_WITH_TORN_TAIL` of `recovery.pml`.
 
 **Cost.** None. Only a restart does anything new.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

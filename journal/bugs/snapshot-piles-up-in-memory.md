@@ -11,3 +11,5 @@ sixteen parts. So a whole snapshot could wait in memory, where it belonged to no
 **Test.** `SessionTable.ThePartsOfASnapshotAreSmall...` and `LocalLogTest.ADraftIsBackedUp...`.
 
 **Cost.** A very large session's snapshot is written at 64 MB a second at most, and slower on a slow disk.
+
+**Found by** an end-to-end test on a busy machine.

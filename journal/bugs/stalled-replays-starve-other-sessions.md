@@ -11,3 +11,5 @@ than 16 such groups, their members are grouped again, which bounds their memory.
 **Test.** `StrandedReplays` in `tests/sim/stories/stalled_flows_test.cpp`.
 
 **Cost.** When the stream comes back, up to about 16 more groups may run at once until they have caught up.
+
+**Found by** the independent review of `6f17164`.

@@ -9,3 +9,5 @@
 **Test.** `ClusterHealth.ALogThatNobodyHoldsIsNamed`.
 
 **Cost.** That reply is longer by one name for each log.
+
+**Found by** the independent review of `6f17164`.

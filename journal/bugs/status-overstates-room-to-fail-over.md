@@ -11,3 +11,5 @@ sum.
 **Test.** `RoomToFailOver.*` in `src/admin/status/health_test.cpp`.
 
 **Cost.** Status exits 1 sooner. A broker's report has the new fields `host` and `file_system`.
+
+**Found by** a developer who was reading the code.

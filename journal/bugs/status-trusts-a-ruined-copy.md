@@ -21,3 +21,5 @@ Older versions cannot read the note that marks an entry as given up, so upgrade 
 **What failed.** The delay cannot be removed. A device does not report a bit that flips, so nothing can know of it before it is read, and reading
 everything for each `weir status` would still miss a bit that flips just afterwards. `DamagedDisk.StatusLearnsOfAFlippedBitOnlyWhenItIsNextRead` shows
 the delay, and that the scrubber then finds the bit with no reader's help.
+
+**Found by** the independent review of `6f17164`.

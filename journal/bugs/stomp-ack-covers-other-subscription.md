@@ -13,3 +13,5 @@ subscription.
 `Stomp.ALaterVersionsAckMustSayWhichOfSeveralSubscriptionsItIsFor`.
 
 **Cost.** Such a `message-id` is the event's ID followed by a space and the subscription's id.
+
+**Found by** the independent review of `6f17164`.

@@ -16,3 +16,5 @@ confirmed the message that the NACK had rejected (`Stomp.NoAckPassesANack`).
 
 **What failed.** The search has to end somewhere, or nothing would hold back a fast publisher. A client that puts more than that between the waiting
 frame and its ACKs is held up as before. A second connection for its SENDs avoids it.
+
+**Found by** a developer who was reading the code.

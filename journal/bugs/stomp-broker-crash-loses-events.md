@@ -17,3 +17,5 @@ to such a subscription now waits for that acknowledgement, which a client's kern
 
 **What failed.** The first version of the test stopped reading when it failed to write a heartbeat, and lost what was in its own
 receive buffer. A broker cannot see whether that has been read, so `docs/stomp.md` keeps this exception for `ack:auto`.
+
+**Found by** the independent review of `6f17164`.

@@ -15,3 +15,5 @@ client gets an ERROR in place of the RECEIPT.
 
 **Cost.** A client that sends DISCONNECT and never reads keeps its connection for up to ten minutes longer, within its tenant's
 share.
+
+**Found by** the independent review of `6f17164`.

@@ -11,3 +11,5 @@ acknowledged.
 **Test.** `Stomp.OutputThatWasDiscardedIsNeverConfirmed`.
 
 **Cost.** A few more repeats after such an ending.
+
+**Found by** the independent review of `6f17164`.

@@ -22,3 +22,5 @@ In one A is dead, and in the other it is paused. Nobody else can tell them apart
 broker would stop that `client-id` for good. So it does in the second too, and when A wakes, its SENDs can only be published out
 of order or dropped. The client cannot send them again, since it asked for no RECEIPT and kept nothing. Announcing each connection to its stream before
 CONNECTED would only make the wait longer, and would make CONNECT depend on that stream.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

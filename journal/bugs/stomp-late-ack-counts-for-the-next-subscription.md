@@ -12,3 +12,5 @@ An ACK of version 1.0 or 1.1 repeats only the `message-id`, so there that header
 
 **Cost.** The `ack` header of version 1.2, which clients must treat as opaque, may have a new part. A client of an older version that
 uses an id again must cut that part off a `message-id` before it looks for repeats.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -17,3 +17,5 @@ makes one more read. There are new keys under `deleted-ranks/`.
 **What failed.** A mark for every deleted name would need a sweep of etcd, so the lists are bounded, and a deletion is forgotten
 after about 2,000 more or a rebuild of etcd. The list is read just before the name is bound, so a whole deletion that falls
 between those two steps is missed.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

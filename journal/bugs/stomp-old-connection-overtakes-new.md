@@ -16,3 +16,5 @@ longer excuses `fenced` on a STOMP connection.
 **Cost.** CONNECT with a `client-id` waits for a write to etcd, and is refused with `unavailable` while the broker cannot use
 etcd. Open, and the records of publishers and sessions, gain an optional field. A broker of an earlier release ignores it, and
 gives no order.
+
+**Found by** the independent review of `6f17164`.

@@ -20,3 +20,5 @@ gives no order.
 **What failed.** Deleting a session also deletes its rank. So if the later connection deletes the subscription, the earlier
 one's late SUBSCRIBE can create it again. A record that outlived the session would have to be kept for ever, in etcd, since the
 name may next be bound to another log.
+
+**Found by** the independent review of `6f17164`.

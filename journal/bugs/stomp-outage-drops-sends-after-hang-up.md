@@ -17,3 +17,5 @@ unanswered, as when it is fenced or shed, the broker logs `stomp_sends_given_up`
 refused sooner.
 
 **What failed.** The first fix only raised the limit to ten minutes.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -18,3 +18,5 @@ cut off. The end-to-end test is unchanged.
 `TenantsTest.ATenantIsNotEndedWhileAHeavierOneFillsThePool`.
 
 **Cost.** A lighter tenant with a stuck connection can stay slowed 5 s longer for each heavier tenant that is stuck too.
+
+**Found by** an end-to-end test on a busy machine.

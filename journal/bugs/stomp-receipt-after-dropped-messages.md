@@ -12,3 +12,5 @@ after an ERROR, no later change of that session gets a RECEIPT.
 `Stomp.NoReceiptFollowsAMessageThatWasDropped`.
 
 **Cost.** Such a client must read its backlog before its DISCONNECT is answered.
+
+**Found by** the independent review of `6f17164`.

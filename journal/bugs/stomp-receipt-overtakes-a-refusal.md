@@ -17,3 +17,5 @@ later frames. SENDs that follow a refused one get no RECEIPT even if they were s
 
 **What failed.** A change that waits for ACKs cannot hold up later receipts. A client that waits for the RECEIPT of one ACK, or of a SEND,
 before it sends the next ACK would then wait for ever (`Stomp.AChangeThatWaitsForAcksHoldsUpNoReceipt`).
+
+**Found by** the promise check.

@@ -20,3 +20,5 @@ as long again. The first SEND of a connection with a `client-id` usually takes 2
 **What failed.** At first the stream waited only for lower ranks that it had heard from. With each connection at a random broker,
 2 of 446 SENDs were lost because an Open had been overtaken. Hence the 250 ms. No wait can be enough in every case, since a
 broker that is slow looks like one that is dead.
+
+**Found by** the independent review of `6f17164`.

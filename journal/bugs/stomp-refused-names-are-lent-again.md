@@ -10,3 +10,5 @@ as long as the broker ran.
 **Test.** `Stomp.ANameThatTheClusterHadNoRoomForIsNotLentAgain`.
 
 **Cost.** None.
+
+**Found by** the independent review of `6f17164`.

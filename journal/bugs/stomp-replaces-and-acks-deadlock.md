@@ -11,3 +11,5 @@ on to find the ACKs would mean keeping any number of changes.
 **Test.** `Stomp.ChangesThatWaitForAcksNeverStopTheReadingOfThoseAcks`.
 
 **Cost.** A client with ACKs must keep below 16,384 unanswered changes of one subscription, or 4 MiB of them.
+
+**Found by** the independent review of `6f17164`.

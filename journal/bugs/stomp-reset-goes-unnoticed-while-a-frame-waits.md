@@ -11,3 +11,5 @@ All the output had been written, so no call could report the reset. The gateway 
 **Test.** `check_that_a_reset_is_noticed_while_a_send_waits_behind_a_subscription` in `stomp_test.py`.
 
 **Cost.** One more system call each time that such a socket is polled.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

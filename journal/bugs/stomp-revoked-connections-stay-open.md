@@ -12,3 +12,5 @@ connections of one that is no longer valid.
 an idle connection too.
 
 **Cost.** One hash a second for each credential, however many connections use it.
+
+**Found by** the independent review of `6f17164`.

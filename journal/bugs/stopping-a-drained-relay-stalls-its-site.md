@@ -13,3 +13,5 @@ move now costs what its death would cost at any other time: about a second in th
 
 **Cost.** The new relay indexes all its children's summaries at once, as after a crash. `weir drain` waits up to a minute for the
 edges to move, so it takes longer (`StalledFlows.ADrainDoesNotEndWhileAnEdgeStillUsesTheRelay`).
+
+**Found by** the independent review of `6f17164`.

@@ -23,3 +23,5 @@ more records than that, the rest counts as in use, since shedding a tenant does 
 **What failed.** Counting the records in their tenant's weight had it refused and unloaded first at the primary, but freed nothing.
 In the first version of the pool, a tenant that had filled its share was still refused after it had removed most of its subscriptions.
 And one that had filled its share at two brokers took the whole pool when one of them failed.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

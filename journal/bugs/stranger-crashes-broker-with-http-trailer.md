@@ -13,3 +13,5 @@ survives an exception, and closes that connection when its timer runs out.
 random places.
 
 **Cost.** An HTTP request with a body must have a Content-Length.
+
+**Found by** the independent review of `6f17164`.

@@ -11,3 +11,5 @@ body of 1 MiB and one read.
 **Test.** `HttpServer.StopsReadingAChunkHeaderThatNeverEnds`.
 
 **Cost.** The same.
+
+**Found by** the independent review of `6f17164`.

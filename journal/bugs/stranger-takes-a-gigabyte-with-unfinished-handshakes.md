@@ -13,3 +13,5 @@ handshakes follows `memory_limit`, and their memory is left out when tenants are
 
 **Cost.** A peer's chain of certificates may take at most 16 KiB. A broker with less than 4 GiB has fewer handshakes under way at
 once, so a burst of callers from far away waits longer.
+
+**Found by** the independent review of `6f17164`.

@@ -14,3 +14,5 @@ no event and awaits no answer.
 `tests/end_to_end/client_commands_test.py`.
 
 **Cost.** After a signal the command runs for as long as its backlog takes to print. A second signal ends it at once.
+
+**Found by** the independent review of `6f17164`.

@@ -11,3 +11,5 @@ of the time for that.
 **Test.** `RetentionTest.TimeForWhichASessionWaitsForItsOwnTenantsShareIsCharged`.
 
 **Cost.** A time limit must allow for the time in which the tenant's share loads its filters after a failover.
+
+**Found by** the independent review of `6f17164`.

@@ -14,3 +14,5 @@ milliseconds, but its result was looked at only in the next round.
 **Test.** `RetentionTest.ASessionIsEndedForRoomInTheRoundInWhichItsStreamAsks`.
 
 **Cost.** None.
+
+**Found by** an end-to-end test on a busy machine.

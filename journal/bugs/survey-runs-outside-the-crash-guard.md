@@ -13,3 +13,5 @@ Long checks count towards the survey's share of a turn by their measured time.
 **Test.** `RetentionTest.ACrashInTheSurveyWouldName...` and `RetentionTest.CompilingAFilterForTheSurveyIsAMarkedStep`.
 
 **Cost.** Three stores for each check in the survey.
+
+**Found by** a developer who was reading the code.

@@ -11,3 +11,5 @@ joins them and handles the whole as usual. The simulator now stops on a longer f
 
 **Cost.** There is a new type of frame, 42, under the same version of the protocol. It is sent only in place of a frame
 on which an older client would have hung up anyway. Such a frame is copied once more at each end.
+
+**Found by** the independent review of `6f17164`.

@@ -15,3 +15,5 @@ left out of the reading that decides shedding.
 
 **Cost.** Up to a third of a large backlog is copied once more as it drains. The limit of twice `edge_backlog_bytes` still counts
 contents, so that deliveries alone never reach it.
+
+**Found by** the independent review of `6f17164`.

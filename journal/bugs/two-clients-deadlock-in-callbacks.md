@@ -15,3 +15,5 @@ close a cycle.
 
 **Cost.** In a callback, `publish()` on another client now returns `Queued::full` when the window is full, and `flush()`
 returns `unavailable`. That is what the documents said, but these calls used to wait.
+
+**Found by** the independent review of `6f17164`.

@@ -20,3 +20,5 @@ old disk (`Identity.ExpectedToFailAMachineWhoseAddressHasPassedOn...`).
 
 **What failed.** At first a process lost a tie at any peer to which it had made a link. But the broker with the lower id makes the link
 before the other has judged its greeting, so an ordinary restart could lose to its dead predecessor. Now the peer must have sent a heartbeat.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -15,3 +15,5 @@ used to stay until its block filled.
 `ChangePipelineTest.ASessionKeepsNoRoomForWhatItNoLongerHas`.
 
 **Cost.** A constant amount of work for each item, which was not measured. No format changes.
+
+**Found by** the independent review of `6f17164`.

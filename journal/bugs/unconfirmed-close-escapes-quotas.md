@@ -12,3 +12,5 @@ are cut off. It can therefore still replace one of its own subscriptions without
 **Test.** The four tests of `ChangesAtQuotaTest`.
 
 **Cost.** At its quota, a tenant must wait for the answer to an unsubscribe before another of its sessions can use the room.
+
+**Found by** the independent review of `6f17164`.

@@ -12,3 +12,5 @@ freed room and the reserve together, and were on their way before the disk showe
 
 **Cost.** For a second or more after its disk was full, a session group admits a sixteenth of `disk_reserve_bytes` of changes in each round of
 housekeeping. That is 16 MiB by default. The pace stays for as long as clients offer more, so with a very small reserve a steady load can keep it on.
+
+**Found by** the simulator.

@@ -27,3 +27,5 @@ Only a proxy in front of etcd could tell the two apart, and etcd must then liste
 chooses, its gateway dials port 0 and answers nothing. On a Unix socket it works, but etcd takes only a name in its working folder. In the data
 folder, that socket makes a plain copy of the folder fail, such as the attack `etcd-goes-back` makes. Elsewhere it needs a folder that nothing
 cleans. So a fix is possible, but it has not been built: it would put one more process in the way of every failover.
+
+**Found by** the independent review of `6f17164`.

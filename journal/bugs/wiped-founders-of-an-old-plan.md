@@ -21,3 +21,5 @@ them wait now would have kept the cluster from ever forming. A permit that is us
 old plan has it unused. Asking an operator to confirm every founding would tell the two apart, but a plan's commands must form a cluster
 unaided. A permit that expires leaves the fault open until then, and strands a plan that is first used later. A note of the later brokers
 beside the plan is lost with the machine, like the data folder. Nor can the two clusters be merged afterwards: each has given out the same offsets and IDs.
+
+**Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.
