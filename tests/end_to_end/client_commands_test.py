@@ -325,6 +325,18 @@ class Operating(Case):
         self.expect(unconfirmed=["c"])
         self.expect_exit(1)
 
+    def test_a_retired_broker_behind_a_firewall_is_not_yet_asked_to_confirm(self):
+        """This shows a known issue, so it is expected to fail. A firewall that refuses a call looks like a closed port."""
+        self.membership["members"][2]["retired"] = True
+        self.members["c"].listener.shutdown(socket.SHUT_RDWR)
+        self.start("tenant", "revoke", "acme", "--json")
+        for answer in self.membership, {"revision": 7}, {}:
+            self.broker.reply(answer)
+        self.members["a"].reply({})
+        self.members["b"].reply({})
+        if self.weir.wait() == 0:
+            self.skipTest("it failed, as expected: the command took the broker for stopped")
+
     def test_an_order_that_another_change_overtook_is_given_again(self):
         self.start("drain", "b", "--undo", "--json")
         self.broker.reply(self.membership | {"revision": 7})

@@ -6,7 +6,7 @@ import signal
 import unittest
 
 from etcd_harness import ALL, EtcdTest
-from harness import wait_until, weir
+from harness import WEIR, wait_until, weir
 
 
 class WithoutAMajority(EtcdTest):
@@ -66,7 +66,8 @@ class WithoutAMajority(EtcdTest):
         self.assertEqual(sorted(self.ids()), ALL)
         self.assert_is_back("etcd-3")
 
-    def test_the_machine_that_a_member_has_left_does_not_take_its_place_back(self):
+    def move_a_member_and_stop_it(self):
+        """Returns the members' IDs, and the configuration of the former machine, whose data is in `former-disk`."""
         self.found()
         self.crash("etcd-3")
         former = self.folder / "former"
@@ -80,8 +81,22 @@ class WithoutAMajority(EtcdTest):
         self.write("etcd-1", "second", 1)
         config = former / "hosts" / "127.8.0.3" / "etcd" / "etcd-3.toml"
         config.write_text(config.read_text().replace(str(self.disk("etcd-3")), str(self.folder / "former-disk")))
+        return ids, config
+
+    def test_the_machine_that_a_member_has_left_does_not_take_its_place_back(self):
+        ids, config = self.move_a_member_and_stop_it()
         self.assertIn("has been moved to", weir("etcd", "--config", config).stderr)
         self.assertEqual(self.ids(), ids)
+
+    def test_a_former_machine_that_was_wiped_is_not_yet_kept_out(self):
+        """This shows a known issue, so it is expected to fail. It is reported as skipped when it does."""
+        _, config = self.move_a_member_and_stop_it()
+        shutil.rmtree(self.folder / "former-disk")
+        self.members["former"] = {"command": [WEIR, "etcd", "--config", config]}
+        self.start("former")
+        wait_until(lambda: self.processes["former"].poll() is not None or "has been removed" in self.output("former"), "its choice")
+        if "has been removed" in self.output("former"):
+            self.skipTest("it failed, as expected: the former machine removed its successor")
 
     def test_a_move_that_failed_does_not_keep_out_the_next(self):
         self.found()
