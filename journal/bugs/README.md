@@ -188,6 +188,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [replaced-broker-comes-back](replaced-broker-comes-back.md) | Fixed | `Identity.AReplacedBrokerThatWakesExits...`, `ABrokerThatIsReplacedWhileItRunsGivesWay`, `AReplacedBrokerCannotEndARebuild...` and `AClientFollowsACluster...`, and the simulator's round `replaced`. | The membership, the greeting and the journal's copy of the directory gain fields. |
 | [replaced-machine-boots-empty](replaced-machine-boots-empty.md) | Fixed | `Identity.AReplacedMachineThatBootsEmptyDoesNotDisplaceALiveHolder` and `ABrokerMovesBackToItsFormerAddress...`. | A member has two more fields. |
 | [replaced-machine-with-a-stalled-disk-takes-its-name-back](replaced-machine-with-a-stalled-disk-takes-its-name-back.md) | Fixed | `Identity.AMachineThatWakesWithAStalledDiskLeavesTheNameToItsReplacement`. | A displaced process whose disk never flushes keeps running, where it used to restart. |
+| [replacement-gives-way-to-the-old-machine](replacement-gives-way-to-the-old-machine.md) | Open | `tests/known_issues/replacement-gives-way-to-the-old-machine` runs that seed, and is expected to fail. | None. |
 | [restart-drops-history-below-a-lost-snapshot](restart-drops-history-below-a-lost-snapshot.md) | Fixed | `TheStartOfAnEpoch.MayBeLost...` and `.CostsNoOlderEvents...`, which now damage the snapshots too. | None. |
 | [retired-broker-accepts-a-revoked-credential](retired-broker-accepts-a-revoked-credential.md) | Partly fixed | `test_a_retired_broker_that_still_runs_must_confirm_a_revocation` in `tests/end_to_end/client_commands_test.py`, and `test_a_retired_broker_counts_as_stopped_only_if_nothing_listens_at_its_address` in `tests/end_to_end/tenant_rights_test.py`. | `weir tenant set` and `revoke` take 3 s longer once a retired broker's machine is off. |
 | [revoke-exits-0-though-a-broker-never-heard](revoke-exits-0-though-a-broker-never-heard.md) | Fixed | `test_a_refusal_does_not_confirm_a_revocation` in `client_commands_test.py`. | A change to the caller's own tenant asks every broker twice, which adds up to 5 s if one does not answer. |
@@ -246,6 +247,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [stomp-send-behind-a-subscribe-is-dropped](stomp-send-behind-a-subscribe-is-dropped.md) | Fixed | `Stomp.TheStreamKeepsHearingOfASendThatTheGatewayHoldsBack` and `Stomp.ASendIsPublishedThoughTheSubscriptionBeforeItIsTakenAway...` failed before the fix. | A later connection's first SEND now waits for the earlier one's change too. |
 | [stomp-sends-before-connected-are-dropped](stomp-sends-before-connected-are-dropped.md) | Fixed | `Stomp.AConnectionKeepsItsPlaceUntilItHasReadWhatCameWhileItsConnectWaited` failed before the fix. | A later connection may wait one more turn of the gateway for its CONNECTED. |
 | [stopping-a-drained-relay-stalls-its-site](stopping-a-drained-relay-stalls-its-site.md) | Fixed | `ASummaryGoesAtOnceWhenTheRelayThatWasBeingLeftStops` in `tests/sim/stories/stalled_flows_test.cpp`. | The new relay indexes all its children's summaries at once, as after a crash. |
+| [stored-filters-crowd-a-small-disk](stored-filters-crowd-a-small-disk.md) | Open | `tests/known_issues/stored-filters-crowd-a-small-disk`, which is expected to fail. | None. |
 | [stored-filters-shed-a-rival](stored-filters-shed-a-rival.md) | Fixed | `StoredSelectors.*`, `StoredBytes.*`, `Selectors.GiveMemoryBackOnceManyHaveBeenRemoved` and `LoadMonitorTest.BlamesNobodyForTheRecordsOfSessionsThatAreNotOpenHere`. | A tenant can store selectors for an eighth of `memory_limit` at one broker, and less beside others that have stored much. |
 | [stranger-crashes-broker-with-http-trailer](stranger-crashes-broker-with-http-trailer.md) | Fixed | `HttpServer.*` in `src/runtime/http/server_test.cpp`, which also sends the real server 400 requests with long runs in random places. | An HTTP request with a body must have a Content-Length. |
 | [stranger-fills-memory-with-http-chunk-header](stranger-fills-memory-with-http-chunk-header.md) | Fixed | `HttpServer.StopsReadingAChunkHeaderThatNeverEnds`. | The same. |
