@@ -43,6 +43,19 @@ void Guard::work() {
   if (state_ == State::rebuilding) return rebuild_->work();
   keep_polling();
   if (state_ != State::starting) fetch_watched_keys();
+  if (state_ == State::in_use && context_.clock.housekeeping) bind_late_names();
+}
+
+/// Other brokers may have completed the rebuild before this one could write its late names. The new generation is in
+/// use by now, so a name is bound only if it has no binding.
+void Guard::bind_late_names() {
+  for (const Entries::value_type& name : std::exchange(late_names_, {})) {
+    expect_change();
+    store_.swap(prefix_of(generation()) + name.first, 0, stored_as_restored(name.second), required(),
+                when_usable(name.first, [this, name, rebuilds = rebuilds_](const Answer& answer) {
+                  if (!answer.reached && rebuilds == rebuilds_) late_names_.push_back(name);
+                }));
+  }
 }
 
 /// Returns true if no operation can be sent now. `done` is then told in the next turn that etcd was not reached.

@@ -122,6 +122,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   Store::Done validated(Then then);
   Store::Done when_usable(const std::string& key, Done done);
   void deliver_when_confirmed(Store::Revision revision, Store::Revision confirmed, HeldAnswers::Deliver deliver);
+  void bind_late_names();
   void start_watch(const Watch& watch);
   void catch_up_after(const std::string& key, const std::string& prefix, const std::function<void(bool)>& done);
   void fetch_watched_keys();
@@ -186,6 +187,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   PeerPoll poll_;
   WitnessKeeper keeper_;
   std::unique_ptr<Rebuild> rebuild_;
+  Entries late_names_;  ///< Those of the last rebuild that are still to be offered to etcd.
 
   State state_ = State::starting;
   bool has_started_ = false, has_been_in_use_ = false, is_etcd_foreign_ = false, must_restart_ = false;

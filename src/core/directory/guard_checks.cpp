@@ -129,6 +129,7 @@ void Guard::begin_using() {
   // The membership with which this broker enrolled was read before any check, and so was not remembered then.
   local_.remember(Membership::kKey, {context_.cluster.membership_bytes, context_.cluster.membership_revision});
   enter(State::in_use);
+  bind_late_names();
 }
 
 void Guard::begin_rebuilding() {
@@ -186,6 +187,7 @@ void Guard::on_generation(std::uint64_t generation) {
   tell_peers();
   if (rebuild_ && rebuild_->has_joined())
     context_.telemetry.notice("etcd_rebuilt", fmt::format("generation {}", generation));
+  late_names_ = rebuild_ && !was_left_out ? rebuild_->late_names() : Entries{};
   rebuild_.reset();
   enter(State::starting);
   if (was_left_out && is_enrolled()) restart_broker("etcd was rebuilt without it");

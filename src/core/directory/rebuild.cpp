@@ -110,10 +110,14 @@ void Rebuild::on_membership(const Store::Value& stored, Store::Revision root_rev
   const Directory::Value value = value_from(attempt_->generation, stored);
   auto membership = decode_directory_value<Membership>(value.bytes);
   if (!membership) return;  // This broker's disk is empty, and no other broker has got this far.
-  if (const std::string key = own_done_key(*membership); key == attempt_->done_as)
+  const bool has_read_logs = queue_names();
+  if (!attempt_->unwritten.empty()) {
+    next_root_read_ = {};
+  } else if (const std::string key = own_done_key(*membership); key == attempt_->done_as) {
     wait_for_others(std::move(*membership), stored, root_revision);
-  else
+  } else if (has_read_logs) {
     finish_own_part(key);
+  }
   owner_.on_membership(value);
 }
 
@@ -125,15 +129,33 @@ std::string Rebuild::own_done_key(const Membership& membership) const {
 }
 
 /// A broker needs the membership to read its logs, so the name bindings may have to wait for a later read of the root.
+/// Returns false if they do.
+bool Rebuild::queue_names() {
+  const std::optional<Entries> names = owner_.names();
+  if (!names) return false;
+  for (const auto& [key, value] : *names) {
+    Directory::Revision& queued = attempt_->queued_names[key];
+    if (value.revision <= queued) continue;
+    queued = value.revision;
+    add(key, value);
+  }
+  if (!first_names_) first_names_ = attempt_->queued_names;
+  return true;
+}
+
+Entries Rebuild::late_names() {
+  if (!first_names_) return {};
+  Entries names = owner_.names().value_or(Entries{});
+  std::erase_if(names, [this](const Entries::value_type& name) {
+    const auto first = first_names_->find(name.first);
+    return name.second.revision <= (first == first_names_->end() ? 0 : first->second);
+  });
+  return names;
+}
+
 void Rebuild::finish_own_part(const std::string& key) {
   Attempt& attempt = *attempt_;
-  if (!attempt.has_queued_names) {
-    std::optional<Entries> names = owner_.names();
-    if (!names) return;
-    attempt.has_queued_names = true;
-    for (const auto& [key, value] : *names) add(key, value);
-  }
-  if (!attempt.unwritten.empty() || attempt.in_flight > 0) {
+  if (attempt.in_flight > 0) {
     next_root_read_ = {};
     return;
   }

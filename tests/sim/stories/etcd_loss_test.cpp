@@ -4,6 +4,7 @@
 #include "protocol/directory_value.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -433,6 +434,69 @@ TEST_F(EtcdLoss, AgainBeforeAnyBrokerHasUsedTheRebuiltEtcdDoesNotRebindAName) {
   until([&] { return etcd().keys().contains("generation-1/sessions/desk"); }, "the false binding");
   release_all();
   until_received(resumed, *owed);
+}
+
+/// Found by the simulator. A primary that has not noticed the rebuild makes a session, and forgets it in a power cut.
+/// Only the backup has it then, and that had done its part already.
+class EtcdLossWithALateName : public EtcdLoss {
+ protected:
+  void make_late_session(bool backup_reaches_etcd) {
+    begin();
+    pass(2s);
+    etcd().back_up();
+    App& app = app_near("b5");
+    sub = &app.subscriber(cluster->new_session("desk"));
+    ASSERT_TRUE(world.run_until([&] { return etcd().keys().contains("sessions/desk"); }, 10s, 10us));
+    hold(app.host(), edge().host());  // The client's answer to its invitation.
+    pass(50ms);
+    cluster->cut({&edge().host()}, {&etcd().host()});
+    etcd().restore();
+    command(broker("b1"), R"({"op":"rebuild","replace":0})");
+    until([&] { return etcd().keys().contains("generation-1/done/b1"); }, "the backup to do its part");
+    ASSERT_FALSE(etcd().keys().contains(kBinding));
+    if (!backup_reaches_etcd) cluster->cut({&broker("b1").host()}, {&etcd().host()});
+
+    edge().drive().hang_writes(true);
+    cluster->heal({&app.host()}, {&edge().host()});
+    pass(250ms);
+    lose_unflushed(edge());
+    edge().drive().hang_writes(false);
+  }
+
+  static constexpr const char* kBinding = "generation-1/sessions/desk";
+};
+
+TEST_F(EtcdLossWithALateName, TheBackupWritesItWhileTheRebuildLasts) {
+  make_late_session(/*backup_reaches_etcd=*/true);
+  until([&] { return etcd().keys().contains(kBinding); }, "the binding");
+  EXPECT_EQ(generations(), 0);
+  release_all();
+  edge().start();
+  until_rebuilt();
+}
+
+TEST_F(EtcdLossWithALateName, TheBackupWritesItAfterwardsIfItCouldNotBefore) {
+  make_late_session(/*backup_reaches_etcd=*/false);
+  cluster->heal({&edge().host()}, {&etcd().host()});
+  edge().start();
+  until([&] { return cluster->report().totals["etcd_generation"] > 0; }, "the rebuild");
+  release_all();
+  acknowledged(sub->subscribe(1, everything()));
+  EXPECT_TRUE(etcd().keys().contains(kBinding));
+}
+
+/// A known issue: only the backup's memory says that the name came late.
+TEST_F(EtcdLossWithALateName, ExpectedToFailABackupThatRestartsFirstLeavesItUnbound) {
+  make_late_session(/*backup_reaches_etcd=*/false);
+  isolate(broker("b1"));
+  cluster->heal({&edge().host()}, {&etcd().host()});
+  edge().start();
+  until([&] { return cluster->report().totals["etcd_generation"] > 0; }, "the rebuild");
+  broker("b1").crash();
+  broker("b1").start();
+  release_all();
+  acknowledged(sub->subscribe(1, everything()));
+  EXPECTED_TO_FAIL(EXPECT_TRUE(etcd().keys().contains(kBinding)));
 }
 
 TEST_F(EtcdLoss, AgainJustAfterARebuildAndAPowerCutEverywhereIsMadeGood) {
