@@ -172,6 +172,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [readme-cpp-snippet-does-nothing](readme-cpp-snippet-does-nothing.md) | Fixed | The build makes a program of the snippets in the README and `docs/client.md`, and `tests/end_to_end/snippets_test.py` runs them. | None. |
 | [rebuild-forgets-lost-names](rebuild-forgets-lost-names.md) | Fixed | `EtcdLoss.ARebuildKeepsTheNamesAndPlacementsOfLogsWhoseHoldersAreAllGone` and `EtcdStoreTest.ListsARangeOfKeysInPages`. | A rebuild reads every name once more, and takes a few more round trips to etcd. |
 | [rebuild-leaves-out-a-broker-that-has-returned](rebuild-leaves-out-a-broker-that-has-returned.md) | Fixed | `EtcdLoss.ARebuildDoesNotLeaveOutABrokerThatHasComeBackSinceItWasGivenUp`. | A rebuild without a silent broker takes up to `heartbeat_timeout` longer. |
+| [rebuild-misses-a-late-name](rebuild-misses-a-late-name.md) | Partly fixed | `EtcdLossWithALateName.TheBackupWritesItWhileTheRebuildLasts` and `.TheBackupWritesItAfterwardsIfItCouldNotBefore`. | While a rebuild lasts, each broker keeps two lists of its names, and goes through its names at each read of the root. |
 | [recover-drops-the-end-of-a-handover](recover-drops-the-end-of-a-handover.md) | Fixed | `NewerThanTheSnapshot.AnEventThatWasAcknowledgedWhileEtcdDecidedOnAHandoverIsKept`. | None. |
 | [recover-from-stale-copy](recover-from-stale-copy.md) | Fixed | `ForcedRecovery.IsRefusedOnAFormerHolder` and `RecoveryCheck.*`. | If only a former holder's copy is left, the log can only be started empty, which tells sessions of the loss but gives up that copy's events too. |
 | [recover-gives-up-an-entry-that-is-back](recover-gives-up-an-entry-that-is-back.md) | Fixed | `AnEntryThatAFormerHolderBringsBack.IsNotGivenUpForWantOfRoom`. | The operator must make room in this case, as was already so if the former holder had never been down. |

@@ -27,4 +27,4 @@ The last two come from reading the code, and have no test.
 Afterwards it sends one compare-and-swap for each late name. If such a session is deleted just then, its binding may come back,
 unused. No format or protocol changes.
 
-Found by: the simulator.
+**Found by** the simulator.
