@@ -168,6 +168,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [python-forked-child-cripples-parent](python-forked-child-cripples-parent.md) | Fixed | `Api.AForkedChildThatDestroysAClientLeavesItsParentsAlone`, and `check_that_a_forked_child_leaves_its_parents_channels_alone` among the Python cases. | The child keeps the memory and descriptors of a threaded client until it exits. |
 | [quarantine-begins-again-for-nothing](quarantine-begins-again-for-nothing.md) | Fixed | `OpeningTest.AQuarantineThatHasEndedBeginsAgainOnlyIfAnotherBrokerDies`. | None. |
 | [quarantine-counts-as-absence](quarantine-counts-as-absence.md) | Fixed | `RetentionTest.TimeInQuarantine...`, `RetentionTest.ASessionThatIsKeptOut...` and `RetentionTest.ATenantThatIsUnloaded...`. | A session in a quarantine without end holds its events until the operator acts. |
+| [rare-stalls-in-the-simulator](rare-stalls-in-the-simulator.md) | Open | `tests/known_issues/rare-stalls-in-the-simulator` runs those seeds, and is expected to fail. | None. |
 | [read-error-at-start-deletes-the-journal](read-error-at-start-deletes-the-journal.md) | Fixed | `DamagedDisk.ReadErrorsAsBothHoldersStartChangeNothing`, `JournalTest.AReadErrorStopsTheStart`, `FileDiskTest.AFailedReadIsNotTheEndOfTheSegment`, `ALabel.ThatCannotBeReadIsAnError`, and the simulator's round of read errors. | A broker with a sector that can never be read no longer starts until an operator has replaced that file with what can be read of it, or has emptied the folder. |
 | [readme-cpp-snippet-does-nothing](readme-cpp-snippet-does-nothing.md) | Fixed | The build makes a program of the snippets in the README and `docs/client.md`, and `tests/end_to_end/snippets_test.py` runs them. | None. |
 | [rebuild-forgets-lost-names](rebuild-forgets-lost-names.md) | Fixed | `EtcdLoss.ARebuildKeepsTheNamesAndPlacementsOfLogsWhoseHoldersAreAllGone` and `EtcdStoreTest.ListsARangeOfKeysInPages`. | A rebuild reads every name once more, and takes a few more round trips to etcd. |
