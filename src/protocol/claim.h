@@ -9,8 +9,8 @@
 
 namespace weir::wire {
 
-/// Stands for one process's tenure of a publisher's or a session's name. The low half is drawn at random whenever the
-/// name passes to another process. The high half is drawn when the name is created, and so tells its lives apart.
+/// Stands for one process's tenure of a publisher's or a session's name. The low half changes whenever the name passes
+/// to another process. The high half is drawn when the name is created, and so tells its lives apart.
 using Claim = std::uint64_t;
 
 /// In an Open, this means that the request is unconditional. Anywhere else, it means that no claim is given.
@@ -27,14 +27,32 @@ constexpr bool are_of_different_lives(Claim one, Claim other) {
   return is_held(one) && is_held(other) && (one & kLifeBits) != (other & kLifeBits);
 }
 
+/// The low half counts the name's holders in its top bits, and is otherwise random. Once that count has run out, or an
+/// earlier build has given a claim, it is all random for the rest of the name's life, and has this bit.
+inline constexpr Claim kIsUncounted = 2;
+inline constexpr int kBitsBelowCount = 18;
+inline constexpr Claim kCountBits = ~kLifeBits >> kBitsBelowCount << kBitsBelowCount;
+
+constexpr bool is_counted(Claim claim) { return is_held(claim) && (claim & kIsUncounted) == 0; }
+
+/// Whether the one claim is known to have been given after the other, in the same life.
+constexpr bool is_later(Claim one, Claim other) {
+  return is_counted(one) && is_counted(other) && !are_of_different_lives(one, other) &&
+         (one & kCountBits) > (other & kCountBits);
+}
+
 /// Returns the claim of the next process to hold a name.
 template <class Random>
 Claim next_claim(Claim present, Random& random) {
   // Clients see claims, so two draws are mixed to hide the state of the generator.
   Claim drawn = SplitMix::scramble(random());
   drawn ^= random();
-  drawn |= kUnclaimed + 1;
-  return is_held(present) ? (present & kLifeBits) | (drawn & ~kLifeBits) : drawn;
+  if (!is_held(present))
+    present = drawn & kLifeBits;
+  else if (!is_counted(present) || (present & kCountBits) == kCountBits)
+    return (present & kLifeBits) | (drawn & ~kLifeBits) | kIsUncounted;
+  const Claim counted = (present & (kLifeBits | kCountBits)) + (Claim{1} << kBitsBelowCount);
+  return counted | (drawn & ~(kLifeBits | kCountBits | kIsUncounted));
 }
 
 }  // namespace weir::wire

@@ -35,6 +35,14 @@ struct NameHolder {
     return has_changed_hands ? Verdict::fenced : Verdict::obey;
   }
 
+  /// Whether the sender is known to have held the name all along, so that the log has recorded all its requests.
+  bool is_unbroken_for(const wire::Open& open) const {
+    return open.resuming && open.instance == instance && wire::is_held(open.claim) && open.claim == stored_claim;
+  }
+
+  /// Whether the sender was given the name after this holder, so that the log has lost the record of that.
+  bool has_forgotten(const wire::Open& open) const { return open.resuming && wire::is_later(open.claim, stored_claim); }
+
   /// Returns the holder once the Open has been obeyed. The holder of a new name starts as NameHolder{}.
   template <class Random>
   NameHolder after(const wire::Open& open, Random& random) const {

@@ -4,6 +4,12 @@
 
 namespace weir::wire {
 
+/// The high bits of an event's number are its *series*. A publisher begins a later one if its record may have been
+/// lost. The stream that has the earlier series may yet come back, so only numbers of one series show which event is a
+/// repeat.
+constexpr int kBitsWithinSeries = 48;
+constexpr std::uint16_t series_of(std::uint64_t number) { return number >> kBitsWithinSeries; }
+
 /// An event with its ID, as a stream's log stores it: one byte for the length of the publisher's name, the name, eight
 /// bytes of number, and the encoded event. The views point into bytes that the caller owns.
 struct Publication {

@@ -147,7 +147,8 @@ BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, const 
           .runtime = std::move(runtime),
           .inspect_directory = std::bind_front(&etcd::EtcdStore::inspect, &store),
           .read_memory = std::move(read_memory),
-          .work_clock = &loop.work_clock()};
+          .work_clock = &loop.work_clock(),
+          .read_boot_clock = [] { return Instant(os::time_since_boot()); }};
 }
 
 /// Options for a native client inside this process. It uses the broker's source address, so that a firewall treats the

@@ -81,13 +81,14 @@ class Rights(TenantTest):
             self.assertIn("cannot write", result.stderr)
 
     def test_an_empty_argument_is_not_taken_for_a_missing_one(self):
-        self.tenant("add", "acme", "--entitlement", "n > 0", "--max-sessions", "010")
+        self.tenant("add", "acme", "--entitlement", "n > 0", "--max-sessions", "010", "--max-publishers", "+011")
         before = self.tenant("list")
         for command in (["revoke", "acme"], ["set", "acme", "--entitlement"], ["add", "other", "--entitlement"],
                         ["set", "acme", "--max-sessions"]):
             with self.subTest(command):
                 self.assert_refused(weir("tenant", *command, "", "--server", self.server), "must not be empty")
         self.assertIn("most sessions: 10 ", before)
+        self.assertIn("most publishers: 11 ", before)
 
     def test_the_operator_cannot_be_given_a_limit_on_connections(self):
         self.assert_refused(weir("tenant", "set", "operator", "--max-connections", "1", "--server", self.server),

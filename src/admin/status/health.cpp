@@ -172,6 +172,8 @@ Health Health::from_membership(const Result<json::value>& reply) {
     health.brokers.push_back({text(member, "name"), text(member, "client"), text(member, "http"),
                               number(member, "site"), flag(member, "draining"), flag(member, "retired")});
   }
+  for (const json::value& machine : list(*reply, "former_machines"))
+    health.former_machines.push_back({text(machine, "name"), text(machine, "peer"), text(machine, "present_peer")});
   return health;
 }
 

@@ -40,6 +40,12 @@ struct BrokerHealth {
   void take_report(const Result<boost::json::value>& reply);
 };
 
+/// A machine whose broker has since been started at another address.
+struct FormerMachine {
+  std::string name, peer;
+  std::string present_peer;  ///< Where the broker listens for peers now.
+};
+
 struct Problem {
   /// `broker` means that it is down or not ready, and `finding` that it is up and reports a problem itself. `risk`
   /// means that work goes on, but would not after one more failure.
@@ -55,6 +61,7 @@ struct Health {
   std::vector<std::string> log_names;
   std::uint64_t logs_in_sync = 0;
   std::uint64_t membership_revision = 0;
+  std::vector<FormerMachine> former_machines;
   std::vector<BrokerHealth> brokers;
   std::vector<Problem> problems;
   std::vector<std::string> warnings;  ///< These do not make the cluster unhealthy.

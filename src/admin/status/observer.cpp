@@ -48,6 +48,14 @@ bool is_worth_repeating(const Result<std::string>& answer, Instant deadline) {
   return !reply && reply.error().code == Code::unavailable;
 }
 
+/// The address with its host looked up, or as it is if that fails.
+std::string in_digits(const std::string& written) {
+  const auto address = os::Address::parse(written);
+  if (!address) return written;
+  const auto endpoint = os::Endpoint::resolve(*address);
+  return endpoint ? endpoint->address().text() : written;
+}
+
 }  // namespace
 
 Reply ask(ClientOptions cluster, const json::value& question, Timeout timeout) {
@@ -116,6 +124,11 @@ Error Observer::refresh_membership() {
   return take_membership();
 }
 
+Error Observer::read_membership_from_etcd(Timeout patience) {
+  new_membership_ = admin::ask(cluster_, json::object{{"op", "membership"}}, patience);
+  return take_membership();
+}
+
 Health Observer::poll(Timeout check) {
   if (new_membership_) take_membership();
   if (has_polled_) ask_for_membership();
@@ -171,6 +184,22 @@ void Observer::include_running_retired(Timeout patience) {
   const std::vector<bool> listening = os::are_listening(addresses, patience);
   for (std::size_t index = 0; index < names.size(); ++index)
     if (listening[index]) running_retired_.insert(names[index]);
+}
+
+std::vector<std::string> Observer::running_former_machines(Timeout patience) const {
+  std::vector<std::string> descriptions;
+  std::vector<os::Address> addresses;
+  for (const auto& [name, peer, present_peer] : membership_.former_machines) {
+    const auto address = os::Address::parse(peer);
+    if (!address || in_digits(peer) == in_digits(present_peer)) continue;
+    descriptions.push_back("the former " + name + " at " + peer);
+    addresses.push_back(*address);
+  }
+  const std::vector<bool> listening = os::are_listening(addresses, patience);
+  std::vector<std::string> running;
+  for (std::size_t index = 0; index < descriptions.size(); ++index)
+    if (listening[index]) running.push_back(descriptions[index]);
+  return running;
 }
 
 void Observer::ask_all(const json::value& question, const std::function<void(std::size_t, const Reply&)>& on_reply,

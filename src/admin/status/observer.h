@@ -50,6 +50,8 @@ class Observer {
 
   /// Asks for the membership again. If there is no answer the last one stays, and this says why.
   Error refresh_membership();
+  /// The same, but the membership is read from etcd, for which it waits up to `patience`.
+  Error read_membership_from_etcd(Timeout patience);
   /// The last membership. Its brokers carry no reports.
   const Health& membership() const { return membership_; }
 
@@ -63,6 +65,8 @@ class Observer {
   Reply ask(const BrokerHealth& broker, const boost::json::value& question);
   /// Finds the retired brokers at whose addresses something listens, so that ask_all() asks them too from now on.
   void include_running_retired(Timeout patience);
+  /// Describes each machine that a broker was moved from, and at whose address for peers something still listens.
+  std::vector<std::string> running_former_machines(Timeout patience) const;
   /// Asks all brokers that are not retired, at once. `on_reply` is told where each is in the membership.
   /// Those that answer `unavailable` are asked again, until `max_wait` is up.
   void ask_all(const boost::json::value& question, const std::function<void(std::size_t, const Reply&)>& on_reply,

@@ -30,7 +30,11 @@ std::string text(const json::object& request, std::string_view field) {
 json::object describe(const ClusterView& cluster) {
   const Membership& membership = cluster.membership;
   json::array members;
+  json::array former_machines;
   for (const Member& member : membership.members) {
+    for (const std::string& address : member.former_addresses)
+      if (std::ranges::count(membership.members, address, &Member::peer_address) == 0)
+        former_machines.push_back({{"name", member.name}, {"peer", address}, {"present_peer", member.peer_address}});
     members.push_back({{"name", member.name},
                        {"site", member.site},
                        {"client", member.client_address},
@@ -44,10 +48,14 @@ json::object describe(const ClusterView& cluster) {
   return {{"revision", cluster.membership_revision},
           {"logs", membership.log_count()},
           {"log_names", std::move(log_names)},
-          {"members", std::move(members)}};
+          {"members", std::move(members)},
+          {"former_machines", std::move(former_machines)}};
 }
 
-Moment moment_of(const Roles& roles) { return {roles.services.peers.incarnation(), roles.services.context.clock.now}; }
+Moment moment_of(const Roles& roles) {
+  const Context& context = roles.services.context;
+  return {roles.services.peers.incarnation(), context.read_boot_clock ? context.read_boot_clock() : context.clock.now};
+}
 
 void drain(const json::object& request, const Roles& roles, MembershipWatcher& membership_watcher, Reply reply) {
   const std::string state = text(request, "state");
@@ -103,10 +111,18 @@ void recover(const json::object& request, Roles& roles, Reply reply) {
 void tenants(const json::object& request, Roles& roles, Reply reply) {
   if (!roles.front_end.tenants())
     return reply(outcome({Code::invalid_request, "a cluster without security has no tenants"}));
+  // If etcd loses the record, it is put back from the brokers' disks. So a change is confirmed only once it is there.
+  const bool is_confirmation = request.contains("flushed") && request.at("flushed") == true;
+  const auto finish = [&roles, is_confirmation, reply](Result<json::object> answer) {
+    if (!answer) return reply(outcome(answer.error()));
+    if (!is_confirmation) return reply(json::serialize(*answer));
+    roles.directory.await_flush([reply, written = json::serialize(*answer)](bool is_flushed) {
+      reply(is_flushed ? written : outcome({Code::unavailable, "this broker's disk has not saved the record yet"}));
+    });
+  };
   administer_tenants(
       request, *roles.front_end.tenants(), roles.services.context.tenants.accounts,
-      [&roles] { return moment_of(roles); },
-      [reply](Result<json::object> answer) { reply(answer ? json::serialize(*answer) : outcome(answer.error())); });
+      [&roles] { return moment_of(roles); }, finish);
 }
 
 std::uint64_t number(const json::object& request, std::string_view field) {

@@ -25,7 +25,8 @@ struct Broker::Parts {
                             .read_memory = std::move(options.read_memory)},
                 .telemetry = {.clock = context.clock, .listener = std::move(options.notice)},
                 .random = std::mt19937_64(options.seed),
-                .work_clock = options.work_clock},
+                .work_clock = options.work_clock,
+                .read_boot_clock = std::move(options.read_boot_clock)},
         network(network),
         peers(context, network),
         journal(context, disk, /*secret=*/options.seed),
@@ -105,7 +106,7 @@ Broker::Broker(BrokerOptions options, Network& network, Disk& disk, Store& store
   parts_->journal.load([&](const Record& record, Location location) {
     if (record.log == directory::LocalCopy::kLog) return parts_->directory.local_copy().restore(record, location);
     std::unique_ptr<LocalLog>& local_log = parts_->found[record.log];
-    if (!local_log) local_log = std::make_unique<LocalLog>(parts_->journal, record.log);
+    if (!local_log) local_log = std::make_unique<LocalLog>(parts_->journal, record.log, PublisherTable().placeholder());
     local_log->restore(record, location);
   });
   for (auto& [log, local_log] : parts_->found) local_log->end_restoring();

@@ -37,6 +37,8 @@ struct BrokerOptions {
   std::function<std::uint64_t()> read_memory;
   /// Work counts as what this measures, if that is more than its estimate. It may be null, and must outlive the broker.
   WorkClock* work_clock = nullptr;
+  /// A clock that also runs while the machine is suspended, by which orders expire. It may be null.
+  std::function<Instant()> read_boot_clock;
   double least_share_to_shed = LoadShedder::kLeastShare;  ///< Only the simulator changes it.
 };
 

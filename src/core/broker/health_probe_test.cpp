@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "ports/directory_health.h"
+
 namespace weir {
 namespace {
 
@@ -38,6 +40,12 @@ TEST(HealthProbe, IsLateAtOnceForThoseWhoWaitedAndOnlyWhenOverdueForOthers) {
   EXPECT_TRUE(probe.is_late(0, kStart + HealthProbe::kOverdue));
   probe.finish();
   EXPECT_FALSE(probe.is_late(1, kStart + 1h));
+}
+
+TEST(EtcdMembers, NeedAHostThatHasHalfOfThem) {
+  EXPECT_EQ(host_that_etcd_needs({{"a:1"}, {"b:1"}, {"b:2"}}), "b");
+  EXPECT_EQ(host_that_etcd_needs({{"a:1"}, {"b:1"}, {"c:1"}}), "");
+  EXPECT_EQ(host_that_etcd_needs({{"127.0.0.1:1"}, {"127.0.0.1:2"}, {"127.0.0.1:3"}}), "");
 }
 
 }  // namespace

@@ -5,6 +5,7 @@ namespace weir {
 bool LedLogs::leads(LogId log) const { return streams_.contains(log) || edge_.groups().contains(log); }
 
 bool LedLogs::is_accepting(LogId log) const {
+  if (leads(log) && replicas_.at(log)->are_names_in_doubt()) return false;
   if (streams_.contains(log)) return streams_.at(log).stream_writer.is_accepting();
   return edge_.groups().contains(log) && edge_.groups().at(log).is_accepting();
 }

@@ -18,23 +18,30 @@ std::uint32_t reset_count_of(LogId log, Offset head, const Membership& membershi
 
 }  // namespace
 
+directory::Entries bindings_in(const Replica& replica, const Membership& membership, std::uint32_t reset_count) {
+  directory::Entries bindings;
+  const std::string binding = encode_directory_value(NameBinding{replica.id(), reset_count});
+  if (membership.is_stream(replica.id())) {
+    // A publisher gets a second record only if its first was given up for lost, which takes a rebuild or a recovery.
+    for (const auto& [name, publisher] : static_cast<const PublisherTable&>(replica.state_machine()).publishers())
+      if (!publisher.has_moved_away())
+        bindings.push_back({key_of(wire::Role::publisher, name), {binding, 1 + publisher.upsets_before()}});
+  } else {
+    // An old copy may have a session that has since been deleted and made again in another group. The revision tells
+    // which is the later.
+    for (const auto& [number, session] : static_cast<const SessionTable&>(replica.state_machine()).sessions())
+      bindings.push_back({key_of(wire::Role::subscriber, session.name), {binding, session.binding}});
+  }
+  return bindings;
+}
+
 std::optional<directory::Entries> bindings_in(const Logs& logs, const Membership& membership,
                                               const directory::LocalCopy& known) {
   if (!logs.has_replicas_for_all_found()) return std::nullopt;
   directory::Entries bindings;
   for (const auto& [log, replica] : logs.replicas()) {
     const std::uint32_t reset_count = reset_count_of(log, replica->local_log().head(), membership, known);
-    const std::string binding = encode_directory_value(NameBinding{log, reset_count});
-    if (membership.is_stream(log)) {
-      // A publisher stays in one stream for life, so any revision will do.
-      for (const auto& [name, publisher] : static_cast<const PublisherTable&>(replica->state_machine()).publishers())
-        bindings.push_back({key_of(wire::Role::publisher, name), {binding, 1}});
-    } else {
-      // An old copy may have a session that has since been deleted and made again in another group. The revision tells
-      // which is the later.
-      for (const auto& [number, session] : static_cast<const SessionTable&>(replica->state_machine()).sessions())
-        bindings.push_back({key_of(wire::Role::subscriber, session.name), {binding, session.binding}});
-    }
+    std::ranges::move(bindings_in(*replica, membership, reset_count), std::back_inserter(bindings));
   }
   return bindings;
 }

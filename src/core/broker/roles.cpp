@@ -73,6 +73,7 @@ void Roles::work() {
   }
   edge.work();
   front_end.work();
+  binding_audit.work();
   services.context.clock.wake_at(rank_issuer.work());
   usage_aggregator.work();
   health_check.work();

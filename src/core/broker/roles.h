@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/broker/binding_audit.h"
 #include "core/broker/clients/rank_issuer.h"
 #include "core/broker/front_end.h"
 #include "core/broker/health_check.h"
@@ -26,6 +27,7 @@ struct Roles {
   Logs logs;
   FrontEnd front_end;
   HealthCheck health_check;
+  BindingAudit binding_audit{services.context, directory, logs, edge};
   UsageAggregator usage_aggregator{services.context, services.peers, services.placements};
   RankIssuer rank_issuer{directory, services.context.cluster.membership[services.context.cluster.self].name,
                          services.context.clock.now};

@@ -1,6 +1,8 @@
 #include "core/cluster/frame_proxy.h"
 
 #include "base/check.h"
+#include "core/cluster/link_messages.h"
+#include "protocol/client_messages.h"
 #include "protocol/frame.h"
 
 namespace weir {
@@ -13,6 +15,8 @@ constexpr Duration kMostIdleTime = 12 * kLongestRoundTrip, kBetweenIdleChecks = 
 constexpr Duration kMostUnacknowledged = 3 * kLongestRoundTrip;
 constexpr std::uint64_t kMostClientBacklogBytes = 256 << 10;
 constexpr std::size_t kMostCandidates = 24;
+/// No frame of a handshake is this long, and nothing else may be sent during one.
+constexpr std::size_t kLargeFrameBytes = 16 << 10;
 
 }  // namespace
 
@@ -32,6 +36,10 @@ bool FrameProxy::is_backed_up(ConnectionId connection) const {
 void FrameProxy::on_frame(ConnectionId connection, Bytes frame) {
   Side& side = sides_.at(connection);
   side.received_at = clock_.now;
+  side.is_between_parts = false;
+  if (callers_ == Callers::clients && !side.is_caller)
+    wire::dispatch<wire::Part>(frame,
+                               [&](const wire::Part& part) { side.is_between_parts = part.bytes_to_follow > 0; });
   Buffer& output = network_.output(side.other);
   output.append_fixed(static_cast<std::uint32_t>(frame.size()));
   output.append(frame);
@@ -60,7 +68,26 @@ void FrameProxy::work() {
   });
   // No event tells us when a backlog has drained, so poll.
   if (!paused_.empty()) clock_.wake_at(clock_.now + settings_.heartbeat / 32);
+  if (clock_.now >= next_look_at_frames_) vouch_for_slow_frames();
   if (clock_.now >= next_idle_check_) close_idle_pairs();
+}
+
+/// On a direct connection the receiver would see the frame arrive. Here it sees nothing until the frame is whole, and
+/// would give up on the sender. So it is sent a frame that means nothing.
+void FrameProxy::vouch_for_slow_frames() {
+  next_look_at_frames_ = clock_.now + settings_.heartbeat;
+  for (auto& [connection, side] : sides_) {
+    const std::size_t before = std::exchange(side.partial_bytes, network_.partial_bytes(connection));
+    if (side.partial_bytes == before || side.partial_bytes < kLargeFrameBytes) continue;
+    side.received_at = clock_.now;
+    if (callers_ == Callers::peers) {
+      wire::write(network_.output(side.other), link_messages::NewKnownWrite{});
+    } else if (side.is_between_parts) {
+      wire::write(network_.output(side.other), wire::Part{.bytes_to_follow = 1});
+    } else if (!side.is_caller) {
+      wire::write(network_.output(side.other), wire::Heartbeat{});
+    }
+  }
 }
 
 void FrameProxy::close_idle_pairs() {

@@ -13,7 +13,8 @@ namespace weir {
 
 /// Acts as a proxy for a broker or a client that cannot reach another broker. Each connection that it takes on is
 /// joined to a new one of its own, and frames are copied between the two without being read. The two ends do their own
-/// greeting and heartbeats, just as on a direct connection.
+/// greeting and heartbeats, just as on a direct connection. Only while a large frame
+/// holds those up does the proxy send a sign of life in their place.
 ///
 /// Peers owns one, and so does ClientProxy. Connections come and go in pairs: when one closes, so does the other. Its
 /// memory is bounded, because it stops reading from one side while the other has a backlog.
@@ -43,9 +44,12 @@ class FrameProxy {
     ConnectionId other;
     Instant received_at;
     bool is_caller = false;
+    bool is_between_parts = false;  ///< The last frame from a client's broker was a Part, and more are to follow.
+    std::size_t partial_bytes = 0;  ///< Of the frame that is arriving, at the last look.
   };
 
   bool is_backed_up(ConnectionId connection) const;
+  void vouch_for_slow_frames();
   void close_idle_pairs();
 
   const Settings& settings_;
@@ -55,7 +59,7 @@ class FrameProxy {
   const OnClosed on_closed_;
   std::map<ConnectionId, Side> sides_;
   std::set<ConnectionId> paused_;  ///< Those of `sides_` that are not being read.
-  Instant next_idle_check_;
+  Instant next_idle_check_, next_look_at_frames_;
 };
 
 /// The brokers that this one may use as a proxy to reach `peer`, best first. The list alternates between neighbours of

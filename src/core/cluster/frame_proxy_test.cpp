@@ -4,6 +4,9 @@
 
 #include <set>
 
+#include "core/cluster/link_messages.h"
+#include "protocol/client_messages.h"
+
 namespace weir {
 namespace {
 
@@ -19,11 +22,28 @@ class FrameProxyTest : public testing::Test, protected Network {
   }
 
   ConnectionId dial(std::string_view) override { return kOnward; }
+  ConnectionId dial_for_client(std::string_view) override { return kOnward; }
+  std::size_t partial_bytes(ConnectionId connection) const override { return connection == kOnward ? arrived : 0; }
   Buffer& output(ConnectionId connection) override { return unsent[connection]; }
   std::size_t backlog(ConnectionId connection) const override { return unsent.at(connection).size(); }
   void pause_input(ConnectionId connection, bool is_paused) override { paused[connection] = is_paused; }
   void close(ConnectionId connection) override { closed.insert(connection); }
 
+  /// Lets that much more of a frame arrive from the far end, and returns what the caller is sent meanwhile.
+  std::string sent_while_arriving(FrameProxy& which, std::size_t bytes) {
+    unsent[kCaller].clear();
+    arrived += bytes;
+    clock.now += settings.heartbeat;
+    which.work();
+    return std::string(unsent[kCaller].view());
+  }
+  static std::string framed(const auto& message) {
+    Buffer frame;
+    wire::write(frame, message);
+    return std::string(frame.view());
+  }
+
+  std::size_t arrived = 0;
   std::map<ConnectionId, Buffer> unsent;
   std::map<ConnectionId, bool> paused;
   std::set<ConnectionId> closed;
@@ -46,6 +66,22 @@ TEST_F(FrameProxyTest, StopsReadingOneSideUntilTheOtherHasDrained) {
   unsent[kOnward].clear();
   proxy.work();
   EXPECT_FALSE(paused[kCaller]);
+}
+
+TEST_F(FrameProxyTest, ShowsAPeerSignsOfLifeOnlyWhileALargeFrameIsArriving) {
+  EXPECT_EQ(sent_while_arriving(proxy, 9000), "");
+  for (int beat = 0; beat < 1000; ++beat)
+    ASSERT_EQ(sent_while_arriving(proxy, 9000), framed(link_messages::NewKnownWrite{}));
+  EXPECT_EQ(sent_while_arriving(proxy, 0), "");
+  EXPECT_THAT(closed, ElementsAre());
+}
+
+TEST_F(FrameProxyTest, ShowsAClientSignsOfLifeThatDoNotInterruptASplitFrame) {
+  FrameProxy for_clients{settings, clock, *this, FrameProxy::Callers::clients};
+  for_clients.open(kCaller, "far:1", "hi");
+  EXPECT_EQ(sent_while_arriving(for_clients, 50'000), framed(wire::Heartbeat{}));
+  for_clients.on_frame(kOnward, framed(wire::Part{.bytes_to_follow = 9, .bytes = "x"}).substr(wire::kLengthBytes));
+  EXPECT_EQ(sent_while_arriving(for_clients, 50'000), framed(wire::Part{.bytes_to_follow = 1}));
 }
 
 TEST_F(FrameProxyTest, ClosesBothSidesWhenOneCloses) {

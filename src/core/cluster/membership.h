@@ -9,7 +9,7 @@
 namespace weir {
 
 struct Member {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12};
   std::string name;
   std::uint32_t site = 0;
   std::string peer_address;    ///< HOST:PORT at which other brokers reach it.
@@ -25,6 +25,7 @@ struct Member {
   std::vector<std::string> former_addresses;  ///< The peer addresses of the name's earlier holders.
   /// A process that has lost the name asks for it again. If the holder is alive, it or a peer refuses by clearing this.
   bool is_challenged = false;
+  std::uint64_t joined_in_generation = 0;  ///< How many times etcd had been rebuilt when the name was added.
 };
 
 /// The tenure in which a broker last enrolled, as its disk records it.

@@ -1,5 +1,6 @@
 #include "core/cluster/membership_watcher.h"
 
+#include "core/cluster/known_write.h"
 #include "protocol/directory_value.h"
 
 namespace weir {
@@ -51,6 +52,7 @@ void MembershipWatcher::enrol(const Directory::Value& current) {
   if (stop_if_replaced(*membership)) return;
   if (const BrokerId id = membership->find(self_.name); id == kNoBroker) {
     membership->members.push_back(self_);
+    membership->members.back().joined_in_generation = current.revision >> kStoreRevisionBits;
   } else {  // The same broker at a new address. It keeps its site, which other brokers' roles depend on.
     Member& listed = membership->members[raw(id)];
     if (must_challenge(*membership, listed) && !has_won_challenge(*membership, id, current)) return;

@@ -330,7 +330,7 @@ Link Peers::on_frame(ConnectionId connection, Bytes frame) {
     state.round_trip.on_received(heartbeat.stamps, context_.clock.now);
     note_spare_bytes(state, heartbeat.spare_bytes);
     state.disk = heartbeat.disk;
-    state.has_accepted_us = true;
+    state.accepted_us_at = std::min(state.accepted_us_at, context_.clock.now);
     state.is_alone_in_site = heartbeat.is_alone_in_site;
     state.is_wanted_by_peer = heartbeat.wanted;
     if (heartbeat.wanted) state.wanted_by_peer_at = context_.clock.now;
@@ -421,11 +421,11 @@ void Peers::establish(ConnectionId connection, Path path, const Greeting& greeti
            .failing_since = state.failing_since,
            .incarnation = greeting.incarnation,
            .tenure = greeting.tenure,
-           .has_accepted_us = state.has_accepted_us,
            .since = context_.clock.now,
            .heard_at = context_.clock.now,
            .wanted_at = state.wanted_at,
-           .wanted_by_peer_at = context_.clock.now};
+           .wanted_by_peer_at = context_.clock.now,
+           .accepted_us_at = state.accepted_us_at};
   incompatible_.erase(path.peer);
   note_spare_bytes(state, greeting.spare_bytes);
   state.disk = greeting.disk;
@@ -467,8 +467,17 @@ void Peers::dismiss_if_replaced(Path path) {
   fail(state.established, "it has been replaced");
 }
 
+bool Peers::has_long_known_us(const Slot& state) const {
+  return state.accepted_us_at <= context_.clock.now - context_.settings.heartbeat_timeout;
+}
+
+/// A process that its peers have known for a while may have been replaced since, and must not pass its replacement.
 void Peers::raise_start(std::uint64_t revision) {
-  if (!is_start_settled_) start_ = std::max(start_, ProcessStart{revision, 1});
+  if (is_start_settled_) return;
+  const auto has_known = std::bind_front(&Peers::has_long_known_us, this);
+  if (std::ranges::none_of(slots_, has_known) && std::ranges::none_of(proxied_slots_, has_known))
+    start_ = std::max(start_, ProcessStart{revision, 1});
+  is_start_understated_ = start_.revision < revision;
 }
 
 /// Closes the connection, and returns false, if the process at either end is not the latest of its broker.
@@ -498,13 +507,16 @@ bool Peers::accept_starts(ConnectionId connection, Path path, const Greeting& gr
 
 /// A process may take its place behind a rival if nothing shows that it came first. It does come first if the peer knew
 /// it before the rival, or if etcd was written between the two starts. But the rival may also be a dead predecessor
-/// whose greeting came late, so a process that has not used etcd yet tries a few times all the same.
+/// whose greeting came late, so a process that has only just started tries a few times all the same.
 void Peers::on_rival(BrokerId told_by, ProcessStart rivals_start) {
   if (rivals_start < start_) return;  // The peer knew only an earlier value, and will take the next greeting.
-  const bool was_known = slot(told_by).has_accepted_us || slot(Path{told_by, true}).has_accepted_us;
+  const Slot &direct = slot(told_by), &proxied = slot(Path{told_by, true});
+  if (has_long_known_us(direct) || has_long_known_us(proxied)) return on_displaced(told_by);
+  const bool was_known = direct.accepted_us_at != kNever || proxied.accepted_us_at != kNever;
+  const bool is_older_by_etcd = !is_start_understated_ && rivals_start.revision > start_.revision;
   constexpr std::uint32_t kHighestDisputedRank = 8;
-  const bool came_first = is_start_settled_ ? was_known || rivals_start.revision > start_.revision
-                                            : was_known && rivals_start.rank >= kHighestDisputedRank;
+  const bool came_first =
+      is_start_settled_ ? was_known || is_older_by_etcd : was_known && rivals_start.rank >= kHighestDisputedRank;
   if (came_first) return on_displaced(told_by);
   start_ = {rivals_start.revision, rivals_start.rank + 1};
 }

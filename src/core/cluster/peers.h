@@ -136,7 +136,7 @@ class Peers {
   /// That peer knows of a later holder of this broker's name.
   std::function<void(BrokerId told_by)> on_replaced = [](BrokerId) {};
 
-  /// Says that etcd has reached that revision. It raises this process's ProcessStart, until that has been settled.
+  /// Says that etcd has reached that revision. It raises this process's ProcessStart, if the process is new.
   void raise_start(std::uint64_t revision);
   /// Says that the last such revision came from an etcd that had lost nothing.
   void settle_start() { is_start_settled_ = true; }
@@ -193,13 +193,13 @@ class Peers {
     std::uint64_t incarnation = 0;
     std::uint32_t tenure = 0;  ///< Of the process at the other end of the one that is established.
     bool down = false, is_redialling = false;
-    bool is_alone_in_site = false;  ///< As its last heartbeat said.
-    bool was_short_lived = false;   ///< Whether the last link failed soon after it was made.
-    /// Whether it has ever sent a heartbeat. A link alone does not show that, since one end makes it before the other.
-    bool has_accepted_us = false;
+    bool is_alone_in_site = false;   ///< As its last heartbeat said.
+    bool was_short_lived = false;    ///< Whether the last link failed soon after it was made.
     bool is_wanted_by_peer = true;   ///< As its last heartbeat said. The next may be queued behind a large frame.
     Fate last_call = Fate::pending;  ///< What the last dial showed, while it is down.
     Instant since, heard_at, heartbeat_sent_at, next_padding_at, wanted_at, wanted_by_peer_at, dialled_at, redial_at;
+    /// When it first sent a heartbeat. A link alone shows no acceptance, since one end makes it before the other.
+    Instant accepted_us_at = kNever;
     Duration own_delay{};                ///< For how much of the time since `heard_at` this broker was itself delayed.
     bool timeout_was_restarted = false;  ///< Since `heard_at`, because this broker stalled.
     std::uint64_t spare_bytes = 0;
@@ -244,6 +244,7 @@ class Peers {
   bool accept_tenures(ConnectionId connection, Path path, const Greeting& greeting);
   void dismiss_if_replaced(Path path);
   bool accept_starts(ConnectionId connection, Path path, const Greeting& greeting);
+  bool has_long_known_us(const Slot& state) const;
   void on_rival(BrokerId told_by, ProcessStart rivals_start);
   void refuse_other_cluster(ConnectionId connection, const Greeting& greeting);
   void refuse_incompatible(ConnectionId connection, const Greeting& greeting);
@@ -278,6 +279,7 @@ class Peers {
   std::map<BrokerId, Process> latest_processes_;
   ProcessStart start_{.rank = 1};
   bool is_start_settled_ = false;
+  bool is_start_understated_ = false;  ///< etcd answered too late to raise it, so a predecessor's may be higher.
   KnownWrite known_write_;
   Store::Revision confirmed_ = 0;
   std::uint64_t known_write_changes_ = 0;

@@ -178,7 +178,7 @@ TEST(LinkBetweenSites, IsPaddedOnlyIfAnEndHasNoLinkInItsOwnSite) {
 }
 
 /// Broker 2 links to broker 0, and then tells it of a rival. Returns whether broker 0 gives way.
-bool gives_way_to(ProcessStart rival, bool has_used_etcd, bool was_accepted = true) {
+bool gives_way_to(ProcessStart rival, bool has_used_etcd, bool was_accepted = true, Duration later = {}) {
   OneBroker broker{0};
   bool is_displaced = false;
   broker.peers.on_displaced = [&](BrokerId) { is_displaced = true; };
@@ -191,6 +191,8 @@ bool gives_way_to(ProcessStart rival, bool has_used_etcd, bool was_accepted = tr
     broker.peers.on_frame(ConnectionId{broker.connections}, frame.view().substr(wire::kLengthBytes));
   };
   if (was_accepted) receive(link_messages::Heartbeat{});
+  broker.context.clock.now += later;
+  if (later > Duration{}) broker.peers.raise_start(20);  // etcd answers just as it wakes.
   link_messages::Greeting refusal;
   refusal.rivals_start = rival;
   receive(refusal);
@@ -202,6 +204,11 @@ TEST(RivalProcess, DisplacesOneThatHasJustStartedOnlyIfItPersists) {
   EXPECT_FALSE(gives_way_to({9, 2}, /*has_used_etcd=*/true));
   EXPECT_FALSE(gives_way_to({10, 2}, /*has_used_etcd=*/false));
   EXPECT_TRUE(gives_way_to({10, 8}, /*has_used_etcd=*/false));
+}
+
+TEST(RivalProcess, DisplacesOneThatHasBeenKnownForAWhileThoughItHasNotUsedEtcdYet) {
+  EXPECT_TRUE(gives_way_to({11, 1}, /*has_used_etcd=*/false, /*was_accepted=*/true, /*later=*/5s));
+  EXPECT_FALSE(gives_way_to({21, 1}, /*has_used_etcd=*/false, /*was_accepted=*/false, /*later=*/5s));
 }
 
 TEST(RivalProcess, WinsNoTieAtAPeerThatHasCalledButHasNeverAcceptedThisProcess) {

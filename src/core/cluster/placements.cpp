@@ -37,6 +37,13 @@ void Placements::learn(LogId log, const Directory::Value& value) {
   }
 }
 
+std::uint64_t Placements::stream_resets() const {
+  std::uint64_t resets = 0;
+  for (auto log = known_.begin(); log != known_.end() && cluster_.membership.is_stream(log->first); ++log)
+    resets += log->second.placement.reset_count;
+  return resets;
+}
+
 void Placements::refresh(LogId log) {
   Known& known = known_[log];
   if (known.reading || !clock_.due(known.next_read)) return;

@@ -13,7 +13,7 @@ namespace weir {
 
 /// The directory's record of which brokers hold a log.
 struct Placement {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13};
   Directory::Revision revision = 0;  ///< Zero: the log has never been placed, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;
@@ -25,6 +25,13 @@ struct Placement {
   /// reads these (core/log/salvage.h).
   std::vector<Offset> epoch_ends = {};
   BrokerId proposed_by_primary = kNoBroker;  ///< The broker that proposed this, if it was leading the log then.
+  /// The latest epoch that began from what was found on disks, after no holder had stayed up. Those disks may have been
+  /// old ones. Zero if there was none.
+  Epoch recovered_in = 0;
+  /// The primaries of this epoch and of all later ones have committed only what was saved. So an offset that one of
+  /// them gave to a reader was acknowledged. Zero if that is not known even of the latest.
+  Epoch commits_saved_since = 0;
+  std::uint32_t recovery_count = 0;  ///< How many epochs have begun as `recovered_in` did.
 
   bool names(BrokerId broker) const { return broker == primary || broker == backup; }
   BrokerId partner_of(BrokerId broker) const { return broker == primary ? backup : primary; }
@@ -45,6 +52,8 @@ class Placements {
   /// The reference stays valid, and shows whatever is learnt later.
   const Placement& of(LogId log) { return known_[log].placement; }
   void learn(LogId log, const Placement& placement);
+  /// The sum of all streams' `reset_count`.
+  std::uint64_t stream_resets() const;
 
   /// Reads the placement again soon. Call it as often as you like: reads are spaced out while nothing changes.
   void refresh(LogId log);

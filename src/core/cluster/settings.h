@@ -99,6 +99,8 @@ struct Settings {
 
   PlantedBugs planted;
 
+  /// Whether a primary lets nothing out that it could not yet acknowledge as being on two disks.
+  bool commits_only_saved() const { return flushes_before_delivery == 2 && !acknowledge_before_flush; }
   /// Whether there is room to leave out every other heartbeat.
   bool has_heartbeats_to_spare() const { return heartbeat_timeout > 4 * heartbeat; }
 };

@@ -34,28 +34,17 @@ void Guard::work() {
     unchecked_.expire(context_.clock.now);
     unconfirmed_.expire(context_.clock.now);
     provisional_.expire(context_.clock.now);
+    unflushed_.expire(context_.clock.now);
     local_.compact(context_.settings.segment_bytes);
   }
   if (has_been_in_use_ && local_.is_any_membership_on_disk() && !std::exchange(has_reported_joining_, true))
     runtime_.on_joined(local_.header().identity);
+  if (unflushed_.has_any_through(local_.flushed())) unflushed_.release_through(local_.flushed());
   poll_.send_replies();
   release_provisional_reads();
   if (state_ == State::rebuilding) return rebuild_->work();
   keep_polling();
   if (state_ != State::starting) fetch_watched_keys();
-  if (state_ == State::in_use && context_.clock.housekeeping) bind_late_names();
-}
-
-/// Other brokers may have completed the rebuild before this one could write its late names. The new generation is in
-/// use by now, so a name is bound only if it has no binding.
-void Guard::bind_late_names() {
-  for (const Entries::value_type& name : std::exchange(late_names_, {})) {
-    expect_change();
-    store_.swap(prefix_of(generation()) + name.first, 0, stored_as_restored(name.second), required(),
-                when_usable(name.first, [this, name, rebuilds = rebuilds_](const Answer& answer) {
-                  if (!answer.reached && rebuilds == rebuilds_) late_names_.push_back(name);
-                }));
-  }
 }
 
 /// Returns true if no operation can be sent now. `done` is then told in the next turn that etcd was not reached.
@@ -94,6 +83,19 @@ void Guard::swap(std::string key, Revision expected, std::string bytes, Done don
                if (!answer.reached || value_from(generation(), answer.value).revision != expected)
                  return finish(answer);
                store_.swap(stored_key, answer.value.revision, stored_as_new(bytes), required(), finish);
+             }));
+}
+
+void Guard::put_back(std::string key, Value value, Done done) {
+  if (fail_if_unusable(done)) return;
+  const std::string stored_key = prefix_of(generation()) + key;
+  const Store::Done finish = when_usable(key, std::move(done));
+  store_.get(stored_key, required(), validated([=, this](const Store::Answer& answer) {
+               if (!answer.reached || value_from(generation(), answer.value).revision >= value.revision ||
+                   value.revision >= revision_of(generation(), 0))
+                 return finish(answer);
+               expect_change();
+               store_.swap(stored_key, answer.value.revision, stored_as_restored(value), required(), finish);
              }));
 }
 
@@ -157,6 +159,11 @@ void Guard::deliver_when_confirmed(Store::Revision revision, Store::Revision con
 
 void Guard::remember(const std::string& key, const Value& value) {
   if (local_.remember(key, value) && rebuild_) rebuild_->add(key, value);
+}
+
+void Guard::await_flush(std::function<void(bool)> done) {
+  if (local_.is_on_disk(local_.newest_value_mark())) return done(true);
+  unflushed_.add(context_.clock.now, local_.newest_value_mark(), std::move(done));
 }
 
 void Guard::watch(std::string prefix, Changed changed) {

@@ -53,8 +53,14 @@ class Guard final : public Directory, private Rebuild::Owner {
   void watch(std::string prefix, Changed changed) override;
   void catch_up(const std::string& prefix, std::function<void(bool reached)> done) override;
   void remember(const std::string& key, const Value& value) override;
+  /// Calls `done` once every value that is remembered now is on this broker's disk, or with false if that takes long.
+  void await_flush(std::function<void(bool is_flushed)> done);
   void expect_change() override;
   void set_unreadable(const std::string& key, bool is_unreadable) override;
+
+  /// Does for one key what a rebuild does: it writes the value, with its revision, unless the key has one at least as
+  /// new. A value of the present generation is never written. If the answer has an older value, ask again.
+  void put_back(std::string key, Value value, Done done);
 
   /// The journal's records must be restored into it before the first turn.
   LocalCopy& local_copy() { return local_; }
@@ -122,7 +128,6 @@ class Guard final : public Directory, private Rebuild::Owner {
   Store::Done validated(Then then);
   Store::Done when_usable(const std::string& key, Done done);
   void deliver_when_confirmed(Store::Revision revision, Store::Revision confirmed, HeldAnswers::Deliver deliver);
-  void bind_late_names();
   void start_watch(const Watch& watch);
   void catch_up_after(const std::string& key, const std::string& prefix, const std::function<void(bool)>& done);
   void fetch_watched_keys();
@@ -134,7 +139,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   // Changes of state (guard_checks.cpp).
   void start();
   void note_write(const Store::WriteId& write);
-  void tell_peers() { peers_.set_known_write(local_.header().newest, confirmed_); }
+  void tell_peers();
   void on_peers_known_write(const KnownWrite& theirs, Store::Revision confirmed);
   void begin_checking();
   Store::Done expect_root(const RootCheck& check);
@@ -187,7 +192,6 @@ class Guard final : public Directory, private Rebuild::Owner {
   PeerPoll poll_;
   WitnessKeeper keeper_;
   std::unique_ptr<Rebuild> rebuild_;
-  Entries late_names_;  ///< Those of the last rebuild that are still to be offered to etcd.
 
   State state_ = State::starting;
   bool has_started_ = false, has_been_in_use_ = false, is_etcd_foreign_ = false, must_restart_ = false;
@@ -217,6 +221,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   HeldAnswers unsent_;       ///< Operations that wait for the first read of the root after a rebuild.
   HeldAnswers unchecked_;    ///< They came after an interruption.
   HeldAnswers unconfirmed_;  ///< They depend on a write that was not known to be confirmed when they were asked for.
+  HeldAnswers unflushed_;    ///< Each is held under a mark in the journal, and not under a revision.
   HeldAnswers provisional_;  ///< Provisional reads that wait to hear from the brokers in reach.
   std::vector<std::function<void()>> next_turn_;  ///< Callbacks that may not run inside the call that caused them.
   std::deque<Watch> watches_;

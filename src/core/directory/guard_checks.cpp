@@ -27,6 +27,11 @@ void Guard::start() {
   tell_peers();
 }
 
+void Guard::tell_peers() {
+  context_.names_listed_in = std::max(generation(), local_.header().contributed_to);
+  peers_.set_known_write(local_.header().newest, confirmed_);
+}
+
 void Guard::note_write(const Store::WriteId& write) {
   if (write.revision <= required().revision) return;
   local_.set_newest({generation(), write});
@@ -129,7 +134,6 @@ void Guard::begin_using() {
   // The membership with which this broker enrolled was read before any check, and so was not remembered then.
   local_.remember(Membership::kKey, {context_.cluster.membership_bytes, context_.cluster.membership_revision});
   enter(State::in_use);
-  bind_late_names();
 }
 
 void Guard::begin_rebuilding() {
@@ -187,7 +191,6 @@ void Guard::on_generation(std::uint64_t generation) {
   tell_peers();
   if (rebuild_ && rebuild_->has_joined())
     context_.telemetry.notice("etcd_rebuilt", fmt::format("generation {}", generation));
-  late_names_ = rebuild_ && !was_left_out ? rebuild_->late_names() : Entries{};
   rebuild_.reset();
   enter(State::starting);
   if (was_left_out && is_enrolled()) restart_broker("etcd was rebuilt without it");

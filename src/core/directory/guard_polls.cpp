@@ -167,7 +167,10 @@ std::string Guard::risk() const {
   if (!is_keeper_ || state_ != State::in_use || !std::ranges::all_of(witnesses_.all(), is_known)) return {};
   const Tolerance ideal = tolerance_of(membership, ideal_witnesses(membership).current);
   for (const WitnessSet& set : {witnesses_.current, witnesses_.former}) {
-    if (set.empty() || tolerance_of(membership, set) >= ideal) continue;
+    if (set.empty()) continue;
+    if (ideal.checks_without_any_broker && has_no_spare_in_service(membership, set))
+      return "a retired broker is still a witness of etcd, so one more failure could stop failover";
+    if (tolerance_of(membership, set) >= ideal) continue;
     return fmt::format("the only witnesses of etcd are {}, so one more failure could stop failover",
                        fmt::join(names_of(set.members()), ", "));
   }

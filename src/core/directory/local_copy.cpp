@@ -67,6 +67,7 @@ bool LocalCopy::remember(const std::string& key, const Directory::Value& value) 
   if (!is_new && kept->second.revision >= value.revision) return false;
   kept->second = value;
   write({.header = header_, .entries = {{key, value}}});
+  newest_value_mark_ = journal_.written();
   if (is_new && key == Membership::kKey) first_membership_mark_ = journal_.written();
   return true;
 }

@@ -60,7 +60,10 @@ class LocalCopy {
   void set_newest(const KnownWrite& newest);
   /// Once the journal is on disk up to this mark, a restart would find the present newest write, or a newer.
   Journal::Mark newest_write_mark() const { return newest_write_mark_; }
-  bool is_on_disk(Journal::Mark mark) const { return mark <= journal_.flushed(); }
+  /// The same for all the values that have been remembered.
+  Journal::Mark newest_value_mark() const { return newest_value_mark_; }
+  Journal::Mark flushed() const { return journal_.flushed(); }
+  bool is_on_disk(Journal::Mark mark) const { return mark <= flushed(); }
   void set_contributed_to(std::uint64_t generation);
   /// Whether a restart would find the present value of `contributed_to`.
   bool is_contribution_on_disk() const { return is_on_disk(contribution_mark_); }
@@ -84,6 +87,7 @@ class LocalCopy {
   std::vector<Location> records_;  ///< The last snapshot, if any, and the updates since.
   std::size_t snapshot_bytes_ = 0;
   Journal::Mark contribution_mark_ = 0, newest_write_mark_ = 0, first_membership_mark_ = 0, enrolment_mark_ = 0;
+  Journal::Mark newest_value_mark_ = 0;
 };
 
 }  // namespace weir::directory

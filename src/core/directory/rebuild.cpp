@@ -139,18 +139,7 @@ bool Rebuild::queue_names() {
     queued = value.revision;
     add(key, value);
   }
-  if (!first_names_) first_names_ = attempt_->queued_names;
   return true;
-}
-
-Entries Rebuild::late_names() {
-  if (!first_names_) return {};
-  Entries names = owner_.names().value_or(Entries{});
-  std::erase_if(names, [this](const Entries::value_type& name) {
-    const auto first = first_names_->find(name.first);
-    return name.second.revision <= (first == first_names_->end() ? 0 : first->second);
-  });
-  return names;
 }
 
 void Rebuild::finish_own_part(const std::string& key) {
@@ -162,6 +151,7 @@ void Rebuild::finish_own_part(const std::string& key) {
   // A broker that restarts without this record believes that it was left out, and forgets what it knew. If its disk
   // hangs, that is still better than holding up every failover in the cluster.
   local_.set_contributed_to(attempt.generation);
+  context_.names_listed_in = attempt.generation;
   attempt.disk_deadline = std::min(attempt.disk_deadline, context_.clock.now + context_.settings.failback_delay);
   if (!local_.is_contribution_on_disk() && context_.clock.now < attempt.disk_deadline) return;
   next_root_read_ = {};

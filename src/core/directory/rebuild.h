@@ -24,7 +24,8 @@ using Entries = std::vector<std::pair<std::string, Directory::Value>>;
 ///     the old generation are carried over, and then marks the root as complete.
 ///
 /// No broker uses the directory between its steps 1 and 4, so the new generation has all that any of them acted on.
-/// A primary that has yet to take step 1 can still add a name to a copy here, so such *late names* are written too.
+/// A primary that has yet to take step 1 can still make a name. So from step 3 on, a copy here takes new names only
+/// from a broker that knows that the rebuild has ended (Follower::may_take()).
 /// Every step may be repeated. If etcd may have gone back again meanwhile, the broker begins again at step 1.
 class Rebuild {
  public:
@@ -58,8 +59,6 @@ class Rebuild {
   /// Records an operator's assurance that these brokers are gone. They are retired once all others are done. The
   /// assurance may be old by then, so none is retired while it answers calls.
   void go_without(std::set<std::string> brokers) { given_up_ = std::move(brokers); }
-  /// The names that have reached this broker's logs since it first listed them. The new generation may lack these.
-  Entries late_names();
 
   bool has_joined() const { return attempt_->generation != 0; }
   /// The brokers that were not done when this one last looked.
@@ -70,7 +69,6 @@ class Rebuild {
   const Store::WriteId& newest_write() const { return attempt_->newest; }
 
  private:
-  using Revisions = std::map<std::string, Directory::Revision>;  ///< By key.
   /// All progress since step 1. Answers hold a weak pointer to it, so they are ignored once it has been replaced.
   struct Attempt {
     std::uint64_t generation = 0;  ///< Zero until step 1 is done.
@@ -78,7 +76,7 @@ class Rebuild {
     Store::WriteId newest;
     std::deque<Entries::value_type> unwritten;
     std::size_t in_flight = 0;
-    Revisions queued_names;
+    std::map<std::string, Directory::Revision> queued_names;
     std::string done_as;             ///< The "done" key that this broker has written, if any.
     Instant disk_deadline = kNever;  ///< Until when step 3 waits for this broker's own disk.
     std::set<std::string> done;      ///< The "done" keys that have been seen.
@@ -119,7 +117,6 @@ class Rebuild {
   Owner& owner_;
   std::shared_ptr<Attempt> attempt_ = std::make_shared<Attempt>();
   std::set<std::string> given_up_;
-  std::optional<Revisions> first_names_;  ///< What `queued_names` held after the first listing in any attempt.
   Instant next_root_read_;
 };
 

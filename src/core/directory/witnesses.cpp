@@ -90,6 +90,15 @@ Tolerance tolerance_of(const Membership& membership, const WitnessSet& set) {
   return tolerance;
 }
 
+bool has_no_spare_in_service(const Membership& membership, const WitnessSet& set) {
+  const auto is_retired = [&](BrokerId broker) { return membership[broker].retired; };
+  const auto is_needed = [&](BrokerId failed) {
+    return !set.can_check([&](BrokerId broker) { return broker != failed && !is_retired(broker); });
+  };
+  const std::vector<BrokerId> members = set.members();
+  return std::ranges::any_of(members, is_retired) && std::ranges::any_of(members, is_needed);
+}
+
 bool is_better(const Membership& membership, const WitnessSet& one, const WitnessSet& other) {
   const auto merit_of = [&](const WitnessSet& set) {
     const std::vector<BrokerId> members = set.members();

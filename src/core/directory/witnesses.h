@@ -58,6 +58,9 @@ struct Tolerance {
 
 Tolerance tolerance_of(const Membership& membership, const WitnessSet& set);
 
+/// Whether the set includes a retired broker, and could not check etcd if one of its other members failed.
+bool has_no_spare_in_service(const Membership& membership, const WitnessSet& set);
+
 /// Whether `one` tolerates more than `other`, or else is larger, or else is spread more evenly over the sites.
 bool is_better(const Membership& membership, const WitnessSet& one, const WitnessSet& other);
 

@@ -37,6 +37,7 @@ Edge::Edge(FlowTable& flows, Network& network, SessionRegistry::OnErased on_eras
 void Edge::lead(std::unique_ptr<GroupLog> log) {
   const LogId group = log->id();
   sessions_.add_group(std::move(log), std::bind_front(&ChangePipeline::on_batches_saved, &changes_));
+  sessions_.groups().at(group).reserve_allowance().renew(context_.settings.disk_reserve_bytes);
   crash_guard_.on_leading(sessions_.groups().at(group));
   quotas_.count_usage();
 }
@@ -44,6 +45,14 @@ void Edge::lead(std::unique_ptr<GroupLog> log) {
 void Edge::stop_leading(LogId group) {
   sessions_.remove_group(group);
   retention_.forget(group);
+}
+
+void Edge::give_up(LogId log, std::string_view name) {
+  changes_.take_arrivals();
+  SessionGroup& group = sessions_.groups().at(log);
+  group.flush();
+  if (const SessionTable::Session* record = group.session_table().find(name)) sessions_.give_up(group, *record);
+  group.flush();
 }
 
 void Edge::open(LogId group, ChannelKey channel_key, const wire::Open& open, NameBinding binding) {
@@ -59,16 +68,29 @@ void Edge::close(ChannelKey channel_key, const wire::Close& close) {
   if (has_offsets(*session) && (close.has_left || (close.graceful && !is_of_a_gateway(*session))))
     session->group->write_has_left(*session);
   if (close.graceful && !close.bookmark.empty() && has_offsets(*session) && is_of_a_gateway(*session)) {
-    // Without the bookmark there are only repeats, so it does not get the last room on a disk.
-    if (close.bookmark.size() <= wire::kMaxBookmarkBytes && !session->group->log().is_disk_exhausted() &&
-        quotas_.charge_for_bookmark(*session, close.bookmark.size()))
-      session->group->write_bookmark(*session, close.bookmark);
-    return sessions_.end(*session, {Code::closed, "closed"});
+    std::erase_if(waiting_bookmarks_, [session](const auto& waiting) { return waiting.first.get() == session; });
+    return close_with_bookmark(*session, close.bookmark);
   }
   if (close.graceful)
     changes_.close_gracefully(*session);
   else
     sessions_.remove(*session);
+}
+
+void Edge::close_with_bookmark(Session& session, Bytes bookmark) {
+  // Without the bookmark there are only repeats, so it does not get the last room on a disk.
+  const bool may_be_kept = bookmark.size() <= wire::kMaxBookmarkBytes && !session.group->log().is_disk_exhausted();
+  ReserveAllowance& allowance = session.group->reserve_allowance();
+  if (may_be_kept && !allowance.allows_change()) {
+    if (session.is_active()) sessions_.stop(session);
+    waiting_bookmarks_.emplace_back(&session, bookmark);
+    return;
+  }
+  if (may_be_kept && quotas_.charge_for_bookmark(session, bookmark.size())) {
+    allowance.charge_change(bookmark.size());
+    session.group->write_bookmark(session, bookmark);
+  }
+  sessions_.end(session, {Code::closed, "closed"});
 }
 
 /// A client that gives up on a connection closes its sessions first. So those that are still open have lost their
@@ -136,7 +158,7 @@ bool Edge::has_much_to_deliver() const {
 
 void Edge::work() {
   opener_.work(context_.clock);
-  leases_end_at_ = sessions_.renew_leases();
+  leases_end_at_ = sessions_.renew_leases(last_held_at_);
   upstream_.repair_gaps();
   retention_.advance_survey();
   release_paced();
@@ -218,6 +240,8 @@ void Edge::do_housekeeping() {
   const Instant now = context_.clock.now;
   sessions_.redirect_from_unconfirmed_groups(now - 4 * context_.settings.heartbeat_timeout, now);
   for (auto& [id, group] : sessions_.groups()) group.reserve_allowance().renew(context_.settings.disk_reserve_bytes);
+  for (const auto& [session, bookmark] : std::exchange(waiting_bookmarks_, {}))
+    if (session->number() != 0) close_with_bookmark(*session, bookmark);  // Otherwise it has ended meanwhile.
   retention_.work();
   crash_guard_.do_housekeeping();
 }

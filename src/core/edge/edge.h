@@ -39,6 +39,8 @@ class Edge : private BatchSink {
   void release_if_unused(LogId group, const std::string& name, std::uint64_t binding_revision) {
     sessions_.release_if_unused(group, name, binding_revision);
   }
+  /// Erases a session whose name now belongs to another group. This group must be accepting.
+  void give_up(LogId group, std::string_view name);
 
   // ---- Clients ----
 
@@ -99,8 +101,10 @@ class Edge : private BatchSink {
  private:
   void consume(const flow::Batch& batch) override;
   Instant takes_batches_until() const override { return leases_end_at_; }
+  void on_held_back() override { last_held_at_ = context_.clock.now; }
   void on_shortage(flow::Stream stream, const Shortage& shortage) override { retention_.on_shortage(stream, shortage); }
   void on_stopping(Session& session);
+  void close_with_bookmark(Session& session, Bytes bookmark);
   void release_paced();
   void beat();
   void deliver_live();
@@ -122,8 +126,11 @@ class Edge : private BatchSink {
   FilterLoader loader_;
   SessionOpener opener_;
   Retention retention_;
+  /// Sessions that are closing, in order, each with a bookmark that waits for its group's ReserveAllowance.
+  std::vector<std::pair<SessionRef, std::string>> waiting_bookmarks_;
   Instant next_beat_;
   Instant leases_end_at_ = kNever;
+  std::optional<Instant> last_held_at_;
 };
 
 }  // namespace weir

@@ -126,6 +126,42 @@ TEST_F(EdgeTest, ABookmarkClosesASessionWithoutConfirmingAndIsKeptUntilItsNextCh
   EXPECT_EQ(copy.find("s")->bookmark, "");
 }
 
+TEST_F(EdgeTest, BookmarksTakeTurnsAtTheReserveOfAFullDiskAndNoneIsDropped) {
+  constexpr int kFirst = 2, kCount = 8;
+  context.settings.disk_reserve_bytes = 64 * wire::kMaxBookmarkBytes;
+  for (wire::Channel channel = kFirst; channel < kFirst + kCount; ++channel) {
+    const std::string name = std::to_string(channel);
+    edge.open(FakeGroupLog::kId, {kClient, channel}, {.name = name, .instance = 1, .rank = 1}, {});
+    run();
+    edge.change({kClient, channel}, {.channel = channel, .number = 1, .id = 7, .selector = "x > 0"});
+    run();
+  }
+  const auto kept = [this] {
+    return std::ranges::count_if(log->table.sessions(), [](const auto& one) { return !one.second.bookmark.empty(); });
+  };
+  const auto do_housekeeping = [this] {
+    context.clock.housekeeping = true;
+    context.clock.now += 10ms;
+    edge.work();
+    edge.end_turn();
+    context.clock.housekeeping = false;
+    run();
+  };
+  log->nearly_full = true;
+  do_housekeeping();
+  const std::string bookmark(wire::kMaxBookmarkBytes, 'x');
+  for (wire::Channel channel = kFirst; channel < kFirst + kCount; ++channel)
+    edge.close({kClient, channel}, {.graceful = true, .bookmark = bookmark});
+  run();
+  EXPECT_EQ(kept(), 1);
+  EXPECT_EQ(std::ranges::count(clients.read(kClient), "ended closed"), 1);
+
+  edge.close({kClient, kFirst + 1}, {});  // This one's gateway gives up.
+  for (int round = 0; round < 2 * kCount; ++round) do_housekeeping();
+  EXPECT_EQ(kept(), kCount - 1);
+  EXPECT_EQ(std::ranges::count(clients.read(kClient), "ended closed"), kCount - 2);
+}
+
 TEST_F(EdgeTest, ABookmarkIsNotKeptBeyondItsTenantsShareOfThePoolForRecords) {
   context.settings.memory_limit = 1 << 20;
   context.tenants.accounts["t"].tenant.quotas.most.filter_bytes = 1 << 20;

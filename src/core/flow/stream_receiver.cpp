@@ -16,6 +16,7 @@ void StreamReceiver::on(flow::Batch batch, flow::FenceNumber covered) {
   if (cursor_ == 0) cursor_ = batch.from;
   const Instant now = flows_.context.clock.now;
   if (can_pass(batch, covered) && sink_takes(now)) return pass_on(batch);
+  sink_.on_held_back();
   if (waiting_bytes_ > flows_.context.settings.link_backlog_bytes) {
     // The queue is full. We keep the oldest batches, so that every repair lets some markers through, however long it
     // takes. Of newer batches we keep only the end and the marker, which makes another gap. The first batch in the
@@ -88,6 +89,7 @@ void StreamReceiver::work() {
   repair_ = std::make_unique<Replay>(flows_, stream_, cursor_, end_of_gaps(), parents_,
                                      [this]() -> const Summary& { return summary_; });
   repair_began_at_ = context.clock.now;
+  sink_.on_held_back();
   context.clock.wake_at(context.clock.now);
 }
 

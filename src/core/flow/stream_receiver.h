@@ -14,6 +14,8 @@ class BatchSink {
   virtual void consume(const flow::Batch& batch) = 0;
   /// Batches that arrive at or after this time are held back, until the sink names a later one.
   virtual Instant takes_batches_until() const { return kNever; }
+  /// Something has begun to wait until takes_batches_until() is later than the present time.
+  virtual void on_held_back() {}
   virtual void on_shortage(flow::Stream, const Shortage&) {}
 };
 

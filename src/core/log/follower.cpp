@@ -7,9 +7,21 @@ namespace weir {
 using namespace replication;
 
 Follower::Follower(ReplicaStorage& storage, Link link, const Invite& invite, bool is_same_process)
-    : storage_(storage), link_(link), replication_id_(invite.replication_id), proposal_token_(invite.proposal_token) {
+    : storage_(storage),
+      link_(link),
+      replication_id_(invite.replication_id),
+      proposal_token_(invite.proposal_token),
+      next_generation_(invite.next_generation) {
   storage_.services().peers.send(link_,
                                  Accept{storage_.id(), replication_id_, storage_.local_log().head(), is_same_process});
+}
+
+bool Follower::may_have_unlisted_names() const {
+  return next_generation_ != 0 && next_generation_ <= storage_.services().context.names_listed_in;
+}
+
+bool Follower::may_take(const Append& append) const {
+  return !may_have_unlisted_names() || !storage_.state_machine().adds_a_name(append.body);
 }
 
 void Follower::on(const SnapshotPart& part) {
@@ -71,6 +83,7 @@ void Follower::on(const Probe& probe) {
   if (!begin_ || probe.trimmed > probe.saved || probe.saved > storage_.local_log().head())
     return storage_.services().peers.disconnect(link_, "it sent a probe out of turn");
   round_ = probe.round;
+  next_generation_ = std::max(next_generation_, probe.next_generation);
   storage_.local_log().trim(probe.trimmed);
   storage_.local_log().note_saved(probe.saved);
 }
@@ -100,7 +113,8 @@ void Follower::work() {
                           storage_.shortage(),
                           intent_,
                           services.journal.is_exhausted(),
-                          lacks_room_};
+                          lacks_room_,
+                          services.context.settings.commits_only_saved()};
   if (progress == reported_) return;
   // The source commits and acknowledges on this report, so it must not claim more than we hold, or less than the last.
   WEIR_CHECK(progress.flushed <= progress.head);

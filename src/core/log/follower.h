@@ -18,6 +18,7 @@ class Follower {
   Link link() const { return link_; }
   replication::ReplicationId replication_id() const { return replication_id_; }
   replication::ReplicationId proposal_token() const { return proposal_token_; }
+  std::uint64_t next_generation() const { return next_generation_; }
   bool is(Link link, replication::ReplicationId replication_id) const {
     return link == link_ && replication_id == replication_id_;
   }
@@ -28,6 +29,14 @@ class Follower {
   bool is_in_sync() const;
   /// Whether the source has been told that our copy is complete and on disk.
   bool is_settled() const { return reported_.complete; }
+
+  /// Whether the message is sure to bring no name that a rebuild of etcd could miss. Once this broker has listed its
+  /// names, the rebuild may end without it, and the source may lose its own before they are listed. So new names are
+  /// taken only from a source that has seen that rebuild end. The pairing must end if this is false.
+  bool may_take(const replication::Append& append) const;
+  bool may_take(const replication::SnapshotPart&) const { return !may_have_unlisted_names(); }
+  bool may_take(const replication::Begin& begin) const { return !begin.from_snapshot || !may_have_unlisted_names(); }
+  bool may_take(const replication::Probe&) const { return true; }
 
   void on(const replication::SnapshotPart& part);
   void on(const replication::Begin& begin);
@@ -41,12 +50,14 @@ class Follower {
   void work();
 
  private:
+  bool may_have_unlisted_names() const;
   void add_to_tail(const replication::SnapshotPart& part);
   void acknowledge_snapshot();
 
   ReplicaStorage& storage_;
   const Link link_;
   const replication::ReplicationId replication_id_, proposal_token_;
+  std::uint64_t next_generation_;                  ///< What the source last said.
   std::string partial_;                            ///< Bytes of the snapshot that do not yet make up whole parts.
   std::vector<replication::Fetched::Entry> tail_;  ///< The unsaved entries that came with the snapshot.
   WriteAllowance allowance_{storage_.services().journal, storage_.services().context.settings};

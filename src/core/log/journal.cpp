@@ -166,6 +166,11 @@ std::uint64_t Journal::free_bytes() const {
   return on_disk - std::min(on_disk, unflushed_bytes() + snapshot_bytes_);
 }
 
+std::uint64_t Journal::unclaimed_bytes() const {
+  const std::uint64_t on_disk = disk_.free_bytes();
+  return on_disk - std::min(on_disk, unflushed_bytes() + claimed_bytes_);
+}
+
 void Journal::pass_to_disk() {
   if (unsent_.empty()) return;
   const std::size_t likely = std::min<std::size_t>(2 * unsent_.size(), 256 << 10);
@@ -196,7 +201,7 @@ void Journal::work() {
   budget_.note_free_bytes(free_bytes());
   if (context_.clock.now >= next_assessment_) {
     next_assessment_ = context_.clock.now + context_.settings.watermark_interval;
-    budget_.assess(free_bytes(), live_records_);
+    budget_.assess(free_bytes(), live_records_, unclaimed_bytes());
   }
   // Only one flush is under way at a time. Whatever is written meanwhile shares the next (group commit).
   if (requested_ < written_ && flushed_ == requested_) begin_flush();

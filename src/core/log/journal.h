@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 #include <span>
 
 #include "core/cluster/context.h"
@@ -59,6 +60,12 @@ class Journal {
   void discard(std::uint64_t segment, std::uint64_t count);
   /// Says that `bytes` of that segment are being released while their log still needs an earlier segment.
   void note_gap(std::uint64_t segment, std::uint64_t bytes) { budget_.add_gap(segment, bytes); }
+  /// Call it before a session group's record is released. Those can take much of a disk, in segments that events keep.
+  void note_replaced(Location location) { budget_.add_replaced(location.segment, location.length); }
+
+  /// Says that a record of that log stands for lost entries. A restart may read it even after its copy was discarded.
+  void note_placeholder(LogId log) { logs_with_placeholders_.insert(log); }
+  bool may_have_placeholder(LogId log) const { return logs_with_placeholders_.contains(log); }
 
   /// Says that the segment no longer holds all that was written to it. Nothing more is written to it, and the owners of
   /// its records write them again elsewhere, after which it is removed like any other.
@@ -90,6 +97,15 @@ class Journal {
   std::string file_system() const { return disk_.file_system(); }
   /// Says that a log's snapshot has changed in size.
   void note_snapshot(std::uint64_t bytes_before, std::uint64_t bytes) { snapshot_bytes_ += bytes - bytes_before; }
+  /// What will be free once all that has been written is on disk, and the snapshots that have been begun are too.
+  std::uint64_t unclaimed_bytes() const;
+  /// Says how much a snapshot that has been begun is still expected to write.
+  void note_claim(std::uint64_t bytes_before, std::uint64_t bytes) { claimed_bytes_ += bytes - bytes_before; }
+  // These two are as in SpaceBudget.
+  SpaceBudget::Spare spare_by_limit() const { return budget_.spare_by_limit(free_bytes()); }
+  void note_rewrite(LogId log, SpaceBudget::Rewritten rewritten, SpaceBudget::Spare before) {
+    budget_.note_rewrite(log, rewritten, before);
+  }
   bool is_session_group(LogId log) const {
     return !context_.cluster.membership.is_stream(log) && raw(log) < context_.cluster.membership.log_count();
   }
@@ -139,6 +155,7 @@ class Journal {
   Mark written_ = 0, requested_ = 0, flushed_ = 0;
   std::uint64_t bytes_written_ = 0, bytes_requested_ = 0, bytes_flushed_ = 0;
   std::uint64_t snapshot_bytes_ = 0;  ///< Of all logs together.
+  std::uint64_t claimed_bytes_ = 0;   ///< Likewise.
   Instant flush_began_;
   bool is_this_flush_urgent_ = false;
   bool is_next_flush_urgent_ = false;
@@ -148,6 +165,7 @@ class Journal {
   std::map<Mark, Mark> extents_;  ///< Where each unbroken run of records in those segments begins and ends.
   std::vector<std::uint64_t> damaged_;
   std::vector<Remains> remains_;
+  std::set<LogId> logs_with_placeholders_;
   SpaceBudget budget_{context_.settings};
   Instant next_assessment_;
 };

@@ -68,35 +68,26 @@ std::string LocalLog::stored_snapshot() {
   return state;
 }
 
-/// Discarding a copy writes nothing, so its records may be read again. Those of an abandoned recovery would say that
-/// all of the copy which replaced it is trimmed, or that it lacks saved entries. But within one copy neither mark ever
-/// goes back, so a later record with a lower one shows what has happened.
-void LocalLog::forget_abandoned_recovery(const Record& next) {
-  // Every new copy's draft has no mark yet, also after an ordinary discard, and an earlier build may have gone on from
-  // the discarded records. So such a part counts only after a recovery's mark, whose count is zero.
-  const bool proves_nothing = next.kind == Record::Kind::draft_part && next.saved == 0 && count_of(saved_) != 0;
-  if (!proves_nothing && epoch_of(saved_) > epoch_of(next.saved) + kEpochsSkippedByForce / 2) {
-    std::vector<Location> draft = std::exchange(draft_, {});  // It may be the new copy's.
-    drop_doubtful_snapshot();
-    discard();
-    draft_ = std::move(draft);
-  }
-  const bool ends_snapshot = next.kind == Record::Kind::snapshot || next.kind == Record::Kind::draft_end;
-  if (ends_snapshot && count_of(trimmed_) == 0) trimmed_ = std::min(trimmed_, next.previous);
-}
-
 void LocalLog::restore(const Record& record, Location location) {
   forget_abandoned_recovery(record);
   note_saved(record.saved);
   if (record.saved <= head_) saved_and_applied_ = std::max(saved_and_applied_, record.saved);
   const Entry entry{record.previous, record.offset, location};
-  if (record.kind == Record::Kind::entry || record.kind == Record::Kind::older_entry) entry_bytes_ += location.length;
+  if (record.kind == Record::Kind::entry || record.kind == Record::Kind::older_entry) {
+    entry_bytes_ += location.length;
+    supersede_placeholders(record);
+    note_if_placeholder(entry, record.body);
+  }
   if (record.kind == Record::Kind::entry) furthest_ = record.offset;
   if (record.kind == Record::Kind::draft_part || record.kind == Record::Kind::draft_end) {
     restore_draft(record, location);
   } else if (record.kind == Record::Kind::snapshot) {
     trim(record.previous);
     adopt_snapshot(record.offset, {location});
+  } else if (record.kind == Record::Kind::trimmed && !record.body.empty()) {
+    restore_epoch_ends(record, location);
+  } else if (record.kind == Record::Kind::trimmed && record.offset != 0) {
+    adopt_withdrawal_record(record.previous, location);
   } else if (record.kind == Record::Kind::trimmed) {
     trim(record.previous);
     adopt_trimmed_record(location);
@@ -203,8 +194,10 @@ std::string LocalLog::draft_identity() const {
 }
 
 LocalLog::Entry LocalLog::write(Record::Kind kind, Offset previous, Offset offset, Bytes body) {
+  disown_earlier_placeholders();
   const Entry entry{previous, offset, journal_.write({kind, log_, previous, offset, saved_, body})};
   saved_in_journal_ = saved_;
+  note_if_placeholder(entry, body);
   cache_.push_back({offset, entry.location, std::string(body)});
   cached_bytes_ += entry.location.length;
   entry_bytes_ += entry.location.length;
@@ -216,6 +209,7 @@ void LocalLog::append(Offset offset, Bytes body) {
   WEIR_CHECK(run_.empty() || run_.last() == head_);
   run_.push_back(write(Record::Kind::entry, head_, offset, body));
   head_ = furthest_ = offset;
+  withdrawn_ = 0;
   drop_other_branches();
 }
 
@@ -249,11 +243,13 @@ void LocalLog::move(const Entry& entry, Bytes body) {
 }
 
 void LocalLog::write_snapshot(Offset offset, Bytes state) {
+  disown_earlier_placeholders();
   adopt_snapshot(offset, {journal_.write({Record::Kind::snapshot, log_, trimmed_, offset, saved_, state})});
   drop_other_branches();
 }
 
 void LocalLog::add_to_draft(Bytes part) {
+  disown_earlier_placeholders();
   draft_.push_back(journal_.write({Record::Kind::draft_part, log_, draft_.size(), head_, saved_, part}));
 }
 
@@ -296,6 +292,7 @@ void LocalLog::adopt_snapshot(Offset offset, std::vector<Location> records) {
   for (const Location& record : snapshot_) snapshot_bytes_ += record.length;
   journal_.note_snapshot(bytes_before, snapshot_bytes_);
   snapshot_offset_ = furthest_ = offset;
+  withdrawn_ = 0;
   saved_in_journal_ = saved_;
   adopt_trimmed_record({});
   if (offset != head_) {
@@ -351,6 +348,8 @@ void LocalLog::trim_other_branches() {
 }
 
 void LocalLog::drop_other_branches() {
+  if (withdrawal_record_.segment && !withdrawn_ && is_complete())
+    journal_.release(std::exchange(withdrawal_record_, {}));
   if (other_branches_.empty()) return;
   if (!is_complete()) return trim_other_branches();
   if (furthest_ > head_) return;
@@ -389,8 +388,11 @@ bool LocalLog::wants_snapshot(std::uint64_t segment_bytes) const {
     return location.segment && journal_.segments_since(location) * segment_bytes > worth * snapshot_bytes_;
   };
   // The state may have shrunk, and then a snapshot that takes most of the room is itself what there is to free.
+  // The entries since then keep their segments in use too, and must be let go of before those have taken all the room.
+  const std::uint64_t most_kept =
+      std::clamp<std::uint64_t>(journal_.spare_bytes(), snapshot_bytes_ / 8, snapshot_bytes_ / 2);
   if (!snapshot_.empty() && head_ != snapshot_offset_ && snapshot_.front().segment <= journal_.space().remove_now &&
-      journal_.segments_since(snapshot_.back()) * segment_bytes > snapshot_bytes_ / 2)
+      journal_.segments_since(snapshot_.back()) * segment_bytes > most_kept)
     return true;
   // Counting segments says too little of entries that are larger than a segment, so their bytes are counted too.
   if (is_full || space.remove_now != 0) {
@@ -418,10 +420,12 @@ void LocalLog::evict(std::size_t keep_bytes, std::size_t keep_unsaved_bytes) {
 void LocalLog::release(const Entry& entry) {
   entry_bytes_ -= entry.location.length;
   // A stream's entries go oldest first, which leaves no gap unless we have said so.
-  if (journal_.is_session_group(log_))
+  if (journal_.is_session_group(log_)) {
+    journal_.note_replaced(entry.location);
     journal_.release(entry.location);
-  else
+  } else {
     journal_.release(entry.location.segment, 1);
+  }
   if (Cached* cached = find_cached(entry.location)) std::string().swap(cached->body);
 }
 
@@ -436,7 +440,10 @@ void LocalLog::release(Run& run) {
 }
 
 void LocalLog::release(std::vector<Location>& records) {
-  for (const Location& record : records) journal_.release(record);
+  for (const Location& record : records) {
+    if (journal_.is_session_group(log_)) journal_.note_replaced(record);
+    journal_.release(record);
+  }
   records.clear();
 }
 
@@ -454,12 +461,20 @@ void LocalLog::discard() {
   cache_.clear();
   for (const Location& record : std::exchange(snapshot_, {})) journal_.discard(record.segment, 1);
   abandon_draft();
-  if (const Location record = std::exchange(trimmed_record_, {}); record.segment) journal_.discard(record.segment, 1);
-  journal_.note_snapshot(snapshot_bytes_, 0);
-  cached_bytes_ = snapshot_bytes_ = entry_bytes_ = 0;
+  for (const Location record : {std::exchange(trimmed_record_, {}), std::exchange(withdrawal_record_, {}),
+                                std::exchange(epoch_ends_, {}).record})
+    if (record.segment) journal_.discard(record.segment, 1);
+  cached_bytes_ = entry_bytes_ = 0;
+  clear_marks();
+}
+
+/// Call it once the snapshot's records have been let go of.
+void LocalLog::clear_marks() {
+  journal_.note_snapshot(std::exchange(snapshot_bytes_, 0), 0);
+  placeholders_.clear();
   out_of_order_to_ = 0;
   unreadable_.reset();
-  spoiled_ = last_remains_ = saved_and_applied_ = 0;
+  spoiled_ = last_remains_ = saved_and_applied_ = withdrawn_ = 0;
   head_ = furthest_ = trimmed_ = trimmed_on_disk_ = saved_ = saved_in_journal_ = snapshot_offset_ = 0;
 }
 

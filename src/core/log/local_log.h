@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <vector>
 
 #include "core/log/entry_index.h"
@@ -11,6 +12,9 @@ namespace weir {
 /// A recovery that an operator forces skips this many epochs. The directory may have forgotten the log's last ones, and
 /// a holder that was given up may return with entries of those.
 inline constexpr Epoch kEpochsSkippedByForce = 1000;
+
+/// A placement lists the ends of so many epochs at most, which keeps it small however often the log moves.
+inline constexpr std::size_t kMostEpochEnds = 64;
 
 /// The journal's records for one log: a snapshot, and an unbroken run of entries that ends at the head. A
 /// ReplicaStorage owns it. It releases each record to the journal once that is no longer needed.
@@ -27,7 +31,9 @@ class LocalLog {
   using Entry = EntryIndex::Entry;
   using Iterator = EntryIndex::Iterator;
 
-  LocalLog(Journal& journal, LogId log) : journal_(journal), log_(log) {}
+  /// `placeholder` is the body of an entry that stands for lost ones, if the log can have any. It must outlive this.
+  LocalLog(Journal& journal, LogId log, Bytes placeholder = {})
+      : journal_(journal), log_(log), placeholder_(placeholder) {}
   LocalLog(const LocalLog&) = delete;
 
   Offset head() const { return head_; }
@@ -51,6 +57,8 @@ class LocalLog {
   bool is_complete() const { return start() <= trimmed_; }
   /// Whether a recovery has started this copy from nothing, and no entry has followed.
   bool is_bare_restart() const { return head_ != 0 && count_of(head_) == 0 && trimmed_ == furthest(); }
+  /// Whether the head is the mark with which a recovery began, whatever that has kept.
+  bool ends_with_recovery() const;
   /// Whether `offset` is that of an entry in the run, or is start().
   bool passes_through(Offset offset) const;
 
@@ -67,6 +75,10 @@ class LocalLog {
   const EntryIndex* run_with(Offset offset) const;
   Offset snapshot_offset() const { return snapshot_offset_; }
   std::size_t snapshot_bytes() const { return snapshot_bytes_; }
+  /// What the entries that are newer than the snapshot take.
+  std::uint64_t bytes_since_snapshot() const {
+    return run_.bytes_through(head_) - run_.bytes_through(snapshot_offset_);
+  }
   /// What a new copy would take on disk.
   std::uint64_t bytes() const;
   /// The same, without the snapshot.
@@ -110,6 +122,11 @@ class LocalLog {
   /// Records saved(), unless a record says as much already. Only later records say that an entry was saved, so without
   /// this a restart would take damage to an idle log's last entries for a torn write, and go on without them.
   void write_saved();
+  /// Records where the saved epochs ended, if there are so many that the placement will soon not list them all. Only
+  /// the next epoch's first entry says so otherwise, and damage may take that. `placed` is the placement's epoch.
+  void keep_epoch_ends(Epoch placed);
+  /// Those ends, oldest first. There are none if a forced recovery may since have taken the log along another branch.
+  std::vector<Offset> kept_epoch_ends(Epoch placed) const;
   void note_saved(Offset offset) { saved_ = std::max(saved_, offset); }
   /// Only saved entries are ever trimmed, so this also raises saved().
   void trim(Offset offset) {
@@ -170,6 +187,14 @@ class LocalLog {
   void evict(std::size_t keep_bytes, std::size_t keep_unsaved_bytes = 0);
   /// Gives up the whole copy.
   void discard();
+  /// Undoes a recovery that the directory never recorded: its snapshot, its mark of what is saved, and its
+  /// placeholders. The real entries may be the last, so they are set aside. They are not the whole log, so the copy has
+  /// no head until it is given a snapshot.
+  void withdraw_recovery();
+  /// Until then, that recovery's mark. Otherwise zero.
+  Offset withdrawn() const { return withdrawn_; }
+  /// Turns each placeholder below the head into a hole again.
+  void reopen_gaps();
 
  private:
   using Run = EntryIndex;
@@ -184,6 +209,15 @@ class LocalLog {
   Cached* find_cached(Location location);
   Entry write(Record::Kind kind, Offset previous, Offset offset, Bytes body);
   void forget_abandoned_recovery(const Record& next);
+  void restore_epoch_ends(const Record& record, Location location);
+  void adopt_withdrawal_record(Offset trimmed, Location location);
+  void disown_earlier_placeholders();
+  void keep_only_real_entries();
+  void note_if_placeholder(const Entry& entry, Bytes body);
+  void supersede_placeholders(const Record& next);
+  /// Releases that very record, if some run still has it, and sets aside the entries below it.
+  void cut_out(const Entry& entry);
+  void clear_marks();
   void restore_draft(const Record& record, Location location);
   std::string draft_identity() const;
   void adopt_snapshot(Offset offset, std::vector<Location> records);
@@ -212,14 +246,19 @@ class LocalLog {
 
   Journal& journal_;
   const LogId log_;
+  const Bytes placeholder_;
+  /// A placeholder has the offset of the newest entry that it stands for. Some of these may have been released.
+  std::multimap<Offset, Entry> placeholders_;
   Offset head_ = 0, trimmed_ = 0, trimmed_on_disk_ = 0, saved_ = 0, snapshot_offset_ = 0;
   Offset furthest_ = 0, spoiled_ = 0, last_remains_ = 0, saved_and_applied_ = 0;
+  Offset withdrawn_ = 0;
   Offset saved_in_journal_ = 0;  ///< Some record says that so much is saved.
   /// While furthest() is beyond the head: the entry that we are trying to bring the head to, and how far back the
   /// entries that have been set aside lead from there. If that is below the head, they belong to another branch.
   Offset target_ = 0, reached_ = 0;
   bool has_tried_every_target_ = false;
   Offset head_of_draft_ = 0;  ///< While restoring: what the head was when the draft's latest part was written.
+  bool does_draft_follow_recovery_ = false;  ///< While restoring: it began on a copy that had just been given up.
   /// While restoring: a snapshot from another holder that lacks some of the unsaved entries which came with it.
   struct DoubtfulSnapshot {
     Offset offset = 0, saved = 0, head_before = 0;
@@ -229,6 +268,13 @@ class LocalLog {
   Offset out_of_order_to_ = 0;              ///< Entries after this one lie in the journal in their own order.
   std::vector<Location> snapshot_, draft_;  ///< A snapshot is one record, or a draft's parts and then its end.
   Location trimmed_record_;                 ///< Needed until the next snapshot, which says the same.
+  /// Needed until the next copy is complete. A restart would otherwise fill its hole with a withdrawn placeholder.
+  Location withdrawal_record_;
+  struct EpochEnds {
+    std::vector<Offset> offsets;
+    Offset as_of = 0;  ///< The saved entry to which they lead.
+    Location record;
+  } epoch_ends_;
   std::size_t snapshot_bytes_ = 0;
   std::uint64_t entry_bytes_ = 0;  ///< Of all entries that have not been released.
   Run run_;

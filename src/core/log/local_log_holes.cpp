@@ -47,7 +47,7 @@ Offset LocalLog::newest_below(Offset offset) const {
 }
 
 void LocalLog::set_target(Offset offset) {
-  target_ = reached_ = offset;
+  target_ = reached_ = withdrawn_ ? 0 : offset;
   find_hole_above_head();
 }
 
@@ -103,7 +103,7 @@ bool LocalLog::skip_wanted(Bytes placeholder) {
 
 bool LocalLog::is_snapshot_damaged() const {
   const auto is_damaged = [this](Location location) { return journal_.is_damaged(location); };
-  return is_damaged(trimmed_record_) || std::ranges::any_of(snapshot_, is_damaged);
+  return is_damaged(trimmed_record_) || is_damaged(epoch_ends_.record) || std::ranges::any_of(snapshot_, is_damaged);
 }
 
 bool LocalLog::is_damaged() const {

@@ -7,6 +7,7 @@
 
 #include "core/log/salvage.h"
 #include "core/log/segment_cleaner.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/memory_disk.h"
 
 namespace weir {
@@ -37,7 +38,7 @@ struct Process {
   MemoryDisk& disk;
   Context context;
   Journal journal;
-  LocalLog local_log{journal, LogId{0}};
+  LocalLog local_log{journal, LogId{0}, "lost"};
 };
 
 class LocalLogTest : public testing::Test {
@@ -77,6 +78,182 @@ TEST_F(LocalLogTest, KeepsADiscardedCopyThatAnEarlierBuildTookUpAgain) {
     process.flush();
   }
   EXPECT_THAT(Process(disk).bodies(), ElementsAre("one", "two", "three"));
+}
+
+/// The same, when no record of the first copy says that more than a recovery's first entry was saved.
+TEST_F(LocalLogTest, KeepsARecoveredCopyThatAnEarlierBuildTookUpAgain) {
+  const Offset mark = offset_at(kEpochsSkippedByForce, 0), first = offset_at(2 * kEpochsSkippedByForce, 1);
+  {
+    Process process(disk);
+    process.journal.write({Record::Kind::older_entry, LogId{0}, 0, offset_at(1, 1), mark, "one"});
+    process.journal.write({Record::Kind::older_entry, LogId{0}, offset_at(1, 1), mark, mark, "lost"});
+    process.journal.write({Record::Kind::snapshot, LogId{0}, 0, mark, mark, "state"});
+    process.journal.write({Record::Kind::draft_part, LogId{0}, 0, 0, 0, "part"});
+    process.journal.write({Record::Kind::entry, LogId{0}, mark, first, mark, "two"});
+    process.flush();
+  }
+  Process process(disk);
+  EXPECT_THAT(process.bodies(), ElementsAre("one", "lost", "two"));
+  EXPECT_EQ(process.local_log.stored_snapshot(), "state");
+}
+
+/// A recovery has kept the first and third of three entries, and has put a placeholder between them.
+class ARecoveredCopy : public testing::Test {
+ protected:
+  static constexpr Offset kFirst = offset_at(1, 1), kMark = offset_at(1 + kEpochsSkippedByForce, 0);
+  static constexpr Offset kLaterMark = offset_at(1 + 2 * kEpochsSkippedByForce, 0);
+
+  void SetUp() override {
+    Process process(disk);
+    process.context.settings.segment_bytes = 1 << 20;  // So every record is read again, needed or not.
+    begin_recovery(process.local_log, kMark);
+    process.local_log.prepend(kFirst + 1, "three");
+    process.local_log.prepend(kFirst, "lost");
+    process.local_log.prepend(0, "one");
+    process.flush();
+  }
+  static void begin_recovery(LocalLog& local_log, Offset mark) {
+    local_log.note_saved(mark);
+    local_log.write_aside(kFirst + 2, mark, "lost");
+    local_log.write_snapshot(mark, "");
+  }
+  MemoryDisk disk;
+};
+
+TEST_F(ARecoveredCopy, KeepsOnlyItsRealEntriesOnceItIsWithdrawn) {
+  for (const bool is_restart : {false, true, true}) {
+    Process process(disk);
+    if (!is_restart) process.local_log.withdraw_recovery();
+    EXPECT_EQ(process.local_log.saved(), 0);
+    EXPECT_EQ(process.local_log.furthest(), kFirst + 2);
+    EXPECT_TRUE(process.local_log.run_with(kFirst) && process.local_log.run_with(kFirst + 2));
+    EXPECT_FALSE(process.local_log.run_with(kFirst + 1) || process.local_log.run_with(kMark));
+    process.flush();
+  }
+}
+
+TEST_F(ARecoveredCopy, KeepsTheEntryThatReplacedItsPlaceholderAcrossARestart) {
+  {
+    Process process(disk);
+    begin_recovery(process.local_log, kLaterMark);
+    process.local_log.reopen_gaps();
+    process.local_log.prepend(kFirst, "two");
+    process.flush();
+  }
+  EXPECT_THAT(Process(disk).bodies(), ElementsAre("one", "two", "three", "lost"));
+}
+
+TEST_F(ARecoveredCopy, DoesNotLendItsPlaceholderToTheCopyThatReplacesIt) {
+  {
+    Process process(disk);
+    process.journal.write({Record::Kind::snapshot, LogId{0}, 0, kFirst + 2, kFirst + 2, "state"});
+    process.flush();
+  }
+  EXPECT_EQ(Process(disk).local_log.start(), kFirst + 1);
+}
+
+/// The real entries keep the placeholder's segment on disk, while the new copy's first snapshot is replaced.
+TEST_F(ARecoveredCopy, DoesNotGetItsPlaceholderBackWhileTheNextCopyIsFetched) {
+  {
+    Process process(disk);
+    process.local_log.withdraw_recovery();
+    process.local_log.note_saved(kLaterMark);
+    for (int snapshot = 0; snapshot < 3; ++snapshot) process.local_log.write_snapshot(kLaterMark, std::string(90, 's'));
+    process.flush();
+  }
+  for (int restart = 0; restart < 2; ++restart) {
+    Process process(disk);
+    EXPECT_FALSE(process.local_log.run_with(kFirst + 1));
+    process.flush();
+  }
+  {
+    Process process(disk);
+    process.local_log.prepend(kFirst + 2, "lost");
+    EXPECT_FALSE(process.local_log.is_complete());
+    if (!process.local_log.is_complete()) process.local_log.prepend(kFirst, "two");
+    process.flush();
+  }
+  EXPECT_THAT(Process(disk).bodies(), ElementsAre("one", "two", "three", "lost"));
+}
+
+/// Something else keeps the placeholder's segment on disk, and nothing keeps that of the next copy's first snapshot.
+TEST_F(ARecoveredCopy, IsForgottenForGoodWhenItIsDiscarded) {
+  {
+    Process process(disk);
+    process.context.settings.segment_bytes = 1 << 20;
+    process.local_log.discard();
+    begin_recovery(process.local_log, kMark);
+    process.local_log.prepend(kFirst + 1, "three");
+    process.local_log.prepend(kFirst, "lost");
+    process.journal.write({.kind = Record::Kind::probe});  // It is never released.
+    process.context.settings.segment_bytes = 100;
+    process.local_log.discard();
+    process.local_log.add_to_draft(std::string(100, 's'));
+    process.local_log.note_saved(kLaterMark);
+    process.local_log.end_draft(kLaterMark);
+    for (int snapshot = 0; snapshot < 3; ++snapshot) process.local_log.write_snapshot(kLaterMark, std::string(90, 's'));
+    process.flush();
+  }
+  for (int restart = 0; restart < 2; ++restart) {
+    Process process(disk);
+    EXPECT_FALSE(process.local_log.run_with(kFirst + 1));
+    EXPECT_EQ(process.local_log.head(), kLaterMark);
+    EXPECT_EQ(process.local_log.withdrawn(), 0);
+    process.flush();
+  }
+  {
+    Process process(disk);
+    process.local_log.prepend(kFirst + 2, "lost");
+    if (process.local_log.start() == kFirst + 1) process.local_log.prepend(kFirst, "two");
+    if (process.local_log.start() == kFirst) process.local_log.prepend(0, "one");
+    process.flush();
+  }
+  EXPECT_THAT(Process(disk).bodies(), ElementsAre("one", "two", "three", "lost"));
+}
+
+/// This shows a known issue. The broker restarts before the next copy begins, and finds the placeholder but no head.
+TEST_F(ARecoveredCopy, IsNotYetForgottenIfARestartFollowsItsDiscard) {
+  {
+    Process process(disk);
+    process.local_log.discard();
+    begin_recovery(process.local_log, kMark);
+    process.local_log.prepend(kFirst + 1, std::string(100, 'x'));
+    process.local_log.prepend(kFirst, "lost");
+    process.context.settings.segment_bytes = 1 << 20;
+    process.journal.write({.kind = Record::Kind::probe});  // It is never released.
+    process.local_log.discard();
+    process.flush();
+  }
+  Process process(disk);
+  ASSERT_EQ(process.local_log.head(), 0);
+  process.local_log.write_snapshot(kLaterMark, "");
+  EXPECTED_TO_FAIL(EXPECT_FALSE(process.local_log.run_with(kFirst + 1)));
+}
+
+TEST_F(LocalLogTest, KeepsTheEndsOfManyEpochsAcrossSnapshotsUntilTheyAreTrimmed) {
+  constexpr Epoch kLast = 80;
+  std::vector<Offset> ends;
+  for (Epoch epoch = 1; epoch <= kLast; ++epoch) {
+    Process process(disk);
+    LocalLog& local_log = process.local_log;
+    if (epoch > 1) ends.push_back(local_log.head());
+    local_log.note_saved(offset_at(epoch, epoch));
+    local_log.append(offset_at(epoch, epoch), "");
+    local_log.write_snapshot(local_log.head(), "");
+    local_log.keep_epoch_ends(epoch);
+    process.flush();
+    const std::vector<Offset> kept = Process(disk).local_log.kept_epoch_ends(epoch);
+    ASSERT_LT(ends.size() - kept.size(), kMostEpochEnds);
+    ASSERT_TRUE(std::ranges::equal(kept, std::span(ends).first(kept.size())));
+  }
+  Process process(disk);
+  EXPECT_THAT(process.local_log.kept_epoch_ends(kLast + 1 + kEpochsSkippedByForce), ElementsAre());
+  process.local_log.trim(process.local_log.head());
+  process.local_log.write_snapshot(process.local_log.head(), std::string(100, 's'));
+  process.local_log.keep_epoch_ends(kLast);
+  process.flush();
+  EXPECT_THAT(process.local_log.kept_epoch_ends(kLast), ElementsAre());
+  EXPECT_EQ(process.journal.segment_count(), 1);
 }
 
 TEST_F(LocalLogTest, KeepsTheSnapshotThatReplacedAnAbandonedRecovery) {

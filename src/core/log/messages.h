@@ -19,7 +19,7 @@ using ReplicationId = std::uint64_t;
 
 struct Invite {
   static constexpr auto kType = PeerType::invite;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
   LogId log;
   ReplicationId replication_id;
   /// The `replication_id` that a placement proposed for this pairing carries. It is this pairing's own id, unless this
@@ -27,6 +27,8 @@ struct Invite {
   ReplicationId proposal_token;
   Placement placement;
   bool forced;  ///< An operator has declared the source's copy to be the log.
+  /// One more than the newest generation of the directory that the source knows is complete. Zero in earlier builds.
+  std::uint64_t next_generation = 0;
 };
 
 struct Accept {
@@ -83,11 +85,12 @@ struct Append {
 /// Asks the follower to confirm that it still follows the sender, and tells it what has been saved and trimmed.
 struct Probe {
   static constexpr auto kType = PeerType::probe;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
   LogId log;
   ReplicationId replication_id;
   std::uint64_t round;
   Offset trimmed, saved;
+  std::uint64_t next_generation = 0;  ///< As in Invite. It is zero unless it has changed.
 };
 
 /// What a backup would do next if the log were handed over to it, as far as that matters to the primary.
@@ -100,7 +103,7 @@ enum class Intent : std::uint8_t {
 /// Sent only by a follower that is in sync.
 struct Progress {
   static constexpr auto kType = PeerType::progress;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 20, 21};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 20, 21, 22};
   LogId log;
   ReplicationId replication_id;
   Offset head, flushed;
@@ -108,8 +111,9 @@ struct Progress {
   bool complete, disk_nearly_full;
   Shortage shortage;
   Intent intent;
-  bool disk_exhausted = false;  ///< It has no room even for refusals.
-  bool lacks_room = false;      ///< It has stopped fetching the log's history, which would not fit.
+  bool disk_exhausted = false;      ///< It has no room even for refusals.
+  bool lacks_room = false;          ///< It has stopped fetching the log's history, which would not fit.
+  bool commits_only_saved = false;  ///< Its settings say so, for any epoch that it may lead.
 
   friend bool operator==(const Progress&, const Progress&) = default;
 };
@@ -125,13 +129,14 @@ struct Unpair {
 
 /// What a broker's copy is good for, if an operator orders a recovery.
 struct CopyState {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8};
   Offset head = 0, saved = 0;
   bool is_working = false;      ///< It is a holder's complete copy, and the log needs no recovery.
   bool is_fetching = false;     ///< It lacks entries that a broker in reach may yet supply.
   bool is_recoverable = false;  ///< Its broker knows of nothing saved that it lacks.
   Offset newest = 0;            ///< The newest entry that it has had, even if damage now keeps it from the head.
   std::uint64_t history_bytes = 0;
+  std::vector<Offset> epoch_ends = {};  ///< Empty unless the placement may not list them all.
 };
 
 /// Gives the latest placement that the sender knows of. A receiver that knows of a later one replies with that.

@@ -25,6 +25,19 @@ MovePlanner::Step MovePlanner::next_step(Intent backups_intent) {
   return placement_.names(newcomer) ? Step{} : Step{Step::Kind::add_learner, newcomer};
 }
 
+/// A step takes about five round trips to the directory, and the log is unsettled for most of them. If the directory is
+/// far away, steps that followed each other at once would leave the cluster with no moment at which all is settled.
+bool MovePlanner::must_rest(Instant changed_at) const {
+  constexpr int kRoundTripsOfRest = 20;
+  // A log that was founded elsewhere goes home at once, rather than disturb a new cluster that has just come into use.
+  if (placement_.epoch == 1) return false;
+  if (selector_.is_draining_a_holder() || selector_.shares_our_machine(placement_.backup) ||
+      peers_.is_full(context_.cluster.self) || peers_.is_full(placement_.backup))
+    return false;
+  const Duration round_trip = std::min(storage_.services().placements.read_took(storage_.id()), kLongestRoundTrip);
+  return context_.clock.now < changed_at + kRoundTripsOfRest * round_trip;
+}
+
 BrokerId MovePlanner::first_on_another_machine(const std::vector<BrokerId>& brokers) const {
   const auto found = std::ranges::find_if(brokers, [this](BrokerId broker) {
     return broker != context_.cluster.self && !selector_.shares_our_machine(broker);

@@ -40,6 +40,7 @@ void Replica::work() {
   advance_inquiries();
   note_inherited_history();
   storage_.work();
+  if (context_.cluster.membership.is_stream(id())) local_log().keep_epoch_ends(placement_.epoch);
   for (Replicator* paired : {backup(), learners_replicator()})
     if (paired) paired->work();
   if (proposal_) send_proposal();
@@ -306,6 +307,15 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
   // An earlier process may have started the state afresh on an operator's order, and died before it could say so.
   const bool was_reset = epoch_of(local_log().head()) >= placement_.epoch + kEpochsSkippedByForce;
   next.reset_count = std::max(forced_reset_count().value_or(0), placement_.reset_count + was_reset);
+  if (may_refound_a_lost_group()) next.reset_count = std::max(next.reset_count, 1u);
+  if (forced_reset_count() || (placement_.revision != 0 && !is_same_process_)) {
+    next.recovered_in = next.epoch;
+    ++next.recovery_count;
+  }
+  if (!(primary == self ? context_.settings.commits_only_saved() : partner.progress().commits_only_saved))
+    next.commits_saved_since = 0;
+  else if (next.commits_saved_since == 0)
+    next.commits_saved_since = next.epoch;
   // The holder that is leaving is the best source of history besides us, unless it never got a complete copy itself.
   const BrokerId leaving = placement_.partner_of(self);
   if (leaving != other && (!is_leading() || leading().backup_was_complete)) next.former = leaving;
@@ -313,9 +323,20 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
   send_proposal();
 }
 
+/// A broker's session groups are founded as it joins. If one has no placement after a later rebuild of etcd, then etcd
+/// has lost that along with both copies, and the group's sessions must hear of a loss.
+bool Replica::may_refound_a_lost_group() const {
+  const ClusterView& cluster = context_.cluster;
+  return placement_.revision == 0 && !cluster.membership.is_stream(id()) &&
+         peers_.known_write().generation > cluster.membership[cluster.layout.home_of(id())].joined_in_generation;
+}
+
 void Replica::send_proposal() {
   Placement& next = proposal_->placement;
-  next.epoch = std::max(next.epoch, first_unused_epoch(placement_, peers_.known_write()));
+  const Epoch epoch = std::max(next.epoch, first_unused_epoch(placement_, peers_.known_write()));
+  for (Epoch* same : {&next.recovered_in, &next.commits_saved_since})
+    if (*same == next.epoch) *same = epoch;
+  next.epoch = epoch;
   placements_.propose(id(), next);
 }
 

@@ -52,11 +52,19 @@ class Replica {
   }
   /// Whether we have had no backup for so long that clients should try another broker. It is true if we do not lead.
   bool is_stuck_without_backup() const;
+  /// What the holder with less room may still write before it is nearly full.
+  std::uint64_t spare_bytes() const;
   bool is_disk_nearly_full() const;
   /// Whether a holder has no room even for refusals.
   bool is_disk_exhausted() const;
   /// How far the log's two holders need it trimmed.
   Shortage shortage() const;
+  /// For a stream, a count of the recoveries and rebuilds of etcd in which a publisher's record could have been lost.
+  /// Until etcd is first rebuilt, no publisher can have come from another stream.
+  std::uint64_t upsets() const {
+    return context_.names_listed_in == 0 ? placement_.reset_count
+                                         : context_.names_listed_in + placements_.stream_resets();
+  }
   /// Calls `saved` once the entry may be acknowledged, unless we stop leading first.
   void append(Bytes body, std::function<void()> saved = {});
   /// Only the primary may call this or confirmed().
@@ -89,6 +97,10 @@ class Replica {
   replication::CopyState copy_state() const;
   /// Whether we hold the log, and lack entries that a broker in reach may yet supply.
   bool is_fetching_history() const;
+  /// Whether this copy was read from the disk after both holders had stopped, in a cluster whose etcd has been rebuilt.
+  /// The rebuild may have gone without it, so no name may be opened until the BindingAudit has cleared the doubt.
+  bool are_names_in_doubt() const { return are_names_in_doubt_; }
+  void clear_doubt_about_names() { are_names_in_doubt_ = false; }
   /// Whether this broker has nothing more to do with the log.
   bool is_finished() const;
 
@@ -194,6 +206,7 @@ class Replica {
   void replace_stalled_learner();
   void advance_learner();
   void propose(BrokerId primary, const Replicator& partner);
+  bool may_refound_a_lost_group() const;
   void send_proposal();
   bool directory_is_answering();
   Replicator* replicator(Link link, replication::ReplicationId replication_id);
@@ -216,6 +229,7 @@ class Replica {
   // In the other states (replica_standby.cpp).
   void stand_by();
   void on_source_lost();
+  void refuse_unlisted_names();
   void follow(Following& following);
   void take_over(const TakingOver& taking_over);
   bool is_passing_log_on() const;
@@ -238,13 +252,18 @@ class Replica {
   void on(Link from, const replication::CopyReport& report);
   void on(Link from, const replication::DiscardCopy& discard);
   void on(Link from, const replication::PlacementUpdate& update);
-  void on(Link from, const replication::Fetch& fetch) { backfill_.on(from, fetch); }
+  void on(Link from, const replication::Fetch& fetch) {
+    // What a recovery has given up is not lost for anybody else until the directory has recorded that recovery.
+    backfill_.on(from, fetch, /*withholds_placeholders=*/has_unrecorded_restart() && from.peer != learner());
+  }
   void on(Link from, const replication::Fetched& fetched) { backfill_.on(from, fetched); }
   /// Handles the messages that a source sends to its follower: SnapshotPart, Append and Probe.
   template <class Message>
   void on(Link from, const Message& message) {
-    if (follower() && follower()->is(from, message.replication_id)) return follower()->on(message);
-    peers_.send(from, replication::Unpair{id(), message.replication_id, placement_});
+    if (!follower() || !follower()->is(from, message.replication_id))
+      return peers_.send(from, replication::Unpair{id(), message.replication_id, placement_});
+    if (!follower()->may_take(message)) return refuse_unlisted_names();
+    follower()->on(message);
   }
 
   Context& context_;
@@ -262,6 +281,7 @@ class Replica {
   MovePlanner planner_{storage_, placement_, selector_};
   replica_state::Any state_;
   bool may_skip_lost_entries_ = false;  ///< An operator has said that the copies which are out of reach are gone.
+  bool are_names_in_doubt_ = false;
   std::list<Inquiry> inquiries_;
   std::map<BrokerId, replication::CopyState> copies_elsewhere_;  ///< What the latest inquiry found.
   std::optional<Salvage> salvage_;
@@ -277,7 +297,8 @@ class Replica {
 
   // What we remember of the sources that we have followed.
   SourceLock source_lock_;
-  Offset saved_by_partner_ = 0;  ///< The most that a restarted partner has reported as saved.
+  std::optional<std::uint64_t> refused_generation_;  ///< The `next_generation` of the last whose names we refused.
+  Offset saved_by_partner_ = 0;                      ///< The most that a restarted partner has reported as saved.
   /// For each source that has brought us into sync, the token that a placement proposed by it would carry. Such a
   /// placement makes us trusted. There may be several, because a source may die just after proposing, and the other
   /// holder may invite us before we hear the outcome. All are dropped if our copy may lack a committed entry.

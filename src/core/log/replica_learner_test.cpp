@@ -64,6 +64,15 @@ TEST_F(Learner, IsNotNamedByThePrimaryBeforeItHasFlushed) {
   EXPECT_TRUE(settles_on(first, third));
 }
 
+TEST_F(Learner, ThatHasListedItsNamesTakesNoSnapshotUntilTheSourceHasSeenTheRebuildEnd) {
+  for (const BrokerId broker : {third, fourth}) group[broker].context().names_listed_in = 1;
+  group.kill(second);
+  group.run_for(2s);
+  EXPECT_EQ(group[third].text() + group[fourth].text(), "");
+  group[first].peers().set_known_write({.generation = 1}, 0);
+  EXPECT_TRUE(group.run_until([&] { return replica(first).placement().backup != second; }));
+}
+
 TEST_F(Learner, IsNotNamedInATakeoverBeforeItHasFlushed) {
   const Offset acknowledged = replica(first).local_log().saved();
   group[third].does_disk_hang = true;

@@ -48,6 +48,12 @@ bool Replica::is_stuck_without_backup() const {
   return !backup() && context_.clock.now - leading().backup_changed_at > patience;
 }
 
+std::uint64_t Replica::spare_bytes() const {
+  const std::uint64_t ours = storage_.services().journal.spare_bytes();
+  const Peers& peers = storage_.services().peers;
+  return peers.has_told_its_room(placement().backup) ? std::min(ours, peers.spare_bytes(placement().backup)) : ours;
+}
+
 bool Replica::is_disk_nearly_full() const {
   return storage_.services().journal.is_nearly_full() || (backup() && backup()->progress().disk_nearly_full);
 }
@@ -174,6 +180,12 @@ void Replica::rebalance() {
   if (context_.clock.now - changed_at_ < 2 * context_.settings.heartbeat || context_.clock.now < next_invite_) return;
   const MovePlanner::Step step = planner_.next_step(backup()->progress().intent);
   if (step.kind == Kind::stay) return;
+  // One slow answer must not prolong the rest, so the round trip is measured again meanwhile.
+  if (planner_.must_rest(changed_at_)) {
+    if (context_.clock.now - placements_.read_at(id()) > 2 * context_.settings.heartbeat_timeout)
+      placements_.refresh(id());
+    return;
+  }
   if (step.kind == Kind::add_learner) return add_learner(step.learner);
   if (!planner_.is_backup_ready_to_lead() || !directory_is_answering()) return;
   leading().handover.emplace();

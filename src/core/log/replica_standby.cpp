@@ -42,6 +42,13 @@ void Replica::on_source_lost() {
     enter<Waiting>(Cause::source_lost);
 }
 
+/// The source invites us again, and is followed once the rebuild has ended.
+void Replica::refuse_unlisted_names() {
+  refused_generation_ = follower()->next_generation();
+  peers_.send(follower()->link(), Unpair{id(), follower()->replication_id(), placement_});
+  on_source_lost();
+}
+
 void Replica::follow(Following& following) {
   Follower& follower = following.follower;
   if (context_.clock.housekeeping) {
@@ -139,6 +146,9 @@ void Replica::report_copy(Waiting& waiting) {
 
 void Replica::send_copy_report(Link link) {
   const LocalLog& ours = local_log();
+  // A recovery was ordered because entries were lost, so a partner must not go on from those that it kept.
+  if (ours.withdrawn())
+    return peers_.send(link, CopyReport{id(), placement_, 0, ours.withdrawn(), false, 0, ours.history_bytes()});
   peers_.send(link, CopyReport{id(), placement_, ours.head(), ours.saved(), ours.is_complete(), ours.furthest(),
                                ours.history_bytes(), ours.spoiled()});
 }
@@ -179,6 +189,7 @@ void Replica::on(Link from, const CopyReport& theirs) {
   if (std::max(local_log().last_remains(), theirs.spoiled) > local_log().head())
     notice("unfinished_entry_dropped", "neither holder has it intact, and its write was probably interrupted");
   enter<TakingOver>(Cause::best_copy).partner_restarted = true;
+  are_names_in_doubt_ = context_.names_listed_in > 0;
   notice("recovered_from_disk");
 }
 
@@ -207,6 +218,8 @@ bool Replica::follows_another_than(BrokerId source) const {
 
 bool Replica::may_accept(Link from, const Invite& invite) const {
   if (invite.placement.revision < placement_.revision || is_leading() || proposal_) return false;
+  // It would only send the same again.
+  if (refused_generation_ == invite.next_generation) return false;
   // If two forced recoveries invite each other and both give way, both discard the entries that they have salvaged.
   if (invite.forced)
     return !(forced_reset_count() && learner_ && learner() == from.peer && context_.cluster.self < from.peer);
@@ -237,24 +250,26 @@ void Replica::on(Link from, const Invite& invite) {
   if (follows_another_than(from.peer)) source_lock_.on_source_changed(context_.clock.now, context_.settings.heartbeat);
   if (follower()) peers_.send(follower()->link(), Unpair{id(), follower()->replication_id(), placement_});
   if (invite.forced) proposal_tokens_.clear();
-  // Its marks of what is saved and trimmed may lie beyond all the source's entries, and a forced source has every one.
+  // An abandoned recovery's marks of what is saved and trimmed may lie beyond all of a forced source's entries.
+  // Its placeholders must not join any source's copy, which may have the entries that they stand for.
   // A restart from nothing has no entry to lose, and its mark would trim a log that has since passed that epoch.
-  const bool has_only_a_mark = !placement_.names(context_.cluster.self) && local_log().is_bare_restart();
-  if (has_only_a_mark || (invite.forced && has_unrecorded_restart())) {
+  const bool is_holder = placement_.names(context_.cluster.self);
+  if ((!is_holder && local_log().is_bare_restart()) || ((invite.forced || !is_holder) && has_unrecorded_restart())) {
     storage_.abandon_incoming_snapshot();
-    storage_.discard();
+    storage_.withdraw_recovery();
     proposal_tokens_.clear();
   }
   // Trust that rests only on an operator's order ends when we give way to another source.
   const bool trusted = is_trusted() && !forced_reset_count();
   // A source drops a learner that lacks room at once, before it could find out that room has been made.
-  if (!placement_.names(context_.cluster.self)) backfill_.forget_old_lack_of_room();
+  if (!is_holder) backfill_.forget_old_lack_of_room();
   enter<Following>(Cause::invited, storage_, from, invite, is_same_process_, trusted);
 }
 
 void Replica::on(Link from, const Begin& begin) {
   if (!follower() || !follower()->is(from, begin.replication_id)) return;
   if (!follower()->expects(begin)) return peers_.disconnect(from, "it began a pairing out of turn");
+  if (!follower()->may_take(begin)) return refuse_unlisted_names();
   if (begin.from_snapshot && begin.head > kFirstEntry) notice("snapshot_installed");
   follower()->on(begin);
   if (!begin.from_snapshot || follower()->is_in_sync()) return;
@@ -268,6 +283,7 @@ std::string Replica::flaw_in_copy() const {
   if (placement_.revision != 0 && !placement_.names(context_.cluster.self))
     return "this broker does not hold the log, which is on " + context_.cluster.name_of(placement_.primary) + " and " +
            context_.cluster.name_of(placement_.backup);
+  if (has_unrecorded_restart()) return "this broker's copy is what an interrupted recovery has left";
   if (!has_history() || local_log().head() < last_needed()) return "this broker's copy is missing saved entries";
   return {};
 }
@@ -276,8 +292,11 @@ bool Replica::has_history() const {
   if (local_log().is_complete()) return true;
   // The copy must go on below its hole, in the same epoch or in one that is known to have come before.
   const Offset older = local_log().newest_below(local_log().start());
-  const bool spans_epochs =
-      older > local_log().trimmed() && std::ranges::count(placement_.epoch_ends, epoch_of(older), epoch_of) > 0;
+  const auto is_in = [&](const std::vector<Offset>& ends) {
+    return std::ranges::count(ends, epoch_of(older), epoch_of) > 0;
+  };
+  const bool spans_epochs = older > local_log().trimmed() &&
+                            (is_in(placement_.epoch_ends) || is_in(local_log().kept_epoch_ends(placement_.epoch)));
   return (local_log().can_skip_start() || spans_epochs) && !state_machine().placeholder().empty();
 }
 
@@ -295,22 +314,37 @@ bool Replica::is_fetching_history() const {
 /// holders may have returned and gone on in their own, far lower epochs, so that head says nothing of the log.
 bool Replica::has_unrecorded_restart() const {
   const Offset head = local_log().head();
-  return placement_.revision != 0 && !placement_.names(context_.cluster.self) && local_log().furthest() == head &&
-         epoch_of(head) > placement_.epoch + kEpochsSkippedByForce / 2 &&
+  // A holder may be carrying the recovery out. If that has kept the end of the log, it can also be taken up again.
+  const bool is_holder = placement_.names(context_.cluster.self);
+  if (is_holder && (is_trusted() || count_of(head) != 0)) return false;
+  if (placement_.revision == 0 || local_log().furthest() != head) return false;
+  // Another recovery may have been recorded since, and then the placement's epoch does not tell ours from that one.
+  if (!is_holder && local_log().ends_with_recovery()) return true;
+  // Earlier builds began a recovery from nothing in the very next epoch.
+  if (local_log().is_bare_restart() && epoch_of(head) > placement_.epoch) return true;
+  return epoch_of(head) > placement_.epoch + kEpochsSkippedByForce / 2 &&
          epoch_of(local_log().newest_below(head)) < epoch_of(head);
 }
 
 CopyState Replica::copy_state() const {
   const LocalLog& ours = local_log();
-  if (has_unrecorded_restart())
-    return {.head = ours.head(), .newest = ours.newest_below(ours.head()), .history_bytes = ours.history_bytes()};
+  if (has_unrecorded_restart()) {
+    // A restart may have brought back the marks of earlier attempts, whose counts are zero.
+    Offset newest = ours.newest_below(ours.head());
+    while (count_of(newest) == 0 && epoch_of(newest) > placement_.epoch) newest = ours.newest_below(newest);
+    return {.head = ours.head(),
+            .newest = newest,
+            .history_bytes = ours.history_bytes(),
+            .epoch_ends = ours.kept_epoch_ends(placement_.epoch)};
+  }
   return {.head = ours.head(),
           .saved = ours.saved(),
           .is_working = placement_.names(context_.cluster.self) && status().complete,
           .is_fetching = is_fetching_history(),
           .is_recoverable = flaw_in_copy().empty(),
           .newest = std::max(ours.furthest(), ours.spoiled()),
-          .history_bytes = ours.history_bytes()};
+          .history_bytes = ours.history_bytes(),
+          .epoch_ends = ours.kept_epoch_ends(placement_.epoch)};
 }
 
 void Replica::compare_copies(bool empty, std::function<void(const Error&)> done) {
@@ -370,7 +404,9 @@ Error Replica::force(bool empty) {
     peers_.send(follower()->link(), Unpair{id(), follower()->replication_id(), placement_});
     on_source_lost();
   }
+  const bool follows_abandoned_recovery = has_unrecorded_restart();
   enter<TakingOver>(Cause::forced).forced_reset_count = placement_.reset_count + is_state_lost;
+  are_names_in_doubt_ = context_.names_listed_in > 0;
   proposal_tokens_.clear();
   may_skip_lost_entries_ = !is_state_lost || salvage.is_possible();
   salvage_.reset();
@@ -379,13 +415,14 @@ Error Replica::force(bool empty) {
   for (const auto& [broker, copy] : copies)
     if (is_plausible(copy.head)) newest = std::max(newest, copy.head);
   // An earlier recovery from nothing has left no entry, but would make all that we fetch seem trimmed.
-  if (has_unrecorded_restart() && local_log().trimmed() == local_log().head()) storage_.discard();
+  if (follows_abandoned_recovery && local_log().trimmed() == local_log().head()) storage_.discard();
   const Epoch fresh_epoch = std::max(placement_.epoch, epoch_of(newest)) + kEpochsSkippedByForce;
   if (salvage.is_possible()) {
     salvage_.emplace(std::move(salvage));
     // No placeholder will mark the end, so no entry of ours that may have been acknowledged may be left out.
     if (is_state_lost && !empty) salvage_->set_end(ours.newest);
     if (is_state_lost) salvage_->begin(fresh_epoch, /*is_end_lost=*/empty);
+    if (follows_abandoned_recovery) local_log().reopen_gaps();  // What that gave up may be within reach now.
   } else if (is_state_lost) {
     local_log().trim(offset_at(fresh_epoch, 0));
     storage_.install_snapshot(offset_at(fresh_epoch, 0));

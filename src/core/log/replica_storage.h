@@ -10,6 +10,7 @@
 #include "core/log/repairer.h"
 #include "core/log/segment_cleaner.h"
 #include "core/log/shrink_detector.h"
+#include "core/log/snapshot_room.h"
 #include "core/log/state_machine.h"
 
 namespace weir {
@@ -45,6 +46,8 @@ class ReplicaStorage {
   void install_snapshot(Offset offset);
   void abandon_incoming_snapshot();
   void discard();
+  /// Undoes a recovery that the directory never recorded, and keeps its real entries.
+  void withdraw_recovery();
   /// Applies the entries that damage had cut off from the head, once the hole before them has been filled.
   void advance();
   /// Whether damage has been found in this copy since the broker started, and is not yet repaired on disk.
@@ -64,8 +67,13 @@ class ReplicaStorage {
 
  private:
   void apply_after(Offset offset);
+  void clear_state();
   bool wants_snapshot();
+  bool is_resting();
+  bool has_many_entries_for_its_room() const;
+  void begin_draft_if_it_fits();
   void compact();
+  void write_out_draft();
   void add_to_draft(Bytes parts);
   void assess_shortage();
   void note_inherited() { services_.journal.set_inherited(id_, local_log_->kept_through(inherited_to_)); }
@@ -76,14 +84,22 @@ class ReplicaStorage {
   std::unique_ptr<StateMachine> state_machine_;
   /// A snapshot that is being written. A large state takes several turns.
   struct Draft {
+    Draft(Journal& journal, std::uint64_t expected_bytes) : claim(journal, expected_bytes) {}
+
+    RoomClaim claim;
     Buffer bytes;  ///< Not yet in the journal.
     StateMachine::Cursor cursor;
     Instant next_part;
-    bool is_whole = false;  ///< It lacks only its end.
+    std::uint64_t bytes_in_journal = 0;
+    std::uint64_t entry_bytes = 0;  ///< Of the entries that have joined it.
+    bool is_whole = false;          ///< It lacks only its end.
   };
   /// The LocalLog can hold only one draft, so at most one of these two is set.
   std::optional<Draft> draft_;
-  std::unique_ptr<StateMachine> incoming_;  ///< What has been received so far of another holder's snapshot.
+  std::unique_ptr<StateMachine> incoming_;     ///< What has been received so far of another holder's snapshot.
+  std::uint64_t entry_bytes_in_snapshot_ = 0;  ///< The `entry_bytes` of the last draft that ended.
+  Instant snapshot_ended_at_;
+  Duration rest_{};  ///< How long after that a snapshot of much the same state is put off, while the broker is full.
   Offset flushed_;
   std::optional<Journal::Mark> complete_at_;
   std::deque<std::pair<Offset, Journal::Mark>> unflushed_;
@@ -93,6 +109,7 @@ class ReplicaStorage {
   std::uint64_t assessed_ = 0;  ///< The number of the assessment that `shortage_` comes from.
   SegmentCleaner cleaner_{services_.context, services_.journal, *local_log_};
   Repairer repairer_{services_.context, services_.journal, *local_log_};
+  SizeMeter size_meter_;
   ShrinkDetector shrink_detector_{services_.context.settings.watermark_interval};
 };
 

@@ -41,6 +41,53 @@ class ReplicaTest : public testing::Test {
   std::string acknowledged;
 };
 
+/// An operator ordered that recovery because entries were lost. The ones that are left must not pass for the whole log.
+TEST_F(ReplicaTest, TheLogDoesNotGoOnFromWhatAWithdrawnRecoveryHasKept) {
+  MemoryDisk& disk = group[first].disk();
+  for (const BrokerId holder : {first, second}) group.kill(holder);
+  group.erase_disk(second);
+  {
+    Context context;
+    context.settings.flush_tick = {};
+    Journal journal(context, disk);
+    LocalLog local_log(journal, ReplicaGroup::kLog);
+    journal.load([&](const Record& record, Location location) { local_log.restore(record, location); });
+    local_log.end_restoring();
+    const Offset mark = offset_at(epoch_of(local_log.head()) + kEpochsSkippedByForce, 0);
+    local_log.note_saved(mark);
+    local_log.write_aside(local_log.head(), mark, {});
+    local_log.write_snapshot(mark, {});
+    local_log.withdraw_recovery();
+    journal.work();
+  }
+  for (const BrokerId holder : {first, second}) group.start(holder);
+  group.run_for(10s);
+  for (const BrokerId holder : {first, second}) {
+    EXPECT_FALSE(replica(holder).is_trusted());
+    EXPECT_EQ(replica(holder).local_log().head(), 0);
+  }
+  EXPECT_NE(replica(first).local_log().furthest(), 0);
+}
+
+/// Earlier builds began a recovery from nothing in the very next epoch.
+TEST_F(ReplicaTest, AnEarlierBuildsInterruptedRecoveryDoesNotPassForTheLog) {
+  const Offset mark = offset_at(replica(first).placement().epoch + 1, 0);
+  MemoryDisk& disk = group[first].disk();
+  for (const BrokerId holder : {first, second}) group.kill(holder);
+  {
+    Context context;
+    context.settings.flush_tick = {};
+    Journal journal(context, disk);
+    journal.load([](const Record&, Location) {});
+    journal.write({Record::Kind::snapshot, ReplicaGroup::kLog, mark, mark, mark});
+    journal.work();
+  }
+  group.start(first);
+  group.run_for(5s);
+  ASSERT_EQ(replica(first).local_log().head(), mark);
+  EXPECT_EQ(replica(first).force(/*empty=*/false).code, Code::data_lost);
+}
+
 TEST_F(ReplicaTest, TheFirstChoiceFoundsTheLogAndTheSecondFollows) {
   EXPECT_THAT(group[first].states, ElementsAre("Founding", "Leading"));
   EXPECT_THAT(group[first].leadership, ElementsAre(true));

@@ -12,9 +12,11 @@ Replicator::Replicator(ReplicaStorage& storage, Link link, const Placement& plac
       link_(link),
       replication_id_(storage.services().context.random() | 1),
       proposal_token_(proposal_token ? proposal_token : replication_id_),
-      invited_under_(placement.revision) {
+      invited_under_(placement.revision),
+      generation_sent_(storage.services().peers.known_write().generation) {
   WEIR_CHECK(link && link.peer != storage.services().context.cluster.self);  // Two copies must be on two brokers.
-  storage_.services().peers.send(link_, Invite{storage_.id(), replication_id_, proposal_token_, placement, forced});
+  storage_.services().peers.send(
+      link_, Invite{storage_.id(), replication_id_, proposal_token_, placement, forced, generation_sent_ + 1});
 }
 
 void Replicator::on(const Accept& accept) {
@@ -77,14 +79,18 @@ void Replicator::send(Offset previous, Offset offset, Bytes body) {
 void Replicator::probe(std::uint64_t round) {
   const LocalLog& local_log = storage_.local_log();
   const bool has_news = local_log.trimmed() > trimmed_sent_ || local_log.saved() > saved_sent_;
-  const bool has_changed = round > round_sent_ || (storage_.services().context.clock.housekeeping && has_news);
+  const std::uint64_t generation = storage_.services().peers.known_write().generation;
+  const bool has_been_rebuilt = generation > generation_sent_;
+  const bool has_changed =
+      round > round_sent_ || has_been_rebuilt || (storage_.services().context.clock.housekeeping && has_news);
   if (!begun_ || unpaired_ || !has_changed) return;
   WEIR_CHECK(round >= round_sent_ && local_log.trimmed() >= trimmed_sent_);
   round_sent_ = round;
   trimmed_sent_ = local_log.trimmed();
   saved_sent_ = local_log.saved();
-  storage_.services().peers.send(link_,
-                                 Probe{storage_.id(), replication_id_, round, local_log.trimmed(), local_log.saved()});
+  generation_sent_ = generation;
+  storage_.services().peers.send(link_, Probe{storage_.id(), replication_id_, round, local_log.trimmed(),
+                                              local_log.saved(), has_been_rebuilt ? generation + 1 : 0});
 }
 
 void Replicator::unpair(const Placement& placement) {

@@ -54,6 +54,7 @@ class Replicator {
   const Link link_;
   const replication::ReplicationId replication_id_, proposal_token_;
   const Directory::Revision invited_under_;
+  std::uint64_t generation_sent_;
   std::optional<OutgoingSnapshot> snapshot_;  ///< Between Accept and Begin.
   bool begun_ = false, unpaired_ = false;
   replication::Progress progress_{};

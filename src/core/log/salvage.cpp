@@ -25,6 +25,11 @@ std::vector<Offset> epoch_ends_of(const LocalLog& local_log, const std::vector<O
 
 Salvage::Salvage(ReplicaStorage& storage, Placement placement, const std::map<BrokerId, replication::CopyState>& copies)
     : storage_(storage), placement_(std::move(placement)), known_{0, placement_.saved} {
+  ends_.insert(placement_.epoch_ends.begin(), placement_.epoch_ends.end());
+  const Epoch oldest_listed = ends_.empty() ? 0 : epoch_of(*ends_.begin());
+  for (const auto& [holder, copy] : copies)
+    for (const Offset end : copy.epoch_ends)
+      if (epoch_of(end) < oldest_listed) ends_.insert(end);
   // It is beyond the newest entry if it is only the start of a recovery that was never recorded.
   if (const Offset applied = storage.local_log().saved_and_applied();
       applied <= copies.at(storage.services().context.cluster.self).newest)
@@ -47,7 +52,7 @@ Salvage::Salvage(ReplicaStorage& storage, Placement placement, const std::map<Br
 Offset Salvage::without_abandoned(Offset entry, BrokerId holder) const {
   if (is_last_epoch_or_led_into_it(epoch_of(entry), holder)) return entry;
   Offset newest = 0;
-  for (const Offset end : placement_.epoch_ends)
+  for (const Offset end : ends_)
     if (epoch_of(end) <= epoch_of(entry)) newest = std::max(newest, std::min(end, entry));
   return newest;
 }

@@ -7,9 +7,6 @@
 
 namespace weir {
 
-/// A placement lists the ends of so many epochs at most, which keeps it small however often the log moves.
-inline constexpr std::size_t kMostEpochEnds = 64;
-
 /// The head of a copy, after the last entries of the earlier epochs that have not been trimmed. Where the copy lacks
 /// the history, those are taken from `listed`, which are the ends in the present placement.
 std::vector<Offset> epoch_ends_of(const LocalLog& local_log, const std::vector<Offset>& listed);
@@ -21,7 +18,8 @@ std::vector<Offset> epoch_ends_of(const LocalLog& local_log, const std::vector<O
 ///
 /// A copy may have entries of a branch that was abandoned, which must not be delivered. In the log, only an epoch's
 /// first entry says where the one before ended, and that may be the entry which is lost. So the placement says it too,
-/// and below a gap the history goes on only from an entry that is known to belong to it.
+/// and each copy does for epochs that are too old for the placement. Below a gap the history goes on only from an entry
+/// that is known to belong to it.
 class Salvage {
  public:
   /// `copies` are those of all brokers in reach, ours among them.
@@ -48,6 +46,7 @@ class Salvage {
 
   ReplicaStorage& storage_;
   Placement placement_;
+  std::set<Offset> ends_;   ///< The last entries of epochs.
   std::set<Offset> known_;  ///< Entries that belong to the history, whether or not anybody has them.
   BrokerId largest_holder_ = kNoBroker;
   std::uint64_t largest_bytes_ = 0;

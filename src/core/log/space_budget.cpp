@@ -20,10 +20,15 @@ std::uint64_t less_or_zero(std::uint64_t amount, std::uint64_t taken) { return a
 
 }  // namespace
 
+SpaceBudget::SpaceBudget(const Settings& settings)
+    : settings_(settings), disk_credit_(kTicksToSettle), retention_credit_(kTicksToSettle) {}
+
 void SpaceBudget::add_record(std::uint64_t segment, std::uint64_t bytes, bool is_growth) {
   segments_.try_emplace(segments_.end(), segment)->second.bytes += bytes;
   bytes_ += bytes;
   ++records_;
+  disk_credit_.on_written(bytes);
+  retention_credit_.on_written(bytes);
   if (is_growth) grown_ += bytes;
 }
 
@@ -44,11 +49,25 @@ void SpaceBudget::add_gap(std::uint64_t number, std::uint64_t bytes) {
   segment.gap_bytes = std::min(segment.gap_bytes + bytes, segment.bytes);
 }
 
+void SpaceBudget::add_replaced(std::uint64_t segment, std::uint64_t bytes) {
+  // Otherwise its release makes it a gap at once.
+  if (segment != 0 && !was_written_while_full(segment)) segments_.at(segment).replaced_bytes += bytes;
+}
+
 void SpaceBudget::remove_segment(std::uint64_t segment) {
   const auto removed = segments_.extract(segment);
   if (!removed) return;
   bytes_ -= removed.mapped().bytes;
   removed_ += removed.mapped().bytes;
+}
+
+void SpaceBudget::note_rewrite(LogId log, Rewritten rewritten, Spare before) {
+  // A snapshot replaces the last one and the entries since then.
+  retention_credit_.on_part(log, rewritten.bytes, before.in_retention);
+  // A disk must not run out if other logs keep those entries' segments in use. So what the snapshot has grown by does
+  // count there, and twice, since room will be kept to write it again.
+  const std::uint64_t growth = std::min(less_or_zero(rewritten.bytes, rewritten.old_bytes), rewritten.in_latest_part);
+  disk_credit_.on_part(log, std::min(rewritten.bytes, rewritten.old_bytes), less_or_zero(before.on_disk, 2 * growth));
 }
 
 std::uint64_t SpaceBudget::most_index_bytes() const {
@@ -60,14 +79,23 @@ std::uint64_t SpaceBudget::most_records() const {
   return std::max<std::uint64_t>(most_index_bytes() / kIndexBytesPerRecord * 9 / 10, 1);
 }
 
+std::uint64_t SpaceBudget::room_on_disk(std::uint64_t free_bytes) const {
+  return less_or_zero(bytes_ + std::min(free_bytes, kLargestDisk), settings_.disk_reserve_bytes);
+}
+
 std::uint64_t SpaceBudget::room(std::uint64_t free_bytes) const {
-  free_bytes = std::min(free_bytes, kLargestDisk);
-  return std::min(less_or_zero(bytes_ + free_bytes, settings_.disk_reserve_bytes), settings_.retention_bytes);
+  return std::min(room_on_disk(free_bytes), settings_.retention_bytes);
+}
+
+SpaceBudget::Spare SpaceBudget::spare_by_limit(std::uint64_t free_bytes) const {
+  return {disk_credit_.spare_of(room_on_disk(free_bytes), bytes_),
+          retention_credit_.spare_of(settings_.retention_bytes, bytes_)};
 }
 
 std::uint64_t SpaceBudget::spare_bytes(std::uint64_t free_bytes) const {
   if (index_bytes() >= most_index_bytes()) return 0;
-  return less_or_zero(room(free_bytes), bytes_);
+  const Spare spare = spare_by_limit(free_bytes);
+  return std::min(spare.on_disk, spare.in_retention);
 }
 
 std::uint64_t SpaceBudget::last_of_reserve() const {
@@ -109,8 +137,11 @@ std::uint64_t SpaceBudget::room_to_plan_for() const {
   return std::min(best, latest + removed_ - std::prev(recent_end)->removed);
 }
 
-void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t, std::uint64_t>& live_records) {
+void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t, std::uint64_t>& live_records,
+                         std::uint64_t unclaimed_bytes) {
   ++assessments_;
+  disk_credit_.on_tick();
+  retention_credit_.on_tick();
   readings_.push_front({room(free_bytes), grown_, removed_});
   if (readings_.size() > kTicksOfMargin + 1) readings_.pop_back();
   const std::uint64_t room = room_to_plan_for();
@@ -129,17 +160,21 @@ void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t,
   Amount inherited;
   for (const auto& [log, amount] : inherited_)
     inherited = {inherited.bytes + amount.bytes, inherited.records + amount.records};
+  // The room that is kept for snapshots may be borrowed, since none is begun unless it fits.
+  const std::uint64_t room_for_copies = std::max(free_bytes, unclaimed_bytes);
   std::uint64_t bytes = 0, records = 0;
   for (const auto& [number, segment] : boost::adaptors::reverse(segments_)) {
     const auto live = live_records.find(number);
     if (live == live_records.end()) continue;  // It is about to be removed.
     const bool is_being_written = number == segments_.rbegin()->first;
+    const std::uint64_t gap_bytes =
+        std::min(segment.gap_bytes + (bytes_when_full_ ? segment.replaced_bytes : 0), segment.bytes);
     // The copies may take half of what is free. On a disk that they filled, nothing could be flushed, and so none
     // removed.
-    const bool can_be_copied = segment.bytes - segment.gap_bytes <= free_bytes / (2 * kSegmentsCleanedAtOnce);
-    const bool is_sparse = !is_being_written && can_be_copied && segment.gap_bytes * kPartsForOneGap >= segment.bytes;
+    const bool can_be_copied = segment.bytes - gap_bytes <= room_for_copies / (2 * kSegmentsCleanedAtOnce);
+    const bool is_sparse = !is_being_written && can_be_copied && gap_bytes * kPartsForOneGap >= segment.bytes;
     if (is_sparse) assessment_.sparse.push_back(number);
-    bytes += segment.bytes - (is_sparse ? segment.gap_bytes : 0);
+    bytes += segment.bytes - (is_sparse ? gap_bytes : 0);
     records += live->second;
     const std::uint64_t percent = is_being_written ? 0 : percent_of_budget(bytes, records);
     if (percent >= 50 && !assessment_.remove_soon) assessment_.remove_soon = number;

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "core/cluster/settings.h"
+#include "core/log/rewrite_credit.h"
 
 namespace weir {
 
@@ -32,6 +33,17 @@ class SpaceBudget {
     std::uint64_t bytes = 0, records = 0;
   };
 
+  /// What is spare by each of the two limits on the journal's bytes.
+  struct Spare {
+    std::uint64_t on_disk = 0, in_retention = 0;
+  };
+
+  /// How much of a log's new snapshot has been written.
+  struct Rewritten {
+    std::uint64_t bytes = 0, in_latest_part = 0;
+    std::uint64_t old_bytes = 0;  ///< The size of the snapshot that it replaces.
+  };
+
   /// Segments are named rather than amounts, so that asking again before a trim has taken effect asks for no more.
   struct Assessment {
     std::uint64_t remove_soon = 0;  ///< The newest segment that lies beyond half of the budget, or zero.
@@ -49,7 +61,7 @@ class SpaceBudget {
     friend bool operator==(const Assessment&, const Assessment&) = default;
   };
 
-  explicit SpaceBudget(const Settings& settings) : settings_(settings) {}
+  explicit SpaceBudget(const Settings& settings);
 
   /// `is_growth` is false for history that is only being read at start, or copied from another broker.
   void add_record(std::uint64_t segment, std::uint64_t bytes, bool is_growth);
@@ -58,10 +70,15 @@ class SpaceBudget {
   void release_records(std::uint64_t count) { records_ -= count; }
   /// So many bytes of that segment were released out of order: it will not be the next to go, if left to itself.
   void add_gap(std::uint64_t segment, std::uint64_t bytes);
+  /// So many bytes of that segment have been replaced by later records. They count as gaps while the broker is full.
+  void add_replaced(std::uint64_t segment, std::uint64_t bytes);
   void remove_segment(std::uint64_t segment);
+  /// Call it after each part of a snapshot that a log writes of its own state, with what was spare before that part.
+  void note_rewrite(LogId log, Rewritten rewritten, Spare before);
 
   /// How much more may be written before publishes are refused, if the disk has that much free.
   std::uint64_t spare_bytes(std::uint64_t free_bytes) const;
+  Spare spare_by_limit(std::uint64_t free_bytes) const;
 
   /// A copy of a log that lacks no more history than this may fetch it. Only the disk itself limits that, since a
   /// second copy matters more than `retention_bytes`.
@@ -83,13 +100,14 @@ class SpaceBudget {
   std::uint64_t index_percent() const { return 100 * records_ / most_records(); }
 
   /// Call it once in each `watermark_interval`. `live_records` has the count for each segment.
-  void assess(std::uint64_t free_bytes, const std::map<std::uint64_t, std::uint64_t>& live_records);
+  void assess(std::uint64_t free_bytes, const std::map<std::uint64_t, std::uint64_t>& live_records,
+              std::uint64_t unclaimed_bytes = 0);
   const Assessment& assessment() const { return assessment_; }
   std::uint64_t assessments() const { return assessments_; }
 
  private:
   struct Segment {
-    std::uint64_t bytes = 0, gap_bytes = 0;
+    std::uint64_t bytes = 0, gap_bytes = 0, replaced_bytes = 0;
   };
   struct Reading {
     std::uint64_t room;     ///< How large the journal could become.
@@ -102,6 +120,7 @@ class SpaceBudget {
   std::uint64_t most_records() const;
   /// The end of the reserve, which only what frees space may use.
   std::uint64_t last_of_reserve() const;
+  std::uint64_t room_on_disk(std::uint64_t free_bytes) const;
   std::uint64_t room(std::uint64_t free_bytes) const;
   /// The latest reading of room, or more if that may be too low, or may soon cease to matter.
   std::uint64_t room_to_plan_for() const;
@@ -113,6 +132,7 @@ class SpaceBudget {
   std::uint64_t segment_when_full_ = 0;           ///< Zero if it was full already when the broker started.
   bool has_room_ = false;
   std::map<LogId, Amount> inherited_;
+  RewriteCredit disk_credit_, retention_credit_;
   std::deque<Reading> readings_;  ///< Newest first.
   Assessment assessment_;
 };

@@ -30,6 +30,8 @@ class StateMachine {
   /// Whether the entry is well formed. One from a peer must pass this before it is stored, because a stored entry that
   /// cannot be read stops the broker (protocol/stored_records.h).
   virtual bool can_read(Bytes entry) const = 0;
+  /// Whether applying the entry would add a publisher or a session. The entry may be malformed.
+  virtual bool adds_a_name(Bytes /*entry*/) const { return false; }
   virtual void apply(Offset offset, Bytes entry) = 0;
   /// The entry that stands in the log's history for one that no copy can supply. It is empty if there can be none.
   virtual Bytes placeholder() const { return {}; }

@@ -46,11 +46,10 @@ void TenantRegistry::do_housekeeping(Instant now) {
 }
 
 void TenantRegistry::learn_of_all(std::function<void(bool)> done) {
-  if (has_learnt_of_all_) return done(true);
   if (!is_operator_certain_) return done(false);
   directory_.catch_up(kPrefix, [this, done = std::move(done)](bool reached) {
     has_learnt_of_all_ |= reached;
-    done(has_learnt_of_all_);
+    done(reached);
   });
 }
 

@@ -31,8 +31,8 @@ class TenantRegistry {
   /// learn_of_all(). Call it at each housekeeping.
   void do_housekeeping(Instant now);
 
-  /// A broker that has started learns of the tenants one by one. This calls `done` once it has heard of them all,
-  /// which may be before it returns, or with false if the directory cannot be asked.
+  /// A broker learns of the tenants and their changes one by one. This calls `done` once it has heard of all that the
+  /// directory holds now, or with false, which may be before it returns, if the directory cannot be asked.
   void learn_of_all(std::function<void(bool reached)> done);
 
   /// Null if the credential is not known here, which may only mean that this broker is behind.

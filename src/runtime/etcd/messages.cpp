@@ -2,27 +2,17 @@
 
 #include <fmt/format.h>
 
-#include <boost/beast/core/detail/base64.hpp>
 #include <boost/json.hpp>
 #include <map>
+
+#include "runtime/http/base64.h"
 
 namespace weir::etcd {
 namespace {
 
 namespace json = boost::json;
-namespace base64 = boost::beast::detail::base64;
-
-std::string to_base64(std::string_view bytes) {
-  std::string text(base64::encoded_size(bytes.size()), '\0');
-  text.resize(base64::encode(text.data(), bytes.data(), bytes.size()));
-  return text;
-}
-
-std::string from_base64(std::string_view text) {
-  std::string bytes(text.size(), '\0');
-  bytes.resize(base64::decode(bytes.data(), text.data(), text.size()).first);
-  return bytes;
-}
+using http::from_base64;
+using http::to_base64;
 
 // The gateway leaves out whatever is zero, false or empty, so a missing field reads as that.
 

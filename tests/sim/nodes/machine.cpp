@@ -9,6 +9,7 @@ BrokerProcess::BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd
     network.listen(options.self.peer_address, host, this);
     network.listen(options.self.client_address, host, this);
   }
+  options.read_boot_clock = [this] { return boot_clock(); };
   drive.mount(
       [this](std::uint64_t token) { post([this, token] { call_broker([&] { broker_->on_flushed(token); }); }); });
   call_broker(

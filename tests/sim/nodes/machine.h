@@ -63,6 +63,8 @@ class Machine {
 
   const std::string& name() const { return options_.self.name; }
   const Member& member() const { return options_.self; }
+  /// A change takes effect at the next start.
+  Settings& settings() { return options_.settings; }
   Host& host() { return host_; }
   Drive& drive() { return drive_; }
   /// The latest process, which may be dead.

@@ -125,6 +125,18 @@ TEST_F(StartedWithoutEtcd, ARebuildFromAnOldDiskKeepsTheRevocationsThatEtcdHas) 
   EXPECT_TRUE(get_in(kSecond));
 }
 
+/// An etcd that has lost its data is rebuilt from the disks, so a revocation that no disk holds can still be lost.
+TEST_F(StartedWithoutEtcd, ARevocationIsConfirmedOnlyOnceItIsOnTheDisk) {
+  const std::string confirm = R"({"op":"tenant","action":"refresh","name":"staff","flushed":true})";
+  add_staff();
+  broker("a3").drive().hang_writes(true);
+  command(R"("action":"revoke","name":"staff")");
+  EXPECT_THAT(cluster().ask(broker("a3"), confirm), testing::Not(HasSubstr("revision")));
+  broker("a3").drive().hang_writes(false);
+  pass(5s);
+  EXPECT_THAT(cluster().ask(broker("a3"), confirm), HasSubstr("revision"));
+}
+
 TEST_F(StartedWithoutEtcd, AnOldEtcdDoesNotOverruleWhatTheDiskHas) {
   cluster().etcd().back_up();
   replace_the_operators_credential();
@@ -190,6 +202,17 @@ TEST_F(StartedWithoutEtcd, TenantsAreNotListedWhileOnlyTheOperatorIsKnown) {
   until_etcd_is_in_use();
   pass(3s);
   EXPECT_THAT(list(), HasSubstr("staff"));
+}
+
+TEST_F(StartedWithoutEtcd, TheListOfTenantsIsNeverOlderThanTheQuestion) {
+  const auto list = [&] { return cluster().ask(broker("a3"), R"({"op":"tenant","action":"list"})"); };
+  add_staff();
+  cluster().etcd().set_watch_lag(1s);
+  command(fmt::format(R"("action":"issue","name":"operator","hash":"{}")", hash_of(kSecond)));
+  EXPECT_THAT(list(), HasSubstr(hash_of(kSecond).substr(0, 8)));
+
+  cluster().cut({&broker("a3").host()}, {&cluster().etcd().host()});
+  EXPECT_THAT(list(), testing::Not(HasSubstr("staff")));
 }
 
 TEST_F(StartedWithoutEtcd, TheFirstListOfTenantsAfterAStartIsComplete) {

@@ -629,12 +629,15 @@ class TheStartOfAnEpoch : public DamagedDisk {
   }
   /// The snapshots are damaged too. Otherwise the state is left, and the log need not be started afresh.
   void lose_entries_from_epoch(Epoch first) {
+    spoil_snapshots();
+    lose_entries([=](Offset offset) { return epoch_of(offset) >= first; });
+    start_afresh_on(broker("a4"));
+  }
+  void spoil_snapshots() {
     for (Machine* machine : {&holder(kStream, "primary"), &holder(kStream, "backup")})
       for (const StoredRecord& record : records_on(machine->drive()))
         if (record.log == LogId{0} && record.kind == Record::Kind::draft_end)
           spoil(machine->drive(), record, world.random());
-    lose_entries([=](Offset offset) { return epoch_of(offset) >= first; });
-    start_afresh_on(broker("a4"));
   }
   void publish_three_more() {
     Publisher& later = publisher("later", "a4");
@@ -706,28 +709,65 @@ TEST_P(OlderThanTheSnapshot, TheStartOfAnEpochCanBeGivenUpAndASessionBeyondItGoe
   const std::uint64_t first = count_of(record_of(backup(), 39).offset) + 1;
   until([&] { return present.received().size() == 5; }, "the later events");
   pass(1s);
+  Machine& has_newest_snapshot = holder(kStream, "backup");
   lose_entries(
       [=](Offset offset) { return count_of(offset) == first || (GetParam() && count_of(offset) == first + 3); });
   pass(5s);
-  command(replacement(), R"({"op":"recover","log":"stream-0"})");
+  command(has_newest_snapshot, R"({"op":"recover","log":"stream-0"})");
   until_received(present, acknowledged(feed->publish({"red"})));
   expect_a_loss_after(serials.size());
 }
 
-/// This shows a known issue. Nothing that is left says where the first epoch ended.
-TEST_F(TheStartOfAnEpoch, CanStillCostOlderEventsIfThePlacementNoLongerListsIt) {
-  plan.settings.segment_bytes = 1 << 20;
-  fail_over_twice();
-  begin_epochs(kMostEpochEnds);
-  start_afresh_on(lose_entries([](Offset offset) { return epoch_of(offset) == 2; }));
-  Subscriber& back = successor(*absent);
-  EXPECT_EQ(ending_of(back), Code::data_lost);
-  EXPECTED_TO_FAIL(EXPECT_EQ(back.received(), serials));
+/// An epoch began so long ago that the placement no longer says where the one before it ended.
+class TheStartOfAnOldEpoch : public TheStartOfAnEpoch {
+ protected:
+  void SetUp() override {
+    TheStartOfAnEpoch::SetUp();
+    plan.settings.segment_bytes = 1 << 20;
+    fail_over_twice();
+    begin_epochs(kMostEpochEnds);
+  }
+  Machine& lose_the_epoch() {
+    return lose_entries([](Offset offset) { return epoch_of(offset) == 2; });
+  }
+};
+
+TEST_F(TheStartOfAnOldEpoch, CostsNoOlderEvents) {
+  lose_the_epoch();
+  pass(5s);
+  EXPECT_THAT(cluster->ask(broker("a4"), kStartAfresh), testing::HasSubstr("the best copy of this log is on a4"));
+  command(broker("a4"), R"({"op":"recover","log":"stream-0"})");
+  expect_a_loss_after(serials.size());
+}
+
+TEST_F(TheStartOfAnOldEpoch, CostsNoOlderEventsIfTheLogStartsAfresh) {
+  spoil_snapshots();
+  start_afresh_on(lose_the_epoch());
+  expect_a_loss_after(serials.size());
+}
+
+TEST_F(TheStartOfAnOldEpoch, CostsNoOlderEventsIfAnotherBrokerRecoversTheLog) {
+  spoil_snapshots();
+  lose_the_epoch();
+  start_afresh_on(relay());
+  expect_a_loss_after(serials.size());
+}
+
+TEST_F(TheStartOfAnOldEpoch, CostsNoOlderEventsAfterTheLogHasMoved) {
+  for (int move = 0; move < 2; ++move) {
+    kill_for_good(holder(kStream, "primary"));
+    pass(5s);
+    until_replicated();
+  }
+  Machine& last_primary = lose_the_epoch();
+  pass(5s);
+  command(last_primary, R"({"op":"recover","log":"stream-0"})");
+  expect_a_loss_after(serials.size());
 }
 
 /// The parameter is the number of epochs that begin between the one which abandons the event and the damage.
 class AnAbandonedEvent : public TheStartOfAnEpoch, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(, AnAbandonedEvent, testing::Values(0, 2));
+INSTANTIATE_TEST_SUITE_P(, AnAbandonedEvent, testing::Values(0, 2, int{kMostEpochEnds}));
 
 /// By its count, the former primary's last entry could be the predecessor of the second lost one.
 TEST_P(AnAbandonedEvent, IsNotDeliveredAfterARecovery) {

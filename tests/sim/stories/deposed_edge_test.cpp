@@ -4,7 +4,6 @@
 
 #include "tests/sim/nodes/stranding.h"
 #include "tests/sim/stories/story.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -65,8 +64,7 @@ TEST_P(DeposedEdge, DeliversNothingThatWasPublishedAfterAnotherProcessTookTheSes
 class EdgeWithASlowClock : public DeposedEdge {};
 INSTANTIATE_TEST_SUITE_P(Reset, EdgeWithASlowClock, testing::Values(true));
 
-/// This shows a known issue, so its check is expected to fail. The lease is measured on the deposed edge's own clock.
-TEST_P(EdgeWithASlowClock, StillDeliversAfterItIsDeposed) {
+TEST_P(EdgeWithASlowClock, DeliversNothingAfterItIsDeposed) {
   begin();
   Publisher& pub = publisher();
   Subscriber& old = subscriber();
@@ -84,7 +82,7 @@ TEST_P(EdgeWithASlowClock, StillDeliversAfterItIsDeposed) {
   until([&] { return next.opened(); }, "the next process to open the session");
   until_received(next, acknowledged(pub.publish({"red"})));
   pass(100ms);
-  EXPECTED_TO_FAIL(EXPECT_THAT(old.received(), testing::IsEmpty()));
+  EXPECT_THAT(old.received(), testing::IsEmpty());
 
   edge().process().set_clock_rate(100);
   cluster->network().stop_refusing();

@@ -436,67 +436,324 @@ TEST_F(EtcdLoss, AgainBeforeAnyBrokerHasUsedTheRebuiltEtcdDoesNotRebindAName) {
   until_received(resumed, *owed);
 }
 
-/// Found by the simulator. A primary that has not noticed the rebuild makes a session, and forgets it in a power cut.
-/// Only the backup has it then, and that had done its part already.
+/// Found by the simulator. A primary that has not noticed the rebuild makes a session, after its backup has listed its
+/// names. If the primary then forgets the session, no list has it.
 class EtcdLossWithALateName : public EtcdLoss {
  protected:
-  void make_late_session(bool backup_reaches_etcd) {
+  /// Stops when the client has yet to accept its invitation, and the backup has done its part.
+  void invite_late() {
     begin();
     pass(2s);
     etcd().back_up();
-    App& app = app_near("b5");
-    sub = &app.subscriber(cluster->new_session("desk"));
+    app = &app_near("b5");
+    sub = &app->subscriber(cluster->new_session("desk"));
     ASSERT_TRUE(world.run_until([&] { return etcd().keys().contains("sessions/desk"); }, 10s, 10us));
-    hold(app.host(), edge().host());  // The client's answer to its invitation.
+    hold(app->host(), edge().host());
     pass(50ms);
     cluster->cut({&edge().host()}, {&etcd().host()});
     etcd().restore();
     command(broker("b1"), R"({"op":"rebuild","replace":0})");
     until([&] { return etcd().keys().contains("generation-1/done/b1"); }, "the backup to do its part");
     ASSERT_FALSE(etcd().keys().contains(kBinding));
+  }
+  void make_late_session(bool backup_reaches_etcd) {
+    invite_late();
     if (!backup_reaches_etcd) cluster->cut({&broker("b1").host()}, {&etcd().host()});
-
     edge().drive().hang_writes(true);
-    cluster->heal({&app.host()}, {&edge().host()});
+    cluster->heal({&app->host()}, {&edge().host()});
     pass(250ms);
     lose_unflushed(edge());
     edge().drive().hang_writes(false);
   }
+  void finish_rebuild() {
+    cluster->heal({&edge().host()}, {&etcd().host()});
+    edge().start();
+    until([&] { return cluster->report().totals["etcd_generation"] > 0; }, "the rebuild");
+  }
+  /// The session must be bound by the time that it is used, and its next process must find it.
+  void expect_session_to_be_bound() {
+    release_all();
+    acknowledged(sub->subscribe(1, everything()));
+    EXPECT_TRUE(etcd().keys().contains(kBinding));
+    sub->close();
+    until([&] { return sub->left(); });
+    const Publication& event = acknowledged(publisher().publish({"red"}));
+    until_received(successor(*sub), event);
+  }
 
   static constexpr const char* kBinding = "generation-1/sessions/desk";
+  App* app = nullptr;
 };
 
-TEST_F(EtcdLossWithALateName, TheBackupWritesItWhileTheRebuildLasts) {
+TEST_F(EtcdLossWithALateName, IsBoundIfTheBackupReachesEtcd) {
   make_late_session(/*backup_reaches_etcd=*/true);
-  until([&] { return etcd().keys().contains(kBinding); }, "the binding");
-  EXPECT_EQ(generations(), 0);
-  release_all();
-  edge().start();
+  finish_rebuild();
+  expect_session_to_be_bound();
   until_rebuilt();
 }
 
-TEST_F(EtcdLossWithALateName, TheBackupWritesItAfterwardsIfItCouldNotBefore) {
+TEST_F(EtcdLossWithALateName, IsBoundIfTheRebuildEndsWithoutTheBackup) {
   make_late_session(/*backup_reaches_etcd=*/false);
-  cluster->heal({&edge().host()}, {&etcd().host()});
-  edge().start();
-  until([&] { return cluster->report().totals["etcd_generation"] > 0; }, "the rebuild");
-  release_all();
-  acknowledged(sub->subscribe(1, everything()));
-  EXPECT_TRUE(etcd().keys().contains(kBinding));
+  finish_rebuild();
+  expect_session_to_be_bound();
 }
 
-/// A known issue: only the backup's memory says that the name came late.
-TEST_F(EtcdLossWithALateName, ExpectedToFailABackupThatRestartsFirstLeavesItUnbound) {
+TEST_F(EtcdLossWithALateName, IsBoundIfTheBackupRestartsToo) {
   make_late_session(/*backup_reaches_etcd=*/false);
   isolate(broker("b1"));
-  cluster->heal({&edge().host()}, {&etcd().host()});
-  edge().start();
-  until([&] { return cluster->report().totals["etcd_generation"] > 0; }, "the rebuild");
+  finish_rebuild();
   broker("b1").crash();
   broker("b1").start();
+  expect_session_to_be_bound();
+}
+
+/// The next process comes while the backup still cannot reach etcd, so it is too late to bind the name afterwards.
+TEST_F(EtcdLossWithALateName, IsNotAcknowledgedWhileARebuildCouldMissIt) {
+  invite_late();
+  cluster->cut({&broker("b1").host()}, {&etcd().host()});
+  cluster->heal({&app->host()}, {&edge().host()});
+  const Change& change = sub->subscribe(1, everything());
+  pass(1s);
+  EXPECT_FALSE(change.acknowledged());
+  app->kill();
+  edge().crash();
+  edge().drive().damage(Damage::emptied);
+  isolate(broker("b1"));
+  finish_rebuild();
+
+  Subscriber& next = successor(*sub);
+  acknowledged(next.subscribe(2, topic_is("blue")));
   release_all();
+  until_replicated();
+  acknowledged(publisher().publish({"red"}));
+  EXPECT_EQ(cluster->report().totals["sessions"], 1);
+}
+
+/// The entry is held up for less than `heartbeat_timeout`, so the backup still follows the primary that has died.
+TEST_F(EtcdLossWithALateName, IsBoundIfItsEntryComesAfterTheRebuild) {
+  plan.settings.heartbeat_timeout = 5s;
+  invite_late();
+  hold(edge().host(), broker("b1").host());
+  edge().drive().hang_writes(true);
+  cluster->heal({&app->host()}, {&edge().host()});
+  pass(250ms);
+  lose_unflushed(edge());
+  edge().drive().hang_writes(false);
+  finish_rebuild();
+  until([&] { return generations() == 1; }, "the backup to hear of it");
+  expect_session_to_be_bound();
+}
+
+TEST_F(EtcdLossWithALateName, IsOpenedAfterTheRebuildIfItsPrimaryLives) {
+  invite_late();
+  cluster->heal({&app->host()}, {&edge().host()});
+  pass(3s);
+  EXPECT_FALSE(sub->opened());
+  expect_session_to_be_bound();
+}
+
+TEST_F(EtcdLoss, NamesThatExistCanBeOpenedWhileARebuildWaits) {
+  begin();
+  use_names();
+  broker("a4").crash();
+  etcd().lose_data();
+  until([&] { return etcd().keys().contains("generation-1/done/b1"); }, "a backup to do its part");
+  pass(2s);
+  acknowledged(publisher("feed", primary().name()).publish({"blue"}));
+  EXPECT_EQ(generations(), 0);
+  broker("a4").start();
+  until_rebuilt();
+  expect_names_to_be_known();
+}
+
+/// etcd loses everything, and is rebuilt without both holders of a log. They come back after all.
+class EtcdLossWithoutALog : public EtcdLoss {
+ protected:
+  void rebuild_without(Machine& one, Machine& other) {
+    pass(2s);
+    absent = {&one, &other};
+    for (Machine* machine : absent) kill_for_good(*machine);
+    etcd().lose_data();
+    pass(2s);
+    command(broker("b2"),
+            fmt::format(R"({{"op":"rebuild","replace":0,"without":["{}","{}"]}})", one.name(), other.name()));
+    until([&] { return generations() > 0; }, "a rebuild");
+    pass(2s);
+  }
+  void bring_back() {
+    for (Machine* machine : absent) {
+      machine->gone = false;
+      machine->start();
+      pass(2s);
+      command(broker("b2"), fmt::format(R"({{"op":"drain","broker":"{}","state":"active"}})", machine->name()));
+    }
+    pass(5s);
+  }
+
+  std::vector<Machine*> absent;
+};
+
+TEST_F(EtcdLossWithoutALog, ItsSessionsAreBoundAgainWhenItReturns) {
+  begin();
+  sub = &subscriber("desk", "b5");
   acknowledged(sub->subscribe(1, everything()));
-  EXPECTED_TO_FAIL(EXPECT_TRUE(etcd().keys().contains(kBinding)));
+  sub->close();
+  owed = &acknowledged(publisher().publish({"red"}));
+  rebuild_without(edge(), broker("b1"));
+  ASSERT_FALSE(etcd().keys().contains("generation-1/sessions/desk"));
+  bring_back();
+  until_replicated();
+  until_received(successor(*sub), *owed);
+}
+
+TEST_F(EtcdLossWithoutALog, ASessionThatWasMadeAgainMeanwhileIsNotServedTwice) {
+  begin();
+  sub = &subscriber("desk", "b5");
+  acknowledged(sub->subscribe(1, everything()));
+  sub->life().may_end_with = Code::data_lost;
+  rebuild_without(edge(), broker("b1"));
+  Subscriber& second = subscriber("desk", "b2");
+  acknowledged(second.subscribe(1, everything()));
+  bring_back();
+  EXPECT_EQ(ending_of(*sub), Code::data_lost);
+  until_received(second, acknowledged(publisher().publish({"red"})));
+}
+
+/// A primary looks for a name in its own logs before it asks etcd.
+TEST_F(EtcdLossWithoutALog, ARecordThatWasGivenUpDoesNotHideTheLaterSession) {
+  begin();
+  sub = &subscriber("desk", "b5");
+  acknowledged(sub->subscribe(1, everything()));
+  sub->life().may_end_with = Code::data_lost;
+  rebuild_without(edge(), broker("b1"));
+  Subscriber& second = subscriber("desk", "b2");
+  acknowledged(second.subscribe(1, everything()));
+  second.close();
+  until([&] { return second.left(); });
+  bring_back();
+  EXPECT_EQ(ending_of(*sub), Code::data_lost);
+  pass(10s);
+  until_replicated();
+  EXPECT_EQ(cluster->report().totals["sessions"], 1);
+  owed = &acknowledged(publisher().publish({"red"}));
+  until_received(app_near("b5").subscriber(second.life()), *owed);
+}
+
+/// The binding is changed as another group would change it that came back with a later record of the name.
+TEST_F(EtcdLossWithoutALog, ASessionWhoseNameIsTakenAfterItWasCheckedIsNotServedForEver) {
+  begin();
+  sub = &subscriber("desk", "b5");
+  sub->life().may_end_with = Code::data_lost;
+  subscriber("other", "b2");
+  etcd().lose_data();
+  until_rebuilt();
+  pass(5s);
+  etcd().plant("generation-1/sessions/desk", etcd().keys().at("generation-1/sessions/other").bytes);
+  pass(590s);
+  EXPECT_EQ(ending_of(*sub), Code::data_lost);
+}
+
+/// The publisher's name is made again in the other stream. A subscriber drops an event whose ID does not rise.
+class EtcdLossWithoutAStream : public EtcdLossWithoutALog {
+ protected:
+  void make_publisher_again() {
+    if (!cluster) begin();
+    sub = &subscriber();
+    acknowledged(sub->subscribe(1, everything()));
+    publish_once("a3");
+    rebuild_without(primary(), backup());
+    publish_once("b1");
+  }
+  void publish_once(std::string_view near) {
+    Publisher& pub = publisher("feed", near);
+    until_received(*sub, acknowledged(pub.publish({"red"})));
+    pub.close();
+    until([&] { return pub.left(); });
+  }
+};
+
+TEST_F(EtcdLossWithoutAStream, APublisherThatIsMadeAgainIsNotTakenForARepeat) { make_publisher_again(); }
+
+TEST_F(EtcdLossWithoutAStream, NorIsOneWhoseFirstStreamHadOnceBeenRecovered) {
+  begin();
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->crash();
+    machine->drive().damage(Damage::emptied);
+  }
+  for (Machine* machine : {&primary(), &backup()}) machine->start();
+  pass(5s);
+  recover_stuck_logs(/*empty=*/true);
+  until_replicated();
+  pass(10s);
+  ASSERT_EQ(holder(kStream, "backup").name(), backup().name());
+  make_publisher_again();
+}
+
+TEST_F(EtcdLossWithoutAStream, APublisherDoesNotGoBackToItsOldRecord) {
+  make_publisher_again();
+  bring_back();
+  until_replicated();
+  publish_once(holder(kStream, "primary").name());
+}
+
+/// The process is waiting at the stream's primary, and etcd is too slow for the old record to be given up before it
+/// asks.
+TEST_F(EtcdLossWithoutAStream, NorDoesOneThatComesJustAsTheStreamReturns) {
+  make_publisher_again();
+  Publisher* early = nullptr;
+  cluster->on_notice = [&](Machine& machine, std::string_view what) {
+    if (what != "took_over" || early || &machine != &primary()) return;
+    world.after(0s, [&] {
+      if (early || !cluster->report().find(kStream, "primary")) return;
+      hold(etcd().host(), primary().host());
+      early = &app_near("a1").publisher("feed");
+      early->publish({"blue"});
+    });
+  };
+  bring_back();
+  cluster->on_notice = {};
+  ASSERT_TRUE(early);
+  release_all();
+  until_received(*sub, acknowledged(early->publish({"green"})));
+}
+
+/// A known issue: nothing puts the events of two streams in order.
+class EtcdLossWithAnEarlierBacklog : public EtcdLossWithoutAStream {
+ protected:
+  void TearDown() override {
+    for (const auto& [promise, detail] : check_all(cluster->history(), true)) {
+      if (promise == std::string_view("order"))
+        EXPECTED_TO_FAIL(ADD_FAILURE() << detail);
+      else
+        ADD_FAILURE() << promise << ": " << detail;
+    }
+  }
+};
+
+TEST_F(EtcdLossWithAnEarlierBacklog, DeliversItThoughNotYetInOrder) {
+  begin();
+  Subscriber& away = subscriber("away", "b5");
+  acknowledged(away.subscribe(1, everything()));
+  away.close();
+  until([&] { return away.left(); });
+  make_publisher_again();
+  Subscriber& back = successor(away);
+  bring_back();
+  until_replicated();
+  pass(5s);
+  for (const Publication& event : cluster->history().events) until_received(back, event);
+}
+
+TEST_F(EtcdLossWithoutAStream, ARebuildPrefersAPublishersLaterRecord) {
+  make_publisher_again();
+  absent.pop_back();  // The stream cannot go on with one restarted holder, which so keeps its old record.
+  bring_back();
+  cluster->cut(hosts_in_site(1), {&etcd().host()});
+  etcd().lose_data();
+  until([&] { return etcd().keys().contains("generation-2/publishers/feed"); }, "the old record's binding");
+  release_all();
+  until([&] { return cluster->report().totals["etcd_generation"] == 2 * 8; }, "a second rebuild");
+  publish_once("a3");
 }
 
 TEST_F(EtcdLoss, AgainJustAfterARebuildAndAPowerCutEverywhereIsMadeGood) {
@@ -600,6 +857,30 @@ TEST_F(EtcdLoss, AnyOneBrokerOfAFewMayDieJustAsEtcdIsInterrupted) {
     // The cluster has recovered from one death only when the dead broker is no longer needed as a witness either.
     until([&] { return cluster->why_witnesses_are_unsettled().empty(); }, "living witnesses");
   }
+}
+
+/// The pause sets the moment at which the logs are whole again before the witnesses are.
+TEST_F(EtcdLoss, StatusWaitsForADeadWitnessToBeReplaced) {
+  plan.brokers_in_site = {5};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  begin();
+  pass(42ms);
+  const auto kill_during_a_break = [&](const char* name) {
+    etcd().set_down(true);
+    kill_for_good(broker(name));
+    pass(2s);
+    etcd().set_down(false);
+  };
+  bool is_called_safe = false;
+  for (const char* name : {"a1", "a2"}) {
+    kill_during_a_break(name);
+    until_replicated();
+    cluster->ask(broker("a5"), fmt::format(R"({{"op":"drain","broker":"{}","state":"retired"}})", name));
+    is_called_safe = status_of(*cluster, 1s).healthy();
+  }
+  kill_during_a_break("a3");
+  pass(30s);
+  EXPECT_TRUE(!is_called_safe || cluster->report().why_not_replicated().empty());
 }
 
 TEST_F(EtcdLoss, TheSiteWithMostOfTheBrokersMayBeLostJustAsEtcdIsInterrupted) {

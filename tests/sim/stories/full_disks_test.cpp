@@ -40,6 +40,45 @@ TEST_F(FullDisk, LosesItsLogsToBrokersWithRoomAndLaterGetsThemBack) {
   }
 }
 
+/// Flushes then wait, so the disk counts as one that has hung, and must be well for longer before its logs return.
+TEST_F(FullDisk, WithNoByteLeftLosesItsLogsTooAndLaterGetsThemBack) {
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  cluster->history().disk_was_full = true;
+
+  for (const auto& full : {std::vector{&primary()}, {&backup()}, {&primary(), &backup()}}) {
+    for (Machine* machine : full) machine->drive().set_free(0);
+    pub.publish({"red"});
+    pass(10s);
+    until_received(sub, acknowledged(pub.publish({"red"})));
+    for (Machine* machine : full) EXPECT_EQ(cluster->report().roles_of(machine->name()), 0) << machine->name();
+    empty_all();
+    pass(30s);
+    EXPECT_EQ(holder(kStream, "primary").name(), primary().name());
+    EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
+  }
+}
+
+TEST_F(FullDisk, WithNoByteLeftAnywhereAcknowledgesNothingAndLaterResumes) {
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  cluster->history().disk_was_full = true;
+
+  for (Machine* machine : cluster->machines()) machine->drive().set_free(0);
+  pass(2s);
+  const Publication& held_back = pub.publish({"red"});
+  pass(20s);
+  EXPECT_TRUE(held_back.answered == kNotYet || held_back.refused());
+  empty_all();
+  answered(held_back);
+  pass(2s);
+  until_received(sub, acknowledged(pub.publish({"red"})));
+}
+
 /// Found by the simulator. Only a later change said that the refusals had been heard, so they stayed in every snapshot.
 TEST_F(FullDisk, GetsBackTheRoomOfRefusedChangesThoughNoOtherChangeFollows) {
   plan.settings.retention_bytes = 80 << 10;
@@ -332,6 +371,26 @@ TEST_F(FullDisk, FarFromEtcdGetsItsLogsBackOnlyAfterSeveralTimesTheLengthOfAMove
   EXPECT_NE(holder(kStream, "backup").name(), backup().name());
   pass(1min);
   EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
+}
+
+using FarFromEtcd = Story;
+
+/// Found by the simulator. The way home has several steps, and each leaves the log unsettled for seconds.
+TEST_F(FarFromEtcd, ALogIsSettledForMostOfItsWayHome) {
+  begin();
+  cluster->etcd().host().distance = 500ms;
+  pass(20s);
+  until_replicated();
+  primary().crash();
+  pass(10s);
+  primary().start();
+  int looks = 0, looks_settled = 0;
+  for (; looks < 300 && holder(kStream, "primary").name() != primary().name(); ++looks, pass(500ms)) {
+    const ClusterReport report = cluster->report();
+    looks_settled += report.find(kStream, "primary")->in_sync && !report.learners.contains(primary().name());
+  }
+  EXPECT_EQ(holder(kStream, "primary").name(), primary().name());
+  EXPECT_GT(3 * looks_settled, 2 * looks) << looks_settled << " of " << looks;
 }
 
 /// This shows a known issue, so its check is expected to fail. The logs have two complete copies throughout.

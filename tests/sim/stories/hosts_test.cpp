@@ -2,6 +2,7 @@
 
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -76,6 +77,30 @@ TEST_F(SharedHosts, TwoHostsGetAWarningUntilThereIsAThird) {
   cluster->join(0);
   pass(5s);
   EXPECT_THAT(reports(), testing::Not(HasSubstr("only two hosts")));
+}
+
+/// This shows a known issue, so its check is expected to fail. The other host could be working with another etcd.
+TEST_F(SharedHosts, OneOfTwoStillWaitsForTheOtherAfterABreakInItsContactWithEtcd) {
+  begin_with(2);
+  const std::vector<Machine*> lost = host_of("a3");
+  cluster->etcd().set_down(true);
+  for (Machine* machine : lost) kill_for_good(*machine);
+  pass(2s);
+  cluster->etcd().set_down(false);
+  pass(20s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(cluster->report().why_not_replicated(), ""));
+  for (Machine* machine : lost) {
+    machine->gone = false;
+    machine->start();
+  }
+  until_replicated();
+}
+
+/// This shows a known issue, so its check is expected to fail.
+TEST_F(SharedHosts, ALogStillHasNoCopyOutsideItsSite) {
+  begin();
+  const auto site_of = [&](std::string_view role) { return holder(kStream, role).member().site; };
+  EXPECTED_TO_FAIL(EXPECT_NE(site_of("primary"), site_of("backup")));
 }
 
 /// Found by the simulator. The witnesses all moved to the other two hosts, one of which then had most of them.

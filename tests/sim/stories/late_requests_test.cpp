@@ -301,5 +301,36 @@ TEST_F(LateOrder, ToStartALogAfreshExpiresEvenIfThePlacementStaysTheSame) {
   until_received(successor(absent), event);
 }
 
+/// This shows a known issue, so its check is expected to fail. The order expires by the broker's own clock.
+TEST_F(LateOrder, ToStartALogAfreshIsStillObeyedByABrokerWhoseClockIsSlow) {
+  begin();
+  primary().crash();
+  backup().crash();
+  pass(3s);
+  const std::string late = conditional(*cluster, relay(), R"({"op":"placement","log":"stream-0"})",
+                                       R"({"op":"recover","log":"stream-0","empty":true})", /*is_timed=*/true);
+  relay().process().set_clock_rate(35);
+  pass(10s);
+  cluster->ask(relay(), late);
+  pass(10s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(cluster->report().find(kStream, "primary")));
+}
+
+TEST_F(LateOrder, ToStartALogAfreshExpiresWhileTheBrokersMachineIsSuspended) {
+  begin();
+  primary().crash();
+  backup().crash();
+  pass(3s);
+  const std::string late = conditional(*cluster, relay(), R"({"op":"placement","log":"stream-0"})",
+                                       R"({"op":"recover","log":"stream-0","empty":true})", /*is_timed=*/true);
+  relay().process().pause();
+  pass(10s);
+  relay().process().resume_from_suspension(10s);
+  pass(2s);
+  EXPECT_THAT(cluster->ask(relay(), late), testing::HasSubstr("took too long"));
+  pass(10s);
+  EXPECT_FALSE(cluster->report().find(kStream, "primary"));
+}
+
 }  // namespace
 }  // namespace weir::sim

@@ -587,6 +587,20 @@ TEST_F(Retention, SparesASessionWhoseProxyHasCrashed) {
   expect_not_ended(sub);
 }
 
+/// This shows a known issue, so its check is expected to fail. A machine without power looks like one that is cut off.
+TEST_F(Retention, StillRefusesPublishesForASessionWhoseMachineHasLostPower) {
+  begin();
+  shrink_all();
+  Publisher& pub = publisher();
+  Subscriber& sub = reader("desk");
+  sub.life().may_end_with = Code::session_expired;
+  cluster->network().set_power(sub.app().host(), false);
+  sub.app().kill();
+  const bool is_refused = fill_until_refused(pub);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(is_refused));
+  successor(sub);
+}
+
 /// This shows a known issue, so its last check is expected to fail. A forged reset looks like the client's death.
 TEST_F(Retention, DoesNotYetSpareASessionThatAFirewallResetsAndKeepsOut) {
   begin();

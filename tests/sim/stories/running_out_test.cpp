@@ -5,7 +5,6 @@
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -270,21 +269,164 @@ TEST_F(SmallDisks, HaveRoomWhileTheLastOfManyNewSessionsKeepTrying) {
   expect_recovery_once_the_subscriber_is_back();
 }
 
-class SmallDisksThatRunOut : public SmallDisks {
- protected:
-  void TearDown() override { Story::TearDown(); }
-};
-
-/// This shows a known issue. Room is kept for a snapshot as large as the last, and these sessions came after that one.
-TEST_F(SmallDisksThatRunOut, DoNotYetKeepRoomForTheFirstSnapshotOfABurstOfSessions) {
+/// The disks are not quite full when the burst begins.
+TEST_F(SmallDisks, KeepRoomForTheFirstSnapshotOfABurstOfSessions) {
   begin_filled(100);
   keep_publishing(5s, 50ms);
   App& app = app_near("a1");
   for (int number = 0; number < 600; ++number) app.subscriber(cluster->new_session(fmt::format("{:0100}", number)));
   pass(2min);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(world.counts().contains("disk.ran_out")));
-  for (Machine* machine : cluster->machines()) machine->drive().make_roomy();
   expect_recovery_once_the_subscriber_is_back();
+}
+
+/// Each burst is twice as large as the reserve, and finds the disks not yet full.
+class DisksWithLittleToSpare : public SmallDisks, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Percent, DisksWithLittleToSpare, testing::Values(62, 70, 90));
+
+TEST_P(DisksWithLittleToSpare, KeepRoomThroughABurstOfSessions) {
+  begin_filled(GetParam());
+  App& app = app_near("a1");
+  for (int number = 0; number < 1500; ++number) app.subscriber(cluster->new_session(fmt::format("{:0100}", number)));
+  pass(30s);
+  expect_recovery_once_the_subscriber_is_back();
+}
+
+TEST_P(DisksWithLittleToSpare, KeepRoomThroughABurstOfFilters) {
+  begin_filled(GetParam());
+  Subscriber& sub = subscriber("greedy", "a1");
+  for (SubscriptionId id = 1; id < 250; ++id) sub.subscribe(id, topic_is(std::string(1000, 'x')));
+  const Change& last = sub.subscribe(250, topic_is("red"));
+  pass(30s);
+  expect_recovery_once_the_subscriber_is_back();
+  acknowledged(last);
+}
+
+TEST_P(DisksWithLittleToSpare, KeepRoomThroughABurstOfFiltersFromManySessions) {
+  begin_filled(GetParam());
+  App& app = app_near("a1");
+  std::vector<const Change*> last;
+  for (int number = 0; number < 40; ++number) {
+    Subscriber& sub = app.subscriber(cluster->new_session(fmt::format("greedy-{}", number)));
+    for (SubscriptionId id = 1; id < 7; ++id) sub.subscribe(id, topic_is(std::string(1000, 'x')));
+    last.push_back(&sub.subscribe(7, topic_is("red")));
+  }
+  pass(30s);
+  expect_recovery_once_the_subscriber_is_back();
+  for (const Change* change : last) acknowledged(*change);
+}
+
+/// The events of an absent subscriber lie between the parts of each snapshot, and keep its segments in use after it has
+/// been replaced. The parameter is the pause between them, in milliseconds.
+class SnapshotsAmongKeptEvents : public SmallDisks, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, SnapshotsAmongKeptEvents, testing::Values(2, 5));
+
+TEST_P(SnapshotsAmongKeptEvents, LeaveRoomWhileASessionKeepsChangingItsFilters) {
+  constexpr int kFilters = 220;
+  plan.settings.segment_bytes = 64 << 10;
+  plan.settings.disk_reserve_bytes = 512 << 10;
+  plan.disk_bytes = 4 << 20;
+  begin_filled(0);
+  Subscriber& sub = subscriber("large", "a1");
+  const auto selector = [](int number) { return topic_is(fmt::format("{:04000}", number)); };
+  const Change* last = nullptr;
+  for (int id = 1; id <= kFilters; ++id) last = &sub.subscribe(id, selector(id));
+  int turn = 0, changes = 0;
+  for (const Duration end = world.now() + 15s; world.now() < end; pass(GetParam() * 1ms)) {
+    pubs[turn++ % pubs.size()]->publish({"red"});
+    if (last->answered == kNotYet) continue;
+    for (int count = 0; count < 10; ++count, ++changes) last = &sub.modify(1 + changes % kFilters, selector(changes));
+  }
+  expect_recovery_once_the_subscriber_is_back();
+  acknowledged(*last);
+}
+
+/// An eighth of the filters is more than the reserve. A session's changes lie in every segment, so no events are freed
+/// until a snapshot has replaced those. The parameter is the size of each disk, in KiB.
+class FiltersOfManyTimesTheReserve : public SmallDisks, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, FiltersOfManyTimesTheReserve, testing::Values(4340, 4400, 4800));
+
+TEST_P(FiltersOfManyTimesTheReserve, AreStillWrittenAgainOnAFullDisk) {
+  plan.brokers_in_site = {2};
+  plan.shape = {1, 1, 1, 1};
+  plan.settings.segment_bytes = 32 << 10;
+  plan.disk_bytes = GetParam() << 10;
+  begin();
+  cluster->history().disk_was_full = true;
+  absent = &subscriber("absent", "a2");
+  acknowledged(absent->subscribe(1, topic_is("red")));
+  absent->app().kill();
+  Subscriber& sub = subscriber("large", "a1");
+  for (int id = 1; id <= 500; ++id) acknowledged(sub.subscribe(id, topic_is(std::string(4000, 'x'))));
+  pass(10s);
+  pubs.push_back(&publisher("feed", "a1"));
+  for (int count = 0;; ++count) {
+    const Publication& event = pubs[0]->publish({.topic = "red", .payload_bytes = 2000});
+    sub.modify(1, topic_is(std::to_string(count)));
+    pass(20ms);
+    if (event.answered == kNotYet) pass(10s);
+    if (event.answered == kNotYet || event.refused()) break;
+  }
+  expect_recovery_once_the_subscriber_is_back();
+}
+
+TEST_F(SmallDisks, DoNotKeepWritingTheSameSnapshotsWhileTheyAreFull) {
+  constexpr int kSessions = 24, kFilterBytes = 10'000;
+  plan.brokers_in_site = {2};
+  plan.shape = {1, 1, 1, 4};
+  begin();
+  cluster->history().disk_was_full = true;
+  absent = &subscriber("absent", "a2");
+  acknowledged(absent->subscribe(1, topic_is("red")));
+  absent->app().kill();
+  for (int number = 0; number < kSessions; ++number) {
+    Subscriber& sub = subscriber(fmt::format("large-{}", number), number % 2 == 0 ? "a1" : "a2");
+    acknowledged(sub.subscribe(1, topic_is(std::string(kFilterBytes, 'x'))));
+  }
+  pass(5s);
+  pubs.push_back(&publisher("feed", "a1"));
+  while (!answered(pubs[0]->publish({.topic = "red", .payload_bytes = 1000})).refused()) pass(10ms);
+  const auto written = [this] {
+    std::uint64_t segments = 0;
+    for (Machine* machine : cluster->machines()) segments += machine->drive().files().rbegin()->first;
+    return segments * plan.settings.segment_bytes;
+  };
+  pass(30s);
+  const std::uint64_t before = written();
+  pass(20s);
+  // Each has two holders, and may be written again every few seconds, but not in every heartbeat.
+  EXPECT_LT(written() - before, 2 * kSessions * kFilterBytes * 10);
+  expect_recovery_once_the_subscriber_is_back();
+}
+
+/// Both brokers hold a session whose filters take that percentage of their room. On a disk, that is what is left beside
+/// the room to write them again. Nobody is behind.
+class CrowdedBrokers : public Story, public testing::WithParamInterface<std::tuple<bool, int>> {};
+INSTANTIATE_TEST_SUITE_P(, CrowdedBrokers, testing::Combine(testing::Bool(), testing::Values(45, 60, 75)));
+
+TEST_P(CrowdedBrokers, RefuseNoPublishWhileTheyWriteTheFiltersAgain) {
+  constexpr std::uint64_t kRoom = 1 << 20, kReserve = 128 << 10;
+  const auto [is_disk_the_limit, percent] = GetParam();
+  const std::uint64_t filter_bytes = kRoom * percent / 100;
+  plan.brokers_in_site = {2};
+  plan.shape = {1, 1, 1, 1};
+  plan.settings.segment_bytes = 16 << 10;
+  plan.settings.disk_reserve_bytes = kReserve;
+  if (is_disk_the_limit)
+    plan.disk_bytes = kReserve + kRoom + filter_bytes;
+  else
+    plan.settings.retention_bytes = kRoom;
+  begin();
+  cluster->history().disk_was_full = true;
+  Subscriber& sub = subscriber("large", "a1");
+  for (std::uint64_t id = 1; id <= filter_bytes / 4096; ++id)
+    acknowledged(sub.subscribe(SubscriptionId(id), topic_is(std::string(4000, 'x'))));
+  Publisher& pub = publisher("feed", "a1");
+  pass(10s);
+
+  std::vector<const Publication*> events;
+  for (; events.size() < 3000; pass(20ms)) events.push_back(&pub.publish({.topic = "red", .payload_bytes = 500}));
+  EXPECT_EQ(std::ranges::count_if(events, [this](const Publication* event) { return answered(*event).refused(); }), 0);
+  EXPECT_FALSE(world.counts().contains("disk.ran_out"));
 }
 
 TEST_F(SmallDisks, HaveRoomForTheProgressOfManySessionsThatKeepComingBack) {

@@ -3,6 +3,7 @@
 
 #include "admin/status/recovery_check.h"
 #include "core/log/local_log.h"
+#include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
 #include "tests/support/known_issue.h"
@@ -251,9 +252,11 @@ class OnlyFormerHolders : public StaleCopy {
     publish(10);
     replacement().crash();
     pass(5s);
+    before_the_holders_are_lost();
     for (Machine* holder : holders_of(kStream)) kill_for_good(*holder);
     absent->life().may_end_with = Code::data_lost;
   }
+  virtual void before_the_holders_are_lost() {}
   /// Only that broker is up, so it gives up whatever events it lacks. Afterwards both former holders are up.
   void abandon_a_recovery_on(Machine& machine) {
     machine.start();
@@ -279,14 +282,27 @@ class OnlyFormerHolders : public StaleCopy {
   }
 };
 
-TEST_F(OnlyFormerHolders, DoNotYetReplaceAPlaceholderThatAnAbandonedRecoveryLeft) {
+TEST_F(OnlyFormerHolders, ReplaceAPlaceholderThatAnAbandonedRecoveryLeft) {
   abandon_a_recovery_on(backup());
   command(backup(), kStartAfresh);
-  const auto received = received_before_the_loss();
-  EXPECTED_TO_FAIL(EXPECT_EQ(received, owed));
+  EXPECT_EQ(received_before_the_loss(), owed);
 }
 
-TEST_F(OnlyFormerHolders, DoNotYetKeepTheEventsOfAnAbandonedRecoveryUntilTheyAreFetchedAgain) {
+/// The placement names neither of them any more, so the one that has fewer events is asked first.
+class OnlyLongFormerHolders : public OnlyFormerHolders {
+  void before_the_holders_are_lost() override {
+    kill_for_good(holder(kStream, "backup"));
+    pass(5s);
+  }
+};
+
+TEST_F(OnlyLongFormerHolders, DoNotPassOnAPlaceholderThatAnAbandonedRecoveryLeft) {
+  abandon_a_recovery_on(backup());
+  command(edge(), kStartAfresh);
+  EXPECT_EQ(received_before_the_loss(), owed);
+}
+
+TEST_F(OnlyFormerHolders, KeepTheEventsOfAnAbandonedRecoveryUntilTheyAreFetchedAgain) {
   abandon_a_recovery_on(replacement());
   const std::uint64_t abandoned = head_on(replacement());
   command(backup(), kStartAfresh);
@@ -294,8 +310,244 @@ TEST_F(OnlyFormerHolders, DoNotYetKeepTheEventsOfAnAbandonedRecoveryUntilTheyAre
   kill_for_good(backup());
   pass(5s);
   command(replacement(), kStartAfresh);
-  const auto received = received_before_the_loss();
-  EXPECTED_TO_FAIL(EXPECT_EQ(received, owed));
+  EXPECT_EQ(received_before_the_loss(), owed);
+}
+
+/// The parameters are how many milliseconds after withdrawing its recovery a broker stops, and whether its power is
+/// cut.
+class AWithdrawnRecovery : public OnlyFormerHolders, public testing::WithParamInterface<std::tuple<int, bool>> {
+ protected:
+  void stop_after_withdrawal(Machine& machine, Machine& recovering) {
+    const std::uint64_t abandoned = head_on(machine);
+    recovering.process().ask(kStartAfresh, [](const std::string&) {});
+    pass(1990ms);  // It waits two seconds for the holders to answer.
+    until([&] { return head_on(machine) != abandoned; }, "the withdrawal");
+    const auto [delay_ms, is_power_cut] = GetParam();
+    pass(delay_ms * 1ms);
+    is_power_cut ? machine.crash(Crash::power_cut) : machine.crash();
+  }
+  /// The order is refused if the interrupted recovery had taken effect.
+  void recover_again_on(Machine& machine) {
+    machine.start();
+    pass(5s);
+    for (const char* order : {R"({"op":"recover","log":"stream-0"})", kStartAfresh}) {
+      cluster->ask(machine, order);
+      pass(5s);
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, AWithdrawnRecovery, testing::Combine(testing::Values(0, 2, 5, 20, 500), testing::Bool()));
+
+TEST_P(AWithdrawnRecovery, KeepsItsEventsAcrossARestart) {
+  abandon_a_recovery_on(replacement());
+  stop_after_withdrawal(replacement(), backup());
+  kill_for_good(backup());
+  recover_again_on(replacement());
+  EXPECT_EQ(received_before_the_loss(), owed);
+}
+
+TEST_P(AWithdrawnRecovery, DoesNotGetItsPlaceholderBackAtARestart) {
+  abandon_a_recovery_on(backup());
+  stop_after_withdrawal(backup(), backup());
+  recover_again_on(backup());
+  EXPECT_EQ(received_before_the_loss(), owed);
+}
+
+TEST_P(AWithdrawnRecovery, DoesNotGetItsPlaceholderBackAsTheBackup) {
+  abandon_a_recovery_on(backup());
+  stop_after_withdrawal(backup(), replacement());
+  backup().start();
+  pass(15s);
+  ASSERT_THAT(holders_of(kStream), testing::Contains(&backup()));
+  kill_for_good(replacement());
+  EXPECT_EQ(received_before_the_loss(), owed);
+}
+
+TEST_F(OnlyFormerHolders, SupplyAHolderWhoseRecoveryWasAbandoned) {
+  Machine& wiped = primary();
+  wiped.gone = false;
+  wiped.drive().damage(Damage::emptied);
+  abandon_a_recovery_on(wiped);
+  wiped.start();
+  pass(5s);
+  EXPECT_THAT(cluster->ask(wiped, R"({"op":"recover","log":"stream-0"})"), testing::HasSubstr("interrupted"));
+  command(wiped, kStartAfresh);
+  EXPECT_EQ(received_before_the_loss(), owed);
+}
+
+/// The holders alone had the last events, and only the start of a recovery says that anything is lost.
+class AHolderThatWithdrawsARecovery : public OnlyFormerHolders, public testing::WithParamInterface<bool> {
+  void before_the_holders_are_lost() override {
+    publish(5);
+    holders = holders_of(kStream);
+  }
+
+ protected:
+  std::array<Machine*, 2> holders{};
+};
+/// The parameter says whether it restarts afterwards.
+INSTANTIATE_TEST_SUITE_P(, AHolderThatWithdrawsARecovery, testing::Bool());
+
+TEST_P(AHolderThatWithdrawsARecovery, DoesNotGoOnAsIfNothingWereLost) {
+  for (Machine* holder : holders) {
+    holder->gone = false;
+    holder->drive().damage(Damage::emptied);
+  }
+  Machine& first = *holders[0];
+  for (Machine* machine : {&first, &replacement()}) machine->start();
+  pass(3s);
+  // It can fetch the events, but cannot tell etcd.
+  std::vector<Host*> others = cluster->hosts_other_than(first.host());
+  std::erase(others, &replacement().host());
+  first.drive().set_slow(100ms);
+  command(first, kStartAfresh);
+  cluster->cut({&first.host()}, others);
+  pass(3s);
+  first.crash();
+  first.drive().set_slow({});
+  release_all();
+  for (Machine* machine : {&first, &backup()}) machine->start();
+  pass(5s);
+
+  const std::uint64_t abandoned = head_on(first);
+  backup().host().distance = 1ms;  // So that it dies before it can follow its invitation with a snapshot.
+  command(backup(), kStartAfresh);
+  until([&] { return head_on(first) != abandoned; }, "an invitation");
+  kill_for_good(backup());
+  pass(1s);
+  if (GetParam()) {
+    first.crash();
+    first.start();
+  }
+  holders[1]->start();
+  pass(10s);
+  command(first, kStartAfresh);
+  owed.resize(50);
+  EXPECT_EQ(received_before_the_loss(), owed);
+}
+
+/// The second recovery is recorded while the broker of the first is down. That broker is then the only possible backup.
+TEST_F(OnlyFormerHolders, DoNotBringAnAbandonedPlaceholderIntoARecordedRecovery) {
+  abandon_a_recovery_on(backup());
+  backup().crash();
+  pass(3s);
+  command(replacement(), kStartAfresh);
+  pass(5s);
+  std::vector<Machine*> stopped;
+  for (Machine* machine : cluster->machines())
+    if (machine != &replacement() && machine->up()) stopped.push_back(machine);
+  for (Machine* machine : stopped) machine->crash();
+  pass(2s);
+  backup().start();
+  pass(5s);
+  for (Machine* machine : stopped) machine->start();
+  pass(5s);
+  ASSERT_THAT(holders_of(kStream), testing::UnorderedElementsAre(&replacement(), &backup()));
+  kill_for_good(replacement());
+  pass(5s);
+  EXPECT_EQ(received_before_the_loss(), owed);
+}
+
+/// A recovery gives up a damaged entry, and nothing is published after it. Its backup is replaced, and its primary is
+/// lost before the new backup has the history, which is then only on the former backup.
+class ARecordedRecovery : public OnlyFormerHolders {
+ protected:
+  /// Returns the new backup. The first one stops `delay` after the recovery has been recorded.
+  Machine& leave_the_history_on_a_former_backup(Duration delay) {
+    Machine& leader = replacement();
+    for (const StoredRecord& record : records_on(leader.drive()))
+      if (record.log == LogId{0} && record.is_entry() && count_of(record.offset) == 6)
+        spoil(leader.drive(), record, world.random());
+    leader.start();
+    pass(3s);
+    leader.process().ask(kStartAfresh, [](const std::string&) {});
+    // The backup has the whole history before the recovery is recorded.
+    until_notice_from(leader, "recovery_forced");
+    cluster->etcd().set_down(true);
+    pass(1s);
+    cluster->etcd().set_down(false);
+    until_notice_from(leader, "took_over");
+    pass(delay);
+    Machine& former = broker(cluster->report().find(kStream, "primary")->partner);
+    former.crash();
+    until_notice_from(leader, "backup_replaced");
+    kill_for_good(leader);
+    pass(1s);
+    Machine& next = holder(kStream, "backup");
+    EXPECT_FALSE(cluster->report().find(kStream, "backup")->complete);
+    // The former backup learns that it has been replaced before it is asked for anything.
+    isolate(next);
+    former.start();
+    pass(3s);
+    release_all();
+    pass(5s);
+    return next;
+  }
+  void until_notice_from(Machine& from, std::string_view notice) {
+    bool has_come = false;
+    cluster->on_notice = [&](Machine& machine, std::string_view what) {
+      has_come |= &machine == &from && what == notice;
+    };
+    until([&] { return has_come; }, notice);
+    cluster->on_notice = {};
+  }
+  void expect_the_events_before_the_damage() {
+    EXPECT_THAT(received_before_the_loss(), testing::ElementsAre(owed[0], owed[1]));
+  }
+  bool has_primary() { return cluster->report().find(kStream, "primary") != nullptr; }
+};
+
+TEST_F(ARecordedRecovery, IsSuppliedByItsFormerBackup) {
+  leave_the_history_on_a_former_backup(1s);
+  ASSERT_TRUE(has_primary());
+  expect_the_events_before_the_damage();
+}
+
+/// This shows a known issue. A second recovery ends the wait.
+TEST_F(ARecordedRecovery, IsNotYetSuppliedByABackupThatGotNothingAfterIt) {
+  Machine& next = leave_the_history_on_a_former_backup({});
+  EXPECTED_TO_FAIL(EXPECT_TRUE(has_primary()));
+  if (!has_primary()) command(next, kStartAfresh);
+  expect_the_events_before_the_damage();
+}
+
+/// The first attempt fetches the last epoch from a damaged holder, which is then lost too. The second is interrupted
+/// while it fetches the older events.
+TEST_F(StaleCopy, SuppliesARecoveryThatIsInterruptedTwice) {
+  backup().crash();
+  pass(5s);
+  publish(10);
+  absent->life().may_end_with = Code::data_lost;
+  kill_for_good(replacement());
+  primary().crash();
+  for (const StoredRecord& record : records_on(primary().drive()))
+    if (record.log == LogId{0} && (!record.is_entry() || epoch_of(record.offset) < 2))
+      spoil(primary().drive(), record, world.random());
+  primary().start();
+  pass(5s);
+
+  Machine& chosen = broker("a4");
+  const auto count_entries = [&] {
+    return std::ranges::count_if(records_on(chosen.drive()), [](const StoredRecord& record) {
+      return record.log == LogId{0} && record.is_entry();
+    });
+  };
+  const auto interrupt_once_it_has_written = [&](int entries) {
+    const auto before = count_entries();
+    chosen.process().ask(kStartAfresh, [](const std::string&) {});
+    pass(1990ms);  // It waits two seconds for the holders to answer.
+    for (int step = 0; step < 10'000 && count_entries() < before + entries; ++step) pass(100us);
+    chosen.crash();
+    chosen.start();
+  };
+  interrupt_once_it_has_written(12);
+  kill_for_good(primary());
+  backup().start();
+  pass(5s);
+  interrupt_once_it_has_written(3);
+  pass(5s);
+  command(chosen, kStartAfresh);
+  expect_every_event_and_then_a_loss();
 }
 
 TEST_F(OnlyFormerHolders, KeepTheEventsIfTwoRecoveriesInviteEachOther) {

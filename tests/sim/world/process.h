@@ -34,6 +34,13 @@ class Process : public Network {
     wake();
   }
   void set_clock_rate(int percent);
+  /// Ends a pause of that length as if the machine had been suspended, so that clock() has stood still.
+  void resume_from_suspension(Duration length) {
+    clock_base_ -= length;
+    time_suspended_ += length;
+    resume();
+  }
+  Instant boot_clock() const { return clock() + time_suspended_; }
   /// After each frame the process reads nothing for this long for each of the frame's bytes. Meanwhile partial_bytes()
   /// grows, as on a slow link.
   void set_reading_time(Duration per_byte) {
@@ -87,6 +94,7 @@ class Process : public Network {
   Host& host_;
   bool alive_ = true, paused_ = false;
   Instant clock_base_;
+  Duration time_suspended_{};
   int clock_percent_ = 100;
   Duration next_turn_ = Duration::max();
   Duration reading_time_{}, last_read_{}, next_read_{};

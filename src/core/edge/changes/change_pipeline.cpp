@@ -136,7 +136,7 @@ void ChangePipeline::on_stopping(Session& session) {
   changes.pending.clear();
   release_spare_room(changes);
   changes.admitted = 0;
-  changes.record_growth = 0;
+  changes.record_growth = changes.admitted_bytes = 0;
   session.batch_size.edit() = 0;
 }
 
@@ -235,6 +235,7 @@ void ChangePipeline::admit(int& budget) {
       continue;
     }
     ReserveAllowance& allowance = session->group->reserve_allowance();
+    if (!allowance.allows_more_than(changes.admitted_bytes)) continue;  // It comes back through acknowledge().
     if (!allowance.allows_change()) {
       changes.is_queued_to_admit = true;  // It comes back through release_those_with_room().
       awaiting_allowance_.push_back(session);
@@ -243,7 +244,7 @@ void ChangePipeline::admit(int& budget) {
     // Sessions take turns at a small allowance.
     const std::size_t in_a_row = allowance.is_pacing() ? 1 : kMostAdmissionsInARow;
     const std::size_t last = std::min(changes.pending.size(), changes.admitted + in_a_row);
-    while (changes.admitted < last && budget > 0) {
+    while (changes.admitted < last && budget > 0 && allowance.allows_more_than(changes.admitted_bytes)) {
       Change& change = changes.pending[changes.admitted];
       dispatcher_.prepare_to_add();
       Stopwatch stopwatch(context_.work_clock);
@@ -256,7 +257,8 @@ void ChangePipeline::admit(int& budget) {
         context_.telemetry.notice("change_awaits_room", session->name);
         break;
       }
-      allowance.charge_change(change.selector.size() + change.error.message.size());
+      allowance.charge_change(change.bytes_to_log());
+      changes.admitted_bytes += change.bytes_to_log();
       ++changes.admitted;
       ++context_.telemetry.counters.changes;
     }
@@ -406,7 +408,7 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
     Change& change = changes.pending[batch_size];
     ++batch_size;
     --budget;
-    bytes += change.selector.size() + change.error.message.size();
+    bytes += change.bytes_to_log();
     if (change.error.code != Code::ok) refused_bytes += refusal_bytes(change.error.message);
     if (change.adds != kNoVersion) {
       const LoadMarker::Step step(dispatcher_.load_marker(), &session);
@@ -499,6 +501,7 @@ void ChangePipeline::acknowledge(Session& session) {
   for (const Change& change : std::span(changes.pending).first(count)) {
     const std::uint64_t request = ++changes.answered;
     changes.record_growth -= change.record_growth;
+    changes.admitted_bytes -= change.bytes_to_log();
     if (change.error.code != Code::ok)
       outcomes.refusals.push_back({request, request, change.error.code, change.error.message});
     context_.telemetry.timings.change.record(context_.clock.now - change.arrived);

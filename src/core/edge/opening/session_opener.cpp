@@ -23,8 +23,11 @@ void SessionOpener::open(LogId log, ChannelKey channel_key, const wire::Open& op
   group.flush();  // This brings the session table up to date.
   const SessionTable::Session* record = group.session_table().find(open.name);
   if (open.erase) return erase(session, record, open, binding);
+  // This comes first, because may_open() can use up a quarantined session's next try.
+  if (record && !group.reserve_allowance().admit_reopening(open.name.size())) return sessions_.redirect(session);
   if (record && !may_open(session, *record, open)) return;
-  if (!record && open.resuming) return sessions_.end(session, reason_for_absence(session));
+  if (record && !group.reserve_allowance().admit_return(open.name.size())) return sessions_.redirect(session);
+  if (!record && open.resuming) return sessions_.end(session, reason_for_absence(session, open));
   if (!record && !group.reserve_allowance().admit_new_session(open.name.size())) return sessions_.redirect(session);
 
   const SessionTable::Number number = record ? record->number : group.session_table().unused_number();
@@ -77,7 +80,17 @@ bool SessionOpener::may_open(Session& session, const SessionTable::Session& reco
     return false;
   }
   if (session.account && !check_entitlement(session, record)) return false;
-  return check_claim(session, record, open) && crash_guard_.admit(session, record);
+  const NameHolder holder = record.holder();
+  if (!holder.has_forgotten(open) && !check_claim(session, record, open)) return false;
+  // Both copies have gone back to before an Open or a change that this process saw acknowledged.
+  if (holder.has_forgotten(open) || (holder.is_unbroken_for(open) && open.answered > record.outcomes.taken)) {
+    SessionGroup& group = *session.group;
+    sessions_.end_permanently(group, record, Code::data_lost);
+    sessions_.end(session, end_reason(Code::data_lost));
+    group.flush();
+    return false;
+  }
+  return crash_guard_.admit(session, record);
 }
 
 bool SessionOpener::check_claim(Session& session, const SessionTable::Session& record, const wire::Open& open) {
@@ -87,7 +100,7 @@ bool SessionOpener::check_claim(Session& session, const SessionTable::Session& r
   if (verdict == NameHolder::Verdict::fenced) {
     sessions_.end(session, end_reason(Code::fenced));
   } else if (verdict == NameHolder::Verdict::other_life) {
-    sessions_.end(session, open.erase ? end_reason(Code::session_deleted) : reason_for_absence(session));
+    sessions_.end(session, open.erase ? end_reason(Code::session_deleted) : reason_for_absence(session, open));
   } else if (!open.erase) {
     sessions_.redirect(session, holder.claim());
   } else {
@@ -151,8 +164,9 @@ void SessionOpener::finish(const Saved& open) {
 }
 
 /// Explains to a process that is resuming a session why no record of it is left.
-Error SessionOpener::reason_for_absence(const Session& session) const {
-  if (session.group->log().placement().reset_count != 0) return end_reason(Code::data_lost);
+Error SessionOpener::reason_for_absence(const Session& session, const wire::Open& open) const {
+  if (session.group->log().placement().reset_count != 0 || session.group->has_given_up(open.instance))
+    return end_reason(Code::data_lost);
   if (!sessions_.is_temporary(session.name)) return end_reason(Code::session_deleted);
   return {Code::session_expired, "the temporary session expired, or was deleted, while its process was out of touch"};
 }

@@ -43,7 +43,7 @@ class SessionOpener {
   void displace(Session& holder, const wire::Open& open);
   void on_saved(const Saved& open);
   void finish(const Saved& open);
-  Error reason_for_absence(const Session& session) const;
+  Error reason_for_absence(const Session& session, const wire::Open& open) const;
 
   Telemetry& telemetry_;
   std::mt19937_64& random_;

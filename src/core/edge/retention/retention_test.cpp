@@ -255,6 +255,27 @@ TEST_F(RetentionTest, TheSessionOfAGatewayIsEndedForRoomOnlyOnceItsClientHasLeft
   EXPECT_EQ(fate_of("stomp"), Code::session_expired);
 }
 
+/// This shows a known issue, so its last check is expected to fail.
+TEST_F(RetentionTest, DoesNotYetEndAGatewaysConnectedSessionThatNeverConfirms) {
+  context.settings.when_full = "end-sessions";
+  std::vector<SessionRef> kept;  // This fixture does not take the filters of an ended session out of the index.
+  for (const auto& [name, channel, rank] : {std::tuple{"native", 1u, wire::kNoRank}, {"stomp", 2u, 5}}) {
+    const SessionRef session = kept.emplace_back(add_session(name, {kOtherClient, channel}));
+    group->write(SessionTable::SessionOpened{session->number(), name, 1, 9, 0, wire::kNoClaim, rank});
+    group->write(SessionTable::FilterPut{session->number(), 7, "x = 0"});
+    group->write_offsets(*session, offsets.current());
+    save();
+    add_filter(*session, 7, "x = 0");
+    run_for(1s);
+    if (auto& unconfirmed = as_owner(session->connection->checkpoints).unconfirmed; unconfirmed.empty())
+      unconfirmed.emplace_back().sent_at = context.clock.now;
+  }
+  shortage = Shortage{.trim_soon = kFirstHead + 1, .trim_now = kFirstHead + 1, .used_percent = 100};
+  run_for(5min);
+  EXPECT_EQ(fate_of("native"), Code::session_expired);
+  EXPECTED_TO_FAIL(EXPECT_EQ(fate_of("stomp"), Code::session_expired));
+}
+
 TEST_F(RetentionTest, TheFiltersOfASessionThatMayHaveCrashedABrokerAreNotSurveyed) {
   context.settings.when_full = "end-sessions";
   add_absent_session("poison");

@@ -9,14 +9,15 @@ namespace weir {
 /// Keeps a session group's deposed primary from delivering what was published after another process had taken a session
 /// over. A primary that is cut off does not know that it was deposed, and its clients may still be connected.
 ///
-/// Once in each heartbeat the primary asks its backup whether it still leads. If the backup confirms that, the edge may
-/// take the events that arrive up to three heartbeats after the question. Later events wait for a later answer, so a
-/// slow backup only delays them. For its part, a new primary lets no new process open a session for four heartbeats.
-/// The fourth allows for clocks that run at different rates.
+/// The primary asks its backup whether it still leads. If the backup confirms that, the edge may take the events that
+/// arrived before the question. The lease thus never reaches into the future, and the clock serves only to put arrivals
+/// and questions in order: its rate does not matter. A slow backup only delays events.
+///
+/// An edge of an earlier build goes on for three heartbeats after its last confirmed question. For its sake, a new
+/// primary lets no new process open a session for four heartbeats.
 class DeliveryLease {
  public:
-  DeliveryLease(Instant led_since, Duration heartbeat)
-      : length_(3 * heartbeat), predecessors_ends_at_(led_since + 4 * heartbeat) {}
+  DeliveryLease(Instant led_since, Duration heartbeat) : predecessors_ends_at_(led_since + 4 * heartbeat) {}
 
   /// The edge may take the events that arrived before this.
   Instant ends_at() const { return ends_at_; }
@@ -24,13 +25,16 @@ class DeliveryLease {
   Instant predecessors_ends_at() const { return predecessors_ends_at_; }
   /// When the oldest unanswered question was asked, or kNever.
   Instant unanswered_since() const { return asked_.empty() ? kNever : asked_.front().at; }
+  /// Whether to ask now for the sake of an event that arrived then. Events that arrive while a question is under way
+  /// share the next one.
+  bool needs_question_for(Instant arrived_at) const { return asked_.empty() && arrived_at >= ends_at_; }
 
   void on_asked(std::uint64_t round, Instant now) {
     if (asked_.size() == kMostUnanswered) asked_.pop_back();
     asked_.push_back({round, now});
   }
   void on_confirmed(std::uint64_t round) {
-    for (; !asked_.empty() && asked_.front().round <= round; asked_.pop_front()) ends_at_ = asked_.front().at + length_;
+    for (; !asked_.empty() && asked_.front().round <= round; asked_.pop_front()) ends_at_ = asked_.front().at;
   }
 
  private:
@@ -40,7 +44,6 @@ class DeliveryLease {
     Instant at;
   };
 
-  const Duration length_;
   const Instant predecessors_ends_at_;
   Instant ends_at_ = Instant::min();
   std::deque<Question> asked_;

@@ -18,10 +18,11 @@ class GroupLog {
   virtual Offset head() const = 0;
   virtual Offset saved() const = 0;
 
-  // These five are as in Replica.
+  // These six are as in Replica.
   virtual bool can_append() const = 0;
   virtual bool is_stuck_without_backup() const = 0;
   virtual bool is_congested() const = 0;
+  virtual std::uint64_t spare_bytes() const { return ~std::uint64_t{0}; }
   virtual bool is_disk_nearly_full() const = 0;
   virtual bool is_disk_exhausted() const = 0;
 
@@ -33,8 +34,9 @@ class GroupLog {
 
   /// Null for a log that no other broker can take over.
   virtual const DeliveryLease* lease() const { return nullptr; }
-  /// Takes note of the backup's answers, and asks it again when that is due. Call it in every turn.
-  virtual void renew_lease() {}
+  /// Takes note of the backup's answers, and asks it again when that is due. Call it in every turn, with the time
+  /// at which the latest event that needs the lease arrived, if any has.
+  virtual void renew_lease(std::optional<Instant> /*needed_for*/) {}
 };
 
 /// The GroupLog of a real broker. The replica must outlive it.
@@ -53,6 +55,7 @@ class ReplicatedGroupLog final : public GroupLog {
   bool can_append() const override { return replica_.can_append(); }
   bool is_stuck_without_backup() const override { return replica_.is_stuck_without_backup(); }
   bool is_congested() const override { return replica_.is_congested(); }
+  std::uint64_t spare_bytes() const override { return replica_.spare_bytes(); }
   bool is_disk_nearly_full() const override { return replica_.is_disk_nearly_full(); }
   bool is_disk_exhausted() const override { return replica_.is_disk_exhausted(); }
   void append(Bytes entry, std::function<void()> saved) override { append_queue_.append(entry, std::move(saved)); }
@@ -62,9 +65,11 @@ class ReplicatedGroupLog final : public GroupLog {
     append_queue_.work();
   }
   const DeliveryLease* lease() const override { return &lease_; }
-  void renew_lease() override {
+  void renew_lease(std::optional<Instant> needed_for) override {
     lease_.on_confirmed(replica_.confirmed());
-    if (std::exchange(has_asked_, true) && !clock_.housekeeping) return;
+    // A question vouches only for what arrived at an earlier reading of the clock.
+    const bool is_needed = needed_for && lease_.needs_question_for(*needed_for) && clock_.due(*needed_for + 1us);
+    if (std::exchange(has_asked_, true) && !clock_.housekeeping && !is_needed) return;
     lease_.on_asked(replica_.confirm(), clock_.now);
     clock_.wake_at(clock_.now);  // The replica sends the question in the next turn.
   }

@@ -17,11 +17,14 @@ namespace weir {
 ///
 /// The changes that have waited may be larger than the first room that is freed. So a faster pace goes on until they
 /// have all been admitted.
+///
+/// A burst can also be larger than what a disk that is not yet full has to spare. So at all times, one round may take
+/// only a share of that.
 class ReserveAllowance {
  public:
   explicit ReserveAllowance(const GroupLog& log) : log_(log) {}
 
-  /// Call it at every round of housekeeping.
+  /// Call it when we begin to lead the group, and at every round of housekeeping.
   void renew(std::uint64_t reserve_bytes) {
     const std::int64_t bytes = std::min(reserve_bytes, kLargestReserve);
     const bool is_full = log_.is_disk_nearly_full(), has_backlog = paced_rounds_ > 0 && for_changes_ <= 0;
@@ -29,16 +32,33 @@ class ReserveAllowance {
     const std::int64_t step = std::max(bytes / (log_.is_disk_exhausted() ? 256 : is_full ? 64 : 16), kLeastStep);
     for_changes_ = std::min(for_changes_ + step, step);
     if (!log_.is_disk_nearly_full()) taken_by_new_sessions_ = 0;
-    new_in_this_round_ = 0;
+    new_in_this_round_ = reopened_in_this_round_ = 0;
     progressed_.clear();
+    returned_in_this_round_ = 0;
     is_room_awaited_ &= log_.is_disk_nearly_full();
     most_for_new_sessions_ = std::max(bytes / 32, kLeastStep);
+    const std::int64_t share_of_spare = is_full ? 0 : std::min(log_.spare_bytes(), kLargestReserve) / 16;
+    most_opened_in_a_round_ = std::max(share_of_spare, most_for_new_sessions_);
+    most_unsaved_ = std::max({share_of_spare, bytes / 16, kLeastStep});
+    for_unpaced_changes_ = std::min<std::int64_t>(for_unpaced_changes_, 0) + most_unsaved_;
   }
 
   bool is_pacing() const { return paced_rounds_ > 0 || log_.is_disk_nearly_full(); }
-  bool allows_change() const { return for_changes_ > 0 || !is_pacing(); }
+  bool allows_change() const { return (is_pacing() ? for_changes_ : for_unpaced_changes_) > 0; }
+  /// Whether a session may have another change admitted, if it has so many bytes admitted and not yet saved. Its client
+  /// decides when those are written, and could otherwise save up the allowance of many rounds.
+  bool allows_more_than(std::uint64_t unsaved_bytes) const { return std::int64_t(unsaved_bytes) < most_unsaved_; }
   void charge_change(std::size_t bytes) {
-    if (is_pacing()) for_changes_ -= std::int64_t(bytes) + kBytesOfNotes;
+    (is_pacing() ? for_changes_ : for_unpaced_changes_) -= std::int64_t(bytes) + kBytesOfNotes;
+  }
+
+  /// Returns false if a session that exists must try again later. Each opening is an entry, and only the next snapshot
+  /// frees those, so on an exhausted disk they are paced.
+  bool admit_return(std::size_t name_bytes) {
+    if (!log_.is_disk_exhausted()) return true;
+    if (returned_in_this_round_ > most_for_new_sessions_) return false;
+    returned_in_this_round_ += std::int64_t(name_bytes) + kBytesOfNotes;
+    return true;
   }
 
   /// Whether a change that needs more room must wait. A full disk gains and loses a little as its segments are cleaned.
@@ -52,17 +72,26 @@ class ReserveAllowance {
     return !log_.is_disk_nearly_full() || progressed_.insert(session).second;
   }
 
+  /// Whether no more are let in until the next round.
+  bool has_had_its_new_sessions() const { return new_in_this_round_ > most_opened_in_a_round_; }
   /// Returns false if the session must wait for room.
   bool admit_new_session(std::size_t name_bytes) {
-    if (!log_.is_disk_nearly_full()) return true;
     if (!log_.is_disk_exhausted()) {
       // A burst would otherwise be let in whole before the disk showed any of it.
-      if (new_in_this_round_ > most_for_new_sessions_) return false;
+      if (has_had_its_new_sessions()) return false;
       new_in_this_round_ += std::int64_t(name_bytes) + kBytesOfNotes;
       return true;
     }
     if (taken_by_new_sessions_ > most_for_new_sessions_) return false;
     taken_by_new_sessions_ += std::int64_t(name_bytes) + kBytesOfNotes;
+    return true;
+  }
+
+  /// Returns false if a session that exists must wait for a later round. After a handover they all come at once, and
+  /// each takes a note. They have no total, and do not share with new sessions, since one of them may free the disk.
+  bool admit_reopening(std::size_t name_bytes) {
+    if (reopened_in_this_round_ > most_opened_in_a_round_) return false;
+    reopened_in_this_round_ += std::int64_t(name_bytes) + kBytesOfNotes;
     return true;
   }
 
@@ -75,8 +104,13 @@ class ReserveAllowance {
 
   const GroupLog& log_;
   std::int64_t for_changes_ = 0, taken_by_new_sessions_ = 0, new_in_this_round_ = 0, most_for_new_sessions_ = 0;
+  std::int64_t reopened_in_this_round_ = 0;
+  // These limit nothing until the first round.
+  std::int64_t most_opened_in_a_round_ = kLargestReserve, most_unsaved_ = kLargestReserve;
+  std::int64_t for_unpaced_changes_ = kLargestReserve;
   int paced_rounds_ = 0;
   bool is_room_awaited_ = false;
+  std::int64_t returned_in_this_round_ = 0;
   std::set<SessionTable::Number> progressed_;
 };
 

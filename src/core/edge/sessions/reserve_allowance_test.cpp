@@ -16,11 +16,11 @@ class FillingLog : public GroupLog {
   bool is_stuck_without_backup() const override { return false; }
   bool is_congested() const override { return false; }
   bool is_disk_nearly_full() const override { return is_full; }
-  bool is_disk_exhausted() const override { return false; }
+  bool is_disk_exhausted() const override { return is_exhausted; }
   void append(Bytes, std::function<void()>) override {}
   void work() override {}
 
-  bool is_full = false;
+  bool is_full = false, is_exhausted = false;
 
  private:
   SessionTable table_;
@@ -53,6 +53,18 @@ TEST_F(ReserveAllowanceTest, PacesNewSessionsOnADiskThatIsNearlyFull) {
     allowance.renew(kReserve);
     std::uint64_t bytes = 0;
     while (bytes < kReserve && allowance.admit_new_session(kNameBytes)) bytes += kNameBytes;
+    EXPECT_GT(bytes, 0);
+    EXPECT_LT(bytes, kReserve / 16);
+  }
+}
+
+TEST_F(ReserveAllowanceTest, PacesSessionsThatReturnToAnExhaustedDisk) {
+  constexpr std::size_t kNameBytes = 100;
+  log.is_full = log.is_exhausted = true;
+  for (int round = 0; round < 3; ++round) {
+    allowance.renew(kReserve);
+    std::uint64_t bytes = 0;
+    while (bytes < kReserve && allowance.admit_return(kNameBytes)) bytes += kNameBytes;
     EXPECT_GT(bytes, 0);
     EXPECT_LT(bytes, kReserve / 16);
   }

@@ -39,6 +39,8 @@ struct Change {
   Filter filter;            ///< Kept only until it is in the index.
   Version adds = kNoVersion, replaces = kNoVersion;
   std::uint32_t record_growth = 0;  ///< How many bytes it will add to its session's record.
+
+  std::size_t bytes_to_log() const { return selector.size() + error.message.size(); }
 };
 
 /// A session while a client has it open at this edge. Its durable state is a SessionTable::Session, called its record.
@@ -79,13 +81,14 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   struct Changes {
     /// Its subscriptions as they will be when all admitted changes have taken effect.
     boost::unordered_flat_map<wire::SubscriptionId, Version, KeyedHash> versions;
-    std::vector<Change> pending;      ///< The unanswered changes, in the order of their numbers.
-    std::size_t admitted = 0;         ///< How many of the first `pending` have been admitted.
-    std::uint64_t answered = 0;       ///< The number of the last change that has left `pending`.
-    std::uint64_t client_has = 0;     ///< The number of the last change whose answer the client says it has.
-    OffsetVector first_batch_at;      ///< Until `logged` is set, this is where its open change batch takes effect.
-    std::uint64_t last_fence = 0;     ///< Once it has a gap, it is served up to this fence and then ended.
-    std::uint64_t record_growth = 0;  ///< The sum of that of the admitted changes.
+    std::vector<Change> pending;       ///< The unanswered changes, in the order of their numbers.
+    std::size_t admitted = 0;          ///< How many of the first `pending` have been admitted.
+    std::uint64_t answered = 0;        ///< The number of the last change that has left `pending`.
+    std::uint64_t client_has = 0;      ///< The number of the last change whose answer the client says it has.
+    OffsetVector first_batch_at;       ///< Until `logged` is set, this is where its open change batch takes effect.
+    std::uint64_t last_fence = 0;      ///< Once it has a gap, it is served up to this fence and then ended.
+    std::uint64_t record_growth = 0;   ///< The sum of that of the admitted changes.
+    std::uint64_t admitted_bytes = 0;  ///< The sum of their bytes_to_log().
     /// How many more subscriptions it is charged for than `versions` has, because their removal is not yet saved.
     std::uint32_t unsaved_removals = 0;
     /// The size of the refusals in its record that the client has not shown that it has heard.

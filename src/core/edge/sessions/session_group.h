@@ -28,7 +28,9 @@ class SessionGroup {
 
   // ---- The lease. See DeliveryLease. ----
 
-  void renew_lease() { log_->renew_lease(); }
+  void renew_lease(std::optional<Instant> last_held_at) {
+    log_->renew_lease(takes_events_until() == kNever ? std::nullopt : last_held_at);
+  }
   /// The edge may take the events that arrived before this. It is kNever if no session here could be sent any.
   Instant takes_events_until() const;
 
@@ -76,6 +78,11 @@ class SessionGroup {
   /// The sessions that have been detached since the last call.
   std::set<SessionTable::Number> take_departed() { return std::exchange(departed_, {}); }
 
+  // ---- Processes whose records this primary has given up. A later one would tell them `session_deleted`. ----
+
+  void note_given_up(std::uint64_t instance) { given_up_.insert(instance); }
+  bool has_given_up(std::uint64_t instance) const { return given_up_.contains(instance); }
+
   // ---- The low watermark ----
 
   /// No session of this group is, or ever will be, owed an event at or below these offsets. Empty until one is saved.
@@ -93,6 +100,7 @@ class SessionGroup {
   ReserveAllowance reserve_allowance_{*log_};
   std::map<SessionTable::Number, Session*> attached_;
   std::set<SessionTable::Number> departed_;
+  std::set<std::uint64_t> given_up_;
   Offsets low_watermark_;
 
   // The entry that is being gathered.

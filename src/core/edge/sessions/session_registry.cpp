@@ -54,17 +54,17 @@ void SessionRegistry::redirect_from_stuck_groups() {
     if (group.log().is_stuck_without_backup()) redirect_all(group);
 }
 
-Instant SessionRegistry::renew_leases() {
+Instant SessionRegistry::renew_leases(std::optional<Instant> last_held_at) {
   Instant first_end = kNever;
   for (auto& [id, group] : groups_) {
-    group.renew_lease();
+    group.renew_lease(last_held_at);
     first_end = std::min(first_end, group.takes_events_until());
   }
   return first_end;
 }
 
 void SessionRegistry::redirect_from_unconfirmed_groups(Instant long_ago, Instant now) {
-  // A distant backup's answers are always older than the lease, and its group goes on all the same.
+  // A distant backup's answers are always old, and its group goes on all the same.
   const auto could_go_on = [long_ago](const auto& entry) {
     const SessionGroup& group = entry.second;
     return group.takes_events_until() != kNever && group.log().lease()->unanswered_since() >= long_ago;
@@ -170,6 +170,13 @@ void SessionRegistry::end_permanently(SessionGroup& group, const SessionTable::S
   if (Session* session = group.attached(record.number)) end(*session, end_reason(code));
 }
 
+void SessionRegistry::give_up(SessionGroup& group, const SessionTable::Session& record) {
+  ++turnover_;
+  group.note_given_up(record.instance);
+  if (Session* session = group.attached(record.number)) end(*session, end_reason(Code::data_lost));
+  group.write(SessionTable::Erased{record.number});
+}
+
 void SessionRegistry::erase(SessionGroup& group, const SessionTable::Session* record, std::string name,
                             std::uint64_t binding_revision) {
   if (record) group.write(SessionTable::Erased{record->number});
@@ -179,8 +186,8 @@ void SessionRegistry::erase(SessionGroup& group, const SessionTable::Session* re
 void SessionRegistry::release_if_unused(LogId log, const std::string& name, std::uint64_t binding_revision) {
   const auto found = groups_.find(log);
   if (found == groups_.end() || found->second.session_table().find(name)) return;
-  // A full disk refuses new sessions, and could not afford an entry for each refusal.
-  if (found->second.log().is_disk_nearly_full()) {
+  // A disk that refuses new sessions could not afford an entry for each refusal.
+  if (found->second.log().is_disk_nearly_full() || found->second.reserve_allowance().has_had_its_new_sessions()) {
     std::uint64_t& latest = put_off_[{log, name}];
     latest = std::max(latest, binding_revision);
   } else if (release_once_saved(found->second, name, binding_revision)) {

@@ -27,8 +27,9 @@ class SessionRegistry {
   void remove_group(LogId group);
   /// Redirects the open sessions of each group that has been without a backup for too long.
   void redirect_from_stuck_groups();
-  /// Renews every group's DeliveryLease, and returns when the first that matters ends.
-  Instant renew_leases();
+  /// Renews every group's DeliveryLease, and returns when the first that matters ends. `last_held_at` is when a batch
+  /// last had to wait.
+  Instant renew_leases(std::optional<Instant> last_held_at = std::nullopt);
   /// A group whose backup has left a question unanswered since `long_ago` holds up the events of all groups. If another
   /// could go on, the first one's sessions are redirected.
   void redirect_from_unconfirmed_groups(Instant long_ago, Instant now);
@@ -75,6 +76,9 @@ class SessionRegistry {
   void redirect(Session& session, wire::Claim claim = wire::kNoClaim);
   /// Records that the session can never be resumed, and ends it if it is open.
   void end_permanently(SessionGroup& group, const SessionTable::Session& record, Code code);
+  /// Erases the record, and ends its process with `data_lost`. A tombstone would hide the later session of that name,
+  /// because a broker looks in its own logs before it asks the directory.
+  void give_up(SessionGroup& group, const SessionTable::Session& record);
   /// Erases the record, if there is one, and reports the name to OnErased once that is saved.
   void erase(SessionGroup& group, const SessionTable::Session* record, std::string name,
              std::uint64_t binding_revision);

@@ -115,6 +115,18 @@ bool SessionTable::can_read(Bytes entry) const {
   return Notes::can_read(entry, [](const auto&) {});
 }
 
+bool SessionTable::adds_a_name(Bytes entry) const {
+  bool adds = false;
+  Notes::can_read(entry, [&]<class Kind>(const Kind& note) {
+    if constexpr (std::is_same_v<Kind, SessionOpened>) {
+      // A session that was deleted and made again in one entry has a new binding.
+      const Session* known = find(note.name);
+      adds |= !known || note.binding > known->binding;
+    }
+  });
+  return adds;
+}
+
 void SessionTable::apply(Offset, Bytes entry) {
   unread_.append(entry);
   if (unread_.size() > kMostUnreadBytes) current();

@@ -155,6 +155,7 @@ class SessionTable : public StateMachine {
 
   std::unique_ptr<StateMachine> make_empty() const override { return std::make_unique<SessionTable>(); }
   bool can_read(Bytes entry) const override;
+  bool adds_a_name(Bytes entry) const override;
   void apply(Offset, Bytes entry) override;
   bool write_snapshot_part(Buffer& out, Cursor& cursor) const override;
   void write_snapshot_entry(Buffer& out, Offset, Bytes entry) const override { out.append(entry); }

@@ -33,6 +33,15 @@ TEST(SessionTable, ShowsEveryEntryToWhoeverLooks) {
   EXPECT_EQ(restored.at(1).selectors.find(5), "x = 2");
 }
 
+TEST(SessionTable, TellsAnEntryThatMakesASessionFromOneThatReopensIt) {
+  SessionTable table;
+  const std::string made = entry(SessionTable::SessionOpened{1, "a", 7, 20});
+  EXPECT_TRUE(table.adds_a_name(made));
+  table.apply(1, made);
+  EXPECT_FALSE(table.adds_a_name(entry(SessionTable::SessionOpened{1, "a", 8}, SessionTable::FilterPut{1, 5, "x"})));
+  EXPECT_TRUE(table.adds_a_name(entry(SessionTable::Erased{1}, SessionTable::SessionOpened{1, "a", 8, 21})));
+}
+
 TEST(SessionTable, ReadsOneLargeSessionFromASnapshotALittleAtATime) {
   SessionTable source, copy;
   source.apply(1, entry(SessionTable::SessionOpened{1, "a", 7}));

@@ -14,6 +14,14 @@ std::uint64_t bytes_of(std::span<const Refusal> refusals) {
   return bytes;
 }
 
+std::string entry_of(const PublisherTable::EventsLost& note) {
+  Buffer notes, body;
+  wire::write(notes, note);
+  body.append_varint(notes.size());
+  body.append(notes.view());
+  return std::string(body.view());
+}
+
 }  // namespace
 
 const PublisherTable::Publisher* PublisherTable::find(std::string_view name) const {
@@ -31,14 +39,12 @@ bool PublisherTable::advertises(const Term& term) const {
 }
 
 Bytes PublisherTable::placeholder() const {
-  static const std::string entry = [] {
-    Buffer notes, body;
-    wire::write(notes, EventsLost{});
-    body.append_varint(notes.size());
-    body.append(notes.view());
-    return std::string(body.view());
-  }();
+  static const std::string entry = entry_of(EventsLost{});
   return entry;
+}
+
+std::string PublisherTable::entry_for_gap_before(Offset entry) {
+  return entry_of({.by_operator = false, .before = entry});
 }
 
 std::string PublisherTable::snapshot_after_loss() const {
@@ -59,6 +65,17 @@ bool PublisherTable::can_read(Bytes entry) const {
     }
   };
   return EntryNotes::can_read(in.sized_bytes(), inspect) && in.ok() && has_sound_terms;
+}
+
+bool PublisherTable::adds_a_name(Bytes entry) const {
+  bool adds = false;
+  EntryNotes::can_read(Reader(entry).sized_bytes(), [&]<class Kind>(const Kind& note) {
+    if constexpr (std::is_same_v<Kind, PublisherOpened>) {
+      const Publisher* known = find(note.name);
+      adds |= !known || known->has_moved_away();
+    }
+  });
+  return adds;
 }
 
 void PublisherTable::apply(Offset offset, Bytes entry) {
@@ -83,8 +100,8 @@ void PublisherTable::apply(Epoch epoch, const PublisherOpened& note) {
   publisher.claim = note.claim;
   publisher.rank = note.rank;
   if (publisher.instance == note.instance) return;
+  publisher.id_base = std::max({last_id, publisher.ids_possibly_seen, publisher.has_moved_away() ? note.least_id : 0});
   publisher.instance = note.instance;
-  publisher.id_base = std::max(last_id, publisher.ids_possibly_seen);
   release(publisher, bytes_of(publisher.outcomes.refusals));
   publisher.outcomes = {};
 }
@@ -118,10 +135,17 @@ void PublisherTable::apply(Epoch, const Advertised& advertised) {
     if (!decode_term(in, terms_.emplace_back())) throw UnreadableRecord("an advertisement in a stream's log");
 }
 
+void PublisherTable::apply(Epoch, const EventsLost& note) {
+  if (note.before != 0) gaps_.insert(note.before);
+}
+
 bool PublisherTable::write_snapshot_part(Buffer& out, Cursor& cursor) const {
   constexpr std::size_t kBytes = 32 << 10;
   const std::size_t end = out.size() + kBytes;
-  if (cursor.number++ == 0) wire::write(out, Advertised{advertisement_});
+  if (cursor.number++ == 0) {
+    wire::write(out, Advertised{advertisement_});
+    for (const Offset entry : gaps_) wire::write(out, EventsLost{.by_operator = false, .before = entry});
+  }
   for (auto next = publishers_.lower_bound(cursor.name); next != publishers_.end(); ++next) {
     if (out.size() > end) {
       cursor.name = next->first;

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/log/state_machine.h"
 #include "matching/filter/term.h"
 #include "protocol/channel_key.h"
 #include "protocol/name_holder.h"
+#include "protocol/publication.h"
 #include "protocol/stored_records.h"
 
 namespace weir {
@@ -68,11 +70,12 @@ class PublisherTable : public StateMachine {
     Bytes term;
   };
 
-  /// The only note of an entry that stands for one which an operator has given up.
+  /// The only note of an entry that stands for one which an operator has given up, or that tells of an earlier gap.
   struct EventsLost {
     static constexpr auto kType = Note::events_lost;
-    static constexpr int kFieldNumbers[] = {1};
+    static constexpr int kFieldNumbers[] = {1, 2};
     bool by_operator = true;
+    Offset before = 0;  ///< Unless it is zero, saved entries are missing just before this one, the first of its epoch.
   };
 
   struct Publisher {
@@ -88,6 +91,10 @@ class PublisherTable : public StateMachine {
     wire::Rank rank = wire::kNoRank;
 
     NameHolder holder() const { return {instance, claim, rank}; }
+    /// Whether the name has been found to belong to another stream. No process has the instance zero.
+    bool has_moved_away() const { return instance == 0; }
+    /// What Replica::upsets() was when this record was made.
+    std::uint64_t upsets_before() const { return wire::series_of(id_base); }
   };
   /// Only in a snapshot: all that is known of one publisher.
   struct PublisherState {
@@ -118,24 +125,30 @@ class PublisherTable : public StateMachine {
   /// Encoded terms, one after another. It only grows, since the log still holds what was published under the old.
   Bytes advertisement() const { return advertisement_; }
   std::size_t advertised_terms() const { return terms_.size(); }
+  /// Whether the log has recorded that saved entries are missing just before that one.
+  bool has_gap_before(Offset entry) const { return gaps_.contains(entry); }
+  /// Returns an entry that records it.
+  static std::string entry_for_gap_before(Offset entry);
 
   std::unique_ptr<StateMachine> make_empty() const override { return std::make_unique<PublisherTable>(); }
   bool can_read(Bytes entry) const override;
+  bool adds_a_name(Bytes entry) const override;
   void apply(Offset offset, Bytes entry) override;
   Bytes placeholder() const override;
   /// It has no publishers, and advertises any event.
   std::string snapshot_after_loss() const override;
-  /// A snapshot is one Advertised note, and then any number of PublisherState and AppliedEntry notes.
+  /// A snapshot is one Advertised note, and then any number of EventsLost, PublisherState and AppliedEntry notes.
   bool write_snapshot_part(Buffer& out, Cursor& cursor) const override;
   void write_snapshot_entry(Buffer& out, Offset offset, Bytes entry) const override;
   void read_snapshot(Bytes parts) override;
 
  private:
   using EntryNotes = wire::NoteReader<RequestsTaken, PublisherOpened, Refused, Advertised, EventsLost>;
-  using SnapshotNotes = wire::NoteReader<PublisherState, AppliedEntry, Advertised>;
+  using SnapshotNotes = wire::NoteReader<PublisherState, AppliedEntry, Advertised, EventsLost>;
 
   void apply_notes(Epoch epoch, Bytes notes);
   void restore(const Advertised& note) { apply(0, note); }
+  void restore(const EventsLost& note) { apply(0, note); }
   void restore(const PublisherState& note) { replace_publisher(note.name, note.publisher); }
   void restore(const AppliedEntry& note) { apply_notes(note.epoch, note.notes); }
   void replace_publisher(Bytes name, Publisher publisher);
@@ -143,7 +156,7 @@ class PublisherTable : public StateMachine {
   void apply(Epoch, const RequestsTaken& note);
   void apply(Epoch, const Refused& refused);
   void apply(Epoch, const Advertised& advertised);
-  void apply(Epoch, const EventsLost&) {}
+  void apply(Epoch, const EventsLost& note);
 
   void release(const Publisher& publisher, std::uint64_t refusal_bytes);
 
@@ -151,6 +164,7 @@ class PublisherTable : public StateMachine {
   std::map<std::string, TenantUsage, std::less<>> usage_;
   std::string advertisement_;
   std::vector<Term> terms_;
+  std::set<Offset> gaps_;  ///< The entry that follows each.
 };
 
 }  // namespace weir

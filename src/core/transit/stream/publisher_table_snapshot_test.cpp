@@ -31,6 +31,19 @@ std::string random_entry(std::mt19937_64& random) {
   }
 }
 
+TEST(PublisherTable, ANameThatHasMovedAwayComesBackAsANewOne) {
+  PublisherTable table;
+  const std::string opened = entry_with(PublisherTable::PublisherOpened{"feed", 7, 0});
+  EXPECT_FALSE(table.adds_a_name({}));
+  EXPECT_TRUE(table.adds_a_name(opened));
+  table.apply(offset_at(1, 1), opened);
+  EXPECT_FALSE(table.adds_a_name(opened));
+  table.apply(offset_at(1, 2), entry_with(PublisherTable::PublisherOpened{"feed", 0, 0}));
+  EXPECT_TRUE(table.adds_a_name(opened));
+  table.apply(offset_at(1, 3), entry_with(PublisherTable::PublisherOpened{"feed", 8, 1000}));
+  EXPECT_EQ(table.find("feed")->id_base, 1000u);
+}
+
 TEST(PublisherTableSnapshot, WrittenInPartsAmongEntriesGivesTheStateAtItsEnd) {
   std::mt19937_64 random(1);
   PublisherTable source, copy;

@@ -23,6 +23,44 @@ void StreamSender::on(Link from, const flow::Attach& attach) {
   child->sent = child->cursor = attach.from;
   child->until = attach.until;
   downstream_.add(std::move(child), from, attach.flow);
+  note_reader_at(attach.from);
+  note_reader_at(attach.until);
+}
+
+/// If both holders come back with old disks, only readers know that the log had gone further. Such a reader's offset
+/// lies between the last entry that is left of its epoch and the first entry of a later one. That proves a loss only if
+/// the primary which gave out the offset waited for both disks, since otherwise a power cut may rightly have taken it.
+void StreamSender::note_reader_at(Offset offset) {
+  const LocalLog& local_log = replica_.local_log();
+  const Epoch since = replica_.placement().commits_saved_since;
+  if (since == 0 || epoch_of(offset) < since || offset < local_log.trimmed()) return;
+  const LocalLog::Iterator next = local_log.after(offset);
+  if (next == local_log.end() || next->previous >= offset || epoch_of(next->offset) == epoch_of(offset)) return;
+  if (count_of(next->offset) == 0) return;  // An operator has started the log afresh there, which is a gap already.
+  if (!publisher_table_.has_gap_before(next->offset) && unrecorded_gaps_.insert(next->offset).second)
+    context_.telemetry.notice("saved_entries_missing", context_.cluster.membership.name_of(replica_.id()));
+}
+
+/// The sessions that are away must be told too, by whichever broker leads when they return.
+void StreamSender::record_gaps() {
+  while (!unrecorded_gaps_.empty() && replica_.can_append())
+    replica_.append(PublisherTable::entry_for_gap_before(unrecorded_gaps_.extract(unrecorded_gaps_.begin()).value()));
+}
+
+bool StreamSender::has_gap_before(const LocalLog::Entry& entry) const {
+  return epoch_of(entry.previous) != epoch_of(entry.offset) &&
+         (publisher_table_.has_gap_before(entry.offset) || unrecorded_gaps_.contains(entry.offset));
+}
+
+/// After a recovery from disks, the reader that knows of a gap may not be the first to attach. So those from before
+/// the recovery wait a moment, in which the others can.
+bool StreamSender::awaits_other_readers(const StreamChild& child) const {
+  const Placement& placement = replica_.placement();
+  const bool could_be_proved = placement.commits_saved_since != 0 && placement.commits_saved_since < placement.epoch;
+  // A reader needs only a few round trips to attach, however long the operator allows a broker to be silent.
+  const Duration wait = std::min(context_.settings.heartbeat_timeout, 5 * kLongestRoundTrip);
+  return could_be_proved && epoch_of(child.cursor) < placement.recovered_in &&
+         placement.recovered_in == placement.epoch && !context_.clock.due(began_at_ + wait);
 }
 
 void StreamSender::on(Child& child, const flow::Fence& fence) {
@@ -36,8 +74,11 @@ void StreamSender::on(Child& child, const flow::SummarySynced& summary_synced) {
 
 void StreamSender::on(Child&, const flow::LowWatermarks& low_watermarks) {
   low_watermarks_.set_groups(context_.cluster.membership.shape.streams, context_.cluster.membership.log_count());
-  for (const flow::LowWatermark& low_watermark : low_watermarks.low_watermarks)
-    if (LogId{low_watermark.stream} == replica_.id()) low_watermarks_.note(low_watermark, context_.clock.now);
+  for (const flow::LowWatermark& low_watermark : low_watermarks.low_watermarks) {
+    if (LogId{low_watermark.stream} != replica_.id()) continue;
+    note_reader_at(low_watermark.offset);
+    low_watermarks_.note(low_watermark, context_.clock.now);
+  }
 }
 
 /// A fence passes at the committed offset, once the backup has confirmed that we were still the primary after the fence
@@ -84,6 +125,10 @@ void StreamSender::read_for(const std::vector<StreamChild*>& children, Offset li
   std::size_t bytes = 0;
   Offset cursor = children.front()->cursor, lost_through = 0;
   for (auto next = local_log.after(cursor); bytes < context_.settings.chunk_bytes; ++next) {
+    if (next != local_log.end() && next->previous < limit && has_gap_before(*next)) {
+      lost_through = std::min(next->offset, limit);
+      break;
+    }
     if (next == local_log.end() || next->offset > limit) {
       cursor = limit;
       break;
@@ -153,6 +198,7 @@ void StreamSender::send_loss(StreamChild& child, Offset through) {
 void StreamSender::work() {
   downstream_.work();
   handle_deferred();
+  record_gaps();
   live_children_.clear();
   std::vector<StreamChild*> replays;
   for (const auto& slot : downstream_.children()) {
@@ -164,7 +210,7 @@ void StreamSender::work() {
                   flow::Advertisement{child.flow, *child.advertisement_sent, publisher_table_.advertisement()});
     }
     place_markers(child);
-    if ((child.cursor == 0 && !child.until) || !can_send_to(child)) continue;
+    if ((child.cursor == 0 && !child.until) || !can_send_to(child) || awaits_other_readers(child)) continue;
     if (const Offset trimmed = std::min(replica_.local_log().trimmed(), limit_of(child)); child.cursor < trimmed)
       send_loss(child, trimmed);
     if (child.cursor >= limit_of(child))

@@ -49,6 +49,10 @@ class StreamSender : public Parent {
   };
 
   bool gets_every_event(const Child& child) const override { return !is_filtered(child); }
+  void note_reader_at(Offset offset);
+  void record_gaps();
+  bool has_gap_before(const LocalLog::Entry& entry) const;
+  bool awaits_other_readers(const StreamChild& child) const;
   void place_markers(StreamChild& child);
   bool can_send_to(const StreamChild& child) const;
   Offset limit_of(const StreamChild& child) const;
@@ -68,6 +72,9 @@ class StreamSender : public Parent {
   wire::Dictionary dictionary_;
   std::vector<StreamChild*> live_children_, at_same_cursor_;  ///< Scratch space for work().
   std::size_t next_replay_ = 0;
+
+  const Instant began_at_ = context_.clock.now;
+  std::set<Offset> unrecorded_gaps_;  ///< The entry that follows each gap which the log does not tell of yet.
 
   GroupLowWatermarks low_watermarks_;
   Instant next_announcement_;

@@ -11,7 +11,6 @@ namespace {
 constexpr std::size_t kMostAdvertisedTerms = 256, kMostAdvertisedBytes = 1 << 20;
 /// Taking a frame is about as much work as taking this many bytes of events.
 constexpr std::size_t kBytesOfAFrame = 256;
-constexpr int kIdBitsBetweenResets = 48;
 
 const Error kOutOfSequence{Code::protocol_error, "events were sent out of sequence"};
 
@@ -25,6 +24,15 @@ bool is_too_costly_to_check(const Filter& advertisement) {
   constexpr Work kMostWorkForAnEvent = 2000;
   constexpr std::size_t kAssumedStringBytes = 256;
   return advertisement.footprint().work_to_check(kAssumedStringBytes) > kMostWorkForAnEvent;
+}
+
+/// A stream that has gone on from disks alone may have forgotten IDs that it gave out, so each such recovery skips more
+/// than a publisher is likely to have used. The count fills the bits below those of the upsets.
+std::uint64_t least_unused_id(std::uint64_t upsets, const Placement& placement) {
+  constexpr int kIdBitsBetweenRecoveries = 38;
+  constexpr std::uint64_t kMostRecoveries = (1 << (wire::kBitsWithinSeries - kIdBitsBetweenRecoveries)) - 2;
+  return upsets << wire::kBitsWithinSeries | std::min<std::uint64_t>(placement.recovery_count, kMostRecoveries)
+                                                 << kIdBitsBetweenRecoveries;
 }
 
 }  // namespace
@@ -64,7 +72,7 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
   }
   append();  // Append what has been gathered, so that the publisher table is up to date.
 
-  const PublisherTable::Publisher* known = publisher_table_.find(open.name);
+  const PublisherTable::Publisher* known = knows(open.name) ? publisher_table_.find(open.name) : nullptr;
   const NameHolder present = known ? known->holder() : NameHolder{};
   const NameHolder::Verdict verdict = known ? present.judge(open) : NameHolder::Verdict::obey;
   if (!open.resuming &&
@@ -80,9 +88,11 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
     return wire::write(network_.output(key.connection),
                        wire::Redirect{key.channel, replica_.id(), {}, present.claim()});
   // A publisher that has had more answers than the table records was fenced out, and then a late copy of an
-  // unconditional Open took the name back.
+  // unconditional Open took the name back. If its claim shows that the name has not changed hands, the log has lost
+  // them.
   if (verdict != NameHolder::Verdict::obey || (open.resuming && (!known || open.answered > known->outcomes.taken))) {
-    const bool is_lost = !known || verdict == NameHolder::Verdict::other_life;
+    const bool is_lost = !known || verdict == NameHolder::Verdict::other_life || present.has_forgotten(open) ||
+                         (verdict == NameHolder::Verdict::obey && present.is_unbroken_for(open));
     const Error why = is_lost ? Error{Code::data_lost, "the stream that held this publisher was lost"}
                               : Error{Code::fenced, "another process is publishing under this name"};
     // A deposed primary would come to the same conclusion wrongly, so we answer only once an entry has been saved.
@@ -110,13 +120,29 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
   append([this, key] { finish_opening(key); });
 }
 
+void StreamWriter::give_up(std::string_view name) {
+  WEIR_CHECK(is_accepting() && knows(name));
+  if (const auto holder = channels_by_name_.find(name); holder != channels_by_name_.end()) redirect(holder->second);
+  NameHolder nobody = publisher_table_.find(name)->holder();
+  nobody.instance = 0;
+  note_holder(name, nobody, nullptr);
+  append();
+}
+
 void StreamWriter::charge_for_advertising(Account* account, Work work) const {
   if (account && account->has_time_quota() && context_.tenants.accounts.has_several_in_use)
     context_.tenants.accounts.shared_time.charge(*account, &Account::advertising, work * 1ns, context_.clock.now);
 }
 
 void StreamWriter::note_holder(Bytes name, const NameHolder& holder, const Account* account) {
-  const std::uint64_t least_id = std::uint64_t{replica_.placement().reset_count} << kIdBitsBetweenResets;
+  const std::uint64_t least_id = least_unused_id(replica_.upsets(), replica_.placement());
+  const PublisherTable::Publisher* known = knows(name) ? publisher_table_.find(name) : nullptr;
+  if (known && known->instance != holder.instance) {
+    // A new process goes on from its predecessor's last request, so IDs are skipped by counting them as that one's.
+    const std::uint64_t last_id = least_unused_id(known->upsets_before(), replica_.placement());
+    if (known->id_base + known->outcomes.taken < last_id)
+      wire::write(notes_, PublisherTable::RequestsTaken{name, last_id - known->id_base, last_id - known->id_base});
+  }
   wire::write(notes_,
               PublisherTable::PublisherOpened{name, holder.instance, least_id, account ? Bytes(account->name) : Bytes(),
                                               holder.stored_claim, holder.rank});

@@ -22,7 +22,10 @@ class StreamWriter {
   /// Redirects every publisher, so that it looks for the stream's new primary.
   ~StreamWriter();
 
-  bool knows(std::string_view name) const { return publisher_table_.find(name); }
+  bool knows(std::string_view name) const {
+    const PublisherTable::Publisher* known = publisher_table_.find(name);
+    return known && !known->has_moved_away();
+  }
   std::optional<std::uint64_t> taken_from(std::string_view name, std::uint64_t instance) const {
     const PublisherTable::Publisher* known = publisher_table_.find(name);
     return known && known->instance == instance ? std::optional(known->outcomes.taken) : std::nullopt;
@@ -39,6 +42,8 @@ class StreamWriter {
 
   /// Call only while is_accepting(). The account is null in a cluster without security.
   void open(ChannelKey key, const wire::Open& open, Account* account);
+  /// Fences out the name's holder, and has new processes look the name up. Call only while is_accepting().
+  void give_up(std::string_view name);
   /// Returns false if the channel is not open on this stream.
   bool publish(ChannelKey key, const wire::Publish& publish);
   void close(ChannelKey key, const wire::Close& close);

@@ -1,0 +1,311 @@
+// Both copies of a log are old or gone, and no operator has said so. No ID may be used again, and whoever has evidence
+// of the loss must have it told.
+
+#include "core/cluster/placements.h"
+#include "core/directory/keys.h"
+#include "protocol/directory_value.h"
+#include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
+
+namespace weir::sim {
+namespace {
+
+constexpr const char* kGroup = "sessions-b5-0";
+
+class BothDisksAreOld : public Story {
+ protected:
+  void back_up(const std::string& log) {
+    pass(1s);
+    holders = {&holder(log, "primary"), &holder(log, "backup")};
+    for (Machine* machine : holders) machine->drive().back_up();
+  }
+  void restore() {
+    for (Machine* machine : holders) machine->crash();
+    for (Machine* machine : holders) machine->drive().damage(Damage::rolled_back);
+    for (Machine* machine : holders) machine->start();
+  }
+  /// The session is owed every event, and may be told of a loss.
+  Subscriber& reader(std::string name, std::string_view near = "b5") {
+    Subscriber& sub = subscriber(std::move(name), near);
+    sub.life().may_end_with = Code::data_lost;
+    acknowledged(sub.subscribe(1, everything()));
+    return sub;
+  }
+  const Publication& publish_once(std::string_view near = "a4") {
+    Publisher& pub = publisher("feed", near);
+    const Publication& event = acknowledged(pub.publish({"red"}));
+    pub.app().kill();
+    return event;
+  }
+  /// Has the checkers take the event for one that was never acknowledged, or they would fail a known issue's story.
+  void excuse(const Publication& lost) { cluster->history().events[lost.serial].answered = kNotYet; }
+
+  std::array<Machine*, 2> holders{};
+};
+
+TEST_F(BothDisksAreOld, ANameThatTheyLackGetsNoIdAgain) {
+  begin();
+  back_up(kStream);
+  const Publication& lost = publish_once();
+  EXPECT_EQ(lost.number, 1u);
+  restore();
+  EXPECT_GT(publish_once().number, lost.number);
+}
+
+TEST_F(BothDisksAreOld, NorDoesOneWhoseIdsHaveJumpedSince) {
+  begin();
+  publish_once();
+  drain(primary());  // The next process of the name begins a million further on.
+  pass(5s);
+  back_up(kStream);
+  const Publication& lost = publish_once();
+  restore();
+  EXPECT_GT(publish_once().number, lost.number);
+}
+
+TEST_F(BothDisksAreOld, EverySessionThatWasOwedTheLostEventsIsToldAndNoOther) {
+  begin();
+  Subscriber &present = reader("present"), &absent = reader("absent");
+  absent.app().kill();
+  const Publication& kept = publish_once();
+  back_up(kStream);
+  until_received(present, publish_once());
+  restore();
+  EXPECT_EQ(ending_of(present), Code::data_lost);
+
+  Subscriber& fresh = subscriber("fresh");
+  acknowledged(fresh.subscribe(1, everything()));
+  fresh.app().kill();
+  const Publication& later = publish_once();
+  // The next primary has only a snapshot to go by.
+  for (Machine* machine : holders) {
+    until_replicated();
+    drain(*machine);
+    pass(10s);
+  }
+  until_received(successor(fresh), later);
+  Subscriber& back = successor(absent);
+  EXPECT_EQ(ending_of(back), Code::data_lost);
+  EXPECT_THAT(back.received(), testing::ElementsAre(kept.serial));
+}
+
+TEST_F(BothDisksAreOld, ASessionIsToldThoughItsOwnRelayKnowsOfNoLoss) {
+  begin();
+  Subscriber &behind = reader("behind"), &ahead = reader("ahead", "a4");
+  back_up(kStream);
+  hold(primary().host(), relay().host());
+  until_received(ahead, publish_once());
+  reset_link(primary(), relay());  // What was held back must not arrive later.
+  for (Machine* machine : holders) machine->crash();
+  pass(100ms);
+  release_all();
+  for (Machine* machine : holders) machine->drive().damage(Damage::rolled_back);
+  for (Machine* machine : holders) machine->start();
+  // Those who know of the loss are heard a little later than the others.
+  for (const char* name : {"a3", "a4"}) broker(name).host().distance = 50ms;
+  EXPECT_EQ(ending_of(ahead), Code::data_lost);
+  EXPECT_EQ(ending_of(behind), Code::data_lost);
+  EXPECT_THAT(behind.received(), testing::IsEmpty());
+}
+
+TEST_F(BothDisksAreOld, ARunningPublisherIsToldOfALossAndNotOfARival) {
+  begin();
+  Publisher& pub = publisher();
+  back_up(kStream);
+  acknowledged(pub.publish({"red"}));
+  restore();
+  EXPECT_EQ(ending_of(pub), Code::data_lost);
+  cluster->history().publishers.at("feed").back().ending.reset();  // The checkers allow no publisher that ending.
+}
+
+TEST_F(BothDisksAreOld, ARunningSessionWhoseChangeTheyLackIsTold) {
+  begin();
+  Subscriber& sub = reader("desk");
+  back_up(kGroup);
+  acknowledged(sub.modify(1, topic_is("red")));
+  restore();
+  EXPECT_EQ(ending_of(sub), Code::data_lost);
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
+}
+
+TEST_F(BothDisksAreOld, AnAbsentSessionThatTheyLackIsNotYetTold) {
+  begin();
+  back_up(kGroup);
+  Subscriber& sub = reader("desk");
+  sub.app().kill();
+  restore();
+  Subscriber& back = successor(sub);
+  pass(3s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(back.ending(), Code::data_lost));
+}
+
+TEST_F(BothDisksAreOld, ARunningSessionThatTheyLackIsNotYetToldTheTrueReason) {
+  begin();
+  back_up(kGroup);
+  Subscriber& sub = reader("desk");
+  restore();
+  const Code ending = ending_of(sub);
+  EXPECTED_TO_FAIL(EXPECT_EQ(ending, Code::data_lost));
+  EXPECT_THAT(ending, testing::AnyOf(Code::data_lost, Code::session_deleted));
+  sub.life().may_end_with = ending;
+}
+
+/// The log still names the earlier process.
+TEST_F(BothDisksAreOld, ASessionsProcessThatTheyLackIsToldOfALossAndNotOfARival) {
+  begin();
+  Subscriber& earlier = reader("desk");
+  back_up(kGroup);
+  earlier.app().kill();
+  Subscriber& sub = successor(earlier);
+  acknowledged(sub.subscribe(2, topic_is("red")));
+  restore();
+  EXPECT_EQ(ending_of(sub), Code::data_lost);
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
+}
+
+TEST_F(BothDisksAreOld, APublishersProcessThatTheyLackIsToldOfALossAndNotOfARival) {
+  begin();
+  publish_once();
+  back_up(kStream);
+  Publisher& pub = publisher();
+  acknowledged(pub.publish({"red"}));
+  restore();
+  EXPECT_EQ(ending_of(pub), Code::data_lost);
+  cluster->history().publishers.at("feed").back().ending.reset();  // The checkers allow no publisher that ending.
+}
+
+/// The stream's disks go back to before an acknowledged event, and a session that is owed it is away.
+class NoProofOfALossIsInTime : public BothDisksAreOld {
+ protected:
+  void expect_it_to_be_told(Subscriber& absent) {
+    Subscriber& back = successor(absent);
+    pass(10s);
+    EXPECTED_TO_FAIL(EXPECT_EQ(back.ending(), Code::data_lost));
+  }
+};
+
+/// The only brokers that have read the event are a3 and a4, which are down when the session returns.
+TEST_F(NoProofOfALossIsInTime, IfThoseWhoReadTheEventAreDown) {
+  begin();
+  Subscriber& absent = reader("absent");
+  absent.app().kill();
+  back_up(kStream);
+  hold(primary().host(), relay().host());
+  const Publication& lost = publish_once();
+  reset_link(primary(), relay());  // What was held back must not arrive later.
+  for (const char* name : {"a3", "a4"}) broker(name).crash();
+  restore();
+  release_all();
+  excuse(lost);
+  expect_it_to_be_told(absent);
+  for (const char* name : {"a3", "a4"}) broker(name).start();
+}
+
+TEST_F(NoProofOfALossIsInTime, IfEventsMayBeDeliveredUnsaved) {
+  plan.settings.flushes_before_delivery = 1;
+  begin();
+  Subscriber& absent = reader("absent");
+  absent.app().kill();
+  back_up(kStream);
+  const Publication& lost = publish_once();
+  pass(1s);
+  restore();
+  excuse(lost);
+  expect_it_to_be_told(absent);
+}
+
+/// The count of recoveries has only so many bits of an ID.
+TEST_F(BothDisksAreOld, IdsMayYetRepeatAfterAThousandRecoveries) {
+  begin();
+  const Directory::Value stored = directory::value_from(0, cluster->etcd().keys().at("streams/0"));
+  Placement placement = decode_directory_value<Placement>(stored.bytes).value();
+  placement.recovery_count = 1022;
+  cluster->etcd().plant("streams/0", directory::stored_as_new(encode_directory_value(placement)));
+  for (Machine* machine : {&primary(), &backup()}) machine->crash();
+  for (Machine* machine : {&primary(), &backup()}) machine->start();
+  pass(5s);
+  back_up(kStream);
+  const Publication& lost = publish_once();
+  restore();
+  const Publication& later = publish_once();
+  EXPECTED_TO_FAIL(EXPECT_GT(later.number, lost.number));
+  excuse(lost);
+}
+
+/// Earlier builds delivered an event that was on one disk. Its publisher sends it again, so nothing is missing.
+TEST_F(BothDisksAreOld, NobodyIsToldOfWhatWasDeliveredUnsavedBeforeAnUpgrade) {
+  plan.settings.flushes_before_delivery = 1;
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, everything()));
+  pass(1s);
+  primary().drive().set_slow(1h);
+  until_received(sub, pub.publish({"red"}));
+  backup().crash(Crash::power_cut);
+  backup().drive().damage(Damage::emptied);
+  lose_unflushed(primary());
+  for (Machine* machine : {&primary(), &backup()}) {
+    machine->settings().flushes_before_delivery = 2;
+    machine->start();
+  }
+  until_received(sub, acknowledged(pub.publish({"blue"})));
+}
+
+/// Site a is lost for good, and etcd's contents with it.
+class ASiteIsLostWithEtcd : public BothDisksAreOld {
+ protected:
+  void lose_them(bool keeps_names = false) {
+    pass(1s);
+    for (const char* name : {"a1", "a2", "a3", "a4"}) kill_for_good(broker(name));
+    const auto keys = cluster->etcd().keys();
+    cluster->etcd().lose_data();
+    for (const auto& [key, value] : keys)
+      if (keeps_names && (key.starts_with("sessions/") || key.starts_with("groups/")))
+        cluster->etcd().plant(key, value.bytes);
+    pass(5s);
+    command(broker("b2"), R"({"op":"rebuild","replace":0,"without":["a1","a2","a3","a4"]})");
+    pass(15s);
+    command(broker("b2"), R"({"op":"recover","log":"stream-0","empty":true})");
+    if (keeps_names)
+      for (const char* log : {"sessions-a1-0", "sessions-a2-0", "sessions-a3-0", "sessions-a4-0"})
+        command(broker("b2"), fmt::format(R"({{"op":"recover","log":"{}","empty":true}})", log));
+    pass(10s);
+  }
+};
+
+TEST_F(ASiteIsLostWithEtcd, ItsPublishersGetNoIdAgain) {
+  begin();
+  const Publication& first = publish_once();
+  lose_them();
+  EXPECT_GT(publish_once("b1").number, first.number);
+}
+
+TEST_F(ASiteIsLostWithEtcd, ItsRunningSessionsAreTold) {
+  begin();
+  Subscriber& sub = reader("desk", "a3");
+  lose_them();
+  EXPECT_EQ(ending_of(sub), Code::data_lost);
+}
+
+/// The operator has used scripts/etcd-names.
+TEST_F(ASiteIsLostWithEtcd, AbsentSessionsAreToldIfTheLastMembersNamesArePutBack) {
+  begin();
+  Subscriber& sub = reader("desk", "a3");
+  sub.app().kill();
+  lose_them(/*keeps_names=*/true);
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
+}
+
+TEST_F(ASiteIsLostWithEtcd, ItsAbsentSessionsAreNotYetTold) {
+  begin();
+  Subscriber& sub = reader("desk", "a3");
+  sub.app().kill();
+  lose_them();
+  Subscriber& back = successor(sub);
+  pass(3s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(back.ending(), Code::data_lost));
+}
+
+}  // namespace
+}  // namespace weir::sim
