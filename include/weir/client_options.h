@@ -93,6 +93,7 @@ struct SessionOptions {
   std::size_t window_changes = 64 << 10;  ///< The most changes, and bytes of them, that may be unanswered.
   std::size_t window_bytes = 32 << 20;
 
+  /// An event counts as handled even if this is not set, so a named session's later processes do not get it.
   std::function<void(const Delivery&)> on_event;
   std::function<void(const ChangeAnswer&)> on_answer;  ///< Once for each change, in the order sent.
   std::function<void(const ConnectionStatus&)> on_status;

@@ -203,6 +203,28 @@ TEST_F(Finding, LeavesABrokerThatWasReplacedWithoutKnowingIt) {
   EXPECT_EQ(harness.heard("b"), (Lines{"open 1 p resuming", "publish 1 #1-1 resent"}));
 }
 
+TEST_F(Finding, KeepsAnOpenChannelThoughAnotherBrokerRefusesTheConnection) {
+  auto& feed = publisher();
+  open_at_a();
+  feed.publish(event.bytes());
+  pass(2100ms, {"a"});
+  ASSERT_TRUE(harness.connected("b"));
+  harness.say("b", wire::Ended{0, Code::quota_exceeded});
+  harness.say("a", wire::Answered{1, 1});
+  EXPECT_FALSE(feed.ended());
+  EXPECT_EQ(feed.unanswered(), 0u);
+}
+
+TEST_F(Finding, WaitsForRoomInItsQuotaAndKeepsNoIdleConnectionMeanwhile) {
+  SessionChannel& desk = session();
+  open_at_a();
+  harness.hang_up("a");
+  harness.say("b", welcome("b"), wire::Redirect{1, kLog, "a"});
+  harness.say("a", wire::Ended{0, Code::quota_exceeded});
+  EXPECT_FALSE(desk.ended());
+  EXPECT_FALSE(harness.connected("b"));
+}
+
 TEST_F(Finding, AsksNobodyElseWhileAnswersKeepComing) {
   auto& feed = publisher();
   open_at_a();

@@ -197,7 +197,10 @@ void Core::Parts::on_link_failed(Link& link, const Error& error, Loss how) {
   admin_requests.on_link_lost(link, error, how == Loss::timed_out);
   const std::map<wire::Channel, Channel*> orphans(link.channels.begin(), link.channels.end());
   for (const auto& [number, channel] : orphans) {
-    if (error.code == Code::unavailable) {
+    // A client that has been served waits for room, since its own lost connections may be what fills the quota.
+    const bool awaits_room = error.code == Code::quota_exceeded && channel->search.ever_opened;
+    const bool is_open_elsewhere = channel->search.open() && channel->search.current.link != &link;
+    if (error.code == Code::unavailable || awaits_room || (is_open_elsewhere && error.code == Code::protocol_error)) {
       finder.on_link_lost(*channel, link, error.message);
     } else {
       finder.forget(*channel, link);

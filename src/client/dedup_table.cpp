@@ -10,7 +10,7 @@ std::uint32_t DedupTable::add_row(const Key& key, Bytes publisher) {
     for (const Slot& slot : known)
       if (slot.size != 0) place(slot);
   }
-  place({key.head, key.tail, key.size, row});
+  place({key.head, key.tail, key.size, key.series, row});
   if (key.size > kLongestExact) {
     long_names_.resize(rows_);
     long_names_[row] = publisher;
@@ -20,7 +20,7 @@ std::uint32_t DedupTable::add_row(const Key& key, Bytes publisher) {
 }
 
 void DedupTable::place(const Slot& slot) {
-  std::size_t at = Key{slot.head, slot.tail, slot.size}.hash();
+  std::size_t at = Key{slot.head, slot.tail, slot.size, slot.series}.hash();
   while (slots_[at & mask_].size != 0) ++at;
   slots_[at & mask_] = slot;
 }

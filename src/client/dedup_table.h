@@ -6,11 +6,12 @@
 #include "base/buffer.h"
 #include "base/keyed_hash.h"
 #include "base/prefetch.h"
+#include "protocol/publication.h"
 
 namespace weir::client {
 
 /// The highest event number that each session has had from each publisher, by which duplicates are recognised. It has a
-/// row for each publisher and a column for each session. The Inbox owns it.
+/// row for each series of a publisher, and a column for each session. The Inbox owns it.
 ///
 /// Rows are found through a hand-written hash table, because a library's cannot prefetch a key.
 class DedupTable {
@@ -18,9 +19,9 @@ class DedupTable {
   /// A publisher's name in a fixed size. It is exact for names of up to 16 bytes, and a hash for longer ones.
   struct Key {
     std::uint64_t head, tail;
-    std::uint32_t size;
+    std::uint16_t size, series;
 
-    static Key of(Bytes name);
+    static Key of(Bytes name, std::uint64_t number);
     std::size_t hash() const { return keyed_hash(head, tail) >> 32; }
   };
 
@@ -29,7 +30,7 @@ class DedupTable {
   std::uint32_t row_of(const Key& key, Bytes publisher) {
     for (std::size_t at = key.hash();; ++at) {
       const Slot& slot = slots_[at & mask_];
-      if (slot.head == key.head && slot.tail == key.tail && slot.size == key.size &&
+      if (slot.head == key.head && slot.tail == key.tail && slot.size == key.size && slot.series == key.series &&
           (key.size <= kLongestExact || long_names_[slot.row] == publisher))
         return slot.row;
       if (slot.size == 0) return add_row(key, publisher);
@@ -58,7 +59,8 @@ class DedupTable {
 
   struct Slot {
     std::uint64_t head = 0, tail = 0;
-    std::uint32_t size = 0, row = 0;  ///< A size of zero marks a free slot, since no name is empty.
+    std::uint16_t size = 0, series = 0;  ///< A size of zero marks a free slot, since no name is empty.
+    std::uint32_t row = 0;
   };
 
   std::uint32_t add_row(const Key& key, Bytes publisher);
@@ -72,15 +74,16 @@ class DedupTable {
   std::vector<std::string> long_names_;  ///< By row, up to the last row that has a long name.
 };
 
-inline DedupTable::Key DedupTable::Key::of(Bytes name) {
+inline DedupTable::Key DedupTable::Key::of(Bytes name, std::uint64_t number) {
   const char *const first = name.data(), *const end = first + name.size();
-  const auto size = static_cast<std::uint32_t>(name.size());
-  if (size > kLongestExact) return {keyed_hash(name), 0, size};
-  if (size >= 8) return {load<std::uint64_t>(first), load<std::uint64_t>(end - 8), size};
-  if (size >= 4) return {load<std::uint32_t>(first), load<std::uint32_t>(end - 4), size};
+  const auto size = static_cast<std::uint16_t>(name.size());
+  const std::uint16_t series = wire::series_of(number);
+  if (size > kLongestExact) return {keyed_hash(name), 0, size, series};
+  if (size >= 8) return {load<std::uint64_t>(first), load<std::uint64_t>(end - 8), size, series};
+  if (size >= 4) return {load<std::uint32_t>(first), load<std::uint32_t>(end - 4), size, series};
   std::uint64_t head = 0;
   for (const char character : name) head = head << 8 | static_cast<std::uint8_t>(character);
-  return {head, 0, size};
+  return {head, 0, size, series};
 }
 
 }  // namespace weir::client

@@ -82,7 +82,8 @@ void Driver::read(Connection& connection) {
   const Socket::Received received = connection.socket.receive(reactor_.input());
   if (received.closed) return fail(connection);
   if (received.more) reactor_.report_again(connection.socket.fd());
-  has_trusted_ |= !received.bytes.empty();
+  connection.has_plaintext |= !received.bytes.empty();
+  has_trusted_ |= connection.has_plaintext;
   const Bytes rest = pass_frames(connection, complete_partial(connection, received.bytes));
   connection.partial.append(rest);
   trim(connection.partial);
@@ -190,7 +191,10 @@ Buffer& Driver::output(ConnectionId id) {
 
 std::size_t Driver::partial_bytes(ConnectionId id) const {
   const Connection* connection = find(id);
-  return connection ? connection->partial.size() : 0;
+  if (!connection) return 0;
+  // On a slow link one TLS record may take longer than a broker may be silent.
+  const tls::Stream* tls = connection->has_plaintext ? connection->socket.tls() : nullptr;
+  return connection->partial.size() + (tls ? tls->unfinished_bytes() : 0);
 }
 
 std::size_t Driver::backlog(ConnectionId id) const {

@@ -43,6 +43,7 @@ class Driver final : public Reactor::Actor, private Network {
     Socket socket;
     std::uint32_t watched = 0;
     bool paused = false, closed = false;
+    bool has_plaintext = false;  ///< Whether anything has come after the handshake.
     Buffer output;
     Buffer partial;  ///< The part of a frame that has arrived so far.
   };

@@ -103,16 +103,18 @@ bool Inbox::deliver(Link& link, Bytes body) {
   wire::DeltaDecoder decoder = batch.decoder;
   std::uint32_t recipients = 0, ids = 0;
   for (batch.event_count = 0; batch.event_count < Batch::kMostEvents && !in.empty(); ++batch.event_count) {
+    const std::uint16_t last_series = wire::series_of(decoder.number);
     if (!decoder.read_next(in)) return false;
+    const bool has_new_row = decoder.has_new_publisher || wire::series_of(decoder.number) != last_series;
     Batch::Event& event = batch.events[batch.event_count];
-    event.publisher = decoder.has_new_publisher ? decoder.publisher.data() : nullptr;
+    event.publisher = has_new_row ? decoder.publisher.data() : nullptr;
     event.shape = decoder.has_new_shape ? decoder.shape.data() : nullptr;
     event.shape_bytes = decoder.shape.size();
     event.values = decoder.values.data();
     event.values_bytes = decoder.values.size();
     event.number = decoder.number;
     if (event.publisher) {
-      event.key = DedupTable::Key::of(decoder.publisher);
+      event.key = DedupTable::Key::of(decoder.publisher, decoder.number);
       dedup_table_.prefetch_row(event.key);
     }
 

@@ -11,6 +11,7 @@ constexpr Duration kIdleTimeout = 1s;
 constexpr Duration kWelcomeOverdueAfter = 500ms, kWelcomeTimeout = 8 * kLongestRoundTrip;
 /// A proxied link takes seconds to make again, so it is kept for longer.
 constexpr Duration kProxiedIdleTimeout = 5s;
+constexpr Duration kSparingAfterRefusal = 2s;
 /// How often the direct path is tried while a proxied link is in use, and how long it must then last.
 constexpr Duration kBetweenDirectTrials = 3s, kSteadyAfter = 3s;
 constexpr std::size_t kMostTrials = 3;  ///< For one address at a time.
@@ -132,6 +133,8 @@ void Links::note_failure(const Link& link, std::string_view reason, bool was_ref
   if (!link.via.empty()) {
     proxy_policy_.note_failure(link.address, link.via, reason);
   } else if (was_refused) {
+    // The tenant's quota may be full, and a connection that is kept only to ask the way would then keep this one out.
+    keeps_no_idle_links_until_ = now + kSparingAfterRefusal;
     proxy_policy_.note_answer(link.address);
   }
 }
@@ -237,8 +240,9 @@ Instant Links::end_turn(Instant now) {
     const bool is_live_trial = link.is_trial && !paused_;
     const bool used = !link.channels.empty() || link.admin_requests > 0 || is_live_trial;
     link.unused_since = used ? kNever : std::min(link.unused_since, now);
+    const Duration direct_timeout = now < keeps_no_idle_links_until_ ? Duration{} : kIdleTimeout;
     const Instant close_at =
-        used ? kNever : link.unused_since + (link.via.empty() ? kIdleTimeout : kProxiedIdleTimeout);
+        used ? kNever : link.unused_since + (link.via.empty() ? direct_timeout : kProxiedIdleTimeout);
     if (now >= close_at) {
       remove(link);
     } else {

@@ -156,6 +156,7 @@ class Links {
   Network& network_;
   AddressBook& book_;
   List links_;
+  Instant keeps_no_idle_links_until_;
   bool paused_ = false;
   bool may_have_trials_ = false;  ///< False if every link is direct and in use, which lets a turn skip review_trials().
   std::string credential_;

@@ -149,6 +149,25 @@ TEST_F(Subscribing, DropsDuplicatesSeparatelyForEachSessionAndPublisher) {
   EXPECT_EQ(told(), (Lines{"s gets p:5 for 1,2", "t gets p:5 for 3", "s gets q:4 for 1", "s gets p:6 for 2"}));
 }
 
+/// The publisher was made again while its first stream was away, and that stream's backlog comes last.
+TEST_F(Subscribing, TakesNoEventForADuplicateOfOneInAnotherSeries) {
+  constexpr std::uint64_t kLater = (1ull << 48) + 1;
+  session("s");
+  open_at_a(1);
+  Buffer frame;  // It names the publisher only once.
+  const std::size_t start = wire::begin_frame(frame, wire::ClientType::deliveries);
+  wire::DeltaEncoder encoder;
+  for (const std::uint64_t number : std::initializer_list<std::uint64_t>{1, kLater, 1, 2, kLater}) {
+    const wire::Publication next{"p", number, event.bytes()};
+    frame.commit_to(encoder.write(frame.room(wire::DeltaEncoder::most_bytes(next)), next, {1, 1}));
+    encode(frame, Recipient{1, {1}});
+    frame.append_varint(0);
+  }
+  wire::end_frame(frame, start, wire::ClientType::deliveries);
+  harness.feed("a", frame.view());
+  EXPECT_EQ(told(), (Lines{"s gets p:1 for 1", "s gets p:281474976710657 for 1", "s gets p:2 for 1"}));
+}
+
 TEST_F(Subscribing, DropsExactlyTheDuplicatesHoweverFarSessionsLag) {
   constexpr wire::Channel kSessions = 20;
   for (wire::Channel channel = 1; channel <= kSessions; ++channel) session(std::to_string(channel));

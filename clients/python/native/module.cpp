@@ -189,10 +189,15 @@ class SessionChannel : public Channel {
 py::object delete_session(Servers servers, std::string credential, std::string ca, std::string name, double seconds) {
   const auto timeout = std::chrono::duration_cast<Timeout>(std::chrono::duration<double>(std::min(seconds, 1e9)));
   Error outcome;
-  {
-    const py::gil_scoped_release others_may_run;
+  // An interpreter that is exiting ends a daemon thread as it takes the lock back. In a destructor, such as that of
+  // py::gil_scoped_release, that would abort the process.
+  PyThreadState* const thread = PyEval_SaveThread();
+  try {
     outcome = Client({servers, credential, ca}).delete_session(name, timeout);
+  } catch (const std::exception& failure) {
+    outcome = {Code::io_error, failure.what()};
   }
+  PyEval_RestoreThread(thread);
   return object_of(outcome);
 }
 

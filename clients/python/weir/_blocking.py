@@ -55,13 +55,14 @@ class Publisher(PublisherChannel):
         self._refusals.raise_first(count, untold)
 
     def close(self, *, timeout: float | None = None) -> None:
-        """Flushes, and then disconnects even if that raised."""
+        """Flushes, and then disconnects even if that raised. If that left an outcome untold, a later call raises too."""
+        self._check_no_close_was_cut_short()
         self._is_closing = True
         try:
             if self._held:
                 self.flush(timeout=timeout)
         finally:
-            self.abandon()
+            self._finish_closing()
 
     def __enter__(self) -> Self:
         return self
@@ -105,7 +106,7 @@ class Session(SessionChannel):
         self._begin_closing(erase)
         try:
             while self._ending is None:
-                event = _wait(self, self._peek_event, deadline)
+                event = _wait(self, self._peek_event_while_closing, deadline)
                 if handle:
                     self._give(handle, event, deadline)
                 elif erase:
@@ -113,11 +114,13 @@ class Session(SessionChannel):
                 else:
                     self._check_changes_are_answered()
                     break
-        except Ended as ending:
-            if ending.code != "closed" or self._ending is None:  # Otherwise it is the handler's.
+        except BaseException as error:
+            self._was_close_cut_short = self._ending is None  # Then even an Ended is the handler's.
+            if self._was_close_cut_short or not isinstance(error, Ended) or error.code != "closed":
                 raise
         finally:
             self.abandon()
+        self._raise_refusal_while_closing()
 
     def _await_item(self, deadline: float | None) -> Event | Answer:
         return cast("Event | Answer", _wait(self, self._peek, deadline))

@@ -37,6 +37,7 @@ class Channel(Generic[Native]):
         self._held: Native | None = native
         self._ending: tuple[str, str] | None = None
         self._is_closing = False
+        self._was_close_cut_short = False
         self._position = (0, 0)  # How many notifications have been handled, and how many of those were answers.
         self._final_requests = 0
         self.name: str = native.name()
@@ -67,6 +68,10 @@ class Channel(Generic[Native]):
     def _check_open(self) -> None:
         if self._is_closing:
             raise Ended("closed", "it is closed")
+
+    def _check_no_close_was_cut_short(self) -> None:
+        if self._was_close_cut_short:
+            raise Ended("unavailable", "an earlier close was cut short, and gave up what was on its way")
 
     def _note(self, notification: tuple[Any, ...]) -> None:
         if notification[0] == "ended":
@@ -138,6 +143,10 @@ class PublisherChannel(Channel[_native.Publisher]):
             raise Ended(*self._ending)
         return False
 
+    def _finish_closing(self) -> None:
+        self._was_close_cut_short |= self._held is not None and (self._unanswered > 0 or bool(self._refusals.untold))
+        self.abandon()
+
     def _outcome(self, receipt: Receipt) -> str:
         if receipt.error is not None:
             self._refusals.raise_one(receipt.error)
@@ -154,6 +163,7 @@ class SessionChannel(Channel[_native.Session]):
         super().__init__(_native.Session(*connection_args(cluster), name))
         self._is_durable = bool(name)
         self._has_dropped_a_change = False
+        self._refusal_while_closing: Refused | None = None
         self._peeked_at = self._position
 
     def subscribe(self, id: int, filter: str) -> None:
@@ -208,6 +218,13 @@ class SessionChannel(Channel[_native.Session]):
             self._take_answer(item)
         return item
 
+    def _peek_event_while_closing(self) -> Event | None:
+        """The changes behind one that is refused must still be made, so the refusal is kept for the end."""
+        while isinstance(item := self._peek(), Answer):
+            self._refusal_while_closing = self._refusal_while_closing or item.error
+            self._take(item)
+        return item
+
     def _take(self, item: Item) -> Item:
         """Moves past what `_peek` returned. The result must go straight to the application, with no call in between.
 
@@ -239,9 +256,15 @@ class SessionChannel(Channel[_native.Session]):
             raise Ended("unavailable", "a change may not have been made, since events before it were unread: flush first")
 
     def _begin_closing(self, erase: bool) -> None:
+        self._check_no_close_was_cut_short()
         self._is_closing = True
         if self._ending is None and self._held:
             if erase:
                 self._held.erase()
             else:
                 self._held.close()
+
+    def _raise_refusal_while_closing(self) -> None:
+        refusal, self._refusal_while_closing = self._refusal_while_closing, None
+        if refusal:
+            raise refusal

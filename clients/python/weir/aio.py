@@ -1,6 +1,7 @@
 """Publishers and sessions for asyncio, with the same meaning as those in `weir`.
 
-For a timeout use `asyncio.timeout`: a call that is cancelled while it waits loses nothing.
+For a timeout use `asyncio.timeout`: a call that is cancelled while it waits loses nothing. The exception is
+`close`, which disconnects however it ends.
 """
 
 import asyncio
@@ -93,11 +94,12 @@ class Publisher(PublisherChannel):
     async def close(self) -> None:
         try:
             async with self._turn():
+                self._check_no_close_was_cut_short()  # Perhaps while this one waited for its turn.
                 self._is_closing = True
             if self._held:
                 await self.flush()
         finally:
-            self.abandon()
+            self._finish_closing()
 
     def abandon(self) -> None:
         self._waiters.wake_all()
@@ -159,7 +161,7 @@ class Session(SessionChannel):
         self._begin_closing(erase)
         try:
             while self._ending is None:
-                event = await self._waiters.until(self, self._peek_event)
+                event = await self._waiters.until(self, self._peek_event_while_closing)
                 if handle:
                     await self._give(handle, event)
                 elif erase:
@@ -167,11 +169,13 @@ class Session(SessionChannel):
                 else:
                     self._check_changes_are_answered()
                     break
-        except Ended as ending:
-            if ending.code != "closed" or self._ending is None:  # Otherwise it is the handler's.
+        except BaseException as error:
+            self._was_close_cut_short = self._ending is None  # Then even an Ended is the handler's.
+            if self._was_close_cut_short or not isinstance(error, Ended) or error.code != "closed":
                 raise
         finally:
             self.abandon()
+        self._raise_refusal_while_closing()
 
     def __aiter__(self) -> Self:
         return self

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import weir
 import weir.aio
-from harness import PATIENCE, WeirTest
+from harness import PATIENCE, WeirTest, wait_until
 from secure_harness import SecureTest
 
 PACKAGE = Path(__file__).resolve().parents[3] / "clients" / "python"
@@ -228,6 +228,79 @@ class OneCluster(WeirTest):
         self.assertRaisesRegex(weir.Ended, "^unavailable", asyncio.run, asyncio.wait_for(scenario(), PATIENCE))
         with weir.Session(self.server, "hasty") as session:
             self.assertEqual(numbers(session, 1), [1])
+
+    def check_that_close_makes_the_changes_behind_a_refused_one(self):
+        def fill(session):
+            session.subscribe(1, "(")
+            for id in range(2, 2002):
+                session.subscribe(id, "FALSE")
+            return session
+
+        async def close_async():
+            await fill(weir.aio.Session(self.server, "refused-aio")).close(self.fail)
+
+        self.assertRaises(weir.Refused, fill(weir.Session(self.server, "refused")).close, self.fail, timeout=PATIENCE)
+        self.assertRaises(weir.Refused, asyncio.run, asyncio.wait_for(close_async(), PATIENCE))
+        for name in "refused", "refused-aio":
+            with weir.Session(self.server, name) as session:
+                session.unsubscribe(2001)
+                session.flush(self.fail, timeout=PATIENCE)
+
+    def check_that_a_close_after_one_that_timed_out_is_no_success(self):
+        nowhere = "127.0.0.1:1"
+        publisher, session = weir.Publisher(nowhere), weir.Session(nowhere, "unreached")
+        publisher.publish({"n": 1})
+        session.subscribe(1, "FALSE")
+        for channel in publisher, session:
+            self.assertRaises(TimeoutError, channel.close, timeout=0.01)
+            self.assertRaisesRegex(weir.Ended, "^unavailable", channel.close)
+
+    def check_that_a_close_which_waited_behind_a_cancelled_one_is_no_success(self):
+        async def close_twice():
+            publisher = weir.aio.Publisher("127.0.0.1:1")
+
+            async def fill():
+                with suppress(weir.Ended):
+                    while True:
+                        await publisher.publish({"n": 1}, bytes(500_000))
+
+            filling, first, second = map(asyncio.create_task, (fill(), publisher.close(), publisher.close()))
+            await asyncio.sleep(0)  # Each task runs until it has to wait.
+            first.cancel()
+            await filling
+            await second
+
+        self.assertRaisesRegex(weir.Ended, "^unavailable", asyncio.run, asyncio.wait_for(close_twice(), PATIENCE))
+
+    def check_that_a_close_which_is_cancelled_as_the_last_answer_comes_hides_no_refusal(self):
+        async def close_twice():
+            publisher = weir.aio.Publisher(self.server, advertisement="size < 5")
+            receipt = await publisher.publish({"size": 9})
+            first = asyncio.create_task(publisher.close())
+            await asyncio.sleep(0)
+            wait_until(lambda: publisher._is_answered(receipt), "the answer")  # As another task may, before `first` runs again.
+            first.cancel()
+            with suppress(asyncio.CancelledError):
+                await first
+            await publisher.close()
+
+        self.assertRaises(weir.WeirError, asyncio.run, close_twice())
+
+    def check_that_a_daemon_thread_that_is_deleting_lets_the_process_exit(self):
+        program = """if True:
+            import contextlib, sys, threading, time, types, weir
+            def delete(weir=weir, suppress=contextlib.suppress):
+                while True:
+                    with suppress(weir.WeirError):
+                        weir.delete_session("127.0.0.1:1", "s", timeout=0.01)
+            class SlowToGo:
+                def __del__(self, sleep=time.sleep):
+                    sleep(0.3)
+            sys.modules["slow"] = types.ModuleType("slow")
+            sys.modules["slow"].it = SlowToGo()
+            threading.Thread(target=delete, daemon=True).start()
+            time.sleep(0.1)"""
+        self.assertEqual(subprocess.run([sys.executable, "-c", program], timeout=PATIENCE).returncode, 0)
 
     def check_that_close_does_not_take_its_handlers_error_for_success(self):
         def handle(event):
