@@ -6,8 +6,11 @@ namespace {
 constexpr std::size_t kMostCheckpoints = 1024;
 }  // namespace
 
-void AckTracker::on_forwarded(const std::string& message_id) {
-  if (mode_ == AckMode::automatic) return;
+void AckTracker::on_forwarded(const std::string& message_id, std::uint64_t bytes_written) {
+  if (mode_ == AckMode::automatic) {
+    last_automatic_end_ = bytes_written;
+    return consumed_.add(message_id);
+  }
   window_.push_back(message_id);
   unacknowledged_.emplace(window_.back(), finished_ + window_.size() - 1);
 }

@@ -21,7 +21,7 @@ class AckTracker {
  public:
   explicit AckTracker(AckMode mode) : mode_(mode) {}
 
-  void on_forwarded(const std::string& message_id);
+  void on_forwarded(const std::string& message_id, std::uint64_t bytes_written);
   /// An event was not passed on, so no checkpoint from now on may be confirmed.
   void on_dropped() { has_dropped_ = true; }
   /// No more ACKs will come, so the outstanding messages are forgotten as if they had been dropped.
@@ -33,7 +33,10 @@ class AckTracker {
   /// Returns the latest checkpoint that has become safe to confirm since the last call.
   std::optional<Checkpoint> take_safe(std::uint64_t bytes_delivered);
 
-  /// How far the messages of this connection have been acknowledged without a gap.
+  /// Whether every message that needs no ACK has reached the client's machine.
+  bool has_all_arrived(std::uint64_t bytes_delivered) const { return last_automatic_end_ <= bytes_delivered; }
+  /// How far the messages of this connection have been acknowledged without a gap. Those that need no ACK count as soon
+  /// as they are forwarded, so for them it is true only if has_all_arrived().
   const Bookmark& consumed() const { return consumed_; }
 
   AckMode mode() const { return mode_; }
@@ -60,6 +63,7 @@ class AckTracker {
   std::unordered_map<Bytes, std::uint64_t, KeyedHash>
       unacknowledged_;  ///< Ids in the window, and their places in the order.
   std::deque<PendingCheckpoint> checkpoints_;
+  std::uint64_t last_automatic_end_ = 0;  ///< Where in the output the last message that needs no ACK ends.
   Bookmark consumed_;
 };
 

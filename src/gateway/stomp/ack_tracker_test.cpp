@@ -8,10 +8,10 @@ namespace {
 /// Messages a, b and c, with checkpoint 1 after a and checkpoint 2 after c.
 AckTracker three_messages(AckMode mode) {
   AckTracker acks(mode);
-  acks.on_forwarded("a");
+  acks.on_forwarded("a", 0);
   acks.on_checkpoint(Checkpoint{1}, 100);
-  acks.on_forwarded("b");
-  acks.on_forwarded("c");
+  acks.on_forwarded("b", 0);
+  acks.on_forwarded("c", 0);
   acks.on_checkpoint(Checkpoint{2}, 300);
   return acks;
 }

@@ -7,6 +7,7 @@
 
 #include "gateway/stomp/frame.h"
 #include "protocol/client_messages.h"
+#include "protocol/publication.h"
 
 namespace weir::stomp {
 namespace {
@@ -22,7 +23,7 @@ std::vector<typename Marks::const_iterator> newest_first(const Marks& marks) {
 }
 }  // namespace
 
-/// The encoding is a line for each publisher, with the id of its message. The most recent is last.
+/// The encoding is a line for each mark, with the id of its message. The most recent is last.
 Bookmark Bookmark::decode(Bytes encoded) {
   Bookmark bookmark;
   for (std::size_t end = 0; (end = encoded.find('\n')) != Bytes::npos; encoded.remove_prefix(end + 1))
@@ -36,7 +37,7 @@ std::string Bookmark::encode_with(const Bookmark& earlier) const {
     if (!marks_.contains(mark->first)) marks.push_back(mark);
   std::string encoded;
   for (const auto mark : marks) {
-    const std::string line = fmt::format("{}:{}\n", mark->first, mark->second.number);
+    const std::string line = fmt::format("{}:{}\n", std::get<std::string>(mark->first), mark->second.number);
     if (encoded.size() + line.size() > wire::kMaxBookmarkBytes) break;
     encoded.insert(0, line);
   }
@@ -48,22 +49,24 @@ void Bookmark::add(Bytes message_id) {
   const auto number = colon == Bytes::npos ? std::nullopt : read_count(message_id.substr(colon + 1));
   if (!number) return;
   const Bytes publisher = message_id.substr(0, colon);
-  auto found = marks_.find(publisher);
+  const std::pair key(std::string(publisher), wire::series_of(*number));
+  auto found = marks_.find(key);
   if (found == marks_.end()) {
-    found = marks_.emplace(publisher, Mark{}).first;
+    found = marks_.emplace(key, Mark{}).first;
     name_bytes_ += publisher.size();
   }
   found->second = {*number, ++last_added_};
   if (bytes() <= kMostBytes) return;
   const auto sorted = newest_first(marks_);
   for (std::size_t index = sorted.size() / 2; index < sorted.size(); ++index) {
-    name_bytes_ -= sorted[index]->first.size();
+    name_bytes_ -= std::get<std::string>(sorted[index]->first).size();
     marks_.erase(sorted[index]);
   }
 }
 
 bool Bookmark::covers(Bytes publisher, std::uint64_t number) const {
-  const auto found = marks_.find(publisher);
+  if (marks_.empty()) return false;
+  const auto found = marks_.find({std::string(publisher), wire::series_of(number)});
   return found != marks_.end() && number <= found->second.number;
 }
 

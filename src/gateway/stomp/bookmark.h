@@ -3,13 +3,15 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <utility>
 
 #include "base/buffer.h"
 
 namespace weir::stomp {
 
-/// The number of the last event that a durable subscription's client has consumed from each publisher. Brokers store
-/// progress only at checkpoints, so this is what lets a later connection resume between two of them (see wire::Close).
+/// The number of the last event that a durable subscription's client has consumed from each series of each publisher.
+/// Brokers store progress only at checkpoints, so this is what lets a later connection resume between two of them (see
+/// wire::Close).
 ///
 /// It has room only for the publishers that were heard from most recently. Forgetting one can cause repeats, but no
 /// loss.
@@ -17,7 +19,7 @@ class Bookmark {
  public:
   /// Whatever is malformed is left out.
   static Bookmark decode(Bytes encoded);
-  /// Encodes this, and then as much as fits of what `earlier` says about other publishers.
+  /// Encodes this, and then as much as fits of what `earlier` says about other publishers and series.
   std::string encode_with(const Bookmark& earlier) const;
 
   /// The client has consumed the message PUBLISHER:NUMBER, and all that it was sent before it.
@@ -34,7 +36,7 @@ class Bookmark {
     std::uint64_t added = 0;  ///< It is higher for a more recent one.
   };
 
-  std::map<std::string, Mark, std::less<>> marks_;
+  std::map<std::pair<std::string, std::uint16_t>, Mark> marks_;  ///< By publisher and series.
   std::uint64_t last_added_ = 0;
   std::size_t name_bytes_ = 0;
 };

@@ -19,6 +19,22 @@ TEST(Bookmark, CoversWhatThisAndEarlierConnectionsConsumedAndNoMore) {
   EXPECT_FALSE(both.covers("stomp:a", 8) || both.covers("b", 281474976710658) || both.covers("stomp", 1));
 }
 
+TEST(Bookmark, DoesNotCoverAnEarlierSeries) {
+  Bookmark bookmark;
+  bookmark.add("feed:281474976710657");
+  EXPECT_FALSE(bookmark.covers("feed", 1));
+}
+
+TEST(Bookmark, CoversEachSeriesOfAPublisher) {
+  Bookmark earlier, latest;
+  earlier.add("feed:5");
+  latest.add("feed:562949953421313");
+  latest.add("feed:281474976710657");
+  const Bookmark all = Bookmark::decode(latest.encode_with(earlier));
+  for (const std::uint64_t number : {5ull, 281474976710657ull, 562949953421313ull})
+    EXPECT_TRUE(all.covers("feed", number) && !all.covers("feed", number + 1)) << number;
+}
+
 TEST(Bookmark, KeepsTheMostRecentPublishersIfAllDoNotFit) {
   Bookmark bookmark;
   for (int publisher = 0; publisher < 20'000; ++publisher) bookmark.add(fmt::format("publisher-{}:1", publisher));

@@ -184,6 +184,16 @@ TEST_F(Stomp, OnlyAcksShowWhetherAMessageThatReachedTheClientsMachineWasRead) {
   }
 }
 
+/// This shows a known issue, so its check is expected to fail. Only the client's machine has the message.
+TEST_F(Stomp, WithoutAcksAMessageIsStillConfirmedThoughTheClientMayNeverReadIt) {
+  Caller caller(gateway);
+  const auto session = caller.subscribe("1", "s", "auto");
+  caller.deliver(session, 1);
+  caller.say(session, wire::Checkpoint{7});
+  caller.read();
+  EXPECTED_TO_FAIL(EXPECT_THAT(caller.heard(session), IsEmpty()));
+}
+
 TEST_F(Stomp, AMessageIsConfirmedOnlyOnceTheClientsMachineHasIt) {
   Caller caller(gateway);
   const auto session = caller.subscribe("1", "s");
@@ -279,6 +289,90 @@ TEST_F(Stomp, MessagesThatWereAcknowledgedBetweenTwoCheckpointsDoNotComeAgain) {
     caller.say(1, wire::Ended{1, Code::closed});
     EXPECT_EQ(caller.read(), Lines{"RECEIPT bye"});
   }
+}
+
+TEST_F(Stomp, MessagesThatNeedNoAckAreBookmarkedOnceTheyHaveReachedAClientThatIsStillThere) {
+  for (const bool hangs_up : {false, true}) {
+    Caller caller(gateway);
+    caller.send("SUBSCRIBE\nid:1\ndestination:*\nactivemq.subscriptionName:s");
+    caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+    caller.say(1, wire::Answered{1, 1});
+    caller.deliver(1, 1);
+    caller.send("UNSUBSCRIBE\nid:1");
+    caller.deliver(1, 2);
+    caller.send("DISCONNECT\nreceipt:bye");
+    caller.pass(1s);
+    ASSERT_EQ(caller.take_output(), (Lines{"CONNECTED ", "MESSAGE p:1"}));
+    ASSERT_EQ(caller.bookmark_left(1), "");
+    if (hangs_up) {
+      caller.protocol.transport().abort_output();
+      caller.turn();
+      caller.pass(1s);
+      EXPECT_TRUE(caller.protocol.is_over());  // It would still be waiting, had it left a bookmark.
+      continue;
+    }
+    caller.read();
+    caller.pass(1s);
+    ASSERT_THAT(caller.read(), IsEmpty());
+    EXPECT_EQ(caller.bookmark_left(1), "p:1\n");
+    caller.say(1, wire::Ended{1, Code::closed});
+    EXPECT_EQ(caller.read(), Lines{"RECEIPT bye"});
+  }
+}
+
+TEST_F(Stomp, ASendWaitsForADurableSubscribeThatTheClientHasAlreadyLeft) {
+  Caller caller(gateway);
+  caller.send("SUBSCRIBE\nid:1\ndestination:*\nactivemq.subscriptionName:s");
+  caller.send("UNSUBSCRIBE\nid:1");
+  caller.send("SEND\ndestination:d");
+  caller.say(0, wire::Opened{1, kLog});
+  EXPECT_THAT(caller.heard(0), Not(Contains(StartsWith("publish"))));
+  caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{1, kLog});
+  caller.say(1, wire::Answered{1, 1});
+  EXPECT_THAT(caller.heard(0), Contains(StartsWith("publish")));
+}
+
+TEST_F(Stomp, ASendDoesNotWaitForTheClientToReadASubscriptionThatItHasLeft) {
+  Caller caller(gateway);
+  caller.send("SUBSCRIBE\nid:1\ndestination:*\nactivemq.subscriptionName:s");
+  caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+  caller.deliver(1, 1);
+  caller.send("UNSUBSCRIBE\nid:1");
+  caller.send("SEND\ndestination:d");
+  caller.deliver(1, 2);  // It is dropped, so the SUBSCRIBE behind it can never take effect.
+  caller.say(0, wire::Opened{1, kLog});
+  EXPECT_THAT(caller.heard(0), Contains(StartsWith("publish")));
+  caller.read();
+  caller.pass(1s);
+  EXPECT_EQ(caller.bookmark_left(1), "p:1\n");
+}
+
+TEST_F(Stomp, ASendStillWaitsForTheClientToReadABacklogThatWasAllSent) {
+  Caller caller(gateway);
+  caller.send("SUBSCRIBE\nid:1\ndestination:*\nactivemq.subscriptionName:s");
+  caller.say(1, wire::Welcome{"a1", 0, 100'000'000}, wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true});
+  caller.deliver(1, 1);
+  caller.say(1, wire::Checkpoint{7});  // The SUBSCRIBE takes effect once this is confirmed.
+  caller.send("UNSUBSCRIBE\nid:1");
+  caller.send("SEND\ndestination:d");
+  caller.say(0, wire::Opened{1, kLog});
+  caller.pass(50ms);
+  Lines heard = caller.heard(0);
+  EXPECTED_TO_FAIL(EXPECT_THAT(heard, Contains(StartsWith("publish"))));
+
+  caller.read();
+  EXPECT_THAT(caller.heard(1), Contains("confirm 7"));
+  caller.say(1, wire::Answered{1, 1});
+  std::ranges::copy(caller.heard(0), std::back_inserter(heard));
+  EXPECT_THAT(heard, Contains(StartsWith("publish")));
+}
+
+TEST_F(Stomp, AnEventWithoutADestinationIsNeverGivenOneThatItDoesNotMatch) {
+  Caller caller(gateway);
+  const auto session = caller.subscribe("1");
+  caller.send("SUBSCRIBE\nid:1\ndestination:/topic/orders\nreplace:true");
+  caller.deliver(session, 1);
+  EXPECT_THAT(std::string(caller.protocol.transport().output().view()), testing::HasSubstr("destination:/topic/>\n"));
 }
 
 /// While the tenant's buffers are full the broker's answer is not read, so that must not be what frees them.
@@ -649,6 +743,16 @@ TEST_F(Stomp, TheSendsOfAClientThatHasHungUpOutlastAnOutage) {
   caller.say(0, wire::Answered{1, 1});
   EXPECT_TRUE(caller.protocol.is_over());
   EXPECT_EQ(gateway.sends_given_up, 0u);
+}
+
+/// This shows a known issue, so its check is expected to fail. A connection counts against its tenant until it is over.
+TEST_F(Stomp, AConnectionWithUnsavedSendsStillKeepsItsPlaceThroughAnOutage) {
+  Caller caller(gateway);
+  caller.send("SEND\ndestination:d");
+  caller.protocol.transport().on_hung_up();
+  caller.turn();
+  for (int wait = 0; wait < 4; ++wait) caller.pass(kCloseTimeout);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(caller.protocol.is_over()));
 }
 
 TEST_F(Stomp, SendsAreStillSavedAfterADisconnectHasTimedOut) {

@@ -58,7 +58,7 @@ struct Pattern {
 
 /// Returns an empty condition for a wildcard that matches every event, even one without a destination.
 Result<std::string> condition_on(Bytes destination) {
-  if (destination == "*" || destination == ">" || destination == "/topic/>") return std::string();
+  if (matches_every_event(destination)) return std::string();
   const Pattern pattern(destination);
   if (!pattern.has_star && !pattern.has_tail && !pattern.has_inner_tail)
     return fmt::format("{} = {}", kDestination, quoted(destination));
@@ -77,6 +77,10 @@ Result<std::string> condition_on(Bytes destination) {
 }
 
 }  // namespace
+
+bool matches_every_event(Bytes destination) {
+  return destination == "*" || destination == ">" || destination == kEveryTopic;
+}
 
 Error check_destination(Bytes destination) {
   if (destination.empty()) return {Code::invalid_request, "the frame needs a destination header"};

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "gateway/stomp/attributes.h"
 #include "gateway/stomp/limits.h"
+#include "gateway/stomp/selector.h"
 
 namespace weir::stomp {
 namespace {
@@ -111,17 +112,28 @@ std::size_t SessionAdapter::buffered_bytes() const {
 bool SessionAdapter::awaits_reader() const {
   if (client_.transport.is_closed()) return false;
   if (acks_.mode() == AckMode::automatic && acks_.is_holding_back()) return true;
-  return is_detaching_ && !queue_.empty();
+  return (is_detaching_ && !queue_.empty()) || awaits_reader_for_bookmark();
+}
+
+bool SessionAdapter::awaits_reader_for_bookmark() const {
+  return is_detaching_ && !is_erasing_ && !has_left_bookmark_ && is_stuck() && !client_.failure() &&
+         !client_.transport.is_closed() && !acks_.has_all_arrived(client_.transport.delivered());
 }
 
 bool SessionAdapter::is_stuck() const {
   return is_durable() && (acks_.is_incomplete() || (client_.transport.is_closed() && acks_.is_holding_back()));
 }
 
+bool SessionAdapter::is_changing() const {
+  // One that is stuck will make no more changes. If it is detaching it normally ends at once, but not while it waits
+  // for a reader, who may never read again.
+  return !changes_.empty() && (is_detaching_ ? !awaits_reader_for_bookmark() : !is_stuck());
+}
+
 FrameNumber SessionAdapter::first_unanswered() const {
   // One that is detaching waits for no ACKs.
-  if (is_changing() || (is_detaching_ && !changes_.empty())) return changes_.front().receipt.frame;
-  return last_receipt_.frame;
+  const bool is_change_due = !changes_.empty() && (is_detaching_ || !is_stuck());
+  return is_change_due ? changes_.front().receipt.frame : last_receipt_.frame;
 }
 
 bool SessionAdapter::can_forward() const {
@@ -139,7 +151,8 @@ Instant SessionAdapter::advance(Instant now) {
       client_.kept_bytes, native_client_->dedup_table_bytes() + acks_.consumed().bytes() + consumed_earlier_.bytes());
 
   // A clean close needs everything confirmed. Failing that, the rest comes again next time.
-  if (is_durable() && is_detaching_ && !is_erasing_ && !has_left_bookmark_ && is_stuck())
+  if (is_durable() && is_detaching_ && !is_erasing_ && !has_left_bookmark_ && is_stuck() &&
+      !awaits_reader_for_bookmark())
     abandon_at_ = std::min(abandon_at_, now + kConfirmationGrace);
   if (now >= abandon_at_) close_unconfirmed();
   return abandon_at_;
@@ -149,7 +162,9 @@ Instant SessionAdapter::advance(Instant now) {
 /// bookmark lets the next connection skip those. If there is nothing new to say, the session is simply dropped.
 void SessionAdapter::close_unconfirmed() {
   abandon_at_ = kNever;
-  if (acks_.consumed().empty() || !session_->takes_bookmark()) return on_ended({{Code::closed}});
+  // A client whose connection has failed may have thrown away the messages that need no ACK.
+  const bool may_be_unread = acks_.mode() == AckMode::automatic && (client_.failure() || client_.transport.is_closed());
+  if (may_be_unread || acks_.consumed().empty() || !session_->takes_bookmark()) return on_ended({{Code::closed}});
   has_left_bookmark_ = true;
   acks_.give_up();  // The broker's answer is not read for as long as such memory fills the tenant's buffers.
   session().close_at(acks_.consumed().encode_with(consumed_earlier_));
@@ -234,12 +249,14 @@ void SessionAdapter::forward(const DeliveryQueue::Copy& copy) {
   const auto ack = [&] { return message_id_ + subscription.ack_mark + ' ' + subscription.id; };
   header("message-id", subscription.has_own_message_ids ? ack() : message_id_);
   if (subscription.ack != AckMode::automatic) header("ack", ack());
-  if (!event.find(kDestination)) header(kDestination, subscription.destination);
+  // Such an event may be owed under an earlier destination, and does not match the one that is about to replace it.
+  if (!event.find(kDestination))
+    header(kDestination, matches_every_event(subscription.destination) ? subscription.destination : kEveryTopic);
   header("content-length", std::to_string(payload.size()));
   frame.append(attributes_).append(1, '\n').append(payload).append(1, '\0');
   client_.send(frame);
   client_.environment.count(Counter::message_sent);
-  acks_.on_forwarded(message_id_);
+  if (is_durable()) acks_.on_forwarded(message_id_, client_.transport.written());
 }
 
 void SessionAdapter::on_answer(ChangeOp op, SubscriptionId number, const Error& outcome) {

@@ -65,7 +65,7 @@ class SessionAdapter {
   bool is_over() const { return is_over_; }
   bool owes_receipts() const { return receipts_due_ > 0; }
   /// Whether a change is in progress that can finish without an ACK from the client.
-  bool is_changing() const { return !is_detaching_ && !changes_.empty() && !is_stuck(); }
+  bool is_changing() const;
   /// The first frame that it has yet to answer, unless that has to wait for ACKs.
   FrameNumber first_unanswered() const;
   bool expects_acks() const { return !is_detaching_ && acks_.outstanding() > 0; }
@@ -97,6 +97,8 @@ class SessionAdapter {
   void keep(SubscriptionId number, Subscription subscription);
   /// Whether something that was delivered is unconfirmed, and will stay so unless the client sends an ACK.
   bool is_stuck() const;
+  /// Whether it is to leave a bookmark, once the messages that need no ACK have reached the client's machine.
+  bool awaits_reader_for_bookmark() const;
   void close_unconfirmed();
   bool is_large_frame_arriving() const;
   void update_pause();
