@@ -64,10 +64,11 @@ export class Trial {
     this.showState("");
   }
 
-  /** Each attribute's name and value come as JSON text. */
+  /** Each attribute's name and value come as JSON text. A name is repeated for a second value, which is not shown. */
   drawEvent({ publisher, number, attributes }, session) {
+    const shown = attributes.filter(([name], index) => name !== attributes[index - 1]?.[0]);
     const item = html("li", { class: "event" }, html("span", { class: "id" }, `${publisher}:${number}`),
-      ...attributes.map(([name, value]) => html("span", {}, html("i", {}, `${JSON.parse(name)} `), value)));
+      ...shown.map(([name, value]) => html("span", {}, html("i", {}, `${JSON.parse(name)} `), value)));
     const event = `{${attributes.map((pair) => pair.join(": ")).join(", ")}}`;
     item.onclick = () => this.explain({ session, event, publisher });
     return item;

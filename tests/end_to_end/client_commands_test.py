@@ -44,8 +44,8 @@ class Broker:
         body = bytes([kind]) + b"".join(map(encode, fields))
         self.connection.sendall(struct.pack("<I", len(body)) + body)
 
-    def deliver(self, number, payload=b""):
-        event = struct.pack("<I", 1 | 3 << 12) + b"\x01\x01n" + struct.pack("<q", number) + payload
+    def deliver(self, number, payload=b"", name=b"n"):
+        event = struct.pack("<I", 1 | 3 << 12) + b"\x01\x01" + name + struct.pack("<q", number) + payload
         shape, values = event[:7], event[7:]
         self.say(DELIVERIES, len(values) * 4 + 3, b"p", number, shape, *values, 1, 1, 2, 0)  # Bytes below 128.
 
@@ -249,6 +249,12 @@ class Sub(Case):
         self.broker.deliver(5, b"hello")
         self.assertEqual(self.weir.stdout.readline(), b'p:5 [1] n=5 "hello"\n')
 
+    def test_for_people_an_attribute_name_cannot_begin_a_line(self):
+        self.start("sub", "--session", "s", "n > 1")
+        self.broker.open()
+        self.broker.deliver(5, name=b"\n")
+        self.assertEqual(self.weir.stdout.readline(), b'p:5 [1] "\\n"=5\n')
+
 
 class Operating(Case):
     def setUp(self):
@@ -316,7 +322,7 @@ class Operating(Case):
     def test_a_retired_broker_that_still_runs_must_confirm_a_revocation(self):
         self.membership["members"][2]["retired"] = True
         self.start("tenant", "revoke", "acme", "--json")
-        for answer in self.membership, {"revision": 7}, {}:
+        for answer in {"revision": 7}, {}, self.membership:
             self.broker.reply(answer)
         self.members["c"].listener.accept()[0].close()  # That one only finds out whether it is running.
         self.members["a"].reply({})
@@ -325,12 +331,53 @@ class Operating(Case):
         self.expect(unconfirmed=["c"])
         self.expect_exit(1)
 
+    def test_the_brokers_that_must_confirm_are_read_from_etcd_after_the_change(self):
+        self.start("tenant", "revoke", "acme", "--json")
+        self.assertEqual(self.broker.reply({"revision": 7})["op"], "tenant")
+        self.broker.reply({})
+        self.assertEqual(self.broker.reply({"error": {"code": "io_error", "message": "no"}}), {"op": "membership"})
+        self.expect_exit(1)
+
+    def test_a_replaced_machine_that_still_runs_leaves_a_revocation_unconfirmed(self):
+        former = Broker(self)
+        self.start("tenant", "revoke", "acme", "--json")
+        for answer in {"revision": 7}, {}, self.membership | {"former_machines": [{"name": "b", "peer": former.address}]}:
+            self.broker.reply(answer)
+        for member in self.members.values():
+            member.reply({})
+        self.expect(unconfirmed=[f"the former b at {former.address}"])
+        self.expect_exit(1)
+
+    def test_a_machine_whose_address_is_only_written_differently_is_no_former_machine(self):
+        peer = Broker(self).address
+        machine = {"name": "b", "peer": peer, "present_peer": peer.replace("127.0.0.1", "localhost")}
+        self.start("tenant", "revoke", "acme", "--json")
+        for answer in {"revision": 7}, {}, self.membership | {"former_machines": [machine]}:
+            self.broker.reply(answer)
+        for member in self.members.values():
+            member.reply({})
+        self.expect(unconfirmed=[])
+        self.expect_exit(0)
+
+    def test_a_broker_that_listens_on_all_addresses_is_not_yet_told_from_its_former_machine(self):
+        """This shows a known issue, so it is expected to fail. One listener answers at both addresses."""
+        port = self.enterContext(socket.create_server(("0.0.0.0", 0))).getsockname()[1]
+        machine = {"name": "b", "peer": f"127.0.0.1:{port}", "present_peer": f"127.0.0.2:{port}"}
+        self.start("tenant", "revoke", "acme", "--json")
+        for answer in {"revision": 7}, {}, self.membership | {"former_machines": [machine]}:
+            self.broker.reply(answer)
+        for member in self.members.values():
+            member.reply({})
+        if self.weir.wait() != 0:
+            self.expect(unconfirmed=[f"the former b at {machine['peer']}"])
+            self.skipTest("it failed, as expected: the command took the broker for its own former machine")
+
     def test_a_retired_broker_behind_a_firewall_is_not_yet_asked_to_confirm(self):
         """This shows a known issue, so it is expected to fail. A firewall that refuses a call looks like a closed port."""
         self.membership["members"][2]["retired"] = True
         self.members["c"].listener.shutdown(socket.SHUT_RDWR)
         self.start("tenant", "revoke", "acme", "--json")
-        for answer in self.membership, {"revision": 7}, {}:
+        for answer in {"revision": 7}, {}, self.membership:
             self.broker.reply(answer)
         self.members["a"].reply({})
         self.members["b"].reply({})
@@ -364,9 +411,9 @@ class Operating(Case):
 
     def test_a_refusal_does_not_confirm_a_revocation(self):
         self.start("tenant", "revoke", "acme", "--json")
-        self.broker.reply(self.membership)
         self.broker.reply({"revision": 7})
         self.assertEqual(self.broker.reply({})["revision"], 7)
+        self.broker.reply(self.membership)
         self.members["a"].reply({"revision": 8})
         self.members["b"].reply({"error": {"code": "forbidden", "message": "no"}})
         self.members["c"].reply({"error": {"code": "unauthenticated", "message": "no"}})

@@ -4,7 +4,7 @@ import json
 import unittest
 
 from browser import Browser
-from harness import WeirTest, wait_until, weir
+from harness import WeirTest, connect, wait_until, weir
 from secure_harness import SecureTest
 
 FILTER = "#trial input"
@@ -45,6 +45,17 @@ class Console(WeirTest):
         page.click("#trial [name=stop]")
         page.await_text("#totals div", "sessions0")
         self.assertEqual(page.errors(), [])
+
+    def test_an_event_from_stomp_is_explained_with_both_values_of_a_header(self):
+        self.up("--brokers", 3)
+        page = self.visit("a1")
+        page.enter(FILTER, "symbol = '7203'")
+        page.await_text("#trial li", "subscribed")
+        sender = self.enterContext(connect(self.brokers["a1"]["stomp"]))
+        sender.sendall(b"CONNECT\naccept-version:1.2\n\n\0SEND\nsymbol:7203\ndestination:d\n\n\0")
+        page.await_text("#trial .event", 'symbol 7203destination "d"')
+        page.click("#trial .event")
+        page.await_text("#explain output", "would be delivered")
 
     def test_traffic_and_latency_are_plotted(self):
         self.up("--brokers", 3)

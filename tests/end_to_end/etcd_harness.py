@@ -108,8 +108,10 @@ class EtcdTest(WeirTest):
             self.written[encode(key)] = encode(value)
 
     def keys_at(self, name):
+        """All but the launchers' own records of where members have moved."""
         reply = self.ask(name, "kv/range", key="AA==", range_end="AA==")
-        return reply and {pair["key"]: pair["value"] for pair in reply.get("kvs", [])}
+        homes = [encode(f"/weir-etcd/homes/{member}") for member in ALL]
+        return reply and {pair["key"]: pair["value"] for pair in reply.get("kvs", []) if pair["key"] not in homes}
 
     def await_serving(self, *names):
         """The first answer that each gives must have all that was written, and nothing else."""

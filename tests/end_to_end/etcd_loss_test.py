@@ -1,13 +1,18 @@
 """etcd goes back in time under a real cluster. Nothing may be lost, and no name may be taken for a new one."""
 
+import base64
 import json
 import os
 import shutil
 import signal
+import subprocess
 import unittest
+from pathlib import Path
 
 from harness import WeirTest, is_running, stop, wait_until, weir
 from secure_harness import SecureTest
+
+ETCD_NAMES = Path(__file__).resolve().parents[2] / "scripts" / "etcd-names"
 
 
 def holds_its_ports(pid):
@@ -120,6 +125,33 @@ class EtcdLoss(EtcdDisks, WeirTest):
             self.start(emptied)
             if emptied is lost:
                 self.assertEqual(self.status().returncode, 1)
+        self.assertEqual(self.generations(), {1})
+        self.expect_names_to_be_known()
+
+    def test_the_names_on_the_last_member_with_data_can_be_saved_and_put_back(self):
+        *lost, last = self.etcd
+        config = last["command"][last["command"].index("--config") + 1]
+
+        def names(verb, file):
+            return subprocess.run([ETCD_NAMES, verb, config, self.folder / file], capture_output=True).returncode == 0
+
+        def saved_in(file):
+            return {base64.b64decode(name["key"]): name["value"] for name in json.loads((self.folder / file).read_text())}
+
+        self.use_names()
+        wanted = {b"/weir/weir/sessions/away", b"/weir/weir/publishers/feed", b"/weir/weir/streams/0"}
+        wait_until(lambda: names("save", "before") and wanted <= saved_in("before").keys(), "it to have the names")
+        for member in lost:
+            os.kill(member["pid"], signal.SIGKILL)
+        for name in self.brokers:
+            self.kill(name)
+        self.assertTrue(names("save", "before"))
+        self.wipe_etcd()
+        self.start(self.etcd)
+        wait_until(lambda: names("restore", "before"), "etcd to take the names")
+        self.assertTrue(names("save", "after"))
+        self.assertEqual(saved_in("after"), saved_in("before"))
+        self.start(self.brokers.values())
         self.assertEqual(self.generations(), {1})
         self.expect_names_to_be_known()
 

@@ -1,12 +1,15 @@
 """What a starting etcd member does when the others have no majority, or have one that has gone back in time."""
 
+import os
 import re
 import shutil
 import signal
 import unittest
 
-from etcd_harness import ALL, EtcdTest
+from etcd_harness import ALL, EtcdTest, encode
 from harness import WEIR, wait_until, weir
+
+THIRDS_HOME = encode("/weir-etcd/homes/etcd-3")
 
 
 class WithoutAMajority(EtcdTest):
@@ -88,15 +91,75 @@ class WithoutAMajority(EtcdTest):
         self.assertIn("has been moved to", weir("etcd", "--config", config).stderr)
         self.assertEqual(self.ids(), ids)
 
-    def test_a_former_machine_that_was_wiped_is_not_yet_kept_out(self):
-        """This shows a known issue, so it is expected to fail. It is reported as skipped when it does."""
-        _, config = self.move_a_member_and_stop_it()
-        shutil.rmtree(self.folder / "former-disk")
+    def assert_is_kept_out(self, config):
         self.members["former"] = {"command": [WEIR, "etcd", "--config", config]}
         self.start("former")
-        wait_until(lambda: self.processes["former"].poll() is not None or "has been removed" in self.output("former"), "its choice")
-        if "has been removed" in self.output("former"):
+        wait_until(lambda: self.processes["former"].poll() is not None or "etcd_rejoining" in self.output("former"), "its choice")
+        self.assertNotIn("etcd_rejoining", self.output("former"))
+        self.assertIn("has been moved to", self.output("former"))
+
+    def test_a_former_machine_that_was_wiped_is_kept_out_until_a_new_plan_moves_the_member_back(self):
+        ids, config = self.move_a_member_and_stop_it()
+        shutil.rmtree(self.folder / "former-disk")
+        self.assert_is_kept_out(config)
+        self.assertEqual(self.ids(), ids)
+
+        shutil.copytree(self.folder / "plan", self.folder / "second")
+        shutil.rmtree(self.disk("etcd-3"))
+        self.plan(', etcd = ["127.8.0.1", "127.8.0.2", "127.8.0.3"]')
+        self.start("etcd-3")
+        self.await_serving(*ALL)
+        self.crash("etcd-3")
+        shutil.rmtree(self.disk("etcd-3"))
+        (self.folder / "former.txt").unlink()
+        self.assert_is_kept_out(self.folder / "second" / "hosts" / "127.8.0.4" / "etcd" / "etcd-3.toml")
+
+    def test_a_former_machine_is_kept_out_while_the_member_has_no_entry(self):
+        """As it has none for a moment in the course of a move."""
+        ids, config = self.move_a_member_and_stop_it()
+        wait_until(lambda: self.ask("etcd-1", "cluster/member/remove", ID=ids["etcd-3"]) or "etcd-3" not in self.ids(), "its removal")
+        self.assert_is_kept_out(config)
+
+    def found_after_two_moves(self):
+        """As after a loss of all data. Returns the configuration of the machine to which the first move led."""
+        self.plan(', etcd = ["127.8.0.1", "127.8.0.2", "127.8.0.4"]')
+        shutil.copytree(self.folder / "plan", self.folder / "former")
+        self.plan(', etcd = ["127.8.0.1", "127.8.0.2", "127.8.0.5"]')
+        self.found()
+        self.crash("etcd-3")
+        shutil.rmtree(self.disk("etcd-3"))
+        wait_until(lambda: (self.ask("etcd-1", "kv/range", key=THIRDS_HOME) or {}).get("kvs"), "the record of its address")
+        return self.folder / "former" / "hosts" / "127.8.0.4" / "etcd" / "etcd-3.toml"
+
+    def test_a_former_machine_is_kept_out_of_an_etcd_that_was_founded_again(self):
+        self.assert_is_kept_out(self.found_after_two_moves())
+        self.start("etcd-3")
+        self.await_serving(*ALL)
+
+    def test_a_former_machine_is_not_yet_kept_out_if_the_record_comes_late(self):
+        """This shows a known issue, so it is expected to fail. It is reported as skipped when it does."""
+        self.members["former"] = {"command": [WEIR, "etcd", "--config", self.found_after_two_moves()]}
+        self.await_serving(*ALL[:2])
+        for name in ALL[:2]:  # A member's only child is its watchdog, which writes the records.
+            os.kill(self.await_trial(name), signal.SIGKILL)
+        wait_until(lambda: self.ask("etcd-1", "kv/deleterange", key=THIRDS_HOME), "the record to go")
+        self.start("former")
+        wait_until(lambda: self.processes["former"].poll() is not None or "etcd_rejoining" in self.output("former"), "its choice")
+        if "etcd_rejoining" in self.output("former"):
             self.skipTest("it failed, as expected: the former machine removed its successor")
+
+    def test_a_move_that_no_plan_has_counted_is_made_by_following_the_advice(self):
+        self.found()
+        self.crash("etcd-3")
+        shutil.rmtree(self.folder / "plan")
+        self.plan(', etcd = ["127.8.0.1", "127.8.0.2", "127.8.0.4"]')
+        refusal = weir(*self.members["etcd-3"]["command"][1:]).stderr
+        self.assertIn("`etcd_moves = 1`", refusal)
+        sites = self.folder / "sites.toml"
+        sites.write_text("etcd_moves = 1\n" + sites.read_text())
+        self.assertEqual(weir("plan", sites, "--out", self.folder / "plan", "--insecure").returncode, 0)
+        self.start("etcd-3")
+        self.await_serving(*ALL)
 
     def test_a_move_that_failed_does_not_keep_out_the_next(self):
         self.found()

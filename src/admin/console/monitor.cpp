@@ -13,7 +13,7 @@ constexpr std::size_t kMaxViews = 8;
 
 admin::Reply explain(admin::Observer& cluster, const boost::json::value& question) {
   using admin::text;
-  jsonl::EventReader reader;
+  jsonl::EventReader reader(jsonl::EventReader::Repeats::are_second_values);
   const std::string written = text(question, "event");
   const Result<EventView> event = reader.read(written);
   if (!event) return event.error();

@@ -86,7 +86,9 @@ class Trials::Trial {
     if (++sampled_ > kEventsSampled || lines_.size() == kMaxLines) return;
     // Values are sent as text, since JavaScript would round a large integer.
     json::array attributes;
-    for (const auto& [name, value] : delivery.event) {
+    // A STOMP header may have two values, and the page needs both to ask how the event got here.
+    for (auto at = delivery.event.begin_values(); at != delivery.event.end(); ++at) {
+      const auto [name, value] = *at;
       std::string written_name, written_value;
       jsonl::write_string(written_name, name);
       jsonl::write_value(written_value, value);

@@ -19,10 +19,12 @@ class EventBuilder {
 
   Event event;
   std::string complaint;
+  bool takes_second_values = false;
 
   void reset() {
     event.clear();
     complaint.clear();
+    last_key_.clear();
     key_.clear();
     text_.clear();
     inside_ = false;
@@ -92,9 +94,12 @@ class EventBuilder {
       if (has_payload_) return reject(status, "is given twice");
       has_payload_ = true;
       event.set_payload(text_);
+    } else if (takes_second_values && key_ == last_key_) {
+      event.set_second_value(key_, value);
     } else {
       event.set(key_, value);
     }
+    last_key_.swap(key_);
     key_.clear();
     text_.clear();
     return true;
@@ -107,7 +112,7 @@ class EventBuilder {
     return false;
   }
 
-  std::string key_, text_;
+  std::string key_, last_key_, text_;
   bool inside_ = false, has_payload_ = false;
 };
 
@@ -117,7 +122,10 @@ struct EventReader::Parser : json::basic_parser<EventBuilder> {
   Parser() : basic_parser(json::parse_options()) {}
 };
 
-EventReader::EventReader() : parser_(std::make_unique<Parser>()) {}
+EventReader::EventReader(Repeats repeats) : parser_(std::make_unique<Parser>()) {
+  parser_->handler().takes_second_values = repeats == Repeats::are_second_values;
+}
+
 EventReader::~EventReader() = default;
 
 Result<EventView> EventReader::read(std::string_view line) {

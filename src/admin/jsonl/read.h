@@ -14,7 +14,10 @@ namespace weir::jsonl {
 /// point or an exponent, and otherwise an exact 64-bit integer or an error.
 class EventReader {
  public:
-  EventReader();
+  /// Whether a name that is given twice in a row is refused, or gives the attribute's second value (weir/event.h).
+  enum class Repeats { refused, are_second_values };
+
+  explicit EventReader(Repeats repeats = Repeats::refused);
   ~EventReader();
 
   /// The view lasts until the next call.

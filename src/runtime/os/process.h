@@ -32,6 +32,8 @@ std::size_t raise_open_file_limit();
 
 /// The processor time of all this process's threads, in user and kernel mode.
 std::chrono::microseconds processor_time();
+/// Unlike the steady clock, this includes the time for which the machine was suspended.
+std::chrono::nanoseconds time_since_boot();
 std::size_t resident_bytes();
 std::size_t peak_resident_bytes();
 /// What has been allocated and not yet freed. Zero in a program that is not linked with jemalloc.

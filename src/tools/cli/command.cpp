@@ -31,7 +31,9 @@ int run_to_the_end(const std::function<int()>& action) {
 }
 
 std::string without_leading_zeros(std::string number) {
-  while (number.size() > 1 && number[0] == '0' && number[1] >= '0' && number[1] <= '9') number.erase(0, 1);
+  const std::size_t first = number.find_first_not_of(" \t+-");
+  while (first != number.npos && number[first] == '0' && number[first + 1] >= '0' && number[first + 1] <= '9')
+    number.erase(first, 1);
   return number;
 }
 

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <deque>
 
 #include "admin/jsonl/write.h"
@@ -23,11 +24,22 @@ constexpr Duration kCloseTimeout = 2s;
 /// Tags that say where a change came from.
 enum Origin : Tag { kLine, kMalformedLine, kArgument };
 
+/// A publisher chooses the name, so it is quoted if it could pass for another attribute, a payload or a line.
+void write_name(std::string& out, std::string_view name) {
+  const auto is_plain = [](unsigned char c) { return c > ' ' && c < 0x7f && c != '=' && c != '"'; };
+  if (std::ranges::all_of(name, is_plain))
+    out += name;
+  else
+    jsonl::write_string(out, name);
+}
+
 void write_for_people(std::string& out, const Delivery& delivery) {
   fmt::format_to(std::back_inserter(out), "{}:{} [{}]", delivery.publisher, delivery.number,
                  fmt::join(delivery.subscriptions, ","));
   for (const auto [name, value] : delivery.event) {
-    out.append(" ").append(name).append("=");
+    out += ' ';
+    write_name(out, name);
+    out += '=';
     jsonl::write_value(out, value);
   }
   if (const Bytes payload = delivery.event.payload(); !payload.empty()) {

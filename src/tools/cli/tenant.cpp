@@ -19,6 +19,9 @@ namespace {
 namespace json = boost::json;
 
 constexpr Duration kTimeout = 20s, kRefreshTimeout = 5s;
+/// A retired or replaced broker goes on admitting clients for as long as it runs. Most have been stopped, so the wait
+/// to find that out is short.
+constexpr std::chrono::seconds kListenTimeout{3};
 
 struct QuotaFlag {
   const char *option, *field, *help;
@@ -92,13 +95,18 @@ int issue(const TenantFlags& flags, std::string_view action) {
   return 0;
 }
 
+bool is_own_tenant(const TenantFlags& flags) {
+  ClientOptions options = flags.options();
+  return client::configure_tls(options) && tenant_of(options.credential) == flags.name;
+}
+
+bool is_refusal(const Error& error) { return error.code == Code::unauthenticated || error.code == Code::forbidden; }
+
 /// If the tenant that is about to be changed is the caller's own, the change may take away its credential or its right
 /// to administer. This returns the brokers that still accept both. If one of them later refuses, it has a newer record.
 /// A refusal from any other broker proves nothing, since that broker may never have accepted the caller.
 std::set<std::size_t> brokers_that_admit_the_tenant(const TenantFlags& flags, admin::Observer& cluster) {
   std::set<std::size_t> brokers;
-  ClientOptions options = flags.options();
-  if (!client::configure_tls(options) || tenant_of(options.credential) != flags.name) return brokers;
   const auto on_reply = [&](std::size_t index, const admin::Reply& reply) {
     if (reply) brokers.insert(index);
   };
@@ -110,20 +118,20 @@ std::set<std::size_t> brokers_that_admit_the_tenant(const TenantFlags& flags, ad
 std::vector<std::string> refresh_at_every_broker(const TenantFlags& flags, admin::Observer& cluster,
                                                  const std::set<std::size_t>& admitted_us) {
   const auto confirms = [&](std::size_t index, const admin::Reply& reply) {
-    if (reply) return true;
-    const bool is_refused = reply.error().code == Code::unauthenticated || reply.error().code == Code::forbidden;
-    return is_refused && admitted_us.contains(index);
+    return reply || (is_refusal(reply.error()) && admitted_us.contains(index));
   };
+  json::object request = flags.refresh_request();
+  request["flushed"] = true;
   std::set<std::size_t> doubtful;
   const auto on_reply = [&](std::size_t index, const admin::Reply& reply) {
     if (!confirms(index, reply)) doubtful.insert(index);
   };
-  cluster.ask_all(flags.refresh_request(), on_reply, kRefreshTimeout);
+  cluster.ask_all(request, on_reply, kRefreshTimeout);
   std::vector<std::string> unconfirmed;
   for (const std::size_t index : doubtful) {
     const admin::BrokerHealth& broker = cluster.membership().brokers[index];
     // A broker closes a tenant's connections when it hears of new terms, and ours may have been one of them.
-    if (admitted_us.contains(index) && confirms(index, cluster.ask(broker, flags.refresh_request()))) continue;
+    if (admitted_us.contains(index) && confirms(index, cluster.ask(broker, request))) continue;
     unconfirmed.push_back(broker.name);
   }
   return unconfirmed;
@@ -131,7 +139,6 @@ std::vector<std::string> refresh_at_every_broker(const TenantFlags& flags, admin
 
 int change(const TenantFlags& flags, std::string_view action) {
   admin::Observer cluster(flags.options(), kRefreshTimeout);
-  if (const Error error = cluster.refresh_membership(); error.code != Code::ok) return fail(error);
   json::object request = flags.request(action);
   // A request that is repeated may find its credential gone already. A dry run tells that from a mistyped id.
   if (!flags.id.empty()) {
@@ -140,11 +147,24 @@ int change(const TenantFlags& flags, std::string_view action) {
     if (const auto reply = admin::ask(flags.options(), dry_run, kTimeout); !reply) return fail(reply.error());
     request["checked"] = true;
   }
-  // A retired broker goes on admitting clients for as long as it runs. Most have been stopped, so the wait is short.
-  cluster.include_running_retired(std::chrono::seconds(3));
-  const std::set<std::size_t> admitted_us = brokers_that_admit_the_tenant(flags, cluster);
+  // A change to the caller's own tenant may leave it unable to ask who the brokers are, so it asks first as well.
+  const bool is_own = is_own_tenant(flags);
+  std::set<std::size_t> admitted_us;
+  if (is_own) {
+    if (const Error error = cluster.read_membership_from_etcd(kTimeout); error.code != Code::ok) return fail(error);
+    cluster.include_running_retired(kListenTimeout);
+    admitted_us = brokers_that_admit_the_tenant(flags, cluster);
+    if (const Error error = cluster.read_membership_from_etcd(kTimeout); error.code != Code::ok) return fail(error);
+  }
   if (const auto reply = submit(flags, request); !reply) return fail(reply.error());
-  const auto unconfirmed = refresh_at_every_broker(flags, cluster, admitted_us);
+  // A broker that joins after this reading can only read the tenant's new record.
+  const Error error = cluster.read_membership_from_etcd(kTimeout);
+  if (error.code != Code::ok && !(is_own && is_refusal(error)))
+    return fail({error.code, "the change is saved, but no broker has confirmed it: " + error.message});
+  cluster.include_running_retired(kListenTimeout);
+  std::vector<std::string> unconfirmed = refresh_at_every_broker(flags, cluster, admitted_us);
+  for (std::string& machine : cluster.running_former_machines(kListenTimeout))
+    unconfirmed.push_back(std::move(machine));
   if (flags.json) {
     const json::object line{{"tenant", flags.name},
                             {"unconfirmed", json::array(unconfirmed.begin(), unconfirmed.end())}};
@@ -152,7 +172,7 @@ int change(const TenantFlags& flags, std::string_view action) {
   } else if (unconfirmed.empty()) {
     fmt::print("The change to {} is in force at every broker.\n", flags.name);
   } else {
-    fmt::print("The change to {} is saved, but holds at these brokers only once they reach etcd: {}\n", flags.name,
+    fmt::print("The change to {} is saved, but these brokers have not confirmed it: {}\n", flags.name,
                fmt::join(unconfirmed, ", "));
   }
   return unconfirmed.empty() ? 0 : 1;

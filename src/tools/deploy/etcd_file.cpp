@@ -29,6 +29,7 @@ Result<launcher::Config> read_etcd_file(const std::filesystem::path& file) {
   config.data = folder / table.text("data");
   config.cluster = read_name(table, "cluster", config.cluster);
   config.program = table.text("program", config.program);
+  config.moves = table.integer("moves", 0, kMostEtcdMoves, 0);
   config.insecure = table.boolean("insecure");
   config.options = table.texts("options");
   for (Table& other : table.tables("other")) {
@@ -51,6 +52,7 @@ std::string to_toml(const launcher::Config& config) {
   std::string text = lines_of(config.self);
   text += fmt::format("listen = {}\ndata = {}\ncluster = {}\nprogram = {}\n", quote(config.listen_host),
                       quote(config.data.string()), quote(config.cluster), quote(config.program));
+  if (config.moves != 0) text += fmt::format("moves = {}\n", config.moves);
   if (config.insecure) text += "insecure = true\n";
   if (!config.options.empty()) text += fmt::format("options = {}\n", quote_all(config.options));
   for (const launcher::Member& other : config.others) text += "\n[[other]]\n" + lines_of(other);

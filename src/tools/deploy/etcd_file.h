@@ -6,6 +6,8 @@
 
 namespace weir::deploy {
 
+inline constexpr std::uint32_t kMostEtcdMoves = 1'000'000;
+
 /// Paths in the file are relative to its folder.
 Result<launcher::Config> read_etcd_file(const std::filesystem::path& file);
 

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "tools/deploy/broker_file.h"
+#include "tools/deploy/etcd_file.h"
 
 namespace weir::deploy {
 namespace {
@@ -142,6 +143,7 @@ Result<Inventory> read_inventory(Table file, std::uint16_t port) {
   inventory.security = read_security(file);
   inventory.data = file.text("data", inventory.data);
   inventory.etcd_program = file.text("etcd_program", inventory.etcd_program);
+  inventory.etcd_moves = file.integer("etcd_moves", 0, kMostEtcdMoves, 0);
   const std::uint16_t port_in_file = file.integer("port", 1, kHighestBasePort, server::kDefaultPort);
   const std::uint16_t port_by_flag = file.integer("port_by_flag", 0, kHighestBasePort, 0);
   inventory.port_by_flag = port != 0 ? port : port_by_flag;
@@ -170,6 +172,7 @@ std::optional<Error> apply(const Flags& flags, const std::optional<Inventory>& e
     const Inventory defaults;
     if (inventory.data == defaults.data) inventory.data = earlier->data;
     if (inventory.etcd_program == defaults.etcd_program) inventory.etcd_program = earlier->etcd_program;
+    inventory.etcd_moves = std::max(inventory.etcd_moves, earlier->etcd_moves + (earlier->etcd != inventory.etcd));
     for (const std::string& name : earlier->set_by_flag) {
       const std::string& was = earlier->settings.at(name);
       const auto [setting, is_kept] = inventory.settings.try_emplace(name, was);
@@ -191,6 +194,7 @@ std::string to_toml(const Inventory& inventory) {
   std::string text = fmt::format("cluster = {}\ndata = {}\netcd_program = {}\n", quote(inventory.cluster),
                                  quote(inventory.data.string()), quote(inventory.etcd_program));
   text += fmt::format("security = {}\n", quote(kSecurityNames[raw(inventory.security)]));
+  if (inventory.etcd_moves != 0) text += fmt::format("etcd_moves = {}\n", inventory.etcd_moves);
   if (inventory.port_by_flag != 0) text += fmt::format("port_by_flag = {}\n", inventory.port_by_flag);
   if (!inventory.set_by_flag.empty())
     text += fmt::format("set_by_flag = {}\n", quote_all({inventory.set_by_flag.begin(), inventory.set_by_flag.end()}));

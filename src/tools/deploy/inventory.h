@@ -26,6 +26,7 @@ struct Inventory {
   std::vector<std::string> sites;
   std::vector<server::BrokerSpec> brokers;
   std::vector<EtcdMember> etcd;
+  std::uint32_t etcd_moves = 0;                 ///< How many plans of this cluster have moved a member of etcd.
   std::map<std::string, std::string> machines;  ///< Maps a host to its machine's name, from the [[machine]] tables.
   Shape shape;
   Overrides settings;

@@ -242,6 +242,7 @@ std::string Plan::etcd_file(std::size_t index) const {
   const std::string name = inventory_.name_of_etcd(index);
   const os::Address& client = inventory_.etcd[index].client;
   launcher::Config config{.self = {name, client},
+                          .moves = inventory_.etcd_moves,
                           .listen_host = to_listen_on(client).host,
                           .cluster = inventory_.cluster,
                           .data = inventory_.data / name,

@@ -20,7 +20,8 @@ std::string verdict_line(const std::string& subject, bool has_forked) {
 /// A notice's second line.
 struct Subject {
   explicit Subject(const std::string& notice) {
-    std::istringstream(notice.substr(kSaysComparing.size())) >> commit >> fingerprint >> name;
+    std::istringstream(notice.substr(kSaysComparing.size())) >> commit >> fingerprint >> name >> last_term >>
+        last_index;
   }
   std::string text() const { return subject_of(name, commit, fingerprint); }
   /// Of two forked logs, the one with the later term goes first. A fingerprint has the term in its upper half.
@@ -30,7 +31,17 @@ struct Subject {
 
   std::uint64_t commit = 0, fingerprint = 0;
   std::string name;
+  std::uint64_t last_term = 0, last_index = 0;  ///< An earlier build leaves them out.
 };
+
+/// Whether that member would vote for this log, although it lacks an entry that the member has committed. If the two
+/// votes are a majority, Raft rules that out unless the logs have forked.
+bool would_be_elected_without_its_entries(const LogEnd& log, const Subject& voter) {
+  if (voter.last_index == 0 || voter.fingerprint == 0) return false;
+  const std::uint64_t ours = log.fingerprint_at(voter.commit);
+  const bool lacks_entry = log.index < voter.commit || (ours != 0 && ours != voter.fingerprint);
+  return lacks_entry && std::tie(log.term, log.index) >= std::tie(voter.last_term, voter.last_index);
+}
 
 bool says_forked_from(const std::string& notice, const Subject& subject) {
   return notice.find(verdict_line(subject.text(), true)) != notice.npos;
@@ -43,7 +54,7 @@ std::string LogComparison::own_subject() const {
 }
 
 std::string LogComparison::notice() const {
-  std::string text = std::string(kSaysComparing) + own_subject() + '\n';
+  std::string text = fmt::format("{}{} {} {}\n", kSaysComparing, own_subject(), log_.term, log_.index);
   for (const auto& [other, verdict] : verdicts_) text += verdict_line(verdict.subject, verdict.has_forked);
   return text;
 }
@@ -56,7 +67,9 @@ bool LogComparison::read_notice(std::size_t other, const std::string& notice) {
   const bool has_verdict = says_forked || notice.find(verdict_line(own_subject(), false)) != notice.npos;
   if (commit <= log_.commit) {
     const std::uint64_t ours = log_.fingerprint_at(commit);
-    verdicts_[other] = {subject, ours != 0 && theirs != 0 && ours != theirs};
+    verdicts_[other] = {subject, (ours != 0 && theirs != 0 && ours != theirs) || (says_forked && commit < log_.commit)};
+  } else if (config_.others.size() <= 2 && would_be_elected_without_its_entries(log_, Subject(notice))) {
+    verdicts_[other] = {subject, true};
   } else if (has_verdict) {
     verdicts_[other] = {subject, says_forked};
   }

@@ -18,7 +18,8 @@ namespace weir::launcher {
 inline constexpr std::string_view kSaysComparing = "waiting to compare logs\n";
 
 /// One member's side of that comparison. Each member shows a notice with its last committed entry, and reads the
-/// others'. Of any two, the one that has committed more gives the verdict in its notice, and the other repeats it.
+/// others'. Of any two, the one that has committed more gives the verdict in its notice, and the other repeats it,
+/// unless it sees a fork in entries of its own that are not committed yet. Then its verdict is the one that counts.
 /// A member whose etcd is already running cannot show a notice, so it sends one to each member that does.
 class LogComparison {
  public:

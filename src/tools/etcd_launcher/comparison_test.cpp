@@ -17,6 +17,13 @@ struct Starter {
     for (const char other : {'a', 'b', 'c'})
       if (other != name) config.others.push_back({{other}});
     for (const std::uint64_t entry : entries) log.fingerprints[++log.commit] = entry;
+    log.index = log.commit;
+  }
+
+  /// Adds so many entries of that term, which are not committed.
+  void append(std::uint64_t term, int count) {
+    log.term = term;
+    while (count-- > 0) log.fingerprints[++log.index] = term << 32;
   }
 
   /// Reads the notices of those that wait. The rest of the members are as `rest` says.
@@ -61,12 +68,52 @@ TEST(LogComparison, AMemberDoesNotJoinOneThatRunsWithAForkedLog) {
   }
 }
 
-/// This shows a known issue. Raft would elect b for its later term, and a would seem to acknowledge its entries.
-TEST(LogComparison, DoesNotYetSeeAForkThatOnlyOneHasCommitted) {
+/// Raft would elect b for its later term, and a would seem to acknowledge its entries.
+TEST(LogComparison, SeesAForkThatOnlyOneHasCommitted) {
+  for (const int uncommitted : {1, 2, 3}) {
+    Starter a('a', {1, 2, 3}), b('b', {1});
+    b.append(9, uncommitted);
+    b.send_to(a);
+    EXPECT_EQ(a.comparison.consider({.others = {has_data, unreachable}}), stay_apart);
+  }
+}
+
+TEST(LogComparison, SeesThatForkWhicheverOfTheTwoIsStarting) {
   Starter a('a', {1, 2, 3}), b('b', {1});
-  b.log.fingerprints[2] = std::uint64_t{9} << 32;
+  b.append(9, 1);
+  a.send_to(b);
+  EXPECT_EQ(b.comparison.consider({.others = {has_data, unreachable}}), stay_apart);
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_EQ(a.look({&b}), stay_apart);
+    EXPECT_EQ(b.look({&a}), stay_apart);
+  }
+}
+
+TEST(LogComparison, EntriesThatADeposedLeaderNeverCommittedAreNoFork) {
+  Starter a('a', {1}), b('b', {1});
+  b.append(2, 5);
+  a.append(3, 2);
+  a.log.commit = a.log.index;
   b.send_to(a);
-  EXPECTED_TO_FAIL(EXPECT_NE(a.comparison.consider({.others = {has_data, unreachable}}), start));
+  EXPECT_EQ(a.comparison.consider({.others = {has_data, unreachable}}), start);
+}
+
+TEST(LogComparison, ALongerLogThatHasCommittedLessIsNoFork) {
+  Starter a('a', {1, 2, 3}), b('b', {1, 2, 3});
+  b.log.commit = 1;
+  b.append(9, 1);
+  b.send_to(a);
+  EXPECT_EQ(a.comparison.consider({.others = {has_data, unreachable}}), start);
+}
+
+/// This shows a known issue. Among five members, two sound logs can look like these.
+TEST(LogComparison, DoesNotYetSeeAForkThatOnlyOneOfFiveHasCommitted) {
+  Starter a('a', {1, 2, 3}), b('b', {1});
+  for (Starter* starter : {&a, &b}) starter->config.others.insert(starter->config.others.end(), {{"d"}, {"e"}});
+  b.append(9, 1);
+  b.send_to(a);
+  EXPECTED_TO_FAIL(
+      EXPECT_EQ(a.comparison.consider({.others = {has_data, unreachable, unreachable, unreachable}}), stay_apart));
 }
 
 TEST(LogComparison, OnlyOneOfTwoForkedMembersCountsOnAThirdThatIsBehindBoth) {

@@ -22,6 +22,9 @@ struct Member {
 struct Config {
   Member self;
   std::vector<Member> others;
+  /// How many times any member had been moved when this was planned. Of two machines with one member's name, it tells
+  /// which has the later plan.
+  std::uint32_t moves = 0;
   std::string listen_host;
   std::string cluster = "weir";
   std::filesystem::path data;

@@ -4,13 +4,17 @@
 
 #include <boost/json.hpp>
 #include <future>
+#include <sstream>
 
+#include "runtime/http/base64.h"
 #include "tools/etcd_launcher/comparison.h"
 
 namespace weir::launcher {
 namespace {
 
 namespace json = boost::json;
+using http::from_base64;
+using http::to_base64;
 
 constexpr Duration kMaxTimeout = 8s, kNoticeTimeout = 3s;
 
@@ -84,6 +88,9 @@ json::value leaders_status_in(std::string_view body) {
   const json::value status = raft_status_in(body);
   return at(status, "/raftState") == "StateLeader" ? status : json::value();
 }
+
+/// It lies outside the brokers' keys, which a rebuild replaces.
+std::string home_key(const Member& member) { return to_base64("/weir-etcd/homes/" + member.name); }
 
 }  // namespace
 
@@ -206,6 +213,24 @@ std::optional<KeysHash> EtcdApi::hash_at(const Member& member, std::uint64_t rev
   return KeysHash{.revision = revision ? revision : number(at(body, "/header/revision")),
                   .compacted = static_cast<std::int64_t>(number(at(body, "/compact_revision"))),
                   .hash = number(at(body, "/hash"))};
+}
+
+std::optional<Home> EtcdApi::read_home(const Member& asked, const Member& member) {
+  const Reply reply =
+      ask({asked.client, "/v3/kv/range", fmt::format(R"({{"key": "{}"}})", home_key(member)), kMaxTimeout});
+  const json::value body = parse(reply.body);
+  if (reply.status != 200 || !body.is_object()) return std::nullopt;
+  Home home{.revision = number(at(body, "/kvs/0/mod_revision"))};
+  std::istringstream(from_base64(text(at(body, "/kvs/0/value")))) >> home.moves >> home.peer_url;
+  return home;
+}
+
+void EtcdApi::record_home(const Member& asked, const Member& member, const Home& read) {
+  const std::string value = fmt::format("{} {}", config_.moves, config_.url_of(member.peer()));
+  const std::string swap = fmt::format(R"({{"compare": [{{"key": "{0}", "target": "MOD", "mod_revision": "{1}"}}],
+                                            "success": [{{"request_put": {{"key": "{0}", "value": "{2}"}}}}]}})",
+                                       home_key(member), read.revision, to_base64(value));
+  ask({asked.client, "/v3/kv/txn", swap, kMaxTimeout});
 }
 
 std::optional<std::string> EtcdApi::change_members(const Leader& leader, const std::string& verb,

@@ -20,6 +20,13 @@ struct KeysHash {
   }
 };
 
+/// etcd's record of where a member was last planned to run. There is none until some member has been moved.
+struct Home {
+  std::uint64_t revision = 0;
+  std::uint32_t moves = 0;  ///< That plan's Config::moves.
+  std::string peer_url;
+};
+
 /// Makes the launcher's requests to etcd's members. The launcher owns it. Every call blocks, for a few seconds at most
 /// for each request. Queries go to peer ports where they can, since a member serves clients only once it has reached a
 /// majority.
@@ -40,6 +47,11 @@ class EtcdApi {
   bool answers_at(const std::string& peer_url);
   /// Revision 0 stands for that member's latest.
   std::optional<KeysHash> hash_at(const Member& member, std::uint64_t revision);
+  /// The record for that member's name, or nothing if `asked` does not answer.
+  std::optional<Home> read_home(const Member& asked, const Member& member);
+  /// Makes the record say what our plan does, unless it has changed since `read` was read. Only a new read shows the
+  /// outcome.
+  void record_home(const Member& asked, const Member& member, const Home& read);
 
   // Each of these returns the reason if etcd refuses, and nothing if it succeeds.
   std::optional<std::string> remove(const Leader& leader, std::uint64_t member);

@@ -39,6 +39,8 @@ constexpr Duration kLongestTrial = 60s;
 constexpr Duration kRetryDamaged = 30s, kRepeatLog = 10s;
 /// A process that has been killed keeps its ports and locks until its last thread has left the kernel.
 constexpr Duration kPredecessorWait = 10s;
+/// How long the members of an etcd that has just been founded get to record where they run.
+constexpr Duration kRecordWait = 5s;
 constexpr int kMostFailedJoins = 5;
 
 /// Discarded data is moved to one of these folders. There are two, so that the files of an unfinished start never
@@ -224,12 +226,13 @@ class Launcher {
   }
 
   std::optional<Error> give_up_data(const Leader& leader, const LogEnd& log, const std::string& why) {
-    // Without its data, this machine could not tell that it is the former one, and would take the name back.
+    // The former machine of a member that has moved has no use for new data, so it keeps what it has.
     const auto namesake = std::ranges::find(leader.members, config_.self.name, &ListedMember::name);
     if (namesake != leader.members.end() && namesake->peer_url != own_url_ && namesake->id != log.member)
-      return Error{Code::invalid_config,
-                   fmt::format("{} has been moved to {}. To move it back, stop that one and empty {}",
-                               config_.self.name, namesake->peer_url, config_.data.string())};
+      return Error{
+          Code::invalid_config,
+          fmt::format("{} has been moved to {}. To move it back, stop that one, run weir plan again and empty {}",
+                      config_.self.name, namesake->peer_url, config_.data.string())};
     os::log("etcd_data_unfit", fmt::format("{}: {}", config_.self.name, why));
     const ListedMember* listed = leader.find(own_url_);
     return move_data_to(listed && listed->is_learner ? kLeftOver : kSetAside);
@@ -283,11 +286,10 @@ class Launcher {
       if (!listed) {  // This member may have moved. Its entry at the former address must go first.
         const auto former = std::ranges::find(survey.leader->members, config_.self.name, &ListedMember::name);
         if (former != survey.leader->members.end()) listed = &*former;
-        if (listed && api_.answers_at(listed->peer_url)) {
-          report_waiting("for the member with its name at " + listed->peer_url + " to be stopped");
-          continue;
-        }
       }
+      const Result<bool> is_ours = claim_name(*survey.leader, listed);
+      if (!is_ours) return is_ours.error();
+      if (!*is_ours) continue;
       if (!listed) remove_abandoned_learner(*survey.leader);
       const auto refusal = listed ? api_.remove(*survey.leader, listed->id) : api_.add_self_as_learner(*survey.leader);
       if (refusal) {
@@ -297,6 +299,33 @@ class Launcher {
         os::log("etcd_rejoining", config_.self.name + (listed ? " has been removed" : " has been added as a learner"));
       }
     }
+  }
+
+  /// Returns whether we may change the entry with our name now, which is `listed` if there is one. An empty folder does
+  /// not show whether the member is moving here or has moved away, so the later plan decides. That is recorded before
+  /// any entry changes, because a member that is on its way has no entry, or one without a name.
+  Result<bool> claim_name(const Leader& leader, const ListedMember* listed) {
+    const std::optional<Home> home = api_.read_home(config_.others[leader.other], config_.self);
+    if (!home) return false;
+    const std::string& place = home->peer_url.empty() && listed ? listed->peer_url : home->peer_url;
+    if (!place.empty() && place != own_url_ && config_.moves <= home->moves)
+      return Error{
+          Code::invalid_config,
+          fmt::format("{0} has been moved to {1}, or its move from there was not counted. To move it here, give "
+                      "weir plan an inventory with this address and `etcd_moves = {2}` at its top, or write "
+                      "`moves = {2}` in a file that was made by hand",
+                      config_.self.name, place, home->moves + 1)};
+    if (listed && listed->peer_url != own_url_ && api_.answers_at(listed->peer_url)) {
+      report_waiting("for the member with its name at " + listed->peer_url + " to be stopped");
+      return false;
+    }
+    if (config_.moves <= home->moves) return true;
+    const bool displaces_unrecorded = home->peer_url.empty() && listed && listed->peer_url != own_url_;
+    unrecorded_since_ = displaces_unrecorded ? std::min(unrecorded_since_, now()) : kNever;
+    if (displaces_unrecorded && now() - unrecorded_since_ < kRecordWait) return false;
+    api_.record_home(config_.others[leader.other], config_.self, *home);
+    report_waiting("for the others to record its address");
+    return false;
   }
 
   /// etcd allows one learner at a time. One that a failed move has left at an address outside the plan has no launcher
@@ -436,6 +465,7 @@ class Launcher {
   EtcdApi api_;
   std::optional<Bootstrap> ready_;
   int failed_joins_ = 0;
+  Instant unrecorded_since_ = kNever;
   Instant next_report_ = now() + 2s;
 };
 

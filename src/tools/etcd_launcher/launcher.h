@@ -12,6 +12,7 @@
 //   those back to the launcher, and they rejoin.
 // - Members that start while there is no leader compare their logs with the others' first, and one that has forked
 //   stays out. One that forks while it runs is sent back to the launcher by its watchdog.
+// - A member takes the place of one with its name at another address only if its plan is the later one.
 // - Each step is chosen from what the disk and the others say now, so the launcher may be killed at any point.
 //
 // docs/operations.md has the operator's view, and journal/etcd-launcher.md the reasons.

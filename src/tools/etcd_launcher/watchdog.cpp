@@ -68,6 +68,32 @@ class StallWatch {
   }
 }
 
+/// Brings etcd's record of where that member runs up to our plan, and returns whether nothing is left to do. It records
+/// only an address that etcd lists, since the plan may be out of date, or name a move that has not been made yet.
+bool has_recorded_home(EtcdApi& api, const Config& config, const Member& member) {
+  const std::optional<Home> home = api.read_home(config.self, member);
+  if (!home) return false;
+  if (home->moves >= config.moves) return true;
+  const auto members = api.members_at(config.self);
+  if (!members) return false;
+  if (std::ranges::count(*members, config.url_of(member.peer()), &ListedMember::peer_url) == 0) return true;
+  api.record_home(config.self, member, *home);
+  return false;
+}
+
+/// The records are lost with etcd's data, and a member that founds a new etcd does not rejoin, which would write its
+/// own. That member may also be down, so each one speaks for all. This has a thread of its own, since it waits for a
+/// majority.
+void record_homes(const Config& config, const tls::Context& tls) {
+  EtcdApi api(config, tls);
+  std::vector<Member> left = config.others;
+  left.push_back(config.self);
+  while (!left.empty()) {
+    std::this_thread::sleep_for(kBetweenChecks);
+    std::erase_if(left, [&](const Member& member) { return has_recorded_home(api, config, member); });
+  }
+}
+
 /// Turns the member back into the launcher that it began as. This process is a copy of that, so it has the same program
 /// and arguments, even if the program's file has been replaced since.
 void relaunch(pid_t member, const Config& config) {
@@ -95,6 +121,7 @@ void start_watchdog(const Config& config, const tls::Context& tls, bool is_found
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   EtcdApi api(config, tls);
   std::thread(answer_starting_members, std::cref(config), std::cref(tls)).detach();
+  if (config.moves > 0) std::thread(record_homes, std::cref(config), std::cref(tls)).detach();
   StallWatch stall_watch;
   while (getppid() == member) {
     std::this_thread::sleep_for(kBetweenChecks);
