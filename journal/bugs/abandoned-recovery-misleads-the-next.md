@@ -14,6 +14,6 @@ has confirmed the placement, or when a later recovery sends it a complete one. U
 **Test.** `AnAbandonedRecovery.*`, for a former holder and for a broker that never had the log.
 
 **Cost.** None in formats. The broker still declines to be the log's backup until the log has had two complete copies elsewhere. An entry
-that the abandoned recovery had already given up stays given up in that copy.
+that the abandoned recovery had already given up stayed given up in that copy, until [a later fix](abandoned-recovery-can-still-cost-events.md).
 
 **Found by** a reviewer of the fixes to `weir recover`, by reading. The simulator then showed it.

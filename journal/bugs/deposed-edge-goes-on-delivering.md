@@ -20,6 +20,7 @@ does not, all of that edge's sessions wait until it does or is replaced. If that
 sent away so that other groups can go on. A new process waits until a group's primary has led for four heartbeats (600 ms). No format changes.
 
 **What failed.** Asking the backup before every delivery would need no clock, but would add a round trip to every event, and let each long turn of the
-backup delay the edge's subscribers. The lease instead assumes that one broker's clock does not run a third faster than another's.
+backup delay the edge's subscribers. The lease instead assumes that one broker's clock does not run a third faster than another's. That assumption was
+[a bug of its own](slow-clock-prolongs-a-lease.md), so the edge now does ask, and the costs above have grown.
 
 **Found by** the promise check.

@@ -25,6 +25,10 @@ Three gaps were closed later:
 - Two members that had forked from each other both started if the third was behind both. Now only one may count on it: the one that is running, or else the one with the later term.
 - A launcher's peer port was closed during its first round of questions, so two empty members could take it for absent. It now opens the port first.
 
+A fourth was that two logs showed no fork before both had committed past it, since entries that are not committed may differ between sound members too. But Raft promises that a log which can win an election has every
+committed entry, and of three members any two are a majority. So a notice now also gives the term and index at which its log ends. A member that the other would vote for, and that lacks the other's last committed entry, declares a fork.
+If the other would not vote for it, only the other can lead the two, and that replaces entries which were never committed here.
+
 **Test.** `LogComparison.*`, `test_it_shows_that_it_has_data...`, `test_it_makes_no_majority_with_it`, and the two `test_it_makes_no_majority_with_a_sound_member...` in `tests/end_to_end/etcd_fork_test.py`. Without the fix,
 a sound member that has the same keys serves clients there with only the forked one beside it.
 
@@ -36,8 +40,8 @@ A member that is needed for a majority beside a running one starts about a secon
 two had a majority after 10 s instead of 1 s. Two members that have forked from each
 other make no majority until the third answers, if only with an empty folder.
 
-**What failed.** Two logs show no fork before both have committed past it. Entries that are not committed may differ between sound members too, so they are not compared.
-A forked member still votes in that case, which `LogComparison.DoesNotYetSeeAForkThatOnlyOneHasCommitted` shows as an expected failure. It also votes once its minute is over, beside
+**What failed.** With more than three members, two logs still show no fork before both have committed past it. Two votes are no majority there, and two sound logs can look just the same.
+A forked member still votes in that case, which `LogComparison.DoesNotYetSeeAForkThatOnlyOneOfFiveHasCommitted` shows as an expected failure. The fourth gap's fix has been tested only on made-up logs. A forked member also votes once its minute is over, beside
 an etcd that is replaying its log and so looks empty, and [for ten seconds](running-etcd-member-stays-forked.md) if it forked while it ran. Each needs a majority of the members to
 have gone back in time. Only a change to etcd's Raft, which takes the forked member's answer for an acknowledgement, would close them all.
 

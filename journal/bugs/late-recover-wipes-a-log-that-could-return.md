@@ -8,11 +8,16 @@ and the log's acknowledged events were lost.
 finished.
 
 **Fix.** The order also quotes a reading of the chosen broker's clock, and that broker refuses it 8 s later. A command that gets
-no answer does not exit before then.
+no answer does not exit before then. The clock is `CLOCK_BOOTTIME`, since the steady clock stands still while the machine is suspended.
 
-**Test.** `LateOrder.ToStartALogAfreshExpiresEvenIfThePlacementStaysTheSame`.
+**Test.** `LateOrder.ToStartALogAfreshExpiresEvenIfThePlacementStaysTheSame` and `.ToStartALogAfreshExpiresWhileTheBrokersMachineIsSuspended`. No real machine was suspended.
 
 **Cost.** `weir recover` asks one more question, and must be run again if its order takes 8 s to arrive. The reply to `placement`
 and the order have a new optional field, `moment`.
+
+**What is left.** A broker whose clock runs slowly, or whose hypervisor hides a pause from it, obeys the order later than that
+(`LateOrder.ToStartALogAfreshIsStillObeyed...`, which is expected to fail). No check at the broker can prevent that: a machine may be
+suspended just after its last check. The command could only void its order with a later write to etcd, and a
+command that is cut off or killed cannot make one.
 
 **Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -4,11 +4,13 @@
 client had not found its broker when the time for recovery was up. In 93000869 a subscribe had no answer while one disk was failing. None
 reported a lost event or a wrong answer.
 
-**Cause.** They have not been traced.
+**Cause.** The two with small disks were [faults of the simulator](simulator-expects-room-that-filters-have-taken.md). In the other, both of the
+cluster's brokers were replaced at new addresses while an application was still reading what the first had sent it over a stalled link. That is [client-knows-only-replaced-brokers](client-knows-only-replaced-brokers.md).
 
-**Fix.** None yet, and none has been tried.
+**Fix.** None is possible for that. The simulator restarts such an application only if it had no connection at all. That exception has not been widened, so
+such a seed still fails.
 
-**Test.** `tests/known_issues/rare-stalls-in-the-simulator` runs those seeds, and is expected to fail.
+**Test.** `tests/known_issues/client-knows-only-replaced-brokers` runs that seed, and is expected to fail.
 
 **Cost.** None.
 

@@ -7,24 +7,26 @@ binding, so its next process could have started afresh in another group, in sile
 primary had not noticed yet, and made a session whose binding the restore had taken. The first entry reached the backup, and the
 primary was killed before it had flushed that entry. So neither list had the name, and the backup took over with the session.
 
-**Fix.** A broker lists its names again at every step of a rebuild, and writes those that are new. The others may complete the
-rebuild first. So when it ends, the broker also binds each name that came after its first list, unless that name has a binding.
+**Fix.** Once a broker has written its names for a rebuild, it takes an entry with a new name, or a snapshot, only from a source
+that has seen that rebuild end. Such a source has had all its own names written. Any other pairing ends at that entry, which is
+therefore never acknowledged. If the primary lives, it lists the name itself, and sends the entry again after the rebuild. If it
+dies, the name never existed, and the client makes it again. The rule rests on what the backup's disk says, so it outlasts a restart.
 
-**Test.** `EtcdLossWithALateName.TheBackupWritesItWhileTheRebuildLasts` and `.TheBackupWritesItAfterwardsIfItCouldNotBefore`. Both
-use a session, and fail without the fix.
+**Test.** `EtcdLossWithALateName.*`. Three of these failed with the first fix, below: the backup restarts, the entry arrives after
+the rebuild's end, and another process comes first. The last of them fails whenever the rule is switched off. The other two are
+then saved by [the primary's check of its names](returning-log-has-no-bindings.md). `Learner.ThatHasListedItsNames...` covers
+snapshots, and `EtcdLoss.NamesThatExistCanBeOpened...` shows that other entries still pass.
 
-**What remains.** If the other brokers complete the rebuild before the backup has written the late name, three gaps are left.
+**Cost.** A log whose primary makes a name after its backup has done its part saves nothing until the rebuild ends. That is a second
+or two as a rule, but a rebuild that waits for a dead broker lasts until an operator acts. Between its own part and the end, a backup
+reads the notes of each entry once more. Invite and Probe have a new field. A source from an earlier build does not send it, and is not refused.
 
-- The backup restarts before its write, and so forgets that the name came late
-  (`EtcdLossWithALateName.ExpectedToFailABackupThatRestartsFirstLeavesItUnbound`). Offering all its names after such a restart
-  might close this gap. That has not been tried.
-- Another process binds the name to another log first. That binding stays, and both logs then know the name.
-- The dead primary's entry is held up for so long that the backup takes it only after it has heard of the rebuild's end.
+**What failed.**
 
-The last two come from reading the code, and have no test.
-
-**Cost.** While a rebuild lasts, each broker keeps two lists of its names, and goes through its names at each read of the root.
-Afterwards it sends one compare-and-swap for each late name. If such a session is deleted just then, its binding may come back,
-unused. No format or protocol changes.
+- The first fix let the backup take the name, and bind it as soon as it could. But the backup may be cut off from etcd while the
+  others finish, and the session may be acknowledged meanwhile. Another process then finds no binding. No later write can undo that,
+  and neither can offering all names after a restart.
+- The second took the name as soon as the source had written its own names, which shortens the wait. By reading, that is unsafe
+  if etcd loses those writes too, and the source loses its disk before it has noticed.
 
 **Found by** the simulator.

@@ -20,8 +20,6 @@ the client never returns, the unused binding stays in etcd.
 **What failed.** The first part alone left one of the 12 moments failing. One shared entry in each heartbeat was still too much: with 530 sessions in the group and 70 clients that kept
 trying, a backup's disk ran out within a minute.
 
-**What is left.** In that same story the backup's disk now keeps its 77 kB free for almost two minutes, and then loses them all at once. That is about the size of the group's next
-snapshot, and room is kept only for one as large as the last. It takes a burst of sessions that is about as large as the reserve, which is 128 KiB there and 256 MiB by default.
-Nothing is lost, and all goes on once the disk is given room. No fix has been tried. `SmallDisksThatRunOut.DoNotYetKeepRoomForTheFirstSnapshotOfABurstOfSessions` shows it, as an expected failure.
+**What was left.** In that same story a disk still ran out after two minutes. That had [other causes](burst-outruns-a-disk-that-is-not-yet-full.md), which are fixed too.
 
 **Found by** a story of the simulator. A reviewer of the fix found that the shared entries could fill the disk too.

@@ -1,4 +1,4 @@
-# A deposed edge whose clock runs far too slowly goes on delivering
+# A deposed edge whose clock runs far too slowly went on delivering
 
 **How it showed.** By reading [the fix](deposed-edge-goes-on-delivering.md) that gave edges a lease, and then in a story. An edge is cut off with one subscriber, while its
 clock runs at about a third of the true rate. Another process takes the session over, and the old one is still sent an event that is published after that. Nothing is
@@ -6,23 +6,22 @@ lost, but the new process could then get an earlier event of that publisher unde
 
 **Cause.** The lease is measured on the clock of the edge that holds it. A machine that is suspended has a clock that stands still.
 
-**Fix.** None yet.
+**Fix.** The lease covers only what arrived before the last question that the backup has confirmed, and the edge asks as soon as a batch waits. It never reaches into the future.
+The clock only puts arrivals and questions in order, so neither its rate nor a suspension matters, and there is no need for `CLOCK_BOOTTIME`. A new primary still waits four heartbeats
+for the sake of earlier builds. A clock that loses time only makes that wait longer. A session that is opening does not hold batches back, but is sent nothing until a fence has passed, whose marker
+comes in a batch that is held.
 
-**Test.** `EdgeWithASlowClock.StillDeliversAfterItIsDeposed`, which is expected to fail.
+**Test.** `EdgeWithASlowClock.DeliversNothingAfterItIsDeposed`.
 
-**Cost.** None.
+**Cost.** Every delivery and change of filter waits for one or two round trips to the edge's backups, and each batch is copied once more. A backup that pauses holds up its edge's subscribers at once.
+At full load on 9 brokers, in three runs each of `3669f8ff` and `f2de186a` in turn, the p50 rose from 10-11 ms to 14-15 ms and the p99 from 19-25 ms to 68-76 ms.
+With TLS the p99 rose from 72-86 ms to 98-131 ms. That is most of [what all the fixes cost](README.md#what-the-fixes-cost-together). No format changes.
 
-**What failed.** No lease can do without a clock. An edge that is cut off hears the same whether or not it has been deposed, so it must either trust its clock or
-ask its backup after each event has arrived. Asking would be correct. It would add a round trip, and the backup's longest turn, to every delivery.
+**What failed.** No lease that reaches into the future can do without a clock. An edge that is cut off hears the same whether or not it has been deposed, so it must either trust its clock or
+ask its backup after each event has arrived. A clock that counts suspended time would have mended only the suspended machine.
 
-**The attempt.** [A patch](../../experiments/lease-without-a-clock.patch) does that. The lease covers only what arrived before the last confirmed question, and the edge asks as soon as a batch waits.
-
-- *What passes.* The story above, as an ordinary test, all the other stories, and 999 of the seeds 1 to 1,000. Seed 81000107 used to fail with it, because of [an older bug](dead-broker-displaces-a-slow-witness.md) that is now fixed.
-- *What fails.* Seed 886, which CI runs. Logs [keep moving far from etcd](moves-are-slow-far-from-etcd.md) for longer than the simulator waits. That happens with the present lease too, but from that
-  seed's state the patch makes it twice as likely (66 runs of 200 against 32). Why it does has not been traced.
-- *What it costs.* Every delivery and change of filter waits for one or two round trips to the edge's backups, and each batch is copied once more. A backup that pauses holds up its edge's subscribers at once. In two pairs of runs of
-  an earlier revision, at a tenth of the load on an overloaded machine, the p50 went from 12-13 ms to 15-17 ms and the p99 from 27-28 ms to 37-45 ms. No format changes.
-- *What remains before it can go in.* Seed 886 must pass, by a fix of its cause. The patch needs a review, and a run of the whole CI, since only the simulator has been run on this revision. Its cost should be measured at
-  full load on a quiet machine. It updates the other documents, but not this entry.
+The change was held back at first, because its timing brought out older bugs in the simulator. Those had to be fixed first: [a witness that was displaced](dead-broker-displaces-a-slow-witness.md),
+[logs that never came to rest](moves-are-slow-far-from-etcd.md) in seed 886, and [a snapshot that filled a disk](refused-sessions-use-up-the-reserve.md).
+Putting that snapshot off until it fitted was tried first, and dropped for a fix that paces the burst itself. [Sessions that kept returning](returning-sessions-use-up-the-reserve.md) filled a disk too.
 
 **Found by** a developer who was reading the code.

@@ -9,7 +9,7 @@ A script that checks whether a credential is gone would have concluded that it w
 
 **Test.** `StartedWithoutEtcd.TenantsAreNotListedWhileOnlyTheOperatorIsKnown` and `StartedWithoutEtcd.TheFirstListOfTenantsAfterAStartIsComplete`.
 
-**Cost.** A few more reads of etcd at each start of a secure broker. One that has made them still lists its tenants while etcd is down.
+**Cost.** A few more reads of etcd at each start of a secure broker. [A later fix](tenant-list-is-out-of-date.md) makes them for every list.
 
 **What failed.** The first fix waited only for the operator's record. The others arrive one by one, so just after an ordinary restart the list could still be partial: it had 35 to 51 of 101 tenants after four of nine restarts.
 

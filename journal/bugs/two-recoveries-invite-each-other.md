@@ -5,8 +5,8 @@ Each salvaged all 50 events and invited the other to be its backup. The stream d
 
 **Cause.** A forced invitation was always accepted, and its receiver discards a recovery of its own that etcd has not recorded. So both did.
 
-**Fix.** A broker that is recovering a log declines a forced invitation from its own learner if its id is the lower. A ring of three or more
-simultaneous recoveries is not covered.
+**Fix.** A broker that is recovering a log declines a forced invitation from its own learner if its id is the lower. In a ring of three or more
+simultaneous recoveries all may still give way, but each [now keeps its entries](abandoned-recovery-can-still-cost-events.md).
 
 **Test.** `OnlyFormerHolders.KeepTheEventsIfTwoRecoveriesInviteEachOther`.
 

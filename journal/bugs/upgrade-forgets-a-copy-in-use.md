@@ -10,7 +10,7 @@ also applied after an ordinary discard. That is harmless if every start applies 
 up again, and never fetched them.
 
 **Fix.** Such a part counts only if the mark before it is that of `weir recover --empty`, whose count is zero. Otherwise the next record
-decides, and the parts are kept.
+decides, and the parts are kept. The rule was [narrowed again](abandoned-recovery-can-still-cost-events.md) later.
 
 **Test.** `LocalLogTest.KeepsADiscardedCopyThatAnEarlierBuildTookUpAgain`. `LocalLogTest.KeepsTheSnapshotThatReplacedAnAbandonedRecovery` guards
 the keeping of the parts.

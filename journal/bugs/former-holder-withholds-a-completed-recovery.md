@@ -1,0 +1,22 @@
+# A former holder took a completed recovery for an abandoned one
+
+**How it showed.** `weir recover --empty` gave up one damaged entry and completed, and nothing was published after it. The backup was replaced, and the primary was lost
+while the new backup fetched the history. The former backup returned with a whole copy, but the stream stayed without a primary.
+
+**Cause.** The [fix for an abandoned placeholder](abandoned-placeholder-returns-in-a-later-backup.md) took any last entry that skips at least 1,000 epochs for the mark of
+an abandoned recovery. The primary's first entry after a recorded recovery skips 1,001 or more. So the former backup served none of the log's placeholders, and the new
+backup could not get past the first.
+
+**Fix.** That rule now holds only for an entry whose count is zero, or which skips exactly 1,000 epochs (`LocalLog::ends_with_recovery`).
+
+**Still open.** A backup that stops after a recovery is recorded, and before the primary's first entry reaches it, ends with the mark itself. It withholds its placeholders
+in the same way, until the primary returns or an operator orders `--empty` again. It cannot go by the mark's offset, since an abandoned recovery's mark may have the
+same one. To serve the placeholders in both cases would bring back the earlier bug, which lost events. A fix needs an identity for each recovery, in the mark and in
+the placement.
+
+**Test.** `ARecordedRecovery.IsSuppliedByItsFormerBackup`. `ARecordedRecovery.IsNotYetSuppliedByABackupThatGotNothingAfterIt` is expected to fail.
+
+**Cost.** The mark of a recovery without `--empty` may skip more than 1,000 epochs, for example if it follows another attempt. If it is abandoned too, its broker knows
+that only until another recovery is recorded. No test has shown this case.
+
+**Found by** an independent tester of the fix for an abandoned placeholder, by reading, and then shown with real processes.

@@ -1,0 +1,14 @@
+# A full broker wrote the same snapshots without end
+
+**How it showed.** Real brokers that were full, and held a megabyte or so of filters in each of several session groups, wrote 80 MB a second although no client was doing anything. That lasted until an absent subscriber came back.
+
+**Cause.** On a full broker a snapshot counts as old once twice its size has been written after it. With a few groups of like size, each round of snapshots made all of them old again, in every heartbeat.
+
+**Fix.** While its broker is full, a group with few new entries rests between snapshots. The rest doubles each time, up to eight `watermark_interval`s, and ends when the broker has room.
+Repairs, and snapshots of a state that has grown or shrunk much, do not wait.
+
+**Test.** `SmallDisks.DoNotKeepWritingTheSameSnapshotsWhileTheyAreFull`. In 20 s the filters were written 153 times before, and 3 times after. The real brokers now write 2 to 3 MB a second.
+
+**Cost.** The snapshot that frees a full broker's last segments may come eight seconds later. The needless snapshots are slowed, not ended. Ending them would take knowing what each would free, which the journal does not record.
+
+**Found by** a reviewer of the fixes for crowded disks.
