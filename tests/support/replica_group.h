@@ -72,9 +72,10 @@ class ReplicaGroup {
     std::vector<std::string_view> states;  ///< Every state that the replica has been seen in, in order.
     std::vector<bool> leadership;          ///< What `on_leading` has been called with.
     bool does_disk_hang = false;
-    std::size_t link_backlog = 0;  ///< What each of its links claims to have queued.
-    std::size_t other_writes = 0;  ///< How many bytes other logs write to its journal in each turn.
-    bool is_paused = false;        ///< It takes no input and has no turns.
+    std::size_t link_backlog = 0;     ///< What each of its links claims to have queued.
+    std::size_t other_writes = 0;     ///< How many bytes other logs write to its journal in each turn.
+    bool is_paused = false;           ///< It takes no input and has no turns.
+    std::optional<BrokerId> deaf_to;  ///< Nothing from that broker reaches it, not even the end of a connection.
 
    private:
     ConnectionId dial(std::string_view address) override {
@@ -103,6 +104,7 @@ class ReplicaGroup {
 
     void read_from(ConnectionId connection) {
       End& end = ends_.at(connection);
+      if (end.peer == deaf_to) return;
       if (std::exchange(end.is_unaccepted, false)) peers_.on_accepted(connection);
       Process* other = end.peer == kNoBroker ? nullptr : group_.processes_[raw(end.peer)].get();
       if (!other || !other->ends_.contains(end.far)) {

@@ -154,22 +154,24 @@ struct PlacementUpdate {
 /// primary.
 struct CopyReport {
   static constexpr auto kType = PeerType::copy_report;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 9, 20, 21};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 9, 20, 21, 30};
   LogId log;
   Placement placement;
   Offset head, saved;
   bool complete;
   Offset furthest = 0;  ///< It is beyond the head if there are entries which damage keeps the sender from applying.
   std::uint64_t history_bytes = 0;  ///< Room that a new copy there would not need again.
-  Offset spoiled = 0;  ///< The newest entry that reached the sender's disk whole, and has been damaged since.
+  Offset spoiled = 0;          ///< The newest entry that reached the sender's disk whole, and has been damaged since.
+  std::uint64_t question = 0;  ///< It changes whenever the sender has followed a source. Earlier builds send none.
 };
 
 /// Tells a former holder that the log has two complete copies elsewhere, so that it may discard its own.
 struct DiscardCopy {
   static constexpr auto kType = PeerType::discard_copy;
-  static constexpr int kFieldNumbers[] = {1, 2};
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   LogId log;
   Placement placement;
+  std::uint64_t answer = 0;  ///< The `question` of the CopyReport.
 };
 
 /// Asks any holder for the entry at `offset` and those before it, back to `trimmed`.

@@ -219,6 +219,8 @@ class Replica {
   bool is_replacing_declining_backup(Link backup);
   void keep_proposed_learner();
   void commit();
+  void note_spare_copy(Link from, std::uint64_t question);
+  void release_spare_copies();
   void rebalance();
   void replace_backup_without_room();
   void hand_over();
@@ -238,6 +240,8 @@ class Replica {
   void found_log();
   void report_copy(Waiting& waiting);
   void send_copy_report(Link link);
+  /// Names the time for which we have had no source under this placement, so that a late answer can be recognised.
+  std::uint64_t report_question() const { return static_cast<std::uint64_t>(changed_at_.time_since_epoch().count()); }
   void note_inherited_history();
   bool may_fill_a_hole_from(BrokerId partner) const;
   bool follows_another_than(BrokerId source) const;

@@ -77,6 +77,7 @@ void Replica::lead() {
   if (learner_) learner_->replicator->probe(round_);
   if (!backup()) return;
   backup()->probe(round_);
+  release_spare_copies();
   const bool only_backup_is_missing = backup()->progress().head < leading().commits.durable_enough({});
   if (only_backup_is_missing && context_.cluster.membership.is_stream(id())) peers_.expedite(backup()->link());
   if (!proposal_) leave_slow_disk();
@@ -170,6 +171,27 @@ void Replica::commit() {
     all.complete &= theirs.complete;
   }
   leading().commits.advance(all, round_);
+}
+
+// ---- Letting other brokers discard their copies ----
+//
+// Our backup may have left us without our knowledge, brought such a broker into sync, and proposed it as its own
+// backup. That copy is then the only other one that counts. A backup that still follows us has proposed nothing, so it
+// must answer a probe that we sent after the report came.
+
+void Replica::note_spare_copy(Link from, std::uint64_t question) {
+  Leading::SpareCopy& spare = leading().spare_copies[from.peer];
+  // Reports are repeated, and may come faster than the backup can answer.
+  if (spare.link != from || spare.question != question) spare = {from, question, confirm()};
+}
+
+void Replica::release_spare_copies() {
+  std::erase_if(leading().spare_copies, [this](const auto& entry) {
+    const Leading::SpareCopy& spare = entry.second;
+    if (backup()->progress().round < spare.round) return false;
+    if (status().settled) peers_.send(spare.link, DiscardCopy{id(), placement_, spare.question});
+    return true;
+  });
 }
 
 // ---- Planned moves ----

@@ -148,9 +148,10 @@ void Replica::send_copy_report(Link link) {
   const LocalLog& ours = local_log();
   // A recovery was ordered because entries were lost, so a partner must not go on from those that it kept.
   if (ours.withdrawn())
-    return peers_.send(link, CopyReport{id(), placement_, 0, ours.withdrawn(), false, 0, ours.history_bytes()});
+    return peers_.send(
+        link, CopyReport{id(), placement_, 0, ours.withdrawn(), false, 0, ours.history_bytes(), 0, report_question()});
   peers_.send(link, CopyReport{id(), placement_, ours.head(), ours.saved(), ours.is_complete(), ours.furthest(),
-                               ours.history_bytes(), ours.spoiled()});
+                               ours.history_bytes(), ours.spoiled(), report_question()});
 }
 
 bool Replica::may_fill_a_hole_from(BrokerId partner) const {
@@ -164,7 +165,7 @@ void Replica::on(Link from, const CopyReport& theirs) {
   if (theirs.placement.revision < placement_.revision) return peers_.send(from, PlacementUpdate{id(), placement_});
   if (!placement_.names(from.peer)) {
     selector_.note_copy(from.peer, theirs.history_bytes);
-    if (is_leading() && status().settled) peers_.send(from, DiscardCopy{id(), placement_});
+    if (is_leading() && status().settled) note_spare_copy(from, theirs.question);
     return;
   }
   if (is_leading() || follower() || !placement_.names(self)) return;
@@ -207,7 +208,10 @@ void Replica::on(Link, const DiscardCopy& discard) {
   // neither of us knows it yet. Of a recovery, the directory can tell us that it never took effect.
   const bool is_abandoned = has_unrecorded_restart() && placements_.read_at(id()) > changed_at_;
   const bool may_be_newer = epoch_of(local_log().head()) > placement_.epoch && !is_abandoned;
-  if (!is_spare || discard.placement.revision != placement_.revision || may_be_newer) return;
+  // A source that we have followed since our report may have proposed us. An earlier build does not say which report it
+  // answers, nor has it asked its backup.
+  const bool may_be_proposed = discard.answer == 0 ? !proposal_tokens_.empty() : discard.answer != report_question();
+  if (!is_spare || discard.placement.revision != placement_.revision || may_be_newer || may_be_proposed) return;
   storage_.discard();
   proposal_tokens_.clear();  // An empty copy must not be trusted, even if such a placement appears later.
 }

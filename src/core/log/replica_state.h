@@ -17,6 +17,7 @@
 //   best_copy        Waiting                        TakingOver, when both holders restarted and our copy is the better
 //   forced           Founding, Waiting, TakingOver  TakingOver, on an operator's order
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <variant>
@@ -67,6 +68,12 @@ struct Leading {
     Offset test_entry;  ///< Appended when the attempt began. `to` shows that its disk works by flushing it.
     Instant began;
   };
+  /// A broker that is not a holder has reported a copy, and waits to be told that it may discard it.
+  struct SpareCopy {
+    Link link;
+    std::uint64_t question;
+    std::uint64_t round;  ///< The probe that the backup must answer first.
+  };
 
   explicit Leading(ReplicaStorage& storage) : commits(storage) {}
 
@@ -78,6 +85,7 @@ struct Leading {
   Instant declined_since = kNever;     ///< Since when the backup has been linked, and has accepted no invitation.
   std::optional<Handover> handover;
   std::optional<Evacuation> evacuation;
+  std::map<BrokerId, SpareCopy> spare_copies;
 };
 
 using Any = std::variant<Founding, Waiting, TakingOver, Following, Leading>;

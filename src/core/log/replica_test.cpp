@@ -190,6 +190,45 @@ TEST_F(ReplicaTest, ADeposedPrimaryNeverAcknowledgesWhatItAloneHeld) {
   EXPECT_EQ(acknowledged, "a");
 }
 
+/// The backup has taken over with the third broker, and has lost its disk before it could tell that one. The former
+/// primary has noticed nothing, and the third broker has yet to hear from the directory.
+class AnUnannouncedTakeover : public ReplicaTest {
+ protected:
+  void SetUp() override {
+    ReplicaTest::SetUp();
+    group[first].deaf_to = second;
+    group[first].context().settings.heartbeat_timeout = 1h;
+    group[second].peers().disconnect(group[second].peers().reach(first), "the link is broken");
+    group[second].work = [this] { group[third].is_paused = replica(second).is_leading(); };
+    ASSERT_TRUE(group.run_until([&] { return group[third].is_paused; }));
+    group.kill(second);
+    group.erase_disk(second);
+    group.is_directory_up = group[third].is_paused = false;
+    group.run_for(1s);
+    ASSERT_TRUE(replica(first).status().settled);
+  }
+
+  void expect_that_the_log_goes_on() {
+    group.is_directory_up = true;
+    for (const BrokerId broker : {first, second}) group.start(broker);
+    ASSERT_TRUE(settles_on(first, second));
+    EXPECT_EQ(group[second].text(), "a");
+  }
+};
+
+TEST_F(AnUnannouncedTakeover, IsNotUndoneByTheFormerPrimary) {
+  EXPECT_EQ(group[third].text(), "a");
+  expect_that_the_log_goes_on();
+}
+
+TEST_F(AnUnannouncedTakeover, IsNotUndoneByALateAnswerOrByAnEarlierBuilds) {
+  for (const std::uint64_t question : {1, 0})
+    replica(third).receive(group[third].peers().reach(first),
+                           replication::DiscardCopy{ReplicaGroup::kLog, replica(first).placement(), question});
+  EXPECT_EQ(group[third].text(), "a");
+  expect_that_the_log_goes_on();
+}
+
 TEST_F(ReplicaTest, ADrainingPrimaryRefusesAppendsHandsOverAndDiscardsItsCopy) {
   group.drain(first);
   ASSERT_TRUE(group.run_until([&] { return !replica(first).can_append(); }));
