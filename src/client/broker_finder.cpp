@@ -91,6 +91,7 @@ void BrokerFinder::on_opened(Channel& channel, Link& link, const wire::Opened& o
   search.current = {&link, opened.channel};
   search.log = opened.log;
   search.claim = opened.claim;
+  search.log_start = opened.log_start;
   search.ever_opened = true;
   search.loss_reported = false;
   search.host_answers_left = kHostAnswers;

@@ -34,7 +34,8 @@ wire::Open Channel::open_message() const {
           .log = search.log,
           .answered = outbox_.answered(),
           .claim = search.claim,
-          .rank = identity_.rank};
+          .rank = identity_.rank,
+          .log_start = search.log_start};
 }
 
 bool Channel::on_opened(const wire::Opened& opened) {

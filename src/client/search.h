@@ -23,6 +23,7 @@ struct Search {
   std::vector<Attempt> pending;  ///< Opens not yet answered, oldest first.
   LogId log = kNoLog;
   wire::Claim claim = wire::kUnclaimed;  ///< The name's claim as last heard, on which every Open is conditional.
+  std::uint64_t log_start = 0;           ///< From the last Opened.
   bool ever_opened = false;
   bool erasing = false;           ///< Every pending Open asks for the session to be deleted.
   bool found_no_session = false;  ///< There turned out to be nothing to delete.

@@ -124,6 +124,7 @@ struct Open {
   Rank rank = kNoRank;  ///< If it has one, the request is fenced once a higher rank has opened the name.
   /// With `erase`: the session is the sender's own, even if it is an administrator and the name looks like TENANT/NAME.
   bool is_own_name = false;
+  std::uint64_t log_start = 0;  ///< From the last Opened, if any.
 };
 
 struct Publish {
@@ -213,6 +214,9 @@ struct Opened {
   Claim claim = kNoClaim;       ///< This process's claim, for its later Opens. It is given only if the Open quoted one.
   bool takes_bookmark = false;  ///< The Close of this session may have a bookmark.
   Bytes bookmark;               ///< The last that a Close has left, unless the session has been changed since.
+  /// How often a session's log has started, when it was founded or from its disks alone. Zero means that it is not
+  /// known.
+  std::uint64_t log_start = 0;
 };
 
 /// The channel is closed, at any point in its life, and should be opened again at `address`. If that is empty, the

@@ -252,6 +252,73 @@ TEST_F(BothDisksAreOld, NobodyIsToldOfWhatWasDeliveredUnsavedBeforeAnUpgrade) {
   until_received(sub, acknowledged(pub.publish({"blue"})));
 }
 
+/// Every machine is stopped for a backup, runs for a while, and is then restored from that backup.
+class AColdBackup : public BothDisksAreOld {
+ protected:
+  void restart_all(const std::function<void()>& meanwhile) {
+    pass(1s);
+    for (Machine* machine : cluster->machines()) machine->crash();
+    meanwhile();
+    for (Machine* machine : cluster->machines()) machine->start();
+    pass(10s);
+  }
+  void take() {
+    restart_all([this] {
+      for (Machine* machine : cluster->machines()) machine->drive().back_up();
+      cluster->etcd().back_up();
+    });
+  }
+  void put_back(const std::function<void()>& with_etcd) {
+    restart_all([&] {
+      for (Machine* machine : cluster->machines()) machine->drive().damage(Damage::rolled_back);
+      with_etcd();
+    });
+  }
+  Subscriber& reader_of_a_later_event() {
+    begin();
+    Subscriber& sub = reader("desk");
+    take();
+    const Publication& lost = publish_once();
+    until_received(sub, lost);
+    excuse(lost);
+    return sub;
+  }
+};
+
+TEST_F(AColdBackup, EndsARunningSessionThatWouldTakeNewEventsForRepeats) {
+  Subscriber& sub = reader_of_a_later_event();
+  put_back([this] { cluster->etcd().restore(); });
+  EXPECT_EQ(ending_of(sub), Code::data_lost);
+}
+
+TEST_F(AColdBackup, DoesSoTooIfEtcdIsEmptied) {
+  Subscriber& sub = reader_of_a_later_event();
+  put_back([this] { cluster->etcd().lose_data(); });
+  EXPECT_EQ(ending_of(sub), Code::data_lost);
+}
+
+TEST_F(AColdBackup, SparesASessionIfEtcdHasGoneOnCounting) {
+  Subscriber& sub = reader_of_a_later_event();
+  put_back([] {});
+  until_received(sub, publish_once());
+}
+
+TEST_F(AColdBackup, SparesASessionIfOnlyEtcdIsRestored) {
+  Subscriber& sub = reader_of_a_later_event();
+  restart_all([this] { cluster->etcd().restore(); });
+  until_received(sub, publish_once());
+}
+
+TEST_F(AColdBackup, StillHasIdsUsedAgain) {
+  begin();
+  take();
+  const Publication& lost = publish_once();
+  put_back([this] { cluster->etcd().restore(); });
+  const Publication& later = publish_once();
+  EXPECTED_TO_FAIL(EXPECT_GT(later.number, lost.number));
+  excuse(lost);
+}
+
 /// Site a is lost for good, and etcd's contents with it.
 class ASiteIsLostWithEtcd : public BothDisksAreOld {
  protected:

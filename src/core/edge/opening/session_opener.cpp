@@ -4,6 +4,19 @@
 
 namespace weir {
 
+namespace {
+
+std::uint64_t present_start_of(const SessionGroup& group) { return group.log().placement().recovery_count + 1ull; }
+
+/// Whether the log has forgotten a start in which this process opened the session, and etcd has not counted past that
+/// start either. All was then restored from one backup, so publishers are given IDs that they have had before. The
+/// process would drop their events as repeats.
+bool has_cluster_gone_back(const SessionGroup& group, const SessionTable::Session& record, const wire::Open& open) {
+  return record.log_start != 0 && open.log_start > record.log_start && open.log_start >= present_start_of(group);
+}
+
+}  // namespace
+
 SessionOpener::SessionOpener(Telemetry& telemetry, std::mt19937_64& random, Network& network, SessionRegistry& sessions,
                              CrashGuard& crash_guard, FilterLoader& loader)
     : telemetry_(telemetry),
@@ -38,15 +51,17 @@ void SessionOpener::open(LogId log, ChannelKey channel_key, const wire::Open& op
   if (record) crash_guard_.on_load_begun(session, group.session_table().at(number));
   const std::uint64_t entitlement = session.account ? session.account->tenant.entitlement_version : 0;
   const NameHolder next = (record ? record->holder() : NameHolder{}).after(open, random_);
+  const std::uint64_t log_start = std::max(present_start_of(group), record ? record->log_start : 0);
   group.write(SessionTable::SessionOpened{number, open.name, open.instance, binding.revision, entitlement,
-                                          next.stored_claim, next.rank});
+                                          next.stored_claim, next.rank, log_start});
   if (!record && binding.predates_loss) {
     group.write(SessionTable::Ended{number, Code::data_lost});
     sessions_.end(session, end_reason(Code::data_lost));
     return group.flush();
   }
   const wire::Claim claim = open.claim == wire::kNoClaim ? wire::kNoClaim : next.claim();
-  group.when_saved([this, saved = Saved{&session, open.answered, open.resuming, claim}] { on_saved(saved); });
+  group.when_saved(
+      [this, saved = Saved{&session, open.answered, open.resuming, claim, log_start}] { on_saved(saved); });
   group.flush();
   group.attach(session, number);
 }
@@ -83,7 +98,9 @@ bool SessionOpener::may_open(Session& session, const SessionTable::Session& reco
   const NameHolder holder = record.holder();
   if (!holder.has_forgotten(open) && !check_claim(session, record, open)) return false;
   // Both copies have gone back to before an Open or a change that this process saw acknowledged.
-  if (holder.has_forgotten(open) || (holder.is_unbroken_for(open) && open.answered > record.outcomes.taken)) {
+  const bool has_seen_more =
+      open.answered > record.outcomes.taken || has_cluster_gone_back(*session.group, record, open);
+  if (holder.has_forgotten(open) || (holder.is_unbroken_for(open) && has_seen_more)) {
     SessionGroup& group = *session.group;
     sessions_.end_permanently(group, record, Code::data_lost);
     sessions_.end(session, end_reason(Code::data_lost));
@@ -159,7 +176,8 @@ void SessionOpener::finish(const Saved& open) {
                            .taken = session.record().outcomes.taken,
                            .claim = open.claim,
                            .takes_bookmark = session.record().rank != wire::kNoRank,
-                           .bookmark = session.record().bookmark});
+                           .bookmark = session.record().bookmark,
+                           .log_start = open.log_start});
   loader_.start(session, open.client_has, open.is_resuming);
 }
 

@@ -33,6 +33,7 @@ class SessionOpener {
     std::uint64_t client_has;
     bool is_resuming;
     wire::Claim claim;
+    std::uint64_t log_start;
   };
 
   void erase(Session& session, const SessionTable::Session* record, const wire::Open& open, NameBinding binding);

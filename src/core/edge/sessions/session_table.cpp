@@ -29,6 +29,7 @@ void SessionTable::apply(const SessionOpened& note) {
   if (is_new) by_name_.emplace(session.name, by_number_[note.session] = &session);
   session.claim = note.claim;
   session.rank = note.rank;
+  session.log_start = note.log_start;
   session.has_left = false;
   // A new process numbers its changes from one again.
   if (std::exchange(session.instance, note.instance) != note.instance) session.outcomes = {};
@@ -153,7 +154,7 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   const Number number = session.number;
   wire::write(out, Erased{number});  // This discards whatever entries within the snapshot have built of it.
   wire::write(out, SessionOpened{number, session.name, session.instance, session.binding, session.entitlement,
-                                 session.claim, session.rank});
+                                 session.claim, session.rank, session.log_start});
   wire::write(out, RequestsTaken{number, session.outcomes.taken, 0});
   for (const Refusal& refusal : session.outcomes.refusals) wire::write(out, Refused{number, refusal});
   wire::write(out, FilterCost{number, session.cost});

@@ -43,7 +43,8 @@ class SessionTable : public StateMachine {
     std::optional<Incarnation> reported_by;  ///< The broker that has crashed or hung in one of its filters.
     wire::Claim claim = wire::kNoClaim;
     wire::Rank rank = wire::kNoRank;
-    bool has_left = false;  ///< Its last subscriber closed it or hung up, and so was not merely cut off.
+    std::uint64_t log_start = 0;  ///< The latest in which it was opened. See wire::Opened.
+    bool has_left = false;        ///< Its last subscriber closed it or hung up, and so was not merely cut off.
     /// See wire::Close. A change drops it, since the offsets then cover all that earlier processes were sent.
     std::string bookmark;
 
@@ -70,12 +71,13 @@ class SessionTable : public StateMachine {
   /// A process opened the session, which is made if it is new.
   struct SessionOpened {
     static constexpr auto kType = Note::session_opened;
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8};
     Number session;
     Bytes name;
     std::uint64_t instance, binding, entitlement;
     wire::Claim claim = wire::kNoClaim;
     wire::Rank rank = wire::kNoRank;
+    std::uint64_t log_start = 0;
   };
   /// Sets the offsets that the following OffsetsReached notes refer to.
   struct CurrentOffsets {

@@ -1,0 +1,21 @@
+# After a whole cluster was restored, a running subscriber dropped new events in silence
+
+**How it showed.** Every machine was stopped and backed up, ran for a while, and was then restored from that backup. A publisher's new events got the IDs
+that others had had in between. A subscriber that had been running all along dropped them as repeats, and was told nothing. The same happened if etcd was emptied instead of restored.
+
+**Cause.** IDs jump by [the number of times that a log has gone on from its disks](restored-site-drops-new-events-in-silence.md). That count is in the
+placement, which went back too. The start after the backup and the start after the restore thus had the same number.
+
+**Fix.** A session's record says in which start of its log it was last opened. The client is told that once it is saved, and quotes it when it resumes. If it
+quotes a later start than the record has, and the placement has not counted past that one, then both have gone back. The session ends with `data_lost`.
+If only the disks or only etcd went back, the IDs jump as they should, and the session goes on.
+
+**Test.** `AColdBackup.*`. The tester's script now shows a subscriber that is told, but still calls the run a defect because of the IDs.
+
+**Cost.** `Open`, `Opened` and the note `SessionOpened` each have one more optional field. Clients of earlier builds do not quote it, and are not told.
+
+**Still open.** The IDs themselves are used again (`AColdBackup.StillHasIdsUsedAgain`, which is expected to fail). Nothing on any disk tells the two starts apart, and a
+random jump would be too low half of the time. Only the time of day could order them. That was not tried, since an ID has no bits left for it.
+A running session is also not told if only its stream, and not its own group, had gone on from its disks between the backup and the restore.
+
+**Found by** an independent tester of the operator's tools.
