@@ -104,6 +104,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [empty-argument-is-taken-for-none](empty-argument-is-taken-for-none.md) | Fixed | `test_an_empty_argument_is_not_taken_for_a_missing_one` in `tests/end_to_end/tenant_rights_test.py`. | A script that passed an empty value on purpose must leave the argument out. |
 | [end-sessions-cannot-see-why-a-client-stopped](end-sessions-cannot-see-why-a-client-stopped.md) | Open, only with `end-sessions` | `Retention.DoesNotYetSpareASessionThatAFirewallResets...` and `Retention.DoesNotYetSpareAConnectedSession...`, which are expected to fail. | None. |
 | [endless_rebuild](endless_rebuild.md) | Fixed | `Identity.AClusterFormsAfterAPowerCutAndALossOfEtcdWhileItIsFounded`. | None. |
+| [epoch-after-many-rebuilds-passes-for-a-recovery](epoch-after-many-rebuilds-passes-for-a-recovery.md) | Fixed | `ReplicaTest.AnEpochAfterManyRebuildsOfEtcdDoesNotPassForARecovery`. | None. |
 | [etcd-alone-listens-without-security](etcd-alone-listens-without-security.md) | Fixed | `test_a_member_without_security_does_not_listen_beyond_loopback` in `etcd_majority_test.py`. | A member that is supervised by hand, and is meant to have no security, needs the new line in its file. |
 | [etcd-forks-when-a-member-returns](etcd-forks-when-a-member-returns.md) | Fixed | `test_a_member_of_an_earlier_etcd_is_refused...` in `etcd_majority_test.py`, and `Founding.TakesTheToken...`. | Each member has a second, small process, which asks every member one question a second. |
 | [etcd-member-cannot-move](etcd-member-cannot-move.md) | Fixed | `test_a_member_moves_to_a_new_address` in `etcd_majority_test.py`. | None. |

@@ -8,7 +8,7 @@ misses four acknowledged events, and is told nothing.
 become likelier since a restart reads on past a bad record. If etcd loses the placement too, the next epoch gets the same number. The old entries then have the
 offsets of the new ones, so their broker takes them for the log's history and does not fetch the real ones.
 
-**Fix.** The first change of a placement after a rebuild of etcd skips ten epochs for each rebuild since that placement was written, and 500 at most. A proposal that was made before
+**Fix.** The first change of a placement after a rebuild of etcd skips ten epochs for each rebuild since that placement was written, and 499 at most. A proposal that was made before
 the rebuild is raised likewise when it is sent again.
 
 **Test.** `PowerCut.LeavesNoEntriesThatPassForThoseOfALaterEpoch`. It writes the torn journal by hand, because a random power cut seldom leaves exactly that.

@@ -18,7 +18,7 @@ namespace {
 Epoch first_unused_epoch(const Placement& present, const KnownWrite& known) {
   constexpr Epoch kSkippedByRebuild = 10;
   const std::uint64_t rebuilds = known.generation - std::min(known.generation, present.revision >> kStoreRevisionBits);
-  return present.epoch + 1 + std::min(kSkippedByRebuild * rebuilds, kEpochsSkippedByForce / 2);
+  return present.epoch + std::min(1 + kSkippedByRebuild * rebuilds, kEpochsSkippedByForce / 2);
 }
 }  // namespace
 

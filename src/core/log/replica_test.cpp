@@ -88,6 +88,23 @@ TEST_F(ReplicaTest, AnEarlierBuildsInterruptedRecoveryDoesNotPassForTheLog) {
   EXPECT_EQ(replica(first).force(/*empty=*/false).code, Code::data_lost);
 }
 
+/// The new backup restarts with only the first entry of its epoch, and hears only of the placement before.
+TEST_F(ReplicaTest, AnEpochAfterManyRebuildsOfEtcdDoesNotPassForARecovery) {
+  const Placement before = replica(first).placement();
+  group[first].peers().set_known_write({.generation = 50}, 0);
+  group.kill(second);
+  ASSERT_TRUE(settles_on(first, third));
+  group.run_for(1s);
+  const Offset head = replica(third).local_log().head();
+  ASSERT_GT(epoch_of(head), before.epoch + 400);
+
+  group.is_directory_up = false;
+  for (const BrokerId holder : {first, third}) group.kill(holder);
+  group.start(third);
+  replica(third).receive(Link{}, replication::PlacementUpdate{ReplicaGroup::kLog, before});
+  EXPECT_EQ(replica(third).copy_state().saved, head);
+}
+
 TEST_F(ReplicaTest, TheFirstChoiceFoundsTheLogAndTheSecondFollows) {
   EXPECT_THAT(group[first].states, ElementsAre("Founding", "Leading"));
   EXPECT_THAT(group[first].leadership, ElementsAre(true));
