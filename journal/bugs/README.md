@@ -134,6 +134,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [history-on-a-third-broker-is-never-fetched](history-on-a-third-broker-is-never-fetched.md) | Fixed | `FindingCopies.OnABrokerThatWasTheBackupOnlyForAWhile`, and the shortcut `ASK_ONLY_THE_FORMER_HOLDER` of `recovery.pml`. | A broker with a hole that neither of the two can fill links to all the others. |
 | [holder-without-etcd-loses-its-name](holder-without-etcd-loses-its-name.md) | Fixed | `Identity.AReplacedMachineThatBootsEmptyDoesNotDisplaceAHolderThatIsCutOffFromEtcd` and `TimeWithoutEtcdDoesNotCount...`; `APeerThatWasPausedDoesNotAnswer...` and `ABrokerMovesBackAlthoughEtcdLosesItsChallenge`; `AHolderThatIsPausedKeepsItsName...` and `AHolderThatRestartsSlowlyKeepsItsName...`. | Every broker dials a holder while it is challenged. |
 | [hung-etcd-member-stops-drains](hung-etcd-member-stops-drains.md) | Fixed | `EtcdStoreTest.AWatchLeavesAMemberThatNamesALeaderButAppliesNothing`. | A member that is more than a second behind is left, which makes the broker poll the witnesses once. |
+| [interrupted-recovery-replaces-an-intact-copy](interrupted-recovery-replaces-an-intact-copy.md) | Fixed | `AHoldersInterruptedRecovery.*`. | An interrupted `--empty` never goes on by itself, even if the other holder returns with an empty disk. |
 | [large-entitlement-is-compiled-for-free](large-entitlement-is-compiled-for-free.md) | Fixed | `ChangePipelineTest.ChangesThatTakeLongerThanEstimated...`, `ThreadWorkClock.RunsOnlyWhileItsThreadDoes`, `MergedSummary.AnAdditionThatWasPreparedFor...` and `AHeavyTenant.MustWaitOnceItsAdvertisementsHaveTakenItsShareOfTime`. | The steady clock is read about five times for each change, and the kernel is asked for processor time up to twice a millisecond. |
 | [large-packets-lost-at-a-holder](large-packets-lost-at-a-holder.md) | Fixed | `LargePackets/WrongMtu.*`, for the primary and the backup and for each direction. | Each link within a site carries 1.8 kB a second more in each direction, which is 90 kB for a broker with 50 such links. |
 | [large-packets-lost-at-a-relay](large-packets-lost-at-a-relay.md) | Fixed | `StarvedRelay`, `AReplayLeavesARelayThatPassesFencesButCannotFetch` and `ARelayIsNotBlamedForAStreamThatIsQuietOrOutOfReach` in `tests/sim/stories/stalled_flows_test.cpp`. | An edge with a quiet stream sends a fence about every 1.5 s, and each primary checks with its backup for it. |

@@ -138,6 +138,8 @@ void Replica::report_copy(Waiting& waiting) {
   const Link link = peers_.reach_by_any_path(recipient);
   if (!link || context_.clock.now < waiting.next_report) return;
   waiting.next_report = context_.clock.now + context_.settings.heartbeat;
+  // The mark of an interrupted recovery would make our partner's copy seem out of date, though it may be the whole log.
+  if (is_member && has_unrecorded_restart()) return peers_.send(link, PlacementUpdate{id(), placement_});
   // This copy might be the better one once its holes are filled, so we do not report it until we have tried to fill
   // them.
   if (is_member && may_fill_a_hole_from(recipient)) return peers_.send(link, PlacementUpdate{id(), placement_});
@@ -171,6 +173,8 @@ void Replica::on(Link from, const CopyReport& theirs) {
   saved_by_partner_ = std::max(saved_by_partner_, theirs.saved);
   if (auto* taking_over = std::get_if<TakingOver>(&state_)) taking_over->partner_restarted = true;
   if (is_trusted() || !local_log().is_complete()) return;
+  // The recovery was ordered in the belief that the partner's copy was gone. To go on with it would destroy that copy.
+  if (has_unrecorded_restart()) return;
 
   // Damage may have cut later entries off from either head. We compare only once we have tried to reach them.
   storage_.advance();
@@ -332,7 +336,12 @@ CopyState Replica::copy_state() const {
     // A restart may have brought back the marks of earlier attempts, whose counts are zero.
     Offset newest = ours.newest_below(ours.head());
     while (count_of(newest) == 0 && epoch_of(newest) > placement_.epoch) newest = ours.newest_below(newest);
+    // A holder's mark follows the last entry that it knew of. The other holder's copy must reach that to be the log.
+    const auto mark = ours.after(ours.head() - 1);
+    const bool knows_end =
+        placement_.names(context_.cluster.self) && mark != ours.end() && epoch_of(mark->previous) <= placement_.epoch;
     return {.head = ours.head(),
+            .saved = knows_end ? mark->previous : 0,
             .newest = newest,
             .history_bytes = ours.history_bytes(),
             .epoch_ends = ours.kept_epoch_ends(placement_.epoch)};

@@ -242,6 +242,63 @@ TEST_P(AnAbandonedRecovery, DoesNotCostALaterOneOnTheSameBrokerItsEvents) {
   expect_every_event_and_then_a_loss();
 }
 
+/// One holder has lost its disk, and is told to start a log afresh while the other is down. It stops before it has told
+/// etcd, and then both return.
+class AHoldersInterruptedRecovery : public StaleCopy {
+ protected:
+  void interrupt_on(Machine& chosen, const std::string& log) {
+    chosen.start();
+    pass(3s);
+    command(chosen, fmt::format(R"({{"op":"recover","log":"{}","empty":true}})", log));
+    isolate(chosen);
+    pass(1s);
+    chosen.crash();
+    release_all();
+    chosen.start();
+  }
+  void recover_from_the_intact_copy(const std::string& log) {
+    const auto [wiped, intact] = holders_of(log);
+    for (Machine* holder : {wiped, intact}) holder->crash();
+    wiped->drive().damage(Damage::emptied);
+    interrupt_on(*wiped, log);
+    intact->start();
+    pass(10s);
+    const admin::Health health = status_of(*cluster, 1s);
+    EXPECT_EQ(admin::check_recovery(health, log, intact->name(), /*empty=*/false).message, "");
+    command(*intact, fmt::format(R"({{"op":"recover","log":"{}"}})", log));
+    pass(10s);
+    Subscriber& back = successor(*absent);
+    until([&] { return back.received().size() >= owed.size() || back.ending(); }, "every event");
+    EXPECT_EQ(back.received(), owed);
+  }
+};
+
+TEST_F(AHoldersInterruptedRecovery, DoesNotReplaceTheOtherCopyOfAStream) { recover_from_the_intact_copy(kStream); }
+
+TEST_F(AHoldersInterruptedRecovery, DoesNotReplaceTheOtherCopyOfASessionGroup) {
+  recover_from_the_intact_copy("sessions-b5-0");
+}
+
+/// Each holder has events that the other lacks, and only the one that was given the order knows of the last ten.
+TEST_F(AHoldersInterruptedRecovery, DoesNotLetAnOldCopyPassForTheLog) {
+  pass(1s);
+  backup().drive().back_up();
+  publish(10);
+  pass(1s);
+  for (Machine* holder : {&primary(), &backup()}) holder->crash();
+  backup().drive().damage(Damage::rolled_back);
+  for (const StoredRecord& record : records_on(primary().drive()))
+    if (record.log == LogId{0} && (!record.is_entry() || count_of(record.offset) == 6))
+      spoil(primary().drive(), record, world.random());
+  absent->life().may_end_with = Code::data_lost;
+  interrupt_on(primary(), kStream);
+  backup().start();
+  pass(10s);
+  EXPECT_THAT(cluster->ask(backup(), R"({"op":"recover","log":"stream-0"})"), testing::HasSubstr("all that was saved"));
+  command(primary(), kStartAfresh);
+  expect_every_event_and_then_a_loss();
+}
+
 /// The stream has lost both holders for good. Its first backup has the first 40 events, and its second has all 50.
 class OnlyFormerHolders : public StaleCopy {
  protected:
