@@ -92,7 +92,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [declining-backup-stalls-its-log](declining-backup-stalls-its-log.md) | Fixed | `Learner.ReplacesABackupThatIsLinkedButKeepsDeclining`. | A backup that would have accepted a moment later is replaced, and its history is copied. |
 | [deposed-edge-goes-on-delivering](deposed-edge-goes-on-delivering.md) | Fixed | `DeposedEdge.*`, with a slow takeover and a quick one. | One small message each way in every heartbeat, for each session group. |
 | [deposed-edge-unbinds-a-live-session](deposed-edge-unbinds-a-live-session.md) | Fixed | `NameResolverTest.ABindingOutlastsItsInvitationUnlessTheLogShowsThatItIsUnused`, and the story `EdgesInvitation.DoesNotTakeTheNameOfASessionThatItsSuccessorHas`, which loses an event without the fix. | One log entry for each invitation that goes unused. |
-| [discarded-placeholder-returns-at-a-restart](discarded-placeholder-returns-at-a-restart.md) | Partly fixed | `ARecoveredCopy.IsForgottenForGoodWhenItIsDiscarded`. | A broker that has held a log's placeholder keeps one more segment whenever it fetches a new copy of that log. |
+| [discarded-placeholder-returns-at-a-restart](discarded-placeholder-returns-at-a-restart.md) | Fixed | `ARecoveredCopy.IsForgottenForGoodWhenItIsDiscarded`, `ARecoveredCopy.IsForgottenIfARestartFollowsItsDiscard` and `AStrayPlaceholder.*`. | A broker that has held a log's placeholder keeps one more segment whenever it fetches a new copy of that log. |
 | [discarded-recovery-returns-at-a-restart](discarded-recovery-returns-at-a-restart.md) | Fixed | `AnAbandonedRecovery.DoesNotComeBack*` and `AnAbandonedRecovery.DoesNotTrimALogThatHasSincePassedItsEpoch`. | None in formats or speed. |
 | [drain-brings-back-a-retired-broker](drain-brings-back-a-retired-broker.md) | Fixed | `LateOrder.ToDrainLeavesARetiredBrokerRetired`. | None. |
 | [drain-hurries-the-loss-of-a-witness](drain-hurries-the-loss-of-a-witness.md) | Fixed | `SharedHosts.AWitnessThatRestartsDuringADrainGetsItsOwnTimeToReturn` and `.WitnessesThatRestartInTurn...`. | When witnesses are lost in quick succession, a smaller set is chosen up to `failback_delay` later for each. |

@@ -193,6 +193,11 @@ class LocalLog {
   void withdraw_recovery();
   /// Until then, that recovery's mark. Otherwise zero.
   Offset withdrawn() const { return withdrawn_; }
+  /// Whether a restart has found placeholders, but not the head that they led to. Damage can leave that, and so can the
+  /// discard of an abandoned recovery.
+  bool has_stray_placeholders() const { return head_ < saved_ && !placeholders_.empty(); }
+  /// Withdraws them, and the head. Call it just before a snapshot is installed, whose source has saved `saved`.
+  void withdraw_stray_placeholders(Offset saved);
   /// Turns each placeholder below the head into a hole again.
   void reopen_gaps();
 

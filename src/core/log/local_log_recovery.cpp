@@ -80,6 +80,13 @@ void LocalLog::disown_earlier_placeholders() {
     withdrawal_record_ = journal_.write({Record::Kind::trimmed, log_, 0, offset_at(0, 1), 0});
 }
 
+void LocalLog::withdraw_stray_placeholders(Offset saved) {
+  const Location record = journal_.write({Record::Kind::trimmed, log_, 0, offset_at(0, 1), saved});
+  keep_only_real_entries();
+  adopt_withdrawal_record(0, record);
+  note_saved(saved);
+}
+
 void LocalLog::reopen_gaps() {
   for (const auto& [offset, placeholder] : placeholders_)
     if (offset < head_) cut_out(placeholder);

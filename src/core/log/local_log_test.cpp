@@ -7,7 +7,6 @@
 
 #include "core/log/salvage.h"
 #include "core/log/segment_cleaner.h"
-#include "tests/support/known_issue.h"
 #include "tests/support/memory_disk.h"
 
 namespace weir {
@@ -211,8 +210,8 @@ TEST_F(ARecoveredCopy, IsForgottenForGoodWhenItIsDiscarded) {
   EXPECT_THAT(Process(disk).bodies(), ElementsAre("one", "two", "three", "lost"));
 }
 
-/// This shows a known issue. The broker restarts before the next copy begins, and finds the placeholder but no head.
-TEST_F(ARecoveredCopy, IsNotYetForgottenIfARestartFollowsItsDiscard) {
+/// The broker restarts before the next copy begins, and finds the placeholder but no head.
+TEST_F(ARecoveredCopy, IsForgottenIfARestartFollowsItsDiscard) {
   {
     Process process(disk);
     process.local_log.discard();
@@ -224,10 +223,21 @@ TEST_F(ARecoveredCopy, IsNotYetForgottenIfARestartFollowsItsDiscard) {
     process.local_log.discard();
     process.flush();
   }
-  Process process(disk);
-  ASSERT_EQ(process.local_log.head(), 0);
-  process.local_log.write_snapshot(kLaterMark, "");
-  EXPECTED_TO_FAIL(EXPECT_FALSE(process.local_log.run_with(kFirst + 1)));
+  for (const bool is_restart : {false, true, true}) {
+    Process process(disk);
+    ASSERT_EQ(process.local_log.has_stray_placeholders(), !is_restart);
+    if (!is_restart) {
+      process.local_log.add_to_draft("state");
+      process.local_log.withdraw_stray_placeholders(kLaterMark);
+      process.local_log.end_draft(kLaterMark);
+    }
+    EXPECT_FALSE(process.local_log.run_with(kFirst + 1));
+    EXPECT_EQ(process.local_log.head(), kLaterMark);
+    process.flush();
+    EXPECT_EQ(process.local_log.stored_snapshot(), "state");
+    process.local_log.write_snapshot(kLaterMark, "state");
+    process.flush();
+  }
 }
 
 TEST_F(LocalLogTest, KeepsTheEndsOfManyEpochsAcrossSnapshotsUntilTheyAreTrimmed) {

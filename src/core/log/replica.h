@@ -191,6 +191,7 @@ class Replica {
   bool is_last_entry_spoiled_on_both(const replication::CopyReport& theirs) const;
   void advance_inquiries();
   bool has_unrecorded_restart() const;
+  bool has_stray_placeholders() const;
   void check_invariants() const;
 
   // Changes of placement (replica.cpp).
@@ -254,7 +255,8 @@ class Replica {
   void on(Link from, const replication::PlacementUpdate& update);
   void on(Link from, const replication::Fetch& fetch) {
     // What a recovery has given up is not lost for anybody else until the directory has recorded that recovery.
-    backfill_.on(from, fetch, /*withholds_placeholders=*/has_unrecorded_restart() && from.peer != learner());
+    const bool may_be_unrecorded = has_unrecorded_restart() || has_stray_placeholders();
+    backfill_.on(from, fetch, /*withholds_placeholders=*/may_be_unrecorded && from.peer != learner());
   }
   void on(Link from, const replication::Fetched& fetched) { backfill_.on(from, fetched); }
   /// Handles the messages that a source sends to its follower: SnapshotPart, Append and Probe.

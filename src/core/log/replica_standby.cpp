@@ -275,6 +275,7 @@ void Replica::on(Link from, const Begin& begin) {
   if (!follower()->expects(begin)) return peers_.disconnect(from, "it began a pairing out of turn");
   if (!follower()->may_take(begin)) return refuse_unlisted_names();
   if (begin.from_snapshot && begin.head > kFirstEntry) notice("snapshot_installed");
+  if (begin.from_snapshot && has_stray_placeholders()) local_log().withdraw_stray_placeholders(begin.saved);
   follower()->on(begin);
   if (!begin.from_snapshot || follower()->is_in_sync()) return;
   // The source did not send the whole tail with its snapshot, so we may lack committed entries until we fetch it.
@@ -328,6 +329,11 @@ bool Replica::has_unrecorded_restart() const {
   if (local_log().is_bare_restart() && epoch_of(head) > placement_.epoch) return true;
   return epoch_of(head) > placement_.epoch + kEpochsSkippedByForce / 2 &&
          epoch_of(local_log().newest_below(head)) < epoch_of(head);
+}
+
+/// Nothing says whether their recovery was recorded. A holder's were, since its copy came after any that it discarded.
+bool Replica::has_stray_placeholders() const {
+  return !placement_.names(context_.cluster.self) && local_log().has_stray_placeholders();
 }
 
 CopyState Replica::copy_state() const {
@@ -414,6 +420,7 @@ Error Replica::force(bool empty) {
     on_source_lost();
   }
   const bool follows_abandoned_recovery = has_unrecorded_restart();
+  const bool reopens_gaps = follows_abandoned_recovery || has_stray_placeholders();
   enter<TakingOver>(Cause::forced).forced_reset_count = placement_.reset_count + is_state_lost;
   are_names_in_doubt_ = context_.names_listed_in > 0;
   proposal_tokens_.clear();
@@ -431,7 +438,7 @@ Error Replica::force(bool empty) {
     // No placeholder will mark the end, so no entry of ours that may have been acknowledged may be left out.
     if (is_state_lost && !empty) salvage_->set_end(ours.newest);
     if (is_state_lost) salvage_->begin(fresh_epoch, /*is_end_lost=*/empty);
-    if (follows_abandoned_recovery) local_log().reopen_gaps();  // What that gave up may be within reach now.
+    if (reopens_gaps) local_log().reopen_gaps();  // What was given up before may be within reach now.
   } else if (is_state_lost) {
     local_log().trim(offset_at(fresh_epoch, 0));
     storage_.install_snapshot(offset_at(fresh_epoch, 0));

@@ -332,6 +332,25 @@ class OnlyFormerHolders : public StaleCopy {
       if (copy.broker == machine.name()) return copy.head;
     return 0;
   }
+  /// A recovery is recorded while the first backup is down. That broker is then the only possible backup.
+  void expect_the_first_backup_to_get_every_event() {
+    pass(3s);
+    command(replacement(), kStartAfresh);
+    pass(5s);
+    std::vector<Machine*> stopped;
+    for (Machine* machine : cluster->machines())
+      if (machine != &replacement() && machine->up()) stopped.push_back(machine);
+    for (Machine* machine : stopped) machine->crash();
+    pass(2s);
+    backup().start();
+    pass(5s);
+    for (Machine* machine : stopped) machine->start();
+    pass(5s);
+    ASSERT_THAT(holders_of(kStream), testing::UnorderedElementsAre(&replacement(), &backup()));
+    kill_for_good(replacement());
+    pass(5s);
+    EXPECT_EQ(received_before_the_loss(), owed);
+  }
   std::vector<std::uint64_t> received_before_the_loss() {
     Subscriber& back = successor(*absent);
     EXPECT_EQ(ending_of(back), Code::data_lost);
@@ -483,27 +502,35 @@ TEST_P(AHolderThatWithdrawsARecovery, DoesNotGoOnAsIfNothingWereLost) {
   EXPECT_EQ(received_before_the_loss(), owed);
 }
 
-/// The second recovery is recorded while the broker of the first is down. That broker is then the only possible backup.
 TEST_F(OnlyFormerHolders, DoNotBringAnAbandonedPlaceholderIntoARecordedRecovery) {
   abandon_a_recovery_on(backup());
   backup().crash();
-  pass(3s);
-  command(replacement(), kStartAfresh);
-  pass(5s);
-  std::vector<Machine*> stopped;
-  for (Machine* machine : cluster->machines())
-    if (machine != &replacement() && machine->up()) stopped.push_back(machine);
-  for (Machine* machine : stopped) machine->crash();
-  pass(2s);
-  backup().start();
-  pass(5s);
-  for (Machine* machine : stopped) machine->start();
-  pass(5s);
-  ASSERT_THAT(holders_of(kStream), testing::UnorderedElementsAre(&replacement(), &backup()));
-  kill_for_good(replacement());
-  pass(5s);
-  EXPECT_EQ(received_before_the_loss(), owed);
+  expect_the_first_backup_to_get_every_event();
 }
+
+/// A restart finds an abandoned recovery's placeholder, but not its mark or its snapshot. That is what a discard leaves
+/// if another log keeps only the placeholder's segment on disk.
+class AStrayPlaceholder : public OnlyLongFormerHolders {
+ protected:
+  void SetUp() override {
+    OnlyLongFormerHolders::SetUp();
+    abandon_a_recovery_on(backup());
+    backup().crash();
+    for (const StoredRecord& record : records_on(backup().drive()))
+      if (record.log == LogId{0} && (!record.is_entry() || epoch_of(record.offset) >= kEpochsSkippedByForce))
+        spoil(backup().drive(), record, world.random());
+  }
+  void recover_on(Machine& machine) {
+    backup().start();
+    pass(5s);
+    command(machine, kStartAfresh);
+    EXPECT_EQ(received_before_the_loss(), owed);
+  }
+};
+
+TEST_F(AStrayPlaceholder, DoesNotJoinTheNextCopy) { expect_the_first_backup_to_get_every_event(); }
+TEST_F(AStrayPlaceholder, IsNotPassedOn) { recover_on(edge()); }
+TEST_F(AStrayPlaceholder, DoesNotJoinARecoveryOnItsOwnBroker) { recover_on(backup()); }
 
 /// A recovery gives up a damaged entry, and nothing is published after it. Its backup is replaced, and its primary is
 /// lost before the new backup has the history, which is then only on the former backup.
