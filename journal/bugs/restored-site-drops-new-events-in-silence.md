@@ -29,7 +29,12 @@ and `Progress` and `EventsLost` one each. An earlier build cannot read the snaps
 - An absent session whose own group went back resumes with its older filters, or starts afresh if it is newer than the backups. Its binding in etcd
   is no proof, because an Open that was interrupted leaves just the same (`BothDisksAreOld.AnAbsentSessionThatTheyLackIsNotYetTold`). If it is newer and is running, it is told `session_deleted`
   (`.ARunningSessionThatTheyLack...`).
-- IDs can still repeat if one publisher has used more than 2<sup>38</sup> since the last recovery, or after a stream's first 1,022 recoveries (`.IdsMayYetRepeat...`).
+- IDs can still repeat if one publisher has used more than 2<sup>38</sup> since the last recovery (`RestoredStream.*`), or after a stream's first 1,022 recoveries (`.IdsMayYetRepeat...`).
+
+**What failed.** To tell a running session `data_lost` in the place of `session_deleted`, Opened gave it a saved offset of its group, which its next Open quoted, and the
+placement said from which entry the recovery had gone on. That gave the right answer for both a lost and a deleted session. But a group's offsets count every tenant's
+entries, so a tenant could watch its rivals (three tests of `ASpyCannotSee` failed), and the change was undone. The offset would have to be encrypted and authenticated,
+or be counted for each tenant. The epoch alone is not enough, since the backups and the session's Open are usually of the same one.
 
 **What was rejected.** Ending every session when the evidence arrives would leave nobody out. But it may arrive days later, with a session that was away, and
 would then end sessions that have missed nothing.

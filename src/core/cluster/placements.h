@@ -13,7 +13,7 @@ namespace weir {
 
 /// The directory's record of which brokers hold a log.
 struct Placement {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
   Directory::Revision revision = 0;  ///< Zero: the log has never been placed, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;
@@ -36,14 +36,9 @@ struct Placement {
   /// the log ended with it. On any other broker, a mark with the same offset may be that of an abandoned recovery.
   Offset recovery_mark = 0;
   std::vector<BrokerId> holders_of_mark = {};
-  Offset recovered_from = 0;  ///< The entry that the epoch `recovered_in` went on from. Zero if that is not known.
 
   bool names(BrokerId broker) const { return broker == primary || broker == backup; }
   BrokerId partner_of(BrokerId broker) const { return broker == primary ? backup : primary; }
-  /// Whether the latest recovery from disks went on without that entry, which had been saved.
-  bool has_lost(Offset saved_entry) const {
-    return recovered_from != 0 && saved_entry > recovered_from && epoch_of(saved_entry) < recovered_in;
-  }
 };
 
 /// This broker's cache of placements. The Broker owns it. Every entry was once true but may be out of date, so only a

@@ -145,6 +145,55 @@ TEST_F(StreamWriterTest, ALowerRankWhoseOpenIsHeldUpIsNotYetWaitedFor) {
   EXPECTED_TO_FAIL(EXPECT_THAT(open(kFirst, {.instance = 1, .rank = 10}), ElementsAre("opened after 0")));
 }
 
+/// Both disks go back to before a publisher's last events. Returns the last ID that those used, and the first that the
+/// next process uses.
+std::pair<std::uint64_t, std::uint64_t> ids_around_a_restore(std::uint64_t lost_events) {
+  ReplicaGroup group([] { return std::make_unique<PublisherTable>(); });
+  const std::array holders{group.holders()[0], group.holders()[1]};
+  const auto open_as = [&](std::uint64_t instance) -> const PublisherTable::Publisher& {
+    for (const BrokerId holder : holders) group.start(holder);
+    group.run_for(5s);
+    ReplicaGroup::Process& primary = group[holders[0]];
+    Clients clients;
+    StreamWriter writer(primary.context(), clients, *primary.replica);
+    writer.open(kFirst, {.name = "feed", .instance = instance}, nullptr);
+    group.run_for(1s);
+    return *static_cast<const PublisherTable&>(primary.replica->state_machine()).find("feed");
+  };
+  const PublisherTable::Publisher& earlier = open_as(1);
+  const std::array backups{group[holders[0]].disk().files, group[holders[1]].disk().files};
+
+  // One note stands for all those events.
+  Buffer notes, entry;
+  wire::write(notes, PublisherTable::RequestsTaken{"feed", lost_events, lost_events});
+  entry.append_varint(notes.size());
+  entry.append(notes.view());
+  group[holders[0]].replica->append(entry.view());
+  group.run_for(1s);
+  const std::uint64_t last_used = earlier.id_base + earlier.outcomes.taken;
+
+  for (const std::size_t index : {0, 1}) {
+    MemoryDisk& disk = group[holders[index]].disk();
+    group.kill(holders[index]);
+    disk.files = backups[index];
+  }
+  return {last_used, open_as(2).id_base + 1};
+}
+
+constexpr std::uint64_t kIdsSkippedByARecovery = std::uint64_t{1} << 38;
+
+TEST(RestoredStream, GivesNoIdAgainUpToTheNumberThatARecoverySkips) {
+  const auto [last_used, next] = ids_around_a_restore(kIdsSkippedByARecovery);
+  EXPECT_EQ(last_used, kIdsSkippedByARecovery);
+  EXPECT_GT(next, last_used);
+}
+
+/// This shows a known issue, so its check is expected to fail.
+TEST(RestoredStream, MayYetGiveAnIdAgainIfOnePublisherHasUsedMore) {
+  const auto [last_used, next] = ids_around_a_restore(2 * kIdsSkippedByARecovery);
+  EXPECTED_TO_FAIL(EXPECT_GT(next, last_used));
+}
+
 TEST_F(StreamWriterTest, ALowerRankWithALongBacklogIsLeftToFinishAndIsToldThatItIsAwaited) {
   ASSERT_THAT(open(kFirst, {.instance = 1, .rank = 1}), ElementsAre("opened after 0"));
   for (std::uint64_t number = 1; number <= 20; ++number) {
