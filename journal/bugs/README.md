@@ -92,7 +92,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [declining-backup-stalls-its-log](declining-backup-stalls-its-log.md) | Fixed | `Learner.ReplacesABackupThatIsLinkedButKeepsDeclining`. | A backup that would have accepted a moment later is replaced, and its history is copied. |
 | [deposed-edge-goes-on-delivering](deposed-edge-goes-on-delivering.md) | Fixed | `DeposedEdge.*`, with a slow takeover and a quick one. | One small message each way in every heartbeat, for each session group. |
 | [deposed-edge-unbinds-a-live-session](deposed-edge-unbinds-a-live-session.md) | Fixed | `NameResolverTest.ABindingOutlastsItsInvitationUnlessTheLogShowsThatItIsUnused`, and the story `EdgesInvitation.DoesNotTakeTheNameOfASessionThatItsSuccessorHas`, which loses an event without the fix. | One log entry for each invitation that goes unused. |
-| [discarded-placeholder-returns-at-a-restart](discarded-placeholder-returns-at-a-restart.md) | Partly fixed | `ARecoveredCopy.IsForgottenForGoodWhenItIsDiscarded`. | A broker that has held a log's placeholder keeps one more segment whenever it fetches a new copy of that log. |
+| [discarded-placeholder-returns-at-a-restart](discarded-placeholder-returns-at-a-restart.md) | Fixed | `ARecoveredCopy.IsForgottenForGoodWhenItIsDiscarded`, `ARecoveredCopy.IsForgottenIfARestartFollowsItsDiscard` and `AStrayPlaceholder.*`. | A broker that has held a log's placeholder keeps one more segment whenever it fetches a new copy of that log. |
 | [discarded-recovery-returns-at-a-restart](discarded-recovery-returns-at-a-restart.md) | Fixed | `AnAbandonedRecovery.DoesNotComeBack*` and `AnAbandonedRecovery.DoesNotTrimALogThatHasSincePassedItsEpoch`. | None in formats or speed. |
 | [drain-brings-back-a-retired-broker](drain-brings-back-a-retired-broker.md) | Fixed | `LateOrder.ToDrainLeavesARetiredBrokerRetired`. | None. |
 | [drain-hurries-the-loss-of-a-witness](drain-hurries-the-loss-of-a-witness.md) | Fixed | `SharedHosts.AWitnessThatRestartsDuringADrainGetsItsOwnTimeToReturn` and `.WitnessesThatRestartInTurn...`. | When witnesses are lost in quick succession, a smaller set is chosen up to `failback_delay` later for each. |
@@ -104,6 +104,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [empty-argument-is-taken-for-none](empty-argument-is-taken-for-none.md) | Fixed | `test_an_empty_argument_is_not_taken_for_a_missing_one` in `tests/end_to_end/tenant_rights_test.py`. | A script that passed an empty value on purpose must leave the argument out. |
 | [end-sessions-cannot-see-why-a-client-stopped](end-sessions-cannot-see-why-a-client-stopped.md) | Open, only with `end-sessions` | `Retention.DoesNotYetSpareASessionThatAFirewallResets...` and `Retention.DoesNotYetSpareAConnectedSession...`, which are expected to fail. | None. |
 | [endless_rebuild](endless_rebuild.md) | Fixed | `Identity.AClusterFormsAfterAPowerCutAndALossOfEtcdWhileItIsFounded`. | None. |
+| [epoch-after-many-rebuilds-passes-for-a-recovery](epoch-after-many-rebuilds-passes-for-a-recovery.md) | Fixed | `ReplicaTest.AnEpochAfterManyRebuildsOfEtcdDoesNotPassForARecovery`. | None. |
 | [etcd-alone-listens-without-security](etcd-alone-listens-without-security.md) | Fixed | `test_a_member_without_security_does_not_listen_beyond_loopback` in `etcd_majority_test.py`. | A member that is supervised by hand, and is meant to have no security, needs the new line in its file. |
 | [etcd-forks-when-a-member-returns](etcd-forks-when-a-member-returns.md) | Fixed | `test_a_member_of_an_earlier_etcd_is_refused...` in `etcd_majority_test.py`, and `Founding.TakesTheToken...`. | Each member has a second, small process, which asks every member one question a second. |
 | [etcd-member-cannot-move](etcd-member-cannot-move.md) | Fixed | `test_a_member_moves_to_a_new_address` in `etcd_majority_test.py`. | None. |
@@ -121,7 +122,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [forgotten-epoch-is-used-again](forgotten-epoch-is-used-again.md) | Fixed | `PowerCut.LeavesNoEntriesThatPassForThoseOfALaterEpoch`. | Epochs are no longer consecutive across a rebuild. |
 | [forked-etcd-member-forks-the-others](forked-etcd-member-forks-the-others.md) | Partly fixed | `LogComparison.*`, `test_it_shows_that_it_has_data...`, `test_it_makes_no_majority_with_it`, and the two `test_it_makes_no_majority_with_a_sound_member...` in `tests/end_to_end/etcd_fork_test.py`. | Members that start together take a few more rounds of questions. |
 | [former-holder-drops-a-copy-with-no-head](former-holder-drops-a-copy-with-no-head.md) | Fixed | `DamagedDisk.AFormerHolderWhoseCopyLeadsToNoHeadStillSuppliesItsEntries`. | After a restart, what is left of a discarded copy keeps its room until the primary has answered. |
-| [former-holder-withholds-a-completed-recovery](former-holder-withholds-a-completed-recovery.md) | Partly fixed | `ARecordedRecovery.IsSuppliedByItsFormerBackup`. | The mark of a recovery without `--empty` may skip more than 1,000 epochs, for example if it follows another attempt. |
+| [former-holder-withholds-a-completed-recovery](former-holder-withholds-a-completed-recovery.md) | Fixed | `ARecordedRecovery.*`. | The placement has two new optional fields, `recovery_mark` and `holders_of_mark`. |
 | [founding-broker-admits-a-revoked-credential](founding-broker-admits-a-revoked-credential.md) | Fixed | `StartedWithoutEtcd.AnEmptyDiskDoesNotBringBackTheFirstCredentialWhileBrokersWithDataAnswer`. | An operator who does mean to found a new cluster without such a broker must stop it, and restart those that met it. |
 | [founding-stalls-beside-a-frozen-member](founding-stalls-beside-a-frozen-member.md) | Fixed | `EtcdApi.AMemberThatClosedAnIdleConnectionStillAnswers`. | A member that refuses connections is called twice. |
 | [freed-memory-outgrows-the-container](freed-memory-outgrows-the-container.md) | Fixed | `Heap.KeepsNoMoreSpareThanItsLimitHoweverSmallThePieces` and `Heap.CountsSpareMemoryThatItCannotGiveBack`. | A broker at its limit of spare memory makes a system call for each range that it frees, and takes page faults to use it again. |
@@ -133,6 +134,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [history-on-a-third-broker-is-never-fetched](history-on-a-third-broker-is-never-fetched.md) | Fixed | `FindingCopies.OnABrokerThatWasTheBackupOnlyForAWhile`, and the shortcut `ASK_ONLY_THE_FORMER_HOLDER` of `recovery.pml`. | A broker with a hole that neither of the two can fill links to all the others. |
 | [holder-without-etcd-loses-its-name](holder-without-etcd-loses-its-name.md) | Fixed | `Identity.AReplacedMachineThatBootsEmptyDoesNotDisplaceAHolderThatIsCutOffFromEtcd` and `TimeWithoutEtcdDoesNotCount...`; `APeerThatWasPausedDoesNotAnswer...` and `ABrokerMovesBackAlthoughEtcdLosesItsChallenge`; `AHolderThatIsPausedKeepsItsName...` and `AHolderThatRestartsSlowlyKeepsItsName...`. | Every broker dials a holder while it is challenged. |
 | [hung-etcd-member-stops-drains](hung-etcd-member-stops-drains.md) | Fixed | `EtcdStoreTest.AWatchLeavesAMemberThatNamesALeaderButAppliesNothing`. | A member that is more than a second behind is left, which makes the broker poll the witnesses once. |
+| [interrupted-recovery-replaces-an-intact-copy](interrupted-recovery-replaces-an-intact-copy.md) | Fixed | `AHoldersInterruptedRecovery.*`. | An interrupted `--empty` never goes on by itself, even if the other holder returns with an empty disk. |
 | [large-entitlement-is-compiled-for-free](large-entitlement-is-compiled-for-free.md) | Fixed | `ChangePipelineTest.ChangesThatTakeLongerThanEstimated...`, `ThreadWorkClock.RunsOnlyWhileItsThreadDoes`, `MergedSummary.AnAdditionThatWasPreparedFor...` and `AHeavyTenant.MustWaitOnceItsAdvertisementsHaveTakenItsShareOfTime`. | The steady clock is read about five times for each change, and the kernel is asked for processor time up to twice a millisecond. |
 | [large-packets-lost-at-a-holder](large-packets-lost-at-a-holder.md) | Fixed | `LargePackets/WrongMtu.*`, for the primary and the backup and for each direction. | Each link within a site carries 1.8 kB a second more in each direction, which is 90 kB for a broker with 50 such links. |
 | [large-packets-lost-at-a-relay](large-packets-lost-at-a-relay.md) | Fixed | `StarvedRelay`, `AReplayLeavesARelayThatPassesFencesButCannotFetch` and `ARelayIsNotBlamedForAStreamThatIsQuietOrOutOfReach` in `tests/sim/stories/stalled_flows_test.cpp`. | An edge with a quiet stream sends a fence about every 1.5 s, and each primary checks with its backup for it. |

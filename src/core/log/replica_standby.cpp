@@ -138,6 +138,8 @@ void Replica::report_copy(Waiting& waiting) {
   const Link link = peers_.reach_by_any_path(recipient);
   if (!link || context_.clock.now < waiting.next_report) return;
   waiting.next_report = context_.clock.now + context_.settings.heartbeat;
+  // The mark of an interrupted recovery would make our partner's copy seem out of date, though it may be the whole log.
+  if (is_member && has_unrecorded_restart()) return peers_.send(link, PlacementUpdate{id(), placement_});
   // This copy might be the better one once its holes are filled, so we do not report it until we have tried to fill
   // them.
   if (is_member && may_fill_a_hole_from(recipient)) return peers_.send(link, PlacementUpdate{id(), placement_});
@@ -172,6 +174,8 @@ void Replica::on(Link from, const CopyReport& theirs) {
   saved_by_partner_ = std::max(saved_by_partner_, theirs.saved);
   if (auto* taking_over = std::get_if<TakingOver>(&state_)) taking_over->partner_restarted = true;
   if (is_trusted() || !local_log().is_complete()) return;
+  // The recovery was ordered in the belief that the partner's copy was gone. To go on with it would destroy that copy.
+  if (has_unrecorded_restart()) return;
 
   // Damage may have cut later entries off from either head. We compare only once we have tried to reach them.
   storage_.advance();
@@ -275,6 +279,7 @@ void Replica::on(Link from, const Begin& begin) {
   if (!follower()->expects(begin)) return peers_.disconnect(from, "it began a pairing out of turn");
   if (!follower()->may_take(begin)) return refuse_unlisted_names();
   if (begin.from_snapshot && begin.head > kFirstEntry) notice("snapshot_installed");
+  if (begin.from_snapshot && has_stray_placeholders()) local_log().withdraw_stray_placeholders(begin.saved);
   follower()->on(begin);
   if (!begin.from_snapshot || follower()->is_in_sync()) return;
   // The source did not send the whole tail with its snapshot, so we may lack committed entries until we fetch it.
@@ -322,6 +327,8 @@ bool Replica::has_unrecorded_restart() const {
   const bool is_holder = placement_.names(context_.cluster.self);
   if (is_holder && (is_trusted() || count_of(head) != 0)) return false;
   if (placement_.revision == 0 || local_log().furthest() != head) return false;
+  if (head == placement_.recovery_mark && std::ranges::count(placement_.holders_of_mark, context_.cluster.self) > 0)
+    return false;
   // Another recovery may have been recorded since, and then the placement's epoch does not tell ours from that one.
   if (!is_holder && local_log().ends_with_recovery()) return true;
   // Earlier builds began a recovery from nothing in the very next epoch.
@@ -330,13 +337,23 @@ bool Replica::has_unrecorded_restart() const {
          epoch_of(local_log().newest_below(head)) < epoch_of(head);
 }
 
+/// Nothing says whether their recovery was recorded. A holder's were, since its copy came after any that it discarded.
+bool Replica::has_stray_placeholders() const {
+  return !placement_.names(context_.cluster.self) && local_log().has_stray_placeholders();
+}
+
 CopyState Replica::copy_state() const {
   const LocalLog& ours = local_log();
   if (has_unrecorded_restart()) {
     // A restart may have brought back the marks of earlier attempts, whose counts are zero.
     Offset newest = ours.newest_below(ours.head());
     while (count_of(newest) == 0 && epoch_of(newest) > placement_.epoch) newest = ours.newest_below(newest);
+    // A holder's mark follows the last entry that it knew of. The other holder's copy must reach that to be the log.
+    const auto mark = ours.after(ours.head() - 1);
+    const bool knows_end =
+        placement_.names(context_.cluster.self) && mark != ours.end() && epoch_of(mark->previous) <= placement_.epoch;
     return {.head = ours.head(),
+            .saved = knows_end ? mark->previous : 0,
             .newest = newest,
             .history_bytes = ours.history_bytes(),
             .epoch_ends = ours.kept_epoch_ends(placement_.epoch)};
@@ -409,6 +426,7 @@ Error Replica::force(bool empty) {
     on_source_lost();
   }
   const bool follows_abandoned_recovery = has_unrecorded_restart();
+  const bool reopens_gaps = follows_abandoned_recovery || has_stray_placeholders();
   enter<TakingOver>(Cause::forced).forced_reset_count = placement_.reset_count + is_state_lost;
   are_names_in_doubt_ = context_.names_listed_in > 0;
   proposal_tokens_.clear();
@@ -426,7 +444,7 @@ Error Replica::force(bool empty) {
     // No placeholder will mark the end, so no entry of ours that may have been acknowledged may be left out.
     if (is_state_lost && !empty) salvage_->set_end(ours.newest);
     if (is_state_lost) salvage_->begin(fresh_epoch, /*is_end_lost=*/empty);
-    if (follows_abandoned_recovery) local_log().reopen_gaps();  // What that gave up may be within reach now.
+    if (reopens_gaps) local_log().reopen_gaps();  // What was given up before may be within reach now.
   } else if (is_state_lost) {
     local_log().trim(offset_at(fresh_epoch, 0));
     storage_.install_snapshot(offset_at(fresh_epoch, 0));

@@ -6,7 +6,6 @@
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -242,6 +241,63 @@ TEST_P(AnAbandonedRecovery, DoesNotCostALaterOneOnTheSameBrokerItsEvents) {
   expect_every_event_and_then_a_loss();
 }
 
+/// One holder has lost its disk, and is told to start a log afresh while the other is down. It stops before it has told
+/// etcd, and then both return.
+class AHoldersInterruptedRecovery : public StaleCopy {
+ protected:
+  void interrupt_on(Machine& chosen, const std::string& log) {
+    chosen.start();
+    pass(3s);
+    command(chosen, fmt::format(R"({{"op":"recover","log":"{}","empty":true}})", log));
+    isolate(chosen);
+    pass(1s);
+    chosen.crash();
+    release_all();
+    chosen.start();
+  }
+  void recover_from_the_intact_copy(const std::string& log) {
+    const auto [wiped, intact] = holders_of(log);
+    for (Machine* holder : {wiped, intact}) holder->crash();
+    wiped->drive().damage(Damage::emptied);
+    interrupt_on(*wiped, log);
+    intact->start();
+    pass(10s);
+    const admin::Health health = status_of(*cluster, 1s);
+    EXPECT_EQ(admin::check_recovery(health, log, intact->name(), /*empty=*/false).message, "");
+    command(*intact, fmt::format(R"({{"op":"recover","log":"{}"}})", log));
+    pass(10s);
+    Subscriber& back = successor(*absent);
+    until([&] { return back.received().size() >= owed.size() || back.ending(); }, "every event");
+    EXPECT_EQ(back.received(), owed);
+  }
+};
+
+TEST_F(AHoldersInterruptedRecovery, DoesNotReplaceTheOtherCopyOfAStream) { recover_from_the_intact_copy(kStream); }
+
+TEST_F(AHoldersInterruptedRecovery, DoesNotReplaceTheOtherCopyOfASessionGroup) {
+  recover_from_the_intact_copy("sessions-b5-0");
+}
+
+/// Each holder has events that the other lacks, and only the one that was given the order knows of the last ten.
+TEST_F(AHoldersInterruptedRecovery, DoesNotLetAnOldCopyPassForTheLog) {
+  pass(1s);
+  backup().drive().back_up();
+  publish(10);
+  pass(1s);
+  for (Machine* holder : {&primary(), &backup()}) holder->crash();
+  backup().drive().damage(Damage::rolled_back);
+  for (const StoredRecord& record : records_on(primary().drive()))
+    if (record.log == LogId{0} && (!record.is_entry() || count_of(record.offset) == 6))
+      spoil(primary().drive(), record, world.random());
+  absent->life().may_end_with = Code::data_lost;
+  interrupt_on(primary(), kStream);
+  backup().start();
+  pass(10s);
+  EXPECT_THAT(cluster->ask(backup(), R"({"op":"recover","log":"stream-0"})"), testing::HasSubstr("all that was saved"));
+  command(primary(), kStartAfresh);
+  expect_every_event_and_then_a_loss();
+}
+
 /// The stream has lost both holders for good. Its first backup has the first 40 events, and its second has all 50.
 class OnlyFormerHolders : public StaleCopy {
  protected:
@@ -274,6 +330,25 @@ class OnlyFormerHolders : public StaleCopy {
     for (const ClusterReport::Copy& copy : report.logs[kStream])
       if (copy.broker == machine.name()) return copy.head;
     return 0;
+  }
+  /// A recovery is recorded while the first backup is down. That broker is then the only possible backup.
+  void expect_the_first_backup_to_get_every_event() {
+    pass(3s);
+    command(replacement(), kStartAfresh);
+    pass(5s);
+    std::vector<Machine*> stopped;
+    for (Machine* machine : cluster->machines())
+      if (machine != &replacement() && machine->up()) stopped.push_back(machine);
+    for (Machine* machine : stopped) machine->crash();
+    pass(2s);
+    backup().start();
+    pass(5s);
+    for (Machine* machine : stopped) machine->start();
+    pass(5s);
+    ASSERT_THAT(holders_of(kStream), testing::UnorderedElementsAre(&replacement(), &backup()));
+    kill_for_good(replacement());
+    pass(5s);
+    EXPECT_EQ(received_before_the_loss(), owed);
   }
   std::vector<std::uint64_t> received_before_the_loss() {
     Subscriber& back = successor(*absent);
@@ -426,34 +501,42 @@ TEST_P(AHolderThatWithdrawsARecovery, DoesNotGoOnAsIfNothingWereLost) {
   EXPECT_EQ(received_before_the_loss(), owed);
 }
 
-/// The second recovery is recorded while the broker of the first is down. That broker is then the only possible backup.
 TEST_F(OnlyFormerHolders, DoNotBringAnAbandonedPlaceholderIntoARecordedRecovery) {
   abandon_a_recovery_on(backup());
   backup().crash();
-  pass(3s);
-  command(replacement(), kStartAfresh);
-  pass(5s);
-  std::vector<Machine*> stopped;
-  for (Machine* machine : cluster->machines())
-    if (machine != &replacement() && machine->up()) stopped.push_back(machine);
-  for (Machine* machine : stopped) machine->crash();
-  pass(2s);
-  backup().start();
-  pass(5s);
-  for (Machine* machine : stopped) machine->start();
-  pass(5s);
-  ASSERT_THAT(holders_of(kStream), testing::UnorderedElementsAre(&replacement(), &backup()));
-  kill_for_good(replacement());
-  pass(5s);
-  EXPECT_EQ(received_before_the_loss(), owed);
+  expect_the_first_backup_to_get_every_event();
 }
+
+/// A restart finds an abandoned recovery's placeholder, but not its mark or its snapshot. That is what a discard leaves
+/// if another log keeps only the placeholder's segment on disk.
+class AStrayPlaceholder : public OnlyLongFormerHolders {
+ protected:
+  void SetUp() override {
+    OnlyLongFormerHolders::SetUp();
+    abandon_a_recovery_on(backup());
+    backup().crash();
+    for (const StoredRecord& record : records_on(backup().drive()))
+      if (record.log == LogId{0} && (!record.is_entry() || epoch_of(record.offset) >= kEpochsSkippedByForce))
+        spoil(backup().drive(), record, world.random());
+  }
+  void recover_on(Machine& machine) {
+    backup().start();
+    pass(5s);
+    command(machine, kStartAfresh);
+    EXPECT_EQ(received_before_the_loss(), owed);
+  }
+};
+
+TEST_F(AStrayPlaceholder, DoesNotJoinTheNextCopy) { expect_the_first_backup_to_get_every_event(); }
+TEST_F(AStrayPlaceholder, IsNotPassedOn) { recover_on(edge()); }
+TEST_F(AStrayPlaceholder, DoesNotJoinARecoveryOnItsOwnBroker) { recover_on(backup()); }
 
 /// A recovery gives up a damaged entry, and nothing is published after it. Its backup is replaced, and its primary is
 /// lost before the new backup has the history, which is then only on the former backup.
 class ARecordedRecovery : public OnlyFormerHolders {
  protected:
-  /// Returns the new backup. The first one stops `delay` after the recovery has been recorded.
-  Machine& leave_the_history_on_a_former_backup(Duration delay) {
+  /// The first backup stops `delay` after the recovery has been recorded.
+  void leave_the_history_on_a_former_backup(Duration delay) {
     Machine& leader = replacement();
     for (const StoredRecord& record : records_on(leader.drive()))
       if (record.log == LogId{0} && record.is_entry() && count_of(record.offset) == 6)
@@ -481,7 +564,6 @@ class ARecordedRecovery : public OnlyFormerHolders {
     pass(3s);
     release_all();
     pass(5s);
-    return next;
   }
   void until_notice_from(Machine& from, std::string_view notice) {
     bool has_come = false;
@@ -503,11 +585,9 @@ TEST_F(ARecordedRecovery, IsSuppliedByItsFormerBackup) {
   expect_the_events_before_the_damage();
 }
 
-/// This shows a known issue. A second recovery ends the wait.
-TEST_F(ARecordedRecovery, IsNotYetSuppliedByABackupThatGotNothingAfterIt) {
-  Machine& next = leave_the_history_on_a_former_backup({});
-  EXPECTED_TO_FAIL(EXPECT_TRUE(has_primary()));
-  if (!has_primary()) command(next, kStartAfresh);
+TEST_F(ARecordedRecovery, IsSuppliedByABackupThatGotNothingAfterIt) {
+  leave_the_history_on_a_former_backup({});
+  ASSERT_TRUE(has_primary());
   expect_the_events_before_the_damage();
 }
 
