@@ -19,6 +19,8 @@ recovery waits. The order may then be given to another broker, unless the first 
 **Test.** `AnAbandonedEvent.*`, `TheStartOfAnEpoch.CostsNoOlderEvents...`, `OlderThanTheSnapshot.*`, `WholeEpochs.*`, `WhileEtcdDecidesOnAMove.*`, `NewerThanTheSnapshot.ABrokerThatHasNoRoom...` and
 `RoomRunsOutDuringARecovery.*`. The earlier story of the abandoned event let that event reach the backup, so it was not abandoned at all. The new one checks this.
 
+`OlderThanTheSnapshot.*` now gives its order to the broker that has the best copy, because `weir recover` rightly refuses the other. Its checks are unchanged.
+
 **Cost.** `Placement` has two more fields, which take about ten bytes, and six more for each earlier epoch that a session still needs. `CopyState` has one more.
 A recovery with `--empty` may now need an operator to make room.
 

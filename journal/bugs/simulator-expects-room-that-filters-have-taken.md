@@ -7,12 +7,13 @@ found its broker" when the time for recovery was up.
 room, and in 93006580 it had stored 69 kB in 89 kB. A disk must have room for them twice, so it stayed full although every stream was trimmed. The subscribe waited for room.
 The client was a publisher that had opened while the disk was exhausted, and that waits for room too. The simulator [allowed for this](small-disks-delay-recovery.md) only in its last wait.
 
-**Fix.** Its waits for progress and for recovery now follow the same rule. If one runs out while a change from before that wait is still waiting for room, and filters take more than half of a full broker's room,
-the disks are lent room. The same condition must then be met in the same time, and the run goes on with the small disks. The wait for recovery lends room only if
-nothing but a client is missing: the logs and the witnesses must recover without it.
+**Fix.** None is kept. Such a seed can still fail, and its trace then shows filters that take more than half of a disk. The limit itself is a known issue.
 
-**Test.** Both seeds failed before this change and passed after it, with the brokers' code unchanged. They are not kept as tests, since a change to the protocol changes what a seed does.
+**Test.** Neither seed fails any more, since a change to the protocol changes what a seed does. Nor did 600 fresh seeds with `--small-disks`.
 
-**Cost.** In such a run, a stall from another cause goes unnoticed if it also ends once the disks have room.
+**Cost.** None.
+
+**What failed.** For a while the waits for progress and for recovery lent such disks room, and waited once more. Both seeds then passed with the brokers' code
+unchanged. But that could hide a stall from another cause, so a reviewer judged it less strict, and it was undone.
 
 **Found by** the simulator.

@@ -15,8 +15,6 @@ constexpr Duration kPatience = 30s;
 /// The run of one seed: a cluster, its workload, and a few rounds of faults. Each round begins with the cluster fully
 /// replicated. That keeps a run within what is promised: a round may destroy one broker or its disk, and none of the
 /// faults that it adds loses saved data.
-constexpr const char* kClientIsMissing = "a client has not found its broker";
-
 class Run {
  public:
   Run(World& world, ClusterPlan plan)
@@ -684,7 +682,7 @@ class Run {
   void expect_progress(std::string_view when) {
     world_.run_for(random_.between(heartbeat_timeout_, 3 * heartbeat_timeout_));
     const Duration excuses_from = world_.now() + kPatience;
-    await_or_lend_room("progress", [&, sent_by = cluster_.history().latest] {
+    await("progress", [&, sent_by = cluster_.history().latest] {
       // Such events are insisted on at the end of the run, when there is room.
       const bool are_events_excused = world_.now() > excuses_from && resent_events_must_wait(sent_by);
       const Violations late = are_events_excused ? check_changes_answered(cluster_.history(), sent_by)
@@ -703,7 +701,7 @@ class Run {
 
   bool recover() {
     const Duration excuses_from = world_.now() + kPatience;
-    return await_or_lend_room("recovery", [&, sent_by = cluster_.history().latest] {
+    return await("recovery", [&, sent_by = cluster_.history().latest] {
       workload_.revive();
       ClusterReport report = cluster_.report();
       give_up_dead_brokers(report);
@@ -715,7 +713,7 @@ class Run {
       // A publisher cannot finish closing until its events have been answered.
       const bool may_be_closing = world_.now() > excuses_from && resent_events_must_wait(sent_by);
       const bool are_present = may_be_closing ? workload_.all_present_or_closing() : workload_.all_present();
-      return why.empty() && !are_present ? kClientIsMissing : why;
+      return why.empty() && !are_present ? "a client has not found its broker" : why;
     });
   }
 
@@ -731,10 +729,13 @@ class Run {
     };
     bool has_settled = await("progress", settled);
     stuck_.reset();  // The checkers will report the same with more detail.
-    if (!has_settled && changes_must_await_room(cluster_.history().latest)) {
-      has_settled = await_with_room_lent("progress", settled);
+    if (!has_settled && changes_must_await_room()) {
+      world_.note("nemesis", "LENDS ROOM");
+      for (Machine* machine : cluster_.machines()) machine->drive().make_roomy();
+      has_settled = await("progress", settled);
       stuck_.reset();
       if (!has_settled) return;
+      for (Machine* machine : cluster_.machines()) machine->drive().set_capacity(*cluster_.plan().disk_bytes);
     }
     if (!has_settled && !only_resent_events_await_room()) return;
 
@@ -759,10 +760,10 @@ class Run {
 
   /// A subscribe waits while its disk is full, and so do the session's later changes. If stored filters have filled it,
   /// only an operator can help.
-  bool changes_must_await_room(LogicalTime sent_by) {
+  bool changes_must_await_room() {
     const History& history = cluster_.history();
     return cluster_.plan().disk_bytes && world_.counts().contains("broker.change_awaits_room") &&
-           !check_changes_answered(history, sent_by).empty() && filters_fill_a_broker(cluster_.report());
+           !check_changes_answered(history, history.latest).empty() && filters_fill_a_broker(cluster_.report());
   }
 
   /// Events that are sent again to a full stream are promised an answer only once there is room. If stored filters have
@@ -828,28 +829,6 @@ class Run {
       }
       world_.run_for(step);
     }
-  }
-
-  /// The same, but if the time runs out because stored filters have filled a disk, it adds room as an operator would,
-  /// and waits once more. A publisher cannot even open meanwhile, if the disk has been exhausted.
-  bool await_or_lend_room(std::string_view promise, const std::function<std::string()>& obstacle) {
-    if (stuck_) return false;
-    const LogicalTime sent_by = cluster_.history().latest;
-    if (await(promise, obstacle)) return true;
-    // Only clients may wait for that. The cluster itself must recover with the room that it has.
-    if (promise == "recovery" && stuck_->detail != kClientIsMissing) return false;
-    // The workload is running, so only a change that has waited for long says anything about room.
-    if (!changes_must_await_room(sent_by)) return false;
-    stuck_.reset();
-    return await_with_room_lent(promise, obstacle);
-  }
-
-  bool await_with_room_lent(std::string_view promise, const std::function<std::string()>& obstacle) {
-    world_.note("nemesis", "LENDS ROOM");
-    for (Machine* machine : cluster_.machines()) machine->drive().make_roomy();
-    if (!await(promise, obstacle)) return false;
-    for (Machine* machine : cluster_.machines()) machine->drive().set_capacity(*cluster_.plan().disk_bytes);
-    return true;
   }
 
   World& world_;
