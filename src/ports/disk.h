@@ -64,6 +64,10 @@ class Disk {
   /// Returns a recent measurement, so it is cheap to call.
   virtual std::uint64_t free_bytes() const = 0;
 
+  /// Asks that so much of the free space be kept from other processes, as far as the disk can do that. It still counts
+  /// in free_bytes(), and appends may use it. It is cheap to call.
+  virtual void hold_space(std::uint64_t /*bytes*/) {}
+
   /// A name that is the same for all disks whose free space is one and the same. It is empty if that is not known.
   virtual std::string file_system() const { return {}; }
 };

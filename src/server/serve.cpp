@@ -202,8 +202,10 @@ class BrokerProcess final : public loop::Protocol {
   BrokerProcess(const Config& config, Resources resources, const net::TcpNetwork::Options& network,
                 std::optional<std::uint64_t> cluster)
       : loop_(network, 1us * config.tuning.turn_pace_us, config.tuning.strain_percent / 100.0),
-        disk_(std::move(resources.folder),
-              {loop_.event_fd(), config.tuning.segment_bytes, config.tuning.flush_on_thread}),
+        disk_(std::move(resources.folder), {.event_fd = loop_.event_fd(),
+                                            .segment_bytes = config.tuning.segment_bytes,
+                                            .always_on_thread = config.tuning.flush_on_thread,
+                                            .reserve_bytes = config.tuning.disk_reserve_bytes}),
         store_({config.etcd, "/weir/" + config.cluster + "/", network.source,
                 std::bind_front(&loop::EventLoop::post, &loop_), os::log, network.tls.as_client, random_number()}),
         broker_(broker_options(config, loop_, acceptor_metrics_, stomp_metrics_, runtime_for_directory(config, cluster),

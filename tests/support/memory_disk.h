@@ -31,10 +31,12 @@ struct MemoryDisk : Disk {
   void remove(std::uint64_t segment) override { files.erase(segment); }
   void flush(std::uint64_t token) override { asked = token; }
   std::uint64_t free_bytes() const override { return is_full ? 128 << 20 : ~0ull; }
+  void hold_space(std::uint64_t bytes) override { held_bytes = bytes; }
 
   std::map<std::uint64_t, std::string> files;
   std::optional<Inspection> inspection;
   bool is_full = false;  ///< Only half of the default reserve is free.
+  std::uint64_t held_bytes = 0;
   bool do_reads_fail = false;
   std::uint64_t asked = 0;  ///< The token of the latest flush.
 };

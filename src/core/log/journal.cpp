@@ -198,6 +198,8 @@ void Journal::work() {
     budget_.remove_segment(segment);
     return true;
   });
+  // Otherwise brokers that share a file system would all count on the same room for their next snapshots.
+  disk_.hold_space(snapshot_bytes_);
   budget_.note_free_bytes(free_bytes());
   if (context_.clock.now >= next_assessment_) {
     next_assessment_ = context_.clock.now + context_.settings.watermark_interval;

@@ -58,6 +58,13 @@ class JournalTest : public testing::Test {
   std::vector<Location> places;
 };
 
+TEST_F(JournalTest, HoldsTheSpaceToWriteEachSnapshotAgain) {
+  Start start(disk);
+  start.local_log.write_snapshot(1, std::string(5000, 's'));
+  start.run_for(1s);
+  EXPECT_EQ(disk.held_bytes, start.local_log.snapshot_bytes());
+}
+
 TEST_F(JournalTest, AnyFlippedBitCostsOnlyItsOwnRecord) {
   write(4, 20);
   for (std::size_t index = 0; index < places.size(); ++index) {

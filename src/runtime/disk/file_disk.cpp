@@ -26,7 +26,7 @@ std::string name_of_file_system(const os::Descriptor& folder) {
 FileDisk::FileDisk(os::Descriptor folder, Options options)
     : event_fd_(options.event_fd),
       file_system_(name_of_file_system(folder)),
-      writer_(std::move(folder), options.segment_bytes),
+      writer_(std::move(folder), options.segment_bytes, options.reserve_bytes),
       reader_(writer_.folder()),
       recent_(options.recent_bytes),
       free_bytes_(writer_.do_housekeeping(Instant::clock::now())),
@@ -78,6 +78,7 @@ void FileDisk::post_removal(std::uint64_t segment) {
 
 void FileDisk::remove_now(std::uint64_t segment) {
   writer_.remove(segment);
+  writer_.hold_space(bytes_to_hold_);
   free_bytes_ = writer_.free_bytes();
   const std::lock_guard lock(removals_mutex_);
   removals_to_do_.erase(segment);
@@ -113,6 +114,7 @@ void FileDisk::post_batch_to_thread() {
     ready_ = gave_up_ ? SegmentWriter::Space{} : writer_.ready_space();
     thread_is_done_ = true;
     eventfd_write(event_fd_, 1);
+    writer_.hold_space(bytes_to_hold_);
   });
 }
 
@@ -153,6 +155,9 @@ bool FileDisk::write_when_there_is_room(const Write& write) {
   return true;
 }
 
-void FileDisk::do_housekeeping() { free_bytes_ = writer_.do_housekeeping(Instant::clock::now()); }
+void FileDisk::do_housekeeping() {
+  writer_.hold_space(bytes_to_hold_);
+  free_bytes_ = writer_.do_housekeeping(Instant::clock::now());
+}
 
 }  // namespace weir::disk

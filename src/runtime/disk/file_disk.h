@@ -25,6 +25,7 @@ class FileDisk final : public Disk {
     /// The setting `flush_on_thread`, which server/config.h explains (journal/disk.md).
     bool always_on_thread = false;
     std::size_t recent_bytes = 32 << 20;  ///< This much of the latest data is read from memory.
+    std::uint64_t reserve_bytes = 0;      ///< The setting `disk_reserve_bytes`.
   };
 
   FileDisk(os::Descriptor folder, Options options);
@@ -44,6 +45,7 @@ class FileDisk final : public Disk {
   void remove(std::uint64_t segment) override;
   void flush(std::uint64_t token) override;
   std::uint64_t free_bytes() const override { return free_bytes_; }
+  void hold_space(std::uint64_t bytes) override { bytes_to_hold_.store(bytes, std::memory_order_relaxed); }
   std::string file_system() const override { return file_system_; }
 
   /// Returns the token of a flush that has completed since the last call. It never waits.
@@ -86,7 +88,7 @@ class FileDisk final : public Disk {
   bool gave_up_ = false;
   std::mutex removals_mutex_;
   std::set<std::uint64_t> removals_to_do_;  ///< All that were asked for and have not been done, wherever they wait.
-  std::atomic<std::uint64_t> free_bytes_;
+  std::atomic<std::uint64_t> bytes_to_hold_ = 0, free_bytes_;
   std::optional<AioWriter> aio_;
   Worker worker_;
 };

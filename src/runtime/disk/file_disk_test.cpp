@@ -94,6 +94,10 @@ class FileDiskTest : public testing::Test {
     await_flush();
   }
 
+  /// Another process takes every byte that it can get.
+  void take_all_free_space() { std::ofstream(folder / "hog", std::ios::app) << std::string(24 << 20, 'h'); }
+  std::uint64_t bytes_free_to_all() { return std::filesystem::space(folder.path()).available; }
+
   /// Runs `scenario` in a process that has a small disk of its own.
   void on_a_small_disk(const std::function<void()>& scenario) {
     constexpr int kCannotMount = 77;
@@ -297,6 +301,40 @@ TEST_F(FileDiskTest, AFullDiskDelaysWritesAndLosesNone) {
 
 TEST_F(FileDiskTest, ARemovalOvertakesWritesThatWaitForRoom) {
   on_a_small_disk([this] { fill_the_disk_and_remove_a_segment(); });
+}
+
+TEST_F(FileDiskTest, SpaceThatIsHeldCanBeWrittenThoughAnotherProcessTakesAllThatItCan) {
+  on_a_small_disk([this] {
+    open();
+    disk->hold_space(12 << 20);
+    for (const std::uint64_t segment : {1, 2}) {
+      append(segment, "small");
+      flush();
+    }
+    ASSERT_LT(bytes_free_to_all(), 12 << 20);
+    EXPECT_GT(disk->free_bytes(), 16 << 20);
+    take_all_free_space();
+    const std::string part(1 << 20, 'p');
+    for (std::uint64_t segment = 3; segment < 14; ++segment) {
+      append(segment, part);
+      flush();
+      EXPECT_TRUE(file_of(segment).starts_with(part));
+    }
+  });
+}
+
+TEST_F(FileDiskTest, HalfOfTheReserveIsNeverHeld) {
+  on_a_small_disk([this] {
+    SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 1 << 20, 8 << 20);
+    writer.hold_space(100 << 20);
+    EXPECT_EQ(bytes_free_to_all(), 4 << 20);
+    RecentPages pages(0);
+    pages.append(1, std::string(2 << 20, 'x'));
+    EXPECT_TRUE(writer.write(pages.take_writes().at(0), /*is_busy=*/true));
+    EXPECT_EQ(bytes_free_to_all(), 4 << 20);
+    writer.hold_space(0);
+    EXPECT_EQ(bytes_free_to_all(), writer.free_bytes());
+  });
 }
 
 }  // namespace

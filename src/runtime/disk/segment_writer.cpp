@@ -20,6 +20,8 @@ constexpr std::size_t kMostSpares = 64;
 constexpr Duration kSpareLife = 1min;
 constexpr std::uint64_t kLeastAllocation = 256 << 10, kMostAllocation = 1 << 20;
 constexpr std::uint64_t kBallastBytes = 4 << 20;
+/// Space is held in whole steps, so that small changes cost no system call.
+constexpr std::uint64_t kStepOfHeldSpace = 64 << 10;
 
 std::string spare_file_name(std::uint64_t segment) { return fmt::format("{:016x}.spare", segment); }
 
@@ -59,8 +61,8 @@ std::vector<std::uint64_t> segments_among(const std::vector<std::string>& names)
   return segments;
 }
 
-SegmentWriter::SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes)
-    : folder_(std::move(folder)), segment_bytes_(segment_bytes) {
+SegmentWriter::SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes, std::uint64_t reserve_bytes)
+    : folder_(std::move(folder)), segment_bytes_(segment_bytes), reserve_bytes_(reserve_bytes) {
   const auto names = names_in(*folder_);
   if (!names) throw DiskError(names.error().message);
   for (const std::string& name : *names)
@@ -93,7 +95,11 @@ bool SegmentWriter::open_segment(std::uint64_t segment) {
     spares_.pop_back();
   }
   file_ = os::Descriptor(openat(*folder_, name.c_str(), O_WRONLY | O_CREAT | O_DSYNC | O_CLOEXEC, 0600));
-  if (!file_ && (disk_is_full() || errno == EMFILE || errno == ENFILE)) return false;
+  if (!file_ && disk_is_full()) {
+    held_.give_back(kStepOfHeldSpace);
+    return false;
+  }
+  if (!file_ && (errno == EMFILE || errno == ENFILE)) return false;
   exit_unless(bool(file_), "cannot create " + name);
   segment_ = segment;
   posix_fadvise(*file_, 0, 0, POSIX_FADV_DONTNEED);  // Drop cached pages now, or each direct write would have to.
@@ -112,9 +118,28 @@ void SegmentWriter::allocate(std::uint64_t bytes, bool is_busy) {
   // write.
   const std::uint64_t step = std::min(std::clamp(bytes, kLeastAllocation, kMostAllocation), segment_bytes_);
   const std::uint64_t wanted = is_busy && bytes < segment_bytes_ ? segment_bytes_ + kBlockBytes : bytes + step;
+  use_held_space_for(wanted - allocated_);
   // Failure costs only speed, and the write that follows will meet the cause if it matters.
   fallocate(*file_, 0, allocated_, wanted - allocated_);
   allocated_ = wanted;
+}
+
+void SegmentWriter::hold_space(std::uint64_t bytes) {
+  const auto in_whole_steps = [](std::uint64_t amount) { return amount - amount % kStepOfHeldSpace; };
+  const std::uint64_t wanted = in_whole_steps(bytes);
+  if (wanted <= held_.bytes()) return held_.give_back(held_.bytes() - wanted);
+  const std::uint64_t free = bytes_free_to_all();
+  const std::uint64_t available = in_whole_steps(free - std::min(free, reserve_bytes_ / 2));
+  if (available > 0) held_.take(*folder_, std::min(wanted - held_.bytes(), available));
+}
+
+/// Once the file system is down to half of the reserve, what we write comes out of the space that we hold. No more than
+/// that is given back, so other processes gain nothing.
+void SegmentWriter::use_held_space_for(std::uint64_t bytes) {
+  if (held_.bytes() == 0) return;
+  const std::uint64_t free = bytes_free_to_all();
+  if (free < kLeastAllocation) free_spare_space();  // Without the held space, the disk would have run out.
+  if (free < bytes + reserve_bytes_ / 2) held_.give_back(bytes);
 }
 
 bool SegmentWriter::is_complete(const Write& write, std::int64_t outcome) {
@@ -127,6 +152,14 @@ bool SegmentWriter::is_complete(const Write& write, std::int64_t outcome) {
 bool SegmentWriter::write(const Write& write, bool is_busy) {
   if ((!file_ || write.segment != segment_) && !open_segment(write.segment)) return false;
   allocate(write.end(), is_busy);
+  while (!write_once(write)) {
+    if (held_.bytes() == 0) return false;
+    held_.give_back(write.length + kStepOfHeldSpace);  // Another process took what was meant for this write.
+  }
+  return true;
+}
+
+bool SegmentWriter::write_once(const Write& write) {
   ssize_t count = pwritev(*file_, write.parts.data(), write.parts.size(), write.byte_offset);
   if (count < 0 && errno == EINVAL && is_direct_) {  // The device has larger blocks than kBlockBytes.
     is_direct_ = false;
@@ -171,7 +204,7 @@ void SegmentWriter::free_spare_space() {
   while (!spares_.empty()) delete_oldest_spare();
 }
 
-std::uint64_t SegmentWriter::free_bytes() const {
+std::uint64_t SegmentWriter::bytes_free_to_all() const {
   struct statvfs space {};
   exit_unless(fstatvfs(*folder_, &space) == 0, "cannot measure the disk");
   return std::uint64_t{space.f_bavail} * space.f_frsize;
@@ -183,7 +216,7 @@ std::uint64_t SegmentWriter::do_housekeeping(Instant now) {
   std::uint64_t free = free_bytes();
   for (; spares_.size() * segment_bytes_ > free / 4; free = free_bytes()) delete_oldest_spare();
   sync_folder();
-  if (!ballast_ && free > 4 * kBallastBytes) {
+  if (!ballast_ && free - held_.bytes() > 4 * kBallastBytes) {
     ballast_ = os::Descriptor(openat(*folder_, "ballast", O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
     unlinkat(*folder_, "ballast", 0);
     if (ballast_) fallocate(*ballast_, 0, 0, kBallastBytes);

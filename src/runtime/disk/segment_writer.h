@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "runtime/disk/held_space.h"
 #include "runtime/disk/recent_pages.h"
 #include "runtime/os/descriptor.h"
 #include "weir/error.h"
@@ -34,7 +35,7 @@ class SegmentWriter {
 
   /// Deletes spare files left by an earlier process, whose segment numbers may have run ahead of this one's.
   /// Throws DiskError if it cannot list the folder or open a segment.
-  SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes);
+  SegmentWriter(os::Descriptor folder, std::uint64_t segment_bytes, std::uint64_t reserve_bytes = 0);
 
   int folder() const { return *folder_; }
   const std::vector<std::uint64_t>& found_at_start() const { return found_; }
@@ -48,12 +49,16 @@ class SegmentWriter {
   static bool is_complete(const Write& write, std::int64_t outcome);
   void remove(std::uint64_t segment);
 
+  /// Keeps about so much of the free space from other processes, but leaves them half of the reserve. Call it again
+  /// whenever more may be free.
+  void hold_space(std::uint64_t bytes);
   /// Frees the ballast and the spare files.
   void free_spare_space();
   /// Deletes spare files that are old or take too much space, and restores the ballast. It should be called regularly.
   /// Returns the free bytes on the disk.
   std::uint64_t do_housekeeping(Instant now);
-  std::uint64_t free_bytes() const;
+  /// It includes the space that is held.
+  std::uint64_t free_bytes() const { return bytes_free_to_all() + held_.bytes(); }
 
  private:
   struct Spare {
@@ -63,16 +68,20 @@ class SegmentWriter {
 
   bool open_segment(std::uint64_t segment);
   void allocate(std::uint64_t bytes, bool is_busy);
+  void use_held_space_for(std::uint64_t bytes);
+  bool write_once(const Write& write);
+  std::uint64_t bytes_free_to_all() const;
   void sync_folder();
   void delete_oldest_spare();
 
   os::Descriptor folder_;
-  const std::uint64_t segment_bytes_;
+  const std::uint64_t segment_bytes_, reserve_bytes_;
   std::vector<std::uint64_t> found_;
   std::deque<Spare> spares_;
   /// An unlinked file that reserves some space. A trimmed segment goes only once a snapshot has replaced it, so a disk
   /// that other files have filled can give it up only if a little more can still be written.
   os::Descriptor ballast_;
+  HeldSpace held_;
 
   os::Descriptor file_;
   std::uint64_t segment_ = 0, allocated_ = 0;
