@@ -30,12 +30,13 @@ struct MemoryDisk : Disk {
   void append(std::uint64_t segment, Buffer bytes) override { files[segment] += bytes.view(); }
   void remove(std::uint64_t segment) override { files.erase(segment); }
   void flush(std::uint64_t token) override { asked = token; }
-  std::uint64_t free_bytes() const override { return is_full ? 128 << 20 : ~0ull; }
+  std::uint64_t free_bytes() const override { return free.value_or(is_full ? 128 << 20 : ~0ull); }
   void hold_space(std::uint64_t bytes) override { held_bytes = bytes; }
 
   std::map<std::uint64_t, std::string> files;
   std::optional<Inspection> inspection;
-  bool is_full = false;  ///< Only half of the default reserve is free.
+  bool is_full = false;               ///< Only half of the default reserve is free.
+  std::optional<std::uint64_t> free;  ///< If it is set, exactly so many bytes are.
   std::uint64_t held_bytes = 0;
   bool do_reads_fail = false;
   std::uint64_t asked = 0;  ///< The token of the latest flush.

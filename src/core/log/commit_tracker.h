@@ -28,6 +28,7 @@ class CommitTracker {
   Offset committed() const { return committed_; }
   /// The latest round of probes that the followers have answered.
   std::uint64_t confirmed() const { return confirmed_; }
+  std::size_t unsaved_bytes() const { return unsaved_bytes_; }
   /// Whether so much is unsaved that writers should be held back.
   bool is_congested() const {
     return unsaved_bytes_ > settings_.unsaved_bytes && unsaved_.size() >= kEntriesAlwaysAllowed;

@@ -200,6 +200,8 @@ void Journal::work() {
   });
   // Otherwise brokers that share a file system would all count on the same room for their next snapshots.
   disk_.hold_space(snapshot_bytes_);
+  const std::uint64_t needed = unflushed_bytes() + snapshot_bytes_;
+  budget_.note_shortfall(needed - std::min(needed, disk_.free_bytes()));
   budget_.note_free_bytes(free_bytes());
   if (context_.clock.now >= next_assessment_) {
     next_assessment_ = context_.clock.now + context_.settings.watermark_interval;

@@ -65,6 +65,27 @@ TEST_F(JournalTest, HoldsTheSpaceToWriteEachSnapshotAgain) {
   EXPECT_EQ(disk.held_bytes, start.local_log.snapshot_bytes());
 }
 
+TEST_F(JournalTest, SeesFreeSpaceShrinkWhileASnapshotIsWrittenIntoTheRoomThatWasKeptForIt) {
+  Start start(disk);
+  start.context.settings.disk_reserve_bytes = 10'000;
+  start.local_log.write_snapshot(1, std::string(100'000, 's'));
+  start.run_for(1s);
+  const std::uint64_t snapshot_bytes = start.local_log.snapshot_bytes();
+  disk.free = snapshot_bytes + 10'000 + 5000;
+  const SpaceBudget::Spare before = start.journal.spare_by_limit();
+  ASSERT_EQ(before.on_disk, 5000);
+
+  start.local_log.add_to_draft(std::string(60'000, 's'));
+  const std::uint64_t written = start.journal.unflushed_bytes();
+  start.journal.note_rewrite(LogId{0}, {written, written, snapshot_bytes}, before);
+  *disk.free -= written;
+  start.run_for(300ms);
+  EXPECT_EQ(start.journal.spare_bytes(), 5000);
+  *disk.free -= 5000;
+  start.run_for(100ms);
+  EXPECT_TRUE(start.journal.is_nearly_full());
+}
+
 TEST_F(JournalTest, AnyFlippedBitCostsOnlyItsOwnRecord) {
   write(4, 20);
   for (std::size_t index = 0; index < places.size(); ++index) {

@@ -50,6 +50,9 @@ class Replica {
     return is_leading() &&
            (leading().commits.is_congested() || (learner_ && learner_->replicator->is_falling_behind()));
   }
+  /// Whether more entries could overrun a holder's reserve before we hear that it is full. `waiting_bytes` of them have
+  /// yet to be appended.
+  bool could_overrun_reserve(std::uint64_t waiting_bytes) const;
   /// Whether we have had no backup for so long that clients should try another broker. It is true if we do not lead.
   bool is_stuck_without_backup() const;
   /// What the holder with less room may still write before it is nearly full.

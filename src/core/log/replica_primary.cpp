@@ -54,6 +54,14 @@ std::uint64_t Replica::spare_bytes() const {
   return peers.has_told_its_room(placement().backup) ? std::min(ours, peers.spare_bytes(placement().backup)) : ours;
 }
 
+bool Replica::could_overrun_reserve(std::uint64_t waiting_bytes) const {
+  // Several logs share each disk, and what the backup has to spare is known only as of its last heartbeat.
+  constexpr std::uint64_t kShareOfReserve = 8, kShareOfSpare = 64;
+  if (!is_leading()) return false;
+  const std::uint64_t bytes = leading().commits.unsaved_bytes() + waiting_bytes;
+  return bytes > context_.settings.disk_reserve_bytes / kShareOfReserve && bytes > spare_bytes() / kShareOfSpare;
+}
+
 bool Replica::is_disk_nearly_full() const {
   return storage_.services().journal.is_nearly_full() || (backup() && backup()->progress().disk_nearly_full);
 }

@@ -88,8 +88,8 @@ std::uint64_t SpaceBudget::room(std::uint64_t free_bytes) const {
 }
 
 SpaceBudget::Spare SpaceBudget::spare_by_limit(std::uint64_t free_bytes) const {
-  return {disk_credit_.spare_of(room_on_disk(free_bytes), bytes_),
-          retention_credit_.spare_of(settings_.retention_bytes, bytes_)};
+  const std::uint64_t room = less_or_zero(room_on_disk(free_bytes), free_bytes == 0 ? shortfall_ : 0);
+  return {disk_credit_.spare_of(room, bytes_), retention_credit_.spare_of(settings_.retention_bytes, bytes_)};
 }
 
 std::uint64_t SpaceBudget::spare_bytes(std::uint64_t free_bytes) const {

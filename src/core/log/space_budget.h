@@ -87,6 +87,9 @@ class SpaceBudget {
   bool is_exhausted(std::uint64_t free_bytes) const;
   /// Call it in every turn, so that it is known how much has been written since the broker became full.
   void note_free_bytes(std::uint64_t free_bytes);
+  /// Says by how much the disk falls short of the room to write every snapshot again, as it may while one is written.
+  /// No bytes are said to be free then, however large that amount is.
+  void note_shortfall(std::uint64_t bytes) { shortfall_ = bytes; }
   bool was_written_while_full(std::uint64_t segment) const { return bytes_when_full_ && segment > segment_when_full_; }
   void set_inherited(LogId log, Amount amount) { inherited_[log] = amount; }
 
@@ -127,7 +130,7 @@ class SpaceBudget {
 
   const Settings& settings_;
   std::map<std::uint64_t, Segment> segments_;
-  std::uint64_t bytes_ = 0, records_ = 0, grown_ = 0, removed_ = 0, assessments_ = 0;
+  std::uint64_t bytes_ = 0, records_ = 0, grown_ = 0, removed_ = 0, assessments_ = 0, shortfall_ = 0;
   std::optional<std::uint64_t> bytes_when_full_;  ///< The least that the journal has had since it became full.
   std::uint64_t segment_when_full_ = 0;           ///< Zero if it was full already when the broker started.
   bool has_room_ = false;

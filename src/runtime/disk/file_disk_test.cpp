@@ -323,6 +323,20 @@ TEST_F(FileDiskTest, SpaceThatIsHeldCanBeWrittenThoughAnotherProcessTakesAllThat
   });
 }
 
+TEST_F(FileDiskTest, ASnapshotFitsInTheSpaceThatIsHeldForItThoughItsSegmentsEndEarly) {
+  on_a_small_disk([this] {
+    constexpr std::uint64_t kParts = 32, kPartBytes = 640 << 10;
+    SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 1 << 20, 2 << 20);
+    writer.hold_space(kParts * kPartBytes);
+    RecentPages pages(0);
+    for (std::uint64_t segment = 1; segment <= kParts; ++segment) {
+      pages.append(segment, std::string(kPartBytes, 'p'));
+      for (const Write& write : pages.take_writes()) ASSERT_TRUE(writer.write(write, /*is_busy=*/true));
+    }
+    EXPECT_GE(writer.free_bytes(), 2 << 20);
+  });
+}
+
 TEST_F(FileDiskTest, HalfOfTheReserveIsNeverHeld) {
   on_a_small_disk([this] {
     SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 1 << 20, 8 << 20);

@@ -20,6 +20,8 @@ constexpr std::size_t kMostSpares = 64;
 constexpr Duration kSpareLife = 1min;
 constexpr std::uint64_t kLeastAllocation = 256 << 10, kMostAllocation = 1 << 20;
 constexpr std::uint64_t kBallastBytes = 4 << 20;
+/// With less room for events than this, nothing is allocated ahead.
+constexpr std::uint64_t kSegmentsOfAmpleRoom = 4;
 /// Space is held in whole steps, so that small changes cost no system call.
 constexpr std::uint64_t kStepOfHeldSpace = 64 << 10;
 
@@ -117,7 +119,10 @@ void SegmentWriter::allocate(std::uint64_t bytes, bool is_busy) {
   // After more than two steps ext4 has no room for the file's extents in its inode, and each flush takes one more
   // write.
   const std::uint64_t step = std::min(std::clamp(bytes, kLeastAllocation, kMostAllocation), segment_bytes_);
-  const std::uint64_t wanted = is_busy && bytes < segment_bytes_ ? segment_bytes_ + kBlockBytes : bytes + step;
+  std::uint64_t wanted = is_busy && bytes < segment_bytes_ ? segment_bytes_ + kBlockBytes : bytes + step;
+  // A segment ends when its next record does not fit, and the rest of its file is then wasted. The reserve and the room
+  // for snapshots do not allow for that.
+  if (room_for_events(free_bytes()) < kSegmentsOfAmpleRoom * segment_bytes_) wanted = bytes;
   use_held_space_for(wanted - allocated_);
   // Failure costs only speed, and the write that follows will meet the cause if it matters.
   fallocate(*file_, 0, allocated_, wanted - allocated_);
@@ -126,6 +131,7 @@ void SegmentWriter::allocate(std::uint64_t bytes, bool is_busy) {
 
 void SegmentWriter::hold_space(std::uint64_t bytes) {
   const auto in_whole_steps = [](std::uint64_t amount) { return amount - amount % kStepOfHeldSpace; };
+  bytes_to_hold_ = bytes;
   const std::uint64_t wanted = in_whole_steps(bytes);
   if (wanted <= held_.bytes()) return held_.give_back(held_.bytes() - wanted);
   const std::uint64_t free = bytes_free_to_all();

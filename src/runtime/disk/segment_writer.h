@@ -41,7 +41,7 @@ class SegmentWriter {
   const std::vector<std::uint64_t>& found_at_start() const { return found_; }
 
   /// Returns false if the disk is full. The same call must then be made again before any other write.
-  /// A busy broker's file is given all its space at once.
+  /// A busy broker's file is given all its space at once, unless room is short.
   [[nodiscard]] bool write(const Write& write, bool is_busy);
   /// The result is valid until the next write.
   Space ready_space() const { return is_direct_ ? Space{*file_, segment_, allocated_} : Space{}; }
@@ -71,6 +71,10 @@ class SegmentWriter {
   void use_held_space_for(std::uint64_t bytes);
   bool write_once(const Write& write);
   std::uint64_t bytes_free_to_all() const;
+  /// What is left of `free` beside the reserve and the space that is to be held.
+  std::uint64_t room_for_events(std::uint64_t free) const {
+    return free - std::min(free, reserve_bytes_ + bytes_to_hold_);
+  }
   void sync_folder();
   void delete_oldest_spare();
 
@@ -82,6 +86,7 @@ class SegmentWriter {
   /// that other files have filled can give it up only if a little more can still be written.
   os::Descriptor ballast_;
   HeldSpace held_;
+  std::uint64_t bytes_to_hold_ = 0;
 
   os::Descriptor file_;
   std::uint64_t segment_ = 0, allocated_ = 0;

@@ -369,6 +369,26 @@ TEST_P(FiltersOfManyTimesTheReserve, AreStillWrittenAgainOnAFullDisk) {
   expect_recovery_once_the_subscriber_is_back();
 }
 
+/// Each event is a quarter of the reserve. The primary has plenty of room, and learns that its backup has none only
+/// from the answers to entries that it has sent.
+TEST_F(SmallDisks, HaveRoomForABurstOfLargeEventsOnTheBackup) {
+  plan.brokers_in_site = {2};
+  plan.shape = {1, 1, 1, 1};
+  begin();
+  cluster->history().disk_was_full = true;
+  primary().drive().make_roomy();
+  absent = &subscriber("absent", "a2");
+  acknowledged(absent->subscribe(1, topic_is("red")));
+  absent->app().kill();
+  pubs.push_back(&publisher("feed", "a1"));
+  const Publication* last = nullptr;
+  for (int count = 0; count < 64; ++count) last = &pubs[0]->publish({.topic = "red", .payload_bytes = kReserve / 4});
+  pass(20s);
+  ASSERT_FALSE(backup().drive().has_run_out());
+  expect_recovery_once_the_subscriber_is_back();
+  answered(*last);
+}
+
 TEST_F(SmallDisks, DoNotKeepWritingTheSameSnapshotsWhileTheyAreFull) {
   constexpr int kSessions = 24, kFilterBytes = 10'000;
   plan.brokers_in_site = {2};

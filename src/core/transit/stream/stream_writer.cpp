@@ -247,7 +247,9 @@ bool StreamWriter::take(Channel& channel, Bytes events, DiskSpace space) {
 }
 
 bool StreamWriter::is_backed_up() const {
-  return replica_.is_congested() || append_queue_.waiting_bytes() > context_.settings.unsaved_bytes;
+  const std::size_t waiting_bytes = append_queue_.waiting_bytes();
+  return replica_.is_congested() || waiting_bytes > context_.settings.unsaved_bytes ||
+         replica_.could_overrun_reserve(waiting_bytes);
 }
 
 bool StreamWriter::publish(ChannelKey key, const wire::Publish& publish) {
@@ -447,7 +449,7 @@ bool StreamWriter::is_reserve_given_back() {
 }
 
 void StreamWriter::work() {
-  if (!replica_.is_congested()) uncongested_at_ = context_.clock.now;
+  if (!replica_.is_congested() && !replica_.could_overrun_reserve(0)) uncongested_at_ = context_.clock.now;
   if ((reserve_used_ > 0 || is_anybody_awaiting_room_) && !replica_.is_disk_nearly_full())
     redirect_those_awaiting_room();
   if (!queue_.empty()) take_queued();
