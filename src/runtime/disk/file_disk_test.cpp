@@ -351,5 +351,17 @@ TEST_F(FileDiskTest, HalfOfTheReserveIsNeverHeld) {
   });
 }
 
+TEST_F(FileDiskTest, SpareFilesGoWhenNothingIsLeftBesideTheReserveAndTheRoomForSnapshots) {
+  on_a_small_disk([this] {
+    SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 1 << 20, 4 << 20);
+    writer.do_housekeeping(Instant::clock::now());
+    std::ofstream(folder / segment_file_name(1)) << std::string(1 << 20, 'x');
+    writer.remove(1);
+    ASSERT_EQ(writer.do_housekeeping(Instant::clock::now()), 19 << 20);
+    writer.hold_space(15 << 20);
+    EXPECT_EQ(writer.do_housekeeping(Instant::clock::now()), 20 << 20);
+  });
+}
+
 }  // namespace
 }  // namespace weir::disk

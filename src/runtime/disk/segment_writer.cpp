@@ -218,9 +218,9 @@ std::uint64_t SegmentWriter::bytes_free_to_all() const {
 
 std::uint64_t SegmentWriter::do_housekeeping(Instant now) {
   if (!spares_.empty() && now - spares_.front().since > kSpareLife) delete_oldest_spare();
-  // Spares must never be the reason that space is short.
+  // Spares must never be the reason that space is short, so they take only a part of the room for events.
   std::uint64_t free = free_bytes();
-  for (; spares_.size() * segment_bytes_ > free / 4; free = free_bytes()) delete_oldest_spare();
+  for (; spares_.size() * segment_bytes_ > room_for_events(free) / 4; free = free_bytes()) delete_oldest_spare();
   sync_folder();
   if (!ballast_ && free - held_.bytes() > 4 * kBallastBytes) {
     ballast_ = os::Descriptor(openat(*folder_, "ballast", O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
