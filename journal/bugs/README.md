@@ -84,7 +84,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [console-says-a-delivered-stomp-event-is-stopped](console-says-a-delivered-stomp-event-is-stopped.md) | Fixed | `test_an_event_from_stomp_is_explained_with_both_values_of_a_header` in `tests/end_to_end/console_test.py`. | None. |
 | [costly-tenant-slows-a-shared-replay](costly-tenant-slows-a-shared-replay.md) | Fixed | `ASharedReplay.*` and `ReplaySchedulerTest.ATenantThatWasDropped...`. | A tenant that is dropped has the rest of its range fetched again. |
 | [crash-leaves-a-stomp-session](crash-leaves-a-stomp-session.md) | Partly fixed | `GatewaySessions` in `tests/end_to_end/retention_test.py`, `RetentionTest.ATemporarySessionOfAnEarlierProcess...` and `ProofThatAProcessIsGone.*`. | These names are about 20 bytes longer. |
-| [crowded-broker-stays-full](crowded-broker-stays-full.md) | Open | `tests/known_issues/crowded-broker-stays-full`, which is expected to fail. | None. |
+| [crowded-broker-stays-full](crowded-broker-stays-full.md) | Fixed | `FileDiskTest.SpareFilesGoWhenNothingIsLeft...`. | A nearly full broker makes new files instead of using old ones again, so its flushes are slower. |
 | [dead-broker-becomes-a-witness](dead-broker-becomes-a-witness.md) | Fixed | `SharedHosts.ABrokerThatHasJustLostPowerDisplacesNoRunningWitness`. | Draining a witness takes up to about half a second longer. |
 | [dead-broker-displaces-a-slow-witness](dead-broker-displaces-a-slow-witness.md) | Fixed | `SharedHosts.AHostThatHasJustLostPowerDisplacesNoWitnessWhoseDiskIsSlow`, which needs no change to the lease to fail. | Replacing a witness whose disk hangs waits for the newcomer's next heartbeat. |
 | [dead-brokers-cannot-be-retired](dead-brokers-cannot-be-retired.md) | Fixed | `ClusterHealth.ADeadBrokerHoldsUpOnlyTheDrainOfALiveOne...`. | None. |
@@ -134,6 +134,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [holder-without-etcd-loses-its-name](holder-without-etcd-loses-its-name.md) | Fixed | `Identity.AReplacedMachineThatBootsEmptyDoesNotDisplaceAHolderThatIsCutOffFromEtcd` and `TimeWithoutEtcdDoesNotCount...`; `APeerThatWasPausedDoesNotAnswer...` and `ABrokerMovesBackAlthoughEtcdLosesItsChallenge`; `AHolderThatIsPausedKeepsItsName...` and `AHolderThatRestartsSlowlyKeepsItsName...`. | Every broker dials a holder while it is challenged. |
 | [hung-etcd-member-stops-drains](hung-etcd-member-stops-drains.md) | Fixed | `EtcdStoreTest.AWatchLeavesAMemberThatNamesALeaderButAppliesNothing`. | A member that is more than a second behind is left, which makes the broker poll the witnesses once. |
 | [large-entitlement-is-compiled-for-free](large-entitlement-is-compiled-for-free.md) | Fixed | `ChangePipelineTest.ChangesThatTakeLongerThanEstimated...`, `ThreadWorkClock.RunsOnlyWhileItsThreadDoes`, `MergedSummary.AnAdditionThatWasPreparedFor...` and `AHeavyTenant.MustWaitOnceItsAdvertisementsHaveTakenItsShareOfTime`. | The steady clock is read about five times for each change, and the kernel is asked for processor time up to twice a millisecond. |
+| [large-events-outrun-a-small-reserve](large-events-outrun-a-small-reserve.md) | Fixed | `SmallDisks.HaveRoomForABurstOfLargeEventsOnTheBackup`, `JournalTest.SeesFreeSpaceShrinkWhileASnapshotIsWritten...` and `FileDiskTest.ASnapshotFitsInTheSpaceThatIsHeldForIt...`. | With a small reserve, a stream on a nearly full disk has fewer bytes on their way, and so is slower. |
 | [large-packets-lost-at-a-holder](large-packets-lost-at-a-holder.md) | Fixed | `LargePackets/WrongMtu.*`, for the primary and the backup and for each direction. | Each link within a site carries 1.8 kB a second more in each direction, which is 90 kB for a broker with 50 such links. |
 | [large-packets-lost-at-a-relay](large-packets-lost-at-a-relay.md) | Fixed | `StarvedRelay`, `AReplayLeavesARelayThatPassesFencesButCannotFetch` and `ARelayIsNotBlamedForAStreamThatIsQuietOrOutOfReach` in `tests/sim/stories/stalled_flows_test.cpp`. | An edge with a quiet stream sends a fence about every 1.5 s, and each primary checks with its backup for it. |
 | [large-packets-lost-to-a-client](large-packets-lost-to-a-client.md) | Fixed | `Links.OneThatLosesOnlyAClientsLargePackets...`, `Links.OneThatLosesOnlyAClientsJumboPackets...` and `Links.AProxyWhosePathLosesLargePackets...`. | A reconnection after a failure carries 14 to 20 kB more, and each connection makes a system call twice a second. |
@@ -245,7 +246,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [session-numbers-wrap](session-numbers-wrap.md) | Fixed | `SessionTable.UsesNumbersAgainOnceTheyHaveRunOut`. | None. |
 | [session-without-filters-is-ended-for-room](session-without-filters-is-ended-for-room.md) | Fixed | `Retention.EndsNoOpenSessionThatHasNoFilters...`. | Its client opens the session once more. |
 | [several-tenants-take-all-the-time](several-tenants-take-all-the-time.md) | Fixed | `SeveralTenants.*`, `ManyTenants.*` and `RetentionTest.TimeForWhichASessionWaitsBecauseOtherTenantsAreBusy...`. | If several tenants have over two seconds of filters to load at one broker, the rest takes twice as long. |
-| [shared-file-system-runs-out](shared-file-system-runs-out.md) | Open | `tests/known_issues/shared-file-system-runs-out`, which is expected to fail. | None. |
+| [shared-file-system-runs-out](shared-file-system-runs-out.md) | Fixed | `FileDiskTest.SpaceThatIsHeldCanBeWritten...`, `.HalfOfTheReserveIsNeverHeld` and `JournalTest.HoldsTheSpaceToWriteEachSnapshotAgain`. | `df` shows the held space as used, though `du` does not. |
 | [short-replay-waits-for-long-ones](short-replay-waits-for-long-ones.md) | Fixed | `StalledFlows.ASessionDoesNotWaitWhileTwoLongReplaysHoldBothPlaces`. | An edge may run one more replay of each kind. |
 | [shut-out-etcd-member-exits](shut-out-etcd-member-exits.md) | Fixed | `test_a_member_of_an_earlier_etcd_is_refused_and_rejoins_by_itself`, and `etcd_is_founded_again` in the promise check, which no longer excuses the exit. | None until a member is shut out. |
 | [simulator-expects-room-that-filters-have-taken](simulator-expects-room-that-filters-have-taken.md) | Fixed | Both seeds failed before this change and passed after it, with the brokers' code unchanged. | In such a run, a stall from another cause goes unnoticed if it also ends once the disks have room. |
