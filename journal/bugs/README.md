@@ -149,7 +149,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [listing-error-at-start-overwrites-the-journal](listing-error-at-start-overwrites-the-journal.md) | Fixed | `FileDiskTest.AFailedListingIsNotAnEmptyFolder` and `FileDiskTest.AFileThatTheListingMissedIsNeverOverwritten`. | One more system call for each new segment. |
 | [long-advertisements-stall-relays](long-advertisements-stall-relays.md) | Fixed | `Term.LargeRegionsAreSearchedButNeverReadThrough`. | A primary may be sent entries that none of its events can match: ranges or patterns on an attribute for which it advertises a long list, and any entry once it advertises some hundreds of terms. |
 | [long-string-in-one-filter-stalls-every-broker](long-string-in-one-filter-stalls-every-broker.md) | Fixed | `LongCheck.*` compares interrupted checks with whole ones. | Such a session gets the event later than before, since the work done live is repeated in its replay. |
-| [losing-the-first-of-two-sites-is-silent](losing-the-first-of-two-sites-is-silent.md) | Partly fixed | `ASiteIsLostWithEtcd.ItsRunningSessionsAreTold`, `.ItsPublishersGetNoIdAgain` and `.AbsentSessionsAreToldIf...`, and `test_the_names_on_the_last_member...` in `etcd_loss_test.py`. | A member has one more field. |
+| [losing-the-first-of-two-sites-is-silent](losing-the-first-of-two-sites-is-silent.md) | Partly fixed | `ASiteIsLostWithEtcd.ItsRunningSessionsAreTold`, `.ItsPublishersGetNoIdAgain` and `.AbsentSessionsAreToldIf...`, `FormerSessions.*`, `DatabaseTest.*`, and `test_the_names_on_the_last_member...` and `ASiteIsLostWithTwoMembers` in `etcd_loss_test.py`. | A broker's entry in the membership has one more field. |
 | [lost-machine-founds-a-new-cluster](lost-machine-founds-a-new-cluster.md) | Fixed | `Identity.EmptyBrokersFoundNoClusterWhileAFounderThatMayHaveDataIsSilent` and `Plan.ABrokerAddedLater...`. | A new cluster waits for its last broker. |
 | [lost-name-server-stalls-stomp](lost-name-server-stalls-stomp.md) | Fixed | `Api.ALookUpOfAHostsNameHoldsUpNoOtherClient`. | The first connection to a name takes up to 5 ms longer. |
 | [lost-primary-waits-for-a-backup-without-room](lost-primary-waits-for-a-backup-without-room.md) | Fixed | `BackupWithoutHistory.Hands...`, and `InterruptedHeir.LosesNothing`, which restarts each of the three brokers during the handover. | No message or record changes, and a broker of an earlier build can be the heir. |

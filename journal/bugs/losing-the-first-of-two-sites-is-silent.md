@@ -9,18 +9,29 @@ site. A running session of the lost site was told `session_deleted`, an absent o
 restarted from nothing, so a process that resumes a session in it is told `data_lost`. The IDs have
 [their own fix](publisher-made-again-reuses-its-ids.md).
 
-Only the third member has the names of the absent sessions. The guide now has the operator save them with `scripts/etcd-names` before emptying it, and put
-them into the new etcd, where the rebuild finds them. Those sessions are then told too.
+Only the third member has the names of the absent sessions. At first the operator had to save them with `scripts/etcd-names` before emptying or restarting it. Now `weir etcd` keeps a hard
+link to its database beside its data folder, which outlasts the emptying and needs no running etcd. When the link no longer leads to the present database, the watchdog reads the sessions' bindings from it.
+If the root shows the same cluster at a later generation, and etcd lacks the earlier one, it writes them into the later one (`FormerSessions`).
 
-**Test.** `ASiteIsLostWithEtcd.ItsRunningSessionsAreTold`, `.ItsPublishersGetNoIdAgain` and `.AbsentSessionsAreToldIf...`, and
-`test_the_names_on_the_last_member...` in `etcd_loss_test.py`.
+This revives no session, since a binding holds none. It cannot end a session that exists either: it writes only keys that are absent, with a revision that any broker's displaces. It works after the rebuild
+too, but then only for the first member, so that a later one does not bring back a name that has been told and deleted. `scripts/etcd-names restore` used to do nothing after the rebuild, and now does the same.
 
-**Cost.** A member has one more field. If etcd is rebuilt in the moment between a broker's joining and the founding of its groups, a process that
-resumes a deleted session in one of them is told `data_lost` in place of `session_deleted`.
+**Test.** `ASiteIsLostWithEtcd.ItsRunningSessionsAreTold`, `.ItsPublishersGetNoIdAgain` and `.AbsentSessionsAreToldIf...`, `FormerSessions.*`, `DatabaseTest.*`, and
+`test_the_names_on_the_last_member...` and `ASiteIsLostWithTwoMembers` in `etcd_loss_test.py`.
 
-**What is left.** If the names are not saved, an absent session still starts afresh (`ASiteIsLostWithEtcd.ItsAbsentSessionsAreNotYetTold`). Nobody then
-has its name, so its next process cannot be told from that of a new session. The script reads a running member, and one that is restarted without a majority serves
-no clients. `weir etcd` could read the names from its folder unaided, but that has not been built. Going on from that member alone
-[was tried, and failed](force-new-cluster-never-recovers.md).
+**Cost.** A broker's entry in the membership has one more field. If etcd is rebuilt in the moment between a broker's joining and the founding of its groups, a process that
+resumes a deleted session in one of them is told `data_lost` in place of `session_deleted`. Emptying a member's folder frees the room of its database only once the member is back. After a loss of etcd, each
+member offers every name once more. The names are as old as the member's data, so one that was deleted while the member was away comes back, as after a restore from a backup. It is unused, but is told
+`data_lost` if its group has been lost.
+
+**What is left.** If no member's disk is left, an absent session still starts afresh (`ASiteIsLostWithEtcd.ItsAbsentSessionsAreNotYetTold`). Nobody then
+has its name, so its next process cannot be told from that of a new session. Three smaller gaps remain:
+
+- The rebuild does not wait for the names, so a session that is opened between its end and their return starts afresh. 30,000 names took 19 s on a machine with eight times more work than cores. A rebuild
+  cannot end until the operator has replaced the lost brokers or left them out, so the guide says to wait for the names first.
+- Placements are not put back, so a lost group counts as started afresh once. Sessions that were made after an earlier fresh start of that group are not told. The script covers this.
+- A hard link cannot leave a data folder that is a mount point. The member says so when it starts.
+
+Going on from that member alone [was tried, and failed](force-new-cluster-never-recovers.md).
 
 **Found by** an independent tester of the operator's tools.

@@ -1,15 +1,18 @@
 """etcd goes back in time under a real cluster. Nothing may be lost, and no name may be taken for a new one."""
 
 import base64
+import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
 import unittest
+import urllib.request
 from pathlib import Path
 
-from harness import WeirTest, is_running, stop, wait_until, weir
+from harness import PATIENCE, WeirTest, is_running, stop, wait_until, weir
 from secure_harness import SecureTest
 
 ETCD_NAMES = Path(__file__).resolve().parents[2] / "scripts" / "etcd-names"
@@ -181,6 +184,109 @@ class EtcdLoss(EtcdDisks, WeirTest):
         del self.brokers["a1"]
         self.assertEqual(self.generations(), {2})
         self.expect_names_to_be_known()
+
+
+class ASiteIsLostWithTwoMembers(EtcdDisks, WeirTest):
+    """Site c is lost with both copies of the sessions that it held, and two etcd members with it. Only the third
+    member has the names of those sessions."""
+
+    def setUp(self):
+        super().setUp()
+        self.up("--brokers", 6, "--sites", 3, "--streams", 2)
+        self.await_health()
+        for via, session in (("c1", "lost"), ("c1", "deleted"), ("b1", "healthy")):
+            stop(self.subscribe(via, session, "n >= 0").process)
+        self.assertEqual(weir("session", "delete", "deleted", "--server", self.brokers["c1"]["client"]).returncode, 0)
+        self.last, *self.lost = self.etcd
+        wait_until(lambda: self.sessions_at(self.last) == {"lost", "healthy"}, "the last member to have the names")
+        self.end(self.lost + [self.brokers.pop("c1"), self.brokers.pop("c2")])
+
+    def names(self, verb, member, file="names"):
+        config = member["command"][member["command"].index("--config") + 1]
+        return subprocess.run([ETCD_NAMES, verb, config, self.folder / file], capture_output=True).returncode == 0
+
+    def sessions_at(self, member, prefix=b"/weir/weir/sessions/"):
+        saved = json.loads((self.folder / "seen").read_text()) if self.names("save", member, "seen") else []
+        keys = [base64.b64decode(name["key"]) for name in saved]
+        return {key.removeprefix(prefix).decode() for key in keys if key.startswith(prefix)}
+
+    def end(self, processes):
+        """All are frozen first, so that none has time to pass a log on when another dies."""
+        for blow in (signal.SIGSTOP, signal.SIGKILL):
+            for process in processes:
+                os.kill(process["pid"], blow)
+        wait_until(lambda: not any(holds_its_ports(process["pid"]) for process in processes), "them to die")
+
+    def kept_database(self, member):
+        return self.folder / "cluster" / f"{member['name']}.kept-db"
+
+    def replace_disks(self, members):
+        for member in members:
+            shutil.rmtree(self.data_of(member))
+            self.kept_database(member).unlink(missing_ok=True)
+
+    def empty_the_last(self):
+        """etcd writes its database a moment after its log, and at once when it is asked for a checksum."""
+        checksum = urllib.request.Request(f"http://{self.last['client']}/v3/maintenance/hash", b"{}")
+        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(checksum, timeout=PATIENCE).close()
+        self.end([self.last])
+        shutil.rmtree(self.data_of(self.last))
+
+    def rebuild(self):
+        server = self.brokers["b1"]["client"]
+        wait_until(lambda: "waiting for c1, c2 (see" in weir("status", "--server", server).stdout, "the rebuild")
+        result = weir("rebuild-etcd", "--server", server, "--without", "c1", "--without", "c2")
+        self.assertEqual(result.returncode, 0, result.stderr)
+
+    def await_names(self):
+        wait_until(lambda: "lost" in self.sessions_at(self.last, b"/weir/weir/generation-1/sessions/"), "the lost name")
+
+    def expect_only_the_lost_session_to_be_told(self):
+        server = self.brokers["b1"]["client"]
+
+        def is_healthy():
+            status = weir("status", "--server", server)
+            for log, spare in re.findall(r"(sessions-c\S+): (?:no broker that|0 primary.* (\w+) is spare)", status.stdout):
+                weir("recover", log, "--server", server, "--on", spare or "b1", "--empty")
+            return status.returncode == 0
+
+        wait_until(is_healthy, "the lost logs to be started afresh")
+        # On a busy machine a copy may have moved to another site, and then the session still has its filter.
+        lost = self.resume("b1", "lost")
+        with contextlib.suppress(BrokenPipeError):
+            os.write(lost.process.stdin.fileno(), b'{"op": "modify", "id": 1, "filter": "n > 0"}\n')
+        answer = lost.next()
+        self.assertIn(answer.get("code", answer["type"]), ("data_lost", "ack"))
+        self.assertEqual(self.resume("b1", "healthy").change("modify", 1, "n > 0")["type"], "ack")
+        self.subscribe("b1", "deleted", "n > 0")
+
+    def test_its_absent_sessions_are_told(self):
+        self.replace_disks(self.lost)
+        self.empty_the_last()
+        self.start(self.etcd)
+        self.await_names()
+        self.rebuild()
+        self.expect_only_the_lost_session_to_be_told()
+        database = self.data_of(self.last) / "member" / "snap" / "db"
+        wait_until(lambda: subprocess.call(["test", database, "-ef", self.kept_database(self.last)]) == 0, "the new link")
+
+    def test_they_are_told_if_the_last_member_starts_after_the_rebuild(self):
+        self.replace_disks(self.lost)
+        self.empty_the_last()
+        self.start(self.lost)
+        self.rebuild()
+        self.start([self.last])
+        self.await_names()
+        self.expect_only_the_lost_session_to_be_told()
+
+    def test_they_are_told_if_saved_names_are_restored_after_the_rebuild(self):
+        self.assertTrue(self.names("save", self.last))
+        self.end([self.last])
+        self.replace_disks(self.etcd)
+        self.start(self.etcd)
+        self.rebuild()
+        wait_until(lambda: self.names("restore", self.last), "etcd to take the names")
+        self.expect_only_the_lost_session_to_be_told()
 
 
 class EtcdLossWithSecurity(EtcdDisks, SecureTest):

@@ -89,6 +89,10 @@ json::value leaders_status_in(std::string_view body) {
   return at(status, "/raftState") == "StateLeader" ? status : json::value();
 }
 
+std::string transaction_of(const json::array& requests) {
+  return fmt::format(R"({{"success": {}}})", json::serialize(requests));
+}
+
 /// It lies outside the brokers' keys, which a rebuild replaces.
 std::string home_key(const Member& member) { return to_base64("/weir-etcd/homes/" + member.name); }
 
@@ -231,6 +235,36 @@ void EtcdApi::record_home(const Member& asked, const Member& member, const Home&
                                             "success": [{{"request_put": {{"key": "{0}", "value": "{2}"}}}}]}})",
                                        home_key(member), read.revision, to_base64(value));
   ask({asked.client, "/v3/kv/txn", swap, kMaxTimeout});
+}
+
+std::optional<KeyValues> EtcdApi::read(const Member& asked, const std::vector<std::string>& keys) {
+  json::array reads;
+  for (const std::string& key : keys)
+    reads.push_back(parse(fmt::format(R"({{"request_range": {{"key": "{}"}}}})", to_base64(key))));
+  const Reply reply = ask({asked.client, "/v3/kv/txn", transaction_of(reads), kMaxTimeout});
+  const json::value body = parse(reply.body);
+  const json::array* responses = at(body, "/responses").if_array();
+  if (reply.status != 200 || !responses || responses->size() != keys.size()) return std::nullopt;
+  KeyValues values;
+  for (const json::value& response : *responses) {
+    const json::value& found = at(response, "/response_range/kvs/0");
+    if (!found.is_null()) values[from_base64(text(at(found, "/key")))] = from_base64(text(at(found, "/value")));
+  }
+  return values;
+}
+
+bool EtcdApi::put_if_absent(const Member& asked, const KeyValues& values) {
+  constexpr std::size_t kMostInATransaction = 100;  // etcd allows 128.
+  constexpr std::string_view kWrite = R"({{"request_txn": {{
+      "compare": [{{"key": "{0}", "target": "CREATE", "create_revision": "0"}}],
+      "success": [{{"request_put": {{"key": "{0}", "value": "{1}"}}}}]}}}})";
+  for (auto next = values.begin(); next != values.end();) {
+    json::array writes;
+    for (; next != values.end() && writes.size() < kMostInATransaction; ++next)
+      writes.push_back(parse(fmt::format(kWrite, to_base64(next->first), to_base64(next->second))));
+    if (ask({asked.client, "/v3/kv/txn", transaction_of(writes), kMaxTimeout}).status != 200) return false;
+  }
+  return true;
 }
 
 std::optional<std::string> EtcdApi::change_members(const Leader& leader, const std::string& verb,

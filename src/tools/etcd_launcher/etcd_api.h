@@ -2,6 +2,7 @@
 
 #include "runtime/http/client.h"
 #include "tools/etcd_launcher/config.h"
+#include "tools/etcd_launcher/database.h"
 #include "tools/etcd_launcher/survey.h"
 
 namespace weir::launcher {
@@ -52,6 +53,10 @@ class EtcdApi {
   /// Makes the record say what our plan does, unless it has changed since `read` was read. Only a new read shows the
   /// outcome.
   void record_home(const Member& asked, const Member& member, const Home& read);
+  /// Those of the keys that etcd has, as of one revision, or nothing if `asked` does not answer.
+  std::optional<KeyValues> read(const Member& asked, const std::vector<std::string>& keys);
+  /// Writes those of the keys that etcd lacks, and returns whether it got to the last.
+  bool put_if_absent(const Member& asked, const KeyValues& values);
 
   // Each of these returns the reason if etcd refuses, and nothing if it succeeds.
   std::optional<std::string> remove(const Leader& leader, std::uint64_t member);

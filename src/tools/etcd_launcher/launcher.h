@@ -13,6 +13,7 @@
 // - Members that start while there is no leader compare their logs with the others' first, and one that has forked
 //   stays out. One that forks while it runs is sent back to the launcher by its watchdog.
 // - A member takes the place of one with its name at another address only if its plan is the later one.
+// - The names of sessions outlast the emptying of a member's folder, and are given to an etcd that has lost them.
 // - Each step is chosen from what the disk and the others say now, so the launcher may be killed at any point.
 //
 // docs/operations.md has the operator's view, and journal/etcd-launcher.md the reasons.

@@ -297,6 +297,7 @@ TEST_F(ASiteIsLostWithEtcd, AbsentSessionsAreToldIfTheLastMembersNamesArePutBack
   EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
 }
 
+/// No disk of any etcd member is left.
 TEST_F(ASiteIsLostWithEtcd, ItsAbsentSessionsAreNotYetTold) {
   begin();
   Subscriber& sub = reader("desk", "a3");
