@@ -108,7 +108,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [etcd-forks-when-a-member-returns](etcd-forks-when-a-member-returns.md) | Fixed | `test_a_member_of_an_earlier_etcd_is_refused...` in `etcd_majority_test.py`, and `Founding.TakesTheToken...`. | Each member has a second, small process, which asks every member one question a second. |
 | [etcd-member-cannot-move](etcd-member-cannot-move.md) | Fixed | `test_a_member_moves_to_a_new_address` in `etcd_majority_test.py`. | None. |
 | [etcd-member-takes-its-data-for-a-founding](etcd-member-takes-its-data-for-a-founding.md) | Fixed | `Founding.NeverDisplacesALogThatALeaderHasWrittenTo` checks the rule. | None. |
-| [etcd-waits-a-minute-after-a-fork](etcd-waits-a-minute-after-a-fork.md) | Open | None. | None. |
+| [etcd-waits-a-minute-after-a-fork](etcd-waits-a-minute-after-a-fork.md) | Partly fixed | `BesideAMemberThatWaits` and `BesideATrialThatHasGoneOn` in `etcd_fork_test.py`, and `LogComparison.OneOfTwoThatLack...`. | A trial reads its log again whenever another member is waiting and there is no leader. |
 | [etcd_outage_expires_session](etcd_outage_expires_session.md) | Fixed | `AnOutageOfEtcd.*`, which scripts what that seed did, and `RetentionTest.NoPartOfAnOutageOfTheDirectoryIsCharged`. | A group reads etcd once in each round while it has an absent session with a time limit, which includes a temporary one. |
 | [event-with-too-many-recipients](event-with-too-many-recipients.md) | Fixed | `LongFrames.*` for the broker, and `Subscribing.GetsAnEventWithMoreRecipientsThanAFrameHolds` for the client. | There is a new type of frame, 42, under the same version of the protocol. |
 | [explain-says-the-opposite](explain-says-the-opposite.md) | Fixed | `test_it_is_right_about...` in `monitoring_test.py`, and `base/text_test.cpp`. | Explaining takes one question for each 32 KiB of an absent session's filters. |

@@ -1,12 +1,16 @@
 """An etcd member whose history has forked from the others' comes back just when they need its vote."""
 
+import contextlib
+import http.client
+import http.server
 import signal
 import socket
+import threading
 import unittest
 from pathlib import Path
 
 from etcd_harness import ALL, EtcdTest
-from harness import PATIENCE, http_get, wait_until
+from harness import PATIENCE, http_get, is_listening, is_running, wait_until
 
 
 class Fork(EtcdTest):
@@ -132,6 +136,87 @@ class WhileItRuns(EtcdTest):
         self.processes["etcd-1"].send_signal(signal.SIGCONT)
         self.await_output("etcd-1", "etcd_rejoined")
         self.assert_is_back("etcd-1")
+
+
+class WithPlayedMembers(EtcdTest):
+    """The test answers at the peer ports of some members, with what `notices` has for them."""
+
+    def peer(self, name):
+        host, port = self.members[name]["client"].split(":")
+        return host, int(port) + 1
+
+    def play(self, name, received):
+        notices = self.notices
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                body = notices.get(name, "[]").encode()
+                with contextlib.suppress(ConnectionError):
+                    self.wfile.write(b"HTTP/1.1 503 Waiting\r\nConnection: close\r\nContent-Length: %d\r\n\r\n%s" % (len(body), body))
+
+            def do_POST(self):
+                body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                if self.path == "/notice":
+                    received.append(body.decode())
+                self.do_GET()
+
+        server = self.enterContext(http.server.ThreadingHTTPServer(self.peer(name), Handler))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.shutdown)
+
+
+class BesideAMemberThatWaits(WithPlayedMembers):
+    """The test plays etcd-2, which agrees with etcd-1 but never starts, and etcd-3, whose log has forked from both."""
+
+    def setUp(self):
+        super().setUp()
+        self.found()
+        self.crash(*ALL)
+        self.notices, self.sent_to_the_second = {"etcd-2": "waiting to compare logs\n"}, []
+        self.play("etcd-2", self.sent_to_the_second)
+        self.play("etcd-3", [])
+        self.start("etcd-1")
+        wait_until(lambda: is_listening("%s:%d" % self.peer("etcd-1")), "its notice")
+        commit, fingerprint, _ = http_get("%s:%d" % self.peer("etcd-1"), "/members")[1].splitlines()[1].split(" ", 2)
+        first, self.third = f"{commit} {fingerprint} etcd-1", f"{commit} {int(fingerprint) - 1} etcd-3"
+        self.notices["etcd-3"] = f"waiting to compare logs\n{self.third}\nforked from {first}\n"
+        wait_until(lambda: self.third in http_get("%s:%d" % self.peer("etcd-1"), "/members")[1], "its verdict")
+        self.notices["etcd-3"] = "[]"  # Its etcd runs.
+        self.notices["etcd-2"] += f"{commit} {fingerprint} etcd-2\nagrees with {first}\nforked from {self.third}\n"
+
+    def test_a_trial_goes_on_saying_that_the_third_has_forked(self):
+        """Or the second would leave it to the third, and it would run with only that one beside it."""
+        wait_until(lambda: self.sent_to_the_second, "a notice from the trial")
+        self.assertIn(f"forked from {self.third}", self.sent_to_the_second[0])
+
+    def test_a_trial_that_gets_no_majority_goes_back_to_comparing(self):
+        trial = self.await_trial("etcd-1")
+        wait_until(lambda: not is_running(trial), "the trial to be stopped")
+        self.assertIsNone(self.processes["etcd-1"].poll())
+
+
+class BesideATrialThatHasGoneOn(WithPlayedMembers):
+    def test_it_is_shown_the_log_as_it_is_now(self):
+        """The log that the trial began with may agree with one that has forked from it since."""
+        self.found()
+        self.crash(*ALL)
+        self.notices, sent = {"etcd-3": "waiting with no data"}, []
+        self.play("etcd-3", sent)
+        self.start("etcd-1")
+        self.await_trial("etcd-1")
+        wait_until(lambda: self.lists_members("etcd-1"), "the trial's etcd")
+        self.processes["etcd-1"].send_signal(signal.SIGSTOP)
+        self.start("etcd-2")
+        self.write("etcd-2", "since", 100)
+        self.crash("etcd-2")
+        self.notices["etcd-3"] = "waiting to compare logs\n1 0 etcd-3\n"
+        self.processes["etcd-1"].send_signal(signal.SIGCONT)
+        wait_until(lambda: sent, "a notice")
+        self.assertGreater(int(sent[0].splitlines()[1].split()[0]), 100)
+
+    def lists_members(self, name):
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            return http_get("%s:%d" % self.peer(name), "/members")[0] == 200
 
 
 class WhileItAsksTheOthers(EtcdTest):

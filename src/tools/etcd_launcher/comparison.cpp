@@ -9,12 +9,14 @@
 namespace weir::launcher {
 namespace {
 
+constexpr std::string_view kForkedFrom = "forked from", kAgreesWith = "agrees with";
+
 std::string subject_of(const std::string& name, std::uint64_t commit, std::uint64_t fingerprint) {
   return fmt::format("{} {} {}", commit, fingerprint, name);
 }
 
 std::string verdict_line(const std::string& subject, bool has_forked) {
-  return fmt::format("{} {}\n", has_forked ? "forked from" : "agrees with", subject);
+  return fmt::format("{} {}\n", has_forked ? kForkedFrom : kAgreesWith, subject);
 }
 
 /// A notice's second line.
@@ -45,6 +47,11 @@ bool would_be_elected_without_its_entries(const LogEnd& log, const Subject& vote
 
 bool says_forked_from(const std::string& notice, const Subject& subject) {
   return notice.find(verdict_line(subject.text(), true)) != notice.npos;
+}
+
+bool any_tells_of_fork(const std::map<std::size_t, std::string>& notices) {
+  return std::ranges::any_of(notices,
+                             [](const auto& entry) { return entry.second.find(kForkedFrom) != std::string::npos; });
 }
 
 }  // namespace
@@ -104,6 +111,14 @@ bool LogComparison::is_claimed_by_a_rival(std::size_t other, const Survey& surve
   });
 }
 
+bool LogComparison::should_start_last(const Survey& survey) const {
+  if (config_.others.size() != 2 || compared_.size() != 2 || any_tells_of_fork(notices_)) return false;
+  const std::size_t behind = Subject(notices_.at(0)).commit < Subject(notices_.at(1)).commit ? 0 : 1;
+  const Subject other(notices_.at(behind)), ahead(notices_.at(1 - behind));
+  if (other.last_index == 0 || std::max(log_.index, other.last_index) >= ahead.commit) return false;
+  return survey.others[behind] == Presence::has_data || other.name < config_.self.name;
+}
+
 LogComparison::Step LogComparison::consider(const Survey& survey) {
   for (const auto& [other, notice] : survey.notices) {
     compared_.erase(other);
@@ -125,10 +140,20 @@ LogComparison::Step LogComparison::consider(const Survey& survey) {
       is_unfinished = true;
     }
   }
-  if (with_us < survey.majority() && knows_of_fork) return Step::stay_apart;
-  if (with_us < survey.majority()) return is_unfinished ? Step::await_verdict : Step::await_others;
+  has_majority_ = with_us >= survey.majority();
+  if (!has_majority_ && knows_of_fork) return Step::stay_apart;
+  if (!has_majority_) return is_unfinished ? Step::await_verdict : Step::await_others;
   if (is_unfinished) return Step::await_the_rest;
-  return survey.others_can_elect() ? Step::await_election : Step::start;
+  return survey.others_can_elect() || should_start_last(survey) ? Step::await_election : Step::start;
+}
+
+std::string LogComparison::answer(const std::map<std::size_t, std::string>& notices) {
+  for (const auto& [other, notice] : notices) read_notice(other, notice);
+  return notice();
+}
+
+bool LogComparison::is_in_doubt(const Survey& survey) const {
+  return has_majority_ && any_tells_of_fork(survey.notices);
 }
 
 }  // namespace weir::launcher

@@ -40,6 +40,11 @@ class LogComparison {
   void receive(const std::string& notice);
   /// Reads the others' notices, and says what to do. Call notice() again afterwards.
   Step consider(const Survey& survey);
+  /// For a member whose etcd is running. Reads the notices of those that wait, and returns the one to send to them.
+  std::string answer(const std::map<std::size_t, std::string>& notices);
+  /// For a member in its trial. Whether it began that because a majority seemed to share its log, while one member is
+  /// still waiting and knows of a fork. If the trial makes no progress then, the logs must be compared again.
+  bool is_in_doubt(const Survey& survey) const;
 
  private:
   struct Verdict {
@@ -54,12 +59,16 @@ class LogComparison {
   /// Whether that member may be needed by another, whose log has forked from ours and goes before it. A member that is
   /// behind the fork agrees with both, and only one of them may count on it.
   bool is_claimed_by_a_rival(std::size_t other, const Survey& survey) const;
+  /// Whether we and another of three members both lack entries that the third has committed, and it is for us to start
+  /// last. The two could otherwise elect each other just as the third starts, and it would vote with a forked log.
+  bool should_start_last(const Survey& survey) const;
 
   const Config& config_;
   const LogEnd& log_;
   std::map<std::size_t, Verdict> verdicts_;     ///< By the index in Config::others. They outlast the member's notice.
   std::map<std::size_t, std::string> notices_;  ///< The last that was read, by the same index.
   std::set<std::size_t> compared_;  ///< Those whose last notice settled the matter, and that are still there.
+  bool has_majority_ = false;       ///< As consider() last found.
 };
 
 }  // namespace weir::launcher

@@ -128,6 +128,57 @@ TEST(LogComparison, OnlyOneOfTwoForkedMembersCountsOnAThirdThatIsBehindBoth) {
   EXPECT_EQ(b.look({}, has_data), stay_apart);
 }
 
+TEST(LogComparison, OneOfTwoThatLackWhatTheThirdHasCommittedStartsLast) {
+  Starter a('a', {1}), b('b', {1, 2}), c('c', {1, 2, 3});
+  for (int round = 0; round < 2; ++round) {
+    c.look({&a, &b});
+    b.look({&a, &c});
+    a.look({&b, &c});
+  }
+  EXPECT_EQ(a.look({&b, &c}), start);
+  EXPECT_EQ(c.look({&a, &b}), start);
+  EXPECT_EQ(b.look({&a, &c}), await_election);
+  EXPECT_EQ(a.look({&c}, has_data), await_election) << "b has started before it saw c";
+}
+
+TEST(LogComparison, NobodyStartsLastIfAMajorityHasAllThatIsCommitted) {
+  Starter a('a', {1, 2, 3}), b('b', {1}), c('c', {1, 2, 3});
+  a.log.commit = 1;
+  for (int round = 0; round < 2; ++round) {
+    c.look({&a, &b});
+    b.look({&a, &c});
+    a.look({&b, &c});
+  }
+  EXPECT_EQ(a.look({&b, &c}), start);
+  EXPECT_EQ(b.look({&a, &c}), start);
+  EXPECT_EQ(c.look({&a, &b}), start);
+}
+
+/// Going back to wait for another minute could keep the trials from ever running at the same time.
+TEST(LogComparison, ATrialThatBeganWithoutAMajorityIsNotPutInDoubt) {
+  Starter a('a', {1, 7}), b('b', {1, 2}), c('c', {1, 2});
+  for (int round = 0; round < 2; ++round) {
+    a.look({&b, &c});
+    b.look({&a, &c});
+    c.look({&a, &b});
+  }
+  const Survey survey{.notices = {{1, c.comparison.notice()}}};
+  EXPECT_FALSE(a.comparison.is_in_doubt(survey));
+  EXPECT_TRUE(b.comparison.is_in_doubt(survey));
+  EXPECT_FALSE(b.comparison.is_in_doubt({}));
+}
+
+/// This shows a known issue. The member with the latest term could go on, if one of the others gave up its data.
+TEST(LogComparison, FindsNoWayOnYetIfAllThreeHaveForked) {
+  Starter a('a', {1, 2}), b('b', {1, 3}), c('c', {1, 4});
+  for (int round = 0; round < 2; ++round) {
+    a.look({&b, &c});
+    b.look({&a, &c});
+    c.look({&a, &b});
+  }
+  EXPECTED_TO_FAIL(EXPECT_NE(c.look({&a, &b}), stay_apart));
+}
+
 TEST(LogComparison, ALogThatIsOnlyBehindAgreesAndNeitherStartsBeforeTheOtherKnows) {
   Starter a('a', {1, 2, 3}), b('b', {1, 2});
   EXPECT_EQ(b.look({&a}), await_verdict);

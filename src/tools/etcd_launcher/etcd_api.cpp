@@ -7,7 +7,6 @@
 #include <sstream>
 
 #include "runtime/http/base64.h"
-#include "tools/etcd_launcher/comparison.h"
 
 namespace weir::launcher {
 namespace {
@@ -194,11 +193,9 @@ std::map<std::size_t, std::string> EtcdApi::notices() {
   return notices;
 }
 
-void EtcdApi::answer_notices(const std::map<std::size_t, std::string>& notices, const LogEnd& log) {
-  LogComparison comparison(config_, log);
-  comparison.consider({.notices = notices});
-  for (const auto& [other, notice] : notices)
-    ask({config_.others[other].peer(), "/notice", comparison.notice(), kNoticeTimeout});
+void EtcdApi::answer_notices(const std::map<std::size_t, std::string>& notices, LogComparison& comparison) {
+  const std::string answer = comparison.answer(notices);
+  for (const auto& [other, notice] : notices) ask({config_.others[other].peer(), "/notice", answer, kNoticeTimeout});
 }
 
 bool EtcdApi::answers_at(const std::string& peer_url) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "runtime/http/client.h"
+#include "tools/etcd_launcher/comparison.h"
 #include "tools/etcd_launcher/config.h"
 #include "tools/etcd_launcher/database.h"
 #include "tools/etcd_launcher/survey.h"
@@ -43,7 +44,7 @@ class EtcdApi {
   /// The part of a survey that has this name. A frozen member holds it up for less long.
   std::map<std::size_t, std::string> notices();
   /// Sends our own notice to the launchers that show these. It is for a member whose etcd has the peer port.
-  void answer_notices(const std::map<std::size_t, std::string>& notices, const LogEnd& log);
+  void answer_notices(const std::map<std::size_t, std::string>& notices, LogComparison& comparison);
   /// Whether an etcd is running there.
   bool answers_at(const std::string& peer_url);
   /// Revision 0 stands for that member's latest.

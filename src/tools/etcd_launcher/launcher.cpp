@@ -146,6 +146,15 @@ class TrialClock {
   Instant last_read_ = now(), time_ = last_read_;
 };
 
+/// What this member shows to those that compare logs. The log changes during a trial, and the verdicts stay.
+struct ShownLog {
+  ShownLog(const Config& config, LogEnd at_start) : log(std::move(at_start)), comparison(config, log) {}
+  ShownLog(const ShownLog&) = delete;
+
+  LogEnd log;
+  LogComparison comparison;
+};
+
 /// Does all the checks and repairs that come before etcd is started for good. launcher.h lists the rules that it keeps.
 class Launcher {
  public:
@@ -169,13 +178,14 @@ class Launcher {
   enum class Keys { agree, differ, unknown };
 
   std::optional<Error> check_data(const LogEnd& log) {
-    const auto elected = await_election(log);
+    ShownLog shown(config_, log);
+    const auto elected = await_election(log, shown.comparison);
     if (!elected) return elected.error();
     const std::optional<Leader>& leader = *elected;
     if (leader) {
       if (const auto flaw = flaw_in(log, *leader, own_url_)) return give_up_data(*leader, log, *flaw);
     }
-    const Outcome outcome = run_trial(Bootstrap::resume(config_), log, leader.has_value());
+    const Outcome outcome = run_trial(Bootstrap::resume(config_), log, shown, leader.has_value());
     if (outcome == Outcome::has_rival) return move_data_to(kLeftOver);
     if (outcome == Outcome::healthy) ready_ = Bootstrap::resume(config_);
     if (outcome == Outcome::healthy || outcome == Outcome::interrupted) return std::nullopt;
@@ -197,9 +207,8 @@ class Launcher {
   }
 
   /// Waits for the others to elect a leader. It returns none if they need our vote, and our log agrees with theirs.
-  Result<std::optional<Leader>> await_election(const LogEnd& log) {
+  Result<std::optional<Leader>> await_election(const LogEnd& log, LogComparison& comparison) {
     using Step = LogComparison::Step;
-    LogComparison comparison(config_, log);
     const auto announcement = announce(config_, as_server_, comparison.notice());
     if (!announcement) return announcement.error();
     // Only now, or members without data would take us for absent while a frozen one holds up the survey.
@@ -255,8 +264,9 @@ class Launcher {
     const auto leader = await_admission();
     if (!leader) return leader.error();
     if (!*leader) return std::nullopt;
-    const Outcome outcome =
-        run_trial(Bootstrap::join(config_, **leader), {.member = (*leader)->find(own_url_)->id}, true);
+    const LogEnd log{.member = (*leader)->find(own_url_)->id};
+    ShownLog shown(config_, log);
+    const Outcome outcome = run_trial(Bootstrap::join(config_, **leader), log, shown, true);
     // etcd refuses to join one that was founded a moment ago and has not yet agreed on its version.
     if (outcome == Outcome::failed && ++failed_joins_ == kMostFailedJoins)
       return Error{Code::unavailable, "etcd exited while it was joining the others"};
@@ -341,8 +351,9 @@ class Launcher {
   }
 
   /// Runs etcd where clients cannot reach it, until it is a voting member with the same keys as the others. It votes
-  /// meanwhile, so all the members can be in their trial runs at once.
-  Outcome run_trial(const Bootstrap& bootstrap, const LogEnd& log, bool has_leader) {
+  /// meanwhile, so all the members can be in their trial runs at once. It goes on showing the verdicts that
+  /// `shown` has reached, or a member that is still waiting could take it to be needed by a forked one.
+  Outcome run_trial(const Bootstrap& bootstrap, const LogEnd& log, ShownLog& shown, bool has_leader) {
     const std::uint64_t member = log.member;
     TrialRun trial(config_, bootstrap);
     TrialClock clock;
@@ -358,13 +369,17 @@ class Launcher {
       const Survey survey = api_.survey();
       const std::optional<Leader>& leader = survey.leader;
       if (!leader) {
-        api_.answer_notices(survey.notices, log);
+        // The trial may have followed a leader meanwhile, and so have forked from a member that waits.
+        const std::optional<LogEnd> latest = survey.notices.empty() ? std::nullopt : read_log_end(config_.data);
+        if (latest && latest->member == member) shown.log = *latest;
+        api_.answer_notices(survey.notices, shown.comparison);
         if (own_list && has_never_served(*own_list) && !trial.has_reached_majority() &&
             survey.must_give_way(config_.self.name, log))
           return Outcome::has_rival;
         // A member that has been left alone goes back to waiting, where the next to start can compare logs with it.
         const bool is_left_alone = is_voter && log.term > 1 && survey.is_alone();
-        if (!survey.is_anyone_serving && !is_left_alone) advanced_at = clock.read();
+        if (!survey.is_anyone_serving && !is_left_alone && !shown.comparison.is_in_doubt(survey))
+          advanced_at = clock.read();
         if (!trial.has_reached_majority()) deadline = clock.read() + kLongestTrial;
         if (!is_voter || clock.read() <= leader_awaited_until) continue;
         // No leader is visible if all members are in trial runs, or if this one leads. A forked history shows only

@@ -65,7 +65,10 @@ class StallWatch {
   for (EtcdApi api(config, tls);; std::this_thread::sleep_for(kBetweenChecks)) {
     const auto notices = api.notices();
     if (notices.empty()) continue;
-    if (const auto log = read_log_end(config.data)) api.answer_notices(notices, *log);
+    const std::optional<LogEnd> log = read_log_end(config.data);
+    if (!log) continue;
+    LogComparison comparison(config, *log);
+    api.answer_notices(notices, comparison);
   }
 }
 
