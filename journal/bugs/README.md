@@ -109,7 +109,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [etcd-forks-when-a-member-returns](etcd-forks-when-a-member-returns.md) | Fixed | `test_a_member_of_an_earlier_etcd_is_refused...` in `etcd_majority_test.py`, and `Founding.TakesTheToken...`. | Each member has a second, small process, which asks every member one question a second. |
 | [etcd-member-cannot-move](etcd-member-cannot-move.md) | Fixed | `test_a_member_moves_to_a_new_address` in `etcd_majority_test.py`. | None. |
 | [etcd-member-takes-its-data-for-a-founding](etcd-member-takes-its-data-for-a-founding.md) | Fixed | `Founding.NeverDisplacesALogThatALeaderHasWrittenTo` checks the rule. | None. |
-| [etcd-waits-a-minute-after-a-fork](etcd-waits-a-minute-after-a-fork.md) | Open | None. | None. |
+| [etcd-waits-a-minute-after-a-fork](etcd-waits-a-minute-after-a-fork.md) | Partly fixed | `BesideAMemberThatWaits` and `BesideATrialThatHasGoneOn` in `etcd_fork_test.py`, and `LogComparison.OneOfTwoThatLack...`. | A trial reads its log again whenever another member is waiting and there is no leader. |
 | [etcd_outage_expires_session](etcd_outage_expires_session.md) | Fixed | `AnOutageOfEtcd.*`, which scripts what that seed did, and `RetentionTest.NoPartOfAnOutageOfTheDirectoryIsCharged`. | A group reads etcd once in each round while it has an absent session with a time limit, which includes a temporary one. |
 | [event-with-too-many-recipients](event-with-too-many-recipients.md) | Fixed | `LongFrames.*` for the broker, and `Subscribing.GetsAnEventWithMoreRecipientsThanAFrameHolds` for the client. | There is a new type of frame, 42, under the same version of the protocol. |
 | [explain-says-the-opposite](explain-says-the-opposite.md) | Fixed | `test_it_is_right_about...` in `monitoring_test.py`, and `base/text_test.cpp`. | Explaining takes one question for each 32 KiB of an absent session's filters. |
@@ -152,7 +152,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [listing-error-at-start-overwrites-the-journal](listing-error-at-start-overwrites-the-journal.md) | Fixed | `FileDiskTest.AFailedListingIsNotAnEmptyFolder` and `FileDiskTest.AFileThatTheListingMissedIsNeverOverwritten`. | One more system call for each new segment. |
 | [long-advertisements-stall-relays](long-advertisements-stall-relays.md) | Fixed | `Term.LargeRegionsAreSearchedButNeverReadThrough`. | A primary may be sent entries that none of its events can match: ranges or patterns on an attribute for which it advertises a long list, and any entry once it advertises some hundreds of terms. |
 | [long-string-in-one-filter-stalls-every-broker](long-string-in-one-filter-stalls-every-broker.md) | Fixed | `LongCheck.*` compares interrupted checks with whole ones. | Such a session gets the event later than before, since the work done live is repeated in its replay. |
-| [losing-the-first-of-two-sites-is-silent](losing-the-first-of-two-sites-is-silent.md) | Partly fixed | `ASiteIsLostWithEtcd.ItsRunningSessionsAreTold`, `.ItsPublishersGetNoIdAgain` and `.AbsentSessionsAreToldIf...`, and `test_the_names_on_the_last_member...` in `etcd_loss_test.py`. | A member has one more field. |
+| [losing-the-first-of-two-sites-is-silent](losing-the-first-of-two-sites-is-silent.md) | Partly fixed | `ASiteIsLostWithEtcd.ItsRunningSessionsAreTold`, `.ItsPublishersGetNoIdAgain` and `.AbsentSessionsAreToldIf...`, `FormerSessions.*`, `DatabaseTest.*`, and `test_the_names_on_the_last_member...` and `ASiteIsLostWithTwoMembers` in `etcd_loss_test.py`. | A broker's entry in the membership has one more field. |
 | [lost-machine-founds-a-new-cluster](lost-machine-founds-a-new-cluster.md) | Fixed | `Identity.EmptyBrokersFoundNoClusterWhileAFounderThatMayHaveDataIsSilent` and `Plan.ABrokerAddedLater...`. | A new cluster waits for its last broker. |
 | [lost-name-server-stalls-stomp](lost-name-server-stalls-stomp.md) | Fixed | `Api.ALookUpOfAHostsNameHoldsUpNoOtherClient`. | The first connection to a name takes up to 5 ms longer. |
 | [lost-primary-waits-for-a-backup-without-room](lost-primary-waits-for-a-backup-without-room.md) | Fixed | `BackupWithoutHistory.Hands...`, and `InterruptedHeir.LosesNothing`, which restarts each of the three brokers during the handover. | No message or record changes, and a broker of an earlier build can be the heir. |

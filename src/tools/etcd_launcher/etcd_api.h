@@ -1,7 +1,9 @@
 #pragma once
 
 #include "runtime/http/client.h"
+#include "tools/etcd_launcher/comparison.h"
 #include "tools/etcd_launcher/config.h"
+#include "tools/etcd_launcher/database.h"
 #include "tools/etcd_launcher/survey.h"
 
 namespace weir::launcher {
@@ -42,7 +44,7 @@ class EtcdApi {
   /// The part of a survey that has this name. A frozen member holds it up for less long.
   std::map<std::size_t, std::string> notices();
   /// Sends our own notice to the launchers that show these. It is for a member whose etcd has the peer port.
-  void answer_notices(const std::map<std::size_t, std::string>& notices, const LogEnd& log);
+  void answer_notices(const std::map<std::size_t, std::string>& notices, LogComparison& comparison);
   /// Whether an etcd is running there.
   bool answers_at(const std::string& peer_url);
   /// Revision 0 stands for that member's latest.
@@ -52,6 +54,10 @@ class EtcdApi {
   /// Makes the record say what our plan does, unless it has changed since `read` was read. Only a new read shows the
   /// outcome.
   void record_home(const Member& asked, const Member& member, const Home& read);
+  /// Those of the keys that etcd has, as of one revision, or nothing if `asked` does not answer.
+  std::optional<KeyValues> read(const Member& asked, const std::vector<std::string>& keys);
+  /// Writes those of the keys that etcd lacks, and returns whether it got to the last.
+  bool put_if_absent(const Member& asked, const KeyValues& values);
 
   // Each of these returns the reason if etcd refuses, and nothing if it succeeds.
   std::optional<std::string> remove(const Leader& leader, std::uint64_t member);

@@ -12,6 +12,7 @@
 
 #include "runtime/os/process.h"
 #include "tools/etcd_launcher/etcd_api.h"
+#include "tools/etcd_launcher/kept_database.h"
 #include "tools/etcd_launcher/remote_exec.h"
 
 namespace weir::launcher {
@@ -64,7 +65,10 @@ class StallWatch {
   for (EtcdApi api(config, tls);; std::this_thread::sleep_for(kBetweenChecks)) {
     const auto notices = api.notices();
     if (notices.empty()) continue;
-    if (const auto log = read_log_end(config.data)) api.answer_notices(notices, *log);
+    const std::optional<LogEnd> log = read_log_end(config.data);
+    if (!log) continue;
+    LogComparison comparison(config, *log);
+    api.answer_notices(notices, comparison);
   }
 }
 
@@ -121,6 +125,7 @@ void start_watchdog(const Config& config, const tls::Context& tls, bool is_found
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   EtcdApi api(config, tls);
   std::thread(answer_starting_members, std::cref(config), std::cref(tls)).detach();
+  std::thread(keep_database, std::cref(config), std::cref(tls)).detach();
   if (config.moves > 0) std::thread(record_homes, std::cref(config), std::cref(tls)).detach();
   StallWatch stall_watch;
   while (getppid() == member) {
