@@ -101,9 +101,10 @@ class Session(SessionChannel):
         """Gives `handle` the events still in flight, so that the next process to open the session gets no duplicates.
 
         Without `handle`, the next process gets those events, and perhaps duplicates of some just before them.
+        Closing confirms the event that was taken last, unless its handling seems to have failed: see the README.
         """
         deadline, erase = _deadline(timeout), not self._is_durable and handle is None
-        self._begin_closing(erase)
+        self._begin_closing(erase, handle is not None)
         try:
             while self._ending is None:
                 event = _wait(self, self._peek_event_while_closing, deadline)
@@ -136,6 +137,7 @@ class Session(SessionChannel):
         except BaseException:
             self._put_back(position)
             raise
+        self._reader = None
         if deadline is not None and time.monotonic() > deadline:
             raise TimeoutError(f"{self.name} is still waiting")
 

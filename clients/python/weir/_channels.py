@@ -6,6 +6,8 @@ in the native queue while it is handled, handling it twice does no harm, and one
 
 import logging
 import os
+import sys
+import threading
 from collections.abc import Mapping
 from typing import Any, Generic, TypeVar
 from weakref import WeakSet
@@ -154,7 +156,24 @@ class PublisherChannel(Channel[_native.Publisher]):
         return receipt.id
 
 
+class Reader:
+    """The thread that took an event, noted so that closing can judge whether that event has been handled."""
+
+    def __init__(self) -> None:
+        self._thread = threading.current_thread()
+        self._exception = sys.exception()  # The program may do all its reading within an `except` block.
+
+    def is_the_caller(self) -> bool:
+        return self._thread is threading.current_thread()
+
+    def has_failed(self) -> bool:
+        """Whether the caller is in an `except` or `finally` block, for an exception raised since the event was taken."""
+        return (exception := sys.exception()) is not None and exception is not self._exception
+
+
 class SessionChannel(Channel[_native.Session]):
+    _reader_type = Reader
+
     def __init__(self, cluster: Cluster | str = "", name: str = "") -> None:
         """A session with a name outlives the process, with its subscriptions and the events it has yet to receive.
 
@@ -165,6 +184,7 @@ class SessionChannel(Channel[_native.Session]):
         self._has_dropped_a_change = False
         self._refusal_while_closing: Refused | None = None
         self._peeked_at = self._position
+        self._reader: Reader | None = None  # Set while the event at `_peeked_at` may be in the application's hands.
 
     def subscribe(self, id: int, filter: str) -> None:
         """Like the other changes this only queues the request. Its `Answer` comes among the events."""
@@ -198,10 +218,11 @@ class SessionChannel(Channel[_native.Session]):
         It confirms checkpoints on the way, since asking for more means that every earlier event has been handled.
         """
         while True:
-            native, self._peeked_at = self._native, self._position
+            native, self._peeked_at, self._reader = self._native, self._position, None
             if not (notification := native.peek(self._position[0])):
                 return None
             if notification[0] == "event":
+                self._reader = self._reader_type()
                 return Event(*notification[1:])
             if notification[0] == "changed":
                 _, error, op, id = notification
@@ -255,8 +276,18 @@ class SessionChannel(Channel[_native.Session]):
         if self._awaits_answers:
             raise Ended("unavailable", "a change may not have been made, since events before it were unread: flush first")
 
-    def _begin_closing(self, erase: bool) -> None:
+    def _put_back_unhandled_event(self, has_handler: bool) -> None:
+        """Closing reads on, which would confirm the event that the application took last.
+
+        A handler would be given that event a second time, so with one it takes a known failure. Without, a doubt is enough.
+        """
+        reader, position = self._reader, self._peeked_at
+        if reader and (reader.has_failed() or not (has_handler or reader.is_the_caller())):
+            self._put_back(position)
+
+    def _begin_closing(self, erase: bool, has_handler: bool) -> None:
         self._check_no_close_was_cut_short()
+        self._put_back_unhandled_event(has_handler)
         self._is_closing = True
         if self._ending is None and self._held:
             if erase:

@@ -13,7 +13,7 @@ from typing import Self, TypeVar, cast
 
 from . import _blocking, _native
 from ._blocking import CLEANUP_TIMEOUT_SECONDS, Handler
-from ._channels import Channel, Native, PublisherChannel, SessionChannel
+from ._channels import Channel, Native, PublisherChannel, Reader, SessionChannel, log
 from ._values import Answer, Cluster, Ended, Event, Receipt, Value
 
 __all__ = ["Publisher", "Session", "delete_session"]
@@ -120,17 +120,40 @@ class Publisher(PublisherChannel):
             await self.close()
 
 
+class _ReadingTask(Reader):
+    def __init__(self) -> None:
+        super().__init__()
+        self._task = asyncio.current_task()
+        self._cancellations = self._task.cancelling() if self._task else 0
+
+    def is_the_caller(self) -> bool:
+        return self._task is asyncio.current_task()
+
+    def has_failed(self) -> bool:
+        if task := self._task:
+            if task.cancelled() or task.cancelling() > self._cancellations:
+                return True
+            if task.done() and (error := task.exception()):  # Having been asked for it, asyncio will not log it.
+                log.warning("%s failed while it was handling an event", task.get_name(), exc_info=error)
+                return True
+        return super().has_failed()
+
+
 class Session(SessionChannel):
     """See `weir.Session`. One task reads or closes it, and any may make changes. A `handle` may be a coroutine."""
+
+    _reader_type = _ReadingTask
 
     def __init__(self, cluster: Cluster | str = "", name: str = "") -> None:
         super().__init__(cluster, name)
         self._waiters = _Waiters()
 
     async def receive(self) -> Event | Answer:
+        self._reader = None  # The last event is handled, even if this is cancelled before it looks for the next.
         return self._take(await self._await_item())
 
     async def next_event(self) -> Event:
+        self._reader = None
         return self._take(await self._waiters.until(self, self._peek_event))
 
     async def flush(self, handle: Handler) -> None:
@@ -151,6 +174,7 @@ class Session(SessionChannel):
         except BaseException:
             self._put_back(position)
             raise
+        self._reader = None
 
     def abandon(self) -> None:
         self._waiters.wake_all()
@@ -158,7 +182,7 @@ class Session(SessionChannel):
 
     async def close(self, handle: Handler | None = None) -> None:
         erase = not self._is_durable and handle is None
-        self._begin_closing(erase)
+        self._begin_closing(erase, handle is not None)
         try:
             while self._ending is None:
                 event = await self._waiters.until(self, self._peek_event_while_closing)

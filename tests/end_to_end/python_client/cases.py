@@ -7,6 +7,7 @@ import ssl  # Loaded beside the client's own OpenSSL, as in many real programs.
 import subprocess
 import sys
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from itertools import cycle, islice
 from pathlib import Path
@@ -164,6 +165,74 @@ class OneCluster(WeirTest):
             session.unsubscribe(1)
             self.assertRaises(ZeroDivisionError, session.flush, lambda event: 1 / 0)
             self.assertEqual(numbers(session, 2), [1, 2])
+
+    def owe(self, name, values):
+        """Leaves a session with these events waiting for it."""
+        with weir.Session(self.server, name) as session:
+            session.subscribe(1, f"topic = '{name}'")
+            session.flush(self.fail, timeout=PATIENCE)
+        self.send(name, values)
+
+    def still_owed(self, name):
+        self.send(name, [-1])
+        with weir.Session(self.server, name) as session:
+            return list(iter(lambda: numbers(session, 1)[0], -1))
+
+    def check_that_close_confirms_the_last_event_unless_its_handling_failed(self):
+        def clean(session, handle):
+            try:
+                1 / 0
+            except ZeroDivisionError:  # This is older than the event.
+                numbers(session, 1)
+                session.close(handle)
+
+        def raising(session, handle):
+            with suppress(ZeroDivisionError):
+                try:
+                    numbers(session, 1)[0] / 0
+                finally:
+                    session.close(handle)
+
+        def on_a_thread(session, handle):
+            with ThreadPoolExecutor() as pool:
+                pool.submit(numbers, session, 1).result()
+            session.close(handle)
+
+        # Each case has how often the event comes again to the next process, and how often to a handler.
+        for use, to_next, to_handler in (clean, 0, 0), (raising, 1, 1), (on_a_thread, 1, 0):
+            for has_handler in False, True:
+                name, handled = f"{use.__name__}-{has_handler}", []
+                self.owe(name, [1])
+                use(weir.Session(self.server, name), handled.append if has_handler else None)
+                expected = (to_handler, 0) if has_handler else (0, to_next)
+                self.assertEqual((len(handled), len(self.still_owed(name))), expected, name)
+
+    def check_that_close_does_not_confirm_the_event_of_a_task_that_failed(self):
+        async def scenario(name, fate, handle):
+            session, has_taken = weir.aio.Session(self.server, name), asyncio.Event()
+
+            async def work():
+                async for _ in session:
+                    has_taken.set()
+                    if fate == "raised":
+                        raise OSError("the database is down")
+                    if fate != "idle":
+                        await asyncio.Future()
+
+            worker = asyncio.create_task(work())
+            await has_taken.wait()
+            worker.cancel()
+            if fate != "unawaited":
+                await asyncio.wait([worker])
+            await session.close(handle)
+
+        for fate in "cancelled", "unawaited", "raised", "idle":
+            for has_handler in False, True:
+                name, handled, again = f"{fate}-{has_handler}", [], int(fate != "idle")
+                self.owe(name, [1])
+                asyncio.run(asyncio.wait_for(scenario(name, fate, handled.append if has_handler else None), PATIENCE))
+                expected = (again, 0) if has_handler else (0, again)
+                self.assertEqual((len(handled), len(self.still_owed(name))), expected, name)
 
     def check_that_an_interrupt_at_any_point_leaves_each_receipt_its_own_answer(self):
         receipts = []
