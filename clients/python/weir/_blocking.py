@@ -1,5 +1,6 @@
 """Publishers and sessions whose calls wait. Timeouts are in seconds, and raise TimeoutError."""
 
+import math
 import select
 import time
 from collections.abc import Callable, Mapping
@@ -14,6 +15,8 @@ from ._values import Answer, Cluster, Ended, Event, Receipt, Value, WeirError
 T = TypeVar("T")
 Handler = Callable[[Event], object]
 CLEANUP_TIMEOUT_SECONDS = 2
+# A signal handler that uses the channel may take the notification that was to end a wait, so no one poll lasts for long.
+LONGEST_POLL_SECONDS = 0.25
 
 
 def _deadline(timeout: float | None) -> float | None:
@@ -24,7 +27,8 @@ def _wait(channel: Channel[Native], attempt: Callable[[], T | None], deadline: f
     while not (outcome := attempt()):
         poller = select.poll()
         poller.register(channel._native.fileno(), select.POLLIN)
-        if not poller.poll(None if deadline is None else max(0, deadline - time.monotonic()) * 1000):
+        left = math.inf if deadline is None else max(0, deadline - time.monotonic())
+        if not poller.poll(min(left, LONGEST_POLL_SECONDS) * 1000) and left == 0:
             raise TimeoutError(f"{channel.name} is still waiting")
     return outcome
 
@@ -127,7 +131,6 @@ class Session(SessionChannel):
         return cast("Event | Answer", _wait(self, self._peek, deadline))
 
     def _give(self, handle: Handler, event: Event, deadline: float | None) -> None:
-        position = self._position
         try:
             # After a plain call of a built-in, such as list.append, a signal would make it seem to have failed.
             for _ in map(handle, [self._take(event)]):
@@ -135,7 +138,7 @@ class Session(SessionChannel):
             else:
                 raise RuntimeError("the handler raised StopIteration")
         except BaseException:
-            self._put_back(position)
+            self._put_back(event)
             raise
         self._reader = None
         if deadline is not None and time.monotonic() > deadline:

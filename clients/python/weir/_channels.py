@@ -2,6 +2,9 @@
 
 A signal handler may raise an exception, such as KeyboardInterrupt, almost anywhere in this code. So a notification stays
 in the native queue while it is handled, handling it twice does no harm, and one last assignment moves `_position` past it.
+
+A signal handler may also use the same channel, and so move `_position` itself. Each step therefore checks that it has not
+moved, and makes no call between that check and its assignments: Python runs no handler there.
 """
 
 import logging
@@ -10,7 +13,7 @@ import sys
 import threading
 from collections.abc import Mapping
 from typing import Any, Generic, TypeVar
-from weakref import WeakSet
+from weakref import WeakSet, ref
 
 from . import _native
 from ._refusals import Refusals
@@ -75,6 +78,11 @@ class Channel(Generic[Native]):
         if self._was_close_cut_short:
             raise Ended("unavailable", "an earlier close was cut short, and gave up what was on its way")
 
+    def _pass(self, position: tuple[int, int]) -> None:
+        """Moves past the notification at `position`, which is no answer."""
+        if self._position == position:
+            self._position = position[0] + 1, position[1]
+
     def _note(self, notification: tuple[Any, ...]) -> None:
         if notification[0] == "ended":
             self._ending = notification[1]
@@ -109,22 +117,24 @@ class PublisherChannel(Channel[_native.Publisher]):
     def _collect(self) -> bool:
         """Handles the queued notifications, and returns whether there were any."""
         before = self._position
-        while (native := self._held) and (notification := native.peek(self._position[0])):
-            handled, answers = self._position
+        while (native := self._held) and (notification := native.peek((position := self._position)[0])):
             if notification[0] == "published":
-                answers += 1
-                self._fill_in(native.receipt(answers), answers, *notification[1:])
+                self._fill_in(native.receipt(position[1] + 1), position, *notification[1:])
             else:
                 self._note(notification)
-            self._position = handled + 1, answers
+                self._pass(position)
         return self._position != before
 
-    def _fill_in(self, receipt: Receipt, number: int, error: tuple[str, str] | None, id: str) -> None:
+    def _fill_in(self, receipt: Receipt, position: tuple[int, int], error: tuple[str, str] | None, id: str) -> None:
+        after = position[0] + 1, position[1] + 1
         if error is None:
-            receipt.id = id
-        else:
-            receipt.error = receipt.error or Refused(*error)
-            self._refusals.add(receipt.error, number, receipt)
+            if self._position == position:
+                receipt.id, self._position = id, after
+            return
+        refusal, event = receipt.error or Refused(*error), (after[1], ref(receipt))
+        if self._position == position:
+            receipt.error, self._refusals.untold[refusal], self._position = refusal, event, after
+        self._refusals.prune()
 
     def _try_publish(self, attributes: Mapping[str, Value], payload: bytes | str) -> Receipt | None:
         self._check_open()
@@ -183,8 +193,9 @@ class SessionChannel(Channel[_native.Session]):
         self._is_durable = bool(name)
         self._has_dropped_a_change = False
         self._refusal_while_closing: Refused | None = None
+        self._peeked: Event | Answer | None = None  # What the latest read found, at `_peeked_at`.
         self._peeked_at = self._position
-        self._reader: Reader | None = None  # Set while the event at `_peeked_at` may be in the application's hands.
+        self._reader: Reader | None = None  # Set while that is an event which may be in the application's hands.
 
     def subscribe(self, id: int, filter: str) -> None:
         """Like the other changes this only queues the request. Its `Answer` comes among the events."""
@@ -206,6 +217,7 @@ class SessionChannel(Channel[_native.Session]):
         if self._unanswered >= MOST_UNANSWERED_CHANGES:  # Waiting would be no use: answers come by reading.
             raise Refused("quota_exceeded", "too many changes are unanswered: read the session")
         if not self._native.try_change(op, id, filter):
+            self._check_open()  # Another thread, or a signal handler, may have begun to close it just now.
             self._has_dropped_a_change = True  # The session has ended, and reading will say so.
 
     @property
@@ -218,20 +230,26 @@ class SessionChannel(Channel[_native.Session]):
         It confirms checkpoints on the way, since asking for more means that every earlier event has been handled.
         """
         while True:
-            native, self._peeked_at, self._reader = self._native, self._position, None
-            if not (notification := native.peek(self._position[0])):
+            native, position = self._native, self._position
+            self._peeked = self._reader = None
+            if not (notification := native.peek(position[0])):
                 return None
+            item: Event | Answer
             if notification[0] == "event":
-                self._reader = self._reader_type()
-                return Event(*notification[1:])
-            if notification[0] == "changed":
+                item, reader = Event(*notification[1:]), self._reader_type()
+            elif notification[0] == "changed":
                 _, error, op, id = notification
-                return Answer(OP_NAMES[op], id, error and Refused(*error))
-            if notification[0] == "checkpoint":
-                native.confirm(notification[1])
+                item, reader = Answer(OP_NAMES[op], id, error and Refused(*error)), None
             else:
-                self._note(notification)
-            self._position = self._position[0] + 1, self._position[1]
+                if notification[0] == "checkpoint":
+                    native.confirm(notification[1])
+                else:
+                    self._note(notification)
+                self._pass(position)
+                continue
+            if self._position == position and self._ending is None:
+                self._peeked, self._peeked_at, self._reader = item, position, reader
+                return item
 
     def _peek_event(self) -> Event | None:
         """Like `_peek`, but it takes the answers on the way, and raises if one is a refusal."""
@@ -242,8 +260,8 @@ class SessionChannel(Channel[_native.Session]):
     def _peek_event_while_closing(self) -> Event | None:
         """The changes behind one that is refused must still be made, so the refusal is kept for the end."""
         while isinstance(item := self._peek(), Answer):
-            self._refusal_while_closing = self._refusal_while_closing or item.error
-            self._take(item)
+            refusal = self._take(item).error
+            self._refusal_while_closing = self._refusal_while_closing or refusal
         return item
 
     def _take(self, item: Item) -> Item:
@@ -252,8 +270,11 @@ class SessionChannel(Channel[_native.Session]):
         Python looks for signals when a function begins, a loop repeats or a native call returns, and not when a Python
         function returns. So either the application gets the item, or it stays in the queue.
         """
+        is_answer = isinstance(item, Answer)
+        if self._peeked is not item:
+            raise Ended(*self._ending) if self._ending else RuntimeError("a signal handler read the session during a read")
         handled, answers = before = self._position
-        after = handled + 1, answers + isinstance(item, Answer)
+        after = handled + 1, answers + is_answer
         try:
             self._position = after
             return item
@@ -266,10 +287,10 @@ class SessionChannel(Channel[_native.Session]):
         if refusal := self._take(answer).error:
             raise refusal
 
-    def _put_back(self, position: tuple[int, int]) -> None:
-        """Has the event at `position` come again because its handler failed, unless the handler asked for the next."""
-        if self._peeked_at == position:
-            self._position = position
+    def _put_back(self, event: object) -> None:
+        """Has that event come again because its handler failed, unless the handler asked for the next."""
+        if self._peeked is event:
+            self._position = self._peeked_at
 
     def _check_changes_are_answered(self) -> None:
         """For closing with an event unread. A change takes effect only after the events before it have been handled."""
@@ -281,9 +302,9 @@ class SessionChannel(Channel[_native.Session]):
 
         A handler would be given that event a second time, so with one it takes a known failure. Without, a doubt is enough.
         """
-        reader, position = self._reader, self._peeked_at
+        reader, event = self._reader, self._peeked
         if reader and (reader.has_failed() or not (has_handler or reader.is_the_caller())):
-            self._put_back(position)
+            self._put_back(event)
 
     def _begin_closing(self, erase: bool, has_handler: bool) -> None:
         self._check_no_close_was_cut_short()

@@ -9,16 +9,14 @@ Untold = dict[Refused, tuple[int, weakref.ref[Receipt]]]
 
 
 class Refusals:
-    """The refusals that neither `wait` nor `flush` has raised, oldest first, with their events' numbers and receipts."""
+    """The refusals that neither `wait` nor `flush` has raised, oldest first, with their events' numbers and receipts.
+
+    A signal handler that uses the publisher may change `untold` during any loop here, so each loop goes over a copy.
+    """
 
     def __init__(self) -> None:
         self.untold: Untold = {}
         self._prune_at = FEWEST_TO_PRUNE
-
-    def add(self, refusal: Refused, number: int, receipt: Receipt) -> None:
-        self.untold[refusal] = number, weakref.ref(receipt)
-        if len(self.untold) >= self._prune_at:
-            self._prune()
 
     def raise_one(self, refusal: Refused) -> None:
         if refusal in self.untold:
@@ -31,13 +29,18 @@ class Refusals:
         `untold_at_start` is what `untold` was when the flush began. Flushes that overlap therefore all raise.
         """
         due = [refusal for refusal, (number, _) in (untold_at_start | self.untold).items() if number <= through]
-        if due:
-            self.untold = {refusal: event for refusal, event in self.untold.items() if event[0] > through}
-            raise due[0]
+        while due:
+            seen = self.untold.copy()
+            later = {refusal: event for refusal, event in seen.items() if event[0] > through}
+            if self.untold == seen:
+                self.untold = later
+                raise due[0]
 
-    def _prune(self) -> None:
+    def prune(self) -> None:
         """Nobody can wait for a receipt that has been dropped, so the first and last of those can stand for the rest."""
-        dropped = [refusal for refusal, (_, receipt) in self.untold.items() if receipt() is None]
+        if len(self.untold) < self._prune_at:
+            return
+        dropped = [refusal for refusal, (_, receipt) in self.untold.copy().items() if receipt() is None]
         for refusal in dropped[1:-1]:
-            del self.untold[refusal]
+            self.untold.pop(refusal, None)
         self._prune_at = max(FEWEST_TO_PRUNE, 2 * len(self.untold))

@@ -167,12 +167,11 @@ class Session(SessionChannel):
         return cast("Event | Answer", await self._waiters.until(self, self._peek))
 
     async def _give(self, handle: Handler, event: Event) -> None:
-        position = self._position
         try:
             if inspect.isawaitable(outcome := handle(self._take(event))):
                 await outcome
         except BaseException:
-            self._put_back(position)
+            self._put_back(event)
             raise
         self._reader = None
 

@@ -25,8 +25,8 @@ def numbers(session, count):
 
 
 @contextmanager
-def interrupt_at(point):
-    """Raises KeyboardInterrupt at that one of the places in the client where Python runs signal handlers, and catches it."""
+def signal_at(point, handler):
+    """Calls `handler` at that one of the places in the client where Python runs signal handlers."""
     left = point
 
     def count(frame, what, argument):
@@ -34,14 +34,24 @@ def interrupt_at(point):
         if what in ("call", "c_return") and frame.f_globals["__name__"].startswith("weir"):
             left -= 1
             if left == 0:
-                raise KeyboardInterrupt
+                handler()
 
     sys.setprofile(count)
     try:
-        with suppress(KeyboardInterrupt):
-            yield
+        yield
     finally:
         sys.setprofile(None)
+
+
+@contextmanager
+def interrupt_at(point):
+    """Raises KeyboardInterrupt at that place, and catches it."""
+
+    def interrupt():
+        raise KeyboardInterrupt
+
+    with suppress(KeyboardInterrupt), signal_at(point, interrupt):
+        yield
 
 
 class OneCluster(WeirTest):
@@ -248,6 +258,52 @@ class OneCluster(WeirTest):
             self.assertRaises(weir.Refused, publisher.flush, timeout=PATIENCE)
         for good, receipt in receipts:
             self.assertEqual((receipt.id is not None, receipt.error is None), (good, good))
+
+    def check_that_a_signal_handler_may_use_a_publisher_at_any_point(self):
+        publisher, receipts = weir.Publisher(self.server, advertisement="good = TRUE"), []
+        self.addCleanup(publisher.abandon)
+
+        def publish():
+            receipts.extend((good, publisher.publish({"good": good})) for good in (True, False, False, True))
+
+        def handler():
+            publish()
+            publisher.wait(receipts[-1][1], timeout=PATIENCE)  # This takes every answer that the flush is waiting for.
+
+        for point in range(1, 80):
+            publish()
+            count = len(receipts)
+            with self.assertRaises(weir.Refused), signal_at(point, handler):
+                publisher.flush(timeout=PATIENCE)
+            if len(receipts) > count and point > 10:  # By then the flush has begun, so it does not cover the handler's events.
+                self.assertRaises(weir.Refused, publisher.flush, timeout=PATIENCE)
+            with suppress(weir.Refused):
+                publisher.flush(timeout=PATIENCE)
+            for good, receipt in receipts:
+                self.assertEqual((receipt.id is not None, receipt.error is None), (good, good))
+
+    def check_that_a_signal_handler_that_closes_a_session_repeats_no_event(self):
+        self.owe("signalled", [])
+        for point in range(1, 20):
+            self.send("signalled", range(3))
+            session, seen = weir.Session(self.server, "signalled"), []
+            seen.append(session.next_event(timeout=PATIENCE))
+            with suppress(weir.Ended), signal_at(point, lambda: session.close(seen.append, timeout=PATIENCE)):
+                seen.append(session.next_event(timeout=PATIENCE))
+            session.close(seen.append, timeout=PATIENCE)
+            self.assertCountEqual([event["n"] for event in seen] + self.still_owed("signalled"), range(3))
+
+    def check_that_a_change_that_races_with_close_is_made_or_raises(self):
+        for point in range(1, 12):
+            session, was_accepted = weir.Session(self.server, "racing"), False
+            # Here is how far another thread's close may have got, at any of the places where threads switch.
+            with suppress(weir.Ended), signal_at(point, lambda: session._begin_closing(erase=False, has_handler=False)):
+                session.subscribe(point, "FALSE")
+                was_accepted = True
+            session.close(timeout=PATIENCE)
+            with weir.Session(self.server, "racing") as session:
+                session.unsubscribe(point)
+                self.assertEqual(session.receive(timeout=PATIENCE).error is None, was_accepted)
 
     def check_that_flush_raises_exactly_if_wait_has_left_a_refusal_untold(self):
         with weir.Publisher(self.server, advertisement="size < 5") as publisher:
