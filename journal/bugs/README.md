@@ -186,7 +186,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [pub-exits-0-when-its-input-fails](pub-exits-0-when-its-input-fails.md) | Fixed | The class `FailingInput` in `tests/end_to_end/client_commands_test.py`. | None. |
 | [publisher-made-again-reuses-its-ids](publisher-made-again-reuses-its-ids.md) | Fixed | `EtcdLossWithoutAStream.APublisherThatIsMadeAgain...`, `.NorIsOneWhoseFirstStream...` and `.ARebuildPrefersAPublishersLaterRecord`. | A publisher that is first opened after a rebuild has IDs of 15 digits or more, which take up to six more bytes in each event. |
 | [python-asyncio-reorders-publishes](python-asyncio-reorders-publishes.md) | Fixed | In `tests/end_to_end/python_client/cases.py`, `check_that_the_calls_of_tasks_take_effect_in_the_order_made`. | Calls that have had to queue take one turn of the loop each. |
-| [python-close-confirms-an-event-that-was-not-handled](python-close-confirms-an-event-that-was-not-handled.md) | Fixed | `check_that_close_confirms_the_last_event_unless_its_handling_failed` and `check_that_close_does_not_confirm_the_event_of_a_task_that_failed` among the Python cases. | An event that was handled may come again if the session is closed after an exception, or by another thread or task. |
+| [python-close-confirms-an-event-that-was-not-handled](python-close-confirms-an-event-that-was-not-handled.md) | Fixed | `check_that_close_confirms_the_last_event_unless_its_handling_failed` and `check_that_close_does_not_confirm_the_event_of_a_task_that_failed` among the Python cases. | An event that was handled may come again after `close()` without a handler, or if another thread or task ends the `with` block. |
 | [python-close-drops-unanswered-changes](python-close-drops-unanswered-changes.md) | Fixed | `check_that_close_tells_of_a_change_that_it_leaves_unanswered` among the Python cases. | A program that leaves a session early may now see that exception. |
 | [python-close-gives-up-at-a-refused-change](python-close-gives-up-at-a-refused-change.md) | Fixed | `check_that_close_makes_the_changes_behind_a_refused_one` in `tests/end_to_end/python_client/cases.py`. | None. |
 | [python-close-swallows-its-handlers-error](python-close-swallows-its-handlers-error.md) | Fixed | `check_that_close_does_not_take_its_handlers_error_for_success` among the Python cases. | None. |

@@ -5,17 +5,18 @@ while it handled an event, and the `async with` block around it ended normally. 
 
 **Cause.** Closing reads on, and reading confirms every checkpoint on its way, as if the application had asked for the next event.
 
-**Fix.** The session notes which thread or task took the event. Closing first puts the event back if an exception raised since then is being handled,
-or if that task has been cancelled or has raised. Without a handler it also does so if another thread or task closes. The
+**Fix.** `close()` without a handler first puts the event back. So does the end of a `with` block, unless the thread or task that took the event leaves it
+normally. `close(handle)` does so if an exception raised since then is being handled, or if that task has been cancelled or has raised. The
 [client's README](../../clients/python/README.md#sessions) has the cases. An exception that the application has caught and left behind cannot be seen,
-so closing after that confirms the event, just as reading on does.
+so `close(handle)` or a normal end of the block then confirms the event, just as reading on does.
 
 **Test.** `check_that_close_confirms_the_last_event_unless_its_handling_failed` and `check_that_close_does_not_confirm_the_event_of_a_task_that_failed` among the Python cases.
 
 **Cost.** In those cases an event that was in fact handled comes again, and `close()` without a handler raises `Ended` if a change waits behind it.
 Each event costs one more small object.
 
-**What failed.** Never confirming the last event would be simpler. But a program that takes one event and leaves cleanly would get the same one in every
+**What failed.** At first `close()` too looked for an exception in flight, which missed an `except` block before the `finally`.
+Never confirming the last event would be simpler. But a program that takes one event and leaves cleanly would get the same one in every
 run, and a change that it made while handling that event would never be answered.
 
 **Found by** an independent tester of the clients.

@@ -104,8 +104,8 @@ class Session(SessionChannel):
     def close(self, handle: Handler | None = None, *, timeout: float | None = None) -> None:
         """Gives `handle` the events still in flight, so that the next process to open the session gets no duplicates.
 
-        Without `handle`, the next process gets those events, and perhaps duplicates of some just before them.
-        Closing confirms the event that was taken last, unless its handling seems to have failed: see the README.
+        Without `handle`, the next process gets those events, and perhaps duplicates of some just before them, such as
+        the one that was taken last. The README says exactly what closing confirms.
         """
         deadline, erase = _deadline(timeout), not self._is_durable and handle is None
         self._begin_closing(erase, handle is not None)
@@ -161,6 +161,7 @@ class Session(SessionChannel):
     def __exit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
         """After an exception the current event may not have been handled, so nothing more is confirmed."""
         if error is None:
+            self._note_clean_exit()
             return self.close()
         if not self._is_durable:
             with suppress(Exception):

@@ -297,13 +297,19 @@ class SessionChannel(Channel[_native.Session]):
         if self._awaits_answers:
             raise Ended("unavailable", "a change may not have been made, since events before it were unread: flush first")
 
+    def _note_clean_exit(self) -> None:
+        """Code that takes an event and then leaves the `with` block normally has finished with that event."""
+        if (reader := self._reader) and reader.is_the_caller() and not reader.has_failed():
+            self._reader = None
+
     def _put_back_unhandled_event(self, has_handler: bool) -> None:
         """Closing reads on, which would confirm the event that the application took last.
 
-        A handler would be given that event a second time, so with one it takes a known failure. Without, a doubt is enough.
+        A handler would be given that event a second time, so with one it takes a known failure. Without, a doubt is enough,
+        since the application may have caught the failure already.
         """
         reader, event = self._reader, self._peeked
-        if reader and (reader.has_failed() or not (has_handler or reader.is_the_caller())):
+        if reader and (not has_handler or reader.has_failed()):
             self._put_back(event)
 
     def _begin_closing(self, erase: bool, has_handler: bool) -> None:

@@ -216,6 +216,7 @@ class Session(SessionChannel):
 
     async def __aexit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
         if error is None:
+            self._note_clean_exit()
             return await self.close()
         if not self._is_durable:
             with suppress(Exception):

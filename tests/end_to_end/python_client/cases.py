@@ -189,7 +189,7 @@ class OneCluster(WeirTest):
             return list(iter(lambda: numbers(session, 1)[0], -1))
 
     def check_that_close_confirms_the_last_event_unless_its_handling_failed(self):
-        def clean(session, handle):
+        def plain(session, handle):
             try:
                 1 / 0
             except ZeroDivisionError:  # This is older than the event.
@@ -203,13 +203,20 @@ class OneCluster(WeirTest):
                 finally:
                     session.close(handle)
 
+        def in_a_block(session, handle):
+            with session:
+                numbers(session, 1)
+                if handle:
+                    session.close(handle)
+
         def on_a_thread(session, handle):
-            with ThreadPoolExecutor() as pool:
+            with session, ThreadPoolExecutor() as pool:
                 pool.submit(numbers, session, 1).result()
-            session.close(handle)
+                if handle:
+                    session.close(handle)
 
         # Each case has how often the event comes again to the next process, and how often to a handler.
-        for use, to_next, to_handler in (clean, 0, 0), (raising, 1, 1), (on_a_thread, 1, 0):
+        for use, to_next, to_handler in (plain, 1, 0), (raising, 1, 1), (in_a_block, 0, 0), (on_a_thread, 1, 0):
             for has_handler in False, True:
                 name, handled = f"{use.__name__}-{has_handler}", []
                 self.owe(name, [1])
@@ -234,7 +241,9 @@ class OneCluster(WeirTest):
             worker.cancel()
             if fate != "unawaited":
                 await asyncio.wait([worker])
-            await session.close(handle)
+            async with session:
+                if handle:
+                    await session.close(handle)
 
         for fate in "cancelled", "unawaited", "raised", "idle":
             for has_handler in False, True:
