@@ -102,6 +102,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [draining-neighbour-is-not-announced](draining-neighbour-is-not-announced.md) | Fixed | `Identity.AClientFollowsBothReplacementsAlthoughOneBrokerIsDraining`. | None. |
 | [earlier-builds-requests-carry-no-condition](earlier-builds-requests-carry-no-condition.md) | No fix is possible | `OpeningTest.ALateOpenWithoutAClaim...` and `LateOrder.OfAnEarlierBuild...` are expected to fail. | None. |
 | [empty-argument-is-taken-for-none](empty-argument-is-taken-for-none.md) | Fixed | `test_an_empty_argument_is_not_taken_for_a_missing_one` in `tests/end_to_end/tenant_rights_test.py`. | A script that passed an empty value on purpose must leave the argument out. |
+| [empty-name-makes-pub-and-sub-do-something-else](empty-name-makes-pub-and-sub-do-something-else.md) | Fixed | `test_an_empty_value_is_a_usage_error` in `tests/end_to_end/client_commands_test.py`. | A script that passed an empty value on purpose must leave the option out. |
 | [end-sessions-cannot-see-why-a-client-stopped](end-sessions-cannot-see-why-a-client-stopped.md) | Open, only with `end-sessions` | `Retention.DoesNotYetSpareASessionThatAFirewallResets...` and `Retention.DoesNotYetSpareAConnectedSession...`, which are expected to fail. | None. |
 | [endless_rebuild](endless_rebuild.md) | Fixed | `Identity.AClusterFormsAfterAPowerCutAndALossOfEtcdWhileItIsFounded`. | None. |
 | [etcd-alone-listens-without-security](etcd-alone-listens-without-security.md) | Fixed | `test_a_member_without_security_does_not_listen_beyond_loopback` in `etcd_majority_test.py`. | A member that is supervised by hand, and is meant to have no security, needs the new line in its file. |

@@ -95,6 +95,19 @@ class Case(unittest.TestCase):
         self.assertEqual(self.weir.wait(), status)
 
 
+class Arguments(Case):
+    def test_an_empty_value_is_a_usage_error(self):
+        for arguments in (["pub", "--name=", '{"n": 1}'], ["pub", "[]"], ["pub", "--name", ""], ["pub", "--advertise", ""],
+                          ["pub", "--credential", ""], ["sub", "--session", "", "TRUE"], ["sub", "--session=", "TRUE"],
+                          ["sub", "--count", "", "TRUE"], ["status", "--ca", ""], ["status", "--server", ""],
+                          ["broker", "--config", "nowhere.toml", "--data", ""]):
+            with self.subTest(arguments):
+                result = subprocess.run([WEIR, *arguments], env=os.environ | {"WEIR_SERVER": self.broker.address},
+                                        stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=PATIENCE / 2)
+                self.assertEqual(result.returncode, 2)
+                self.assertIn("must not be empty", result.stderr)
+
+
 class Pub(Case):
     def setUp(self):
         super().setUp()

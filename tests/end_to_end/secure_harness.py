@@ -35,7 +35,7 @@ class SecureTest(WeirTest):
         return result.stdout.strip()
 
     def session(self, credential, name, via="a1"):
-        process = self.spawn(WEIR, "sub", "--server", self.brokers[via]["client"], "--session", name, "--json", "--stdin",
+        process = self.spawn(WEIR, "sub", "--server", self.brokers[via]["client"], *["--session", name] * bool(name), "--json", "--stdin",
                              "--credential", credential, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.addCleanup(process.stdin.close)
         return Subscriber(process)

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <cstdio>
 #include <map>
+#include <span>
 #include <sstream>
 #include <system_error>
 
@@ -35,6 +36,16 @@ std::string without_leading_zeros(std::string number) {
   while (first != number.npos && number[first] == '0' && number[first + 1] >= '0' && number[first + 1] <= '9')
     number.erase(first, 1);
   return number;
+}
+
+/// CLI11 takes the argument after `--name=` for its value, and unpacks `[]` into no arguments at all.
+void refuse_vanishing_arguments(std::span<char*> arguments) {
+  for (const std::string argument : arguments) {
+    const bool lacks_value = argument.starts_with("--") && argument.find('=') == argument.size() - 1;
+    const bool is_empty_list =
+        argument.starts_with('[') && argument.ends_with(']') && argument.find_first_not_of("[], ") == argument.npos;
+    if (lacks_value || is_empty_list) throw CLI::ValidationError(argument, "must not be empty");
+  }
 }
 
 }  // namespace
@@ -86,9 +97,11 @@ Option& Option::range(double least, double most) {
 
 Option Command::add_option(const std::string& name, Target target, const std::string& help) {
   CLI::Option* option = std::visit([&](auto* value) { return app_.add_option(name, *value, help); }, target);
-  // CLI11 would read an empty number as zero, which often means no limit, and one with a leading zero as octal.
+  // An empty value would pass for the default, or as a number for zero, which often means no limit.
+  if (!option->get_positional()) Option(*option).not_empty();
+  // CLI11 would read a number with a leading zero as octal.
   if (std::visit([](auto* value) { return std::is_arithmetic_v<std::remove_pointer_t<decltype(value)>>; }, target))
-    Option(*option->transform(without_leading_zeros)).not_empty();
+    option->transform(without_leading_zeros);
   if (!std::holds_alternative<std::vector<std::string>*>(target)) {
     option->capture_default_str();
   } else if (!option->get_positional()) {
@@ -150,6 +163,7 @@ int run_program(int argc, char** argv) {
     return kUsageStatus;
   }
   try {
+    refuse_vanishing_arguments(std::span(argv, argc).subspan(1));
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageStatus;

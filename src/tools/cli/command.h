@@ -36,7 +36,8 @@ class Option {
   explicit Option(CLI::Option& option) : option_(option) {}
 
   Option& required();
-  /// For a string whose absence has a meaning. An empty one is likelier to be a script's unset variable.
+  /// For a positional argument whose absence has a meaning. An empty one is likelier to be a script's unset variable.
+  /// Every option with dashes has this check already.
   Option& not_empty();
   Option& one_of(std::vector<std::string> choices);
   Option& range(double least, double most);

@@ -68,9 +68,7 @@ void declare_terms(Command& command, TenantFlags& flags) {
   command.option("--rights", flags.rights, "What it may do")
       .comma_separated()
       .one_of({"publish", "subscribe", "administer", "public-names"});
-  command.option("--entitlement", flags.entitlement, "All that it may receive and publish")
-      .value_name("FILTER")
-      .not_empty();
+  command.option("--entitlement", flags.entitlement, "All that it may receive and publish").value_name("FILTER");
   for (const auto& [option, field, help] : kQuotaFlags) {
     flags.quotas[field] = -1;
     command.option(option, flags.quotas[field], fmt::format("{}; 0 for no limit, -1 to leave it", help)).range(-1, 1e9);
