@@ -173,6 +173,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [one-lost-stream-discards-the-others-events](one-lost-stream-discards-the-others-events.md) | Fixed | `OneStreamIsLost.*` in `tests/sim/stories/operations_test.cpp`. | A session hears of the loss later: only when every stream is running again, and its client has read what is left. It is not sent what the lost stream took after its new start, since that would come after a gap of which it has not been told. |
 | [one-of-two-hosts-is-lost](one-of-two-hosts-is-lost.md) | No fix is possible | `SharedHosts.TwoHostsGetAWarningUntilThereIsAThird` and `Inventory.WarnsOfEveryHostThatCannotBeSpared`. | The promise that any one machine may be lost unaided now needs three. |
 | [opens-that-wait-for-etcd-again-are-not-charged](opens-that-wait-for-etcd-again-are-not-charged.md) | Fixed | `NameResolverTest.AnOpenThatWaitsForTheDirectoryASecondTimeStillCounts`, with an advertisement of legal size. | None. |
+| [operator-cannot-delete-a-session-with-a-long-name](operator-cannot-delete-a-session-with-a-long-name.md) | Fixed | `test_the_operator_can_delete_a_session_with_the_longest_name` in `tests/end_to_end/tenant_rights_test.py`. | None. |
 | [operator-locks-itself-out](operator-locks-itself-out.md) | Fixed | `test_the_operator_cannot_be_given_a_limit_on_connections` in `tests/end_to_end/tenant_rights_test.py`. | Staff whose connections must be limited need a tenant of their own with the right to administer. |
 | [overtaken_fence](overtaken_fence.md) | Fixed | `src/core/transit/stream/overtaken_fence_test.cpp`. | None. |
 | [partition-ends-a-session](partition-ends-a-session.md) | Fixed by default; partly with `end-sessions` | `SmallDisks.EndNoSessionByDefault`, `Retention.SparesASessionWhose...`, `Retention.EndsTheSessionOfAKilledClient...`, `HangUp.*`, `EdgeTest.ASubscriberHasLeft...`, `EdgeTest.OnlyAGatewayCanSay...` and `Stomp.TheBrokerIsToldWhetherTheClientLeft...`. | One absent subscriber can in the end stop all publishing. |

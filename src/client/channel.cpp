@@ -17,7 +17,8 @@ Queued Channel::refuse(Error error, Request request) {
 }
 
 std::optional<Error> Channel::check_options() const {
-  if (name_.size() > wire::kMaxNameBytes) {
+  const bool may_have_tenant = intent_ == Intent::erase && name_.find('/') != name_.npos;
+  if (name_.size() > (may_have_tenant ? wire::kMaxQualifiedNameBytes : wire::kMaxNameBytes)) {
     return Error{Code::invalid_name, "a name has at most " + std::to_string(wire::kMaxNameBytes) + " bytes"};
   }
   if (open_message().advertisement.size() > kMaxFilterBytes) {

@@ -43,6 +43,8 @@ using SubscriptionId = std::int64_t;
 
 inline constexpr Bytes kClientMagic = "weir";
 inline constexpr std::size_t kMaxNameBytes = 128;
+/// An administrator deletes another tenant's session as TENANT/NAME, and a tenant's name has up to 32 bytes.
+inline constexpr std::size_t kMaxQualifiedNameBytes = 32 + 1 + kMaxNameBytes;
 /// A session whose name starts with this is temporary. It is deleted when it expires, since no client will delete it.
 inline constexpr char kTemporaryMark = '~';
 /// A client never has more requests than this unanswered on a channel.

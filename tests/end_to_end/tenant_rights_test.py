@@ -90,6 +90,16 @@ class Rights(TenantTest):
         self.assertIn("most sessions: 10 ", before)
         self.assertIn("most publishers: 11 ", before)
 
+    def test_the_operator_can_delete_a_session_with_the_longest_name(self):
+        tenant, name = "t" * 32, "n" * 128
+        credential = self.tenant("add", tenant)
+        session = self.listen(credential, name)
+        delete = "session", "delete", "--server", self.server
+        self.assert_refused(weir(*delete, f"{tenant}/{name}", "--credential", credential), "invalid_name")
+        self.assert_refused(weir(*delete, f"t/{name}n"), "invalid_name")
+        self.assertIn("is deleted", weir(*delete, f"{tenant}/{name}").stdout)
+        self.assert_fatal(session, "session_deleted")
+
     def test_the_operator_cannot_be_given_a_limit_on_connections(self):
         self.assert_refused(weir("tenant", "set", "operator", "--max-connections", "1", "--server", self.server),
                             "could lock it out")

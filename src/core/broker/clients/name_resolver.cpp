@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "core/broker/clients/deleted_ranks.h"
 #include "core/broker/clients/name_binding.h"
+#include "core/tenant/credential.h"
 #include "protocol/directory_value.h"
 
 namespace weir {
@@ -15,6 +16,21 @@ bool is_valid_name(std::string_view name) {
   return !name.empty() && name.size() <= wire::kMaxNameBytes && std::ranges::all_of(name, is_printable);
 }
 
+/// An administrator may delete TENANT/NAME, but not even an administrator may open it. So a name that the sender has
+/// had open is its own.
+bool is_deleting_by_tenant(const Account& account, const wire::Open& open) {
+  return open.erase && !open.resuming && !open.is_own_name && account.tenant.rights.administer &&
+         open.name.find('/') != open.name.npos;
+}
+
+/// The limit on a name's length does not count the tenant's name before it.
+bool has_valid_name(const Account* account, const wire::Open& open) {
+  if (is_valid_name(open.name)) return true;
+  if (!account || !is_deleting_by_tenant(*account, open)) return false;
+  const std::size_t slash = open.name.find('/');
+  return is_tenant_name(open.name.substr(0, slash)) && is_valid_name(open.name.substr(slash + 1));
+}
+
 /// Checks the tenant's rights, and returns the name under which the cluster keeps its publisher or session.
 Result<std::string> cluster_name(const Account& account, const wire::Open& open) {
   const Rights& rights = account.tenant.rights;
@@ -22,10 +38,7 @@ Result<std::string> cluster_name(const Account& account, const wire::Open& open)
     if (!rights.publish) return Error{Code::forbidden, account.name + " has no right to publish"};
     return account.publisher_name(open.name);
   }
-  // An administrator may delete TENANT/NAME, but not even an administrator may open it. So a name that the sender
-  // has had open is its own.
-  const bool may_be_anothers = open.erase && !open.resuming && !open.is_own_name;
-  if (may_be_anothers && rights.administer && open.name.find('/') != open.name.npos) return std::string(open.name);
+  if (is_deleting_by_tenant(account, open)) return std::string(open.name);
   if (!rights.subscribe) return Error{Code::forbidden, account.name + " has no right to subscribe"};
   return account.session_name(open.name);
 }
@@ -59,9 +72,9 @@ void NameResolver::open(ConnectionId connection, const wire::Open& open) {
       (open.erase && open.role == wire::Role::publisher) || channels.resolving.size() >= kMostResolving)
     return connections_.close_for_protocol_error(connection, "that channel cannot be opened");
   channels.last = open.channel;
-  if (!is_valid_name(open.name))
-    return refuse(key, {Code::invalid_name, "a name is 1 to 128 printable ASCII characters, without spaces"});
   const Account* account = connections_.account_of(connection);
+  if (!has_valid_name(account, open))
+    return refuse(key, {Code::invalid_name, "a name is 1 to 128 printable ASCII characters, without spaces"});
   if (!account) return route(key, open);
   const auto name = cluster_name(*account, open);
   if (!name) return refuse(key, name.error());
