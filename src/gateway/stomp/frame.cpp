@@ -88,7 +88,11 @@ Error Decoder::read_head(Buffer& input) {
     if (head_bytes_ + length > limits_.head_bytes) return too_large("bytes of headers", limits_.head_bytes);
     if (length == input.size()) break;
     Bytes line = input.view().substr(0, length);
-    if (line.ends_with('\r')) line.remove_suffix(1);
+    if (frame_.command.empty()) has_crlf_command_ = line.ends_with('\r');
+    // Version 1.1 has no escape for a carriage return, and ends a line with LF alone. So a header's last byte may be
+    // one, unless the frame's first line shows that this client ends its lines with CRLF.
+    const bool is_cr_text = version_ == Version::v1_1 && !has_crlf_command_ && line.size() > 1;
+    if (line.ends_with('\r') && !is_cr_text) line.remove_suffix(1);
     if (line.find('\0') != Bytes::npos) return {Code::protocol_error, "a frame ended before its blank line"};
     if (frame_.command.empty()) {
       frame_.command = line;

@@ -56,7 +56,7 @@ class Decoder {
   Version version_;
   FrameLimits limits_;
   Frame frame_;
-  bool in_body_ = false;
+  bool in_body_ = false, has_crlf_command_ = false;
   std::optional<std::size_t> content_length_;
   std::size_t header_lines_ = 0, head_bytes_ = 0;
   std::size_t searched_ = 0;  ///< So much of the input is known not to hold the byte that is awaited.

@@ -38,6 +38,13 @@ TEST(Decoder, LeavesBackslashesAloneInVersionOne) {
   EXPECT_EQ(decode("CONNECT\npasscode:a\\tb\n\n\0"s, 99, Version::v1_0)->front().find("passcode"), "a\\tb");
 }
 
+TEST(Decoder, KeepsACarriageReturnThatEndsAHeaderOfVersionOnePointOne) {
+  const std::string stream = "\r\nSEND\na:b\r\n\n\0SEND\r\na:b\r\n\r\n\0"s;
+  const Frame with{"SEND", {{"a", "b\r"}}, ""}, without{"SEND", {{"a", "b"}}, ""};
+  EXPECT_EQ(*decode(stream, 1, Version::v1_1), (std::vector{with, without}));
+  EXPECT_EQ(*decode(stream, 1, Version::v1_2), (std::vector{without, without}));
+}
+
 TEST(Decoder, RefusesWhatIsMalformed) {
   for (const std::string& stream : {"SEND\nno colon\n"s, "SEND\n:nameless\n"s, "SEND\na:\\t\n"s, "SEND\na:b\\\n"s,
                                     "SEND\na:b\0\n"s, "SEND\ncontent-length:-1\n\n"s, "SEND\ncontent-length:1\n\nab"s})
