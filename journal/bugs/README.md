@@ -102,6 +102,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [draining-neighbour-is-not-announced](draining-neighbour-is-not-announced.md) | Fixed | `Identity.AClientFollowsBothReplacementsAlthoughOneBrokerIsDraining`. | None. |
 | [earlier-builds-requests-carry-no-condition](earlier-builds-requests-carry-no-condition.md) | No fix is possible | `OpeningTest.ALateOpenWithoutAClaim...` and `LateOrder.OfAnEarlierBuild...` are expected to fail. | None. |
 | [empty-argument-is-taken-for-none](empty-argument-is-taken-for-none.md) | Fixed | `test_an_empty_argument_is_not_taken_for_a_missing_one` in `tests/end_to_end/tenant_rights_test.py`. | A script that passed an empty value on purpose must leave the argument out. |
+| [empty-name-makes-pub-and-sub-do-something-else](empty-name-makes-pub-and-sub-do-something-else.md) | Fixed | `test_an_empty_value_is_a_usage_error` in `tests/end_to_end/client_commands_test.py`. | A script that passed an empty value on purpose must leave the option out. |
 | [end-sessions-cannot-see-why-a-client-stopped](end-sessions-cannot-see-why-a-client-stopped.md) | Open, only with `end-sessions` | `Retention.DoesNotYetSpareASessionThatAFirewallResets...` and `Retention.DoesNotYetSpareAConnectedSession...`, which are expected to fail. | None. |
 | [endless_rebuild](endless_rebuild.md) | Fixed | `Identity.AClusterFormsAfterAPowerCutAndALossOfEtcdWhileItIsFounded`. | None. |
 | [epoch-after-many-rebuilds-passes-for-a-recovery](epoch-after-many-rebuilds-passes-for-a-recovery.md) | Fixed | `ReplicaTest.AnEpochAfterManyRebuildsOfEtcdDoesNotPassForARecovery`. | None. |
@@ -175,6 +176,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [one-lost-stream-discards-the-others-events](one-lost-stream-discards-the-others-events.md) | Fixed | `OneStreamIsLost.*` in `tests/sim/stories/operations_test.cpp`. | A session hears of the loss later: only when every stream is running again, and its client has read what is left. It is not sent what the lost stream took after its new start, since that would come after a gap of which it has not been told. |
 | [one-of-two-hosts-is-lost](one-of-two-hosts-is-lost.md) | No fix is possible | `SharedHosts.TwoHostsGetAWarningUntilThereIsAThird` and `Inventory.WarnsOfEveryHostThatCannotBeSpared`. | The promise that any one machine may be lost unaided now needs three. |
 | [opens-that-wait-for-etcd-again-are-not-charged](opens-that-wait-for-etcd-again-are-not-charged.md) | Fixed | `NameResolverTest.AnOpenThatWaitsForTheDirectoryASecondTimeStillCounts`, with an advertisement of legal size. | None. |
+| [operator-cannot-delete-a-session-with-a-long-name](operator-cannot-delete-a-session-with-a-long-name.md) | Fixed | `test_the_operator_can_delete_a_session_with_the_longest_name` in `tests/end_to_end/tenant_rights_test.py`. | None. |
 | [operator-locks-itself-out](operator-locks-itself-out.md) | Fixed | `test_the_operator_cannot_be_given_a_limit_on_connections` in `tests/end_to_end/tenant_rights_test.py`. | Staff whose connections must be limited need a tenant of their own with the right to administer. |
 | [overtaken_fence](overtaken_fence.md) | Fixed | `src/core/transit/stream/overtaken_fence_test.cpp`. | None. |
 | [partition-ends-a-session](partition-ends-a-session.md) | Fixed by default; partly with `end-sessions` | `SmallDisks.EndNoSessionByDefault`, `Retention.SparesASessionWhose...`, `Retention.EndsTheSessionOfAKilledClient...`, `HangUp.*`, `EdgeTest.ASubscriberHasLeft...`, `EdgeTest.OnlyAGatewayCanSay...` and `Stomp.TheBrokerIsToldWhetherTheClientLeft...`. | One absent subscriber can in the end stop all publishing. |
@@ -189,6 +191,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [pub-exits-0-when-its-input-fails](pub-exits-0-when-its-input-fails.md) | Fixed | The class `FailingInput` in `tests/end_to_end/client_commands_test.py`. | None. |
 | [publisher-made-again-reuses-its-ids](publisher-made-again-reuses-its-ids.md) | Fixed | `EtcdLossWithoutAStream.APublisherThatIsMadeAgain...`, `.NorIsOneWhoseFirstStream...` and `.ARebuildPrefersAPublishersLaterRecord`. | A publisher that is first opened after a rebuild has IDs of 15 digits or more, which take up to six more bytes in each event. |
 | [python-asyncio-reorders-publishes](python-asyncio-reorders-publishes.md) | Fixed | In `tests/end_to_end/python_client/cases.py`, `check_that_the_calls_of_tasks_take_effect_in_the_order_made`. | Calls that have had to queue take one turn of the loop each. |
+| [python-close-confirms-an-event-that-was-not-handled](python-close-confirms-an-event-that-was-not-handled.md) | Fixed | `check_that_close_confirms_the_last_event_unless_its_handling_failed` and `check_that_close_does_not_confirm_the_event_of_a_task_that_failed` among the Python cases. | An event that was handled may come again after `close()` without a handler, or if another thread or task ends the `with` block. |
 | [python-close-drops-unanswered-changes](python-close-drops-unanswered-changes.md) | Fixed | `check_that_close_tells_of_a_change_that_it_leaves_unanswered` among the Python cases. | A program that leaves a session early may now see that exception. |
 | [python-close-gives-up-at-a-refused-change](python-close-gives-up-at-a-refused-change.md) | Fixed | `check_that_close_makes_the_changes_behind_a_refused_one` in `tests/end_to_end/python_client/cases.py`. | None. |
 | [python-close-swallows-its-handlers-error](python-close-swallows-its-handlers-error.md) | Fixed | `check_that_close_does_not_take_its_handlers_error_for_success` among the Python cases. | None. |
@@ -199,6 +202,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [python-ensure-refused-but-in-force](python-ensure-refused-but-in-force.md) | Fixed | `ChangePipelineTest.EnsureSubscribesOrModifiesAsOneRequest`, and `check_that_ensure_is_one_request` among the Python cases. | Change has a new value of `op`, 3. |
 | [python-flush-hides-refusal](python-flush-hides-refusal.md) | Fixed | In `tests/end_to_end/python_client/cases.py`, `check_that_flush_raises_exactly_if_wait_has_left_a_refusal_untold`. | A little memory for each refused receipt that the program still holds. |
 | [python-forked-child-cripples-parent](python-forked-child-cripples-parent.md) | Fixed | `Api.AForkedChildThatDestroysAClientLeavesItsParentsAlone`, and `check_that_a_forked_child_leaves_its_parents_channels_alone` among the Python cases. | The child keeps the memory and descriptors of a threaded client until it exits. |
+| [python-publish-from-a-signal-handler-shifts-receipts](python-publish-from-a-signal-handler-shifts-receipts.md) | Fixed | `check_that_a_signal_handler_may_use_a_publisher_at_any_point`, `check_that_a_signal_handler_that_closes_a_session_repeats_no_event` and `check_that_a_change_that_races_with_close_is_made_or_raises` among the Python cases. | A blocking call that waits wakes four times a second. |
 | [python-second-close-hides-dropped-events](python-second-close-hides-dropped-events.md) | Fixed | `check_that_a_close_after_one_that_timed_out_is_no_success`, `check_that_a_close_which_waited_behind_a_cancelled_one_is_no_success` and `check_that_a_close_which_is_cancelled_as_the_last_answer_comes_hides_no_refusal` in `tests/end_to_end/python_client/cases.py`. | A `with` block also raises as it ends, if a `close` inside it timed out. |
 | [quarantine-begins-again-for-nothing](quarantine-begins-again-for-nothing.md) | Fixed | `OpeningTest.AQuarantineThatHasEndedBeginsAgainOnlyIfAnotherBrokerDies`. | None. |
 | [quarantine-counts-as-absence](quarantine-counts-as-absence.md) | Fixed | `RetentionTest.TimeInQuarantine...`, `RetentionTest.ASessionThatIsKeptOut...` and `RetentionTest.ATenantThatIsUnloaded...`. | A session in a quarantine without end holds its events until the operator acts. |
@@ -282,6 +286,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [stomp-closing-durables-count-against-the-limit](stomp-closing-durables-count-against-the-limit.md) | Fixed | `Stomp.ADurableSubscriptionThatIsClosingIsWaitedForAtTheLimit`. | That frame, and those behind it, wait for one round trip. |
 | [stomp-disconnect-loses-or-repeats](stomp-disconnect-loses-or-repeats.md) | Fixed | `Stomp.AClientThatIsStillReadingAfterItsDisconnectIsNotTimedOut`, `Stomp.ADisconnectGetsNoReceiptUnlessItsDurableSubscriptionsHaveClosed` and `Stomp.SendsThatAreStillBeingSavedAreNotTimedOut`. | A client that sends DISCONNECT and never reads keeps its connection for up to ten minutes longer, within its tenant's share. |
 | [stomp-dropped-connection-confirms-unsent](stomp-dropped-connection-confirms-unsent.md) | Fixed | `Stomp.OutputThatWasDiscardedIsNeverConfirmed`. | A few more repeats after such an ending. |
+| [stomp-drops-a-headers-last-carriage-return](stomp-drops-a-headers-last-carriage-return.md) | Fixed | `Decoder.KeepsACarriageReturnThatEndsAHeaderOfVersionOnePointOne`. | A STOMP 1.1 client that ends a command with LF and its headers with CRLF now sends the CRs as part of the values. |
 | [stomp-earlier-sends-are-overtaken](stomp-earlier-sends-are-overtaken.md) | Partly fixed | With real brokers, 18,725 of a backlog of 40,001 arrived before the fix, and all after it. | A connection's first SEND waits for the whole backlog of the one before, and 2 s if that one's broker has just died. |
 | [stomp-held-send-cancels-earlier-frames](stomp-held-send-cancels-earlier-frames.md) | Fixed | `Stomp.ASendWhoseNameIsRefusedWhileItIsHeldBackDoesNotCancelTheFramesBeforeIt` failed before the fix. | None. |
 | [stomp-late-ack-counts-for-the-next-subscription](stomp-late-ack-counts-for-the-next-subscription.md) | Fixed | `Stomp.ALateAckDoesNotCountForTheNextSubscriptionWithThatId` and `Stomp.ALateAckOfAnOlderVersion...`. | The `ack` header of version 1.2, which clients must treat as opaque, may have a new part. |

@@ -7,6 +7,7 @@ import ssl  # Loaded beside the client's own OpenSSL, as in many real programs.
 import subprocess
 import sys
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from itertools import cycle, islice
 from pathlib import Path
@@ -24,8 +25,8 @@ def numbers(session, count):
 
 
 @contextmanager
-def interrupt_at(point):
-    """Raises KeyboardInterrupt at that one of the places in the client where Python runs signal handlers, and catches it."""
+def signal_at(point, handler):
+    """Calls `handler` at that one of the places in the client where Python runs signal handlers."""
     left = point
 
     def count(frame, what, argument):
@@ -33,14 +34,24 @@ def interrupt_at(point):
         if what in ("call", "c_return") and frame.f_globals["__name__"].startswith("weir"):
             left -= 1
             if left == 0:
-                raise KeyboardInterrupt
+                handler()
 
     sys.setprofile(count)
     try:
-        with suppress(KeyboardInterrupt):
-            yield
+        yield
     finally:
         sys.setprofile(None)
+
+
+@contextmanager
+def interrupt_at(point):
+    """Raises KeyboardInterrupt at that place, and catches it."""
+
+    def interrupt():
+        raise KeyboardInterrupt
+
+    with suppress(KeyboardInterrupt), signal_at(point, interrupt):
+        yield
 
 
 class OneCluster(WeirTest):
@@ -165,6 +176,83 @@ class OneCluster(WeirTest):
             self.assertRaises(ZeroDivisionError, session.flush, lambda event: 1 / 0)
             self.assertEqual(numbers(session, 2), [1, 2])
 
+    def owe(self, name, values):
+        """Leaves a session with these events waiting for it."""
+        with weir.Session(self.server, name) as session:
+            session.subscribe(1, f"topic = '{name}'")
+            session.flush(self.fail, timeout=PATIENCE)
+        self.send(name, values)
+
+    def still_owed(self, name):
+        self.send(name, [-1])
+        with weir.Session(self.server, name) as session:
+            return list(iter(lambda: numbers(session, 1)[0], -1))
+
+    def check_that_close_confirms_the_last_event_unless_its_handling_failed(self):
+        def plain(session, handle):
+            try:
+                1 / 0
+            except ZeroDivisionError:  # This is older than the event.
+                numbers(session, 1)
+                session.close(handle)
+
+        def raising(session, handle):
+            with suppress(ZeroDivisionError):
+                try:
+                    numbers(session, 1)[0] / 0
+                finally:
+                    session.close(handle)
+
+        def in_a_block(session, handle):
+            with session:
+                numbers(session, 1)
+                if handle:
+                    session.close(handle)
+
+        def on_a_thread(session, handle):
+            with session, ThreadPoolExecutor() as pool:
+                pool.submit(numbers, session, 1).result()
+                if handle:
+                    session.close(handle)
+
+        # Each case has how often the event comes again to the next process, and how often to a handler.
+        for use, to_next, to_handler in (plain, 1, 0), (raising, 1, 1), (in_a_block, 0, 0), (on_a_thread, 1, 0):
+            for has_handler in False, True:
+                name, handled = f"{use.__name__}-{has_handler}", []
+                self.owe(name, [1])
+                use(weir.Session(self.server, name), handled.append if has_handler else None)
+                expected = (to_handler, 0) if has_handler else (0, to_next)
+                self.assertEqual((len(handled), len(self.still_owed(name))), expected, name)
+
+    def check_that_close_does_not_confirm_the_event_of_a_task_that_failed(self):
+        async def scenario(name, fate, handle):
+            session, has_taken = weir.aio.Session(self.server, name), asyncio.Event()
+
+            async def work():
+                async for _ in session:
+                    has_taken.set()
+                    if fate == "raised":
+                        raise OSError("the database is down")
+                    if fate != "idle":
+                        await asyncio.Future()
+
+            worker = asyncio.create_task(work())
+            await has_taken.wait()
+            worker.cancel()
+            if fate != "unawaited":
+                await asyncio.wait([worker])
+            async with session:
+                if handle:
+                    await session.close(handle)
+
+        for fate in "cancelled", "unawaited", "raised", "idle":
+            for has_handler in False, True:
+                name, handled, again = f"{fate}-{has_handler}", [], int(fate != "idle")
+                self.owe(name, [1])
+                asyncio.run(asyncio.wait_for(scenario(name, fate, handled.append if has_handler else None), PATIENCE))
+                expected = (again, 0) if has_handler else (0, again)
+                self.assertEqual((len(handled), len(self.still_owed(name))), expected, name)
+
     def check_that_an_interrupt_at_any_point_leaves_each_receipt_its_own_answer(self):
         receipts = []
         with weir.Publisher(self.server, advertisement="good = TRUE") as publisher:
@@ -179,6 +267,52 @@ class OneCluster(WeirTest):
             self.assertRaises(weir.Refused, publisher.flush, timeout=PATIENCE)
         for good, receipt in receipts:
             self.assertEqual((receipt.id is not None, receipt.error is None), (good, good))
+
+    def check_that_a_signal_handler_may_use_a_publisher_at_any_point(self):
+        publisher, receipts = weir.Publisher(self.server, advertisement="good = TRUE"), []
+        self.addCleanup(publisher.abandon)
+
+        def publish():
+            receipts.extend((good, publisher.publish({"good": good})) for good in (True, False, False, True))
+
+        def handler():
+            publish()
+            publisher.wait(receipts[-1][1], timeout=PATIENCE)  # This takes every answer that the flush is waiting for.
+
+        for point in range(1, 80):
+            publish()
+            count = len(receipts)
+            with self.assertRaises(weir.Refused), signal_at(point, handler):
+                publisher.flush(timeout=PATIENCE)
+            if len(receipts) > count and point > 10:  # By then the flush has begun, so it does not cover the handler's events.
+                self.assertRaises(weir.Refused, publisher.flush, timeout=PATIENCE)
+            with suppress(weir.Refused):
+                publisher.flush(timeout=PATIENCE)
+            for good, receipt in receipts:
+                self.assertEqual((receipt.id is not None, receipt.error is None), (good, good))
+
+    def check_that_a_signal_handler_that_closes_a_session_repeats_no_event(self):
+        self.owe("signalled", [])
+        for point in range(1, 20):
+            self.send("signalled", range(3))
+            session, seen = weir.Session(self.server, "signalled"), []
+            seen.append(session.next_event(timeout=PATIENCE))
+            with suppress(weir.Ended), signal_at(point, lambda: session.close(seen.append, timeout=PATIENCE)):
+                seen.append(session.next_event(timeout=PATIENCE))
+            session.close(seen.append, timeout=PATIENCE)
+            self.assertCountEqual([event["n"] for event in seen] + self.still_owed("signalled"), range(3))
+
+    def check_that_a_change_that_races_with_close_is_made_or_raises(self):
+        for point in range(1, 12):
+            session, was_accepted = weir.Session(self.server, "racing"), False
+            # Here is how far another thread's close may have got, at any of the places where threads switch.
+            with suppress(weir.Ended), signal_at(point, lambda: session._begin_closing(erase=False, has_handler=False)):
+                session.subscribe(point, "FALSE")
+                was_accepted = True
+            session.close(timeout=PATIENCE)
+            with weir.Session(self.server, "racing") as session:
+                session.unsubscribe(point)
+                self.assertEqual(session.receive(timeout=PATIENCE).error is None, was_accepted)
 
     def check_that_flush_raises_exactly_if_wait_has_left_a_refusal_untold(self):
         with weir.Publisher(self.server, advertisement="size < 5") as publisher:
