@@ -12,8 +12,6 @@ the rebuild the revoked credential worked again.
 **Cost.** `set` and `revoke` wait for one flush, and name a broker whose disk has stalled as unconfirmed. `refresh` has a new optional
 field, `flushed`.
 
-**What is left.** A caller that revokes the very credential it is using takes each broker's refusal as its confirmation, and a refusal waits
-for no flush. Revoke with the new credential
-(`test_revoking_the_credential_in_use_does_not_yet_wait_for_the_disks`, which is expected to fail).
+**What was left.** A caller that revoked the very credential it was using was not covered. That was [fixed later](revoking-the-credential-in-use-is-not-confirmed.md).
 
 **Found by** an independent tester of the operator's tools.

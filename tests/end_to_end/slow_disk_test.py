@@ -33,15 +33,16 @@ class WithSlowDisks(SecureTest):
 
 
 class Revoking(WithSlowDisks):
-    def test_revoking_the_credential_in_use_does_not_yet_wait_for_the_disks(self):
-        """This shows a known issue, so it is expected to fail."""
+    def test_revoking_the_credential_in_use_waits_for_the_disks(self):
         self.up_with_slow_disks("--secure")
         self.trust(self.folder / "cluster")
         self.server = self.brokers["a1"]["client"]
         staff = self.tenant("add", "staff", "--rights", "administer")
+        self.await_health()
         self.slow_down("a3", "writes", FOR_EVER_MS)
-        if weir("tenant", "revoke", "staff", "--server", self.server, "--credential", staff).returncode == 0:
-            self.skipTest("it failed, as expected: a broker that has saved nothing counted as having confirmed")
+        result = weir("tenant", "revoke", "staff", "--json", "--server", self.server, "--credential", staff)
+        self.assertEqual(result.returncode, 1, result.stdout)
+        self.assertIn("a3", json.loads(result.stdout)["unconfirmed"])
 
 
 class SlowDisk(WithSlowDisks):

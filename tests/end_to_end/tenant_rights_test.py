@@ -73,6 +73,16 @@ class Rights(TenantTest):
         with acting_as(self.tenant("add", "deputy", "--rights", "administer")):
             self.assertIn("in force at every broker", self.tenant("set", "deputy", "--rights", "subscribe"))
 
+    def test_revoking_the_credential_in_use_leaves_no_other_behind(self):
+        staff = self.tenant("add", "staff", "--rights", "administer")
+        new = json.loads(self.tenant("issue", "operator", "--json"))
+        listed = lambda: {it["name"]: it["credentials"] for it in json.loads(self.tenant("list", "--json"))["tenants"]}
+        self.assertIn("in force at every broker", self.tenant("revoke", "staff", "--credential", staff))
+        self.assertIn("in force at every broker", self.tenant("revoke", "operator", listed()["operator"][0]))
+        with acting_as(new["credential"]):
+            self.assert_refused(weir("tenant", "revoke", "operator", new["id"], "-s", self.server), "must keep a credential")
+            self.assertEqual(listed(), {"operator": [new["id"]], "staff": [], "weir-temporary": []})
+
     def test_a_command_fails_plainly_if_its_output_cannot_be_written(self):
         for command in (["tenant", "add", "acme"], ["status", "--json"]):  # Less than a buffer, and more.
             with open("/dev/full", "w") as full:

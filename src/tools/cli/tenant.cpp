@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "admin/status/fields.h"
 #include "admin/status/order.h"
 #include "base/time.h"
 #include "client/tls_config.h"
@@ -22,6 +23,10 @@ constexpr Duration kTimeout = 20s, kRefreshTimeout = 5s;
 /// A retired or replaced broker goes on admitting clients for as long as it runs. Most have been stopped, so the wait
 /// to find that out is short.
 constexpr std::chrono::seconds kListenTimeout{3};
+constexpr std::size_t kIdLetters = 8;
+/// The tenant of the credentials that this command makes for its own use. It is not the operator, because a credential
+/// that nobody has must not count as the one that the operator must keep.
+constexpr const char* kTemporaryTenant = "weir-temporary";
 
 struct QuotaFlag {
   const char *option, *field, *help;
@@ -54,8 +59,13 @@ struct TenantFlags : ClientFlags {
       if (quota >= 0) request[field] = quota;
     return request;
   }
-  json::object refresh_request() const { return {{"op", "tenant"}, {"action", "refresh"}, {"name", name}}; }
 };
+
+json::object request_for(std::string_view action, std::string_view tenant) {
+  return {{"op", "tenant"}, {"action", action}, {"name", tenant}};
+}
+
+std::string id_of(std::string_view credential) { return hash_of(credential).substr(0, kIdLetters); }
 
 TenantFlags& declare_tenant(Command& command) {
   auto& flags = command.state<TenantFlags>();
@@ -78,91 +88,82 @@ void declare_terms(Command& command, TenantFlags& flags) {
 }
 
 /// Makes the change, on condition that the tenant's record is as it was just read.
-admin::Reply submit(const TenantFlags& flags, const json::object& request) {
+admin::Reply submit(const ClientOptions& caller, const json::object& request) {
   const auto make_order = [&](const json::value&) { return request; };
-  return admin::give_order(flags.options(), flags.refresh_request(), make_order, kTimeout);
+  return admin::give_order(caller, request_for("refresh", request.at("name").as_string()), make_order, kTimeout);
 }
 
 /// The credential is made here and printed once. The cluster gets only its hash.
 int issue(const TenantFlags& flags, std::string_view action) {
-  const std::string credential = new_credential(flags.name), hash = hash_of(credential);
+  const std::string credential = new_credential(flags.name);
   json::object request = flags.request(action);
-  request["hash"] = hash;
+  request["hash"] = hash_of(credential);
   request["pseudonym_key"] = hash_of(new_credential(flags.name));
-  if (const auto reply = submit(flags, request); !reply) return fail(reply.error());
-  const json::object line{{"tenant", flags.name}, {"credential", credential}, {"id", hash.substr(0, 8)}};
+  if (const auto reply = submit(flags.options(), request); !reply) return fail(reply.error());
+  const json::object line{{"tenant", flags.name}, {"credential", credential}, {"id", id_of(credential)}};
   fmt::print("{}\n", flags.json ? json::serialize(line) : credential);
   return 0;
 }
 
-bool is_own_tenant(const TenantFlags& flags) {
-  ClientOptions options = flags.options();
-  return client::configure_tls(options) && tenant_of(options.credential) == flags.name;
+/// Whether the change may take away the caller's credential or its right to administer, or close its connections.
+bool may_lock_out(ClientOptions caller, const json::object& request) {
+  if (!client::configure_tls(caller) || admin::text(request, "name") != tenant_of(caller.credential)) return false;
+  if (request.at("action") == "revoke") return id_of(caller.credential).starts_with(admin::text(request, "id"));
+  return request.contains("rights") || request.contains("entitlement") || request.contains("connections");
 }
 
-bool is_refusal(const Error& error) { return error.code == Code::unauthenticated || error.code == Code::forbidden; }
-
-/// If the tenant that is about to be changed is the caller's own, the change may take away its credential or its right
-/// to administer. This returns the brokers that still accept both. If one of them later refuses, it has a newer record.
-/// A refusal from any other broker proves nothing, since that broker may never have accepted the caller.
-std::set<std::size_t> brokers_that_admit_the_tenant(const TenantFlags& flags, admin::Observer& cluster) {
-  std::set<std::size_t> brokers;
-  const auto on_reply = [&](std::size_t index, const admin::Reply& reply) {
-    if (reply) brokers.insert(index);
-  };
-  cluster.ask_all(flags.refresh_request(), on_reply, kRefreshTimeout);
-  return brokers;
+/// Returns a new credential with the right to administer. It never leaves this process, except to be shown to brokers.
+Result<std::string> issue_temporary_credential(const ClientOptions& caller) {
+  const std::string credential = new_credential(kTemporaryTenant);
+  json::object request = request_for("add", kTemporaryTenant);
+  request["hash"] = hash_of(credential);
+  request["pseudonym_key"] = hash_of(new_credential(kTemporaryTenant));
+  request["rights"] = json::array{"administer"};
+  admin::Reply reply = submit(caller, request);
+  if (!reply && reply.error().code == Code::invalid_request) {  // The tenant exists already.
+    request["action"] = "issue";
+    reply = submit(caller, request);
+  }
+  if (reply) return credential;
+  return Error{reply.error().code,
+               fmt::format("nothing was changed, since the tenant {} could not be given a credential: {}",
+                           kTemporaryTenant, reply.error().message)};
 }
 
-/// Makes every broker read the tenant's record again, and returns those that did not confirm it.
-std::vector<std::string> refresh_at_every_broker(const TenantFlags& flags, admin::Observer& cluster,
-                                                 const std::set<std::size_t>& admitted_us) {
-  const auto confirms = [&](std::size_t index, const admin::Reply& reply) {
-    return reply || (is_refusal(reply.error()) && admitted_us.contains(index));
-  };
-  json::object request = flags.refresh_request();
+/// No broker need confirm this, because nobody has the credential once this process has ended.
+void revoke_temporary_credential(const ClientOptions& holder) {
+  json::object request = request_for("revoke", kTemporaryTenant);
+  request["id"] = id_of(holder.credential);
+  if (const auto reply = submit(holder, request); !reply && reply.error().code != Code::unauthenticated)
+    fmt::print(stderr, "Note: a credential that nobody has may be left. To remove it: weir tenant revoke {} {}\n",
+               kTemporaryTenant, id_of(holder.credential));
+}
+
+/// Makes every broker read the tenant's record again and save it, and returns those that did not confirm that. A
+/// broker that refuses the caller has confirmed nothing.
+std::vector<std::string> refresh_at_every_broker(std::string_view tenant, admin::Observer& cluster) {
+  json::object request = request_for("refresh", tenant);
   request["flushed"] = true;
-  std::set<std::size_t> doubtful;
+  std::set<std::size_t> failed;
   const auto on_reply = [&](std::size_t index, const admin::Reply& reply) {
-    if (!confirms(index, reply)) doubtful.insert(index);
+    if (!reply) failed.insert(index);
   };
   cluster.ask_all(request, on_reply, kRefreshTimeout);
   std::vector<std::string> unconfirmed;
-  for (const std::size_t index : doubtful) {
-    const admin::BrokerHealth& broker = cluster.membership().brokers[index];
-    // A broker closes a tenant's connections when it hears of new terms, and ours may have been one of them.
-    if (admitted_us.contains(index) && confirms(index, cluster.ask(broker, request))) continue;
-    unconfirmed.push_back(broker.name);
-  }
+  unconfirmed.reserve(failed.size());
+  for (const std::size_t index : failed) unconfirmed.push_back(cluster.membership().brokers[index].name);
   return unconfirmed;
 }
 
-int change(const TenantFlags& flags, std::string_view action) {
-  admin::Observer cluster(flags.options(), kRefreshTimeout);
-  json::object request = flags.request(action);
-  // A request that is repeated may find its credential gone already. A dry run tells that from a mistyped id.
-  if (!flags.id.empty()) {
-    json::object dry_run = request;
-    dry_run["dry_run"] = true;
-    if (const auto reply = admin::ask(flags.options(), dry_run, kTimeout); !reply) return fail(reply.error());
-    request["checked"] = true;
-  }
-  // A change to the caller's own tenant may leave it unable to ask who the brokers are, so it asks first as well.
-  const bool is_own = is_own_tenant(flags);
-  std::set<std::size_t> admitted_us;
-  if (is_own) {
-    if (const Error error = cluster.read_membership_from_etcd(kTimeout); error.code != Code::ok) return fail(error);
-    cluster.include_running_retired(kListenTimeout);
-    admitted_us = brokers_that_admit_the_tenant(flags, cluster);
-    if (const Error error = cluster.read_membership_from_etcd(kTimeout); error.code != Code::ok) return fail(error);
-  }
-  if (const auto reply = submit(flags, request); !reply) return fail(reply.error());
+/// The caller must be one that the change leaves able to administer.
+int change_and_confirm(const TenantFlags& flags, const ClientOptions& caller, const json::object& request) {
+  if (const auto reply = submit(caller, request); !reply) return fail(reply.error());
   // A broker that joins after this reading can only read the tenant's new record.
-  const Error error = cluster.read_membership_from_etcd(kTimeout);
-  if (error.code != Code::ok && !(is_own && is_refusal(error)))
+  admin::Observer cluster(caller, kRefreshTimeout);
+  if (const Error error = cluster.read_membership_from_etcd(kTimeout); error.code != Code::ok)
     return fail({error.code, "the change is saved, but no broker has confirmed it: " + error.message});
   cluster.include_running_retired(kListenTimeout);
-  std::vector<std::string> unconfirmed = refresh_at_every_broker(flags, cluster, admitted_us);
+  std::vector<std::string> unconfirmed = refresh_at_every_broker(flags.name, cluster);
   for (std::string& machine : cluster.running_former_machines(kListenTimeout))
     unconfirmed.push_back(std::move(machine));
   if (flags.json) {
@@ -176,6 +177,28 @@ int change(const TenantFlags& flags, std::string_view action) {
                fmt::join(unconfirmed, ", "));
   }
   return unconfirmed.empty() ? 0 : 1;
+}
+
+int change(const TenantFlags& flags, std::string_view action) {
+  ClientOptions caller = flags.options();
+  json::object request = flags.request(action);
+  const bool needs_other_credential = may_lock_out(caller, request);
+  // A request that is repeated may find its credential gone already. A dry run tells that from a mistyped id. It also
+  // spares making a credential for a change that would be refused.
+  if (!flags.id.empty() || needs_other_credential) {
+    json::object dry_run = request;
+    dry_run["dry_run"] = true;
+    if (const auto reply = admin::ask(caller, dry_run, kTimeout); !reply) return fail(reply.error());
+    request["checked"] = true;
+  }
+  if (!needs_other_credential) return change_and_confirm(flags, caller, request);
+
+  const auto temporary = issue_temporary_credential(caller);
+  if (!temporary) return fail(temporary.error());
+  caller.credential = *temporary;
+  const int status = change_and_confirm(flags, caller, request);
+  revoke_temporary_credential(caller);
+  return status;
 }
 
 void print(const json::object& tenant) {
