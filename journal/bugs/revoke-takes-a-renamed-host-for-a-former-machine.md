@@ -8,12 +8,16 @@ at the former address was the broker itself.
 
 **Fix.** The command looks up both addresses, and passes over a former one that leads to the present one.
 
-**Test.** `test_a_machine_whose_address_is_only_written_differently_is_no_former_machine` in `tests/end_to_end/client_commands_test.py`.
+A broker that listens on all of its machine's addresses, and had moved from one of them to another, was still named. Such a broker now reports the
+addresses that its interfaces have. If something listens at a former address, the command asks the broker, and passes over an address that is its own.
 
-**Cost.** Each of `former_machines` has a new field, `present_peer`.
+**Test.** `test_a_machine_whose_address_is_only_written_differently_is_no_former_machine` in `tests/end_to_end/client_commands_test.py`, and
+`test_a_broker_that_moves_within_its_machine_confirms_a_revocation` in `tests/end_to_end/hosts_test.py`.
 
-**What is left.** A broker that listens on all of its machine's addresses is still named if it has moved from one of them to another, for as
-long as the machine keeps the first. The change is in force all the same. The command only connects to the former address, and does not ask
-who listens there. `test_a_broker_that_listens_on_all_addresses...` shows this, and is expected to fail.
+**Cost.** Each of `former_machines` has a new field, `present_peer`. A secure broker that listens on all addresses lists its interfaces for each report,
+in the new field `peer_addresses`. The command trusts that two machines do not have one address at once. It still names an address that reaches the
+broker through address translation, or over IPv4 if the broker listens on `::`.
+
+**What was rejected.** Asking the listener at the former address who it is cannot work, because a broker's certificate names only its present host.
 
 **Found by** an independent tester of the fix for replaced machines.

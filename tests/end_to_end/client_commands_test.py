@@ -359,8 +359,8 @@ class Operating(Case):
         self.expect(unconfirmed=[])
         self.expect_exit(0)
 
-    def test_a_broker_that_listens_on_all_addresses_is_not_yet_told_from_its_former_machine(self):
-        """This shows a known issue, so it is expected to fail. One listener answers at both addresses."""
+    def revoke_after_a_move(self, listens_at):
+        """Something listens at b's former address. b reports the hosts `listens_at` as its own. Returns the port."""
         port = self.enterContext(socket.create_server(("0.0.0.0", 0))).getsockname()[1]
         machine = {"name": "b", "peer": f"127.0.0.1:{port}", "present_peer": f"127.0.0.2:{port}"}
         self.start("tenant", "revoke", "acme", "--json")
@@ -368,9 +368,18 @@ class Operating(Case):
             self.broker.reply(answer)
         for member in self.members.values():
             member.reply({})
-        if self.weir.wait() != 0:
-            self.expect(unconfirmed=[f"the former b at {machine['peer']}"])
-            self.skipTest("it failed, as expected: the command took the broker for its own former machine")
+        self.members["b"].reply({"broker": "b", "peer_addresses": [f"{host}:{port}" for host in listens_at]}, number=2)
+        return port
+
+    def test_a_broker_that_listens_on_all_addresses_is_not_its_own_former_machine(self):
+        self.revoke_after_a_move(listens_at=["10.0.0.2", "127.0.0.1"])
+        self.expect(unconfirmed=[])
+        self.expect_exit(0)
+
+    def test_a_former_address_at_which_the_broker_does_not_listen_is_another_machine(self):
+        port = self.revoke_after_a_move(listens_at=["10.0.0.2"])
+        self.expect(unconfirmed=[f"the former b at 127.0.0.1:{port}"])
+        self.expect_exit(1)
 
     def test_a_retired_broker_behind_a_firewall_is_not_yet_asked_to_confirm(self):
         """This shows a known issue, so it is expected to fail. A firewall that refuses a call looks like a closed port."""

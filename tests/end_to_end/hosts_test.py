@@ -5,7 +5,7 @@ import shutil
 import unittest
 from pathlib import Path
 
-from harness import WEIR, is_running, stop, wait_until, weir
+from harness import WEIR, is_listening, is_running, stop, wait_until, weir
 from secure_harness import SecureTest
 
 HOSTS = ["127.9.0.1", "127.9.0.2", "127.9.0.3"]
@@ -28,6 +28,26 @@ class HostsTest(SecureTest):
     def status(self, via):
         result = weir("status", "--server", self.brokers[via]["client"], "--json")
         return result.returncode, json.loads(result.stdout)
+
+
+class Moving(HostsTest):
+    def test_a_broker_that_moves_within_its_machine_confirms_a_revocation(self):
+        before, after = "127.9.0.4", "127.9.0.5"
+        self.make_plan([*HOSTS, f"{before}:{self.port + 6}"])
+        nodes = [self.start_node(host) for host in [*HOSTS, before]]
+        self.await_health()
+        self.server = self.brokers["a1"]["client"]
+        self.tenant("add", "acme")
+        stop(nodes[-1])
+
+        self.make_plan([*HOSTS, f"{after}:{self.port + 6}"])
+        (self.folder / "data" / before).rename(self.folder / "data" / after)
+        config = next((self.plan / "hosts" / after).rglob("a4.toml"))
+        config.write_text(config.read_text().replace(f'listen = "{after}"', 'listen = "0.0.0.0"'))
+        self.start_node(after)
+        self.await_health()
+        self.assertTrue(is_listening(f"{before}:{self.port + 6}"))
+        self.assertIn("in force at every broker", self.tenant("revoke", "acme"))
 
 
 class Placement(HostsTest):

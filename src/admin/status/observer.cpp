@@ -186,19 +186,31 @@ void Observer::include_running_retired(Timeout patience) {
     if (listening[index]) running_retired_.insert(names[index]);
 }
 
-std::vector<std::string> Observer::running_former_machines(Timeout patience) const {
-  std::vector<std::string> descriptions;
+bool Observer::is_present_machine(const FormerMachine& machine) {
+  const auto former = os::Address::parse(in_digits(machine.peer)), present = os::Address::parse(machine.present_peer);
+  const auto broker = std::ranges::find(membership_.brokers, machine.name, &BrokerHealth::name);
+  if (!former || !present || former->port != present->port || broker == membership_.brokers.end()) return false;
+  const Reply report = ask(*broker, json::object{{"op", "report"}});
+  if (!report || text(*report, "broker") != machine.name) return false;
+  // An interface has only the first of the loopback addresses, but answers at them all.
+  const os::Address listed = former->host.starts_with("127.") ? os::Address{"127.0.0.1", former->port} : *former;
+  return std::ranges::count(list(*report, "peer_addresses"), json::value(listed.text())) > 0;
+}
+
+std::vector<std::string> Observer::running_former_machines(Timeout patience) {
+  std::vector<FormerMachine> machines;
   std::vector<os::Address> addresses;
-  for (const auto& [name, peer, present_peer] : membership_.former_machines) {
-    const auto address = os::Address::parse(peer);
-    if (!address || in_digits(peer) == in_digits(present_peer)) continue;
-    descriptions.push_back("the former " + name + " at " + peer);
+  for (const FormerMachine& machine : membership_.former_machines) {
+    const auto address = os::Address::parse(machine.peer);
+    if (!address || in_digits(machine.peer) == in_digits(machine.present_peer)) continue;
+    machines.push_back(machine);
     addresses.push_back(*address);
   }
   const std::vector<bool> listening = os::are_listening(addresses, patience);
   std::vector<std::string> running;
-  for (std::size_t index = 0; index < descriptions.size(); ++index)
-    if (listening[index]) running.push_back(descriptions[index]);
+  for (std::size_t index = 0; index < machines.size(); ++index)
+    if (listening[index] && !is_present_machine(machines[index]))
+      running.push_back("the former " + machines[index].name + " at " + machines[index].peer);
   return running;
 }
 

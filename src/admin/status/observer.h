@@ -66,7 +66,7 @@ class Observer {
   /// Finds the retired brokers at whose addresses something listens, so that ask_all() asks them too from now on.
   void include_running_retired(Timeout patience);
   /// Describes each machine that a broker was moved from, and at whose address for peers something still listens.
-  std::vector<std::string> running_former_machines(Timeout patience) const;
+  std::vector<std::string> running_former_machines(Timeout patience);
   /// Asks all brokers that are not retired, at once. `on_reply` is told where each is in the membership.
   /// Those that answer `unavailable` are asked again, until `max_wait` is up.
   void ask_all(const boost::json::value& question, const std::function<void(std::size_t, const Reply&)>& on_reply,
@@ -75,6 +75,8 @@ class Observer {
  private:
   Client& client_for(const BrokerHealth& broker);
   std::vector<std::string> proxies_for(const BrokerHealth& broker) const;
+  /// Asks the broker that has moved whether it still listens at its former address itself.
+  bool is_present_machine(const FormerMachine& machine);
   Health gather_reports(Timeout check, bool same_check);
   void ask_for_membership();
   Error take_membership();
