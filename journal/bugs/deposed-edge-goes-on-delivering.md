@@ -13,7 +13,8 @@ filters, before any change of its own is answered. An event that arrives outside
 link to the backup delays events but never stops them.
 
 **Test.** `DeposedEdge.*`, with a slow takeover and a quick one. `EdgesLease.*`, `EdgeWithTwoGroups.*` and `UnconfirmedGroup.*` check that deliveries go on
-where they can.
+where they can. A deletion does not wait as a new process does, and need not: the edge's last confirmed question is older than the takeover, so it takes
+no event that is published after the deletion (`DeposedEdge.DeliversNothingThatWasPublishedAfterTheSessionWasDeleted`).
 
 **Cost.** One small message each way in every heartbeat, for each session group. No latency while the backup answers within two heartbeats. When it
 does not, all of that edge's sessions wait until it does or is replaced. If that takes more than four times `heartbeat_timeout`, the group's sessions are

@@ -61,6 +61,36 @@ TEST_P(DeposedEdge, DeliversNothingThatWasPublishedAfterAnotherProcessTookTheSes
   EXPECT_EQ(ending_of(old), Code::fenced);
 }
 
+/// A deletion does not wait as a new process does. The edge's last confirmed question is older than the takeover.
+TEST_P(DeposedEdge, DeliversNothingThatWasPublishedAfterTheSessionWasDeleted) {
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& old = subscriber();
+  acknowledged(old.subscribe(1, topic_is("red")));
+  ASSERT_EQ(old.broker(), edge().name());
+  old.life().may_end_with = Code::session_deleted;
+  pass(1s);
+  App& other = app_near("b1");
+  cluster->cut({&other.host()}, {&relay().host()});
+  const std::int64_t before = takeovers_at(broker("b1"));
+  edge().process().set_clock_rate(35);
+  cut_off_with(old);
+
+  until([&] { return takeovers_at(broker("b1")) > before; }, "the takeover");
+  Subscriber& deletion = other.subscriber(old.life());
+  deletion.erase();
+  ASSERT_EQ(ending_of(deletion), Code::closed);
+  acknowledged(pub.publish({"red"}));
+  pass(2s);
+  EXPECT_THAT(old.received(), testing::IsEmpty());
+
+  edge().process().set_clock_rate(100);
+  cluster->network().stop_refusing();
+  release_all();
+  EXPECT_EQ(ending_of(old), Code::session_deleted);
+  EXPECT_THAT(old.received(), testing::IsEmpty());
+}
+
 class EdgeWithASlowClock : public DeposedEdge {};
 INSTANTIATE_TEST_SUITE_P(Reset, EdgeWithASlowClock, testing::Values(true));
 
