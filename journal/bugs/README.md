@@ -228,6 +228,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [restart-drops-history-below-a-lost-snapshot](restart-drops-history-below-a-lost-snapshot.md) | Fixed | `TheStartOfAnEpoch.MayBeLost...` and `.CostsNoOlderEvents...`, which now damage the snapshots too. | None. |
 | [restored-site-drops-new-events-in-silence](restored-site-drops-new-events-in-silence.md) | Partly fixed | Every `BothDisksAreOld`. | After both holders of a stream have restarted, its earlier readers wait one `heartbeat_timeout` more, but at most 5 s (without that limit `test_the_greatest_values_work` failed), so that any of them that knows of a gap can say so first. |
 | [retired-broker-accepts-a-revoked-credential](retired-broker-accepts-a-revoked-credential.md) | Partly fixed | `test_a_retired_broker_that_still_runs_must_confirm_a_revocation` in `tests/end_to_end/client_commands_test.py`, and `test_a_retired_broker_counts_as_stopped_only_if_nothing_listens_at_its_address` in `tests/end_to_end/tenant_rights_test.py`. | `weir tenant set` and `revoke` take 3 s longer once a retired broker's machine is off. |
+| [returning-group-revives-a-deleted-session](returning-group-revives-a-deleted-session.md) | Partly fixed | `EtcdLossWithoutALog.ASessionThatWasMadeAgainAndDeletedIsNotRevived`. | Nothing until etcd is first rebuilt. |
 | [returning-log-has-no-bindings](returning-log-has-no-bindings.md) | Fixed | `EtcdLossWithoutALog.*`, `EtcdLossWithoutAStream.APublisherDoesNotGoBack...` and `.NorDoesOneThatComesJustAs...`. | Nothing until etcd is first rebuilt. |
 | [returning-sessions-use-up-the-reserve](returning-sessions-use-up-the-reserve.md) | Fixed | That story, and `ReserveAllowanceTest.PacesSessionsThatReturn...`. | On an exhausted disk, a group takes a thirty-second of the reserve in openings in each heartbeat. |
 | [returning-stream-is-taken-for-repeats](returning-stream-is-taken-for-repeats.md) | Partly fixed | `EtcdLossWithAnEarlierBacklog.DeliversItThoughNotYetInOrder`, `Subscribing.TakesNoEventForADuplicateOfOneInAnotherSeries` and `Bookmark.DoesNotCoverAnEarlierSeries`. | One more comparison for each event that a client reads, which was not measured. |

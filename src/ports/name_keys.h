@@ -12,6 +12,8 @@ inline constexpr std::string_view kRankKeys = "ranks/";
 /// Each tenant has a few keys with this prefix, which list the sessions that were last deleted by a request with a
 /// rank.
 inline constexpr std::string_view kDeletedRankKeys = "deleted-ranks/";
+/// Once etcd has been rebuilt, each tenant has a few with this prefix too, which list its last deleted sessions.
+inline constexpr std::string_view kDeletedSessionKeys = "sessions-deleted/";
 
 /// The prefixes of the keys for the placements of streams and of session groups.
 inline constexpr std::string_view kStreamKeys = "streams/", kGroupKeys = "groups/";
@@ -25,7 +27,8 @@ inline constexpr std::string_view kGenerationKeys = "generation-";
 /// Whether a key in the Store, of any generation, is written for a client's name.
 constexpr bool is_name_key(std::string_view key) {
   if (key.starts_with(kGenerationKeys)) key.remove_prefix(key.find('/') + 1);
-  return key.starts_with(kSessionKeys) || key.starts_with(kPublisherKeys) || key.starts_with(kDeletedRankKeys);
+  return key.starts_with(kSessionKeys) || key.starts_with(kPublisherKeys) || key.starts_with(kDeletedRankKeys) ||
+         key.starts_with(kDeletedSessionKeys);
 }
 
 }  // namespace weir

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/broker/clients/deleted_ranks.h"
+#include "core/broker/clients/deleted_sessions.h"
 #include "core/broker/clients/name_binding.h"
 #include "core/broker/usage_aggregator.h"
 #include "core/cluster/link_messages.h"
@@ -78,6 +79,8 @@ void for_each_message(Visit&& visit) {
   visit("weir.directory.NameBinding", NameBinding{});
   visit("weir.directory.RankedDeletion", DeletedRanks::Deletion{});
   visit("weir.directory.DeletedRanks", DeletedRanks{});
+  visit("weir.directory.Tombstone", DeletedSessions::Tombstone{});
+  visit("weir.directory.DeletedSessions", DeletedSessions{});
   visit("weir.directory.Tenant", Tenant{});
 }
 

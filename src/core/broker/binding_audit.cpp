@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/broker/clients/deleted_sessions.h"
 #include "core/broker/clients/name_binding.h"
 #include "core/broker/name_bindings.h"
 #include "protocol/directory_value.h"
@@ -46,21 +47,33 @@ void BindingAudit::advance(Replica& replica) {
     if (!is_still_held(log, name)) continue;
     ++in_flight_;
     ++pass->in_flight;
-    directory_.put_back(name.first, name.second,
-                        [=, this, weak = std::weak_ptr(pass)](const Directory::Answer& answer) {
-                          --in_flight_;
-                          context_.clock.wake_at(context_.clock.now);
-                          const std::shared_ptr<Pass> asker = weak.lock();
-                          if (!asker) return;
-                          --asker->in_flight;
-                          if (on_answer(log, name, answer)) return;
-                          asker->unchecked.push_back(name);
-                          asker->resume_at = context_.clock.now + context_.settings.heartbeat;
-                        });
+    const std::weak_ptr weak = pass;
+    offer(log, name, weak, [this, name, weak](bool is_settled) {
+      --in_flight_;
+      context_.clock.wake_at(context_.clock.now);
+      const std::shared_ptr<Pass> asker = weak.lock();
+      if (!asker) return;
+      --asker->in_flight;
+      if (is_settled) return;
+      asker->unchecked.push_back(name);
+      asker->resume_at = context_.clock.now + context_.settings.heartbeat;
+    });
   }
   if (!pass->unchecked.empty() || pass->in_flight > 0 || pass->needs_placements) return;
   pass->unchecked.shrink_to_fit();
   replica.clear_doubt_about_names();
+}
+
+/// A tombstone is written before its binding is deleted. So it must be read after the binding, or both could be missed.
+void BindingAudit::offer(LogId log, const Name& name, const std::weak_ptr<Pass>& pass,
+                         const std::function<void(bool)>& done) {
+  directory_.put_back(name.first, name.second, [=, this](const Directory::Answer& binding) {
+    if (pass.expired() || !on_answer(log, name, binding)) return done(false);
+    if (context_.cluster.membership.is_stream(log) || !is_still_held(log, name)) return done(true);
+    directory_.get(
+        DeletedSessions::key_of(name_in(name.first), context_.tenants.is_secure()),
+        [=, this](const Directory::Answer& answer) { done(!pass.expired() && on_tombstones(log, name, answer)); });
+  });
 }
 
 void BindingAudit::read_placements(const std::shared_ptr<Pass>& pass) {
@@ -99,6 +112,22 @@ bool BindingAudit::on_answer(LogId log, const Name& name, const Directory::Answe
   }
   context_.telemetry.notice("name_given_up", fmt::format("{} in {}, since it has been made again elsewhere", name.first,
                                                          context_.cluster.membership.name_of(log)));
+  return true;
+}
+
+bool BindingAudit::on_tombstones(LogId log, const Name& name, const Directory::Answer& answer) {
+  if (!is_still_held(log, name)) return true;
+  if (!answer.reached) return false;
+  const std::string session(name_in(name.first));
+  const Directory::Revision binding = name.second.revision;
+  const auto deleted = decode_directory_value<DeletedSessions>(answer.value.bytes);
+  // A record that does not know its binding cannot be shown to be the older.
+  if (!deleted || binding == 0 || deleted->binding_of(session) <= binding) return true;
+  if (!edge_.groups().at(log).is_accepting()) return false;
+  edge_.give_up(log, session);
+  edge_.release_if_unused(log, session, binding);
+  context_.telemetry.notice("name_given_up", fmt::format("{} in {}, since it has been made again and deleted",
+                                                         name.first, context_.cluster.membership.name_of(log)));
   return true;
 }
 

@@ -10,7 +10,7 @@ namespace weir {
 /// A rebuild misses the names of a log whose copies are away or damaged, and such a log may come back. So in each epoch
 /// and each generation, and now and then in between, a primary offers the directory the names that are older than the
 /// generation. As in a rebuild, the later binding wins. If that is another log's, the record here is given up, and
-/// whoever uses it is told.
+/// whoever uses it is told. So it is if a later session of the name has been deleted (see DeletedSessions).
 class BindingAudit {
  public:
   BindingAudit(Context& context, directory::Guard& directory, Logs& logs, Edge& edge)
@@ -32,10 +32,14 @@ class BindingAudit {
   };
 
   void advance(Replica& replica);
+  /// Calls `done` once, with false if the name must be offered again. `pass` tells whether the answers still matter.
+  void offer(LogId log, const Name& name, const std::weak_ptr<Pass>& pass, const std::function<void(bool)>& done);
   void read_placements(const std::shared_ptr<Pass>& pass);
   bool is_still_held(LogId log, const Name& name) const;
   /// Returns false if the name must be offered again.
   bool on_answer(LogId log, const Name& name, const Directory::Answer& answer);
+  /// The same, for the answer that has the session's tombstone, if there is one.
+  bool on_tombstones(LogId log, const Name& name, const Directory::Answer& answer);
 
   Context& context_;
   directory::Guard& directory_;

@@ -2,6 +2,7 @@
 
 #include "core/broker/clients/authenticator.h"
 #include "core/broker/clients/connection_limits.h"
+#include "core/broker/clients/tombstone_writer.h"
 #include "core/broker/led_logs.h"
 
 namespace weir {
@@ -21,8 +22,8 @@ class FrontEnd {
   void on_closed(ConnectionId connection);
   void work();
 
-  /// See NameResolver::unbind().
-  void unbind(const std::string& name, std::uint64_t revision) { resolver_.unbind(name, revision); }
+  /// See NameResolver::unbind(). No tombstone is left unless etcd has been rebuilt.
+  void unbind(const std::string& name, std::uint64_t revision, bool needs_tombstone);
   /// See NameResolver::withdraw_invitations().
   void withdraw_invitations() { resolver_.withdraw_invitations(); }
 
@@ -42,6 +43,7 @@ class FrontEnd {
   void close_channels(ConnectionId connection);
   void report_paused_connections();
 
+  const Context& context_;
   TurnClock& clock_;
   Network& network_;
   Logs& logs_;
@@ -56,6 +58,7 @@ class FrontEnd {
   ConnectionLimits connection_limits_;
   NameLimits name_limits_;
   NameResolver resolver_;
+  TombstoneWriter tombstones_;
   LoadMonitor load_monitor_;
 };
 

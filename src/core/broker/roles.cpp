@@ -8,7 +8,10 @@ Roles::Roles(LogServices& services, Network& network, directory::Guard& director
     : services(services),
       directory(directory),
       flows{services.context, services.peers, services.placements},
-      edge(flows, network, [this](const std::string& name, std::uint64_t binding) { front_end.unbind(name, binding); }),
+      edge(flows, network,
+           [this](const std::string& name, std::uint64_t binding, bool needs_tombstone) {
+             front_end.unbind(name, binding, needs_tombstone);
+           }),
       logs(services, network, membership_watcher, edge, std::move(found)),
       front_end(services, network, directory, logs, edge, std::move(ask)),
       health_check(services, logs, edge, relays, directory, membership_watcher, std::move(inspect_directory)) {

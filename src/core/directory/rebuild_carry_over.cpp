@@ -11,7 +11,8 @@
 namespace weir::directory {
 namespace {
 
-constexpr std::string_view kCarriedKeys[] = {kGroupKeys, kPublisherKeys, kSessionKeys, kStreamKeys, kTenantKeys};
+constexpr std::string_view kCarriedKeys[] = {kGroupKeys,   kPublisherKeys, kDeletedSessionKeys,
+                                             kSessionKeys, kStreamKeys,    kTenantKeys};
 static_assert(std::ranges::is_sorted(kCarriedKeys));
 /// All those keys sort between these two.
 constexpr const char* kFirst = "groups";

@@ -30,7 +30,7 @@ struct EdgeTest : EdgeEnvironment {
     }
   }
 
-  Edge edge{flows, clients, [](const std::string&, std::uint64_t) {}};
+  Edge edge{flows, clients, [](const std::string&, std::uint64_t, bool) {}};
   FakeGroupLog* log;
 };
 

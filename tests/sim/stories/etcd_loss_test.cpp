@@ -1,5 +1,6 @@
 // etcd goes back in time. The brokers must notice before they act on it, and then rebuild it.
 
+#include "core/broker/clients/deleted_sessions.h"
 #include "core/directory/keys.h"
 #include "protocol/directory_value.h"
 #include "tests/sim/nodes/status.h"
@@ -637,6 +638,67 @@ TEST_F(EtcdLossWithoutALog, ARecordThatWasGivenUpDoesNotHideTheLaterSession) {
   EXPECT_EQ(cluster->report().totals["sessions"], 1);
   owed = &acknowledged(publisher().publish({"red"}));
   until_received(app_near("b5").subscriber(second.life()), *owed);
+}
+
+/// The later session's binding is deleted with it, so that cannot show that the older record is out of date.
+TEST_F(EtcdLossWithoutALog, ASessionThatWasMadeAgainAndDeletedIsNotRevived) {
+  begin();
+  sub = &subscriber("desk", "b5");
+  acknowledged(sub->subscribe(1, everything()));
+  sub->close();
+  Subscriber& untouched = subscriber("other", "b5");
+  acknowledged(untouched.subscribe(1, everything()));
+  untouched.close();
+  rebuild_without(edge(), broker("b1"));
+  Subscriber& second = subscriber("desk", "b2");
+  second.erase();
+  until([&] { return second.left(); }, "the deletion");
+  sub->life().over = true;  // Nothing more is owed to any earlier session of that name.
+  pass(1s);
+  bring_back();
+  pass(10s);
+  until_replicated();
+  EXPECT_EQ(cluster->report().totals["sessions"], 1);
+  EXPECT_FALSE(etcd().keys().contains("generation-1/sessions/desk"));
+
+  Subscriber& third = subscriber("desk", "b5");
+  acknowledged(third.subscribe(1, topic_is("blue")));
+  owed = &acknowledged(publisher().publish({"red"}));
+  until_received(successor(untouched), *owed);
+  EXPECT_THAT(third.received(), testing::IsEmpty());
+}
+
+/// A tombstone speaks only against records that are older than the session that was deleted.
+TEST_F(EtcdLoss, ASessionThatWasMadeAfterADeletionOutlivesTheNextRebuild) {
+  begin();
+  etcd().lose_data();
+  pass(10s);
+  until_rebuilt();
+  Subscriber& first = subscriber("desk", "a3");
+  first.erase();
+  until([&] { return first.left(); }, "the deletion");
+  use_names();
+  pass(1s);
+  command(broker("b2"), R"({"op":"rebuild","replace":1})");
+  pass(15s);
+  ASSERT_EQ(generations(), 2);
+  EXPECT_TRUE(etcd().keys().contains("generation-2/" + DeletedSessions::key_of("desk", /*is_secure=*/false)));
+  expect_names_to_be_known();
+}
+
+/// A known issue: a deletion that finds nothing leaves no tombstone, and says that it has deleted nothing.
+TEST_F(EtcdLossWithoutALog, ItsSessionCannotYetBeDeletedWhileItIsAway) {
+  begin();
+  sub = &subscriber("desk", "b5");
+  sub->close();
+  rebuild_without(edge(), broker("b1"));
+  Subscriber& deletion = app_near("b2").subscriber(cluster->new_session("desk"));
+  deletion.erase();
+  ending_of(deletion);
+  bring_back();
+  pass(10s);
+  until_replicated();
+  EXPECTED_TO_FAIL(EXPECT_EQ(cluster->report().totals["sessions"], 0));
 }
 
 /// The binding is changed as another group would change it that came back with a later record of the name.

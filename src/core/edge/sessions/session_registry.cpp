@@ -180,7 +180,9 @@ void SessionRegistry::give_up(SessionGroup& group, const SessionTable::Session& 
 void SessionRegistry::erase(SessionGroup& group, const SessionTable::Session* record, std::string name,
                             std::uint64_t binding_revision) {
   if (record) group.write(SessionTable::Erased{record->number});
-  group.when_saved([this, name = std::move(name), binding_revision] { on_erased_(name, binding_revision); });
+  group.when_saved([this, name = std::move(name), binding_revision] {
+    on_erased_(name, binding_revision, /*needs_tombstone=*/!is_temporary(name));
+  });
 }
 
 void SessionRegistry::release_if_unused(LogId log, const std::string& name, std::uint64_t binding_revision) {
@@ -213,7 +215,7 @@ bool SessionRegistry::release_once_saved(SessionGroup& group, const std::string&
   if (!group.is_accepting() || group.session_table().find(name)) return false;
   // The log must first show that we are not a deposed primary, whose successor might have such a session.
   group.when_saved([this, &group, name, binding_revision] {
-    if (!group.session_table().find(name)) on_erased_(name, binding_revision);
+    if (!group.session_table().find(name)) on_erased_(name, binding_revision, /*needs_tombstone=*/false);
   });
   return true;
 }
