@@ -184,9 +184,12 @@ class OneCluster(WeirTest):
         self.send(name, values)
 
     def still_owed(self, name):
-        self.send(name, [-1])
+        """The answer to a change comes after every event that is owed. A marker from another publisher need not."""
+        events = []
         with weir.Session(self.server, name) as session:
-            return list(iter(lambda: numbers(session, 1)[0], -1))
+            session.modify(1, f"topic = '{name}'")
+            session.flush(events.append, timeout=PATIENCE)
+        return [event["n"] for event in events]
 
     def check_that_close_confirms_the_last_event_unless_its_handling_failed(self):
         def plain(session, handle):
