@@ -18,5 +18,7 @@ Each event costs one more small object.
 **What failed.** At first `close()` too looked for an exception in flight, which missed an `except` block before the `finally`.
 Never confirming the last event would be simpler. But a program that takes one event and leaves cleanly would get the same one in every
 run, and a change that it made while handling that event would never be answered.
+The first fix also took an exception that interrupted the next read for a failure, so `close(handle)` after Ctrl-C repeated an event that had been
+handled (`check_that_close_repeats_no_event_after_an_interrupted_read`).
 
 **Found by** an independent tester of the clients.

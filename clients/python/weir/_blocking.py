@@ -86,10 +86,12 @@ class Session(SessionChannel):
     """
 
     def receive(self, *, timeout: float | None = None) -> Event | Answer:
+        self._reader = None  # The last event is handled, even if this is interrupted before it looks for the next.
         return self._take(self._await_item(_deadline(timeout)))
 
     def next_event(self, *, timeout: float | None = None) -> Event:
         """Skips answers, but raises `Refused` for a change that was refused. Reading can go on after that."""
+        self._reader = None
         return self._take(_wait(self, self._peek_event, _deadline(timeout)))
 
     def flush(self, handle: Handler, *, timeout: float | None = None) -> None:
@@ -148,6 +150,7 @@ class Session(SessionChannel):
         return self
 
     def __next__(self) -> Event:
+        self._reader = None
         try:
             return self.next_event()
         except Ended as ending:

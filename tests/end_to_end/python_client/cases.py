@@ -43,13 +43,13 @@ def signal_at(point, handler):
         sys.setprofile(None)
 
 
+def interrupt():
+    raise KeyboardInterrupt
+
+
 @contextmanager
 def interrupt_at(point):
     """Raises KeyboardInterrupt at that place, and catches it."""
-
-    def interrupt():
-        raise KeyboardInterrupt
-
     with suppress(KeyboardInterrupt), signal_at(point, interrupt):
         yield
 
@@ -226,6 +226,22 @@ class OneCluster(WeirTest):
                 use(weir.Session(self.server, name), handled.append if has_handler else None)
                 expected = (to_handler, 0) if has_handler else (0, to_next)
                 self.assertEqual((len(handled), len(self.still_owed(name))), expected, name)
+
+    def check_that_close_repeats_no_event_after_an_interrupted_read(self):
+        self.owe("asked", [])
+        for read in next, weir.Session.next_event, weir.Session.receive:
+            for point in range(2, 9):  # At the first, the read has not begun.
+                self.send("asked", range(2))
+                session = weir.Session(self.server, "asked")
+                seen = [session.next_event(timeout=PATIENCE)]
+                try:
+                    with signal_at(point, interrupt):
+                        seen.append(read(session))
+                except KeyboardInterrupt:
+                    session.close(seen.append, timeout=PATIENCE)
+                else:
+                    session.close(seen.append, timeout=PATIENCE)
+                self.assertEqual([event["n"] for event in seen] + self.still_owed("asked"), [0, 1], (read, point))
 
     def check_that_close_does_not_confirm_the_event_of_a_task_that_failed(self):
         async def scenario(name, fate, handle):
