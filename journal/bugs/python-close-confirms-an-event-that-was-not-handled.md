@@ -20,5 +20,8 @@ Never confirming the last event would be simpler. But a program that takes one e
 run, and a change that it made while handling that event would never be answered.
 The first fix also took an exception that interrupted the next read for a failure, so `close(handle)` after Ctrl-C repeated an event that had been
 handled (`check_that_close_repeats_no_event_after_an_interrupted_read`).
+And it watched only the task that ran the read. Under `asyncio.wait_for` that is not the one that handles the event, so `close(handle)` still confirmed the
+event of a cancelled worker (`check_that_close_sees_the_failure_of_a_task_that_read_through_wait_for`). The reads of `weir.aio.Session` are therefore plain functions
+that note their caller and return a coroutine.
 
 **Found by** an independent tester of the clients.

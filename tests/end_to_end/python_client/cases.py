@@ -272,6 +272,30 @@ class OneCluster(WeirTest):
                 expected = (again, 0) if has_handler else (0, again)
                 self.assertEqual((len(handled), len(self.still_owed(name))), expected, name)
 
+    def check_that_close_sees_the_failure_of_a_task_that_read_through_wait_for(self):
+        async def scenario(name, read, is_cancelled):
+            session, has_taken, handled = weir.aio.Session(self.server, name), asyncio.Event(), []
+
+            async def work():
+                await asyncio.wait_for(read(session), PATIENCE)
+                has_taken.set()
+                if is_cancelled:
+                    await asyncio.Future()
+
+            worker = asyncio.create_task(work())
+            await has_taken.wait()
+            worker.cancel()
+            await asyncio.wait([worker])
+            await session.close(handled.append)
+            return len(handled)
+
+        for read in anext, weir.aio.Session.next_event, weir.aio.Session.receive:
+            for is_cancelled in False, True:
+                name = f"wait-for-{read.__name__}-{is_cancelled}"
+                self.owe(name, [1])
+                handled = asyncio.run(asyncio.wait_for(scenario(name, read, is_cancelled), PATIENCE))
+                self.assertEqual((handled, self.still_owed(name)), (int(is_cancelled), []), name)
+
     def check_that_an_interrupt_at_any_point_leaves_each_receipt_its_own_answer(self):
         receipts = []
         with weir.Publisher(self.server, advertisement="good = TRUE") as publisher:
