@@ -283,7 +283,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [stomp-closing-durables-count-against-the-limit](stomp-closing-durables-count-against-the-limit.md) | Fixed | `Stomp.ADurableSubscriptionThatIsClosingIsWaitedForAtTheLimit`. | That frame, and those behind it, wait for one round trip. |
 | [stomp-disconnect-loses-or-repeats](stomp-disconnect-loses-or-repeats.md) | Fixed | `Stomp.AClientThatIsStillReadingAfterItsDisconnectIsNotTimedOut`, `Stomp.ADisconnectGetsNoReceiptUnlessItsDurableSubscriptionsHaveClosed` and `Stomp.SendsThatAreStillBeingSavedAreNotTimedOut`. | A client that sends DISCONNECT and never reads keeps its connection for up to ten minutes longer, within its tenant's share. |
 | [stomp-dropped-connection-confirms-unsent](stomp-dropped-connection-confirms-unsent.md) | Fixed | `Stomp.OutputThatWasDiscardedIsNeverConfirmed`. | A few more repeats after such an ending. |
-| [stomp-drops-a-headers-last-carriage-return](stomp-drops-a-headers-last-carriage-return.md) | Fixed | `Decoder.KeepsACarriageReturnThatEndsAHeaderOfVersionOnePointOne`. | A STOMP 1.1 client that ends a command with LF and its headers with CRLF now sends the CRs as part of the values. |
+| [stomp-drops-a-headers-last-carriage-return](stomp-drops-a-headers-last-carriage-return.md) | Fixed | `Decoder.KeepsACarriageReturnThatEndsAHeaderOfVersionOnePointOne`. | A STOMP 1.1 client that ends its command and blank line with LF, but a header with CRLF, now sends that CR as part of the value. |
 | [stomp-earlier-sends-are-overtaken](stomp-earlier-sends-are-overtaken.md) | Partly fixed | With real brokers, 18,725 of a backlog of 40,001 arrived before the fix, and all after it. | A connection's first SEND waits for the whole backlog of the one before, and 2 s if that one's broker has just died. |
 | [stomp-held-send-cancels-earlier-frames](stomp-held-send-cancels-earlier-frames.md) | Fixed | `Stomp.ASendWhoseNameIsRefusedWhileItIsHeldBackDoesNotCancelTheFramesBeforeIt` failed before the fix. | None. |
 | [stomp-late-ack-counts-for-the-next-subscription](stomp-late-ack-counts-for-the-next-subscription.md) | Fixed | `Stomp.ALateAckDoesNotCountForTheNextSubscriptionWithThatId` and `Stomp.ALateAckOfAnOlderVersion...`. | The `ack` header of version 1.2, which clients must treat as opaque, may have a new part. |

@@ -47,6 +47,12 @@ void escape(std::string& out, Bytes text, Version version, bool is_name) {
   }
 }
 
+void drop_last_carriage_returns(Frame& frame) {
+  for (Header& header : frame.headers) {
+    if (header.value.ends_with('\r')) header.value.pop_back();
+  }
+}
+
 }  // namespace
 
 std::optional<Bytes> Frame::find(Bytes name) const {
@@ -90,9 +96,10 @@ Error Decoder::read_head(Buffer& input) {
     Bytes line = input.view().substr(0, length);
     if (frame_.command.empty()) has_crlf_command_ = line.ends_with('\r');
     // Version 1.1 has no escape for a carriage return, and ends a line with LF alone. So a header's last byte may be
-    // one, unless the frame's first line shows that this client ends its lines with CRLF.
-    const bool is_cr_text = version_ == Version::v1_1 && !has_crlf_command_ && line.size() > 1;
-    if (line.ends_with('\r') && !is_cr_text) line.remove_suffix(1);
+    // one, unless the frame's first line or its blank line shows that this client ends its lines with CRLF.
+    const bool is_cr_text = version_ == Version::v1_1 && !has_crlf_command_;
+    if (is_cr_text && line == "\r") drop_last_carriage_returns(frame_);
+    if (line.ends_with('\r') && (!is_cr_text || line == "\r")) line.remove_suffix(1);
     if (line.find('\0') != Bytes::npos) return {Code::protocol_error, "a frame ended before its blank line"};
     if (frame_.command.empty()) {
       frame_.command = line;

@@ -45,6 +45,14 @@ TEST(Decoder, KeepsACarriageReturnThatEndsAHeaderOfVersionOnePointOne) {
   EXPECT_EQ(*decode(stream, 1, Version::v1_2), (std::vector{without, without}));
 }
 
+TEST(Decoder, TakesABlankLineWithACarriageReturnToShowThatHeadersEndWithOne) {
+  const std::string stream = "SEND\na:b\r\nc:\ncontent-length:1\r\n\r\nx\0SEND\r\na:b\r\r\n\r\n\0"s;
+  const Frame mixed{"SEND", {{"a", "b"}, {"c", ""}, {"content-length", "1"}}, "x"}, two{"SEND", {{"a", "b\r"}}, ""};
+  const auto frames = decode(stream, 1, Version::v1_1);
+  ASSERT_TRUE(frames);
+  EXPECT_EQ(*frames, (std::vector{mixed, two}));
+}
+
 TEST(Decoder, RefusesWhatIsMalformed) {
   for (const std::string& stream : {"SEND\nno colon\n"s, "SEND\n:nameless\n"s, "SEND\na:\\t\n"s, "SEND\na:b\\\n"s,
                                     "SEND\na:b\0\n"s, "SEND\ncontent-length:-1\n\n"s, "SEND\ncontent-length:1\n\nab"s})
