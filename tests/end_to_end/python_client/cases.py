@@ -43,13 +43,13 @@ def signal_at(point, handler):
         sys.setprofile(None)
 
 
+def interrupt():
+    raise KeyboardInterrupt
+
+
 @contextmanager
 def interrupt_at(point):
     """Raises KeyboardInterrupt at that place, and catches it."""
-
-    def interrupt():
-        raise KeyboardInterrupt
-
     with suppress(KeyboardInterrupt), signal_at(point, interrupt):
         yield
 
@@ -184,9 +184,12 @@ class OneCluster(WeirTest):
         self.send(name, values)
 
     def still_owed(self, name):
-        self.send(name, [-1])
+        """The answer to a change comes after every event that is owed. A marker from another publisher need not."""
+        events = []
         with weir.Session(self.server, name) as session:
-            return list(iter(lambda: numbers(session, 1)[0], -1))
+            session.modify(1, f"topic = '{name}'")
+            session.flush(events.append, timeout=PATIENCE)
+        return [event["n"] for event in events]
 
     def check_that_close_confirms_the_last_event_unless_its_handling_failed(self):
         def plain(session, handle):
@@ -224,6 +227,22 @@ class OneCluster(WeirTest):
                 expected = (to_handler, 0) if has_handler else (0, to_next)
                 self.assertEqual((len(handled), len(self.still_owed(name))), expected, name)
 
+    def check_that_close_repeats_no_event_after_an_interrupted_read(self):
+        self.owe("asked", [])
+        for read in next, weir.Session.next_event, weir.Session.receive:
+            for point in range(2, 9):  # At the first, the read has not begun.
+                self.send("asked", range(2))
+                session = weir.Session(self.server, "asked")
+                seen = [session.next_event(timeout=PATIENCE)]
+                try:
+                    with signal_at(point, interrupt):
+                        seen.append(read(session))
+                except KeyboardInterrupt:
+                    session.close(seen.append, timeout=PATIENCE)
+                else:
+                    session.close(seen.append, timeout=PATIENCE)
+                self.assertEqual([event["n"] for event in seen] + self.still_owed("asked"), [0, 1], (read, point))
+
     def check_that_close_does_not_confirm_the_event_of_a_task_that_failed(self):
         async def scenario(name, fate, handle):
             session, has_taken = weir.aio.Session(self.server, name), asyncio.Event()
@@ -252,6 +271,30 @@ class OneCluster(WeirTest):
                 asyncio.run(asyncio.wait_for(scenario(name, fate, handled.append if has_handler else None), PATIENCE))
                 expected = (again, 0) if has_handler else (0, again)
                 self.assertEqual((len(handled), len(self.still_owed(name))), expected, name)
+
+    def check_that_close_sees_the_failure_of_a_task_that_read_through_wait_for(self):
+        async def scenario(name, read, is_cancelled):
+            session, has_taken, handled = weir.aio.Session(self.server, name), asyncio.Event(), []
+
+            async def work():
+                await asyncio.wait_for(read(session), PATIENCE)
+                has_taken.set()
+                if is_cancelled:
+                    await asyncio.Future()
+
+            worker = asyncio.create_task(work())
+            await has_taken.wait()
+            worker.cancel()
+            await asyncio.wait([worker])
+            await session.close(handled.append)
+            return len(handled)
+
+        for read in anext, weir.aio.Session.next_event, weir.aio.Session.receive:
+            for is_cancelled in False, True:
+                name = f"wait-for-{read.__name__}-{is_cancelled}"
+                self.owe(name, [1])
+                handled = asyncio.run(asyncio.wait_for(scenario(name, read, is_cancelled), PATIENCE))
+                self.assertEqual((handled, self.still_owed(name)), (int(is_cancelled), []), name)
 
     def check_that_an_interrupt_at_any_point_leaves_each_receipt_its_own_answer(self):
         receipts = []
