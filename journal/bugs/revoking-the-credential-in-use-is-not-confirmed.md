@@ -7,7 +7,7 @@ though that broker had saved nothing. Such a caller also missed a broker that jo
 as a confirmation. A refusal waits for no flush.
 
 **Fix.** Before a change that could lock its caller out, the command makes a credential for the tenant `weir-temporary`, which may administer.
-It makes and confirms the change with that, exactly as it would another tenant's, and then revokes it. That last revocation needs no
+The caller still gives the order itself. The command confirms it with the temporary credential, and then revokes that. That last revocation needs no
 confirmation, because the secret was only ever in the command's memory. No refusal counts as a confirmation any more.
 
 **Test.** `test_revoking_the_credential_in_use_waits_for_the_disks` in `tests/end_to_end/slow_disk_test.py`, and
@@ -16,6 +16,10 @@ for this caller. It now takes the path that [is tested for other callers](revoke
 
 **Cost.** Such a change makes two more writes to etcd, and the tenant `weir-temporary` stays in `weir tenant list`. A command that is killed
 leaves a credential there that nobody has. After 16 of those, such changes are refused until `weir tenant revoke weir-temporary` is run.
+
+**What failed.** At first the order itself was given with the temporary credential. An administrator whose command was held up, and who was
+revoked meanwhile, could then still undo the operator's change. An independent tester found that
+(`test_a_change_to_the_callers_own_tenant_is_refused_if...` in `tests/end_to_end/tenant_rights_test.py`).
 
 **What was rejected.** A temporary credential of the caller's own tenant would not outlast the loss of the right to administer. One of the
 tenant `operator` would count as the credential that the operator must keep, so its last real one could be revoked.

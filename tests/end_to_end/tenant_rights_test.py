@@ -2,12 +2,23 @@
 
 import json
 import os
+import select
 import signal
+import socket
 import subprocess
+import threading
 import unittest
+from contextlib import suppress
 
-from harness import WEIR, Subscriber, is_listening, stop, wait_until, weir
+from harness import WEIR, Subscriber, connect, is_listening, stop, wait_until, weir
 from secure_harness import TenantTest, acting_as
+
+
+def relay(one, other):
+    """Copies bytes both ways until either socket closes."""
+    with one, other, suppress(OSError):
+        while data := (source := select.select([one, other], [], [])[0][0]).recv(65536):
+            (other if source is one else one).sendall(data)
 
 
 class Rights(TenantTest):
@@ -82,6 +93,26 @@ class Rights(TenantTest):
         with acting_as(new["credential"]):
             self.assert_refused(weir("tenant", "revoke", "operator", new["id"], "-s", self.server), "must keep a credential")
             self.assertEqual(listed(), {"operator": [new["id"]], "staff": [], "weir-temporary": []})
+
+    def test_a_change_to_the_callers_own_tenant_is_refused_if_the_caller_is_revoked_meanwhile(self):
+        staff = self.tenant("add", "staff", "--rights", "administer")
+        listed = lambda: {it["name"]: it for it in json.loads(self.tenant("list", "--json"))["tenants"]}
+        host = self.server.split(":")[0]
+        slow_link = self.enterContext(socket.create_server((host, 0)))
+        command = self.spawn(WEIR, "tenant", "set", "staff", "--rights", "administer,publish", "--credential", staff,
+                             "--server", f"{host}:{slow_link.getsockname()[1]}")
+        demoted = None
+        while command.poll() is None:
+            if not select.select([slow_link], [], [], 0.1)[0]:
+                continue
+            if not demoted and "weir-temporary" in listed():  # The command is about to give its order.
+                self.tenant("revoke", "staff")
+                self.tenant("set", "staff", "--rights", "subscribe")
+                demoted = True
+            threading.Thread(target=relay, args=(slow_link.accept()[0], connect(self.server)), daemon=True).start()
+        self.assertTrue(demoted)
+        self.assertEqual(listed()["staff"]["rights"], ["subscribe"])
+        self.assertEqual(command.returncode, 1)
 
     def test_a_command_fails_plainly_if_its_output_cannot_be_written(self):
         for command in (["tenant", "add", "acme"], ["status", "--json"]):  # Less than a buffer, and more.

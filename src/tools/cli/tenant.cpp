@@ -155,11 +155,12 @@ std::vector<std::string> refresh_at_every_broker(std::string_view tenant, admin:
   return unconfirmed;
 }
 
-/// The caller must be one that the change leaves able to administer.
-int change_and_confirm(const TenantFlags& flags, const ClientOptions& caller, const json::object& request) {
-  if (const auto reply = submit(caller, request); !reply) return fail(reply.error());
+/// The caller gives the order itself, so that it is refused once the caller has been revoked. `confirmer` must be one
+/// that the change leaves able to administer.
+int change_and_confirm(const TenantFlags& flags, const ClientOptions& confirmer, const json::object& request) {
+  if (const auto reply = submit(flags.options(), request); !reply) return fail(reply.error());
   // A broker that joins after this reading can only read the tenant's new record.
-  admin::Observer cluster(caller, kRefreshTimeout);
+  admin::Observer cluster(confirmer, kRefreshTimeout);
   if (const Error error = cluster.read_membership_from_etcd(kTimeout); error.code != Code::ok)
     return fail({error.code, "the change is saved, but no broker has confirmed it: " + error.message});
   cluster.include_running_retired(kListenTimeout);
@@ -180,7 +181,7 @@ int change_and_confirm(const TenantFlags& flags, const ClientOptions& caller, co
 }
 
 int change(const TenantFlags& flags, std::string_view action) {
-  ClientOptions caller = flags.options();
+  const ClientOptions caller = flags.options();
   json::object request = flags.request(action);
   const bool needs_other_credential = may_lock_out(caller, request);
   // A request that is repeated may find its credential gone already. A dry run tells that from a mistyped id. It also
@@ -195,9 +196,10 @@ int change(const TenantFlags& flags, std::string_view action) {
 
   const auto temporary = issue_temporary_credential(caller);
   if (!temporary) return fail(temporary.error());
-  caller.credential = *temporary;
-  const int status = change_and_confirm(flags, caller, request);
-  revoke_temporary_credential(caller);
+  ClientOptions confirmer = caller;
+  confirmer.credential = *temporary;
+  const int status = change_and_confirm(flags, confirmer, request);
+  revoke_temporary_credential(confirmer);
   return status;
 }
 
