@@ -237,6 +237,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [revoke-skips-a-broker-that-has-just-joined](revoke-skips-a-broker-that-has-just-joined.md) | Fixed | `test_the_brokers_that_must_confirm_are_read_from_etcd_after_the_change` in `tests/end_to_end/client_commands_test.py`. | The command exits 1 if etcd fails just after the change. |
 | [revoke-takes-a-renamed-host-for-a-former-machine](revoke-takes-a-renamed-host-for-a-former-machine.md) | Fixed | `test_a_machine_whose_address_is_only_written_differently_is_no_former_machine` in `tests/end_to_end/client_commands_test.py`. | Each of `former_machines` has a new field, `present_peer`. |
 | [revoking-the-credential-in-use-is-not-confirmed](revoking-the-credential-in-use-is-not-confirmed.md) | Fixed | `test_revoking_the_credential_in_use_waits_for_the_disks` in `tests/end_to_end/slow_disk_test.py`. | Such a change makes two more writes to etcd, and the tenant `weir-temporary` stays in `weir tenant list`. |
+| [rival-processes-never-create-a-new-session](rival-processes-never-create-a-new-session.md) | Fixed | `NameResolverTest.RivalsForANewName...` and `.RivalsForANameWithALeftoverBinding...`. | None. |
 | [rivals-junk-ends-an-absent-session](rivals-junk-ends-an-absent-session.md) | Fixed by default; partly with `end-sessions` | `SmallDisks.EndNoSessionByDefault`, `Retention.SparesAnAbsentSessionThatIsOwed...`, `Retention.SparesASessionThatComesBackSlowly...` and `RetentionTest.ASessionIsNotEndedForAFlood...`. | All tenants' publishes are refused, and not only the rival's. |
 | [running-etcd-member-stays-forked](running-etcd-member-stays-forked.md) | Fixed | `WhileItRuns` in `tests/end_to_end/etcd_fork_test.py`. | A few small requests a second for each member, and a linearizable read while it is idle. |
 | [second-interrupted-recovery-costs-the-last-epoch](second-interrupted-recovery-costs-the-last-epoch.md) | Fixed | `StaleCopy.SuppliesARecoveryThatIsInterruptedTwice`. | None. |

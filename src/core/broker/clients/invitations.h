@@ -18,7 +18,8 @@ namespace weir {
 ///
 /// A name that does not exist has no claim by which a late Open could be told from a new one. So an Open that finds no
 /// session only binds the name, and is given a claim for it. The session is created by an Open that quotes that claim
-/// while the invitation stands. The binding leads every other request for the name here, and each withdraws it.
+/// while the invitation stands. The binding leads every other request for the name here. One that would
+/// only be invited too is given the same claim, or rivals could keep each other out for ever. Any other withdraws it.
 class Invitations {
  public:
   /// After this long the client is taken for dead. If it is only slow, it is invited again.
@@ -54,11 +55,15 @@ class Invitations {
   }
 
   void add(std::string_view name, const Invitation& invitation) { by_name_[std::string(name)] = invitation; }
+  /// Returns null unless the name has an invitation that has not been withdrawn.
+  const Invitation* standing(std::string_view name) const {
+    const auto found = by_name_.find(name);
+    return found != by_name_.end() && found->second.claim != wire::kNoClaim ? &found->second : nullptr;
+  }
   /// Returns null unless the name has an invitation with that claim.
   const Invitation* find(std::string_view name, wire::Claim claim) const {
-    const auto found = by_name_.find(name);
-    return found != by_name_.end() && claim != wire::kNoClaim && found->second.claim == claim ? &found->second
-                                                                                              : nullptr;
+    const Invitation* invitation = standing(name);
+    return invitation && invitation->claim == claim ? invitation : nullptr;
   }
   /// Whether that binding will be used or deleted by way of an invitation.
   bool covers(std::string_view name, std::uint64_t binding_revision) const {

@@ -30,6 +30,12 @@ Result<std::string> cluster_name(const Account& account, const wire::Open& open)
   return account.session_name(open.name);
 }
 
+/// Whether an Open of a name that its log does not know is the first of the two steps that create a session.
+bool needs_invitation(const wire::Open& open, NameResolver::Binding binding) {
+  return open.role == wire::Role::subscriber && open.claim != wire::kNoClaim && !open.erase && !open.resuming &&
+         !binding.predates_loss;
+}
+
 }  // namespace
 
 wire::Open NameResolver::Request::open() const {
@@ -253,6 +259,7 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
   const bool has_log_moved = answer.swapped && request.epoch != placements_.of(log).epoch;
   if (is_overtaken || has_log_moved) return redirect(key, log);
   if (answer.swapped) return on_bound_here(key, open, log, binding);
+  if (needs_invitation(open, binding) && share_invitation(key, open.name, log)) return;
   rewrite_binding(request, log, answer.value, binding.predates_loss);
 }
 
@@ -287,9 +294,7 @@ void NameResolver::rewrite_binding(Request request, LogId log, const Directory::
 }
 
 void NameResolver::on_bound_here(ChannelKey key, const wire::Open& open, LogId log, Binding binding) {
-  if (open.role == wire::Role::publisher) return open_new_name(key, open, log, binding);
-  if (open.claim == wire::kNoClaim || open.erase || open.resuming || binding.predates_loss)
-    return open_new_name(key, open, log, binding);
+  if (!needs_invitation(open, binding)) return open_new_name(key, open, log, binding);
   if (const Error error = limits_.check_new_name(connections_.account_of(key.connection), open.role, log);
       error.code != Code::ok)
     return refuse(key, error);
@@ -297,6 +302,13 @@ void NameResolver::on_bound_here(ChannelKey key, const wire::Open& open, LogId l
   invitations_.add(open.name, {claim, log, placements_.of(log).epoch, binding.revision,
                                context_.clock.now + Invitations::kLifetime});
   wire::write(network_.output(key.connection), wire::Redirect{key.channel, log, {}, claim});
+}
+
+bool NameResolver::share_invitation(ChannelKey key, std::string_view name, LogId log) {
+  const Invitations::Invitation* standing = invitations_.standing(name);
+  if (!standing || standing->log != log || standing->epoch != placements_.of(log).epoch) return false;
+  wire::write(network_.output(key.connection), wire::Redirect{key.channel, log, {}, standing->claim});
+  return true;
 }
 
 bool NameResolver::accept_invitation(ChannelKey key, const wire::Open& open) {

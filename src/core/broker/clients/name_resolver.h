@@ -98,6 +98,8 @@ class NameResolver {
   void on_binding(const Request& request, const Directory::Answer& answer);
   void rewrite_binding(Request request, LogId log, const Directory::Value& value, bool predates_loss);
   void on_bound_here(ChannelKey key, const wire::Open& open, LogId log, Binding binding);
+  /// Returns false, and does nothing, unless the name has an invitation to that log which could still be accepted.
+  bool share_invitation(ChannelKey key, std::string_view name, LogId log);
   /// Returns false, and does nothing, unless the Open quotes an invitation that still stands.
   bool accept_invitation(ChannelKey key, const wire::Open& open);
   void open_new_name(ChannelKey key, const wire::Open& open, LogId log, Binding binding);

@@ -270,6 +270,44 @@ TEST_F(NameResolverTest, AnInvitationDoesNotOutlastALaterWriteOfItsBinding) {
   EXPECT_TRUE(logs.opened.empty());
 }
 
+/// If each rival withdrew the invitation of the one before, none of them might ever come back in time.
+TEST_F(NameResolverTest, RivalsForANewNameLeaveItsInvitationStanding) {
+  open(client, {.name = "s", .claim = wire::kUnclaimed});
+  for (int rival = 0; rival < 4; ++rival) open(connect(acme), {.name = "s", .claim = wire::kUnclaimed});
+  open(client, invited_open());
+  ASSERT_EQ(logs.opened.size(), 1u);
+  EXPECT_EQ(logs.opened[0].binding.revision, binding_of("acme/s").revision);
+  EXPECT_EQ(directory.revision, 1u);
+}
+
+TEST_F(NameResolverTest, RivalsForANameWithALeftoverBindingWriteItOnce) {
+  bind("acme/s", kOwnGroup);
+  for (int rival = 0; rival < 4; ++rival) open(connect(acme), {.name = "s", .claim = wire::kUnclaimed});
+  open(client, {.name = "s", .claim = wire::kUnclaimed});
+  open(client, invited_open());
+  EXPECT_EQ(logs.opened.size(), 1u);
+  EXPECT_EQ(directory.revision, 2u);
+}
+
+TEST_F(NameResolverTest, ASharedInvitationIsGoodOnlyOnce) {
+  open(client, {.name = "s", .claim = wire::kUnclaimed});
+  const wire::Open late = invited_open();
+  open(client, {.name = "s", .claim = wire::kUnclaimed});
+  open(client, invited_open());
+  for (auto& [log, names] : logs.names) names.clear();  // The session is deleted.
+  open(client, late);
+  directory.answer();
+  EXPECT_EQ(logs.opened.size(), 1u);
+}
+
+TEST_F(NameResolverTest, AnInvitationOfAnEarlierEpochIsNotShared) {
+  open(client, {.name = "s", .claim = wire::kUnclaimed});
+  placements.learn(invited_open().log, {.revision = 9, .epoch = 9});
+  open(client, {.name = "s", .claim = wire::kUnclaimed});
+  open(client, invited_open());
+  EXPECT_EQ(logs.opened.size(), 1u);
+}
+
 TEST_F(NameResolverTest, ABindingThatWasWrittenAgainBeforeItsAnswerCameIsNotUsed) {
   open(client, {.name = "s"});
   open(connect(acme), {.name = "s", .erase = true});
