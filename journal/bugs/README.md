@@ -236,6 +236,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [revoke-exits-0-though-a-broker-never-heard](revoke-exits-0-though-a-broker-never-heard.md) | Fixed | `test_a_refusal_does_not_confirm_a_revocation` in `client_commands_test.py`. | A change to the caller's own tenant asks every broker twice, which adds up to 5 s if one does not answer. |
 | [revoke-skips-a-broker-that-has-just-joined](revoke-skips-a-broker-that-has-just-joined.md) | Fixed | `test_the_brokers_that_must_confirm_are_read_from_etcd_after_the_change` in `tests/end_to_end/client_commands_test.py`. | The command exits 1 if etcd fails just after the change. |
 | [revoke-takes-a-renamed-host-for-a-former-machine](revoke-takes-a-renamed-host-for-a-former-machine.md) | Fixed | `test_a_machine_whose_address_is_only_written_differently_is_no_former_machine` in `tests/end_to_end/client_commands_test.py`. | Each of `former_machines` has a new field, `present_peer`. |
+| [revoking-one-credential-cannot-be-repeated](revoking-one-credential-cannot-be-repeated.md) | Fixed | `test_the_command_that_revokes_one_credential_may_be_given_again` in `tests/end_to_end/orders_test.py`. | The record has a new optional field, `revoked_ids`, of up to 640 bytes. |
 | [revoking-the-credential-in-use-is-not-confirmed](revoking-the-credential-in-use-is-not-confirmed.md) | Fixed | `test_revoking_the_credential_in_use_waits_for_the_disks` in `tests/end_to_end/slow_disk_test.py`. | Such a change makes two more writes to etcd, and the tenant `weir-temporary` stays in `weir tenant list`. |
 | [rival-processes-never-create-a-new-session](rival-processes-never-create-a-new-session.md) | Fixed | `NameResolverTest.RivalsForANewName...` and `.RivalsForANameWithALeftoverBinding...`. | None. |
 | [rivals-junk-ends-an-absent-session](rivals-junk-ends-an-absent-session.md) | Fixed by default; partly with `end-sessions` | `SmallDisks.EndNoSessionByDefault`, `Retention.SparesAnAbsentSessionThatIsOwed...`, `Retention.SparesASessionThatComesBackSlowly...` and `RetentionTest.ASessionIsNotEndedForAFlood...`. | All tenants' publishes are refused, and not only the rival's. |

@@ -72,6 +72,14 @@ class Orders(SecureTest):
                 self.assertNotIn(b"error", ask(checked=True))
         self.assertEqual(self.tenants()["acme"]["credentials"], [])
 
+    def test_the_command_that_revokes_one_credential_may_be_given_again(self):
+        self.tenant("add", "acme")
+        revoked = json.loads(self.tenant("issue", "acme", "--json"))["id"]
+        for _ in range(2):
+            self.assertIn("in force at every broker", self.tenant("revoke", "acme", revoked))
+        self.assertEqual(len(self.tenants()["acme"]["credentials"]), 1)
+        self.assert_refused(weir("tenant", "revoke", "acme", "00000000", "--server", self.server), "no credential 00000000")
+
 
 if __name__ == "__main__":
     unittest.main()

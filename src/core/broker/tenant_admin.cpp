@@ -9,7 +9,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr std::size_t kMostCredentials = 16, kIdLetters = 8;
+constexpr std::size_t kMostCredentials = 16, kMostRevokedIds = 64, kIdLetters = 8;
 constexpr std::int64_t kLargestQuota = 1'000'000'000;
 
 const Error kUnreachable{Code::unavailable, "etcd did not answer"};
@@ -103,12 +103,19 @@ Error add(Tenant& tenant, const json::object& request) {
   return add_credential(tenant, text(request, "hash"));
 }
 
+/// A revocation may be repeated until every broker has confirmed it, but a mistyped id must not pass for that.
 /// With "checked", the sender has seen a dry run succeed, so a credential that is missing has been revoked since.
 Error revoke(Tenant& tenant, const json::object& request) {
   const std::string id = text(request, "id");
   if (!id.empty() && id.size() != kIdLetters) return invalid("a credential's id has 8 digits");
-  const auto revoked = std::erase_if(tenant.hashes, [&](const std::string& hash) { return hash.starts_with(id); });
-  return revoked || id.empty() || request.contains("checked") ? Error{} : invalid("the tenant has no credential " + id);
+  const auto is_meant = [&](const std::string& hash) { return hash.starts_with(id); };
+  std::vector<std::string>& revoked = tenant.revoked_ids;
+  for (const std::string& hash : tenant.hashes)
+    if (is_meant(hash)) revoked.push_back(hash.substr(0, kIdLetters));
+  std::erase_if(tenant.hashes, is_meant);
+  while (revoked.size() > kMostRevokedIds) revoked.erase(revoked.begin());
+  if (id.empty() || std::ranges::count(revoked, id) || request.contains("checked")) return {};
+  return invalid("the tenant has no credential " + id);
 }
 
 Error apply(Tenant& tenant, const json::object& request) {

@@ -54,13 +54,14 @@ inline constexpr Quotas kDefaultQuotas{.most = {.connections = 1000,
 
 /// What the directory holds about a tenant.
 struct Tenant {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
   std::vector<std::string> hashes;  ///< Of its credentials, oldest first. None once it is revoked.
   std::string pseudonym_key;        ///< Never changes, since event IDs depend on it.
   Rights rights;
   Quotas quotas;
   std::string entitlement;                ///< A selector. If it is empty, the tenant may see every event.
   std::uint64_t entitlement_version = 0;  ///< Rises whenever that changes.
+  std::vector<std::string> revoked_ids;   ///< Of the credentials that were revoked last, oldest first.
 };
 
 }  // namespace weir
