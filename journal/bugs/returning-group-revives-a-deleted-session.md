@@ -13,13 +13,17 @@ removed only after the tombstone is written. The primary reads the tombstone aft
 **Test.** `EtcdLossWithoutALog.ASessionThatWasMadeAgainAndDeletedIsNotRevived`. `EtcdLoss.ASessionThatWasMadeAfterADeletionOutlivesTheNextRebuild` and
 `TombstoneWriterTest.*` check that no later session is harmed.
 
-**Cost.** Nothing until etcd is first rebuilt. After that, deleting a session that is not temporary makes one more read and one more write, which count
+**Cost.** Nothing until etcd is first rebuilt. After that, deleting a session that is not temporary makes one more read and one more write, which do not count
 as the tenant's lookups. The deletion's answer does not wait for them. The check of a group's names makes two reads for each older session instead of one. There are
 new keys under `sessions-deleted/`, 64 for a tenant, of at most 11 kB each. A broker from an earlier build neither writes nor reads them.
 
 **What remains.** A deletion of a name that has not been made again finds nothing, and says that nothing was deleted. That session returns with its group
 (`EtcdLossWithoutALog.ItsSessionCannotYetBeDeletedWhileItIsAway`, which is expected to fail). Such a request has seen no session, so a late copy of it
 could not be kept from deleting a later one. A tombstone is also forgotten after about 4,000 later deletions by its tenant, or if etcd is emptied again.
+
+**What failed.** At first tombstones were charged to the tenant's quota of lookups. With a low quota, deleting hundreds of sessions then held up or refused
+its new ones for over a minute, as an independent tester found (`TombstoneWriterTest.TombstonesDoNotUseUpTheTenantsLookups`). They are now free, like the
+deletion of a binding. Each follows a binding that was charged, so the quota still bounds them.
 
 **What was rejected.** Keeping the bindings of deleted sessions would need no new format, but etcd would grow without limit.
 

@@ -40,9 +40,13 @@ void DirectoryLimiter::submit(Account* account, Operation operation) {
 
 void DirectoryLimiter::erase(Account* account, std::string key, Directory::Revision revision) {
   WEIR_CHECK(revision != 0);
+  submit_cleanup(account, {.key = std::move(key), .expected = revision});
+}
+
+void DirectoryLimiter::submit_cleanup(Account* account, Operation operation) {
   Queue& queue = queue_of(account);
   const bool is_first = queue.empty();
-  queue.erasures.push_back({.key = std::move(key), .expected = revision});
+  queue.cleanups.push_back(std::move(operation));
   ++waiting_;
   if (!is_first || !send_next(queue)) join_rotation(queue);
 }
@@ -88,9 +92,9 @@ void DirectoryLimiter::fail_abandoned_and_overdue(Queue& queue, bool directory_h
 
 bool DirectoryLimiter::send_next(Queue& queue) {
   if (!has_slot(queue)) return false;
-  if (!queue.erasures.empty()) {
-    send(queue, std::move(queue.erasures.front()));
-    queue.erasures.pop_front();
+  if (!queue.cleanups.empty()) {
+    send(queue, std::move(queue.cleanups.front()));
+    queue.cleanups.pop_front();
     return true;
   }
   if (queue.requests.empty() || next_request_at(queue) > now_) return false;

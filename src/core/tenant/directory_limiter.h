@@ -49,8 +49,10 @@ class DirectoryLimiter {
   /// Whether the tenant may ask for more, and if not, why.
   Error check_backlog(Account* account) const;
   void submit(Account* account, Operation operation);
-  /// Deletes a key of the tenant's if it still has that revision. This is free and goes ahead of the tenant's other
-  /// operations, so that a tenant cannot write keys faster than they are deleted.
+  /// For an operation that cleans up after one which was charged. It is free and goes ahead of the tenant's other
+  /// operations, so that a tenant cannot write keys faster than they are deleted. It is always wanted.
+  void submit_cleanup(Account* account, Operation operation);
+  /// The cleanup that deletes a key of the tenant's, if it still has that revision.
   void erase(Account* account, std::string key, Directory::Revision revision);
 
   /// See Directory::set_unreadable().
@@ -71,12 +73,12 @@ class DirectoryLimiter {
   };
   struct Queue {
     Account* account = nullptr;
-    std::deque<Operation> erasures;
+    std::deque<Operation> cleanups;
     std::deque<Waiting> requests;
     std::size_t in_flight = 0;
     bool is_in_rotation = false;
 
-    bool empty() const { return erasures.empty() && requests.empty(); }
+    bool empty() const { return cleanups.empty() && requests.empty(); }
   };
 
   Queue& queue_of(Account* account);

@@ -17,9 +17,8 @@ void TombstoneWriter::replace_binding(const std::string& name, Directory::Revisi
 
 void TombstoneWriter::submit(const std::string& key, DirectoryLimiter::Operation operation, std::size_t written) {
   operation.key = key;
-  operation.is_wanted = [] { return true; };
   operation.done = [this, key, written](const Directory::Answer& answer) { on_answer(key, answer, written); };
-  directory_.submit(context_.tenants.accounts.owner_of(waiting_.at(key).front().name), std::move(operation));
+  directory_.submit_cleanup(context_.tenants.accounts.owner_of(waiting_.at(key).front().name), std::move(operation));
 }
 
 void TombstoneWriter::on_answer(const std::string& key, const Directory::Answer& answer, std::size_t written) {

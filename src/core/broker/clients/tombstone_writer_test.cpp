@@ -35,6 +35,20 @@ TEST_F(TombstoneWriterTest, EachNameHasABindingOrATombstoneThoughBrokersCompete)
   for (const auto& [name, binding] : bindings) EXPECT_FALSE(is_bound(name)) << name;
 }
 
+TEST_F(TombstoneWriterTest, TombstonesDoNotUseUpTheTenantsLookups) {
+  acme.tenant.quotas.lookups_per_second = 1;
+  for (int number = 0; number < 200; ++number) {
+    const std::string name = "acme/" + std::to_string(number);
+    writer.replace_binding(name, bind(name));
+  }
+  bool is_answered = false;
+  limiter.submit(&acme,
+                 {.key = "new", .is_wanted = [] { return true; }, .done = [&](const auto&) { is_answered = true; }});
+  for (; !directory.answers.empty(); limiter.work()) directory.answer_at(0);
+  EXPECT_TRUE(is_answered);
+  EXPECT_EQ(limiter.waiting(), 0u);
+}
+
 TEST_F(TombstoneWriterTest, TheBindingStaysIfTheDirectoryFails) {
   const Directory::Revision binding = bind("acme/s");
   directory.is_reachable = false;
