@@ -351,6 +351,33 @@ TEST_F(FileDiskTest, HalfOfTheReserveIsNeverHeld) {
   });
 }
 
+TEST_F(FileDiskTest, HoldingSpaceDoesNotUseUpTheBallastIfThereIsNoReserve) {
+  on_a_small_disk([this] {
+    SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 1 << 20, 0);
+    ASSERT_EQ(writer.do_housekeeping(Instant::clock::now()), 24 << 20);
+    writer.hold_space(100 << 20);
+    RecentPages pages(0);
+    pages.append(1, "small");
+    ASSERT_TRUE(writer.write(pages.take_writes().at(0), /*is_busy=*/false));
+    EXPECT_LE(writer.free_bytes(), 20 << 20);
+  });
+}
+
+TEST_F(FileDiskTest, SpaceThatAFileSystemOnlyClaimsToAllocateIsNotCountedTwice) {
+  on_a_small_disk([this] {
+    sock_filter succeed_idly[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                                  BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_fallocate, 0, 1),
+                                  BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO),
+                                  BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+    const sock_fprog program{std::size(succeed_idly), succeed_idly};
+    ASSERT_EQ(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), 0);
+    ASSERT_EQ(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program), 0);
+    SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 1 << 20, 4 << 20);
+    writer.hold_space(8 << 20);
+    EXPECT_EQ(writer.free_bytes(), 24 << 20);
+  });
+}
+
 TEST_F(FileDiskTest, SpareFilesGoWhenNothingIsLeftBesideTheReserveAndTheRoomForSnapshots) {
   on_a_small_disk([this] {
     SegmentWriter writer(std::move(*os::lock_folder(folder.path())), 1 << 20, 4 << 20);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -23,7 +24,7 @@ class HeldSpace {
       unlinkat(folder, kName, 0);
       if (!file_) return;
     }
-    if (fallocate(*file_, 0, bytes_, bytes) == 0)
+    if (fallocate(*file_, 0, bytes_, bytes) == 0 && takes_up(bytes_ + bytes))
       bytes_ += bytes;
     else
       cut_to(bytes_);  // A part may have been allocated.
@@ -36,6 +37,12 @@ class HeldSpace {
 
  private:
   static constexpr const char* kName = "held";
+
+  /// ZFS says that it has allocated the space, but only makes the file longer.
+  bool takes_up(std::uint64_t bytes) const {
+    struct stat status {};
+    return fstat(*file_, &status) == 0 && static_cast<std::uint64_t>(status.st_blocks) * S_BLKSIZE >= bytes;
+  }
 
   void cut_to(std::uint64_t bytes) {
     bytes_ = ftruncate(*file_, bytes) == 0 ? bytes : 0;

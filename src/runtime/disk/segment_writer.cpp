@@ -144,7 +144,8 @@ void SegmentWriter::hold_space(std::uint64_t bytes) {
 void SegmentWriter::use_held_space_for(std::uint64_t bytes) {
   if (held_.bytes() == 0) return;
   const std::uint64_t free = bytes_free_to_all();
-  if (free < kLeastAllocation) free_spare_space();  // Without the held space, the disk would have run out.
+  // Without the held space, the disk would have run out. Holding alone leaves half of the reserve, however small.
+  if (free < std::min(kLeastAllocation, reserve_bytes_ / 4)) free_spare_space();
   if (free < bytes + reserve_bytes_ / 2) held_.give_back(bytes);
 }
 
