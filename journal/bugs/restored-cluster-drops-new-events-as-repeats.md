@@ -7,15 +7,19 @@ that others had had in between. A subscriber that had been running all along dro
 placement, which went back too. The start after the backup and the start after the restore thus had the same number.
 
 **Fix.** A session's record says in which start of its log it was last opened. The client is told that once it is saved, and quotes it when it resumes. If it
-quotes a later start than the record has, and the placement has not counted past that one, then both have gone back. The session ends with `data_lost`.
-If only the disks or only etcd went back, the IDs jump as they should, and the session goes on.
+quotes a later start than the record has, then both copies of the log have gone back, and the session ends with `data_lost`.
 
 **Test.** `AColdBackup.*`. The tester's script now shows a subscriber that is told, but still calls the run a defect because of the IDs.
 
 **Cost.** `Open`, `Opened` and the note `SessionOpened` each have one more optional field. Clients of earlier builds do not quote it, and are not told.
+To restore both holders of a session group from a cold backup ends its running sessions, even if nothing was published in between or etcd stayed as it was.
+
+**What failed.** At first a session was spared if the placement had counted past the start that it quoted, which seemed to show that etcd had not gone back. A tester
+of the fix restarted the restored cluster once more before the subscriber returned, and it dropped events in silence again.
 
 **Still open.** The IDs themselves are used again (`AColdBackup.StillHasIdsUsedAgain`, which is expected to fail). Nothing on any disk tells the two starts apart, and a
 random jump would be too low half of the time. Only the time of day could order them. That was not tried, since an ID has no bits left for it.
 A running session is also not told if only its stream, and not its own group, had gone on from its disks between the backup and the restore.
+Nor is it if an earlier build made the backup. A record without the field proves nothing, since an earlier build's snapshot drops it during an upgrade too.
 
 **Found by** an independent tester of the operator's tools.

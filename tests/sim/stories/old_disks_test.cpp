@@ -297,10 +297,10 @@ TEST_F(AColdBackup, DoesSoTooIfEtcdIsEmptied) {
   EXPECT_EQ(ending_of(sub), Code::data_lost);
 }
 
-TEST_F(AColdBackup, SparesASessionIfEtcdHasGoneOnCounting) {
+TEST_F(AColdBackup, DoesSoTooIfThePlacementHasCountedFurther) {
   Subscriber& sub = reader_of_a_later_event();
   put_back([] {});
-  until_received(sub, publish_once());
+  EXPECT_EQ(ending_of(sub), Code::data_lost);
 }
 
 TEST_F(AColdBackup, SparesASessionIfOnlyEtcdIsRestored) {

@@ -6,13 +6,11 @@ namespace weir {
 
 namespace {
 
-std::uint64_t present_start_of(const SessionGroup& group) { return group.log().placement().recovery_count + 1ull; }
-
-/// Whether the log has forgotten a start in which this process opened the session, and etcd has not counted past that
-/// start either. All was then restored from one backup, so publishers are given IDs that they have had before. The
-/// process would drop their events as repeats.
-bool has_cluster_gone_back(const SessionGroup& group, const SessionTable::Session& record, const wire::Open& open) {
-  return record.log_start != 0 && open.log_start > record.log_start && open.log_start >= present_start_of(group);
+/// Whether the log has forgotten a start in which this process opened the session, and so has been restored from a
+/// backup. If etcd was too, publishers are given IDs that they have had before, and the process would drop their events
+/// as repeats. The placement cannot rule that out, since it counts on at each restart.
+bool has_forgotten_a_start(const SessionTable::Session& record, const wire::Open& open) {
+  return record.log_start != 0 && open.log_start > record.log_start;
 }
 
 }  // namespace
@@ -51,7 +49,8 @@ void SessionOpener::open(LogId log, ChannelKey channel_key, const wire::Open& op
   if (record) crash_guard_.on_load_begun(session, group.session_table().at(number));
   const std::uint64_t entitlement = session.account ? session.account->tenant.entitlement_version : 0;
   const NameHolder next = (record ? record->holder() : NameHolder{}).after(open, random_);
-  const std::uint64_t log_start = std::max(present_start_of(group), record ? record->log_start : 0);
+  const std::uint64_t log_start =
+      std::max<std::uint64_t>(group.log().placement().recovery_count + 1, record ? record->log_start : 0);
   group.write(SessionTable::SessionOpened{number, open.name, open.instance, binding.revision, entitlement,
                                           next.stored_claim, next.rank, log_start});
   if (!record && binding.predates_loss) {
@@ -98,8 +97,7 @@ bool SessionOpener::may_open(Session& session, const SessionTable::Session& reco
   const NameHolder holder = record.holder();
   if (!holder.has_forgotten(open) && !check_claim(session, record, open)) return false;
   // Both copies have gone back to before an Open or a change that this process saw acknowledged.
-  const bool has_seen_more =
-      open.answered > record.outcomes.taken || has_cluster_gone_back(*session.group, record, open);
+  const bool has_seen_more = open.answered > record.outcomes.taken || has_forgotten_a_start(record, open);
   if (holder.has_forgotten(open) || (holder.is_unbroken_for(open) && has_seen_more)) {
     SessionGroup& group = *session.group;
     sessions_.end_permanently(group, record, Code::data_lost);
