@@ -123,7 +123,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [forgotten-epoch-is-used-again](forgotten-epoch-is-used-again.md) | Fixed | `PowerCut.LeavesNoEntriesThatPassForThoseOfALaterEpoch`. | Epochs are no longer consecutive across a rebuild. |
 | [forked-etcd-member-forks-the-others](forked-etcd-member-forks-the-others.md) | Partly fixed | `LogComparison.*`, `test_it_shows_that_it_has_data...`, `test_it_makes_no_majority_with_it`, and the two `test_it_makes_no_majority_with_a_sound_member...` in `tests/end_to_end/etcd_fork_test.py`. | Members that start together take a few more rounds of questions. |
 | [former-holder-drops-a-copy-with-no-head](former-holder-drops-a-copy-with-no-head.md) | Fixed | `DamagedDisk.AFormerHolderWhoseCopyLeadsToNoHeadStillSuppliesItsEntries`. | After a restart, what is left of a discarded copy keeps its room until the primary has answered. |
-| [former-holder-withholds-a-completed-recovery](former-holder-withholds-a-completed-recovery.md) | Fixed | `ARecordedRecovery.*`. | The placement has two new optional fields, `recovery_mark` and `holders_of_mark`. |
+| [former-holder-withholds-a-completed-recovery](former-holder-withholds-a-completed-recovery.md) | Partly fixed | `ARecordedRecovery.IsSuppliedByItsFormerBackup`. | The mark of a recovery without `--empty` may skip more than 1,000 epochs, for example if it follows another attempt. |
 | [founding-broker-admits-a-revoked-credential](founding-broker-admits-a-revoked-credential.md) | Fixed | `StartedWithoutEtcd.AnEmptyDiskDoesNotBringBackTheFirstCredentialWhileBrokersWithDataAnswer`. | An operator who does mean to found a new cluster without such a broker must stop it, and restart those that met it. |
 | [founding-stalls-beside-a-frozen-member](founding-stalls-beside-a-frozen-member.md) | Fixed | `EtcdApi.AMemberThatClosedAnIdleConnectionStillAnswers`. | A member that refuses connections is called twice. |
 | [freed-memory-outgrows-the-container](freed-memory-outgrows-the-container.md) | Fixed | `Heap.KeepsNoMoreSpareThanItsLimitHoweverSmallThePieces` and `Heap.CountsSpareMemoryThatItCannotGiveBack`. | A broker at its limit of spare memory makes a system call for each range that it frees, and takes page faults to use it again. |

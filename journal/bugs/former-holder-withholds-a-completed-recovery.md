@@ -9,14 +9,18 @@ backup could not get past the first.
 
 **Fix.** That rule now holds only for an entry whose count is zero, or which skips exactly 1,000 epochs (`LocalLog::ends_with_recovery`).
 
-A backup that stopped after a recovery was recorded, and before the primary's first entry reached it, ends with the mark itself, and withheld its placeholders in the same
-way. It cannot go by the mark's offset alone, since an abandoned recovery's mark may have the same one. So the placement now has the mark, and the brokers that were made
-holders while the log ended with it. Those had taken that recovery's copy in the place of their own, so their mark is the recorded one.
+**Still open.** A backup that stops after a recovery is recorded, and before the primary's first entry reaches it, ends with the mark itself. It withholds its placeholders
+in the same way, until the primary returns or an operator orders `--empty` again. It cannot go by the mark's offset, since an abandoned recovery's mark may have the
+same one. To serve the placeholders in both cases would bring back the earlier bug, which lost events. A fix needs an identity for each recovery, in the mark and in
+the placement.
 
-**Test.** `ARecordedRecovery.*`. `OnlyFormerHolders.DoNotBringAnAbandonedPlaceholderIntoARecordedRecovery` shows that another broker's mark does not count.
+**Test.** `ARecordedRecovery.IsSuppliedByItsFormerBackup`. `ARecordedRecovery.IsNotYetSuppliedByABackupThatGotNothingAfterIt` is expected to fail.
 
-**Cost.** The placement has two new optional fields, `recovery_mark` and `holders_of_mark`. An earlier build drops them when it changes the placement, and the backup then
-withholds its placeholders as before. The mark of a recovery without `--empty` may skip more than 1,000 epochs, for example if it follows another attempt. If it is abandoned too, its broker knows
+**Cost.** The mark of a recovery without `--empty` may skip more than 1,000 epochs, for example if it follows another attempt. If it is abandoned too, its broker knows
 that only until another recovery is recorded. No test has shown this case.
+
+**What failed.** The placement was made to name the recovery's mark, and the brokers that held it. Such a backup then served its placeholders. But that list names brokers and
+not disks. A tester of the fix brought one of them back with an old disk, whose abandoned mark had the same offset, and the stream lost ten events that it had had.
+That is worse than waiting for a second order, so the fix was undone. The mark itself would have to carry the identity.
 
 **Found by** an independent tester of the fix for an abandoned placeholder, by reading, and then shown with real processes.

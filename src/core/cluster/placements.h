@@ -13,7 +13,7 @@ namespace weir {
 
 /// The directory's record of which brokers hold a log.
 struct Placement {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13};
   Directory::Revision revision = 0;  ///< Zero: the log has never been placed, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;
@@ -32,10 +32,6 @@ struct Placement {
   /// them gave to a reader was acknowledged. Zero if that is not known even of the latest.
   Epoch commits_saved_since = 0;
   std::uint32_t recovery_count = 0;  ///< How many epochs have begun as `recovered_in` did.
-  /// The mark of the latest forced recovery that kept a stream's history, and the brokers that were made holders while
-  /// the log ended with it. On any other broker, a mark with the same offset may be that of an abandoned recovery.
-  Offset recovery_mark = 0;
-  std::vector<BrokerId> holders_of_mark = {};
 
   bool names(BrokerId broker) const { return broker == primary || broker == backup; }
   BrokerId partner_of(BrokerId broker) const { return broker == primary ? backup : primary; }

@@ -20,13 +20,6 @@ Epoch first_unused_epoch(const Placement& present, const KnownWrite& known) {
   const std::uint64_t rebuilds = known.generation - std::min(known.generation, present.revision >> kStoreRevisionBits);
   return present.epoch + std::min(1 + kSkippedByRebuild * rebuilds, kEpochsSkippedByForce / 2);
 }
-
-/// Records that both holders in `next` have the mark of the recovery which it puts into effect.
-void record_mark(Placement& next, Offset mark) {
-  if (std::exchange(next.recovery_mark, mark) != mark) next.holders_of_mark.clear();
-  for (const BrokerId holder : {next.primary, next.backup})
-    if (std::ranges::count(next.holders_of_mark, holder) == 0) next.holders_of_mark.push_back(holder);
-}
 }  // namespace
 
 Replica::Replica(LogServices& services, LogId id, std::unique_ptr<LocalLog> found,
@@ -314,7 +307,6 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
   // An earlier process may have started the state afresh on an operator's order, and died before it could say so.
   const bool was_reset = epoch_of(local_log().head()) >= placement_.epoch + kEpochsSkippedByForce;
   next.reset_count = std::max(forced_reset_count().value_or(0), placement_.reset_count + was_reset);
-  if (local_log().ends_with_recovery() && !local_log().is_bare_restart()) record_mark(next, local_log().head());
   if (may_refound_a_lost_group()) next.reset_count = std::max(next.reset_count, 1u);
   if (forced_reset_count() || (placement_.revision != 0 && !is_same_process_)) {
     next.recovered_in = next.epoch;

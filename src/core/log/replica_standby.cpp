@@ -327,8 +327,6 @@ bool Replica::has_unrecorded_restart() const {
   const bool is_holder = placement_.names(context_.cluster.self);
   if (is_holder && (is_trusted() || count_of(head) != 0)) return false;
   if (placement_.revision == 0 || local_log().furthest() != head) return false;
-  if (head == placement_.recovery_mark && std::ranges::count(placement_.holders_of_mark, context_.cluster.self) > 0)
-    return false;
   // Another recovery may have been recorded since, and then the placement's epoch does not tell ours from that one.
   if (!is_holder && local_log().ends_with_recovery()) return true;
   // Earlier builds began a recovery from nothing in the very next epoch.

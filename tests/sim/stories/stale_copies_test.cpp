@@ -6,6 +6,7 @@
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -535,8 +536,8 @@ TEST_F(AStrayPlaceholder, DoesNotJoinARecoveryOnItsOwnBroker) { recover_on(backu
 /// lost before the new backup has the history, which is then only on the former backup.
 class ARecordedRecovery : public OnlyFormerHolders {
  protected:
-  /// The first backup stops `delay` after the recovery has been recorded.
-  void leave_the_history_on_a_former_backup(Duration delay) {
+  /// Returns the new backup. The first one stops `delay` after the recovery has been recorded.
+  Machine& leave_the_history_on_a_former_backup(Duration delay) {
     Machine& leader = replacement();
     for (const StoredRecord& record : records_on(leader.drive()))
       if (record.log == LogId{0} && record.is_entry() && count_of(record.offset) == 6)
@@ -564,6 +565,7 @@ class ARecordedRecovery : public OnlyFormerHolders {
     pass(3s);
     release_all();
     pass(5s);
+    return next;
   }
   void until_notice_from(Machine& from, std::string_view notice) {
     bool has_come = false;
@@ -585,9 +587,11 @@ TEST_F(ARecordedRecovery, IsSuppliedByItsFormerBackup) {
   expect_the_events_before_the_damage();
 }
 
-TEST_F(ARecordedRecovery, IsSuppliedByABackupThatGotNothingAfterIt) {
-  leave_the_history_on_a_former_backup({});
-  ASSERT_TRUE(has_primary());
+/// This shows a known issue. A second recovery ends the wait.
+TEST_F(ARecordedRecovery, IsNotYetSuppliedByABackupThatGotNothingAfterIt) {
+  Machine& next = leave_the_history_on_a_former_backup({});
+  EXPECTED_TO_FAIL(EXPECT_TRUE(has_primary()));
+  if (!has_primary()) command(next, kStartAfresh);
   expect_the_events_before_the_damage();
 }
 
