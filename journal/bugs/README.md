@@ -135,7 +135,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [history-on-a-third-broker-is-never-fetched](history-on-a-third-broker-is-never-fetched.md) | Fixed | `FindingCopies.OnABrokerThatWasTheBackupOnlyForAWhile`, and the shortcut `ASK_ONLY_THE_FORMER_HOLDER` of `recovery.pml`. | A broker with a hole that neither of the two can fill links to all the others. |
 | [holder-without-etcd-loses-its-name](holder-without-etcd-loses-its-name.md) | Fixed | `Identity.AReplacedMachineThatBootsEmptyDoesNotDisplaceAHolderThatIsCutOffFromEtcd` and `TimeWithoutEtcdDoesNotCount...`; `APeerThatWasPausedDoesNotAnswer...` and `ABrokerMovesBackAlthoughEtcdLosesItsChallenge`; `AHolderThatIsPausedKeepsItsName...` and `AHolderThatRestartsSlowlyKeepsItsName...`. | Every broker dials a holder while it is challenged. |
 | [hung-etcd-member-stops-drains](hung-etcd-member-stops-drains.md) | Fixed | `EtcdStoreTest.AWatchLeavesAMemberThatNamesALeaderButAppliesNothing`. | A member that is more than a second behind is left, which makes the broker poll the witnesses once. |
-| [interrupted-recovery-replaces-an-intact-copy](interrupted-recovery-replaces-an-intact-copy.md) | Fixed | `AHoldersInterruptedRecovery.*`. | An interrupted `--empty` never goes on by itself, even if the other holder returns with an empty disk. |
+| [interrupted-recovery-replaces-an-intact-copy](interrupted-recovery-replaces-an-intact-copy.md) | Partly fixed | `AHoldersInterruptedRecovery.*`. | An interrupted `--empty` never goes on by itself, even if the other holder returns with an empty disk. |
 | [large-entitlement-is-compiled-for-free](large-entitlement-is-compiled-for-free.md) | Fixed | `ChangePipelineTest.ChangesThatTakeLongerThanEstimated...`, `ThreadWorkClock.RunsOnlyWhileItsThreadDoes`, `MergedSummary.AnAdditionThatWasPreparedFor...` and `AHeavyTenant.MustWaitOnceItsAdvertisementsHaveTakenItsShareOfTime`. | The steady clock is read about five times for each change, and the kernel is asked for processor time up to twice a millisecond. |
 | [large-events-outrun-a-small-reserve](large-events-outrun-a-small-reserve.md) | Fixed | `SmallDisks.HaveRoomForABurstOfLargeEventsOnTheBackup`, `JournalTest.SeesFreeSpaceShrinkWhileASnapshotIsWritten...` and `FileDiskTest.ASnapshotFitsInTheSpaceThatIsHeldForIt...`. | With a small reserve, a stream on a nearly full disk has fewer bytes on their way, and so is slower. |
 | [large-packets-lost-at-a-holder](large-packets-lost-at-a-holder.md) | Fixed | `LargePackets/WrongMtu.*`, for the primary and the backup and for each direction. | Each link within a site carries 1.8 kB a second more in each direction, which is 90 kB for a broker with 50 such links. |
@@ -173,6 +173,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [one-crash-ends-a-session](one-crash-ends-a-session.md) | Fixed | Every `SmallDisksThatEndSessions`, and `BackupWithoutHistoryThatEndsSessions`. | With `end-sessions`, publishes may be refused until the failed broker is back or retired. |
 | [one-crash-fills-every-disk](one-crash-fills-every-disk.md) | Fixed | `DisksFilledTo.*` (a crash, a partition and restarts at four levels) and `SmallDisks.MakeStatusSay...`. | While its history fits nowhere, a log has one complete copy, and waits if that broker fails too. |
 | [one-event-quarantines-a-rivals-session-for-ever](one-event-quarantines-a-rivals-session-for-ever.md) | Fixed | `DispatcherTest.OneFiltersSearchesOfALongStringAreSpreadOverTheTurnsOfAReplay` for the stall, and `tests/sim/stories/quarantine_test.cpp` for the withdrawal. | Nothing beyond that of the slices. |
+| [one-lost-disk-loses-a-log-after-a-takeover](one-lost-disk-loses-a-log-after-a-takeover.md) | Fixed | `AnUnannouncedTakeover.IsNotUndoneByTheFormerPrimary` and `.IsNotUndoneByALateAnswerOrByAnEarlierBuilds`. | A spare copy is discarded one round trip later. |
 | [one-lost-stream-discards-the-others-events](one-lost-stream-discards-the-others-events.md) | Fixed | `OneStreamIsLost.*` in `tests/sim/stories/operations_test.cpp`. | A session hears of the loss later: only when every stream is running again, and its client has read what is left. It is not sent what the lost stream took after its new start, since that would come after a gap of which it has not been told. |
 | [one-of-two-hosts-is-lost](one-of-two-hosts-is-lost.md) | No fix is possible | `SharedHosts.TwoHostsGetAWarningUntilThereIsAThird` and `Inventory.WarnsOfEveryHostThatCannotBeSpared`. | The promise that any one machine may be lost unaided now needs three. |
 | [opens-that-wait-for-etcd-again-are-not-charged](opens-that-wait-for-etcd-again-are-not-charged.md) | Fixed | `NameResolverTest.AnOpenThatWaitsForTheDirectoryASecondTimeStillCounts`, with an advertisement of legal size. | None. |
@@ -191,7 +192,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [pub-exits-0-when-its-input-fails](pub-exits-0-when-its-input-fails.md) | Fixed | The class `FailingInput` in `tests/end_to_end/client_commands_test.py`. | None. |
 | [publisher-made-again-reuses-its-ids](publisher-made-again-reuses-its-ids.md) | Fixed | `EtcdLossWithoutAStream.APublisherThatIsMadeAgain...`, `.NorIsOneWhoseFirstStream...` and `.ARebuildPrefersAPublishersLaterRecord`. | A publisher that is first opened after a rebuild has IDs of 15 digits or more, which take up to six more bytes in each event. |
 | [python-asyncio-reorders-publishes](python-asyncio-reorders-publishes.md) | Fixed | In `tests/end_to_end/python_client/cases.py`, `check_that_the_calls_of_tasks_take_effect_in_the_order_made`. | Calls that have had to queue take one turn of the loop each. |
-| [python-close-confirms-an-event-that-was-not-handled](python-close-confirms-an-event-that-was-not-handled.md) | Fixed | `check_that_close_confirms_the_last_event_unless_its_handling_failed` and `check_that_close_does_not_confirm_the_event_of_a_task_that_failed` among the Python cases. | An event that was handled may come again after `close()` without a handler, or if another thread or task ends the `with` block. |
+| [python-close-confirms-an-event-that-was-not-handled](python-close-confirms-an-event-that-was-not-handled.md) | Partly fixed | `check_that_close_confirms_the_last_event_unless_its_handling_failed` and `check_that_close_does_not_confirm_the_event_of_a_task_that_failed` among the Python cases. | An event that was handled may come again after `close()` without a handler, or if another thread or task ends the `with` block. |
 | [python-close-drops-unanswered-changes](python-close-drops-unanswered-changes.md) | Fixed | `check_that_close_tells_of_a_change_that_it_leaves_unanswered` among the Python cases. | A program that leaves a session early may now see that exception. |
 | [python-close-gives-up-at-a-refused-change](python-close-gives-up-at-a-refused-change.md) | Fixed | `check_that_close_makes_the_changes_behind_a_refused_one` in `tests/end_to_end/python_client/cases.py`. | None. |
 | [python-close-swallows-its-handlers-error](python-close-swallows-its-handlers-error.md) | Fixed | `check_that_close_does_not_take_its_handlers_error_for_success` among the Python cases. | None. |
@@ -221,7 +222,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [recover-order-gives-up-too-much](recover-order-gives-up-too-much.md) | Fixed | `AnUncheckedOrder.*` and `DamagedDisk.AnOperatorsOrderGivesUpNoEntryThatCanBeReadAgain`. | The order takes two seconds longer if a holder is out of reach. |
 | [recover-takes-an-abandoned-branch](recover-takes-an-abandoned-branch.md) | Fixed | `AnAbandonedEvent.*`, `TheStartOfAnEpoch.CostsNoOlderEvents...`, `OlderThanTheSnapshot.*`, `WholeEpochs.*`, `WhileEtcdDecidesOnAMove.*`, `NewerThanTheSnapshot.ABrokerThatHasNoRoom...` and `RoomRunsOutDuringARecovery.*`. | `Placement` has two more fields, which take about ten bytes, and six more for each earlier epoch that a session still needs. |
 | [refusals-fill-the-reserve](refusals-fill-the-reserve.md) | Fixed | `SmallDisks.HoldPublishersBack...`, `SmallDisks.HoldNewFiltersBack...`, `SmallDisks....HeldBack` and `SmallDisks.FreeWhatSessionsWrite...`. | Beyond the budget a publisher waits, and is not told `disk_full`. |
-| [refused-changes-pin-memory-and-shed-a-rival](refused-changes-pin-memory-and-shed-a-rival.md) | Fixed | `ChangePipelineTest.RefusalsDoNotPileUpInARecordWhetherOrNotTheClientConfirms`, and `ARecordKeepsEveryRefusalThatMayBeUnheardAndFewOthers`, whose client confirms just enough to have all 4,096 selectors refused. | A long run of refused changes takes one round trip to the client for each 16 KiB of refusals. |
+| [refused-changes-pin-memory-and-shed-a-rival](refused-changes-pin-memory-and-shed-a-rival.md) | Fixed, but for a delay | `ChangePipelineTest.RefusalsDoNotPileUpInARecordWhetherOrNotTheClientConfirms`, and `ARecordKeepsEveryRefusalThatMayBeUnheardAndFewOthers`, whose client confirms just enough to have all 4,096 selectors refused. | A long run of refused changes takes one round trip to the client for each 16 KiB of refusals. |
 | [refused-hedge-ends-a-healthy-channel](refused-hedge-ends-a-healthy-channel.md) | Fixed | `Finding.KeepsAnOpenChannelThoughAnotherBrokerRefusesTheConnection`. | None. |
 | [refused-invitation-stalls-failover](refused-invitation-stalls-failover.md) | Fixed | `Learner.IsPassedOver...`, `Learner.IsTriedAgainIfThereIsNoOther` and `ForcedRecovery.IsRefusedOnAFormerHolder`. | Each broker that declines adds about 0.7 s to a failover. |
 | [refused-sessions-use-up-the-reserve](refused-sessions-use-up-the-reserve.md) | Fixed | That story, which fails without the first part of the fix, and `ReserveAllowanceTest.PacesNewSessions...`. | On a full disk an unused binding stays for up to one more heartbeat, and a group takes a thirty-second of the reserve in new sessions in each heartbeat. |
@@ -233,16 +234,17 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [replaced-snapshots-run-a-disk-out](replaced-snapshots-run-a-disk-out.md) | Fixed | `SnapshotsAmongKeptEvents.LeaveRoomWhileASessionKeepsChangingItsFilters`, in which a disk ran out in both cases before. | A full broker copies more events. |
 | [replacement-gives-way-to-the-old-machine](replacement-gives-way-to-the-old-machine.md) | Fixed | `RivalProcess.DisplacesOneThatHasBeenKnownForAWhile...`. | A process that waits for etcd can now be displaced by a very late greeting from its dead predecessor, as any other can, and is then out of service for ten times `heartbeat_timeout`. |
 | [restart-drops-history-below-a-lost-snapshot](restart-drops-history-below-a-lost-snapshot.md) | Fixed | `TheStartOfAnEpoch.MayBeLost...` and `.CostsNoOlderEvents...`, which now damage the snapshots too. | None. |
+| [restored-cluster-drops-new-events-as-repeats](restored-cluster-drops-new-events-as-repeats.md) | Partly fixed | `AColdBackup.*`. | `Open`, `Opened` and the note `SessionOpened` each have one more optional field. |
 | [restored-site-drops-new-events-in-silence](restored-site-drops-new-events-in-silence.md) | Partly fixed | Every `BothDisksAreOld`. | After both holders of a stream have restarted, its earlier readers wait one `heartbeat_timeout` more, but at most 5 s (without that limit `test_the_greatest_values_work` failed), so that any of them that knows of a gap can say so first. |
 | [retired-broker-accepts-a-revoked-credential](retired-broker-accepts-a-revoked-credential.md) | Partly fixed | `test_a_retired_broker_that_still_runs_must_confirm_a_revocation` in `tests/end_to_end/client_commands_test.py`, and `test_a_retired_broker_counts_as_stopped_only_if_nothing_listens_at_its_address` in `tests/end_to_end/tenant_rights_test.py`. | `weir tenant set` and `revoke` take 3 s longer once a retired broker's machine is off. |
 | [returning-group-revives-a-deleted-session](returning-group-revives-a-deleted-session.md) | Partly fixed | `EtcdLossWithoutALog.ASessionThatWasMadeAgainAndDeletedIsNotRevived`. | Nothing until etcd is first rebuilt. |
-| [returning-log-has-no-bindings](returning-log-has-no-bindings.md) | Fixed | `EtcdLossWithoutALog.*`, `EtcdLossWithoutAStream.APublisherDoesNotGoBack...` and `.NorDoesOneThatComesJustAs...`. | Nothing until etcd is first rebuilt. |
+| [returning-log-has-no-bindings](returning-log-has-no-bindings.md) | Partly fixed | `EtcdLossWithoutALog.*`, `EtcdLossWithoutAStream.APublisherDoesNotGoBack...` and `.NorDoesOneThatComesJustAs...`. | Nothing until etcd is first rebuilt. |
 | [returning-sessions-use-up-the-reserve](returning-sessions-use-up-the-reserve.md) | Fixed | That story, and `ReserveAllowanceTest.PacesSessionsThatReturn...`. | On an exhausted disk, a group takes a thirty-second of the reserve in openings in each heartbeat. |
 | [returning-stream-is-taken-for-repeats](returning-stream-is-taken-for-repeats.md) | Partly fixed | `EtcdLossWithAnEarlierBacklog.DeliversItThoughNotYetInOrder`, `Subscribing.TakesNoEventForADuplicateOfOneInAnotherSeries` and `Bookmark.DoesNotCoverAnEarlierSeries`. | One more comparison for each event that a client reads, which was not measured. |
 | [revocation-is-confirmed-before-it-is-on-disk](revocation-is-confirmed-before-it-is-on-disk.md) | Fixed | `StartedWithoutEtcd.ARevocationIsConfirmedOnlyOnceItIsOnTheDisk`. | `set` and `revoke` wait for one flush, and name a broker whose disk has stalled as unconfirmed. |
 | [revoke-exits-0-though-a-broker-never-heard](revoke-exits-0-though-a-broker-never-heard.md) | Fixed | `test_a_refusal_does_not_confirm_a_revocation` in `client_commands_test.py`. | A change to the caller's own tenant asks every broker twice, which adds up to 5 s if one does not answer. |
 | [revoke-skips-a-broker-that-has-just-joined](revoke-skips-a-broker-that-has-just-joined.md) | Fixed | `test_the_brokers_that_must_confirm_are_read_from_etcd_after_the_change` in `tests/end_to_end/client_commands_test.py`. | The command exits 1 if etcd fails just after the change. |
-| [revoke-takes-a-renamed-host-for-a-former-machine](revoke-takes-a-renamed-host-for-a-former-machine.md) | Fixed | `test_a_machine_whose_address_is_only_written_differently_is_no_former_machine` in `tests/end_to_end/client_commands_test.py`. | Each of `former_machines` has a new field, `present_peer`. |
+| [revoke-takes-a-renamed-host-for-a-former-machine](revoke-takes-a-renamed-host-for-a-former-machine.md) | Partly fixed | `test_a_machine_whose_address_is_only_written_differently_is_no_former_machine` in `tests/end_to_end/client_commands_test.py`. | Each of `former_machines` has a new field, `present_peer`. |
 | [revoking-one-credential-cannot-be-repeated](revoking-one-credential-cannot-be-repeated.md) | Fixed | `test_the_command_that_revokes_one_credential_may_be_given_again` in `tests/end_to_end/orders_test.py`. | The record has a new optional field, `revoked_ids`, of up to 640 bytes. |
 | [revoking-the-credential-in-use-is-not-confirmed](revoking-the-credential-in-use-is-not-confirmed.md) | Fixed | `test_revoking_the_credential_in_use_waits_for_the_disks` in `tests/end_to_end/slow_disk_test.py`. | Such a change makes two more writes to etcd, and the tenant `weir-temporary` stays in `weir tenant list`. |
 | [rival-processes-never-create-a-new-session](rival-processes-never-create-a-new-session.md) | Fixed | `NameResolverTest.RivalsForANewName...` and `.RivalsForANameWithALeftoverBinding...`. | None. |
@@ -256,7 +258,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [session-numbers-wrap](session-numbers-wrap.md) | Fixed | `SessionTable.UsesNumbersAgainOnceTheyHaveRunOut`. | None. |
 | [session-without-filters-is-ended-for-room](session-without-filters-is-ended-for-room.md) | Fixed | `Retention.EndsNoOpenSessionThatHasNoFilters...`. | Its client opens the session once more. |
 | [several-tenants-take-all-the-time](several-tenants-take-all-the-time.md) | Fixed | `SeveralTenants.*`, `ManyTenants.*` and `RetentionTest.TimeForWhichASessionWaitsBecauseOtherTenantsAreBusy...`. | If several tenants have over two seconds of filters to load at one broker, the rest takes twice as long. |
-| [shared-file-system-runs-out](shared-file-system-runs-out.md) | Fixed | `FileDiskTest.SpaceThatIsHeldCanBeWritten...`, `.HalfOfTheReserveIsNeverHeld` and `JournalTest.HoldsTheSpaceToWriteEachSnapshotAgain`. | `df` shows the held space as used, though `du` does not. |
+| [shared-file-system-runs-out](shared-file-system-runs-out.md) | Partly fixed | `FileDiskTest.SpaceThatIsHeldCanBeWritten...`, `.HalfOfTheReserveIsNeverHeld` and `JournalTest.HoldsTheSpaceToWriteEachSnapshotAgain`. | `df` shows the held space as used, though `du` does not. |
 | [short-replay-waits-for-long-ones](short-replay-waits-for-long-ones.md) | Fixed | `StalledFlows.ASessionDoesNotWaitWhileTwoLongReplaysHoldBothPlaces`. | An edge may run one more replay of each kind. |
 | [shut-out-etcd-member-exits](shut-out-etcd-member-exits.md) | Fixed | `test_a_member_of_an_earlier_etcd_is_refused_and_rejoins_by_itself`, and `etcd_is_founded_again` in the promise check, which no longer excuses the exit. | None until a member is shut out. |
 | [simulator-expects-room-that-filters-have-taken](simulator-expects-room-that-filters-have-taken.md) | Fixed | Both seeds failed before this change and passed after it, with the brokers' code unchanged. | In such a run, a stall from another cause goes unnoticed if it also ends once the disks have room. |

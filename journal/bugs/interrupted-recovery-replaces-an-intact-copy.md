@@ -18,6 +18,6 @@ recover it from the other copy, or order `--empty` again, which looks for every 
 session group says nothing of what had been saved.
 
 **What is left.** An order that is not interrupted is still carried out if the other holder returns meanwhile. So is an interrupted one without `--empty`, which
-gives up only entries that were damaged.
+gives up only entries that were damaged. The two stories of `AHolderThatReturnsDuringARecovery` show this, and are expected to fail.
 
 **Found by** reading the promises, which described this as a limit. The simulator then showed what it cost.

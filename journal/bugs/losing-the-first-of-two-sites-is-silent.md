@@ -25,13 +25,14 @@ member offers every name once more. The names are as old as the member's data, s
 `data_lost` if its group has been lost.
 
 **What is left.** If no member's disk is left, an absent session still starts afresh (`ASiteIsLostWithEtcd.ItsAbsentSessionsAreNotYetTold`). Nobody then
-has its name, so its next process cannot be told from that of a new session. Three smaller gaps remain:
+has its name, so its next process cannot be told from that of a new session. Three smaller gaps remain, each with a test that is expected to fail:
 
 - The rebuild does not wait for the names, so a session that is opened between its end and their return starts afresh. 30,000 names took 19 s on a machine with eight times more work than cores. A rebuild
-  cannot end until the operator has replaced the lost brokers or left them out, so the guide says to wait for the names first.
-- Placements are not put back, so a lost group counts as started afresh once. Sessions that were made after an earlier fresh start of that group are not told. The script covers this.
-- A hard link cannot leave a data folder that is a mount point. The member says so when it starts.
+  cannot end until the operator has replaced the lost brokers or left them out, so the guide says to wait for the names first (`.ASessionIsNotYetToldIfItReturnsBeforeItsName`).
+- Placements are not put back, so a lost group counts as started afresh once. Sessions that were made after an earlier fresh start of that group are not told
+  (`.ASessionIsNotYetToldIfItsGroup...`). The script covers this.
+- A hard link cannot leave a data folder that is a mount point. The member says so when it starts (`KeptDatabase.IsNotYetKept...`).
 
 Going on from that member alone [was tried, and failed](force-new-cluster-never-recovers.md).
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent tester of the operator's tools. Such a tester also found that the script did nothing after the rebuild.

@@ -8,7 +8,7 @@ while it handled an event, and the `async with` block around it ended normally. 
 **Fix.** `close()` without a handler first puts the event back. So does the end of a `with` block, unless the thread or task that took the event leaves it
 normally. `close(handle)` does so if an exception raised since then is being handled, or if that task has been cancelled or has raised. The
 [client's README](../../clients/python/README.md#sessions) has the cases. An exception that the application has caught and left behind cannot be seen,
-so `close(handle)` or a normal end of the block then confirms the event, just as reading on does.
+so `close(handle)` or a normal end of the block then confirms the event, just as reading on does (`check_that_a_caught_failure...`, which is expected to fail).
 
 **Test.** `check_that_close_confirms_the_last_event_unless_its_handling_failed` and `check_that_close_does_not_confirm_the_event_of_a_task_that_failed` among the Python cases.
 

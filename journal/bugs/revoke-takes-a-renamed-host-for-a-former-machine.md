@@ -15,8 +15,10 @@ addresses that its interfaces have. If something listens at a former address, th
 `test_a_broker_that_moves_within_its_machine_confirms_a_revocation` in `tests/end_to_end/hosts_test.py`.
 
 **Cost.** Each of `former_machines` has a new field, `present_peer`. A secure broker that listens on all addresses lists its interfaces for each report,
-in the new field `peer_addresses`. The command trusts that two machines do not have one address at once. It still names an address that reaches the
-broker through address translation, or over IPv4 if the broker listens on `::`.
+in the new field `peer_addresses`. The command trusts that two machines do not have one address at once.
+
+**What is left.** The command still names an address that reaches the broker through address translation, or over IPv4 if the broker listens on `::`.
+`test_an_address_that_is_translated...` and `Listening.DoesNotYetList...` show this, and are expected to fail.
 
 **What was rejected.** Asking the listener at the former address who it is cannot work, because a broker's certificate names only its present host.
 

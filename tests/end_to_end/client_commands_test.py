@@ -394,6 +394,13 @@ class Operating(Case):
         self.expect(unconfirmed=[f"the former b at 127.0.0.1:{port}"])
         self.expect_exit(1)
 
+    def test_an_address_that_is_translated_is_not_yet_taken_for_the_brokers_own(self):
+        """This shows a known issue, so it is expected to fail. The former address is forwarded to b, whose interfaces
+        lack it. To the command that looks just like another machine."""
+        self.revoke_after_a_move(listens_at=["192.168.0.2"])
+        if self.weir.wait() == 1:
+            self.skipTest("it failed, as expected: the command named b's own address as unconfirmed")
+
     def test_a_retired_broker_behind_a_firewall_is_not_yet_asked_to_confirm(self):
         """This shows a known issue, so it is expected to fail. A firewall that refuses a call looks like a closed port."""
         self.membership["members"][2]["retired"] = True

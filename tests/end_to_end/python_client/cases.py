@@ -243,6 +243,22 @@ class OneCluster(WeirTest):
                     session.close(seen.append, timeout=PATIENCE)
                 self.assertEqual([event["n"] for event in seen] + self.still_owed("asked"), [0, 1], (read, point))
 
+    def check_that_a_caught_failure_does_not_yet_keep_its_event(self):
+        """This shows a known issue, so it is expected to fail. It is reported as skipped when it does."""
+        confirmed = []
+        for name in "caught-block", "caught-close":
+            handled = []
+            self.owe(name, [1])
+            with weir.Session(self.server, name) as session:
+                with suppress(ZeroDivisionError):
+                    numbers(session, 1)[0] / 0
+                if name == "caught-close":
+                    session.close(handled.append)
+            if not handled + self.still_owed(name):
+                confirmed.append(name)
+        if confirmed:
+            self.skipTest(f"it failed, as expected: the event was confirmed in {confirmed}")
+
     def check_that_close_does_not_confirm_the_event_of_a_task_that_failed(self):
         async def scenario(name, fate, handle):
             session, has_taken = weir.aio.Session(self.server, name), asyncio.Event()

@@ -701,6 +701,19 @@ TEST_F(EtcdLossWithoutALog, ItsSessionCannotYetBeDeletedWhileItIsAway) {
   EXPECTED_TO_FAIL(EXPECT_EQ(cluster->report().totals["sessions"], 0));
 }
 
+/// A known issue: nothing in reach says that the name existed.
+TEST_F(EtcdLossWithoutALog, ItsAbsentSessionStillStartsAfreshWhileItIsAway) {
+  begin();
+  sub = &subscriber("desk", "b5");
+  acknowledged(sub->subscribe(1, everything()));
+  sub->life().may_end_with = Code::data_lost;
+  sub->app().kill();
+  rebuild_without(edge(), broker("b1"));
+  Subscriber& back = successor(*sub);
+  pass(3s);
+  EXPECTED_TO_FAIL(EXPECT_FALSE(back.opened()));
+}
+
 /// The binding is changed as another group would change it that came back with a later record of the name.
 TEST_F(EtcdLossWithoutALog, ASessionWhoseNameIsTakenAfterItWasCheckedIsNotServedForEver) {
   begin();

@@ -319,6 +319,26 @@ TEST_F(AColdBackup, StillHasIdsUsedAgain) {
   excuse(lost);
 }
 
+/// The backup is a snapshot of running machines, so the session's own group does not restart after it.
+TEST_F(AColdBackup, DoesNotYetEndASessionIfOnlyItsStreamHasRestartedSince) {
+  begin();
+  Subscriber& sub = reader("desk");
+  pass(1s);
+  for (Machine* machine : cluster->machines()) machine->drive().back_up();
+  cluster->etcd().back_up();
+  for (Machine* machine : {&primary(), &backup()}) machine->crash();
+  for (Machine* machine : {&primary(), &backup()}) machine->start();
+  pass(5s);
+  const Publication& lost = publish_once();
+  until_received(sub, lost);
+  excuse(lost);
+  put_back([this] { cluster->etcd().restore(); });
+  const Publication& later = publish_once();
+  pass(10s);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(sub.ending() == Code::data_lost || sub.received().back() == later.serial));
+  excuse(later);
+}
+
 /// Site a is lost for good, and etcd's contents with it.
 class ASiteIsLostWithEtcd : public BothDisksAreOld {
  protected:
@@ -334,9 +354,22 @@ class ASiteIsLostWithEtcd : public BothDisksAreOld {
     command(broker("b2"), R"({"op":"rebuild","replace":0,"without":["a1","a2","a3","a4"]})");
     pass(15s);
     command(broker("b2"), R"({"op":"recover","log":"stream-0","empty":true})");
-    if (keeps_names)
-      for (const char* log : {"sessions-a1-0", "sessions-a2-0", "sessions-a3-0", "sessions-a4-0"})
-        command(broker("b2"), fmt::format(R"({{"op":"recover","log":"{}","empty":true}})", log));
+    if (keeps_names) start_its_groups_afresh();
+    pass(10s);
+  }
+  void start_its_groups_afresh() {
+    for (const char* log : {"sessions-a1-0", "sessions-a2-0", "sessions-a3-0", "sessions-a4-0"})
+      command(broker("b2"), fmt::format(R"({{"op":"recover","log":"{}","empty":true}})", log));
+  }
+  /// Writes the bindings among those keys that the rebuilt etcd lacks, as `weir etcd` does from a former database.
+  void put_names_back(const auto& former_keys) {
+    for (const auto& [key, value] : former_keys) {
+      const std::string rebuilt = directory::prefix_of(1) + key;
+      if (key.starts_with("sessions/") && !cluster->etcd().keys().contains(rebuilt))
+        cluster->etcd().plant(rebuilt, directory::stored_as_restored({directory::value_from(0, value).bytes, 1}));
+    }
+    pass(1s);
+    start_its_groups_afresh();
     pass(10s);
   }
 };
@@ -362,6 +395,47 @@ TEST_F(ASiteIsLostWithEtcd, AbsentSessionsAreToldIfTheLastMembersNamesArePutBack
   sub.app().kill();
   lose_them(/*keeps_names=*/true);
   EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
+}
+
+TEST_F(ASiteIsLostWithEtcd, AbsentSessionsAreToldIfTheNamesArePutBackAfterTheRebuild) {
+  begin();
+  Subscriber& sub = reader("desk", "a3");
+  sub.app().kill();
+  const auto keys = cluster->etcd().keys();
+  lose_them();
+  put_names_back(keys);
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
+}
+
+TEST_F(ASiteIsLostWithEtcd, ASessionIsNotYetToldIfItReturnsBeforeItsName) {
+  begin();
+  Subscriber& sub = reader("desk", "a3");
+  sub.app().kill();
+  const auto keys = cluster->etcd().keys();
+  lose_them();
+  Subscriber& back = successor(sub);
+  put_names_back(keys);
+  pass(3s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(back.ending(), Code::data_lost));
+}
+
+TEST_F(ASiteIsLostWithEtcd, ASessionIsNotYetToldIfItsGroupHadBeenStartedAfreshBefore) {
+  begin();
+  holders = {&holder("sessions-a3-0", "primary"), &holder("sessions-a3-0", "backup")};
+  for (Machine* machine : holders) machine->crash();
+  for (Machine* machine : holders) machine->drive().damage(Damage::emptied);
+  for (Machine* machine : holders) machine->start();
+  pass(5s);
+  recover_stuck_logs(/*empty=*/true);
+  until_replicated();
+  Subscriber& sub = reader("desk", "a3");
+  sub.app().kill();
+  const auto keys = cluster->etcd().keys();
+  lose_them();
+  put_names_back(keys);
+  Subscriber& back = successor(sub);
+  pass(3s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(back.ending(), Code::data_lost));
 }
 
 /// No disk of any etcd member is left.

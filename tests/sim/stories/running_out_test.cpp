@@ -5,6 +5,7 @@
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -415,6 +416,8 @@ TEST_F(SmallDisks, DoNotKeepWritingTheSameSnapshotsWhileTheyAreFull) {
   pass(20s);
   // Each has two holders, and may be written again every few seconds, but not in every heartbeat.
   EXPECT_LT(written() - before, 2 * kSessions * kFilterBytes * 10);
+  // This shows a known issue. No filter has changed, so none need be written again at all.
+  EXPECTED_TO_FAIL(EXPECT_EQ(written(), before));
   expect_recovery_once_the_subscriber_is_back();
 }
 

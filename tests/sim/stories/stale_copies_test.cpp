@@ -299,6 +299,50 @@ TEST_F(AHoldersInterruptedRecovery, DoesNotLetAnOldCopyPassForTheLog) {
   expect_every_event_and_then_a_loss();
 }
 
+/// These show a known issue, so their checks are expected to fail. One holder is told to recover a log while the other
+/// is down. The other returns with an intact copy before etcd has been told.
+class AHolderThatReturnsDuringARecovery : public StaleCopy {
+ protected:
+  void order_and_isolate(Machine& chosen, const std::string& order) {
+    absent->life().may_end_with = Code::data_lost;
+    chosen.start();
+    pass(3s);
+    command(chosen, order);
+    isolate(chosen);
+  }
+  void expect_nothing_to_be_lost() {
+    pass(10s);
+    Subscriber& back = successor(*absent);
+    pass(10s);
+    EXPECTED_TO_FAIL(EXPECT_EQ(back.received(), owed));
+  }
+};
+
+TEST_F(AHolderThatReturnsDuringARecovery, DoesNotYetStopAFreshStart) {
+  const auto [wiped, intact] = holders_of("sessions-b5-0");
+  for (Machine* holder : {wiped, intact}) holder->crash();
+  wiped->drive().damage(Damage::emptied);
+  order_and_isolate(*wiped, R"({"op":"recover","log":"sessions-b5-0","empty":true})");
+  intact->start();
+  pass(1s);
+  release_all();
+  expect_nothing_to_be_lost();
+}
+
+TEST_F(AHolderThatReturnsDuringARecovery, DoesNotYetSaveADamagedEntryThoughTheRecoveryWasInterrupted) {
+  pass(1s);
+  for (Machine* holder : {&primary(), &backup()}) holder->crash();
+  for (const StoredRecord& record : records_on(primary().drive()))
+    if (record.log == LogId{0} && record.is_entry() && count_of(record.offset) == 6)
+      spoil(primary().drive(), record, world.random());
+  order_and_isolate(primary(), R"({"op":"recover","log":"stream-0"})");
+  pass(1s);
+  primary().crash();
+  release_all();
+  for (Machine* holder : {&primary(), &backup()}) holder->start();
+  expect_nothing_to_be_lost();
+}
+
 /// The stream has lost both holders for good. Its first backup has the first 40 events, and its second has all 50.
 class OnlyFormerHolders : public StaleCopy {
  protected:
