@@ -153,7 +153,9 @@ std::string LogComparison::answer(const std::map<std::size_t, std::string>& noti
 }
 
 bool LogComparison::is_in_doubt(const Survey& survey) const {
-  return has_majority_ && any_tells_of_fork(survey.notices);
+  // A member that is out of reach may be one whose etcd is slow to start, and that will give us a majority.
+  return has_majority_ && any_tells_of_fork(survey.notices) &&
+         std::ranges::count(survey.others, Presence::unreachable) == 0;
 }
 
 }  // namespace weir::launcher

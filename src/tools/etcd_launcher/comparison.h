@@ -43,7 +43,8 @@ class LogComparison {
   /// For a member whose etcd is running. Reads the notices of those that wait, and returns the one to send to them.
   std::string answer(const std::map<std::size_t, std::string>& notices);
   /// For a member in its trial. Whether it began that because a majority seemed to share its log, while one member is
-  /// still waiting and knows of a fork. If the trial makes no progress then, the logs must be compared again.
+  /// still waiting and knows of a fork, and none is out of reach. If the trial makes no progress then, the logs must be
+  /// compared again.
   bool is_in_doubt(const Survey& survey) const;
 
  private:

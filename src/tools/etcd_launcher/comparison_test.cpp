@@ -168,6 +168,20 @@ TEST(LogComparison, ATrialThatBeganWithoutAMajorityIsNotPutInDoubt) {
   EXPECT_FALSE(b.comparison.is_in_doubt({}));
 }
 
+/// Two sound members whose etcds are slow to start would otherwise end their trials by turns, for ever.
+TEST(LogComparison, ATrialIsNotPutInDoubtWhileItsPartnersEtcdMayBeStarting) {
+  Starter a('a', {1, 7}), b('b', {1, 2}), c('c', {1, 2});
+  for (int round = 0; round < 2; ++round) {
+    a.look({&b, &c});
+    b.look({&a, &c});
+    c.look({&a, &b});
+  }
+  Survey survey{.others = {Presence::comparing, Presence::unreachable}, .notices = {{0, a.comparison.notice()}}};
+  EXPECT_FALSE(b.comparison.is_in_doubt(survey));
+  survey.others[1] = Presence::has_data;
+  EXPECT_TRUE(b.comparison.is_in_doubt(survey));
+}
+
 /// This shows a known issue. The member with the latest term could go on, if one of the others gave up its data.
 TEST(LogComparison, FindsNoWayOnYetIfAllThreeHaveForked) {
   Starter a('a', {1, 2}), b('b', {1, 3}), c('c', {1, 4});

@@ -378,8 +378,8 @@ class Launcher {
           return Outcome::has_rival;
         // A member that has been left alone goes back to waiting, where the next to start can compare logs with it.
         const bool is_left_alone = is_voter && log.term > 1 && survey.is_alone();
-        if (!survey.is_anyone_serving && !is_left_alone && !shown.comparison.is_in_doubt(survey))
-          advanced_at = clock.read();
+        const bool is_in_doubt = is_voter && shown.comparison.is_in_doubt(survey);
+        if (!survey.is_anyone_serving && !is_left_alone && !is_in_doubt) advanced_at = clock.read();
         if (!trial.has_reached_majority()) deadline = clock.read() + kLongestTrial;
         if (!is_voter || clock.read() <= leader_awaited_until) continue;
         // No leader is visible if all members are in trial runs, or if this one leads. A forked history shows only
