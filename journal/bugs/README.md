@@ -162,6 +162,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [modify-at-quota](modify-at-quota.md) | Fixed | `ALargeSession.*`, `ChangePipelineTest.ThePendingChangesOfManySessions...` and `Selectors.CanBeReadOnFromAnyPlaceInAnyBlock`. | Each match reads the state of its session, which is in a cache line that it reads anyway. |
 | [move-while-loading-quarantines-a-session](move-while-loading-quarantines-a-session.md) | Fixed | `InterruptedLoads.*` in `tests/sim/stories/quarantine_test.cpp` pauses, cuts off, stops and kills the loading broker. | The note `LoadAttempts` has a new format, and peers have a new frame, `Stopping`. |
 | [moves-are-slow-far-from-etcd](moves-are-slow-far-from-etcd.md) | Partly fixed | `FullDisk.FarFromEtcdGetsItsLogsBack...` for the first cause. | Logs return up to 30 s later to a broker that was full, if etcd is far away or its latest answer was slow. |
+| [name-bound-to-an-unknown-group-hangs](name-bound-to-an-unknown-group-hangs.md) | Fixed | `NameResolverTest.ASessionWhoseGroupIsNotInTheCluster...` and `.ASessionOfABrokerThatThisOne...`. | A broker that has yet to hear of a new member reads the membership for each Open of that member's sessions. |
 | [narrow-bands-get-past-the-limit-on-forms](narrow-bands-get-past-the-limit-on-forms.md) | Fixed | `Index.NarrowBandsDoNotGiveEachFilterOfAFormATreeOfItsOwn`. | Beyond that limit, narrow bands far from zero are slower to match. |
 | [new-backup-taken-for-a-restarted-one](new-backup-taken-for-a-restarted-one.md) | Fixed | `Learner.IsNotTakenForARestartedBackupIfItsAnswerCrossesTheNewPlacement`. | None. |
 | [no-progress-saved-while-behind](no-progress-saved-while-behind.md) | Fixed | `CatchUpTest.AReaderThatConfirmsPartOfAReplayedBatchHasThatPartSaved`, `CheckpointsTest.FollowTheBytesDeliveredButDoNotPileUpWithoutLimit` and `BufferingApplication.HearsOfACheckpointBeforeTheEventsThatFollowIt`. | A busy connection has more checkpoints, and its sessions' offsets are logged more often. |

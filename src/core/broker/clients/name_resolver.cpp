@@ -145,7 +145,7 @@ void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_ch
   ask_directory({key, open, std::string(open.name), std::string(advertisement)});
 }
 
-void NameResolver::check_rank(Request request, DirectoryLimiter::Operation operation) {
+void NameResolver::submit(Request request, DirectoryLimiter::Operation operation, Then then) {
   const ChannelKey key = request.key;
   Account* const account = connections_.account_of(key.connection);
   std::uint64_t& pending_bytes = context_.tenants.accounts.pending_bytes_of(account);
@@ -154,14 +154,21 @@ void NameResolver::check_rank(Request request, DirectoryLimiter::Operation opera
   channels_.at(key.connection).resolving.insert(key.channel);
   const std::size_t bytes = request.bytes() + 2 * operation.bytes.size();
   pending_bytes += bytes;
-  operation.key = DeletedRanks::key_of(tenant_of(account), request.name);
   operation.is_wanted = [this, key] { return is_resolving(key); };
-  operation.done = [this, &pending_bytes, bytes, listed_at = operation.key,
+  operation.done = [this, &pending_bytes, bytes, then = std::move(then),
                     request = std::move(request)](const Directory::Answer& answer) {
     pending_bytes -= bytes;
-    if (cancel(request.key)) on_deleted_ranks(request, listed_at, answer);
+    if (cancel(request.key)) then(request, answer);
   };
   directory_.submit(account, std::move(operation));
+}
+
+void NameResolver::check_rank(Request request, DirectoryLimiter::Operation operation) {
+  const std::string key =
+      DeletedRanks::key_of(tenant_of(connections_.account_of(request.key.connection)), request.name);
+  operation.key = key;
+  submit(std::move(request), std::move(operation),
+         [this, key](const Request& asked, const Directory::Answer& answer) { on_deleted_ranks(asked, key, answer); });
 }
 
 /// A deletion goes on only once its rank is listed, so that no lower rank can create the session after it.
@@ -264,6 +271,8 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
   if (is_unbound && open.erase) return refuse(key, {Code::session_deleted, "the session was deleted"});
   if (!answer.reached) return redirect(key, kNoLog);
   const auto stored = read_directory_value<NameBinding>(directory_, key_of(open.role, open.name), answer.value.bytes);
+  if (stored && open.role == wire::Role::subscriber && raw(stored->log) >= context_.cluster.membership.log_count())
+    return check_unknown_group(request, stored->log, answer.value.revision);
   if (!stored || !is_log_for(open.role, stored->log)) return redirect(key, kNoLog);
   const LogId log = stored->log;
   const Binding binding{answer.value.revision, stored->reset_count < placements_.of(log).reset_count};
@@ -274,6 +283,26 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
   if (answer.swapped) return on_bound_here(key, open, log, binding);
   if (needs_invitation(open, binding) && share_invitation(key, open.name, log)) return;
   rewrite_binding(request, log, answer.value, binding.predates_loss);
+}
+
+/// This broker may merely be late to hear of a new member. A group is in the membership before any name is bound to it,
+/// so a read that follows the binding's tells. If the group is not there, the brokers have gone back to before it was
+/// made, and the session is lost.
+void NameResolver::check_unknown_group(const Request& request, LogId group, Directory::Revision binding) {
+  submit(request, {.key = Membership::kKey}, [=, this](const Request& asked, const Directory::Answer& answer) {
+    const auto membership = answer.reached ? decode_directory_value<Membership>(answer.value.bytes) : std::nullopt;
+    if (!membership || raw(group) < membership->log_count()) return redirect(asked.key, kNoLog);
+    if (asked.fields.erase) return erase_binding(asked, binding);
+    refuse(asked.key, {Code::data_lost, "the session's log is no longer in the cluster; delete it to start afresh"});
+  });
+}
+
+void NameResolver::erase_binding(const Request& request, Directory::Revision binding) {
+  submit(request, {.key = key_of(wire::Role::subscriber, request.name), .expected = binding},
+         [this](const Request& asked, const Directory::Answer& answer) {
+           if (!answer.swapped) return redirect(asked.key, kNoLog);
+           refuse(asked.key, {Code::session_deleted, "the session was deleted"});
+         });
 }
 
 /// The name is bound to a log here that does not know it, and this request did not write the binding. It is written

@@ -85,8 +85,12 @@ class NameResolver {
     std::uint32_t streams = 0, groups = 0;
   };
 
+  using Then = std::function<void(const Request&, const Directory::Answer&)>;
+
   /// From here on, a name is the one that the cluster uses, which in a secure cluster is not the client's own.
   void route(ChannelKey key, const wire::Open& open, bool is_rank_checked = false);
+  /// Has the request wait for an operation. `then` is called with its answer, unless the client has gone.
+  void submit(Request request, DirectoryLimiter::Operation operation, Then then);
   /// Reads the DeletedRanks for the request's name, or does the swap in `operation`.
   void check_rank(Request request, DirectoryLimiter::Operation operation = {});
   void on_deleted_ranks(const Request& request, const std::string& key, const Directory::Answer& answer);
@@ -96,6 +100,9 @@ class NameResolver {
   void ask_directory(Request request);
   bool is_resolving(ChannelKey key) const;
   void on_binding(const Request& request, const Directory::Answer& answer);
+  /// For a session that is bound to a group which this broker's membership lacks.
+  void check_unknown_group(const Request& request, LogId group, Directory::Revision binding);
+  void erase_binding(const Request& request, Directory::Revision binding);
   void rewrite_binding(Request request, LogId log, const Directory::Value& value, bool predates_loss);
   void on_bound_here(ChannelKey key, const wire::Open& open, LogId log, Binding binding);
   /// Returns false, and does nothing, unless the name has an invitation to that log which could still be accepted.

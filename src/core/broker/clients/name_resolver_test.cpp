@@ -102,6 +102,33 @@ TEST_F(NameResolverTest, TellsTheLogWhenABindingIsOlderThanItsRestart) {
   EXPECT_TRUE(logs.opened.at(0).binding.predates_loss);
 }
 
+TEST_F(NameResolverTest, ASessionWhoseGroupIsNotInTheClusterIsLostUntilItIsDeleted) {
+  directory.put(Membership::kKey, encode_directory_value(context.cluster.membership));
+  bind("acme/s", LogId{context.cluster.membership.log_count()});
+  open(client, {.name = "s"});
+  directory.answer();
+  EXPECT_EQ(sent(client), "refused: data_lost");
+  open(client, {.name = "s", .erase = true, .claim = wire::kUnclaimed});
+  directory.answer();
+  EXPECT_EQ(sent(client), "refused: session_deleted");
+  open(client, {.name = "s"});
+  directory.answer();
+  EXPECT_EQ(logs.opened.size(), 1u);
+  EXPECT_EQ(acme.pending_bytes, 0u);
+}
+
+TEST_F(NameResolverTest, ASessionOfABrokerThatThisOneHasYetToHearOfIsNeitherLostNorDeleted) {
+  Membership grown = context.cluster.membership;
+  grown.members.push_back({.name = "three"});
+  directory.put(Membership::kKey, encode_directory_value(grown));
+  bind("acme/s", LogId{context.cluster.membership.log_count()});
+  open(client, {.name = "s"});
+  open(client, {.name = "s", .erase = true, .claim = wire::kUnclaimed});
+  directory.answer();
+  EXPECT_EQ(sent(client), "retry, retry");
+  EXPECT_NE(binding_of("acme/s").revision, 0u);
+}
+
 TEST_F(NameResolverTest, DeletesANewBindingIfItsChannelOrConnectionHasClosedMeanwhile) {
   const ConnectionId leaving = connect(acme);
   EXPECT_TRUE(resolver.cancel(open(client, {.name = "a"})));
