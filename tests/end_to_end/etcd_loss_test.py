@@ -186,20 +186,8 @@ class EtcdLoss(EtcdDisks, WeirTest):
         self.expect_names_to_be_known()
 
 
-class ASiteIsLostWithTwoMembers(EtcdDisks, WeirTest):
-    """Site c is lost with both copies of the sessions that it held, and two etcd members with it. Only the third
-    member has the names of those sessions."""
-
-    def setUp(self):
-        super().setUp()
-        self.up("--brokers", 6, "--sites", 3, "--streams", 2)
-        self.await_health()
-        for via, session in (("c1", "lost"), ("c1", "deleted"), ("b1", "healthy")):
-            stop(self.subscribe(via, session, "n >= 0").process)
-        self.assertEqual(weir("session", "delete", "deleted", "--server", self.brokers["c1"]["client"]).returncode, 0)
-        self.last, *self.lost = self.etcd
-        wait_until(lambda: self.sessions_at(self.last) == {"lost", "healthy"}, "the last member to have the names")
-        self.end(self.lost + [self.brokers.pop("c1"), self.brokers.pop("c2")])
+class LosingSiteC(EtcdDisks):
+    """The steps of losing site c, and of getting back the names of its sessions."""
 
     def names(self, verb, member, file="names"):
         config = member["command"][member["command"].index("--config") + 1]
@@ -225,10 +213,13 @@ class ASiteIsLostWithTwoMembers(EtcdDisks, WeirTest):
             shutil.rmtree(self.data_of(member))
             self.kept_database(member).unlink(missing_ok=True)
 
-    def empty_the_last(self):
+    def flush(self, member):
         """etcd writes its database a moment after its log, and at once when it is asked for a checksum."""
-        checksum = urllib.request.Request(f"http://{self.last['client']}/v3/maintenance/hash", b"{}")
+        checksum = urllib.request.Request(f"http://{member['client']}/v3/maintenance/hash", b"{}")
         urllib.request.build_opener(urllib.request.ProxyHandler({})).open(checksum, timeout=PATIENCE).close()
+
+    def empty_the_last(self):
+        self.flush(self.last)
         self.end([self.last])
         shutil.rmtree(self.data_of(self.last))
 
@@ -237,6 +228,11 @@ class ASiteIsLostWithTwoMembers(EtcdDisks, WeirTest):
         wait_until(lambda: "waiting for c1, c2 (see" in weir("status", "--server", server).stdout, "the rebuild")
         result = weir("rebuild-etcd", "--server", server, "--without", "c1", "--without", "c2")
         self.assertEqual(result.returncode, 0, result.stderr)
+
+    def await_link(self, member):
+        """It is made once the former database has been dealt with."""
+        database = self.data_of(member) / "member" / "snap" / "db"
+        wait_until(lambda: subprocess.call(["test", database, "-ef", self.kept_database(member)]) == 0, "the new link")
 
     def await_names(self):
         wait_until(lambda: "lost" in self.sessions_at(self.last, b"/weir/weir/generation-1/sessions/"), "the lost name")
@@ -260,6 +256,22 @@ class ASiteIsLostWithTwoMembers(EtcdDisks, WeirTest):
         self.assertEqual(self.resume("b1", "healthy").change("modify", 1, "n > 0")["type"], "ack")
         self.subscribe("b1", "deleted", "n > 0")
 
+
+class ASiteIsLostWithTwoMembers(LosingSiteC, WeirTest):
+    """Site c is lost with both copies of the sessions that it held, and two etcd members with it. Only the third
+    member has the names of those sessions."""
+
+    def setUp(self):
+        super().setUp()
+        self.up("--brokers", 6, "--sites", 3, "--streams", 2)
+        self.await_health()
+        for via, session in (("c1", "lost"), ("c1", "deleted"), ("b1", "healthy")):
+            stop(self.subscribe(via, session, "n >= 0").process)
+        self.assertEqual(weir("session", "delete", "deleted", "--server", self.brokers["c1"]["client"]).returncode, 0)
+        self.last, *self.lost = self.etcd
+        wait_until(lambda: self.sessions_at(self.last) == {"lost", "healthy"}, "the last member to have the names")
+        self.end(self.lost + [self.brokers.pop("c1"), self.brokers.pop("c2")])
+
     def test_its_absent_sessions_are_told(self):
         self.replace_disks(self.lost)
         self.empty_the_last()
@@ -267,8 +279,7 @@ class ASiteIsLostWithTwoMembers(EtcdDisks, WeirTest):
         self.await_names()
         self.rebuild()
         self.expect_only_the_lost_session_to_be_told()
-        database = self.data_of(self.last) / "member" / "snap" / "db"
-        wait_until(lambda: subprocess.call(["test", database, "-ef", self.kept_database(self.last)]) == 0, "the new link")
+        self.await_link(self.last)
 
     def test_they_are_told_if_the_last_member_starts_after_the_rebuild(self):
         self.replace_disks(self.lost)
@@ -286,6 +297,59 @@ class ASiteIsLostWithTwoMembers(EtcdDisks, WeirTest):
         self.start(self.etcd)
         self.rebuild()
         wait_until(lambda: self.names("restore", self.last), "etcd to take the names")
+        self.expect_only_the_lost_session_to_be_told()
+
+
+class AMemberHasStaleNames(LosingSiteC, WeirTest):
+    """While one etcd member is down, "deleted" is deleted, and "lost" is deleted in site b and made again in site c."""
+
+    def setUp(self):
+        super().setUp()
+        self.up("--brokers", 6, "--sites", 3, "--streams", 2)
+        self.await_health()
+        self.stale, self.other, self.last = self.etcd
+        for via, session in (("b1", "lost"), ("b1", "deleted"), ("b1", "healthy")):
+            stop(self.subscribe(via, session, "n >= 0").process)
+        wait_until(lambda: len(self.sessions_at(self.stale)) == 3, "the first member to have the names")
+        wait_until(self.kept_database(self.stale).exists, "its link")
+        self.flush(self.stale)
+        self.end([self.stale])
+        for session in ("lost", "deleted"):
+            wait_until(lambda: weir("session", "delete", session, "--server", self.brokers["b1"]["client"]).returncode == 0
+                       or session not in self.sessions_at(self.last), "the deletion")
+        stop(self.subscribe("c1", "lost", "n >= 0").process)
+        stop(self.subscribe("b1", "latest", "n >= 0").process)
+        wait_until(lambda: "latest" in self.sessions_at(self.last), "the last member to have the names")
+        self.assertTrue(self.names("save", self.last))
+        self.empty_the_last()
+        self.end([self.other, self.brokers.pop("c1"), self.brokers.pop("c2")])
+        self.replace_disks([self.other])
+        shutil.rmtree(self.data_of(self.stale))
+
+    def start_and_await_names(self, *members):
+        file = self.folder / f"{members[0]['name']}.txt"
+        with open(file, "w") as output:
+            for member in members:
+                member["pid"] = self.spawn(*member["command"], stdout=output, stderr=output).pid
+        wait_until(lambda: b"etcd_names_restored" in file.read_bytes(), "the names")
+
+    def test_they_give_way_to_saved_names(self):
+        self.kept_database(self.last).unlink(missing_ok=True)
+        self.start_and_await_names(*self.etcd)
+        wait_until(lambda: self.names("restore", self.stale), "etcd to take the names")
+        self.rebuild()
+        self.expect_only_the_lost_session_to_be_told()
+
+    def test_they_give_way_to_those_of_a_member_with_later_data(self):
+        self.start_and_await_names(self.stale, self.other)
+        self.start_and_await_names(self.last)
+        self.rebuild()
+        self.expect_only_the_lost_session_to_be_told()
+
+    def test_they_do_not_displace_those_of_a_member_with_later_data(self):
+        self.start_and_await_names(self.last, self.other)
+        self.start_and_await_names(self.stale)
+        self.rebuild()
         self.expect_only_the_lost_session_to_be_told()
 
 

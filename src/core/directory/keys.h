@@ -22,6 +22,9 @@ struct Root {
   Witnesses witnesses;       ///< None until it is complete.
 };
 
+/// That of a session's binding which is put back from outside the brokers. etcd gives its first write the revision 2.
+inline constexpr Directory::Revision kLowestRevision = 1;
+
 /// Each rebuild writes its keys under a new prefix. So nothing has to be deleted first, and a late write that was meant
 /// for an earlier generation does no harm.
 std::string prefix_of(std::uint64_t generation);

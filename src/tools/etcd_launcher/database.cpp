@@ -138,4 +138,13 @@ std::optional<KeyValues> read_database(const std::filesystem::path& file,
   return values;
 }
 
+std::uint64_t last_revision_in(const std::filesystem::path& file) {
+  std::uint64_t last = 0;
+  Database(file).visit_bucket("key", [&](Bytes revision, Bytes) {
+    last = 0;
+    for (const char byte : revision.substr(0, sizeof last)) last = last << 8 | static_cast<std::uint8_t>(byte);
+  });
+  return last;
+}
+
 }  // namespace weir::launcher

@@ -15,4 +15,7 @@ using KeyValues = std::map<std::string, std::string>;
 std::optional<KeyValues> read_database(const std::filesystem::path& file,
                                        const std::function<bool(std::string_view key)>& is_wanted);
 
+/// The revision of the last change in such a file, or zero if none can be read.
+std::uint64_t last_revision_in(const std::filesystem::path& file);
+
 }  // namespace weir::launcher

@@ -1,5 +1,7 @@
 #include "tools/etcd_launcher/former_sessions.h"
 
+#include <fmt/core.h>
+
 #include "core/broker/clients/name_binding.h"
 #include "core/cluster/membership.h"
 #include "protocol/directory_value.h"
@@ -7,11 +9,10 @@
 namespace weir::launcher {
 namespace {
 
+using directory::kLowestRevision;
 using directory::prefix_of;
 using directory::Root;
 
-/// etcd gives its first write the revision 2.
-constexpr Directory::Revision kLowestRevision = 1;
 constexpr const char* kReceiptKey = "sessions-restored";
 
 std::uint64_t generation_in(const FormerSessions::Present& present) {
@@ -69,6 +70,14 @@ KeyValues FormerSessions::bindings_for(const Present& present) const {
   for (const auto& [key, binding] : bindings_)
     stored[of_generation + key] = directory::stored_as_restored({binding, kLowestRevision});
   return stored;
+}
+
+std::string FormerSessions::recency(std::uint64_t last_revision) const {
+  return fmt::format("{:020} {:020}", generation_, last_revision);
+}
+
+bool FormerSessions::may_displace(const Present& present) {
+  return !decode_directory_value<Root>(present.root).value_or(Root{.is_complete = true}).is_complete;
 }
 
 void FormerSessions::note_restored(const Present& present) { restored_in_ = generation_in(present); }

@@ -37,6 +37,13 @@ class FormerSessions {
   std::string root_key() const { return prefix_ + directory::Root::kKey; }
   std::string generation_key() const;
   std::string receipt_key() const;
+  /// Its value is the highest recency() of the databases that bindings have been restored from.
+  std::string recency_key() const { return prefix_ + "sessions-restored-from"; }
+  /// Text that sorts later for a later database.
+  std::string recency(std::uint64_t last_revision) const;
+  /// Whether the latest database's bindings may displace those that others have restored. After the rebuild they may
+  /// not, since scripts/etcd-names may have restored later ones, which nothing would then carry over again.
+  static bool may_displace(const Present& present);
 
   Step consider(const Present& present) const;
   /// The keys and values for the newest generation of that etcd. They have a revision that is below every real one, so

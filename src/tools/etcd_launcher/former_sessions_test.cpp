@@ -4,6 +4,7 @@
 
 #include "core/broker/clients/name_binding.h"
 #include "protocol/directory_value.h"
+#include "tests/support/known_issue.h"
 
 namespace weir::launcher {
 namespace {
@@ -48,6 +49,16 @@ TEST(FormerSessions, AreRestoredOnceForEachRebuildAndKeptUntilOneEnds) {
 TEST(FormerSessions, AreRestoredAfterARebuildOnlyIfNoMemberHasDoneSo) {
   EXPECT_EQ(former().consider({root(2, true)}), restore);
   EXPECT_EQ(former().consider({.root = root(2, true), .has_receipt = true}), discard);
+}
+
+TEST(FormerSessions, ThoseOfALaterDatabaseDisplaceOthersWhileTheRebuildLasts) {
+  EXPECT_LT(former().recency(9), former().recency(10));
+  EXPECT_TRUE(FormerSessions::may_displace({root(2, false)}));
+}
+
+/// This shows a known issue. The member may have a later binding of some name than the one that was restored.
+TEST(FormerSessions, DoNotYetDisplaceStaleOnesAfterTheRebuild) {
+  EXPECTED_TO_FAIL(EXPECT_TRUE(FormerSessions::may_displace({root(2, true)})));
 }
 
 TEST(FormerSessions, AreNotGivenToAnotherClusterNorToAnEtcdThatHasNotLostThem) {

@@ -61,6 +61,10 @@ void restore(FormerSessions former, EtcdApi& api, const Config& config) {
     if (step != Step::restore) continue;
     const KeyValues bindings = former.bindings_for(present);
     if (!api.put_if_absent(config.self, bindings)) continue;
+    if (FormerSessions::may_displace(present) &&
+        !api.displace_restored(config.self, bindings, former.recency_key(),
+                               former.recency(last_revision_in(link_of(config)))))
+      continue;
     former.note_restored(present);
     os::log("etcd_names_restored",
             fmt::format("{} has given etcd the names of {} sessions", config.self.name, bindings.size()));
