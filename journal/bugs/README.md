@@ -136,6 +136,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [holder-without-etcd-loses-its-name](holder-without-etcd-loses-its-name.md) | Fixed | `Identity.AReplacedMachineThatBootsEmptyDoesNotDisplaceAHolderThatIsCutOffFromEtcd` and `TimeWithoutEtcdDoesNotCount...`; `APeerThatWasPausedDoesNotAnswer...` and `ABrokerMovesBackAlthoughEtcdLosesItsChallenge`; `AHolderThatIsPausedKeepsItsName...` and `AHolderThatRestartsSlowlyKeepsItsName...`. | Every broker dials a holder while it is challenged. |
 | [hung-etcd-member-stops-drains](hung-etcd-member-stops-drains.md) | Fixed | `EtcdStoreTest.AWatchLeavesAMemberThatNamesALeaderButAppliesNothing`. | A member that is more than a second behind is left, which makes the broker poll the witnesses once. |
 | [interrupted-recovery-replaces-an-intact-copy](interrupted-recovery-replaces-an-intact-copy.md) | Fixed | `AHoldersInterruptedRecovery.*`. | An interrupted `--empty` never goes on by itself, even if the other holder returns with an empty disk. |
+| [kept-db-is-linked-again](kept-db-is-linked-again.md) | Partly fixed | `test_they_stay_away_if_the_link_is_deleted...` in `etcd_loss_test.py` follows the guide. | None. |
 | [kept-db-puts-back-stale-names](kept-db-puts-back-stale-names.md) | Partly fixed | `AMemberHasStaleNames` in `etcd_loss_test.py`. | etcd has one more key, and a member that restores names during a rebuild goes through them twice. |
 | [large-entitlement-is-compiled-for-free](large-entitlement-is-compiled-for-free.md) | Fixed | `ChangePipelineTest.ChangesThatTakeLongerThanEstimated...`, `ThreadWorkClock.RunsOnlyWhileItsThreadDoes`, `MergedSummary.AnAdditionThatWasPreparedFor...` and `AHeavyTenant.MustWaitOnceItsAdvertisementsHaveTakenItsShareOfTime`. | The steady clock is read about five times for each change, and the kernel is asked for processor time up to twice a millisecond. |
 | [large-events-outrun-a-small-reserve](large-events-outrun-a-small-reserve.md) | Fixed | `SmallDisks.HaveRoomForABurstOfLargeEventsOnTheBackup`, `JournalTest.SeesFreeSpaceShrinkWhileASnapshotIsWritten...` and `FileDiskTest.ASnapshotFitsInTheSpaceThatIsHeldForIt...`. | With a small reserve, a stream on a nearly full disk has fewer bytes on their way, and so is slower. |

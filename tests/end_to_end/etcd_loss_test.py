@@ -352,6 +352,16 @@ class AMemberHasStaleNames(LosingSiteC, WeirTest):
         self.rebuild()
         self.expect_only_the_lost_session_to_be_told()
 
+    def test_they_stay_away_if_the_link_is_deleted_and_the_folder_emptied(self):
+        for member in (self.stale, self.last):
+            self.kept_database(member).unlink(missing_ok=True)
+        self.start(self.etcd)
+        self.rebuild()
+        self.await_link(self.stale)
+        restored = b"/weir/weir/generation-1/sessions/"
+        wait_until(lambda: "healthy" in self.sessions_at(self.stale, restored), "the rebuilt names")
+        self.assertNotIn("deleted", self.sessions_at(self.stale, restored))
+
 
 class EtcdLossWithSecurity(EtcdDisks, SecureTest):
     def test_tenants_and_revocations_outlive_a_restore_and_a_restart_of_every_broker(self):

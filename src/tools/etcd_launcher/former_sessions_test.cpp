@@ -61,6 +61,11 @@ TEST(FormerSessions, DoNotYetDisplaceStaleOnesAfterTheRebuild) {
   EXPECTED_TO_FAIL(EXPECT_TRUE(FormerSessions::may_displace({root(2, true)})));
 }
 
+/// This shows a known issue. If "desk" was deleted after the database was last written, nothing is left to say so.
+TEST(FormerSessions, StillIncludeANameThatWasDeletedWhileTheMemberWasDown) {
+  EXPECTED_TO_FAIL(EXPECT_FALSE(former().bindings_for({root(2, true)}).contains("/p/generation-2/sessions/desk")));
+}
+
 TEST(FormerSessions, AreNotGivenToAnotherClusterNorToAnEtcdThatHasNotLostThem) {
   EXPECT_EQ(former().consider({root(2, false, kCluster + 1)}), discard);
   EXPECT_EQ(former().consider({root(1, true)}), discard);
