@@ -766,7 +766,9 @@ TEST_F(EtcdLossWithoutAStream, NorDoesOneThatComesJustAsTheStreamReturns) {
   cluster->on_notice = [&](Machine& machine, std::string_view what) {
     if (what != "took_over" || early || &machine != &primary()) return;
     world.after(0s, [&] {
-      if (early || !cluster->report().find(kStream, "primary")) return;
+      // The world runs during the report, and another log's notice may start the process meanwhile.
+      if (early) return;
+      if (!cluster->report().find(kStream, "primary") || early) return;
       hold(etcd().host(), primary().host());
       early = &app_near("a1").publisher("feed");
       early->publish({"blue"});
