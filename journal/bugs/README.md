@@ -136,6 +136,8 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [holder-without-etcd-loses-its-name](holder-without-etcd-loses-its-name.md) | Fixed | `Identity.AReplacedMachineThatBootsEmptyDoesNotDisplaceAHolderThatIsCutOffFromEtcd` and `TimeWithoutEtcdDoesNotCount...`; `APeerThatWasPausedDoesNotAnswer...` and `ABrokerMovesBackAlthoughEtcdLosesItsChallenge`; `AHolderThatIsPausedKeepsItsName...` and `AHolderThatRestartsSlowlyKeepsItsName...`. | Every broker dials a holder while it is challenged. |
 | [hung-etcd-member-stops-drains](hung-etcd-member-stops-drains.md) | Fixed | `EtcdStoreTest.AWatchLeavesAMemberThatNamesALeaderButAppliesNothing`. | A member that is more than a second behind is left, which makes the broker poll the witnesses once. |
 | [interrupted-recovery-replaces-an-intact-copy](interrupted-recovery-replaces-an-intact-copy.md) | Partly fixed | `AHoldersInterruptedRecovery.*`. | An interrupted `--empty` never goes on by itself, even if the other holder returns with an empty disk. |
+| [kept-db-is-linked-again](kept-db-is-linked-again.md) | Partly fixed | `test_they_stay_away_if_the_link_is_deleted...` in `etcd_loss_test.py` follows the guide. | None. |
+| [kept-db-puts-back-stale-names](kept-db-puts-back-stale-names.md) | Partly fixed | `AMemberHasStaleNames` in `etcd_loss_test.py`. | etcd has one more key, and a member that restores names during a rebuild goes through them twice. |
 | [large-entitlement-is-compiled-for-free](large-entitlement-is-compiled-for-free.md) | Fixed | `ChangePipelineTest.ChangesThatTakeLongerThanEstimated...`, `ThreadWorkClock.RunsOnlyWhileItsThreadDoes`, `MergedSummary.AnAdditionThatWasPreparedFor...` and `AHeavyTenant.MustWaitOnceItsAdvertisementsHaveTakenItsShareOfTime`. | The steady clock is read about five times for each change, and the kernel is asked for processor time up to twice a millisecond. |
 | [large-events-outrun-a-small-reserve](large-events-outrun-a-small-reserve.md) | Fixed | `SmallDisks.HaveRoomForABurstOfLargeEventsOnTheBackup`, `JournalTest.SeesFreeSpaceShrinkWhileASnapshotIsWritten...` and `FileDiskTest.ASnapshotFitsInTheSpaceThatIsHeldForIt...`. | With a small reserve, a stream on a nearly full disk has fewer bytes on their way, and so is slower. |
 | [large-packets-lost-at-a-holder](large-packets-lost-at-a-holder.md) | Fixed | `LargePackets/WrongMtu.*`, for the primary and the backup and for each direction. | Each link within a site carries 1.8 kB a second more in each direction, which is 90 kB for a broker with 50 such links. |
@@ -162,6 +164,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [modify-at-quota](modify-at-quota.md) | Fixed | `ALargeSession.*`, `ChangePipelineTest.ThePendingChangesOfManySessions...` and `Selectors.CanBeReadOnFromAnyPlaceInAnyBlock`. | Each match reads the state of its session, which is in a cache line that it reads anyway. |
 | [move-while-loading-quarantines-a-session](move-while-loading-quarantines-a-session.md) | Fixed | `InterruptedLoads.*` in `tests/sim/stories/quarantine_test.cpp` pauses, cuts off, stops and kills the loading broker. | The note `LoadAttempts` has a new format, and peers have a new frame, `Stopping`. |
 | [moves-are-slow-far-from-etcd](moves-are-slow-far-from-etcd.md) | Partly fixed | `FullDisk.FarFromEtcdGetsItsLogsBack...` for the first cause. | Logs return up to 30 s later to a broker that was full, if etcd is far away or its latest answer was slow. |
+| [name-bound-to-an-unknown-group-hangs](name-bound-to-an-unknown-group-hangs.md) | Fixed | `NameResolverTest.ASessionWhoseGroupIsNotInTheCluster...` and `.ASessionOfABrokerThatThisOne...`. | A broker that has yet to hear of a new member reads the membership for each Open of that member's sessions. |
 | [narrow-bands-get-past-the-limit-on-forms](narrow-bands-get-past-the-limit-on-forms.md) | Fixed | `Index.NarrowBandsDoNotGiveEachFilterOfAFormATreeOfItsOwn`. | Beyond that limit, narrow bands far from zero are slower to match. |
 | [new-backup-taken-for-a-restarted-one](new-backup-taken-for-a-restarted-one.md) | Fixed | `Learner.IsNotTakenForARestartedBackupIfItsAnswerCrossesTheNewPlacement`. | None. |
 | [no-progress-saved-while-behind](no-progress-saved-while-behind.md) | Fixed | `CatchUpTest.AReaderThatConfirmsPartOfAReplayedBatchHasThatPartSaved`, `CheckpointsTest.FollowTheBytesDeliveredButDoNotPileUpWithoutLimit` and `BufferingApplication.HearsOfACheckpointBeforeTheEventsThatFollowIt`. | A busy connection has more checkpoints, and its sessions' offsets are logged more often. |
@@ -264,6 +267,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [simulator-expects-room-that-filters-have-taken](simulator-expects-room-that-filters-have-taken.md) | Fixed | Both seeds failed before this change and passed after it, with the brokers' code unchanged. | In such a run, a stall from another cause goes unnoticed if it also ends once the disks have room. |
 | [slow-callback-locks-out-other-threads](slow-callback-locks-out-other-threads.md) | Fixed | `Api.OtherThreadsCallAndTimeOutWhileACallbackRuns` and `Api.DestroyingASessionWaitsForItsCallback`. | Each callback of a threaded client unlocks and locks a mutex. |
 | [slow-clock-prolongs-a-lease](slow-clock-prolongs-a-lease.md) | Fixed | `EdgeWithASlowClock.DeliversNothingAfterItIsDeposed`. | Every delivery and change of filter waits for one or two round trips to the edge's backups, and each batch is copied once more. |
+| [slow-etcd-never-starts-beside-a-forked-member](slow-etcd-never-starts-beside-a-forked-member.md) | Fixed | `LogComparison.ATrialIsNotPutInDoubtWhile...`. | While a member is down, a trial does not go back to comparing logs because of a fork. |
 | [slow-learner-fills-primarys-memory](slow-learner-fills-primarys-memory.md) | Fixed | `Learner.ThatFallsBehind...`, for each of the two cases. | A log does not return to a broker whose link is too narrow for it. |
 | [slow-look-up-delays-a-crash-report](slow-look-up-delays-a-crash-report.md) | Fixed | `CrashReporter.UsesAnEarlierAnswerIfTheNameServerFails`. | One look-up for each broker of the site at each start. |
 | [slow-subscriber-delays-another-connection](slow-subscriber-delays-another-connection.md) | Fixed | `UnequalReturns` in `tests/sim/stories/stalled_flows_test.cpp`. | Sessions that are far apart share less, so a range of the log may be read more than once. |
