@@ -14,6 +14,6 @@ had lost power, and had not yet been silent for long, was chosen. After a break 
 **Cost.** Replacing a witness whose disk hangs waits for the newcomer's next heartbeat. No format changes.
 
 **What remains.** If the disk stays slow and the newcomer is alive, two of three witnesses still come to share a host after `failback_delay`. Losing that host is then a second failure,
-which may need the operator.
+which may need the operator (`SharedHosts.AHostIsStillNeededOnceItsSecondBrokerHasDisplacedASlowWitness`, which is expected to fail).
 
 **Found by** the simulator.

@@ -21,6 +21,7 @@ of the fix restarted the restored cluster once more before the subscriber return
 random jump would be too low half of the time. Only the time of day could order them. That was not tried, since an ID has no bits left for it.
 A running session is also not told if only its stream, and not its own group, had gone on from its disks between the backup and the restore
 (`AColdBackup.DoesNotYetEndASession...`, which is also expected to fail).
-Nor is it if an earlier build made the backup. A record without the field proves nothing, since an earlier build's snapshot drops it during an upgrade too.
+Nor is it if an earlier build made the backup (`RestoredRecordTest.DoesNotYetEndItIfAnEarlierBuildMadeTheBackup`, likewise).
+A record without the field proves nothing, since an earlier build's snapshot drops it during an upgrade too.
 
 **Found by** an independent tester of the operator's tools.

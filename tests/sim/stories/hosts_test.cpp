@@ -194,6 +194,30 @@ TEST_F(SharedHosts, AHostThatHasJustLostPowerDisplacesNoWitnessWhoseDiskIsSlow) 
   acknowledged(publisher("feed", "a2").publish({"red"}));
 }
 
+/// This shows a known issue, so its check is expected to fail. a4 has taken the place of a1, and shares a host with a3.
+TEST_F(SharedHosts, AHostIsStillNeededOnceItsSecondBrokerHasDisplacedASlowWitness) {
+  plan.brokers_in_site = {4};
+  plan.brokers_on_host = {{1, 1, 2}};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  begin();
+  broker("a1").drive().hang_writes(true);
+  until([this] { return world.counts().contains("broker.disk_became_slow"); }, "the disk to be called slow");
+  pass(plan.settings.failback_delay + 5s);
+  const std::vector<Machine*> lost = host_of("a3");
+  cluster->etcd().set_down(true);
+  for (Machine* machine : lost) kill_for_good(*machine);
+  pass(5s);
+  cluster->etcd().set_down(false);
+  broker("a1").drive().hang_writes(false);
+  pass(20s);
+  EXPECTED_TO_FAIL(EXPECT_EQ(cluster->report().why_not_replicated(), ""));
+  for (Machine* machine : lost) {
+    machine->gone = false;
+    machine->start();
+  }
+  until_replicated();
+}
+
 /// Found by the simulator. The wait that the drain began was taken to cover a2 as well, which left two witnesses.
 TEST_F(SharedHosts, AWitnessThatRestartsDuringADrainGetsItsOwnTimeToReturn) {
   plan.brokers_in_site = {2, 2};

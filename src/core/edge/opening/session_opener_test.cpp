@@ -72,6 +72,31 @@ TEST_F(OpeningTest, AResumedSessionIsSentTheAnswersItMissedAndIsLoadedInSlices) 
   EXPECT_THAT(*session->progress().sent, ElementsAre(kFirstHead));
 }
 
+/// The process has opened its session in the log's second start, which a restore has since undone.
+struct RestoredRecordTest : OpeningTest {
+  void resume_with_a_record_of(std::uint64_t log_start) {
+    open(kOtherClient, {.instance = 1, .claim = wire::kUnclaimed});
+    save();
+    const SessionTable::Session& record = *log->table.find("s");
+    group->write(SessionTable::SessionOpened{record.number, "s", /*instance=*/1, /*binding=*/0, /*entitlement=*/0,
+                                             record.claim, record.rank, log_start});
+    save();
+    open(kClient, {.instance = 1, .resuming = true, .claim = record.holder().claim(), .log_start = 2});
+    save();
+  }
+};
+
+TEST_F(RestoredRecordTest, EndsASessionWhoseProcessQuotesALaterStart) {
+  resume_with_a_record_of(/*log_start=*/1);
+  EXPECT_THAT(clients.read(kClient), ElementsAre("ended data_lost"));
+}
+
+/// This shows a known issue, so its check is expected to fail. An earlier build's record names no start of its log.
+TEST_F(RestoredRecordTest, DoesNotYetEndItIfAnEarlierBuildMadeTheBackup) {
+  resume_with_a_record_of(/*log_start=*/0);
+  EXPECTED_TO_FAIL(EXPECT_THAT(clients.read(kClient), ElementsAre("ended data_lost")));
+}
+
 TEST_F(OpeningTest, ANewProcessFencesTheOldOneWhichCannotResume) {
   open(kClient, {.instance = 1});
   save();
