@@ -381,6 +381,12 @@ class OnlyFormerHolders : public StaleCopy {
     pass(3s);
     command(replacement(), kStartAfresh);
     pass(5s);
+    start_the_first_backup_as_the_only_choice();
+    kill_for_good(replacement());
+    pass(5s);
+    EXPECT_EQ(received_before_the_loss(), owed);
+  }
+  void start_the_first_backup_as_the_only_choice() {
     std::vector<Machine*> stopped;
     for (Machine* machine : cluster->machines())
       if (machine != &replacement() && machine->up()) stopped.push_back(machine);
@@ -391,9 +397,6 @@ class OnlyFormerHolders : public StaleCopy {
     for (Machine* machine : stopped) machine->start();
     pass(5s);
     ASSERT_THAT(holders_of(kStream), testing::UnorderedElementsAre(&replacement(), &backup()));
-    kill_for_good(replacement());
-    pass(5s);
-    EXPECT_EQ(received_before_the_loss(), owed);
   }
   std::vector<std::uint64_t> received_before_the_loss() {
     Subscriber& back = successor(*absent);
@@ -550,6 +553,47 @@ TEST_F(OnlyFormerHolders, DoNotBringAnAbandonedPlaceholderIntoARecordedRecovery)
   abandon_a_recovery_on(backup());
   backup().crash();
   expect_the_first_backup_to_get_every_event();
+}
+
+/// The first backup's disk is backed up after a recovery was abandoned on it. Another recovery is recorded, with the
+/// same mark. The first backup becomes a holder, and then goes back to that disk before it can be replaced.
+class AHoldersOldDisk : public OnlyFormerHolders {
+ protected:
+  void SetUp() override {
+    OnlyFormerHolders::SetUp();
+    abandon_a_recovery_on(backup());
+    backup().crash();
+    backup().drive().back_up();
+    pass(3s);
+    command(replacement(), kStartAfresh);
+    pass(5s);
+    start_the_first_backup_as_the_only_choice();
+    for (Machine* machine : cluster->machines())
+      if (machine != &replacement() && machine != &backup() && machine->up()) others.push_back(machine);
+    for (Machine* machine : others) machine->crash();
+    pass(2s);
+    backup().crash();
+    backup().drive().damage(Damage::rolled_back);
+    pass(2s);
+    backup().start();
+  }
+  void leave_the_stream_to_that_holder() {
+    pass(5s);
+    for (Machine* machine : others) machine->start();
+    pass(5s);
+    ASSERT_THAT(holders_of(kStream), testing::UnorderedElementsAre(&replacement(), &backup()));
+    kill_for_good(replacement());
+    pass(5s);
+  }
+
+  std::vector<Machine*> others;
+};
+
+/// This shows a known issue, so its check is expected to fail.
+TEST_F(AHoldersOldDisk, StillBringsBackAnAbandonedPlaceholder) {
+  leave_the_stream_to_that_holder();
+  const std::vector<std::uint64_t> received = received_before_the_loss();
+  EXPECTED_TO_FAIL(EXPECT_EQ(received, owed));
 }
 
 /// A restart finds an abandoned recovery's placeholder, but not its mark or its snapshot. That is what a discard leaves
