@@ -266,6 +266,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [slow-callback-locks-out-other-threads](slow-callback-locks-out-other-threads.md) | Fixed | `Api.OtherThreadsCallAndTimeOutWhileACallbackRuns` and `Api.DestroyingASessionWaitsForItsCallback`. | Each callback of a threaded client unlocks and locks a mutex. |
 | [slow-clock-prolongs-a-lease](slow-clock-prolongs-a-lease.md) | Fixed | `EdgeWithASlowClock.DeliversNothingAfterItIsDeposed`. | Every delivery and change of filter waits for one or two round trips to the edge's backups, and each batch is copied once more. |
 | [slow-etcd-never-starts-beside-a-forked-member](slow-etcd-never-starts-beside-a-forked-member.md) | Fixed | `LogComparison.ATrialIsNotPutInDoubtWhile...`. | While a member is down, a trial does not go back to comparing logs because of a fork. |
+| [slow-etcd-never-starts-without-the-third](slow-etcd-never-starts-without-the-third.md) | Fixed | `WithAnEtcdThatIsSlowToStart` in `etcd_fork_test.py`. | A trial that has been left alone keeps its vote for longer, by the time that its etcd took to start. |
 | [slow-learner-fills-primarys-memory](slow-learner-fills-primarys-memory.md) | Fixed | `Learner.ThatFallsBehind...`, for each of the two cases. | A log does not return to a broker whose link is too narrow for it. |
 | [slow-look-up-delays-a-crash-report](slow-look-up-delays-a-crash-report.md) | Fixed | `CrashReporter.UsesAnEarlierAnswerIfTheNameServerFails`. | One look-up for each broker of the site at each start. |
 | [slow-subscriber-delays-another-connection](slow-subscriber-delays-another-connection.md) | Fixed | `UnequalReturns` in `tests/sim/stories/stalled_flows_test.cpp`. | Sessions that are far apart share less, so a range of the log may be read more than once. |

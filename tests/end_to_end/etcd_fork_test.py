@@ -219,6 +219,21 @@ class BesideATrialThatHasGoneOn(WithPlayedMembers):
             return http_get("%s:%d" % self.peer(name), "/members")[0] == 200
 
 
+class WithAnEtcdThatIsSlowToStart(EtcdTest):
+    def test_two_members_serve_without_the_third(self):
+        """Each is out of reach for longer than the ten seconds that a trial may go without progress."""
+        self.found()
+        self.crash(*ALL)
+        slow = self.folder / "slow-etcd"  # Only a trial has that option.
+        slow.write_text('#!/bin/sh\ncase "$*" in *--enable-grpc-gateway=false*) sleep 12;; esac\nexec etcd "$@"\n')
+        slow.chmod(0o755)
+        for name in ALL[1:]:
+            command = self.members[name]["command"]
+            command[command.index("--etcd=etcd")] = f"--etcd={slow}"
+        self.start(*ALL[1:])
+        self.await_serving(*ALL[1:])
+
+
 class WhileItAsksTheOthers(EtcdTest):
     def test_it_shows_that_it_has_data_before_its_first_question(self):
         """Or two members without data could take it for absent, and found a new etcd."""

@@ -361,9 +361,11 @@ class Launcher {
     Instant leader_awaited_until = has_leader ? clock.read() + kElectionWait : Instant();
     std::optional<Leader> first_leader;
     std::uint64_t match = 0;
-    Instant advanced_at = clock.read();
+    const Instant began_at = clock.read();
+    Instant advanced_at = began_at, answered_at = kNever;
     for (wait_a_moment(); trial.state() == TrialRun::State::running; wait_a_moment()) {
       const auto own_list = api_.members_at(config_.self);
+      if (own_list) answered_at = std::min(answered_at, clock.read());
       const auto is_us_voting = [&](const ListedMember& listed) { return listed.id == member && !listed.is_learner; };
       const bool is_voter = own_list && std::ranges::any_of(*own_list, is_us_voting);
       const Survey survey = api_.survey();
@@ -389,8 +391,10 @@ class Launcher {
           const Keys keys = is_sole_voter ? Keys::agree : compare_keys(0, std::numeric_limits<std::uint64_t>::max());
           if (keys == Keys::agree || (keys == Keys::unknown && clock.read() > deadline)) return Outcome::healthy;
         }
+        // A member whose etcd is starting is out of reach, so a trial that is alone allows it as long as its own took.
+        const Duration longest_stall = is_left_alone ? kLongestStall + (answered_at - began_at) : kLongestStall;
         // Stopping the trial lets the others elect a leader, which can judge our data.
-        if (clock.read() - advanced_at > kLongestStall) return Outcome::interrupted;
+        if (clock.read() - advanced_at > longest_stall) return Outcome::interrupted;
         report_waiting("out of the clients' sight, until it is part of a majority and has another member's keys");
         continue;
       }
