@@ -173,6 +173,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [old-disk-brings-back-an-abandoned-recoverys-gaps](old-disk-brings-back-an-abandoned-recoverys-gaps.md) | Open | `AHoldersOldDisk.StillBringsBackAnAbandonedPlaceholder`, which is expected to fail. | None. |
 | [old-etcd-machine-takes-its-place-back](old-etcd-machine-takes-its-place-back.md) | Partly fixed | `test_the_machine_that_a_member_has_left_does_not_take_its_place_back`, the `test_a_former_machine_...` and `test_a_move_that_no_plan_has_counted_...` in `tests/end_to_end/etcd_majority_test.py`. | To move a member back to its former machine, the operator must plan again and empty its folder there. |
 | [old-machine-boots-after-its-replacement](old-machine-boots-after-its-replacement.md) | Fixed | `Identity.AReplacedBrokerThatBootsExits`, and the simulator's round `replaced`. | To move a broker back to its old machine, the operator must empty the folder there. |
+| [old-names-file-hides-a-lost-session](old-names-file-hides-a-lost-session.md) | Open | `test_an_old_file_does_not_yet...` in `etcd_loss_test.py`, which is expected to fail. | None. |
 | [one-bad-record-on-each-holder](one-bad-record-on-each-holder.md) | Fixed | `OnBothHolders.ABadRecordInDifferentPlacesLosesNothingAtARestart`, `DamagedDisk.BadRecordsInASessionGroupLoseNoFilter`, `DamagedDisk.ALogWaitsIfASavedEntryIsDamagedOnBothHolders`, `JournalTest.*`, and the simulator's round that damages both holders. | Each record is up to six bytes longer, and `CopyReport` and `Fetched` have a new field each. |
 | [one-crash-ends-a-session](one-crash-ends-a-session.md) | Fixed | Every `SmallDisksThatEndSessions`, and `BackupWithoutHistoryThatEndsSessions`. | With `end-sessions`, publishes may be refused until the failed broker is back or retired. |
 | [one-crash-fills-every-disk](one-crash-fills-every-disk.md) | Fixed | `DisksFilledTo.*` (a crash, a partition and restarts at four levels) and `SmallDisks.MakeStatusSay...`. | While its history fits nowhere, a log has one complete copy, and waits if that broker fails too. |

@@ -312,6 +312,7 @@ class AMemberHasStaleNames(LosingSiteC, WeirTest):
             stop(self.subscribe(via, session, "n >= 0").process)
         wait_until(lambda: len(self.sessions_at(self.stale)) == 3, "the first member to have the names")
         wait_until(self.kept_database(self.stale).exists, "its link")
+        self.assertTrue(self.names("save", self.stale, "old-names"))
         self.flush(self.stale)
         self.end([self.stale])
         for session in ("lost", "deleted"):
@@ -339,6 +340,17 @@ class AMemberHasStaleNames(LosingSiteC, WeirTest):
         wait_until(lambda: self.names("restore", self.stale), "etcd to take the names")
         self.rebuild()
         self.expect_only_the_lost_session_to_be_told()
+
+    def test_an_old_file_does_not_yet_give_way_to_a_member_with_later_data(self):
+        """This shows a known issue, so it is expected to fail. It is reported as skipped when it does."""
+        self.start_and_await_names(self.last, self.other)
+        wait_until(lambda: self.names("restore", self.last, "old-names"), "etcd to take the names")
+        self.rebuild()
+        self.start([self.stale])
+        try:
+            self.expect_only_the_lost_session_to_be_told()
+        except AssertionError as failure:
+            self.skipTest(f"it failed, as expected: {failure}")
 
     def test_they_give_way_to_those_of_a_member_with_later_data(self):
         self.start_and_await_names(self.stale, self.other)
