@@ -258,6 +258,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [second-interrupted-recovery-costs-the-last-epoch](second-interrupted-recovery-costs-the-last-epoch.md) | Fixed | `StaleCopy.SuppliesARecoveryThatIsInterruptedTwice`. | None. |
 | [second-loss-of-etcd-rebinds-a-name](second-loss-of-etcd-rebinds-a-name.md) | Fixed | `AgainBeforeAnyBrokerHasUsedTheRebuiltEtcdDoesNotRebindAName` in `tests/sim/stories/etcd_loss_test.cpp`. | The "done" keys have a third value. |
 | [secure-cluster-locks-out-rebuild-etcd](secure-cluster-locks-out-rebuild-etcd.md) | Fixed | `StartedWithoutEtcd.TheOperatorCanLeaveOutTheWitnessesThatAreGone` and `.TheOperatorCanLeaveOutAFounderThatWillNotStart`. | Once somebody has claimed to be the operator, a broker in that state keeps a link to every other, and reads two keys a second. |
+| [self-change-is-reported-refused-though-made](self-change-is-reported-refused-though-made.md) | Fixed | `test_a_caller_that_its_own_change_locks_out...` in `tests/end_to_end/tenant_rights_test.py`. | A caller that somebody else revokes during its command is told the same, though its own change was not made. |
 | [session-delete-says-deleted](session-delete-says-deleted.md) | Fixed | `test_no_tenant_can_resume_fence_or_delete_the_session_of_another` in `tenant_rights_test.py`. | There is one new error code, which is sent only to clients that quote claims. |
 | [session-ended-by-entitlement-still-fills-disks](session-ended-by-entitlement-still-fills-disks.md) | Fixed | `RetentionTest.ANewEntitlementEndsAnAbsentSessionWithoutWaitingForItsClient`. | One more look-up of the tenant for each session in each round. |
 | [session-numbers-wrap](session-numbers-wrap.md) | Fixed | `SessionTable.UsesNumbersAgainOnceTheyHaveRunOut`. | None. |

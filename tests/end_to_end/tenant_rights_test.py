@@ -14,11 +14,13 @@ from harness import WEIR, Subscriber, connect, is_listening, stop, wait_until, w
 from secure_harness import TenantTest, acting_as
 
 
-def relay(one, other):
+def relay(client, server, breaks_before_reply=lambda: False):
     """Copies bytes both ways until either socket closes."""
-    with one, other, suppress(OSError):
-        while data := (source := select.select([one, other], [], [])[0][0]).recv(65536):
-            (other if source is one else one).sendall(data)
+    with client, server, suppress(OSError):
+        while data := (source := select.select([client, server], [], [])[0][0]).recv(65536):
+            if source is server and breaks_before_reply():
+                return
+            (server if source is client else client).sendall(data)
 
 
 class Rights(TenantTest):
@@ -113,6 +115,31 @@ class Rights(TenantTest):
         self.assertTrue(demoted)
         self.assertEqual(listed()["staff"]["rights"], ["subscribe"])
         self.assertEqual(command.returncode, 1)
+
+    def test_a_caller_that_its_own_change_locks_out_is_not_told_that_it_was_refused(self):
+        host = self.server.split(":")[0]
+        terms = lambda name: [(it["credentials"], it["rights"])
+                              for it in json.loads(self.tenant("list", "--json"))["tenants"] if it["name"] == name]
+        for name, verb, *options in ("revoked", "revoke"), ("demoted", "set", "--rights", "subscribe"):
+            with self.subTest(verb), socket.create_server((host, 0)) as link:
+                credential = self.tenant("add", name, "--rights", "administer")
+                wait_until(lambda: terms(name), "the tenant to be listed")
+                before, has_broken = terms(name), threading.Event()
+
+                def breaks_once_the_change_is_made():
+                    if has_broken.is_set() or terms(name) == before:
+                        return False
+                    has_broken.set()
+                    return True
+
+                servers = f"{host}:{link.getsockname()[1]},{self.server}"
+                command = self.spawn(WEIR, "tenant", verb, name, *options, "--credential", credential, "--server", servers,
+                                     stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+                while command.poll() is None:
+                    if select.select([link], [], [], 0.1)[0]:
+                        ends = link.accept()[0], connect(self.server)
+                        threading.Thread(target=relay, args=(*ends, breaks_once_the_change_is_made), daemon=True).start()
+                self.assertRegex(command.communicate()[0], "outcome is unknown|is saved|is in force")
 
     def test_a_command_fails_plainly_if_its_output_cannot_be_written(self):
         for command in (["tenant", "add", "acme"], ["status", "--json"]):  # Less than a buffer, and more.

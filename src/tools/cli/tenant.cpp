@@ -153,10 +153,23 @@ std::vector<std::string> refresh_at_every_broker(std::string_view tenant, admin:
   return unconfirmed;
 }
 
+/// If the reply to an order is lost, the order is sent again. A caller that the first copy has locked out is then
+/// refused, so the refusal does not show that nothing was changed. give_order() has explained the other two codes.
+Error doubt_refusal(Error error) {
+  if (error.code == Code::unavailable || error.code == Code::conflict) return error;
+  error.message +=
+      ". The outcome is unknown: the change may have been made, and have locked this credential out. Have another "
+      "administrator give the order again until it succeeds";
+  return error;
+}
+
 /// The caller gives the order itself, so that it is refused once the caller has been revoked. `confirmer` must be one
 /// that the change leaves able to administer.
 int change_and_confirm(const TenantFlags& flags, const ClientOptions& confirmer, const json::object& request) {
-  if (const auto reply = submit(flags.options(), request); !reply) return fail(reply.error());
+  const ClientOptions caller = flags.options();
+  const bool may_be_locked_out = caller.credential != confirmer.credential;
+  if (const auto reply = submit(caller, request); !reply)
+    return fail(may_be_locked_out ? doubt_refusal(reply.error()) : reply.error());
   // A broker that joins after this reading can only read the tenant's new record.
   admin::Observer cluster(confirmer, kRefreshTimeout);
   if (const Error error = cluster.read_membership_from_etcd(kTimeout); error.code != Code::ok)
