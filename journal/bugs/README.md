@@ -200,6 +200,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [python-close-confirms-an-event-that-was-not-handled](python-close-confirms-an-event-that-was-not-handled.md) | Partly fixed | `check_that_close_confirms_the_last_event_unless_its_handling_failed` and `check_that_close_does_not_confirm_the_event_of_a_task_that_failed` among the Python cases. | An event that was handled may come again after `close()` without a handler, or if another thread or task ends the `with` block. |
 | [python-close-drops-unanswered-changes](python-close-drops-unanswered-changes.md) | Fixed | `check_that_close_tells_of_a_change_that_it_leaves_unanswered` among the Python cases. | A program that leaves a session early may now see that exception. |
 | [python-close-gives-up-at-a-refused-change](python-close-gives-up-at-a-refused-change.md) | Fixed | `check_that_close_makes_the_changes_behind_a_refused_one` in `tests/end_to_end/python_client/cases.py`. | None. |
+| [python-close-repeats-an-event-after-a-read-that-never-began](python-close-repeats-an-event-after-a-read-that-never-began.md) | Open | `check_that_a_read_that_never_began_does_not_yet...` in `tests/end_to_end/python_client/cases.py`, which is expected to fail. | None. |
 | [python-close-swallows-its-handlers-error](python-close-swallows-its-handlers-error.md) | Fixed | `check_that_close_does_not_take_its_handlers_error_for_success` among the Python cases. | None. |
 | [python-ctrl-c-loses-events](python-ctrl-c-loses-events.md) | Fixed | In `tests/end_to_end/python_client/cases.py`, `check_that_an_interrupt_at_any_point_drops_no_event` raises at each place where a signal handler can run, and `check_that_an_event_whose_handler_fails_comes_again` covers handlers. | There is one native call for each event, where there was one for each batch. |
 | [python-ctrl-c-shifts-receipts](python-ctrl-c-shifts-receipts.md) | Fixed | In `tests/end_to_end/python_client/cases.py`, `check_that_an_interrupt_at_any_point_leaves_each_receipt_its_own_answer`. | There are two native calls for each answer. |

@@ -8,7 +8,7 @@ import subprocess
 import sys
 import unittest
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from itertools import cycle, islice
 from pathlib import Path
 
@@ -311,6 +311,39 @@ class OneCluster(WeirTest):
                 self.owe(name, [1])
                 handled = asyncio.run(asyncio.wait_for(scenario(name, read, is_cancelled), PATIENCE))
                 self.assertEqual((handled, self.still_owed(name)), (int(is_cancelled), []), name)
+
+    def given_again_after_a_read_that_never_began(self, name, work):
+        """How many events `close(handle)` gives once a task that has taken one is cancelled within `work(session)`."""
+        async def scenario():
+            session, given = weir.aio.Session(self.server, name), []
+
+            async def take_one_and_work():
+                await session.next_event()
+                worker.cancel()  # This takes effect when the task next waits.
+                await work(session)
+
+            worker = asyncio.create_task(take_one_and_work())
+            await asyncio.wait([worker])
+            await session.close(given.append)
+            return len(given)
+
+        self.owe(name, [1])
+        return asyncio.run(asyncio.wait_for(scenario(), PATIENCE))
+
+    def check_that_a_read_that_never_began_does_not_confirm_an_unhandled_event(self):
+        async def prepare_the_next_read_and_then_handle(session):
+            with closing(session.next_event()):
+                await asyncio.Future()
+
+        self.assertEqual(self.given_again_after_a_read_that_never_began("read-ahead", prepare_the_next_read_and_then_handle), 1)
+
+    def check_that_a_read_that_never_began_does_not_yet_confirm_a_handled_event(self):
+        """This shows a known issue, so it is expected to fail. It is reported as skipped when it does."""
+        async def read_on(session):
+            await asyncio.create_task(session.next_event())
+
+        if self.given_again_after_a_read_that_never_began("read-on", read_on):
+            self.skipTest("it failed, as expected: the event was given again")
 
     def check_that_an_interrupt_at_any_point_leaves_each_receipt_its_own_answer(self):
         receipts = []
