@@ -110,6 +110,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [etcd-forks-when-a-member-returns](etcd-forks-when-a-member-returns.md) | Fixed | `test_a_member_of_an_earlier_etcd_is_refused...` in `etcd_majority_test.py`, and `Founding.TakesTheToken...`. | Each member has a second, small process, which asks every member one question a second. |
 | [etcd-member-cannot-move](etcd-member-cannot-move.md) | Fixed | `test_a_member_moves_to_a_new_address` in `etcd_majority_test.py`. | None. |
 | [etcd-member-takes-its-data-for-a-founding](etcd-member-takes-its-data-for-a-founding.md) | Fixed | `Founding.NeverDisplacesALogThatALeaderHasWrittenTo` checks the rule. | None. |
+| [etcd-names-restore-comes-too-late-and-says-it-worked](etcd-names-restore-comes-too-late-and-says-it-worked.md) | Partly fixed | `test_they_are_told_if_saved_names_are_restored_after_the_rebuild` in `tests/end_to_end/etcd_loss_test.py`. | None. |
 | [etcd-waits-a-minute-after-a-fork](etcd-waits-a-minute-after-a-fork.md) | Partly fixed | `BesideAMemberThatWaits` and `BesideATrialThatHasGoneOn` in `etcd_fork_test.py`, and `LogComparison.OneOfTwoThatLack...`. | A trial reads its log again whenever another member is waiting and there is no leader. |
 | [etcd_outage_expires_session](etcd_outage_expires_session.md) | Fixed | `AnOutageOfEtcd.*`, which scripts what that seed did, and `RetentionTest.NoPartOfAnOutageOfTheDirectoryIsCharged`. | A group reads etcd once in each round while it has an absent session with a time limit, which includes a temporary one. |
 | [event-with-too-many-recipients](event-with-too-many-recipients.md) | Fixed | `LongFrames.*` for the broker, and `Subscribing.GetsAnEventWithMoreRecipientsThanAFrameHolds` for the client. | There is a new type of frame, 42, under the same version of the protocol. |
@@ -132,6 +133,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [giving-memory-back-kills-a-limited-broker](giving-memory-back-kills-a-limited-broker.md) | Fixed | `Heap.TakesNoAddressSpaceToGiveBack` and `EventLoopTest.WritesAndDialsFailNoWorseThanAConnectionWhenNoThreadCanBeStarted`. | None. |
 | [handover-quarantines-a-large-session](handover-quarantines-a-large-session.md) | Fixed | `OpeningTest.TheLogNamesTheBrokerThatIsLoadingAHeavySessionUntilItsFiltersAreIndexed`, and `InterruptedLoads.*`. | None beyond that of the other. |
 | [heir-is-passed-over-for-room-it-now-has](heir-is-passed-over-for-room-it-now-has.md) | Fixed | `BackupWithoutHistory.HandsItToABrokerThatLackedRoomWhenItWasLastInvited` fails without the fix. | A learner that still has no room fetches one chunk before it says so again. |
+| [held-space-runs-a-disk-out](held-space-runs-a-disk-out.md) | Fixed | `FileDiskTest.HoldingSpaceDoesNotUseUpTheBallast...` and `.SpaceThatAFileSystemOnlyClaims...`. | On a file system that reserves nothing, no space is held. |
 | [history-on-a-third-broker-is-never-fetched](history-on-a-third-broker-is-never-fetched.md) | Fixed | `FindingCopies.OnABrokerThatWasTheBackupOnlyForAWhile`, and the shortcut `ASK_ONLY_THE_FORMER_HOLDER` of `recovery.pml`. | A broker with a hole that neither of the two can fill links to all the others. |
 | [holder-without-etcd-loses-its-name](holder-without-etcd-loses-its-name.md) | Fixed | `Identity.AReplacedMachineThatBootsEmptyDoesNotDisplaceAHolderThatIsCutOffFromEtcd` and `TimeWithoutEtcdDoesNotCount...`; `APeerThatWasPausedDoesNotAnswer...` and `ABrokerMovesBackAlthoughEtcdLosesItsChallenge`; `AHolderThatIsPausedKeepsItsName...` and `AHolderThatRestartsSlowlyKeepsItsName...`. | Every broker dials a holder while it is challenged. |
 | [hung-etcd-member-stops-drains](hung-etcd-member-stops-drains.md) | Fixed | `EtcdStoreTest.AWatchLeavesAMemberThatNamesALeaderButAppliesNothing`. | A member that is more than a second behind is left, which makes the broker poll the witnesses once. |
@@ -161,6 +163,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [lost-primary-waits-for-a-backup-without-room](lost-primary-waits-for-a-backup-without-room.md) | Fixed | `BackupWithoutHistory.Hands...`, and `InterruptedHeir.LosesNothing`, which restarts each of the three brokers during the handover. | No message or record changes, and a broker of an earlier build can be the heir. |
 | [lost_disk_keeps_order](lost_disk_keeps_order.md) | Fixed | `ADiskIsLostAsItsPartnerCrashes.*`, and `ReplicaTest.AnEntryCommitsOnlyWhenItIsOnBothDisks`. | Delivery waits for the slower of two flushes instead of the faster. |
 | [many-attributes-stall-a-broker](many-attributes-stall-a-broker.md) | Fixed | `Axes.AreNotAllSortedForEachNewValueOfThousandsOfAttributes`. | A summary of very many attributes may keep a poor key for one more sweep, which costs unwanted events at the broker only. |
+| [mass-deletion-holds-up-new-sessions](mass-deletion-holds-up-new-sessions.md) | Fixed | `TombstoneWriterTest.TombstonesDoNotUseUpTheTenantsLookups`. | A tenant can cause more requests to etcd than its quota of lookups says. |
 | [modify-at-quota](modify-at-quota.md) | Fixed | `ALargeSession.*`, `ChangePipelineTest.ThePendingChangesOfManySessions...` and `Selectors.CanBeReadOnFromAnyPlaceInAnyBlock`. | Each match reads the state of its session, which is in a cache line that it reads anyway. |
 | [move-while-loading-quarantines-a-session](move-while-loading-quarantines-a-session.md) | Fixed | `InterruptedLoads.*` in `tests/sim/stories/quarantine_test.cpp` pauses, cuts off, stops and kills the loading broker. | The note `LoadAttempts` has a new format, and peers have a new frame, `Stopping`. |
 | [moves-are-slow-far-from-etcd](moves-are-slow-far-from-etcd.md) | Partly fixed | `FullDisk.FarFromEtcdGetsItsLogsBack...` for the first cause. | Logs return up to 30 s later to a broker that was full, if etcd is far away or its latest answer was slow. |
@@ -241,6 +244,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [replacement-gives-way-to-the-old-machine](replacement-gives-way-to-the-old-machine.md) | Fixed | `RivalProcess.DisplacesOneThatHasBeenKnownForAWhile...`. | A process that waits for etcd can now be displaced by a very late greeting from its dead predecessor, as any other can, and is then out of service for ten times `heartbeat_timeout`. |
 | [restart-drops-history-below-a-lost-snapshot](restart-drops-history-below-a-lost-snapshot.md) | Fixed | `TheStartOfAnEpoch.MayBeLost...` and `.CostsNoOlderEvents...`, which now damage the snapshots too. | None. |
 | [restored-cluster-drops-new-events-as-repeats](restored-cluster-drops-new-events-as-repeats.md) | Partly fixed | `AColdBackup.*`. | `Open`, `Opened` and the note `SessionOpened` each have one more optional field. |
+| [restored-cluster-that-restarts-again-still-drops-events](restored-cluster-that-restarts-again-still-drops-events.md) | Partly fixed | `AColdBackup.DoesSoTooIfThePlacementHasCountedFurther`. | Running sessions end even if only their two holders were restored, and etcd was not. |
 | [restored-site-drops-new-events-in-silence](restored-site-drops-new-events-in-silence.md) | Partly fixed | Every `BothDisksAreOld`. | After both holders of a stream have restarted, its earlier readers wait one `heartbeat_timeout` more, but at most 5 s (without that limit `test_the_greatest_values_work` failed), so that any of them that knows of a gap can say so first. |
 | [retired-broker-accepts-a-revoked-credential](retired-broker-accepts-a-revoked-credential.md) | Partly fixed | `test_a_retired_broker_that_still_runs_must_confirm_a_revocation` in `tests/end_to_end/client_commands_test.py`, and `test_a_retired_broker_counts_as_stopped_only_if_nothing_listens_at_its_address` in `tests/end_to_end/tenant_rights_test.py`. | `weir tenant set` and `revoke` take 3 s longer once a retired broker's machine is off. |
 | [returning-group-revives-a-deleted-session](returning-group-revives-a-deleted-session.md) | Partly fixed | `EtcdLossWithoutALog.ASessionThatWasMadeAgainAndDeletedIsNotRevived`. | Nothing until etcd is first rebuilt. |
@@ -260,6 +264,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [second-loss-of-etcd-rebinds-a-name](second-loss-of-etcd-rebinds-a-name.md) | Fixed | `AgainBeforeAnyBrokerHasUsedTheRebuiltEtcdDoesNotRebindAName` in `tests/sim/stories/etcd_loss_test.cpp`. | The "done" keys have a third value. |
 | [secure-cluster-locks-out-rebuild-etcd](secure-cluster-locks-out-rebuild-etcd.md) | Fixed | `StartedWithoutEtcd.TheOperatorCanLeaveOutTheWitnessesThatAreGone` and `.TheOperatorCanLeaveOutAFounderThatWillNotStart`. | Once somebody has claimed to be the operator, a broker in that state keeps a link to every other, and reads two keys a second. |
 | [self-change-is-reported-refused-though-made](self-change-is-reported-refused-though-made.md) | Fixed | `test_a_caller_that_its_own_change_locks_out...` in `tests/end_to_end/tenant_rights_test.py`. | A caller that somebody else revokes during its command is told the same, though its own change was not made. |
+| [self-change-outlives-its-callers-revocation](self-change-outlives-its-callers-revocation.md) | Fixed | `test_a_change_to_the_callers_own_tenant_is_refused_if...` in `tests/end_to_end/tenant_rights_test.py`. | If the order's reply is lost, the caller [may not learn its outcome](self-change-is-reported-refused-though-made.md). |
 | [session-delete-says-deleted](session-delete-says-deleted.md) | Fixed | `test_no_tenant_can_resume_fence_or_delete_the_session_of_another` in `tenant_rights_test.py`. | There is one new error code, which is sent only to clients that quote claims. |
 | [session-ended-by-entitlement-still-fills-disks](session-ended-by-entitlement-still-fills-disks.md) | Fixed | `RetentionTest.ANewEntitlementEndsAnAbsentSessionWithoutWaitingForItsClient`. | One more look-up of the tenant for each session in each round. |
 | [session-numbers-wrap](session-numbers-wrap.md) | Fixed | `SessionTable.UsesNumbersAgainOnceTheyHaveRunOut`. | None. |

@@ -14,7 +14,7 @@ link to its database beside its data folder, which outlasts the emptying and nee
 If the root shows the same cluster at a later generation, and etcd lacks the earlier one, it writes them into the later one (`FormerSessions`).
 
 This revives no session, since a binding holds none. It cannot end a session that exists either: it writes only keys that are absent, with a revision that any broker's displaces. It works after the rebuild
-too, but then only for the first member, so that a later one does not bring back a name that has been told and deleted. `scripts/etcd-names restore` used to do nothing after the rebuild, and now does the same.
+too, but then only for the first member, so that a later one does not bring back a name that has been told and deleted. `scripts/etcd-names restore` [now does the same](etcd-names-restore-comes-too-late-and-says-it-worked.md).
 
 **Test.** `ASiteIsLostWithEtcd.ItsRunningSessionsAreTold`, `.ItsPublishersGetNoIdAgain` and `.AbsentSessionsAreToldIf...`, `FormerSessions.*`, `DatabaseTest.*`, and
 `test_the_names_on_the_last_member...` and `ASiteIsLostWithTwoMembers` in `etcd_loss_test.py`.
@@ -35,4 +35,4 @@ has its name, so its next process cannot be told from that of a new session. Thr
 
 Going on from that member alone [was tried, and failed](force-new-cluster-never-recovers.md).
 
-**Found by** an independent tester of the operator's tools. Such a tester also found that the script did nothing after the rebuild.
+**Found by** an independent tester of the operator's tools.

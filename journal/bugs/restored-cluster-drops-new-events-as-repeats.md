@@ -13,15 +13,15 @@ quotes a later start than the record has, then both copies of the log have gone 
 
 **Cost.** `Open`, `Opened` and the note `SessionOpened` each have one more optional field. Clients of earlier builds do not quote it, and are not told.
 To restore both holders of a session group from a cold backup ends its running sessions, even if nothing was published in between or etcd stayed as it was.
+With `acknowledge_before_flush`, a second crash of both holders just after a restart could also end a session that has lost nothing, since its client may have been told of a
+start that neither disk has. That follows from reading the code, and has not been seen.
 
-**What failed.** At first a session was spared if the placement had counted past the start that it quoted, which seemed to show that etcd had not gone back. A tester
-of the fix restarted the restored cluster once more before the subscriber returned, and it dropped events in silence again.
+**What failed.** The first fix missed [a restored cluster that had restarted once more](restored-cluster-that-restarts-again-still-drops-events.md).
 
 **Still open.** The IDs themselves are used again (`AColdBackup.StillHasIdsUsedAgain`, which is expected to fail). Nothing on any disk tells the two starts apart, and a
 random jump would be too low half of the time. Only the time of day could order them. That was not tried, since an ID has no bits left for it.
 A running session is also not told if only its stream, and not its own group, had gone on from its disks between the backup and the restore
 (`AColdBackup.DoesNotYetEndASession...`, which is also expected to fail).
-Nor is it if an earlier build made the backup (`RestoredRecordTest.DoesNotYetEndItIfAnEarlierBuildMadeTheBackup`, likewise).
-A record without the field proves nothing, since an earlier build's snapshot drops it during an upgrade too.
+Nor is it [if an earlier build made the backup](restored-cluster-that-restarts-again-still-drops-events.md).
 
 **Found by** an independent tester of the operator's tools.

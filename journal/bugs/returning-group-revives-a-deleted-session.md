@@ -21,9 +21,7 @@ new keys under `sessions-deleted/`, 64 for a tenant, of at most 11 kB each. A br
 (`EtcdLossWithoutALog.ItsSessionCannotYetBeDeletedWhileItIsAway`, which is expected to fail). Such a request has seen no session, so a late copy of it
 could not be kept from deleting a later one. A tombstone is also forgotten after about 4,000 later deletions by its tenant, or if etcd is emptied again.
 
-**What failed.** At first tombstones were charged to the tenant's quota of lookups. With a low quota, deleting hundreds of sessions then held up or refused
-its new ones for over a minute, as an independent tester found (`TombstoneWriterTest.TombstonesDoNotUseUpTheTenantsLookups`). They are now free, like the
-deletion of a binding. Each follows a binding that was charged, so the quota still bounds them.
+**What failed.** At first tombstones [were charged to the tenant's quota of lookups](mass-deletion-holds-up-new-sessions.md).
 
 **What was rejected.** Keeping the bindings of deleted sessions would need no new format, but etcd would grow without limit.
 

@@ -17,9 +17,7 @@ for this caller. It now takes the path that [is tested for other callers](revoke
 **Cost.** Such a change makes two more writes to etcd, and the tenant `weir-temporary` stays in `weir tenant list`. A command that is killed
 leaves a credential there that nobody has. After 16 of those, such changes are refused until `weir tenant revoke weir-temporary` is run.
 
-**What failed.** At first the order itself was given with the temporary credential. An administrator whose command was held up, and who was
-revoked meanwhile, could then still undo the operator's change. An independent tester found that
-(`test_a_change_to_the_callers_own_tenant_is_refused_if...` in `tests/end_to_end/tenant_rights_test.py`).
+**What failed.** At first the order itself was given with the temporary credential, and so [outlived its caller's revocation](self-change-outlives-its-callers-revocation.md).
 
 **What was rejected.** A temporary credential of the caller's own tenant would not outlast the loss of the right to administer. One of the
 tenant `operator` would count as the credential that the operator must keep, so its last real one could be revoked.

@@ -15,9 +15,7 @@ broker becomes full while all of them still have room for their snapshots. Once 
 
 **Cost.** `df` shows the held space as used, though `du` does not. Brokers that share a file system are full sooner, by the size of each other's snapshots.
 
-**What failed.** A tester of the fix found two ways in which it ran a broker's own disk out. With no reserve, holding space freed the ballast in plain use. And if `fallocate`
-succeeds without reserving anything, as on ZFS, the held bytes counted as free twice. That was emulated, and not run on ZFS. Both are mended
-(`FileDiskTest.HoldingSpaceDoesNotUseUpTheBallast...`, `.SpaceThatAFileSystemOnlyClaims...`).
+**What failed.** At first the held space [could run a broker's own disk out](held-space-runs-a-disk-out.md).
 
 **What is not covered.** No space is held on a file system without `fallocate`, nor while the broker is down. Brokers on one file system still share one reserve.
 If another program takes the reserve and keeps it, a broker lives on the held space. It goes on delivering until that is used up, but its next large snapshot may not fit,
