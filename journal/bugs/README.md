@@ -211,6 +211,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [python-ensure-delivers-before-its-answer](python-ensure-delivers-before-its-answer.md) | Fixed | `ChangePipelineTest.EnsureSubscribesOrModifiesAsOneRequest`, and `check_that_ensure_is_one_request` among the Python cases. | Change has a new value of `op`, 3. |
 | [python-ensure-refused-but-in-force](python-ensure-refused-but-in-force.md) | Fixed | `ChangePipelineTest.EnsureSubscribesOrModifiesAsOneRequest`, and `check_that_ensure_is_one_request` among the Python cases. | Change has a new value of `op`, 3. |
 | [python-flush-hides-refusal](python-flush-hides-refusal.md) | Fixed | In `tests/end_to_end/python_client/cases.py`, `check_that_flush_raises_exactly_if_wait_has_left_a_refusal_untold`. | A little memory for each refused receipt that the program still holds. |
+| [python-flushes-begun-together-differ](python-flushes-begun-together-differ.md) | Fixed | `check_that_flushes_begun_together_all_raise...` in `tests/end_to_end/python_client/cases.py`. | One turn of the event loop for each flush. |
 | [python-forked-child-cripples-parent](python-forked-child-cripples-parent.md) | Fixed | `Api.AForkedChildThatDestroysAClientLeavesItsParentsAlone`, and `check_that_a_forked_child_leaves_its_parents_channels_alone` among the Python cases. | The child keeps the memory and descriptors of a threaded client until it exits. |
 | [python-publish-from-a-signal-handler-shifts-receipts](python-publish-from-a-signal-handler-shifts-receipts.md) | Fixed | `check_that_a_signal_handler_may_use_a_publisher_at_any_point`, `check_that_a_signal_handler_that_closes_a_session_repeats_no_event` and `check_that_a_change_that_races_with_close_is_made_or_raises` among the Python cases. | A blocking call that waits wakes four times a second. |
 | [python-second-close-hides-dropped-events](python-second-close-hides-dropped-events.md) | Fixed | `check_that_a_close_after_one_that_timed_out_is_no_success`, `check_that_a_close_which_waited_behind_a_cancelled_one_is_no_success` and `check_that_a_close_which_is_cancelled_as_the_last_answer_comes_hides_no_refusal` in `tests/end_to_end/python_client/cases.py`. | A `with` block also raises as it ends, if a `close` inside it timed out. |

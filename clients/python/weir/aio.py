@@ -88,6 +88,7 @@ class Publisher(PublisherChannel):
         untold = self._refusals.untold
         async with self._turn():
             count = self._requests
+        await asyncio.sleep(0)  # Flushes that were begun together must overlap, even if every answer has come already.
         await self._waiters.until(self, lambda: self._has_answers(count))
         self._refusals.raise_first(count, untold)
 

@@ -432,6 +432,16 @@ class OneCluster(WeirTest):
 
         asyncio.run(asyncio.wait_for(scenario(), PATIENCE))
 
+    def check_that_flushes_begun_together_all_raise_a_refusal_that_has_come_already(self):
+        async def scenario():
+            publisher = weir.aio.Publisher(self.server, advertisement="size < 5")
+            receipt = await publisher.publish({"size": 9})
+            await publisher._waiters.until(publisher, lambda: publisher._is_answered(receipt))
+            flushes = await asyncio.gather(publisher.flush(), publisher.close(), return_exceptions=True)
+            self.assertEqual(list(map(type, flushes)), [weir.Refused] * 2)
+
+        asyncio.run(asyncio.wait_for(scenario(), PATIENCE))
+
     def check_that_ensure_is_one_request(self):
         with weir.Session(self.server) as session:
             for id in 1, 1, 2:
