@@ -170,7 +170,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [no-progress-saved-while-behind](no-progress-saved-while-behind.md) | Fixed | `CatchUpTest.AReaderThatConfirmsPartOfAReplayedBatchHasThatPartSaved`, `CheckpointsTest.FollowTheBytesDeliveredButDoNotPileUpWithoutLimit` and `BufferingApplication.HearsOfACheckpointBeforeTheEventsThatFollowIt`. | A busy connection has more checkpoints, and its sessions' offsets are logged more often. |
 | [old-attribute-names-make-a-site-take-every-event](old-attribute-names-make-a-site-take-every-event.md) | Fixed | `ReusesTheNumbersOfAttributesThatNoMemberTests`, `AFilterThatFoundNoNumberForItsAttributeIsNarrowed...` and `FiltersStayCoveredWhile...` in `src/matching/summary/merged_test.cpp`. | One flag is written for each test that a sweep visits. |
 | [old-disk-admits-a-revoked-credential-in-a-rebuild](old-disk-admits-a-revoked-credential-in-a-rebuild.md) | Partly fixed | `StartedWithoutEtcd.AnOldDiskDoesNotOverruleWhatOthersHavePutBack`, `.AnOldDiskDoesNotOverruleWhatEtcdHas`, `.ABrokerWaitsForOneInReachThatHasYetToPutBackWhatItKnows`, `.ARevokedCredentialIsPutOutOnceABrokerThatKnowsBetterReturns` and `.ARebuildFromAnOldDiskKeepsTheRevocationsThatEtcdHas`. | A broker that starts during a rebuild refuses all other tenants, administrators included, until the rebuild ends, and the operator for at least `failback_delay`. |
-| [old-disk-brings-back-an-abandoned-recoverys-gaps](old-disk-brings-back-an-abandoned-recoverys-gaps.md) | Open | `AHoldersOldDisk.StillBringsBackAnAbandonedPlaceholder`, which is expected to fail. | None. |
+| [old-disk-brings-back-an-abandoned-recoverys-gaps](old-disk-brings-back-an-abandoned-recoverys-gaps.md) | Partly fixed | `AHoldersOldDisk.DoesNotBringBackAnAbandonedPlaceholder`, and `AHoldersOldDiskThatIsCatchingUp.*`, which restarts the holder meanwhile. | Such a holder also fetches a recorded recovery's placeholders again. |
 | [old-etcd-machine-takes-its-place-back](old-etcd-machine-takes-its-place-back.md) | Partly fixed | `test_the_machine_that_a_member_has_left_does_not_take_its_place_back`, the `test_a_former_machine_...` and `test_a_move_that_no_plan_has_counted_...` in `tests/end_to_end/etcd_majority_test.py`. | To move a member back to its former machine, the operator must plan again and empty its folder there. |
 | [old-machine-boots-after-its-replacement](old-machine-boots-after-its-replacement.md) | Fixed | `Identity.AReplacedBrokerThatBootsExits`, and the simulator's round `replaced`. | To move a broker back to its old machine, the operator must empty the folder there. |
 | [one-bad-record-on-each-holder](one-bad-record-on-each-holder.md) | Fixed | `OnBothHolders.ABadRecordInDifferentPlacesLosesNothingAtARestart`, `DamagedDisk.BadRecordsInASessionGroupLoseNoFilter`, `DamagedDisk.ALogWaitsIfASavedEntryIsDamagedOnBothHolders`, `JournalTest.*`, and the simulator's round that damages both holders. | Each record is up to six bytes longer, and `CopyReport` and `Fetched` have a new field each. |

@@ -8,8 +8,18 @@ it was still a holder. When the other holder was lost, a session got 40 of the 5
 invitation is forced, since its own are taken to have been recorded. Nothing in a mark says which recovery made it. So the holder joined its old entries to the source's
 snapshot, placeholder and all, and never fetched the ten events.
 
-**Still open.** There is no fix yet.
+**Fix.** A holder whose copy ends with a recovery's mark, short of what its source has saved, withdraws its placeholders just before it installs the source's snapshot. It then
+fetches whatever the source has in their place. It keeps every real entry, so this cannot cost an event. A holder with a sound disk and a whole copy has all that is saved, and is not affected.
 
-**Test.** `AHoldersOldDisk.StillBringsBackAnAbandonedPlaceholder`, which is expected to fail.
+**Still open.** If the old disk returns before any entry after the recorded mark has been saved, the holder seems to lack nothing. It is sent no snapshot, and keeps its gaps.
+A fix needs [an identity for each recovery](former-holder-withholds-a-completed-recovery.md).
+
+**Test.** `AHoldersOldDisk.DoesNotBringBackAnAbandonedPlaceholder`, and `AHoldersOldDiskThatIsCatchingUp.*`, which restarts the holder meanwhile.
+`OnlyFormerHolders.StillTakeAnOldDisksMarkForOneThatHasJustBeenRecorded` is expected to fail.
+
+**Cost.** Such a holder also fetches a recorded recovery's placeholders again. If its source is lost first, the stream may wait for another `weir recover --empty`. No format changes.
+
+**What failed.** Two other ideas were dropped on reading, and not built. Different marks on different brokers would not help, since a placeholder joins a copy by its own offset. To withdraw at
+every invitation would take the snapshot from a sound backup that stopped just as a recovery was recorded, before its source had sent another.
 
 **Found by** an independent tester of the recovery fixes.

@@ -279,7 +279,12 @@ void Replica::on(Link from, const Begin& begin) {
   if (!follower()->expects(begin)) return peers_.disconnect(from, "it began a pairing out of turn");
   if (!follower()->may_take(begin)) return refuse_unlisted_names();
   if (begin.from_snapshot && begin.head > kFirstEntry) notice("snapshot_installed");
-  if (begin.from_snapshot && has_stray_placeholders()) local_log().withdraw_stray_placeholders(begin.saved);
+  // A holder has every saved entry, unless its disk has gone back. If that disk ends with a recovery's mark, the
+  // recovery may be an abandoned one, whose placeholders stand for entries that the source has.
+  const bool has_gone_back_to_a_mark =
+      placement_.names(context_.cluster.self) && local_log().ends_with_recovery() && local_log().head() < begin.saved;
+  if (begin.from_snapshot && (has_stray_placeholders() || has_gone_back_to_a_mark))
+    local_log().withdraw_stray_placeholders(begin.saved);
   follower()->on(begin);
   if (!begin.from_snapshot || follower()->is_in_sync()) return;
   // The source did not send the whole tail with its snapshot, so we may lack committed entries until we fetch it.

@@ -589,9 +589,62 @@ class AHoldersOldDisk : public OnlyFormerHolders {
   std::vector<Machine*> others;
 };
 
-/// This shows a known issue, so its check is expected to fail.
-TEST_F(AHoldersOldDisk, StillBringsBackAnAbandonedPlaceholder) {
+TEST_F(AHoldersOldDisk, DoesNotBringBackAnAbandonedPlaceholder) {
   leave_the_stream_to_that_holder();
+  EXPECT_EQ(received_before_the_loss(), owed);
+}
+
+/// The parameters are how many microseconds after being given a snapshot the holder stops, and whether its power is
+/// cut.
+class AHoldersOldDiskThatIsCatchingUp : public AHoldersOldDisk,
+                                        public testing::WithParamInterface<std::tuple<int, bool>> {};
+INSTANTIATE_TEST_SUITE_P(, AHoldersOldDiskThatIsCatchingUp,
+                         testing::Combine(testing::Values(0, 300, 1'000, 2'000, 5'000, 500'000), testing::Bool()));
+
+TEST_P(AHoldersOldDiskThatIsCatchingUp, DoesNotGetThePlaceholderBackAtARestart) {
+  bool has_snapshot = false;
+  cluster->on_notice = [&](Machine& machine, std::string_view what) {
+    has_snapshot |= &machine == &backup() && what == "snapshot_installed";
+  };
+  until([&] { return has_snapshot; }, "a snapshot");
+  cluster->on_notice = {};
+  const auto [delay_us, is_power_cut] = GetParam();
+  pass(delay_us * 1us);
+  is_power_cut ? backup().crash(Crash::power_cut) : backup().crash();
+  backup().start();
+  leave_the_stream_to_that_holder();
+  EXPECT_EQ(received_before_the_loss(), owed);
+}
+
+/// This shows a known issue, so its check is expected to fail. The holder goes back to its old disk before any entry
+/// after the recorded mark has been saved, so it seems to lack nothing and is sent no snapshot.
+TEST_F(OnlyFormerHolders, StillTakeAnOldDisksMarkForOneThatHasJustBeenRecorded) {
+  abandon_a_recovery_on(backup());
+  backup().crash();
+  backup().drive().back_up();
+  pass(3s);
+  std::vector<Host*> others;
+  for (Machine* machine : cluster->machines())
+    if (machine != &replacement() && machine != &backup()) others.push_back(&machine->host());
+  cluster->cut({&replacement().host()}, others);
+  pass(4s);
+  command(replacement(), kStartAfresh);
+  bool is_recorded = false;
+  cluster->on_notice = [&](Machine& machine, std::string_view what) {
+    is_recorded |= &machine == &replacement() && what == "took_over";
+  };
+  backup().start();
+  until([&] { return is_recorded; }, "the recovery to be recorded");
+  cluster->on_notice = {};
+  backup().crash();
+  backup().drive().damage(Damage::rolled_back);
+  backup().start();
+  pass(5s);
+  release_all();
+  pass(5s);
+  ASSERT_THAT(holders_of(kStream), testing::UnorderedElementsAre(&replacement(), &backup()));
+  kill_for_good(replacement());
+  pass(5s);
   const std::vector<std::uint64_t> received = received_before_the_loss();
   EXPECTED_TO_FAIL(EXPECT_EQ(received, owed));
 }
