@@ -17,7 +17,7 @@ A fix needs [an identity for each recovery](former-holder-withholds-a-completed-
 **Test.** `AHoldersOldDisk.DoesNotBringBackAnAbandonedPlaceholder`, and `AHoldersOldDiskThatIsCatchingUp.*`, which restarts the holder meanwhile.
 `OnlyFormerHolders.StillTakeAnOldDisksMarkForOneThatHasJustBeenRecorded` is expected to fail.
 
-**Cost.** Such a holder also fetches a recorded recovery's placeholders again. If its source is lost first, the stream may wait for another `weir recover --empty`. No format changes.
+**Cost.** Such a holder also fetches a recorded recovery's placeholders again. If its source is lost first, the stream waits for a `weir recover`, where an earlier build went on. That takes two failures, and a tester of the fix saw it lose nothing more. No format changes.
 
 **What failed.** Two other ideas were dropped on reading, and not built. Different marks on different brokers would not help, since a placeholder joins a copy by its own offset. To withdraw at
 every invitation would take the snapshot from a sound backup that stopped just as a recovery was recorded, before its source had sent another.
