@@ -36,18 +36,37 @@ The same comparison was made once more at `857594b2`. No run had an error. The m
 | `6f17164` | On | 9.7, 10.0, 9.5 | 42, 41, 37 | 172, 176, 172 | 8.49, 8.45, 8.33 | 3,319, 3,306, 3,312 |
 | `857594b2` | On | 11.8, 13.3, 11.8 | 52, 72, 65 | 164, 160, 164 | 8.70, 9.21, 8.75 | 3,350, 3,405, 3,358 |
 
-It was made again at `470a726d`, where every delivery [waits for the edge's backup](slow-clock-prolongs-a-lease.md). No run had an error. **The median
-of p99 is now three times that of `6f17164` without security, and over twice with it.** Processor time is about the same.
+It was made again once every delivery [waited for the edge's backup](slow-clock-prolongs-a-lease.md). No run had an error. **The median
+of p99 was then three times that of `6f17164` without security, and over twice with it.** Processor time is about the same.
 
 | Build | Security | p50, ms | p99, ms | Change p99, ms | Brokers' cores | Brokers' memory, MB |
 |---|---|---|---|---|---|---|
 | `6f17164` | Off | 8.7, 9.0, 8.7 | 17.4, 20.0, 16.9 | 135, 123, 113 | 6.31, 6.37, 6.23 | 3,035, 3,035, 3,040 |
-| `470a726d` | Off | 13.6, 12.3, 12.3 | 68, 54, 54 | 125, 100, 102 | 6.49, 6.07, 6.02 | 3,140, 3,162, 3,119 |
+| With that wait | Off | 13.6, 12.3, 12.3 | 68, 54, 54 | 125, 100, 102 | 6.49, 6.07, 6.02 | 3,140, 3,162, 3,119 |
 | `6f17164` | On | 11.3, 10.2, 10.8 | 86, 51, 52 | 238, 188, 184 | 9.08, 8.67, 8.86 | 3,352, 3,325, 3,334 |
-| `470a726d` | On | 18.4, 17.4, 18.4 | 115, 117, 115 | 197, 201, 197 | 8.47, 8.44, 8.44 | 3,433, 3,426, 3,419 |
+| With that wait | On | 18.4, 17.4, 18.4 | 115, 117, 115 | 197, 201, 197 | 8.47, 8.44, 8.44 | 3,433, 3,426, 3,419 |
 
-An earlier set, at `4c6d922e`, ran while other work took the machine's processors. Its p99 was 29-51 ms for `6f17164` against 109-172 ms without security,
+An earlier set ran while other work took the machine's processors. Its p99 was 29-51 ms for `6f17164` against 109-172 ms without security,
 and 82-104 ms against 148-221 ms with it.
+
+The last comparison was made at `f8152a97`, on a day when both builds were slower. No run had an error. **The median of p99 is 107 ms against 23 ms without
+security, and 168 ms against 80 ms with it.**
+
+| Build | Security | p50, ms | p99, ms | Change p99, ms | Brokers' cores | Brokers' memory, MB |
+|---|---|---|---|---|---|---|
+| `6f17164` | Off | 10.5, 9.5, 9.2 | 32, 23, 19 | 180, 152, 148 | 7.59, 7.15, 6.96 | 3,064, 3,062, 3,040 |
+| `f8152a97` | Off | 19.5, 18.4, 14.9 | 107, 111, 82 | 193, 201, 152 | 7.52, 7.47, 7.03 | 3,211, 3,207, 3,178 |
+| `6f17164` | On | 12.0, 13.6, 11.0 | 72, 109, 80 | 180, 295, 221 | 9.64, 9.83, 9.15 | 3,347, 3,408, 3,350 |
+| `f8152a97` | On | 28.7, 44.0, 26.1 | 168, 217, 148 | 287, 377, 246 | 8.78, 8.86, 8.74 | 3,460, 3,475, 3,456 |
+
+A second set ran it beside `b9a63897`, which has that wait and lacks the fixes made since. Those cost nothing that could be told from the noise.
+
+| Build | Security | p50, ms | p99, ms | Change p99, ms | Brokers' cores | Brokers' memory, MB |
+|---|---|---|---|---|---|---|
+| `b9a63897` | Off | 14.6, 14.6, 14.3 | 80, 82, 76 | 143, 143, 139 | 6.96, 6.86, 6.82 | 3,168, 3,178, 3,170 |
+| `f8152a97` | Off | 15.9, 15.1, 13.1 | 88, 88, 65 | 160, 156, 123 | 7.15, 7.05, 6.52 | 3,172, 3,173, 3,154 |
+| `b9a63897` | On | 27.7, 23.0, 17.9 | 180, 160, 107 | 303, 262, 180 | 8.74, 8.65, 8.44 | 3,464, 3,474, 3,406 |
+| `f8152a97` | On | 21.5, 21.0, 17.4 | 139, 143, 109 | 225, 238, 188 | 8.69, 8.69, 8.46 | 3,451, 3,420, 3,434 |
 
 `bench/load/faults --calm --tenants 36 --seconds 15` spread the load over 36 tenants with default quotas, three times at `d2c5f58`. Nothing
 was wrong or refused, and no tenant was shed. The machine was overloaded then, so its latencies say nothing.
@@ -68,6 +87,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [burst-of-changes-fills-the-reserve](burst-of-changes-fills-the-reserve.md) | Fixed | `SmallDisks.HaveRoomForABurstOf...`. | On a full disk a session group takes about 27 MiB of filters a second with the default reserve, and a quarter of that once it is exhausted. |
 | [burst-outruns-a-disk-that-is-not-yet-full](burst-outruns-a-disk-that-is-not-yet-full.md) | Fixed | `SmallDisks.KeepRoomForTheFirstSnapshotOfABurstOfSessions`, which was an expected failure, `DisksWithLittleToSpare.*` and `EdgeTest.BookmarksTakeTurns...`. | With the default reserve, a group takes at least 16 MiB of changes, and 8 MiB each of new and reopened sessions, in each heartbeat while its disk is not full. |
 | [burst-unloads-every-costly-tenant](burst-unloads-every-costly-tenant.md) | Fixed | `ManyTenants.AreNotBlamedForABurstOfWhichEachCouldHaveHadItsPartAlone` and `DispatcherTest.ATenantIsChargedForABurstAboutWhatItsFiltersWouldTake`. | Tenants that overload a broker together are unloaded later, since each first spends its own quarter of a second. |
+| [bursts-are-blamed-on-the-client](bursts-are-blamed-on-the-client.md) | Open | `tests/known_issues/bursts-are-blamed-on-the-client`, which is expected to fail. | None. |
 | [busy-broker-never-completes-a-failover](busy-broker-never-completes-a-failover.md) | Fixed | `Learner.FetchesTheHistoryHoweverBusyItsDiskIs` and `FindingCopies.IsNotHeldUpByALearnerThatSeemsWellButGetsNowhere`. | While a log is being copied to a busy disk, a flush there may carry a megabyte more. |
 | [busy-link-is-closed-as-idle](busy-link-is-closed-as-idle.md) | Fixed | `IdleLink.IsNotClosedBeforeThePeerHasSaidThatItIsNotWanted`. | None. |
 | [catching-up-subscriber-misses-resent-events](catching-up-subscriber-misses-resent-events.md) | Fixed | `ADiskIsLostAsItsPartnerCrashes.AndASubscriberThatIsCatchingUpMissesNothing`. | Delivery waits for the slower of the two flushes. |
@@ -199,6 +219,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [proxied-client-never-gets-a-large-event](proxied-client-never-gets-a-large-event.md) | Fixed | `FrameProxyTest.ShowsAClientSignsOfLife...` and `.ShowsAPeerSignsOfLife...`. | None. |
 | [pub-exits-0-when-its-input-fails](pub-exits-0-when-its-input-fails.md) | Fixed | The class `FailingInput` in `tests/end_to_end/client_commands_test.py`. | None. |
 | [publisher-made-again-reuses-its-ids](publisher-made-again-reuses-its-ids.md) | Fixed | `EtcdLossWithoutAStream.APublisherThatIsMadeAgain...`, `.NorIsOneWhoseFirstStream...` and `.ARebuildPrefersAPublishersLaterRecord`. | A publisher that is first opened after a rebuild has IDs of 15 digits or more, which take up to six more bytes in each event. |
+| [publisher-waits-long-for-room](publisher-waits-long-for-room.md) | Open | `tests/known_issues/publisher-waits-long-for-room`, which is expected to fail. | None. |
 | [python-asyncio-reorders-publishes](python-asyncio-reorders-publishes.md) | Fixed | In `tests/end_to_end/python_client/cases.py`, `check_that_the_calls_of_tasks_take_effect_in_the_order_made`. | Calls that have had to queue take one turn of the loop each. |
 | [python-close-confirms-an-event-that-was-not-handled](python-close-confirms-an-event-that-was-not-handled.md) | Partly fixed | `check_that_close_confirms_the_last_event_unless_its_handling_failed` and `check_that_close_does_not_confirm_the_event_of_a_task_that_failed` among the Python cases. | An event that was handled may come again after `close()` without a handler, or if another thread or task ends the `with` block. |
 | [python-close-drops-unanswered-changes](python-close-drops-unanswered-changes.md) | Fixed | `check_that_close_tells_of_a_change_that_it_leaves_unanswered` among the Python cases. | A program that leaves a session early may now see that exception. |

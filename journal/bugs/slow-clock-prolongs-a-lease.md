@@ -14,7 +14,7 @@ comes in a batch that is held.
 **Test.** `EdgeWithASlowClock.DeliversNothingAfterItIsDeposed`.
 
 **Cost.** Every delivery and change of filter waits for one or two round trips to the edge's backups, and each batch is copied once more. A backup that pauses holds up its edge's subscribers at once.
-At full load on 9 brokers, in three runs each of `3669f8ff` and `f2de186a` in turn, the p50 rose from 10-11 ms to 14-15 ms and the p99 from 19-25 ms to 68-76 ms.
+At full load on 9 brokers, in three runs each without this fix and with it, in turn, the p50 rose from 10-11 ms to 14-15 ms and the p99 from 19-25 ms to 68-76 ms.
 With TLS the p99 rose from 72-86 ms to 98-131 ms. That is most of [what all the fixes cost](README.md#what-the-fixes-cost-together). No format changes.
 
 **What failed.** No lease that reaches into the future can do without a clock. An edge that is cut off hears the same whether or not it has been deposed, so it must either trust its clock or

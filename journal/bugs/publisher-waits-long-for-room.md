@@ -1,0 +1,15 @@
+# A publisher waited for room for longer than the simulator allows
+
+**How it showed.** In seeds 132008868 and 132018251 a publisher opened again while a small disk was exhausted. It was still waiting when the simulator's 30 s were up. Other publishers
+were being refused with `disk_full` all that time. Neither seed reported a lost event or a wrong answer.
+
+**Cause.** To open a publisher takes a log entry, so it waits for room. In the first seed a client was hoarding filters, so the disk probably stayed full [for that reason](simulator-expects-room-that-filters-have-taken.md).
+In the second one broker was a second away, and why the disk stayed full has not been traced.
+
+**Fix.** None, and none has been tried.
+
+**Test.** `tests/known_issues/publisher-waits-long-for-room`, which is expected to fail.
+
+**Cost.** None.
+
+**Found by** the simulator.
