@@ -29,4 +29,7 @@ Slices alone left others waiting 4.7 s, because taking a million rows out of the
 trees that were about to be empty. Without the repacking they still waited 3.5 s: the tenant came back, and its walk took over three times
 its estimate, so it had most of the broker's time while it seemed to keep within its share.
 
+On a machine with over three runnable processes for each core, the reproduction still failed once: one turn took 840 ms, the broker was taken for dead, and others waited 2.3 s
+where it allows 2 s. At half that load they waited 0.6 s.
+
 **Found by** the independent review of `6f17164`.
