@@ -357,6 +357,7 @@ was wrong or refused, and no tenant was shed. The machine was overloaded then, s
 | [stranger-crashes-broker-with-http-trailer](stranger-crashes-broker-with-http-trailer.md) | Fixed | `HttpServer.*` in `src/runtime/http/server_test.cpp`, which also sends the real server 400 requests with long runs in random places. | An HTTP request with a body must have a Content-Length. |
 | [stranger-fills-memory-with-http-chunk-header](stranger-fills-memory-with-http-chunk-header.md) | Fixed | `HttpServer.StopsReadingAChunkHeaderThatNeverEnds`. | The same. |
 | [stranger-takes-a-gigabyte-with-unfinished-handshakes](stranger-takes-a-gigabyte-with-unfinished-handshakes.md) | Fixed | `TlsTest.AServerRefusesAHelloThatAnnouncesAGreatLengthHoweverItIsSplit` and `HandshakeLimit.*`. | A peer's chain of certificates may take at most 16 KiB. |
+| [stream-stays-untrimmed-after-an-expiry](stream-stays-untrimmed-after-an-expiry.md) | Open | `tests/known_issues/stream-stays-untrimmed-after-an-expiry`, which is expected to fail. | None. |
 | [sub-filter-argument-undoes-later-changes](sub-filter-argument-undoes-later-changes.md) | Fixed | `test_for_people_a_filter_argument_replaces_the_one_from_last_time` and `test_fails_if_the_count_is_reached_before_a_filter_is_in_force` in `tests/end_to_end/client_commands_test.py`. | Without `--json`, a named session with a FILTER needs brokers that know `ensure`. |
 | [sub-gives-up-closing-and-exits-0](sub-gives-up-closing-and-exits-0.md) | Fixed | `test_goes_on_closing_while_events_come_and_fails_if_it_gives_up` in `tests/end_to_end/client_commands_test.py`. | After a signal the command runs for as long as its backlog takes to print. |
 | [subscriber-that-is-never-at-fault-fills-disks](subscriber-that-is-never-at-fault-fills-disks.md) | Fixed | `RetentionTest.TimeForWhichASessionWaitsForItsOwnTenantsShareIsCharged`. | A time limit must allow for the time in which the tenant's share loads its filters after a failover. |
