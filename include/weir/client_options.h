@@ -65,6 +65,7 @@ struct ConnectionStatus {
   std::string_view broker;  ///< Empty if no broker was reached.
   std::string_view address;
   std::string_view reason;  ///< Why it is not connected.
+  bool resumed = false;     ///< For a connected session: an earlier process made it, so it did not start afresh.
 };
 
 /// The argument of a publisher's or session's last callback. The code is `Code::closed` if the application asked for
@@ -86,6 +87,13 @@ struct PublisherOptions {
   std::function<void(const Ending&)> on_ended;
 };
 
+/// Whether a named session is expected to exist already.
+enum class OpenMode : std::uint8_t {
+  either,  ///< Resume it if it exists, and otherwise create it.
+  create,  ///< End with `session_exists` if it exists.
+  resume,  ///< End with `no_such_session` unless it exists.
+};
+
 struct SessionOptions {
   /// A named session outlives the process, with its subscriptions and the events that it has yet to receive. If the
   /// name is empty, one is generated, and closing the session deletes it.
@@ -98,6 +106,10 @@ struct SessionOptions {
   std::function<void(const ChangeAnswer&)> on_answer;  ///< Once for each change, in the order sent.
   std::function<void(const ConnectionStatus&)> on_status;
   std::function<void(const Ending&)> on_ended;
+
+  OpenMode mode = OpenMode::either;
+  /// Lets a session that was told `data_lost` go on beyond the lost events, with the same filters.
+  bool accept_gap = false;
 };
 
 /// Stands for every delivery that a client had made when it was issued. Later ones are greater.

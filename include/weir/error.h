@@ -37,6 +37,7 @@ enum class Code : std::uint8_t {
   entitlement_changed = 24,  ///< The session was made under an entitlement that its tenant no longer has.
   conflict = 25,  ///< What an operator's order was to change has changed since its sender read it. Nothing was done.
   no_such_session = 26,
+  session_exists = 27,
 };
 
 /// The name by which scripts know a code, such as "invalid_filter".

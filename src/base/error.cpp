@@ -31,7 +31,8 @@ std::string_view name_of(Code code) {
                                      "quota_exceeded",
                                      "entitlement_changed",
                                      "conflict",
-                                     "no_such_session"};
+                                     "no_such_session",
+                                     "session_exists"};
   const auto number = static_cast<std::size_t>(code);
   return number < kNames.size() ? kNames[number] : "unknown";
 }

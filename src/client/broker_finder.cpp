@@ -95,7 +95,7 @@ void BrokerFinder::on_opened(Channel& channel, Link& link, const wire::Opened& o
   search.ever_opened = true;
   search.loss_reported = false;
   search.host_answers_left = kHostAnswers;
-  channel.report({.connected = true, .broker = link.broker, .address = link.address});
+  channel.report({.connected = true, .broker = link.broker, .address = link.address, .resumed = opened.resumed});
 }
 
 void BrokerFinder::on_redirect(Channel& channel, Link& link, const wire::Redirect& redirect) {

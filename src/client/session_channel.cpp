@@ -5,12 +5,17 @@ namespace weir::client {
 static_assert(raw(ChangeOp::subscribe) == raw(wire::Op::subscribe) && raw(ChangeOp::modify) == raw(wire::Op::modify) &&
               raw(ChangeOp::unsubscribe) == raw(wire::Op::unsubscribe) &&
               raw(ChangeOp::ensure) == raw(wire::Op::ensure));
+static_assert(raw(OpenMode::either) == raw(wire::OpenMode::either) &&
+              raw(OpenMode::create) == raw(wire::OpenMode::create) &&
+              raw(OpenMode::resume) == raw(wire::OpenMode::resume));
 
 SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& inbox, Identity identity,
                                DirtyChannels& dirty_channels)
     : Channel(options, options.window_changes, identity, dirty_channels),
       listener_(inbox.add(std::move(options.on_event))),
       temporary_(temporary),
+      mode_(options.mode),
+      accept_gap_(options.accept_gap),
       on_answer_(std::move(options.on_answer)) {}
 
 Queued SessionChannel::change(ChangeOp op, SubscriptionId id, Bytes filter, Tag tag) {
@@ -40,6 +45,8 @@ wire::Open SessionChannel::open_message() const {
   wire::Open open = Channel::open_message();
   open.erase = search.erasing;
   open.is_own_name = open.erase && is_own_name_ && open.name.find('/') != open.name.npos;
+  open.mode = wire::OpenMode{raw(mode_)};
+  open.accept_gap = accept_gap_ && !search.ever_opened;  // It does not cover a gap that comes later.
   return open;
 }
 

@@ -47,6 +47,8 @@ class SessionChannel final : public Channel {
 
   Listener& listener_;
   bool temporary_;
+  OpenMode mode_;
+  bool accept_gap_;
   bool is_own_name_ = true;
   bool close_sent_ = false, takes_bookmark_ = false;
   std::string earlier_bookmark_, bookmark_;

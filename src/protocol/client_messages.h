@@ -107,6 +107,9 @@ enum class Role : std::uint8_t { publisher, subscriber };
 using Rank = std::uint64_t;
 inline constexpr Rank kNoRank = 0;
 
+/// Whether a session is expected to exist already. Only the caller can tell its first use from the loss of everything.
+enum class OpenMode : std::uint8_t { either, create, resume };
+
 /// Answered by Opened, Redirect or Ended. Requests wait for Opened.
 struct Open {
   static constexpr auto kType = ClientType::open;
@@ -127,6 +130,10 @@ struct Open {
   /// With `erase`: the session is the sender's own, even if it is an administrator and the name looks like TENANT/NAME.
   bool is_own_name = false;
   std::uint64_t log_start = 0;  ///< From the last Opened, if any.
+  /// For a session that this instance has yet to open. `create` fails with `session_exists` if another process has made
+  /// the session, and `resume` with `no_such_session` if none has.
+  OpenMode mode = OpenMode::either;
+  bool accept_gap = false;  ///< A session that has stopped at lost events goes on beyond them, with the same filters.
 };
 
 struct Publish {
@@ -219,6 +226,7 @@ struct Opened {
   /// How often a session's log has started, when it was founded or from its disks alone. Zero means that it is not
   /// known.
   std::uint64_t log_start = 0;
+  bool resumed = false;  ///< The session was made by an earlier process, not by this one.
 };
 
 /// The channel is closed, at any point in its life, and should be opened again at `address`. If that is empty, the
