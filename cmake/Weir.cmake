@@ -8,10 +8,15 @@ option(WEIR_WERROR "Treat warnings as errors" OFF)
 # measured. Turn it on to run the tests, as CI does (journal/final-check.md).
 set(WEIR_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 
+# Compiling a folder's files together halves a full build. The presets `edit` and `debug` turn it off, so that a change
+# to one file compiles only that file (journal/build-and-ci.md).
+option(CMAKE_UNITY_BUILD "Compile several files of a folder together" ON)
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 12 CACHE STRING "How many files are compiled together")
+
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
-set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+add_compile_options(-fPIC)  # For programs too, so that they can share the libraries' precompiled headers.
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release)
 endif()
@@ -19,10 +24,15 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG -fno-semantic-interposition")
 
 find_program(CCACHE ccache)
 if(CCACHE)
-  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
+  # These let it cache files that use a precompiled header, and share them between checkouts.
+  set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_SLOPPINESS=pch_defines,time_macros,include_file_mtime,include_file_ctime
+      CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 ${CCACHE})
 endif()
+add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
 
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers $<$<BOOL:${WEIR_WERROR}>:-Werror>)
+# GCC takes the files of a unity build for headers, in which this warning would be right.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
 if(WEIR_SANITIZE)
   add_compile_options(-fsanitize=${WEIR_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -O1)
   add_link_options(-fsanitize=${WEIR_SANITIZE})
@@ -30,7 +40,7 @@ if(WEIR_SANITIZE)
 endif()
 
 # Libraries are compiled in, so that the binary needs nothing but a plain Debian 12.
-add_compile_definitions(FMT_HEADER_ONLY XXH_INLINE_ALL)
+add_compile_definitions(XXH_INLINE_ALL)
 find_package(Threads REQUIRED)
 set(OPENSSL_USE_STATIC_LIBS ON)
 find_package(OpenSSL 3 REQUIRED)
@@ -38,7 +48,11 @@ find_package(OpenSSL 3 REQUIRED)
 if(WEIR_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)
+  add_library(weir_fixed_hash_secret OBJECT ${PROJECT_SOURCE_DIR}/tests/support/fixed_hash_secret.cpp)
+  target_link_libraries(weir_fixed_hash_secret PUBLIC weir_base)
 endif()
+
+include(${CMAKE_CURRENT_LIST_DIR}/Precompiled.cmake)
 
 # weir_folders(NAME...) adds those folders, in order. Each may use only those named before it.
 function(weir_folders)
@@ -56,6 +70,7 @@ function(weir_library name)
   list(FILTER sources EXCLUDE REGEX "(_test|/main)\\.cpp$")
   if(sources)
     add_library(weir_${name} STATIC ${sources})
+    weir_precompiled(weir_${name} product)
     set(scope PUBLIC)
   else()
     add_library(weir_${name} INTERFACE)
@@ -65,9 +80,11 @@ function(weir_library name)
                              $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
   target_link_libraries(weir_${name} ${scope} ${ARG_USES})
   if(WEIR_TESTS AND tests)
-    add_executable(${name}_test ${tests} ${PROJECT_SOURCE_DIR}/tests/support/fixed_hash_secret.cpp)
+    add_executable(${name}_test ${tests})
+    weir_precompiled(${name}_test test)
+    set_target_properties(${name}_test PROPERTIES UNITY_BUILD OFF)
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})  # For tests/support.
-    target_link_libraries(${name}_test PRIVATE weir_${name} weir_base GTest::gmock GTest::gtest_main)
+    target_link_libraries(${name}_test PRIVATE weir_${name} weir_base weir_fixed_hash_secret GTest::gmock GTest::gtest_main)
     if(ARG_SHARDS)
       math(EXPR last "${ARG_SHARDS} - 1")
       foreach(shard RANGE ${last})

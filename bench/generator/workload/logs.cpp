@@ -26,14 +26,14 @@ std::string message(int number) {
 std::string folder(int path) { return fmt::format("/api/{}/{}/", word(path % kServices), word(path % (kPaths / 10))); }
 std::string rack(int host) { return fmt::format(".rack-{}.example.net", host / 10); }
 
-struct Vocabulary {
+struct LogVocabulary {
   std::vector<std::string> services = numbered(kServices, word), messages = numbered(kMessages, message);
   std::vector<std::string> paths = numbered(kPaths, [](int path) { return folder(path) + std::to_string(path); });
   std::vector<std::string> hosts = numbered(kHosts, [](int host) { return fmt::format("n{}{}", host, rack(host)); });
   Weighted busy{zipf_shares(kPaths, 0.8, 20)}, levels{30.0, 60.0, 8.0, 2.0};
 };
 
-std::uint32_t line(const Vocabulary& vocabulary, Random& random, std::span<Datum> row) {
+std::uint32_t line(const LogVocabulary& vocabulary, Random& random, std::span<Datum> row) {
   const int path = vocabulary.busy(random);
   row[0] = Datum::of_text(vocabulary.services[path % kServices]);
   row[1] = Datum::of_text(vocabulary.paths[path]);
@@ -45,7 +45,7 @@ std::uint32_t line(const Vocabulary& vocabulary, Random& random, std::span<Datum
   return 16;
 }
 
-std::string search(const Vocabulary& vocabulary, Random identity, Micros when) {
+std::string search(const LogVocabulary& vocabulary, Random identity, Micros when) {
   Random tuning(identity(), when);
   const int kind = identity.below(100), path = identity.below(kPaths), host = identity.below(kHosts);
   const int slow = identity.between(40, 100) + tuning.below(10);
@@ -62,7 +62,7 @@ std::string search(const Vocabulary& vocabulary, Random identity, Micros when) {
 }  // namespace
 
 Shape logs() {
-  const auto vocabulary = std::make_shared<const Vocabulary>();
+  const auto vocabulary = std::make_shared<const LogVocabulary>();
   return {{"service", "path", "host", "level", "message", "status", "millis"},
           [vocabulary](Random& random, Micros, std::span<Datum> row) { return line(*vocabulary, random, row); },
           [vocabulary](Random identity, Micros when, std::string& out) { out += search(*vocabulary, identity, when); }};

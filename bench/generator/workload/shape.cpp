@@ -14,9 +14,9 @@ struct Named {
 constexpr Named kShapes[] = {{"telemetry", telemetry}, {"rides", rides},   {"adverts", adverts},  {"logs", logs},
                              {"payments", payments},   {"gauges", gauges}, {"listings", listings}};
 
-class Feed : public EventSource {
+class ShapeFeed : public EventSource {
  public:
-  Feed(const Recipe& recipe, const Shape& shape, int publisher)
+  ShapeFeed(const Recipe& recipe, const Shape& shape, int publisher)
       : write_(shape.write_event),
         random_(recipe.seed, 'e', publisher),
         arrivals_(Random(recipe.seed, 't', publisher), recipe.event_rate() / kPublishers, recipe.bursts) {}
@@ -48,7 +48,7 @@ Workload shaped(const Recipe& recipe) {
   Workload workload{.columns = shape.columns};
   for (int publisher = 0; publisher < kPublishers; ++publisher)
     workload.publishers.push_back(
-        {publisher % kSites, [=] { return std::make_unique<Feed>(recipe, shape, publisher); }});
+        {publisher % kSites, [=] { return std::make_unique<ShapeFeed>(recipe, shape, publisher); }});
   workload.subscribers = churning_subscribers(recipe, shape.write_filter, [](int) { return std::string(); });
   return workload;
 }

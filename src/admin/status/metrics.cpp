@@ -92,7 +92,7 @@ constexpr Scalar kScalars[] = {
     {"stomp", "errors_sent", "stomp_errors_total", "STOMP connections that ended with an ERROR frame."},
 };
 
-constexpr std::pair<std::string_view, std::string_view> kTimings[] = {
+constexpr std::pair<std::string_view, std::string_view> kTimingMetrics[] = {
     {"publish", "From an event being appended to its stream until both disks hold it."},
     {"change", "From a change's arrival to its acknowledgement."},
     {"fence", "From this edge to every stream's primary and backup, and back the way that events come."},
@@ -127,7 +127,7 @@ class Exposition {
 };
 
 /// JSON's escapes are Prometheus's, for the printable text that names are made of.
-std::string quoted(std::string_view label) { return json::serialize(json::string(label)); }
+std::string in_quotes(std::string_view label) { return json::serialize(json::string(label)); }
 
 void write_histogram(Exposition& out, const DurationHistogram& durations) {
   std::uint64_t seen = 0;
@@ -147,7 +147,8 @@ void write_logs(Exposition& out, const json::array& logs) {
   const auto family = [&](std::string_view name, std::string_view help, auto value_of) {
     out.family(name, help);
     for (const json::value& log : logs)
-      out.sample(value_of(log), fmt::format("{{log={},role={}}}", quoted(text(log, "log")), quoted(text(log, "role"))));
+      out.sample(value_of(log),
+                 fmt::format("{{log={},role={}}}", in_quotes(text(log, "log")), in_quotes(text(log, "role"))));
   };
   family("log_in_sync", "1 if this copy and its partner are in sync.", [](auto& log) { return flag(log, "in_sync"); });
   family("log_epoch", "The epoch, which rises whenever the log's placement changes.",
@@ -158,7 +159,7 @@ void write_logs(Exposition& out, const json::array& logs) {
 void write_notices(Exposition& out, json::object notices) {
   out.family("notices_total", "Notices of each kind, as named in the broker's log.");
   for (const std::string_view what : kAlarmingNotices) notices.emplace(what, 0);
-  for (const auto& [what, count] : notices) out.sample(number(count), fmt::format("{{what={}}}", quoted(what)));
+  for (const auto& [what, count] : notices) out.sample(number(count), fmt::format("{{what={}}}", in_quotes(what)));
 }
 
 }  // namespace
@@ -172,7 +173,7 @@ std::string metrics_of(const json::value& report) {
   gauge("ready", "1 if this broker's logs are in sync and its edge is attached.", flag(report, "ready"));
   if (!text(report, "broker").empty()) {
     gauge("broker_info", "Which broker this is.", 1,
-          fmt::format("{{broker={},site=\"{}\"}}", quoted(text(report, "broker")), number(report, "site")));
+          fmt::format("{{broker={},site=\"{}\"}}", in_quotes(text(report, "broker")), number(report, "site")));
   }
   gauge("problems", "Problems that weir status would name at this broker, such as stalled work.",
         list(report, "problems").size());
@@ -190,7 +191,7 @@ std::string metrics_of(const json::value& report) {
     out.family(name, help);
     out.sample(number(field(report, part), key) / scale);
   }
-  for (const auto& [timing, help] : kTimings) {
+  for (const auto& [timing, help] : kTimingMetrics) {
     out.family(fmt::format("{}_seconds", timing), help, "histogram");
     write_histogram(out, histogram(report, timing));
   }

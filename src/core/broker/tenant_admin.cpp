@@ -33,7 +33,7 @@ auto quota_fields(MaybeConstQuotas& quotas) {
 
 Error invalid(std::string why) { return {Code::invalid_request, std::move(why)}; }
 
-std::string text(const json::object& request, std::string_view field) {
+std::string text_field(const json::object& request, std::string_view field) {
   const json::value* value = request.if_contains(field);
   return value && value->is_string() ? std::string(value->get_string()) : "";
 }
@@ -92,7 +92,7 @@ Error add_credential(Tenant& tenant, const std::string& hash) {
 }
 
 Error add(Tenant& tenant, const json::object& request) {
-  const std::string key = text(request, "pseudonym_key");
+  const std::string key = text_field(request, "pseudonym_key");
   if (!is_hash(key)) return invalid("pseudonym_key must be 64 random hexadecimal digits");
   // The key is random, so finding it there means that this very request has been carried out before.
   if (!tenant.pseudonym_key.empty())
@@ -100,13 +100,13 @@ Error add(Tenant& tenant, const json::object& request) {
   tenant.pseudonym_key = key;
   tenant.quotas = kDefaultQuotas;
   if (Error error = set_terms(tenant, request); error.code != Code::ok) return error;
-  return add_credential(tenant, text(request, "hash"));
+  return add_credential(tenant, text_field(request, "hash"));
 }
 
 /// A revocation may be repeated until every broker has confirmed it, but a mistyped id must not pass for that.
 /// With "checked", the sender has seen a dry run succeed, so a credential that is missing has been revoked since.
 Error revoke(Tenant& tenant, const json::object& request) {
-  const std::string id = text(request, "id");
+  const std::string id = text_field(request, "id");
   if (!id.empty() && id.size() != kIdLetters) return invalid("a credential's id has 8 digits");
   const auto is_meant = [&](const std::string& hash) { return hash.starts_with(id); };
   std::vector<std::string>& revoked = tenant.revoked_ids;
@@ -119,11 +119,12 @@ Error revoke(Tenant& tenant, const json::object& request) {
 }
 
 Error apply(Tenant& tenant, const json::object& request) {
-  const std::string action = text(request, "action");
+  const std::string action = text_field(request, "action");
   if (action == "add") return add(tenant, request);
-  if (tenant.pseudonym_key.empty()) return {Code::invalid_name, "there is no tenant named " + text(request, "name")};
+  if (tenant.pseudonym_key.empty())
+    return {Code::invalid_name, "there is no tenant named " + text_field(request, "name")};
   if (action == "set") return set_terms(tenant, request);
-  if (action == "issue") return add_credential(tenant, text(request, "hash"));
+  if (action == "issue") return add_credential(tenant, text_field(request, "hash"));
   return action == "revoke" ? revoke(tenant, request) : invalid("unknown action: " + action);
 }
 
@@ -136,7 +137,7 @@ Directory::Revision revision_of(const Accounts& accounts, const std::string& nam
 
 void administer_tenants(const json::object& request, TenantRegistry& tenants, const Accounts& accounts,
                         const std::function<Moment()>& now, std::function<void(Result<json::object>)> reply) {
-  const std::string action = text(request, "action"), name = text(request, "name");
+  const std::string action = text_field(request, "action"), name = text_field(request, "name");
   if (action == "list") {
     return tenants.learn_of_all([&accounts, reply](bool reached) {
       if (!reached) return reply(kUnreachable);

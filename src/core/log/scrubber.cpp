@@ -3,7 +3,7 @@
 namespace weir {
 namespace {
 
-constexpr std::uint64_t kPieceBytes = 512 << 10, kBytesPerSecond = 8 << 20;
+constexpr std::uint64_t kScrubbedPieceBytes = 512 << 10, kBytesPerSecond = 8 << 20;
 constexpr Duration kListingInterval = 1s, kPauseBetweenPasses = 10s;
 /// An error may pass, so a piece is read this often before its segment is given up.
 constexpr int kReadAttempts = 5;
@@ -44,7 +44,8 @@ bool Scrubber::begin_inspection() {
     return false;
   }
   extent_ = *extent;
-  piece_bytes_ = std::min<std::uint64_t>(extent_.length, std::max(kPieceBytes, std::exchange(next_record_bytes_, 0)));
+  piece_bytes_ =
+      std::min<std::uint64_t>(extent_.length, std::max(kScrubbedPieceBytes, std::exchange(next_record_bytes_, 0)));
   // An idle broker has a turn only once a heartbeat, and may then make up for that much time.
   next_piece_ = std::max(next_piece_, now - context_.settings.heartbeat) +
                 1us * static_cast<std::int64_t>(piece_bytes_ * 1'000'000 / kBytesPerSecond);

@@ -15,7 +15,7 @@ Error check_syntax(Bytes selector) {
   return parse_selector(selector, program);
 }
 
-std::string quoted(Bytes text) {
+std::string in_quotes(Bytes text) {
   std::string literal = "'";
   for (const char letter : text) literal.append(letter == '\'' ? 2 : 1, letter);
   return literal + "'";
@@ -61,15 +61,15 @@ Result<std::string> condition_on(Bytes destination) {
   if (matches_every_event(destination)) return std::string();
   const Pattern pattern(destination);
   if (!pattern.has_star && !pattern.has_tail && !pattern.has_inner_tail)
-    return fmt::format("{} = {}", kDestination, quoted(destination));
+    return fmt::format("{} = {}", kDestination, in_quotes(destination));
   if (pattern.has_inner_tail || (pattern.has_star && pattern.has_tail))
     return Error{Code::invalid_request, "the wildcard > is supported only at the end, and not together with *"};
 
-  const std::string like = fmt::format("{} LIKE {} ESCAPE '!'", kDestination, quoted(pattern.text));
+  const std::string like = fmt::format("{} LIKE {} ESCAPE '!'", kDestination, in_quotes(pattern.text));
   if (check_syntax(like).code != Code::ok)
     return Error{Code::invalid_request, "a destination with wildcards must be UTF-8 text"};
   if (pattern.has_tail)
-    return fmt::format("({} OR {} = {})", like, kDestination, quoted(destination.substr(0, destination.size() - 2)));
+    return fmt::format("({} OR {} = {})", like, kDestination, in_quotes(destination.substr(0, destination.size() - 2)));
   // A % could match a dot, so destinations with more segments than the pattern are excluded.
   std::string one_segment_more = "%";
   for (std::size_t dots = 0; dots < pattern.segments; ++dots) one_segment_more += ".%";

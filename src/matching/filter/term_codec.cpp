@@ -15,7 +15,7 @@ constexpr std::uint8_t kFacetMask = 7, kIsSet = 8, kHasLow = 16, kHasHigh = 32;
 
 /// No selector yields this many. The limit is needed because each takes a hundred bytes decoded, and as few as three
 /// encoded.
-constexpr std::size_t kMaxConstraints = 16'384;
+constexpr std::size_t kMaxDecodedConstraints = 16'384;
 
 bool has_length(Facet facet) { return facet >= Facet::prefix; }
 
@@ -90,7 +90,7 @@ ConstraintView ConstraintView::read(Reader& in) {
 
 void read_term(Reader& in, Term& term) {
   const std::uint64_t count = in.varint();
-  if (count > std::min(kMaxConstraints, in.rest().size())) return in.fail();
+  if (count > std::min(kMaxDecodedConstraints, in.rest().size())) return in.fail();
   term.constraints.resize(count);
   for (auto& [dimension, keys, interval] : term.constraints) {
     const ConstraintView view = ConstraintView::read(in);

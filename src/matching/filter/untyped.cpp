@@ -6,7 +6,7 @@
 namespace weir {
 namespace {
 
-bool is_digit(char letter) { return letter >= '0' && letter <= '9'; }
+bool is_decimal_digit(char letter) { return letter >= '0' && letter <= '9'; }
 
 bool is_in_any_case(Bytes text, Bytes lower_case) {
   return std::ranges::equal(text, lower_case, [](char letter, char lower) { return (letter | 0x20) == lower; });
@@ -26,11 +26,11 @@ std::optional<Value> read_whole(Bytes text) {
 bool is_written_as_in_json(Bytes text, const Value& reading) {
   if (type_of(reading) == Type::boolean) return text == "true" || text == "false";
   const Bytes digits = without_sign(text);
-  const std::size_t whole = std::ranges::find_if_not(digits, is_digit) - digits.begin();
+  const std::size_t whole = std::ranges::find_if_not(digits, is_decimal_digit) - digits.begin();
   if (text.starts_with('+') || whole == 0 || (whole > 1 && digits.front() == '0')) return false;
   // A whole number that does not fit 64 bits has been rounded, and is more likely an identifier than a quantity.
   if (whole == digits.size()) return type_of(reading) == Type::integer;
-  return digits[whole] != '.' || (whole + 1 < digits.size() && is_digit(digits[whole + 1]));
+  return digits[whole] != '.' || (whole + 1 < digits.size() && is_decimal_digit(digits[whole + 1]));
 }
 
 }  // namespace
@@ -40,7 +40,7 @@ std::optional<Value> read_untyped(Bytes text) {
   if (is_in_any_case(text, "false")) return false;
   // from_chars() would also take "inf" and "nan", and would not take a plus sign.
   const Bytes digits = without_sign(text);
-  if (digits.empty() || !(is_digit(digits.front()) || digits.front() == '.')) return std::nullopt;
+  if (digits.empty() || !(is_decimal_digit(digits.front()) || digits.front() == '.')) return std::nullopt;
   const Bytes number = text.starts_with('+') ? digits : text;
   if (const std::optional<Value> integer = read_whole<std::int64_t>(number)) return integer;
   return read_whole<double>(number);

@@ -9,7 +9,7 @@ namespace {
 
 /// A transaction may be lost in an election, so members are asked again. A late answer to any round still counts.
 constexpr int kRounds = 5;
-constexpr Duration kBetweenRounds = 1s, kTimeout = kRounds * kBetweenRounds;
+constexpr Duration kBetweenRounds = 1s, kInspectionTimeout = kRounds * kBetweenRounds;
 
 }  // namespace
 
@@ -61,12 +61,12 @@ void Inspection::ask_status(std::size_t member) {
     finding.trouble = "answers, but commits nothing: it lags, its disk is stalled, or it is cut off from the others";
     self->ask_to_commit(member);
   };
-  http_.send({members_[member], "/v3/maintenance/status", "{}", kTimeout}, on_response);
+  http_.send({members_[member], "/v3/maintenance/status", "{}", kInspectionTimeout}, on_response);
 }
 
 void Inspection::ask_to_commit(std::size_t member) {
   const std::string request = failing_swap_request(key_);
-  http_.send({members_[member], "/v3/kv/txn", request, kTimeout},
+  http_.send({members_[member], "/v3/kv/txn", request, kInspectionTimeout},
              [self = shared_from_this(), member](int status, std::string_view) {
                if (status == 200) self->conclude(member, "");
              });

@@ -33,7 +33,7 @@ TEST(BackgroundLog, NeitherWaitsNorGrowsWhileItsWriterHangs) {
     });
     log.add("first\n");
     hanging.get_future().wait();
-    const std::string line = std::string(1023, 'x') + "\n";
+    const std::string line = std::string(1023, 'x') + '\n';
     for (int count = 0; count < 3000; ++count) log.add(line);
     mended.set_value();
   }

@@ -7,7 +7,7 @@
 namespace weir::deploy {
 namespace {
 
-launcher::Member read_place(Table& table) {
+launcher::Member read_etcd_place(Table& table) {
   for (const char* key : {"name", "host", "port"}) table.require(key);
   const auto port = static_cast<std::uint16_t>(table.integer("port", 1, 65'534, 0));
   return {read_name(table, "name"), {table.text("host"), port}};
@@ -23,7 +23,7 @@ std::string lines_of(const launcher::Member& member) {
 Result<launcher::Config> read_etcd_file(const std::filesystem::path& file) {
   const std::filesystem::path folder = file.parent_path();
   Table table = Table::load(file);
-  launcher::Config config{.self = read_place(table)};
+  launcher::Config config{.self = read_etcd_place(table)};
   config.listen_host = table.text("listen", config.self.client.host);
   table.require("data");
   config.data = folder / table.text("data");
@@ -33,7 +33,7 @@ Result<launcher::Config> read_etcd_file(const std::filesystem::path& file) {
   config.insecure = table.boolean("insecure");
   config.options = table.texts("options");
   for (Table& other : table.tables("other")) {
-    config.others.push_back(read_place(other));
+    config.others.push_back(read_etcd_place(other));
     other.refuse_unknown_keys();
   }
   Table security = table.table("security");

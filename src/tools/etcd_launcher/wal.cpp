@@ -25,7 +25,7 @@ struct Message {
   Bytes bytes;
 };
 
-std::optional<Message> parse(Bytes encoded) {
+std::optional<Message> parse_message(Bytes encoded) {
   constexpr std::uint64_t kVarint = 0, kLengthDelimited = 2;
   Message message;
   Reader in(encoded);
@@ -79,8 +79,8 @@ void read_records(const fs::path& file, LogEnd& end) {
     if (length == 0 || length > kLongestRecord) return;
     record.resize(length + padding);
     if (!in.read(record.data(), record.size())) return;
-    const auto outer = parse(Bytes(record).substr(0, length));
-    const auto body = outer ? parse(outer->bytes) : std::nullopt;
+    const auto outer = parse_message(Bytes(record).substr(0, length));
+    const auto body = outer ? parse_message(outer->bytes) : std::nullopt;
     if (!body) return;
     apply(outer->numbers[1], *body, end);
   }

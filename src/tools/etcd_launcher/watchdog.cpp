@@ -18,7 +18,7 @@
 namespace weir::launcher {
 namespace {
 
-constexpr Duration kBetweenChecks = 1s;
+constexpr Duration kWatchdogInterval = 1s;
 /// A sound member may be out of step for a moment. Counting checks, and not seconds, keeps a pause from looking long.
 constexpr int kMostChecksOutOfStep = 10;
 
@@ -62,7 +62,7 @@ class StallWatch {
 
 /// Compares logs with each member that starts. It has a thread of its own, since they wait for it.
 [[noreturn]] void answer_starting_members(const Config& config, const tls::Context& tls) {
-  for (EtcdApi api(config, tls);; std::this_thread::sleep_for(kBetweenChecks)) {
+  for (EtcdApi api(config, tls);; std::this_thread::sleep_for(kWatchdogInterval)) {
     const auto notices = api.notices();
     if (notices.empty()) continue;
     const std::optional<LogEnd> log = read_log_end(config.data);
@@ -93,7 +93,7 @@ void record_homes(const Config& config, const tls::Context& tls) {
   std::vector<Member> left = config.others;
   left.push_back(config.self);
   while (!left.empty()) {
-    std::this_thread::sleep_for(kBetweenChecks);
+    std::this_thread::sleep_for(kWatchdogInterval);
     std::erase_if(left, [&](const Member& member) { return has_recorded_home(api, config, member); });
   }
 }
@@ -129,7 +129,7 @@ void start_watchdog(const Config& config, const tls::Context& tls, bool is_found
   if (config.moves > 0) std::thread(record_homes, std::cref(config), std::cref(tls)).detach();
   StallWatch stall_watch;
   while (getppid() == member) {
-    std::this_thread::sleep_for(kBetweenChecks);
+    std::this_thread::sleep_for(kWatchdogInterval);
     if (is_shut_out(api, config, is_founding))
       os::log("etcd_shut_out", config.self.name + " starts again, because the others have founded a new etcd");
     else if (stall_watch.is_stalled(api, config))

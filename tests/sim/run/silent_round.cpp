@@ -6,7 +6,7 @@
 namespace weir::sim {
 namespace {
 
-constexpr Duration kPatience = 30s;
+constexpr Duration kSilentPatience = 30s;
 /// By then every broker has waited for clients to return from earlier faults, and has seen whose fault this one is.
 constexpr Duration kTimeToTakeNotice = 25s;
 
@@ -49,7 +49,7 @@ class SilentRound {
   /// Returns null if there was no answer.
   const Publication* publish(std::size_t bytes) {
     const Publication& event = client_.publisher().publish({.topic = "bulk", .payload_bytes = bytes});
-    return world_.run_until([&] { return event.answered != kNotYet; }, kPatience, 5ms) ? &event : nullptr;
+    return world_.run_until([&] { return event.answered != kNotYet; }, kSilentPatience, 5ms) ? &event : nullptr;
   }
 
   /// Waits until every stream is trimmed as far as it had been written at the time of `before`.
@@ -64,7 +64,7 @@ class SilentRound {
       }
       return true;
     };
-    if (world_.run_until(is_trimmed, kPatience, 500ms)) return std::nullopt;
+    if (world_.run_until(is_trimmed, kSilentPatience, 500ms)) return std::nullopt;
     return Violation{"logs_trimmed", "a client that never confirms keeps " + held + " from being trimmed"};
   }
 

@@ -14,14 +14,14 @@ constexpr std::size_t kLargeBlockBytes = 1 << 20;
 /// be enough of them to pay for the copying.
 constexpr std::size_t kRemovedShare = 8, kFewestRemovals = 16;
 
-struct Record {
+struct SelectorRecord {
   wire::SubscriptionId id;
   Bytes whole;
   std::optional<Bytes> selector;
 
-  static Record read(Reader& in) {
+  static SelectorRecord read(Reader& in) {
     const char* start = in.rest().data();
-    Record record{unzigzag(in.varint())};
+    SelectorRecord record{unzigzag(in.varint())};
     if (const std::uint64_t length = in.varint()) record.selector = in.bytes(length - 1);
     record.whole = Bytes(start, in.rest().data() - start);
     return record;
@@ -29,14 +29,15 @@ struct Record {
 };
 
 /// Returns the latest record for each subscription, by ascending id.
-std::vector<Record> latest_of(Bytes records) {
-  std::vector<Record> all;
+std::vector<SelectorRecord> latest_of(Bytes records) {
+  std::vector<SelectorRecord> all;
   all.reserve(records.size() / 32);
-  for (Reader in(records); !in.empty();) all.push_back(Record::read(in));
-  std::ranges::sort(all, [](const Record& a, const Record& b) {
+  for (Reader in(records); !in.empty();) all.push_back(SelectorRecord::read(in));
+  std::ranges::sort(all, [](const SelectorRecord& a, const SelectorRecord& b) {
     return a.id != b.id ? a.id < b.id : a.whole.data() > b.whole.data();
   });
-  all.erase(std::unique(all.begin(), all.end(), [](const Record& a, const Record& b) { return a.id == b.id; }),
+  all.erase(std::unique(all.begin(), all.end(),
+                        [](const SelectorRecord& a, const SelectorRecord& b) { return a.id == b.id; }),
             all.end());
   return all;
 }
@@ -47,7 +48,7 @@ Selectors::Iterator& Selectors::Iterator::operator++() {
   for (; rest_.empty() && !later_.empty(); later_ = later_.subspan(1)) rest_ = Reader(later_.front().records());
   is_done_ = rest_.empty();
   if (is_done_) return *this;
-  const Record record = Record::read(rest_);
+  const SelectorRecord record = SelectorRecord::read(rest_);
   item_ = {record.id, *record.selector};
   return *this;
 }
@@ -77,11 +78,12 @@ Selectors::Block& Selectors::block_for(wire::SubscriptionId id) {
 
 void Selectors::split(Block& block) {
   Reader in(block.records());
-  Record::read(in);
-  for (std::size_t left = block.count - 1; left > 1 && in.rest().size() > block.used / 2; --left) Record::read(in);
+  SelectorRecord::read(in);
+  for (std::size_t left = block.count - 1; left > 1 && in.rest().size() > block.used / 2; --left)
+    SelectorRecord::read(in);
   const Bytes moving = in.rest();
 
-  Block upper{.bytes = std::make_unique_for_overwrite<char[]>(moving.size()), .first_id = Record::read(in).id};
+  Block upper{.bytes = std::make_unique_for_overwrite<char[]>(moving.size()), .first_id = SelectorRecord::read(in).id};
   upper.used = upper.capacity = upper.sorted = moving.size();
   store_bytes(upper.bytes.get(), moving);
   block.used = block.sorted = block.used - moving.size();
@@ -138,18 +140,18 @@ std::span<const Selectors::Block> Selectors::compact() const {
 
 void Selectors::Block::rewrite(std::size_t room) {
   weir::prefetch(bytes.get(), std::min<std::size_t>(used, 16 << 10));
-  const std::vector<Record> appended = latest_of(records().substr(sorted));
+  const std::vector<SelectorRecord> appended = latest_of(records().substr(sorted));
   Buffer kept;
   kept.room(used);
   count = removals = 0;
-  const auto keep = [&](const Record& record) {
+  const auto keep = [&](const SelectorRecord& record) {
     if (!record.selector) return;
     kept.append(record.whole);
     ++count;
   };
   auto next = appended.begin();
   for (Reader in(records().substr(0, sorted)); !in.empty();) {
-    const Record old = Record::read(in);
+    const SelectorRecord old = SelectorRecord::read(in);
     for (; next != appended.end() && next->id < old.id; ++next) keep(*next);
     if (next == appended.end() || next->id != old.id) keep(old);
   }
