@@ -81,17 +81,17 @@ class Publisher(PublisherChannel):
 class Session(SessionChannel):
     """Subscriptions, and one ordered stream of their events and of the answers to changes.
 
-    An event counts as handled once the next is asked for, and only then can the brokers forget it. One thread reads;
-    one other at a time may make changes.
+    An event is confirmed by asking for the next, by its handler returning, or by `confirm`, and never by closing. Only then
+    can the brokers forget it. One thread reads; one other at a time may make changes.
     """
 
     def receive(self, *, timeout: float | None = None) -> Event | Answer:
-        self._reader = None  # The last event is handled, even if this is interrupted before it looks for the next.
+        self._peeked = None  # The last event is confirmed, even if this is interrupted before it looks for the next.
         return self._take(self._await_item(_deadline(timeout)))
 
     def next_event(self, *, timeout: float | None = None) -> Event:
         """Skips answers, but raises `Refused` for a change that was refused. Reading can go on after that."""
-        self._reader = None
+        self._peeked = None
         return self._take(_wait(self, self._peek_event, _deadline(timeout)))
 
     def flush(self, handle: Handler, *, timeout: float | None = None) -> None:
@@ -106,15 +106,15 @@ class Session(SessionChannel):
     def close(self, handle: Handler | None = None, *, timeout: float | None = None) -> None:
         """Gives `handle` the events still in flight, so that the next process to open the session gets no duplicates.
 
-        Without `handle`, the next process gets those events, and perhaps duplicates of some just before them, such as
-        the one that was taken last. The README says exactly what closing confirms.
+        Without `handle`, the next process gets those events, and perhaps duplicates of some just before them. So it does
+        if the event that was taken last is not confirmed: `handle` is then not called.
         """
         deadline, erase = _deadline(timeout), not self._is_durable and handle is None
-        self._begin_closing(erase, handle is not None)
+        self._begin_closing(erase)
         try:
             while self._ending is None:
                 event = _wait(self, self._peek_event_while_closing, deadline)
-                if handle:
+                if handle and not self._owes_last_event:
                     self._give(handle, event, deadline)
                 elif erase:
                     self._take(event)
@@ -142,7 +142,8 @@ class Session(SessionChannel):
         except BaseException:
             self._put_back(event)
             raise
-        self._reader = None
+        if self._peeked is event:
+            self._peeked = None
         if deadline is not None and time.monotonic() > deadline:
             raise TimeoutError(f"{self.name} is still waiting")
 
@@ -150,7 +151,7 @@ class Session(SessionChannel):
         return self
 
     def __next__(self) -> Event:
-        self._reader = None
+        self._peeked = None
         try:
             return self.next_event()
         except Ended as ending:
@@ -164,7 +165,6 @@ class Session(SessionChannel):
     def __exit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
         """After an exception the current event may not have been handled, so nothing more is confirmed."""
         if error is None:
-            self._note_clean_exit()
             return self.close()
         if not self._is_durable:
             with suppress(Exception):

@@ -9,10 +9,8 @@ moved, and makes no call between that check and its assignments: Python runs no 
 
 import logging
 import os
-import sys
-import threading
 from collections.abc import Mapping
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, TypeVar, cast
 from weakref import WeakSet, ref
 
 from . import _native
@@ -166,24 +164,7 @@ class PublisherChannel(Channel[_native.Publisher]):
         return receipt.id
 
 
-class Reader:
-    """The thread that took an event, noted so that closing can judge whether that event has been handled."""
-
-    def __init__(self) -> None:
-        self._thread = threading.current_thread()
-        self._exception = sys.exception()  # The program may do all its reading within an `except` block.
-
-    def is_the_caller(self) -> bool:
-        return self._thread is threading.current_thread()
-
-    def has_failed(self) -> bool:
-        """Whether the caller is in an `except` or `finally` block, for an exception raised since the event was taken."""
-        return (exception := sys.exception()) is not None and exception is not self._exception
-
-
 class SessionChannel(Channel[_native.Session]):
-    _reader_type = Reader
-
     def __init__(self, cluster: Cluster | str = "", name: str = "") -> None:
         """A session with a name outlives the process, with its subscriptions and the events it has yet to receive.
 
@@ -193,9 +174,8 @@ class SessionChannel(Channel[_native.Session]):
         self._is_durable = bool(name)
         self._has_dropped_a_change = False
         self._refusal_while_closing: Refused | None = None
-        self._peeked: Event | Answer | None = None  # What the latest read found, at `_peeked_at`.
+        self._peeked: Event | Answer | None = None  # What the latest read found, at `_peeked_at`, until it is confirmed.
         self._peeked_at = self._position
-        self._reader: Reader | None = None  # Set while that is an event which may be in the application's hands.
 
     def subscribe(self, id: int, filter: str) -> None:
         """Like the other changes this only queues the request. Its `Answer` comes among the events."""
@@ -211,6 +191,21 @@ class SessionChannel(Channel[_native.Session]):
     def ensure(self, id: int, filter: str) -> None:
         """Subscribes, or modifies if a resumed session has that id already. Its one `Answer` says "modify"."""
         self._change(ENSURE, id, filter)
+
+    def confirm(self) -> None:
+        """Says that the event taken last has been handled, as asking for the next would. Call it before leaving a loop.
+
+        It does not wait: the brokers are told as the session is read further or closed.
+        """
+        if self._ending is not None:
+            raise Ended(*self._ending)
+        if self._owes_last_event:
+            self._peeked = None
+
+    @property
+    def _owes_last_event(self) -> bool:
+        """Whether the application has taken an event and not confirmed it, so that the next process must get it."""
+        return self._is_durable and isinstance(self._peeked, Event) and self._position != self._peeked_at
 
     def _change(self, op: int, id: int, filter: str) -> None:
         self._check_open()
@@ -231,15 +226,15 @@ class SessionChannel(Channel[_native.Session]):
         """
         while True:
             native, position = self._native, self._position
-            self._peeked = self._reader = None
+            self._peeked = None
             if not (notification := native.peek(position[0])):
                 return None
             item: Event | Answer
             if notification[0] == "event":
-                item, reader = Event(*notification[1:]), self._reader_type()
+                item = Event(*notification[1:])
             elif notification[0] == "changed":
                 _, error, op, id = notification
-                item, reader = Answer(OP_NAMES[op], id, error and Refused(*error)), None
+                item = Answer(OP_NAMES[op], id, error and Refused(*error))
             else:
                 if notification[0] == "checkpoint":
                     native.confirm(notification[1])
@@ -248,7 +243,7 @@ class SessionChannel(Channel[_native.Session]):
                 self._pass(position)
                 continue
             if self._position == position and self._ending is None:
-                self._peeked, self._peeked_at, self._reader = item, position, reader
+                self._peeked, self._peeked_at = item, position
                 return item
 
     def _peek_event(self) -> Event | None:
@@ -258,7 +253,12 @@ class SessionChannel(Channel[_native.Session]):
         return item
 
     def _peek_event_while_closing(self) -> Event | None:
-        """The changes behind one that is refused must still be made, so the refusal is kept for the end."""
+        """The changes behind one that is refused must still be made, so the refusal is kept for the end.
+
+        It stops at an event that was taken and not confirmed, since going past that would confirm it.
+        """
+        if self._owes_last_event:
+            return cast(Event, self._peeked)
         while isinstance(item := self._peek(), Answer):
             refusal = self._take(item).error
             self._refusal_while_closing = self._refusal_while_closing or refusal
@@ -288,33 +288,17 @@ class SessionChannel(Channel[_native.Session]):
             raise refusal
 
     def _put_back(self, event: object) -> None:
-        """Has that event come again because its handler failed, unless the handler asked for the next."""
+        """Has that event come again because its handler failed, unless the handler had confirmed it."""
         if self._peeked is event:
             self._position = self._peeked_at
 
     def _check_changes_are_answered(self) -> None:
-        """For closing with an event unread. A change takes effect only after the events before it have been handled."""
+        """For closing at an event that is not confirmed. A change takes effect only after the events before it are."""
         if self._awaits_answers:
-            raise Ended("unavailable", "a change may not have been made, since events before it were unread: flush first")
+            raise Ended("unavailable", "a change may not have been made, since events before it were unconfirmed: flush first")
 
-    def _note_clean_exit(self) -> None:
-        """Code that takes an event and then leaves the `with` block normally has finished with that event."""
-        if (reader := self._reader) and reader.is_the_caller() and not reader.has_failed():
-            self._reader = None
-
-    def _put_back_unhandled_event(self, has_handler: bool) -> None:
-        """Closing reads on, which would confirm the event that the application took last.
-
-        A handler would be given that event a second time, so with one it takes a known failure. Without, a doubt is enough,
-        since the application may have caught the failure already.
-        """
-        reader, event = self._reader, self._peeked
-        if reader and (not has_handler or reader.has_failed()):
-            self._put_back(event)
-
-    def _begin_closing(self, erase: bool, has_handler: bool) -> None:
+    def _begin_closing(self, erase: bool) -> None:
         self._check_no_close_was_cut_short()
-        self._put_back_unhandled_event(has_handler)
         self._is_closing = True
         if self._ending is None and self._held:
             if erase:

@@ -6,14 +6,14 @@ For a timeout use `asyncio.timeout`: a call that is cancelled while it waits los
 
 import asyncio
 import inspect
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from types import TracebackType
-from typing import Any, Self, TypeVar, cast
+from typing import Self, TypeVar, cast
 
 from . import _blocking, _native
 from ._blocking import CLEANUP_TIMEOUT_SECONDS, Handler
-from ._channels import Channel, Item, Native, PublisherChannel, Reader, SessionChannel, log
+from ._channels import Channel, Native, PublisherChannel, SessionChannel
 from ._values import Answer, Cluster, Ended, Event, Receipt, Value
 
 __all__ = ["Publisher", "Session", "delete_session"]
@@ -121,60 +121,20 @@ class Publisher(PublisherChannel):
             await self.close()
 
 
-def _calling_task() -> asyncio.Task[Any] | None:
-    try:
-        return asyncio.current_task()
-    except RuntimeError:  # No loop is running on this thread.
-        return None
-
-
-class _ReadingTask(Reader):
-    def __init__(self) -> None:
-        super().__init__()
-        self._task = asyncio.current_task()
-        self._cancellations: dict[asyncio.Task[Any], int] = {}
-        self.watch(self._task)
-
-    def watch(self, task: asyncio.Task[Any] | None) -> None:
-        """If that task is cancelled or raises from now on, the event's handling has failed."""
-        if task:
-            self._cancellations[task] = task.cancelling()
-
-    def is_the_caller(self) -> bool:
-        return self._task is asyncio.current_task()
-
-    def has_failed(self) -> bool:
-        for task, cancellations in self._cancellations.items():
-            if task.cancelled() or task.cancelling() > cancellations:
-                return True
-            if task.done() and (error := task.exception()):  # Having been asked for it, asyncio will not log it.
-                log.warning("%s failed while it was handling an event", task.get_name(), exc_info=error)
-                return True
-        return super().has_failed()
-
-
 class Session(SessionChannel):
     """See `weir.Session`. One task reads or closes it, and any may make changes. A `handle` may be a coroutine."""
-
-    _reader_type = _ReadingTask
 
     def __init__(self, cluster: Cluster | str = "", name: str = "") -> None:
         super().__init__(cluster, name)
         self._waiters = _Waiters()
 
-    def receive(self) -> Coroutine[Any, Any, Event | Answer]:
-        return self._read(self._peek, _calling_task())
+    async def receive(self) -> Event | Answer:
+        self._peeked = None  # The last event is confirmed, even if this is cancelled before it looks for the next.
+        return self._take(await self._await_item())
 
-    def next_event(self) -> Coroutine[Any, Any, Event]:
-        return self._read(self._peek_event, _calling_task())
-
-    async def _read(self, peek: Callable[[], Item | None], caller: asyncio.Task[Any] | None) -> Item:
-        """`asyncio.wait_for` runs this in a task of its own, but it is `caller` that will handle the event."""
-        self._reader = None  # The last event is handled, even if this is cancelled before it looks for the next.
-        item = await self._waiters.until(self, peek)
-        if isinstance(self._reader, _ReadingTask):
-            self._reader.watch(caller)
-        return self._take(item)
+    async def next_event(self) -> Event:
+        self._peeked = None
+        return self._take(await self._waiters.until(self, self._peek_event))
 
     async def flush(self, handle: Handler) -> None:
         while self._awaits_answers:
@@ -193,7 +153,8 @@ class Session(SessionChannel):
         except BaseException:
             self._put_back(event)
             raise
-        self._reader = None
+        if self._peeked is event:
+            self._peeked = None
 
     def abandon(self) -> None:
         self._waiters.wake_all()
@@ -201,11 +162,11 @@ class Session(SessionChannel):
 
     async def close(self, handle: Handler | None = None) -> None:
         erase = not self._is_durable and handle is None
-        self._begin_closing(erase, handle is not None)
+        self._begin_closing(erase)
         try:
             while self._ending is None:
                 event = await self._waiters.until(self, self._peek_event_while_closing)
-                if handle:
+                if handle and not self._owes_last_event:
                     await self._give(handle, event)
                 elif erase:
                     self._take(event)
@@ -223,12 +184,9 @@ class Session(SessionChannel):
     def __aiter__(self) -> Self:
         return self
 
-    def __anext__(self) -> Coroutine[Any, Any, Event]:
-        return self._read_or_stop(_calling_task())
-
-    async def _read_or_stop(self, caller: asyncio.Task[Any] | None) -> Event:
+    async def __anext__(self) -> Event:
         try:
-            return await self._read(self._peek_event, caller)
+            return await self.next_event()
         except Ended as ending:
             if ending.code == "closed":
                 raise StopAsyncIteration from None
@@ -239,7 +197,6 @@ class Session(SessionChannel):
 
     async def __aexit__(self, kind: object, error: BaseException | None, trace: TracebackType | None) -> None:
         if error is None:
-            self._note_clean_exit()
             return await self.close()
         if not self._is_durable:
             with suppress(Exception):

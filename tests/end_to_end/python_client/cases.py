@@ -191,7 +191,7 @@ class OneCluster(WeirTest):
             session.flush(events.append, timeout=PATIENCE)
         return [event["n"] for event in events]
 
-    def check_that_close_confirms_the_last_event_unless_its_handling_failed(self):
+    def check_that_no_way_of_closing_confirms_the_last_event(self):
         def plain(session, handle):
             try:
                 1 / 0
@@ -218,14 +218,50 @@ class OneCluster(WeirTest):
                 if handle:
                     session.close(handle)
 
-        # Each case has how often the event comes again to the next process, and how often to a handler.
-        for use, to_next, to_handler in (plain, 1, 0), (raising, 1, 1), (in_a_block, 0, 0), (on_a_thread, 1, 0):
-            for has_handler in False, True:
-                name, handled = f"{use.__name__}-{has_handler}", []
+        for use in plain, raising, in_a_block, on_a_thread:
+            for handle in None, self.fail:
+                name = f"{use.__name__}-{bool(handle)}"
                 self.owe(name, [1])
-                use(weir.Session(self.server, name), handled.append if has_handler else None)
-                expected = (to_handler, 0) if has_handler else (0, to_next)
-                self.assertEqual((len(handled), len(self.still_owed(name))), expected, name)
+                use(weir.Session(self.server, name), handle)
+                self.assertEqual(self.still_owed(name), [1], name)
+
+    def check_that_a_confirmed_event_does_not_come_again(self):
+        def blocking(name, handle):
+            with weir.Session(self.server, name) as session:
+                session.confirm()  # Nothing has been taken, so this confirms nothing.
+                self.assertEqual(numbers(session, 1), [1])
+                session.confirm()
+                session.confirm()
+                if handle:
+                    session.close(handle)
+            self.assertRaisesRegex(weir.Ended, "^closed", session.confirm)
+
+        def awaiting(name, handle):
+            async def scenario():
+                async with weir.aio.Session(self.server, name) as session:
+                    self.assertEqual((await asyncio.wait_for(anext(session), PATIENCE))["n"], 1)
+                    session.confirm()
+                    if handle:
+                        await session.close(handle)
+
+            asyncio.run(asyncio.wait_for(scenario(), PATIENCE))
+
+        for use in blocking, awaiting:
+            for later in [], [2, 3]:
+                name, handled = f"confirmed-{use.__name__}-{len(later)}", []
+                self.owe(name, [1] + later)
+                use(name, handled.append if later else None)
+                self.assertEqual(([event["n"] for event in handled], self.still_owed(name)), (later, []), name)
+
+    def check_that_a_session_without_a_name_gives_its_handler_the_rest_since_no_process_comes_next(self):
+        session, handled = weir.Session(self.server), []
+        session.subscribe(1, "topic = 'nameless'")
+        session.flush(self.fail, timeout=PATIENCE)
+        self.send("nameless", [1, 2, 3])
+        session.unsubscribe(1)  # Its answer comes after every event that is owed.
+        self.assertEqual(numbers(session, 1), [1])
+        session.close(handled.append, timeout=PATIENCE)
+        self.assertEqual([event["n"] for event in handled], [2, 3])
 
     def check_that_close_repeats_no_event_after_an_interrupted_read(self):
         self.owe("asked", [])
@@ -243,21 +279,15 @@ class OneCluster(WeirTest):
                     session.close(seen.append, timeout=PATIENCE)
                 self.assertEqual([event["n"] for event in seen] + self.still_owed("asked"), [0, 1], (read, point))
 
-    def check_that_a_caught_failure_does_not_yet_keep_its_event(self):
-        """This shows a known issue, so it is expected to fail. It is reported as skipped when it does."""
-        confirmed = []
+    def check_that_a_caught_failure_keeps_its_event(self):
         for name in "caught-block", "caught-close":
-            handled = []
             self.owe(name, [1])
             with weir.Session(self.server, name) as session:
                 with suppress(ZeroDivisionError):
                     numbers(session, 1)[0] / 0
                 if name == "caught-close":
-                    session.close(handled.append)
-            if not handled + self.still_owed(name):
-                confirmed.append(name)
-        if confirmed:
-            self.skipTest(f"it failed, as expected: the event was confirmed in {confirmed}")
+                    session.close(self.fail)
+            self.assertEqual(self.still_owed(name), [1], name)
 
     def check_that_close_does_not_confirm_the_event_of_a_task_that_failed(self):
         async def scenario(name, fate, handle):
@@ -285,10 +315,9 @@ class OneCluster(WeirTest):
                 name, handled, again = f"{fate}-{has_handler}", [], int(fate != "idle")
                 self.owe(name, [1])
                 asyncio.run(asyncio.wait_for(scenario(name, fate, handled.append if has_handler else None), PATIENCE))
-                expected = (again, 0) if has_handler else (0, again)
-                self.assertEqual((len(handled), len(self.still_owed(name))), expected, name)
+                self.assertEqual((handled, len(self.still_owed(name))), ([], again), name)
 
-    def check_that_close_sees_the_failure_of_a_task_that_read_through_wait_for(self):
+    def check_that_close_keeps_the_event_of_a_cancelled_task_that_read_through_wait_for(self):
         async def scenario(name, read, is_cancelled):
             session, has_taken, handled = weir.aio.Session(self.server, name), asyncio.Event(), []
 
@@ -297,6 +326,7 @@ class OneCluster(WeirTest):
                 has_taken.set()
                 if is_cancelled:
                     await asyncio.Future()
+                session.confirm()
 
             worker = asyncio.create_task(work())
             await has_taken.wait()
@@ -310,12 +340,12 @@ class OneCluster(WeirTest):
                 name = f"wait-for-{read.__name__}-{is_cancelled}"
                 self.owe(name, [1])
                 handled = asyncio.run(asyncio.wait_for(scenario(name, read, is_cancelled), PATIENCE))
-                self.assertEqual((handled, self.still_owed(name)), (int(is_cancelled), []), name)
+                self.assertEqual((handled, self.still_owed(name)), (0, [1] if is_cancelled else []), name)
 
-    def given_again_after_a_read_that_never_began(self, name, work):
-        """How many events `close(handle)` gives once a task that has taken one is cancelled within `work(session)`."""
+    def owed_after_a_read_that_never_began(self, name, work):
+        """What is owed after `close(handle)`, once a task that has taken an event is cancelled within `work(session)`."""
         async def scenario():
-            session, given = weir.aio.Session(self.server, name), []
+            session = weir.aio.Session(self.server, name)
 
             async def take_one_and_work():
                 await session.next_event()
@@ -324,26 +354,29 @@ class OneCluster(WeirTest):
 
             worker = asyncio.create_task(take_one_and_work())
             await asyncio.wait([worker])
-            await session.close(given.append)
-            return len(given)
+            await session.close(self.fail)
 
         self.owe(name, [1])
-        return asyncio.run(asyncio.wait_for(scenario(), PATIENCE))
+        asyncio.run(asyncio.wait_for(scenario(), PATIENCE))
+        return self.still_owed(name)
 
     def check_that_a_read_that_never_began_does_not_confirm_an_unhandled_event(self):
         async def prepare_the_next_read_and_then_handle(session):
             with closing(session.next_event()):
                 await asyncio.Future()
 
-        self.assertEqual(self.given_again_after_a_read_that_never_began("read-ahead", prepare_the_next_read_and_then_handle), 1)
+        self.assertEqual(self.owed_after_a_read_that_never_began("read-ahead", prepare_the_next_read_and_then_handle), [1])
 
-    def check_that_a_read_that_never_began_does_not_yet_confirm_a_handled_event(self):
-        """This shows a known issue, so it is expected to fail. It is reported as skipped when it does."""
+    def check_that_close_repeats_no_event_after_a_read_that_never_began(self):
         async def read_on(session):
             await asyncio.create_task(session.next_event())
 
-        if self.given_again_after_a_read_that_never_began("read-on", read_on):
-            self.skipTest("it failed, as expected: the event was given again")
+        async def confirm_and_read_on(session):
+            session.confirm()
+            await read_on(session)
+
+        self.assertEqual(self.owed_after_a_read_that_never_began("read-on", read_on), [1])
+        self.assertEqual(self.owed_after_a_read_that_never_began("confirm-and-read-on", confirm_and_read_on), [])
 
     def check_that_an_interrupt_at_any_point_leaves_each_receipt_its_own_answer(self):
         receipts = []
@@ -389,8 +422,11 @@ class OneCluster(WeirTest):
             self.send("signalled", range(3))
             session, seen = weir.Session(self.server, "signalled"), []
             seen.append(session.next_event(timeout=PATIENCE))
-            with suppress(weir.Ended), signal_at(point, lambda: session.close(seen.append, timeout=PATIENCE)):
-                seen.append(session.next_event(timeout=PATIENCE))
+            session.confirm()
+            with suppress(weir.Ended):
+                with signal_at(point, lambda: session.close(seen.append, timeout=PATIENCE)):
+                    seen.append(session.next_event(timeout=PATIENCE))
+                session.confirm()
             session.close(seen.append, timeout=PATIENCE)
             self.assertCountEqual([event["n"] for event in seen] + self.still_owed("signalled"), range(3))
 
@@ -398,7 +434,7 @@ class OneCluster(WeirTest):
         for point in range(1, 12):
             session, was_accepted = weir.Session(self.server, "racing"), False
             # Here is how far another thread's close may have got, at any of the places where threads switch.
-            with suppress(weir.Ended), signal_at(point, lambda: session._begin_closing(erase=False, has_handler=False)):
+            with suppress(weir.Ended), signal_at(point, lambda: session._begin_closing(erase=False)):
                 session.subscribe(point, "FALSE")
                 was_accepted = True
             session.close(timeout=PATIENCE)
