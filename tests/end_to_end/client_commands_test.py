@@ -5,9 +5,10 @@ import signal
 import socket
 import struct
 import subprocess
-import sys
 import time
 import unittest
+
+from harness import WEIR
 
 HELLO, OPEN, PUBLISH, CHANGE, CONFIRM, CLOSE, ASK = range(1, 8)
 WELCOME, OPENED, REDIRECT, ANSWERED, REFUSED, DELIVERIES, CHECKPOINT, ENDED, REPLY = range(32, 41)
@@ -468,5 +469,4 @@ class Operating(Case):
 
 
 if __name__ == "__main__":
-    WEIR = sys.argv.pop(1)
     unittest.main()

@@ -23,10 +23,14 @@ def installed():
 
 
 class StompJs(SecureTest):
+    @classmethod
+    def setUpClass(cls):
+        cls.package = installed()
+
     def run_node(self, scheme, **variables):
         urls = {"WEIR_READER": f"{scheme}://{self.brokers['a1']['stomp']}/",
                 "WEIR_WRITER": f"{scheme}://{self.brokers['b1']['stomp']}/ws"}
-        subprocess.run(["node", "websocket.test.js"], cwd=installed(), env=os.environ | urls | variables, check=True,
+        subprocess.run(["node", "websocket.test.js"], cwd=self.package, env=os.environ | urls | variables, check=True,
                        timeout=PATIENCE)
 
     def metric(self, name):

@@ -15,7 +15,3 @@ if(NOT WEIR_SANITIZE)
 endif()
 
 install(TARGETS weir_program)
-
-if(WEIR_TESTS)
-  add_test(NAME client_commands COMMAND python3 ${PROJECT_SOURCE_DIR}/tests/end_to_end/client_commands_test.py $<TARGET_FILE:weir_program>)
-endif()

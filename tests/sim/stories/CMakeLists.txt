@@ -1,1 +1,1 @@
-weir_library(sim_stories SHARDS 8 USES weir_sim_nodes GTest::gmock)
+weir_library(sim_stories SHARDS 32 USES weir_sim_nodes GTest::gmock)
