@@ -167,7 +167,7 @@ struct Confirm {
   std::uint64_t checkpoint = 0;
 };
 
-inline constexpr std::size_t kMaxBookmarkBytes = 16 << 10;
+inline constexpr std::size_t kMaxBookmarkBytes = 1 << 20;
 
 struct Close {
   static constexpr auto kType = ClientType::close;
@@ -179,7 +179,8 @@ struct Close {
   bool has_left = false;  ///< The subscriber has given the session up or has died, and is not trying to get back.
   /// For a graceful Close of a session with a rank, whose client cannot confirm all that it was sent. It says which
   /// unconfirmed events the client has consumed, in a form that only gateways read. The broker saves it for the next
-  /// process, and then closes the session without waiting for confirmations or changes.
+  /// process, and then closes the session without waiting for confirmations or changes. Only if it was saved is
+  /// the code of the Ended `closed`.
   Bytes bookmark;
 };
 

@@ -126,9 +126,23 @@ TEST_F(EdgeTest, ABookmarkClosesASessionWithoutConfirmingAndIsKeptUntilItsNextCh
   EXPECT_EQ(copy.find("s")->bookmark, "");
 }
 
+TEST_F(EdgeTest, ASessionIsNotToldClosedIfItsDiskHasNoRoomForItsBookmark) {
+  const ChannelKey key{kClient, 2};
+  edge.disconnect(kClient);
+  edge.open(FakeGroupLog::kId, key, {.name = "s", .instance = 5, .rank = 5}, {});
+  run();
+  log->exhausted = true;
+  edge.close(key, {.graceful = true, .bookmark = "mark"});
+  run();
+  EXPECT_EQ(clients.read(kClient).back(), "ended disk_full");
+  EXPECT_EQ(log->table.find("s")->ended, Code::ok);
+}
+
+constexpr std::size_t kBookmarkBytes = 16 << 10;
+
 TEST_F(EdgeTest, BookmarksTakeTurnsAtTheReserveOfAFullDiskAndNoneIsDropped) {
   constexpr int kFirst = 2, kCount = 8;
-  context.settings.disk_reserve_bytes = 64 * wire::kMaxBookmarkBytes;
+  context.settings.disk_reserve_bytes = 64 * kBookmarkBytes;
   for (wire::Channel channel = kFirst; channel < kFirst + kCount; ++channel) {
     const std::string name = std::to_string(channel);
     edge.open(FakeGroupLog::kId, {kClient, channel}, {.name = name, .instance = 1, .rank = 1}, {});
@@ -149,7 +163,7 @@ TEST_F(EdgeTest, BookmarksTakeTurnsAtTheReserveOfAFullDiskAndNoneIsDropped) {
   };
   log->nearly_full = true;
   do_housekeeping();
-  const std::string bookmark(wire::kMaxBookmarkBytes, 'x');
+  const std::string bookmark(kBookmarkBytes, 'x');
   for (wire::Channel channel = kFirst; channel < kFirst + kCount; ++channel)
     edge.close({kClient, channel}, {.graceful = true, .bookmark = bookmark});
   run();
@@ -173,7 +187,7 @@ TEST_F(EdgeTest, ABookmarkIsNotKeptBeyondItsTenantsShareOfThePoolForRecords) {
     edge.change({kClient, channel}, {.channel = channel, .number = 1, .id = 7, .selector = "x > 0"});
     run();
   }
-  const std::string bookmark(wire::kMaxBookmarkBytes, 'x');
+  const std::string bookmark(kBookmarkBytes, 'x');
   for (wire::Channel channel = 2; channel < 34; ++channel)
     edge.close({kClient, channel}, {.graceful = true, .bookmark = bookmark});
   run();
@@ -181,7 +195,10 @@ TEST_F(EdgeTest, ABookmarkIsNotKeptBeyondItsTenantsShareOfThePoolForRecords) {
   for (const std::string& name : names) kept += log->table.find(name)->bookmark.size();
   EXPECT_GT(kept, 0u);
   EXPECT_LE(kept, StoredBytes::pool(context.settings.memory_limit) / 2 + bookmark.size());
-  EXPECT_EQ(std::ranges::count(clients.read(kClient), "ended closed"), 32);
+  const auto answers = clients.read(kClient);
+  const std::ptrdiff_t saved = kept / bookmark.size();
+  EXPECT_EQ(std::ranges::count(answers, "ended closed"), saved);
+  EXPECT_EQ(std::ranges::count(answers, "ended quota_exceeded"), 32 - saved);
 }
 
 }  // namespace

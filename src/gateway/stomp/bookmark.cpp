@@ -11,8 +11,12 @@
 
 namespace weir::stomp {
 namespace {
-/// Beyond this, the older half of the marks are forgotten.
-constexpr std::size_t kMostBytes = 16 * wire::kMaxBookmarkBytes;
+/// If their encoding would be longer than this, the older half of the marks are forgotten.
+constexpr std::size_t kMostTextBytes = 2 * wire::kMaxBookmarkBytes;
+
+std::size_t line_bytes(Bytes publisher, std::uint64_t number) {
+  return publisher.size() + fmt::format_int(number).size() + 2;
+}
 
 template <class Marks>
 std::vector<typename Marks::const_iterator> newest_first(const Marks& marks) {
@@ -31,16 +35,20 @@ Bookmark Bookmark::decode(Bytes encoded) {
   return bookmark;
 }
 
-std::string Bookmark::encode_with(const Bookmark& earlier) const {
+Bookmark::Encoded Bookmark::encode_with(const Bookmark& earlier) const {
   auto marks = newest_first(marks_);
   for (const auto mark : newest_first(earlier.marks_))
     if (!marks_.contains(mark->first)) marks.push_back(mark);
-  std::string encoded;
-  for (const auto mark : marks) {
-    const std::string line = fmt::format("{}:{}\n", std::get<std::string>(mark->first), mark->second.number);
-    if (encoded.size() + line.size() > wire::kMaxBookmarkBytes) break;
-    encoded.insert(0, line);
+  std::size_t fitting = 0;
+  for (std::size_t bytes = 0; fitting < marks.size(); ++fitting) {
+    bytes += line_bytes(std::get<std::string>(marks[fitting]->first), marks[fitting]->second.number);
+    if (bytes > wire::kMaxBookmarkBytes) break;
   }
+  Encoded encoded{.is_whole = fitting == marks.size() && !has_forgotten_};
+  marks.resize(fitting);
+  std::ranges::reverse(marks);
+  for (const auto mark : marks)
+    encoded.text += fmt::format("{}:{}\n", std::get<std::string>(mark->first), mark->second.number);
   return encoded;
 }
 
@@ -50,16 +58,15 @@ void Bookmark::add(Bytes message_id) {
   if (!number) return;
   const Bytes publisher = message_id.substr(0, colon);
   const std::pair key(std::string(publisher), wire::series_of(*number));
-  auto found = marks_.find(key);
-  if (found == marks_.end()) {
-    found = marks_.emplace(key, Mark{}).first;
-    name_bytes_ += publisher.size();
-  }
+  const auto [found, is_new] = marks_.try_emplace(key);
+  if (!is_new) text_bytes_ -= line_bytes(publisher, found->second.number);
+  text_bytes_ += line_bytes(publisher, *number);
   found->second = {*number, ++last_added_};
-  if (bytes() <= kMostBytes) return;
+  if (text_bytes_ <= kMostTextBytes) return;
+  has_forgotten_ = true;
   const auto sorted = newest_first(marks_);
   for (std::size_t index = sorted.size() / 2; index < sorted.size(); ++index) {
-    name_bytes_ -= std::get<std::string>(sorted[index]->first).size();
+    text_bytes_ -= line_bytes(std::get<std::string>(sorted[index]->first), sorted[index]->second.number);
     marks_.erase(sorted[index]);
   }
 }

@@ -13,14 +13,20 @@ namespace weir::stomp {
 /// Brokers store progress only at checkpoints, so this is what lets a later connection resume between two of them (see
 /// wire::Close).
 ///
-/// It has room only for the publishers that were heard from most recently. Forgetting one can cause repeats, but no
-/// loss.
+/// It has room only for the publishers that were heard from most recently. Forgetting one can cause repeats, so it says
+/// when it has. A confirmed checkpoint is no reason to forget a mark, since brokers do not say that they have saved
+/// one.
 class Bookmark {
  public:
+  struct Encoded {
+    std::string text;
+    bool is_whole = true;  ///< No mark has been forgotten or left out.
+  };
+
   /// Whatever is malformed is left out.
   static Bookmark decode(Bytes encoded);
   /// Encodes this, and then as much as fits of what `earlier` says about other publishers and series.
-  std::string encode_with(const Bookmark& earlier) const;
+  Encoded encode_with(const Bookmark& earlier) const;
 
   /// The client has consumed the message PUBLISHER:NUMBER, and all that it was sent before it.
   void add(Bytes message_id);
@@ -28,7 +34,7 @@ class Bookmark {
 
   bool empty() const { return marks_.empty(); }
   /// Roughly the memory that it takes.
-  std::size_t bytes() const { return marks_.size() * 96 + name_bytes_; }
+  std::size_t bytes() const { return marks_.size() * 96 + text_bytes_; }
 
  private:
   struct Mark {
@@ -38,7 +44,8 @@ class Bookmark {
 
   std::map<std::pair<std::string, std::uint16_t>, Mark> marks_;  ///< By publisher and series.
   std::uint64_t last_added_ = 0;
-  std::size_t name_bytes_ = 0;
+  std::size_t text_bytes_ = 0;  ///< The size of the encoding of all the marks.
+  bool has_forgotten_ = false;
 };
 
 }  // namespace weir::stomp

@@ -291,6 +291,29 @@ TEST_F(Stomp, MessagesThatWereAcknowledgedBetweenTwoCheckpointsDoNotComeAgain) {
   }
 }
 
+TEST_F(Stomp, ADisconnectGetsItsReceiptOnlyIfTheWholeBookmarkIsSaved) {
+  std::string full;
+  while (full.size() < wire::kMaxBookmarkBytes) full += fmt::format("{:0125}:1\n", full.size());
+  const auto last_frames = [this](Bytes earlier_bookmark, Code answer) {
+    Caller caller(gateway);
+    caller.send("SUBSCRIBE\nid:1\ndestination:*\nack:client\nactivemq.subscriptionName:s");
+    caller.say(1, wire::Welcome{"a1", 0, 100'000'000},
+               wire::Opened{.channel = 1, .log = kLog, .takes_bookmark = true, .bookmark = earlier_bookmark});
+    for (const std::uint64_t number : {1, 2}) caller.deliver(1, number);
+    caller.read();
+    caller.send("ACK\nid:p\\c1 1");
+    caller.send("DISCONNECT\nreceipt:bye");
+    caller.pass(1s);
+    EXPECT_TRUE(caller.bookmark_left(1).ends_with("p:1\n"));
+    caller.say(1, wire::Ended{1, answer});
+    return caller.read();
+  };
+  EXPECT_EQ(last_frames(Bytes(full).substr(128), Code::closed), Lines{"RECEIPT bye"});
+  EXPECT_EQ(last_frames(full, Code::closed), Lines{"ERROR quota_exceeded"});
+  EXPECT_EQ(last_frames("", Code::disk_full), Lines{"ERROR disk_full"});
+  EXPECT_EQ(last_frames("", Code::quota_exceeded), Lines{"ERROR quota_exceeded"});
+}
+
 TEST_F(Stomp, MessagesThatNeedNoAckAreBookmarkedOnceTheyHaveReachedAClientThatIsStillThere) {
   for (const bool hangs_up : {false, true}) {
     Caller caller(gateway);
