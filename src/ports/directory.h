@@ -57,6 +57,9 @@ class Directory {
   /// The key must be one that is never deleted.
   virtual void remember(const std::string& /*key*/, const Value&) {}
 
+  /// Revisions below this are from before etcd was last rebuilt, and their writes may have been lost.
+  virtual Revision rebuilt_at() const { return 0; }
+
   /// Says whether the key's latest value is one that this build cannot decode, so that operators can be told.
   virtual void set_unreadable(const std::string& /*key*/, bool /*is_unreadable*/) {}
 

@@ -46,6 +46,7 @@ struct FakeDirectory : Directory {
     answers.push_back(std::bind_front(done, Answer{is_reachable, swapped, values[key]}));
   }
   void watch(std::string, Changed changed) override { watcher = changed; }
+  Revision rebuilt_at() const override { return rebuilt; }
 
   void put(const std::string& key, const std::string& bytes) {
     values[key] = bytes.empty() ? Value{} : Value{bytes, ++revision};
@@ -61,7 +62,7 @@ struct FakeDirectory : Directory {
   }
 
   bool is_reachable = true;
-  Revision revision = 0;
+  Revision revision = 0, rebuilt = 0;
   std::map<std::string, Value> values;
   std::deque<std::function<void()>> answers;
   Changed watcher;

@@ -23,7 +23,10 @@ wire::Rank DeletedRanks::rank_of(std::string_view name) const {
 
 void DeletedRanks::note(std::string_view name, wire::Rank rank) {
   std::erase_if(deletions, [name](const Deletion& deletion) { return deletion.name == name; });
-  if (deletions.size() >= kMostInAKey) deletions.erase(deletions.begin());
+  if (deletions.size() >= kMostInAKey) {
+    highest_dropped = std::max(highest_dropped, deletions.front().rank);
+    deletions.erase(deletions.begin());
+  }
   deletions.push_back({std::string(name), rank});
 }
 

@@ -11,7 +11,8 @@ namespace weir {
 /// deleted with it, so only this can stop a late request of a lower rank from creating the session again.
 ///
 /// A tenant's names are spread over a fixed number of keys, each of which keeps its latest deletions. So the directory
-/// does not grow with the number of deletions, and nothing has to be cleaned up.
+/// does not grow with the number of deletions, and nothing has to be cleaned up. A rank that is older than a deletion
+/// which its key has dropped may create no session, since that deletion may have been of the same name.
 struct DeletedRanks {
   static constexpr std::size_t kKeysForATenant = 64, kMostInAKey = 32;
 
@@ -21,8 +22,9 @@ struct DeletedRanks {
     wire::Rank rank = wire::kNoRank;
   };
 
-  static constexpr int kFieldNumbers[] = {1};
+  static constexpr int kFieldNumbers[] = {1, 2};
   std::vector<Deletion> deletions;  ///< The oldest is first.
+  wire::Rank highest_dropped = wire::kNoRank;
 
   /// The key that would list this session. `tenant` is empty in a cluster without security.
   static std::string key_of(std::string_view tenant, std::string_view name);

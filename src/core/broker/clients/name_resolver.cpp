@@ -184,6 +184,10 @@ void NameResolver::on_deleted_ranks(const Request& request, const std::string& k
   const wire::Rank deleted_by = listed.rank_of(open.name);
   if (open.rank < deleted_by)
     return refuse(request.key, {Code::fenced, "a later connection of this client-id has deleted the session"});
+  // Only an Open that quotes its invitation creates a session. A rebuild of etcd drops every deletion before it.
+  const bool creates = !open.erase && invitations_.find(open.name, open.claim);
+  if (creates && open.rank < std::max(listed.highest_dropped, directory_.rebuilt_at()))
+    return refuse(request.key, {Code::fenced, "this connection is too old to create a session: connect again"});
   if (!open.erase || open.rank == deleted_by) return route(request.key, open, /*is_rank_checked=*/true);
   listed.note(open.name, open.rank);
   check_rank(request, {.expected = answer.value.revision, .bytes = encode_directory_value(listed)});

@@ -200,6 +200,48 @@ TEST_F(NameResolverTest, ALowerRankCannotCreateWhatAHigherOneHasDeleted) {
   EXPECT_EQ(acme.pending_bytes, 0u);
 }
 
+/// The rank 20 has deleted the session "s".
+class ForgottenDeletion : public NameResolverTest {
+ protected:
+  void expect_only_rank_20_to_create() {
+    const auto create = [this](wire::Rank rank) {
+      open(client, {.name = "s", .claim = wire::kUnclaimed, .rank = rank});
+      wire::Open accepting = invited_open();
+      accepting.rank = rank;
+      open(client, accepting);
+      directory.answer();
+    };
+    create(19);
+    EXPECT_EQ(sent(client), "refused: fenced");
+    ASSERT_TRUE(logs.opened.empty());
+    create(20);
+    EXPECT_EQ(logs.opened.size(), 1u);
+  }
+};
+
+TEST_F(ForgottenDeletion, ThatItsListHasDroppedStillStopsALowerRank) {
+  DeletedRanks listed;
+  listed.note("acme/s", 20);
+  for (std::size_t other = 0; other <= DeletedRanks::kMostInAKey; ++other) listed.note(std::to_string(other), 5);
+  ASSERT_EQ(listed.rank_of("acme/s"), wire::kNoRank);
+  directory.put(DeletedRanks::key_of("acme", "acme/s"), encode_directory_value(listed));
+  expect_only_rank_20_to_create();
+}
+
+TEST_F(ForgottenDeletion, FromBeforeARebuildStillStopsALowerRank) {
+  directory.rebuilt = 20;
+  expect_only_rank_20_to_create();
+}
+
+TEST_F(ForgottenDeletion, LetsALowerRankFindASessionThatExists) {
+  directory.rebuilt = 20;
+  bind("acme/other", kOthersGroup);
+  placements.learn(kOthersGroup, {.revision = 1, .primary = BrokerId{1}});
+  open(client, {.name = "other", .claim = wire::kUnclaimed, .rank = 10});
+  directory.answer();
+  EXPECT_EQ(sent(client), "redirect to one:1");
+}
+
 TEST_F(NameResolverTest, WithoutTheDirectoryARankOpensAKnownSessionButDoesNotDeleteIt) {
   logs.names[kOwnGroup] = {"acme/s"};
   directory.is_reachable = false;
