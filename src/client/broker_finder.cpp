@@ -89,6 +89,7 @@ void BrokerFinder::on_opened(Channel& channel, Link& link, const wire::Opened& o
   std::erase_if(search.pending, [&](const Attempt& attempt) { return attempt.link == &link; });
   stop(channel);
   search.current = {&link, opened.channel};
+  search.likely_address = link.address;
   search.log = opened.log;
   search.claim = opened.claim;
   search.log_start = opened.log_start;
@@ -105,6 +106,7 @@ void BrokerFinder::on_redirect(Channel& channel, Link& link, const wire::Redirec
   // It is destroyed when this turn ends. Another Open could take the name from the process that has replaced it.
   if (channel.intent() == Channel::Intent::release) return;
   if (redirect.log != kNoLog) search.log = redirect.log;
+  search.likely_address = redirect.address.empty() ? link.address : redirect.address;
   if (was_open) {
     search.since = now_;
     search.hops = 0;

@@ -5,6 +5,7 @@
 #include "client/admin_requests.h"
 #include "client/broker_finder.h"
 #include "client/inbox.h"
+#include "client/round_trip_check.h"
 
 namespace weir::client {
 
@@ -53,6 +54,10 @@ struct Core::Parts {
   }
   bool handle(Link&, const wire::Heartbeat&) { return true; }
   bool handle(Link& link, const wire::Part& part);
+  bool handle(Link& link, const wire::Pong& pong) {
+    link.last_pong = pong.number;
+    return pong.number <= link.last_ping;
+  }
 
   /// Returns null if the number is no longer in use, which is normal after a Close.
   Channel* channel_at(const Link& link, wire::Channel number) const {
@@ -87,6 +92,7 @@ struct Core::Parts {
   Inbox inbox;
   BrokerFinder finder{links, book, random, now};
   AdminRequests admin_requests{links, book};
+  RoundTripCheck round_trip_check{links, book};
   DirtyChannels dirty_channels, channels_in_progress;
   std::map<std::uint64_t, std::unique_ptr<Channel>> channels;
   std::uint64_t last_serial = 0;
@@ -111,7 +117,7 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
   }
   bool is_valid = false;
   wire::dispatch<wire::Answered, wire::Checkpoint, wire::Heartbeat, wire::Refused, wire::Welcome, wire::Opened,
-                 wire::Redirect, wire::Ended, wire::Reply, wire::Part>(
+                 wire::Redirect, wire::Ended, wire::Reply, wire::Part, wire::Pong>(
       frame, [&](const auto& message) { is_valid = handle(link, message); });
   return is_valid;
 }
@@ -349,6 +355,7 @@ Instant Core::end_turn() {
     parts.switch_to_successful_trials();
     parts.finder.run();
   }
+  if (parts.round_trip_check.is_running()) parts.round_trip_check.send_pings();
 
   const Instant due = std::min(parts.links.end_turn(now), parts.admin_requests.due(now));
   if (!parts.dirty_channels.empty()) return now;
@@ -390,6 +397,16 @@ void Core::release(Channel& channel) { channel.set_intent(Intent::release); }
 
 void Core::ask(std::string json, Duration timeout, std::function<void(Result<std::string>)> on_reply) {
   parts_->admin_requests.add(std::move(json), timeout, std::move(on_reply));
+}
+
+void Core::begin_round_trip_check() { parts_->round_trip_check.begin(); }
+
+std::string Core::awaited_broker() {
+  for (const auto& [serial, channel] : parts_->channels)
+    if (const Bytes address = parts_->round_trip_check.awaited_by(*channel); !address.empty())
+      return std::string(address);
+  parts_->round_trip_check.finish();
+  return {};
 }
 
 void Core::confirm(Checkpoint checkpoint) {

@@ -45,6 +45,10 @@ class Core {
 
   /// Sends an admin request to the first of the given servers that can be reached.
   void ask(std::string json, Duration timeout, std::function<void(Result<std::string>)> on_reply);
+  /// Begins a RoundTripCheck, which goes on until awaited_broker() returns nothing.
+  void begin_round_trip_check();
+  /// The address of a broker with which some channel has yet to prove a round trip.
+  std::string awaited_broker();
   /// See ClientOptions::on_checkpoint.
   void confirm(Checkpoint checkpoint);
   void pause_reading(bool paused);

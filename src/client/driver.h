@@ -29,6 +29,8 @@ class Driver final : public Reactor::Actor, private Network {
   /// The full size of the frames that have begun to arrive.
   std::size_t arriving_bytes() const;
   std::size_t dedup_table_bytes() const { return core_.dedup_table_bytes(); }
+  /// See Core::awaited_broker(). It needs no turn.
+  std::string awaited_broker() { return core_.awaited_broker(); }
   /// `may_read` is called at the start of each turn. It may return false only if it has paused the core's reading.
   void ask_before_reading(std::function<bool()> may_read) { may_read_ = std::move(may_read); }
   /// An empty buffer keeps no more memory than this.

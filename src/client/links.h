@@ -82,6 +82,7 @@ struct Link {
   std::string address, broker;
   std::string via;  ///< The address of the broker that proxies it. Empty if it is direct.
   Instant dialled_at, welcomed_at;
+  std::uint64_t last_ping = 0, last_pong = 0;
   Instant next_direct_trial;  ///< Only for a proxied link.
 };
 

@@ -24,6 +24,7 @@ enum class ClientType : std::uint8_t {
   close,
   admin_request,
   forward,
+  ping,
   welcome = 32,
   opened,
   redirect,
@@ -35,6 +36,7 @@ enum class ClientType : std::uint8_t {
   reply,
   heartbeat,
   part,
+  pong,
 };
 
 /// Chosen by the client, and not reused on a connection, not even when a channel is opened again after a Redirect.
@@ -192,6 +194,13 @@ struct AdminRequest {
   Bytes json;
 };
 
+/// Tests the connection in both directions. Answered at once by Pong.
+struct Ping {
+  static constexpr auto kType = ClientType::ping;
+  static constexpr std::size_t kRequiredFields = 1;
+  std::uint64_t number = 0;
+};
+
 // ---- From the broker ----
 
 struct Welcome {
@@ -283,6 +292,13 @@ struct Reply {
   static constexpr std::size_t kRequiredFields = 2;
   std::uint64_t id = 0;
   Bytes json;
+};
+
+/// Answers the Ping that has the same number.
+struct Pong {
+  static constexpr auto kType = ClientType::pong;
+  static constexpr std::size_t kRequiredFields = 1;
+  std::uint64_t number = 0;
 };
 
 /// The broker sends this when it has sent nothing else for a while.

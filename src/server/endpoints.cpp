@@ -97,10 +97,6 @@ void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acc
                                  {"errors_sent", stomp.errors_sent.load()},
                                  {"held_bytes", stomp.held_bytes.load()},
                                  {"dropped_for_memory", stomp.dropped_for_memory.load()}};
-  if (json::value* problems = report.if_contains("problems")) {
-    for (const std::string& problem : stomp.unreachable_brokers.problems(Instant::clock::now()))
-      problems->as_array().emplace_back(problem);
-  }
 }
 
 }  // namespace weir::server

@@ -139,7 +139,8 @@ void add_peer_addresses(const os::Address& bound, boost::json::object& report) {
 
 BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, const accept::Metrics& acceptor,
                              const gateway::Metrics& stomp, directory::Runtime runtime, etcd::EtcdStore& store,
-                             const tls::Context& tls, std::function<std::uint64_t()> read_memory) {
+                             const tls::Context& tls, CheckGateway check_gateway,
+                             std::function<std::uint64_t()> read_memory) {
   const os::Address for_peers = address_of(Service::peer, {config.listen_host, config.broker.address.port});
   const auto add_to_report = [&loop, &acceptor, &stomp, tls, for_peers](boost::json::object& report) {
     add_runtime_metrics(loop, acceptor, stomp, report);
@@ -155,6 +156,7 @@ BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, const 
           .add_to_report = add_to_report,
           .runtime = std::move(runtime),
           .inspect_directory = std::bind_front(&etcd::EtcdStore::inspect, &store),
+          .check_gateway = std::move(check_gateway),
           .read_memory = std::move(read_memory),
           .work_clock = &loop.work_clock(),
           .read_boot_clock = [] { return Instant(os::time_since_boot()); }};
@@ -218,7 +220,7 @@ class BrokerProcess final : public loop::Protocol {
         store_({config.etcd, "/weir/" + config.cluster + "/", network.source,
                 std::bind_front(&loop::EventLoop::post, &loop_), os::log, network.tls.as_client, random_number()}),
         broker_(broker_options(config, loop_, acceptor_metrics_, stomp_metrics_, runtime_for_directory(config, cluster),
-                               store_, network.tls.as_client,
+                               store_, network.tls.as_client, std::bind_front(&BrokerProcess::check_gateway, this),
                                [this] { return memory_for_shedding(stomp_metrics_, acceptor_metrics_, http_); }),
                 loop_.network(), disk_, store_, Instant::clock::now()),
         crash_reporter_(reporter_options(config, network, broker_)),
@@ -280,6 +282,12 @@ class BrokerProcess final : public loop::Protocol {
   /// Runs on the gateway's thread.
   void issue_rank(std::function<void(Result<std::uint64_t>)> done) {
     loop_.post([this, done = std::move(done)] { broker_.issue_rank(done); });
+  }
+
+  void check_gateway(OnGatewayProgress on_progress) {
+    gateway_.check([this, on_progress = std::move(on_progress)](std::set<std::string> awaited) {
+      loop_.post(std::bind_front(on_progress, std::move(awaited)));
+    });
   }
 
   directory::Runtime runtime_for_directory(const Config& config, std::optional<std::uint64_t> labelled) {

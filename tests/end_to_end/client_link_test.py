@@ -3,6 +3,7 @@
 import json
 import socket
 import struct
+import subprocess
 import urllib.request
 
 import network_faults
@@ -98,12 +99,10 @@ class ClientLink(SecureTest):
         result = weir("status", "--json", "--server", self.brokers["a1"]["client"])
         return result.returncode, json.loads(result.stdout)
 
-    def await_problem(self, cause):
-        def is_named():
-            code, status = self.status()
-            return code == 1 and any(problem.startswith(cause) for problem in status["problems"])
-
-        wait_until(is_named, "status to name the cause")
+    def assert_problem(self, cause):
+        code, status = self.status()
+        self.assertEqual(code, 1)
+        self.assertIn(cause, status["problems"])
 
     def only_broker_with(self, gauge):
         [name] = [name for name in self.brokers if self.report(name)["gauges"][gauge]]
@@ -235,7 +234,7 @@ class ClientLink(SecureTest):
         # The brokers' own links are all sound, and so is the operator's, but no broker can call b1 as a client.
         with BrokenLink("127.9.9.8", "127.9.9.9", also=[(broker["host"], b1["client"]) for broker in self.brokers.values()]):
             publisher.send("SEND", {"destination": "/topic/n", "n": 2})
-            self.await_problem(f"a2: its STOMP clients are waiting for the broker at {b1['client']}")
+            self.assert_problem(f"a2: its STOMP clients are waiting for the broker at {b1['client']}")
         self.assertEqual(subscriber.expect("MESSAGE")["n"], "2")
         self.await_health()
 
@@ -245,8 +244,30 @@ class ClientLink(SecureTest):
         a2 = self.brokers["a2"]
         with BrokenLink("127.9.9.8", "127.9.9.9", also=[(a2["host"], broker["client"]) for broker in self.brokers.values()]):
             publisher.send("SEND", {"destination": "/topic/n", "n": 1})
-            self.await_problem(f"a2: its STOMP clients are waiting for the broker at {a2['client']}")
+            self.assert_problem(f"a2: its STOMP clients are waiting for the broker at {a2['client']}")
         self.assertEqual(subscriber.expect("MESSAGE")["n"], "1")
+        self.await_health()
+
+    def test_status_sees_one_stalled_session_among_sound_ones(self):
+        self.start()
+        publisher, subscriber = self.far_publisher_and_subscriber()
+        a2, b1 = self.brokers["a2"], self.brokers["b1"]
+
+        def ports():
+            listed = subprocess.check_output(["ss", "-Htn", "state", "established", "src", a2["host"], "dst", b1["client"]], text=True)
+            return {line.split()[2].split(":")[1] for line in listed.splitlines()}
+
+        sound = ports()
+        for broker in "b1", "a2":
+            stalled = self.stomp(broker, "stalled")
+            stalled.request("SUBSCRIBE", DURABLE)
+        fault = BrokenLink("127.9.9.8", "127.9.9.9", also=[(broker["host"], b1["client"]) for broker in self.brokers.values()])
+        fault.rules.insert(0, f"ip saddr {a2['host']} tcp sport {{ {', '.join(sound)} }} accept")
+        with fault:
+            self.assert_problem(f"a2: its STOMP clients are waiting for the broker at {b1['client']}")
+            publisher.request("SEND", {"destination": "/topic/n", "n": 1})
+            self.assertEqual(subscriber.expect("MESSAGE")["n"], "1")
+        self.assertEqual(stalled.expect("MESSAGE")["n"], "1")
         self.await_health()
 
     def test_only_a_tenant_is_forwarded_and_only_to_a_broker(self):

@@ -164,6 +164,7 @@ TEST(AClientFrame, HasTheBytesOfVersionOne) {
   expect_bytes(Close{.channel = 2, .graceful = true}, {6, 2, 1});
   expect_bytes(AdminRequest{.id = 2, .json = "j"}, {7, 2, 1, 'j'});
   expect_bytes(Forward::of(hello, "a"), {8, 4, 'w', 'e', 'i', 'r', 1, 1, 'c', 1, 'a'});
+  expect_bytes(wire::Ping{.number = 2}, {9, 2});
   expect_bytes(Welcome{.broker = "b", .site = 2, .silence_ms = 3, .neighbours = {"n"}}, {32, 1, 'b', 2, 3, 1, 1, 'n'});
   expect_bytes(Opened{.channel = 2, .log = LogId{3}, .taken = 4, .id_base = 5, .id_name = ""}, {33, 2, 3, 4, 5, 0});
   expect_bytes(Redirect{.channel = 2, .log = LogId{3}, .address = "a"}, {34, 2, 3, 1, 'a'});
@@ -174,6 +175,7 @@ TEST(AClientFrame, HasTheBytesOfVersionOne) {
   expect_bytes(Ended{.channel = 2, .code = Code::closed, .message = "m"}, {39, 2, 16, 1, 'm'});
   expect_bytes(Reply{.id = 2, .json = "j"}, {40, 2, 1, 'j'});
   expect_bytes(Heartbeat{}, {41, 0});
+  expect_bytes(wire::Pong{.number = 2}, {43, 2});
 }
 
 TEST(Versions, TheHighestThatBothSpeakIsUsed) {

@@ -96,8 +96,8 @@ class Harness final : public Network {
     Bytes frames = sent.view();
     for (Bytes frame; wire::split_frame(frames, frame, wire::kMaxClientFrameBytes) == wire::Split::frame;) {
       const bool known =
-          wire::dispatch<wire::Open, wire::Publish, wire::Change, wire::Confirm, wire::Close, wire::AdminRequest>(
-              frame, [&](const auto& message) { lines.push_back(describe(message)); });
+          wire::dispatch<wire::Open, wire::Publish, wire::Change, wire::Confirm, wire::Close, wire::AdminRequest,
+                         wire::Ping>(frame, [&](const auto& message) { lines.push_back(describe(message)); });
       wire::dispatch<wire::Close>(frame, [this](const wire::Close& close) {
         has_said_left = close.has_left;
         bookmark = close.bookmark;
@@ -158,6 +158,7 @@ class Harness final : public Network {
   static std::string describe(const wire::Close& close) {
     return fmt::format("{} {}", close.graceful ? "close gracefully" : "close", close.channel);
   }
+  static std::string describe(const wire::Ping& ping) { return fmt::format("ping {}", ping.number); }
   static std::string describe(const wire::AdminRequest& ask) { return fmt::format("ask {} {}", ask.id, ask.json); }
 };
 

@@ -87,7 +87,7 @@ struct FakeGroupLog : GroupLog {
   bool is_stuck_without_backup() const override { return stuck_without_backup; }
   bool is_congested() const override { return congested; }
   bool is_disk_nearly_full() const override { return nearly_full; }
-  bool is_disk_exhausted() const override { return false; }
+  bool is_disk_exhausted() const override { return exhausted; }
   void work() override {}
   void append(Bytes entry, std::function<void()> on_saved) override {
     table.apply(++entries, entry);
@@ -102,7 +102,7 @@ struct FakeGroupLog : GroupLog {
   Placement where;
   Offset entries = 0;
   std::vector<std::function<void()>> unsaved;
-  bool stuck_without_backup = false, congested = false, nearly_full = false;
+  bool stuck_without_backup = false, congested = false, nearly_full = false, exhausted = false;
 };
 
 /// A broker in a cluster of one, with no relays. The test plays the primary of the only stream.

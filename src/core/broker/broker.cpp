@@ -39,6 +39,7 @@ struct Broker::Parts {
         placements(context.clock, context.cluster, directory),
         add_to_report(std::move(options.add_to_report)),
         inspect_directory(std::move(options.inspect_directory)),
+        check_gateway(std::move(options.check_gateway)),
         next_housekeeping(now) {
     membership_watcher.owner = {
         .last_enrolment = [this] { return directory.last_enrolment(); },
@@ -91,6 +92,7 @@ struct Broker::Parts {
   LogServices services{context, peers, placements, journal};
   AddToReport add_to_report;
   InspectDirectory inspect_directory;
+  CheckGateway check_gateway;
 
   Logs::Found found;
   std::optional<Roles> roles;  ///< Set once this broker is in the membership.
@@ -135,7 +137,8 @@ Instant Broker::end_turn() {
   if (!parts.roles && parts.membership_watcher.enrolled()) {
     parts.roles.emplace(
         parts.services, parts.network, parts.directory, parts.membership_watcher, std::move(parts.found),
-        [this](std::string_view json, auto reply) { ask(json, std::move(reply)); }, parts.inspect_directory);
+        [this](std::string_view json, auto reply) { ask(json, std::move(reply)); }, parts.inspect_directory,
+        parts.check_gateway);
   }
   context.clock.housekeeping = context.clock.now >= parts.next_housekeeping;
   if (context.clock.housekeeping) parts.next_housekeeping = context.clock.now + context.settings.heartbeat;

@@ -11,6 +11,7 @@
 #include "core/tenant/tenant.h"
 #include "ports/directory_health.h"
 #include "ports/disk.h"
+#include "ports/gateway_health.h"
 #include "ports/network.h"
 #include "ports/store.h"
 #include "ports/work_clock.h"
@@ -33,6 +34,7 @@ struct BrokerOptions {
   std::function<void(boost::json::object& report)> add_to_report;
   directory::Runtime runtime;
   InspectDirectory inspect_directory;  ///< May be null.
+  CheckGateway check_gateway;          ///< May be null.
   /// How many bytes the process is using. It is called once in each heartbeat, if there is a `memory_limit`.
   std::function<std::uint64_t()> read_memory;
   /// Work counts as what this measures, if that is more than its estimate. It may be null, and must outlive the broker.

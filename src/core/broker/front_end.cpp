@@ -34,9 +34,10 @@ void FrontEnd::on_frame(ConnectionId connection, Bytes frame) {
   const auto handle = [&](const auto& message) { on(connection, message); };
   const auto authenticate = [&](const auto& message) { authenticator_.on(connection, message); };
   using namespace wire;
-  const bool understood = client->is_admitted
-                              ? dispatch<wire::Change, Publish, Confirm, Open, Close, wire::AdminRequest>(frame, handle)
-                              : dispatch<Hello, Forward>(frame, authenticate);
+  const bool understood =
+      client->is_admitted
+          ? dispatch<wire::Change, Publish, Confirm, Open, Close, wire::AdminRequest, wire::Ping>(frame, handle)
+          : dispatch<Hello, Forward>(frame, authenticate);
   if (!understood) connections_.close_for_protocol_error(connection, "that was not a frame of Weir's client protocol");
 }
 
@@ -84,6 +85,10 @@ void FrontEnd::on(ConnectionId connection, const wire::AdminRequest& ask) {
     --unanswered->second;
     wire::write(network_.output(connection), wire::Reply{id, json});
   });
+}
+
+void FrontEnd::on(ConnectionId connection, const wire::Ping& ping) {
+  wire::write(network_.output(connection), wire::Pong{ping.number});
 }
 
 void FrontEnd::close_channels(ConnectionId connection) {

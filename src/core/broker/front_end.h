@@ -40,6 +40,7 @@ class FrontEnd {
   void on(ConnectionId connection, const wire::Confirm& confirm);
   void on(ConnectionId connection, const wire::Close& close);
   void on(ConnectionId connection, const wire::AdminRequest& ask);
+  void on(ConnectionId connection, const wire::Ping& ping);
   void close_channels(ConnectionId connection);
   void report_paused_connections();
 

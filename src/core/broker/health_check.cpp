@@ -34,7 +34,7 @@ std::string list_of(const std::vector<std::string>& names) {
 }  // namespace
 
 HealthCheck::HealthCheck(LogServices& services, Logs& logs, Edge& edge, const Relays& relays, Directory& directory,
-                         MembershipWatcher& membership_watcher, InspectDirectory inspect)
+                         MembershipWatcher& membership_watcher, InspectDirectory inspect, CheckGateway check_gateway)
     : services_(services),
       context_(services.context),
       logs_(logs),
@@ -42,7 +42,8 @@ HealthCheck::HealthCheck(LogServices& services, Logs& logs, Edge& edge, const Re
       relays_(relays),
       directory_(directory),
       membership_watcher_(membership_watcher),
-      inspect_(std::move(inspect)) {}
+      inspect_(std::move(inspect)),
+      check_gateway_(std::move(check_gateway)) {}
 
 HealthCheck::Number HealthCheck::request() {
   is_idle_ = false;
@@ -73,14 +74,15 @@ void HealthCheck::work() {
   probe_etcd();
   probe_etcd_members();
   probe_links();
+  probe_gateway();
   answer_waiters();
   is_idle_ = waiters_.empty() && has_finished(requested_);
 }
 
 bool HealthCheck::has_finished(Number check) const {
   const auto is_done = [check](const HealthProbe* probe) { return probe->has_finished(check); };
-  return std::ranges::all_of(std::array{&disk_, &fence_, &changes_, &replays_, &etcd_, &etcd_members_, &links_},
-                             is_done) &&
+  return std::ranges::all_of(
+             std::array{&disk_, &fence_, &changes_, &replays_, &etcd_, &etcd_members_, &links_, &gateway_}, is_done) &&
          std::ranges::all_of(led_logs_, [&](const auto& log) { return is_done(&log.second.probe); });
 }
 
@@ -221,6 +223,15 @@ void HealthCheck::probe_links() {
   context_.clock.wake_at(context_.clock.now);  // A later check may be waiting.
 }
 
+void HealthCheck::probe_gateway() {
+  if (!gateway_.begin(begun_, context_.clock.now)) return;
+  if (!check_gateway_) return gateway_.finish();
+  check_gateway_([this](std::set<std::string> awaited) {
+    awaited_by_gateway_ = std::move(awaited);
+    if (awaited_by_gateway_.empty()) gateway_.finish();
+  });
+}
+
 // ---- Saying what is late ----
 
 void HealthCheck::add_findings(Number check, Findings& findings) const {
@@ -235,6 +246,11 @@ void HealthCheck::add_findings(Number check, Findings& findings) const {
   if (etcd_.is_late(check, now))
     findings.problems.push_back("it gets no answer from this cluster's etcd, so failover and new names wait");
   add_etcd_members(check, findings);
+  if (gateway_.is_late(check, now)) {
+    if (awaited_by_gateway_.empty()) findings.problems.push_back("its STOMP gateway does not answer");
+    for (const std::string& address : awaited_by_gateway_)
+      findings.problems.push_back("its STOMP clients are waiting for the broker at " + address);
+  }
 
   std::vector<std::string> names;
   for (const BrokerId broker : unreachable_) names.push_back(context_.cluster.name_of(broker));

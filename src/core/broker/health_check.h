@@ -5,6 +5,7 @@
 #include "core/cluster/findings.h"
 #include "core/transit/relay/relay.h"
 #include "ports/directory_health.h"
+#include "ports/gateway_health.h"
 
 namespace weir {
 
@@ -19,6 +20,7 @@ namespace weir {
 /// - Every replay for sessions that are catching up gets a batch. Replays may take other links than live events do.
 /// - etcd answers a read. A few brokers also test each of its members.
 /// - The broker is linked to two others, so that it has a new partner for its logs whichever of them fails.
+/// - Its STOMP gateway makes a round trip on every connection that it needs.
 ///
 /// Roles owns it. Between checks it does nothing.
 class HealthCheck {
@@ -26,9 +28,10 @@ class HealthCheck {
   using Number = HealthProbe::CheckNumber;
   using Relays = std::map<std::uint32_t, Relay>;
 
-  /// `inspect` is null where etcd has no members to test, as in the simulator.
+  /// `inspect` is null where etcd has no members to test, and `check_gateway` where there is no gateway, as in the
+  /// simulator.
   HealthCheck(LogServices& services, Logs& logs, Edge& edge, const Relays& relays, Directory& directory,
-              MembershipWatcher& membership_watcher, InspectDirectory inspect);
+              MembershipWatcher& membership_watcher, InspectDirectory inspect, CheckGateway check_gateway);
 
   /// Asks for a check that begins after this call.
   Number request();
@@ -64,6 +67,7 @@ class HealthCheck {
   void probe_etcd();
   void probe_etcd_members();
   void probe_links();
+  void probe_gateway();
   bool inspects_etcd() const;
   bool begin(HealthProbe& probe);
 
@@ -80,13 +84,14 @@ class HealthCheck {
   Directory& directory_;
   MembershipWatcher& membership_watcher_;
   const InspectDirectory inspect_;
+  const CheckGateway check_gateway_;
 
   Number requested_ = 0, begun_ = 0;
   Instant next_check_;
   bool is_idle_ = true;
   std::vector<Waiter> waiters_;
 
-  HealthProbe disk_, fence_, changes_, replays_, etcd_, etcd_members_, links_;
+  HealthProbe disk_, fence_, changes_, replays_, etcd_, etcd_members_, links_, gateway_;
   std::map<LogId, LogProbe> led_logs_;
   Journal::Mark disk_mark_ = 0;
   flow::FenceNumber fence_number_ = 0;
@@ -95,6 +100,7 @@ class HealthCheck {
   Instant next_etcd_read_;
   std::vector<DirectoryMember> members_;  ///< As the last inspection found them.
   std::vector<BrokerId> unreachable_;     ///< Empty unless the last attempt found too few links.
+  std::set<std::string> awaited_by_gateway_;
 };
 
 }  // namespace weir

@@ -14,7 +14,7 @@ namespace weir {
 /// owns it. Reports and operators' commands read its members directly.
 struct Roles {
   Roles(LogServices& services, Network& network, directory::Guard& directory, MembershipWatcher& membership_watcher,
-        Logs::Found found, FrontEnd::Ask ask, InspectDirectory inspect_directory);
+        Logs::Found found, FrontEnd::Ask ask, InspectDirectory inspect_directory, CheckGateway check_gateway);
 
   void on_peer_frame(Link from, Bytes frame);
   void work();

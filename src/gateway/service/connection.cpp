@@ -32,10 +32,15 @@ bool should_retry() { return errno == EAGAIN || errno == EINTR; }
 
 class DriverClient final : public stomp::NativeClient {
  public:
-  /// It is counted in `count` for as long as it lives.
-  DriverClient(std::shared_ptr<client::Driver> driver, TimeShare& time, std::uint64_t& count)
-      : driver_(std::move(driver)), time_(time), reservation_(count, 1) {}
-  ~DriverClient() override { time_.forget(*driver_); }
+  /// It is counted in `count`, and takes part in `check`, for as long as it lives.
+  DriverClient(std::shared_ptr<client::Driver> driver, TimeShare& time, ConnectionCheck& check, std::uint64_t& count)
+      : driver_(std::move(driver)), time_(time), check_(check), reservation_(count, 1) {
+    check_.add(*driver_);
+  }
+  ~DriverClient() override {
+    check_.remove(*driver_);
+    time_.forget(*driver_);
+  }
 
   void wake() override { driver_->wake(); }
   client::Core& core() override { return driver_->core(); }
@@ -47,6 +52,7 @@ class DriverClient final : public stomp::NativeClient {
  private:
   std::shared_ptr<client::Driver> driver_;
   TimeShare& time_;
+  ConnectionCheck& check_;
   MemoryReservation reservation_;
 };
 
@@ -291,15 +297,11 @@ Result<std::unique_ptr<stomp::NativeClient>> Connection::dial(ClientOptions want
   ClientOptions options = shared_.options.cluster;
   if (shared_.options.tls) options.credential = std::move(wanted.credential);
   options.on_checkpoint = std::move(wanted.on_checkpoint);
-  options.on_unreachable = [&unreachable_brokers = shared_.metrics.unreachable_brokers](std::string_view address,
-                                                                                        std::string_view reason) {
-    unreachable_brokers.note(address, reason, Instant::clock::now());
-  };
   std::shared_ptr<client::Driver> driver = client::Driver::make(shared_.reactor, std::move(options));
   driver->set_idle_buffer_limit(stomp::kSpareBytes);
   driver->set_supervisor(*this);
   return std::unique_ptr<stomp::NativeClient>(
-      std::make_unique<DriverClient>(std::move(driver), tenant_->time, native_clients_));
+      std::make_unique<DriverClient>(std::move(driver), tenant_->time, shared_.connection_check, native_clients_));
 }
 
 std::string Connection::borrow_name() {

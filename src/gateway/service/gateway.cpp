@@ -45,6 +45,10 @@ class Gateway::Loop final : public client::Reactor::Actor {
                 }};
   }
 
+  void check(OnGatewayProgress on_progress) {
+    inbox_.post([this, on_progress = std::move(on_progress)] { shared_.connection_check.request(on_progress); });
+  }
+
  private:
   using Id = accept::BySource::Id;
 
@@ -56,7 +60,7 @@ class Gateway::Loop final : public client::Reactor::Actor {
       const Instant now = Instant::clock::now();
       take_accepted(now);
       for (const std::string& credential : credentials_.take_due(now)) check_again(credential);
-      const Instant due = shared_.tenants.review(now);
+      const Instant due = std::min(shared_.tenants.review(now), shared_.connection_check.work(now));
       shared_.metrics.descriptors = shared_.tenants.descriptors() + shared_.unauthenticated.size();
       shared_.metrics.held_bytes = shared_.tenants.bytes();
 
@@ -152,5 +156,7 @@ Gateway::Gateway(Options options, Metrics& metrics) : loop_(std::make_unique<Loo
 Gateway::~Gateway() = default;
 
 accept::Listener Gateway::listener(os::Descriptor socket) { return loop_->listener(std::move(socket)); }
+
+void Gateway::check(OnGatewayProgress on_progress) { loop_->check(std::move(on_progress)); }
 
 }  // namespace weir::gateway

@@ -3,7 +3,7 @@
 #include <atomic>
 #include <memory>
 
-#include "gateway/service/unreachable_brokers.h"
+#include "ports/gateway_health.h"
 #include "protocol/web_policy.h"
 #include "runtime/accept/acceptor.h"
 #include "weir/client_options.h"
@@ -14,7 +14,6 @@ namespace weir::gateway {
 struct Metrics {
   std::atomic<std::uint64_t> connections, accepted, refused, events_taken, messages_sent, errors_sent;
   std::atomic<std::uint64_t> descriptors, held_bytes, dropped_for_memory;
-  UnreachableBrokers unreachable_brokers;
 };
 
 struct Options {
@@ -44,6 +43,8 @@ class Gateway {
 
   /// Makes a listener for an Acceptor, which hands a connection to this gateway once its first bytes have arrived.
   accept::Listener listener(os::Descriptor socket);
+  /// As a CheckGateway, but it calls back on the gateway's thread.
+  void check(OnGatewayProgress on_progress);
 
  private:
   class Loop;

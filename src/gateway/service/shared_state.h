@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/reactor.h"
+#include "gateway/service/connection_check.h"
 #include "gateway/service/gateway.h"
 #include "gateway/service/tenants.h"
 #include "runtime/accept/by_source.h"
@@ -22,6 +23,7 @@ struct SharedState {
   const std::size_t most_unauthenticated = std::min<std::size_t>(options.most_descriptors / 8, 2048);
 
   Tenants tenants{options.most_descriptors - most_unauthenticated, options.most_bytes, static_cast<bool>(options.tls)};
+  ConnectionCheck connection_check;
   os::LogLimiter shed_log_limiter, refusal_log_limiter, given_up_log_limiter;
 };
 
