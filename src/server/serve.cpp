@@ -376,6 +376,8 @@ Result<ExitReason> run_broker(const Config& config, const net::TlsContexts& tls)
 Result<ExitReason> run_broker_if_readable(const Config& config, const net::TlsContexts& tls) {
   try {
     return run_broker(config, tls);
+  } catch (const ForeignJournal& error) {
+    return disk::refuse_folder(config.data, error.what());
   } catch (const UnreadableRecord& error) {
     running_loop = nullptr;
     return Error{Code::invalid_config, fmt::format("in the data folder {}, {}", config.data.string(), error.what())};

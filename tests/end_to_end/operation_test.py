@@ -74,6 +74,26 @@ class DataFolders(WeirTest):
             self.spawn(*self.brokers[name]["command"])
         self.await_health()
 
+    def test_that_of_another_broker_is_refused_though_its_label_is_damaged_or_gone(self):
+        self.kill("a2")
+        self.kill("a3")
+        label = Path(self.brokers["a3"]["data"], "label")
+        for damage in lambda: label.write_text("rubbish"), label.unlink:
+            damage()
+            self.assert_refused("a2", self.brokers["a3"]["data"], "belongs to the broker a3")
+        for name in ("a2", "a3"):
+            self.spawn(*self.brokers[name]["command"])
+        self.await_health()
+
+    def test_that_of_an_earlier_cluster_is_refused_though_its_label_is_gone(self):
+        stop(self.process)
+        old = Path(self.brokers["a2"]["data"]).rename(self.folder / "old")
+        (old / "label").unlink()
+        shutil.rmtree(self.folder / "cluster")
+        self.up("--brokers", 3, "--sites", 1)
+        self.kill("a2")
+        self.assert_refused("a2", old, "belongs to a cluster that this etcd does not hold")
+
     def test_that_of_an_earlier_cluster_with_the_same_names_is_refused(self):
         stop(self.process)
         old = Path(self.brokers["a2"]["data"]).rename(self.folder / "old")

@@ -27,12 +27,12 @@ struct Broker::Parts {
                 .random = std::mt19937_64(options.seed),
                 .work_clock = options.work_clock,
                 .read_boot_clock = std::move(options.read_boot_clock)},
+        own_name(options.self.name),
         network(network),
         peers(context, network),
         journal(context, disk, /*secret=*/options.seed),
         scrubber(context, disk, journal),
-        refuse_etcd(std::exchange(options.runtime.on_foreign_etcd,
-                                  [this, name = options.self.name] { call_former_peers(name); })),
+        refuse_etcd(std::exchange(options.runtime.on_foreign_etcd, [this] { call_former_peers(); })),
         directory(context, store, peers, journal, options.self.name, std::move(options.runtime),
                   [this] { return names(); }),
         membership_watcher(context, directory, std::move(options.self), std::move(options.founders), &network),
@@ -43,7 +43,11 @@ struct Broker::Parts {
         next_housekeeping(now) {
     membership_watcher.owner = {
         .last_enrolment = [this] { return directory.last_enrolment(); },
-        .on_enrolled = [this](Enrolment enrolment) { directory.local_copy().set_enrolment(enrolment); },
+        .on_enrolled =
+            [this](Enrolment enrolment) {
+              enrolment.broker = own_name;
+              directory.local_copy().set_enrolment(enrolment);
+            },
         .on_replaced =
             [this](const Member& holder) { directory.stop_as_replaced("the one at " + holder.client_address); },
         .on_enrolment_lost = [this] { directory.restart_broker("etcd has lost its entry in the membership"); },
@@ -62,7 +66,7 @@ struct Broker::Parts {
     return found.empty() ? std::optional(directory::Entries{}) : std::nullopt;
   }
 
-  void call_former_peers(const std::string& own_name) {
+  void call_former_peers() {
     if (former_peers_call) return;
     const auto& values = directory.local_copy().values();
     const auto saved = values.find(Membership::kKey);
@@ -80,6 +84,7 @@ struct Broker::Parts {
   }
 
   Context context;
+  const std::string own_name;
   Network& network;
   Peers peers;
   Journal journal;
@@ -111,6 +116,9 @@ Broker::Broker(BrokerOptions options, Network& network, Disk& disk, Store& store
     if (!local_log) local_log = std::make_unique<LocalLog>(parts_->journal, record.log, PublisherTable().placeholder());
     local_log->restore(record, location);
   });
+  const std::string& owner = parts_->directory.local_copy().header().enrolment.broker;
+  if (!owner.empty() && owner != parts_->own_name)
+    throw ForeignJournal("belongs to the broker " + owner + ", and this is " + parts_->own_name);
   for (auto& [log, local_log] : parts_->found) local_log->end_restoring();
   for (const Remains& remains : parts_->journal.take_remains())
     if (const auto log = parts_->found.find(remains.log); log != parts_->found.end())

@@ -3,6 +3,7 @@
 #include <boost/json/fwd.hpp>
 #include <functional>
 #include <memory>
+#include <stdexcept>
 
 #include "core/cluster/crash_report.h"
 #include "core/cluster/priority.h"
@@ -42,6 +43,13 @@ struct BrokerOptions {
   /// A clock that also runs while the machine is suspended, by which orders expire. It may be null.
   std::function<Instant()> read_boot_clock;
   double least_share_to_shed = LoadShedder::kLeastShare;  ///< Only the simulator changes it.
+};
+
+/// A Broker's constructor throws this if its disk has another broker's journal. The text finishes the sentence "the
+/// data folder ...".
+class ForeignJournal : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
 };
 
 /// One broker, with every role it holds. It has no sockets, clock or threads: the runtime tells it what happened, and

@@ -30,10 +30,11 @@ struct Member {
 
 /// The tenure in which a broker last enrolled, as its disk records it.
 struct Enrolment {
-  static constexpr int kFieldNumbers[] = {1, 2, 3};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   std::uint64_t cluster = 0;  ///< Membership::identity, or zero if the disk records none.
   std::uint32_t tenure = 0;
   bool is_displaced = false;  ///< A later process took the name in that tenure, while this disk's process was running.
+  std::string broker;         ///< The broker's name, or empty if the disk records none.
 
   friend bool operator==(const Enrolment&, const Enrolment&) = default;
 };

@@ -19,8 +19,8 @@ struct Label {
 };
 
 /// Returns the cluster that the folder belongs to, or why this broker may not use it.
-/// A damaged label counts as none, since a broker must be able to come back with any damage. One that cannot be
-/// read is an `io_error`.
+/// A damaged label counts as none, since a broker must be able to come back with any damage. The journal then
+/// says whose it is. A label that cannot be read is an `io_error`.
 Result<std::optional<std::uint64_t>> check_label(const std::filesystem::path& folder, std::string_view broker);
 
 [[nodiscard]] std::optional<Error> write_label(const std::filesystem::path& folder, const Label& label);
