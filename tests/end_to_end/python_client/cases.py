@@ -175,6 +175,7 @@ class OneCluster(WeirTest):
             session.unsubscribe(1)
             self.assertRaises(ZeroDivisionError, session.flush, lambda event: 1 / 0)
             self.assertEqual(numbers(session, 2), [1, 2])
+            session.confirm()
 
     def owe(self, name, values):
         """Leaves a session with these events waiting for it."""
