@@ -78,7 +78,7 @@ to close its connection. It then got every message once and in order.
 ## What is left
 
 - A path that loses only large packets [has since been dealt with](bugs/large-packets-lost-to-a-client.md). A client would not notice a proxy on its path that acknowledges its packets and passes none on.
-- Status names a gateway's stall only after six seconds, and goes on naming it for up to five after it has ended.
+- Status named a gateway's stall only after six seconds. It [has since been made to prove a round trip](success-is-never-inferred.md).
 - A firm can have its deliveries forwarded although no link is broken. The time that this takes at the broker in the middle is not
   charged to its share of that broker's time, nor are the TLS handshakes, which are limited only to 200 a second.
 - A client picks a forwarder in the order of its servers and of the brokers that it has learned of, and not by distance.

@@ -1,6 +1,6 @@
-# Python's `close(handle)` repeats an event if the next read never began
+# Python's `close(handle)` repeated an event if the next read never began
 
-**How it shows.** A task handles an event from a `weir.aio.Session`, and asks for the next with `asyncio.create_task(session.next_event())` or with `asyncio.wait_for`
+**How it showed.** A task handles an event from a `weir.aio.Session`, and asks for the next with `asyncio.create_task(session.next_event())` or with `asyncio.wait_for`
 and a timeout of 0. It is cancelled before that read starts. `close(handle)` then gives the handled event to `handle` again. Nothing is lost.
 The tester saw no repeat with a plain `await`, with `asyncio.timeout`, or with `asyncio.wait_for` and a longer timeout.
 
@@ -11,7 +11,9 @@ task which took the event was cancelled, and [takes that for a failure to handle
 while it handles that event (`check_that_a_read_that_never_began_does_not_confirm_an_unhandled_event`). In both cases the client sees a read that was made and never
 started, and a cancelled task. A repeat is the lesser harm.
 
-**Test.** `check_that_a_read_that_never_began_does_not_yet_confirm_a_handled_event` in `tests/end_to_end/python_client/cases.py`, which is expected to fail.
+**Fix.** [Closing never gives a handler an event that was taken](../success-is-never-inferred.md). It goes to the next process, unless `confirm()` was called.
+
+**Test.** `check_that_close_repeats_no_event_after_a_read_that_never_began` in `tests/end_to_end/python_client/cases.py`.
 
 **Cost.** None.
 

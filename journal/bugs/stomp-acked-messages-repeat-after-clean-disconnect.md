@@ -17,8 +17,8 @@ before the fix. The parts have `Stomp.MessagesThatWereAcknowledgedBetweenTwoChec
 A record may hold 16 KiB more, which [counts toward its tenant's share](stomp-bookmarks-escape-the-pool.md) of the pool for records. Such a DISCONNECT now waits for one saved entry, and gets an ERROR if that takes 20 s.
 The gateway updates a map for each acknowledged message.
 
-**What is left.** Messages can still repeat if the ACKs since the last checkpoint were for more publishers than fit in 16 KiB
-(`Bookmark.DoesNotYetHoldEveryPublisher`), if the session's disk has no room at all, or if its tenant has no room in that pool.
+**What was left.** Messages still repeated after the RECEIPT if the bookmark was longer than 16 KiB, or if the disk or that pool had no room.
+The limit is now 1 MiB, and [a bookmark that is not saved whole gives an ERROR](../success-is-never-inferred.md).
 
 **What was rejected.** A Confirm that names an offset, or more checkpoints, would not do: all the events of one log entry have the same
 offset, and a batch of 100 is one entry. Keeping the marks in the gateway's memory would help only at the same broker.

@@ -15,7 +15,8 @@ tenant has 64 lists of 32 entries, so etcd does not grow with the number of dele
 makes one more read. There are new keys under `deleted-ranks/`.
 
 **What failed.** A mark for every deleted name would need a sweep of etcd, so the lists are bounded, and a deletion is forgotten
-after about 2,000 more or a rebuild of etcd. The list is read just before the name is bound, so a whole deletion that falls
-between those two steps is missed.
+after about 2,000 more or a rebuild of etcd. A rank from before a forgotten deletion
+[now creates no session](../success-is-never-inferred.md) (`ForgottenDeletion.*`). The list was at first read only just before the name is bound, so a whole deletion that falls
+between those two steps was missed. It is now read in both steps.
 
 **Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.
