@@ -369,6 +369,21 @@ class Failover(StompTest):
             worker.disconnect()
         self.assertEqual(numbers(self.call("c2", headers=identity).subscribe("/topic/n", **DURABLE)), list(range(40, 100)))
 
+    def test_what_was_acknowledged_does_not_come_again_though_it_is_from_many_publishers(self):
+        self.up("--brokers", 2, "--sites", 1)
+        identity = {"client-id": "worker"}
+        founder = self.call("a1", headers=identity)
+        founder.subscribe("/topic/n", **DURABLE)
+        founder.disconnect()
+        for n in range(181):
+            self.publish("a1", [{"destination": "/topic/n", "n": n}], name=f"{n:0120}")
+        worker = self.call("a1", headers=identity)
+        worker.wire.subscribe("/topic/n", "1", "client", headers=DURABLE)
+        backlog = worker.messages(181)
+        worker.wire.ack(backlog[179].headers["ack"])
+        worker.disconnect()
+        self.assertEqual(numbers(self.call("a2", headers=identity).subscribe("/topic/n", **DURABLE)), numbers(backlog[180:]))
+
     def test_a_connection_that_was_given_up_cannot_undo_what_its_successor_did(self):
         self.up()
         identity = {"client-id": "desk"}
