@@ -3,6 +3,7 @@
 #include <boost/json/fwd.hpp>
 #include <functional>
 #include <memory>
+#include <stdexcept>
 
 #include "core/cluster/crash_report.h"
 #include "core/cluster/priority.h"
@@ -11,6 +12,7 @@
 #include "core/tenant/tenant.h"
 #include "ports/directory_health.h"
 #include "ports/disk.h"
+#include "ports/gateway_health.h"
 #include "ports/network.h"
 #include "ports/store.h"
 #include "ports/work_clock.h"
@@ -33,6 +35,7 @@ struct BrokerOptions {
   std::function<void(boost::json::object& report)> add_to_report;
   directory::Runtime runtime;
   InspectDirectory inspect_directory;  ///< May be null.
+  CheckGateway check_gateway;          ///< May be null.
   /// How many bytes the process is using. It is called once in each heartbeat, if there is a `memory_limit`.
   std::function<std::uint64_t()> read_memory;
   /// Work counts as what this measures, if that is more than its estimate. It may be null, and must outlive the broker.
@@ -40,6 +43,13 @@ struct BrokerOptions {
   /// A clock that also runs while the machine is suspended, by which orders expire. It may be null.
   std::function<Instant()> read_boot_clock;
   double least_share_to_shed = LoadShedder::kLeastShare;  ///< Only the simulator changes it.
+};
+
+/// A Broker's constructor throws this if its disk has another broker's journal. The text finishes the sentence "the
+/// data folder ...".
+class ForeignJournal : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
 };
 
 /// One broker, with every role it holds. It has no sockets, clock or threads: the runtime tells it what happened, and
