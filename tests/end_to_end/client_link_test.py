@@ -48,7 +48,7 @@ class Stomp:
             assert more, "the gateway hung up"
             self.unread += more
         text, self.unread = self.unread.split(b"\0", 1)
-        first, *lines = text.decode().split("\n\n")[0].split("\n")
+        first, *lines = text.decode().lstrip("\n").split("\n\n")[0].split("\n")
         assert first == command, text
         return dict(line.split(":", 1) for line in lines)
 

@@ -36,7 +36,7 @@ class StompSocket:
             if not more:
                 return {"": "closed"}
             self.input += more
-        command, *lines = self.input[:self.input.index(b"\n\n")].decode().split("\n")
+        command, *lines = self.input[:end].lstrip(b"\n").partition(b"\n\n")[0].decode().split("\n")
         del self.input[:end + 1]
         return {"": command} | dict(line.split(":", 1) for line in lines)
 

@@ -246,7 +246,7 @@ class OneCluster(StompTest):
             command, _, headers = (frame + "\n").partition("\n")
             reply = self.exchange(b"STOMP\naccept-version:1.2\n\n\0SUBSCRIBE\nid:live\ndestination:y\n\n\0"
                                   + f"{command}\nreceipt:77\n{headers}\n\0".encode()).decode()
-            self.assertRegex(reply, f"(?s)\0ERROR\n.*code:{code}\n.*receipt-id:77\n.*\0$", frame)
+            self.assertRegex(reply, f"(?s)\0\nERROR\n.*code:{code}\n.*receipt-id:77\n.*\0\n$", frame)
             self.assertIn(words, reply)
         self.assertIn(b"must be CONNECT", self.exchange(b"SEND\ndestination:x\n\n\0"))
         self.assertIn(b"version:1.0,1.1,1.2", self.exchange(b"CONNECT\naccept-version:2.0\n\n\0"))
@@ -270,6 +270,26 @@ class OneCluster(StompTest):
         third.until_receipt()
         writer.send_numbers([7])
         self.assertEqual(third.subscribe("/topic/n", "n < 100", **DURABLE), [])
+
+    def check_that_a_subscription_is_made_resumed_and_deleted_in_the_words_of_rabbitmq(self):
+        writer, identity, words = self.call("a1"), {"client-id": "rabbit"}, {"durable": "true", "auto-delete": "false"}
+        first = self.call("b1", headers=identity)
+        first.subscribe("/topic/n.#", **words)
+        first.disconnect()
+        writer.send_numbers([1, 2])
+        second = self.call("c1", headers=identity)
+        self.assertEqual(numbers(second.subscribe("/topic/n.#", **words)), [1, 2])
+        second.wire.unsubscribe("1", headers=words | {"receipt": "r"})
+        second.until_receipt()
+        writer.send_numbers([3])
+        self.assertEqual(second.subscribe("/topic/n.#", **words), [])
+
+    def check_that_a_selector_may_be_at_every_limit_at_once(self):
+        caller = self.call("a1", headers={"client-id": "large"})
+        selector = "(" * 64 + "JMSPriority = 4 OR " * 4095 + "s = '{}'" + ")" * 64
+        caller.subscribe("/topic/large.*", selector.format("x" * ((512 << 10) + 2 - len(selector))), **DURABLE)
+        self.call("b1").send("/topic/large.a", "taken")
+        self.assertEqual(caller.messages(1)[0].body, "taken")
 
     def check_that_clean_disconnections_in_mid_flow_lose_and_repeat_nothing(self):
         writer, identity, seen, sent = self.call("a1"), {"client-id": "restless"}, [], 0

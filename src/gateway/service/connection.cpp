@@ -5,6 +5,8 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <random>
+
 #include "client/driver.h"
 #include "core/tenant/credential.h"
 #include "runtime/os/process.h"
@@ -25,8 +27,9 @@ constexpr std::size_t kIdleBytes = 32 << 10;
 constexpr Duration kLinger = 10s;
 /// No event tells of a TCP acknowledgement, so the socket is polled, and less often the longer that takes.
 constexpr Duration kShortestPoll = 1ms, kLongestPoll = 500ms;
-/// The client can read none of a TLS record until it has all of it.
-constexpr std::size_t kTlsRecordBytes = 16 << 10;
+/// Perl's client takes 8 KiB from its TLS library, and PHP's 4 KiB, and then each waits for the socket. The rest of a
+/// longer record would lie unread until the next came.
+constexpr std::size_t kTlsRecordBytes = 4 << 10;
 
 bool should_retry() { return errno == EAGAIN || errno == EINTR; }
 
@@ -64,6 +67,7 @@ Connection::Connection(SharedState& shared, accept::BySource::Id id, accept::Acc
   ++shared_.metrics.connections;
   shared_.unauthenticated.add(source_, id_);
   set_supervisor(*this);
+  if (tls_) tls_->limit_records(kTlsRecordBytes);
   if (shared_.options.web_policy) protocol_.transport().restrict_pages(*shared_.options.web_policy);
   protocol_.on_received(accepted.bytes, now);
   wake();
@@ -178,6 +182,7 @@ Instant Connection::track_delivery(Instant now) {
   acknowledged_bytes_ = std::max(acknowledged_bytes_, acknowledged);
 
   std::size_t in_flight = queued + (tls_ ? tls_->outgoing().size() : 0);
+  // The client can read none of a TLS record until it has all of it.
   if (tls_ && in_flight > 0) in_flight += kTlsRecordBytes;
   if (protocol_.transport().on_in_flight(in_flight)) wake();
   if (in_flight == 0) return kNever;
@@ -197,6 +202,10 @@ Instant Connection::track_delivery(Instant now) {
 }
 
 void Connection::end_output_once_sent() {
+  if (tls_ && !has_to_write() && !is_output_ended_) {
+    tls_->close();
+    write();
+  }
   if (has_to_write() || is_output_ended_) return;
   is_output_ended_ = true;
   ::shutdown(*socket_, SHUT_WR);
@@ -300,6 +309,12 @@ Result<std::unique_ptr<stomp::NativeClient>> Connection::dial(ClientOptions want
   driver->set_supervisor(*this);
   return std::unique_ptr<stomp::NativeClient>(
       std::make_unique<DriverClient>(std::move(driver), tenant_->time, native_clients_));
+}
+
+/// It is random, since a count would repeat after a restart, and would tell a tenant of the others' connections.
+std::string Connection::make_connection_id() {
+  std::random_device random;
+  return fmt::format("{}-{:08x}{:08x}", shared_.options.broker, random(), random());
 }
 
 std::string Connection::borrow_name() {

@@ -1,9 +1,12 @@
 #include "gateway/stomp/ack_tracker.h"
 
+#include "gateway/stomp/frame.h"
+
 namespace weir::stomp {
 namespace {
 /// Beyond this many, checkpoints are folded into the latest, which stands for them all.
 constexpr std::size_t kMostCheckpoints = 1024;
+constexpr std::size_t kLeastToCompact = 1024;
 }  // namespace
 
 void AckTracker::on_forwarded(const std::string& message_id, std::uint64_t bytes_written) {
@@ -11,8 +14,9 @@ void AckTracker::on_forwarded(const std::string& message_id, std::uint64_t bytes
     last_automatic_end_ = bytes_written;
     return consumed_.add(message_id);
   }
-  window_.push_back(message_id);
-  unacknowledged_.emplace(window_.back(), finished_ + window_.size() - 1);
+  window_.push_back({message_id, forwarded_});
+  unacknowledged_.emplace(window_.back().id, forwarded_);
+  ++forwarded_;
 }
 
 void AckTracker::give_up() {
@@ -24,7 +28,7 @@ void AckTracker::give_up() {
 void AckTracker::on_checkpoint(Checkpoint checkpoint, std::uint64_t bytes_written) {
   if (has_dropped_) return;
   if (checkpoints_.size() == kMostCheckpoints) checkpoints_.pop_back();
-  checkpoints_.push_back({checkpoint, finished_ + window_.size(), mode_ == AckMode::automatic ? bytes_written : 0});
+  checkpoints_.push_back({checkpoint, forwarded_, mode_ == AckMode::automatic ? bytes_written : 0});
 }
 
 void AckTracker::on_acknowledged(const std::string& message_id) {
@@ -32,11 +36,33 @@ void AckTracker::on_acknowledged(const std::string& message_id) {
   if (found == unacknowledged_.end()) return;
   const std::uint64_t covered = mode_ == AckMode::cumulative ? found->second : 0;
   unacknowledged_.erase(found);
-  for (; !window_.empty() && (finished_ < covered || !unacknowledged_.contains(window_.front())); ++finished_) {
-    unacknowledged_.erase(window_.front());
-    consumed_.add(window_.front());
+  while (!window_.empty() && (finished_ < covered || !unacknowledged_.contains(window_.front().id))) {
+    unacknowledged_.erase(window_.front().id);
+    consumed_.add(window_.front().id);
     window_.pop_front();
+    finished_ = window_.empty() ? forwarded_ : window_.front().place;
   }
+  compacted_size_ = std::min(compacted_size_, window_.size());
+  if (window_.size() > 2 * std::max(compacted_size_, outstanding()) + kLeastToCompact) compact();
+}
+
+/// A run of acknowledged messages leaves the window all at once, and the bookmark then needs only the last from each
+/// publisher. So the window stays small however many messages pass one that is unacknowledged.
+void AckTracker::compact() {
+  Bookmark later_in_run;
+  for (auto at = window_.end(); at != window_.begin();) {
+    --at;
+    const Bytes id = at->id;
+    const std::size_t colon = id.rfind(':');
+    if (unacknowledged_.contains(id)) {
+      later_in_run = {};
+    } else if (later_in_run.covers(id.substr(0, colon), read_count(id.substr(colon + 1)).value_or(0))) {
+      at = window_.erase(at);
+    } else {
+      later_in_run.add(id);
+    }
+  }
+  compacted_size_ = window_.size();
 }
 
 std::optional<Checkpoint> AckTracker::take_safe(std::uint64_t bytes_delivered) {

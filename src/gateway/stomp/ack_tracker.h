@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <list>
 #include <string>
 #include <unordered_map>
 
@@ -40,10 +41,16 @@ class AckTracker {
   const Bookmark& consumed() const { return consumed_; }
 
   AckMode mode() const { return mode_; }
-  /// The number of messages from the oldest unacknowledged one onward.
-  std::size_t outstanding() const { return window_.size(); }
-  /// Roughly the memory that they take.
-  std::size_t bytes() const { return window_.size() * (96 + (window_.empty() ? 0 : window_.back().size())); }
+  /// The number of unacknowledged messages.
+  std::size_t outstanding() const { return unacknowledged_.size(); }
+  /// The id of the oldest of them, if the client has acknowledged a later message.
+  std::optional<Bytes> skipped() const {
+    return window_.size() > outstanding() ? std::optional<Bytes>(window_.front().id) : std::nullopt;
+  }
+  /// Rises with each message that needs an ACK, and again when it gets it.
+  std::uint64_t progress() const { return 2 * forwarded_ - outstanding(); }
+  /// Roughly the memory that it takes.
+  std::size_t bytes() const { return window_.size() * (96 + (window_.empty() ? 0 : window_.back().id.size())); }
   /// Whether something delivered will never be confirmed, unless the client acknowledges it.
   bool is_incomplete() const { return has_dropped_ || !window_.empty(); }
   bool is_holding_back() const { return !checkpoints_.empty(); }
@@ -56,10 +63,19 @@ class AckTracker {
     std::uint64_t messages, bytes;
   };
 
+  struct Message {
+    std::string id;
+    std::uint64_t place;  ///< How many were forwarded before it.
+  };
+
+  void compact();
+
   AckMode mode_;
   bool has_dropped_ = false;
-  std::uint64_t finished_ = 0;      ///< How many messages come before the window.
-  std::deque<std::string> window_;  ///< The ids of the outstanding messages.
+  std::uint64_t finished_ = 0;  ///< How many messages come before the window.
+  std::uint64_t forwarded_ = 0;
+  std::list<Message> window_;  ///< From the oldest unacknowledged message onward, less what compact() has removed.
+  std::size_t compacted_size_ = 0;
   std::unordered_map<Bytes, std::uint64_t, KeyedHash>
       unacknowledged_;  ///< Ids in the window, and their places in the order.
   std::deque<PendingCheckpoint> checkpoints_;

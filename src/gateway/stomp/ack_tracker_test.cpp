@@ -46,5 +46,29 @@ TEST(AckTracker, NothingAfterADroppedEventIsEverConfirmed) {
   EXPECT_EQ(acks.take_safe(300), Checkpoint{2});
 }
 
+TEST(AckTracker, AnyNumberOfMessagesPassThoseThatAreSkippedAndTheBookmarkStaysExact) {
+  AckTracker acks(AckMode::individual);
+  for (int n = 1; n <= 100'000; ++n) {
+    const std::string id = (n % 2 ? "odd:" : "even:") + std::to_string(n);
+    acks.on_forwarded(id, 0);
+    if (n != 1 && n != 50'000) acks.on_acknowledged(id);
+    if (n % 20'000 == 0) acks.on_checkpoint(Checkpoint(n), 0);
+  }
+  EXPECT_EQ(acks.outstanding(), 2);
+  EXPECT_LT(acks.bytes(), 200'000);
+  EXPECT_EQ(acks.skipped(), "odd:1");
+  EXPECT_EQ(acks.take_safe(0), std::nullopt);
+  EXPECT_TRUE(acks.consumed().empty());
+
+  acks.on_acknowledged("odd:1");
+  EXPECT_EQ(acks.take_safe(0), Checkpoint{40'000});
+  EXPECT_TRUE(acks.consumed().covers("even", 49'998) && acks.consumed().covers("odd", 49'999));
+  EXPECT_FALSE(acks.consumed().covers("even", 50'000) || acks.consumed().covers("odd", 50'001));
+
+  acks.on_acknowledged("even:50000");
+  EXPECT_EQ(acks.take_safe(0), Checkpoint{100'000});
+  EXPECT_FALSE(acks.is_incomplete());
+}
+
 }  // namespace
 }  // namespace weir::stomp

@@ -33,19 +33,25 @@ void make_event(const Frame& send, Event& event) {
   }
 }
 
-void write_attributes(std::string& out, Version version, EventView event) {
+bool write_attributes(std::string& out, Version version, EventView event) {
+  // Readers of version 1.0 trim names and values, and some stop at one that is then empty.
+  const auto is_blank = [version](Bytes text) { return version == Version::v1_0 && without_padding(text).empty(); };
+  bool has_destination = false;
   for (auto at = event.begin_values(); at != event.end();) {
     auto [name, value] = *at;
     // Of an attribute's two values, the text is the header as it was sent.
     for (++at; at != event.end() && at.is_second_value(); ++at)
       if (at.type() == Type::string) value = (*at).value;
-    if (is_reserved(name)) continue;
-    if (const Bytes* text = std::get_if<Bytes>(&value)) {
+    const Bytes* const text = std::get_if<Bytes>(&value);
+    if (is_reserved(name) || is_blank(name) || (text && is_blank(*text))) continue;
+    has_destination |= name == kDestination;
+    if (text) {
       write_header(out, version, name, *text);
     } else {
       write_header(out, version, name, spell(value));
     }
   }
+  return has_destination;
 }
 
 }  // namespace weir::stomp

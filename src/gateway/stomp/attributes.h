@@ -12,7 +12,8 @@ inline constexpr Bytes kDestination = "destination";
 /// Fills `event` from a SEND frame. Its headers are untyped text (matching/filter/untyped.h).
 void make_event(const Frame& send, Event& event);
 
-/// Appends the event's attributes as headers, but for those that would clash with a MESSAGE frame's own.
-void write_attributes(std::string& out, Version version, EventView event);
+/// Appends the event's attributes as headers, but for those that would clash with a MESSAGE frame's own, and those
+/// that the version cannot carry. Returns whether it wrote a destination.
+bool write_attributes(std::string& out, Version version, EventView event);
 
 }  // namespace weir::stomp

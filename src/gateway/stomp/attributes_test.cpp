@@ -34,5 +34,15 @@ TEST(Attributes, TypedValuesAreSpelledOutAndCannotForgeTheFramesOwnHeaders) {
             "x:1.5\ny:2.0\nn:-2\nb:true\n");
 }
 
+TEST(Attributes, BlankOnesAreLeftOutOnlyInVersionOne) {
+  Event event;
+  make_event({"SEND", {{"destination", ""}, {"a", " "}, {" ", "b"}, {"c", "d"}}}, event);
+  std::string first, later;
+  EXPECT_FALSE(write_attributes(first, Version::v1_0, event.view()));
+  EXPECT_EQ(first, "c:d\n");
+  EXPECT_TRUE(write_attributes(later, Version::v1_1, event.view()));
+  EXPECT_EQ(std::ranges::count(later, '\n'), 4);
+}
+
 }  // namespace
 }  // namespace weir::stomp

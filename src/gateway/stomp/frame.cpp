@@ -102,7 +102,7 @@ Error Decoder::read_head(Buffer& input) {
     if (line.ends_with('\r') && (!is_cr_text || line == "\r")) line.remove_suffix(1);
     if (line.find('\0') != Bytes::npos) return {Code::protocol_error, "a frame ended before its blank line"};
     if (frame_.command.empty()) {
-      frame_.command = line;
+      frame_.command = version_ == Version::v1_0 ? without_padding(line) : line;
     } else if (Error error = line.empty() ? end_head() : add_header(line); error.code != Code::ok) {
       return error;
     }
@@ -117,8 +117,14 @@ Error Decoder::add_header(Bytes line) {
   ++header_lines_;
   if (header_lines_ > limits_.headers) return too_large("headers", limits_.headers);
   const std::size_t colon = line.find(':');
-  if (colon == 0 || colon == Bytes::npos) return {Code::protocol_error, "a header must be NAME:VALUE"};
-  auto name = unescape(line.substr(0, colon), version_), value = unescape(line.substr(colon + 1), version_);
+  Bytes before = line.substr(0, colon), after = line.substr(colon + 1);
+  if (version_ == Version::v1_0) {
+    before = without_padding(before);
+    // The version of a CONNECT frame is not known until it has been read.
+    if (!frame_.is_connect() || before == "content-length") after = without_padding(after);
+  }
+  if (before.empty() || colon == Bytes::npos) return {Code::protocol_error, "a header must be NAME:VALUE"};
+  auto name = unescape(before, version_), value = unescape(after, version_);
   if (!name || !value) return {Code::protocol_error, "in a header, only n, r, c or a backslash may follow a backslash"};
   if (!frame_.find(*name)) frame_.headers.push_back({std::move(*name), std::move(*value)});
   return {};
@@ -144,6 +150,12 @@ std::string encode(const Frame& frame, Version version) {
   std::string out = frame.command + '\n';
   for (const auto& [name, value] : frame.headers) write_header(out, version, name, value);
   return std::move(out) + '\n' + frame.body + '\0';
+}
+
+Bytes without_padding(Bytes text) {
+  constexpr Bytes kWhiteSpace = " \t\r\v\f";
+  text.remove_prefix(std::min(text.find_first_not_of(kWhiteSpace), text.size()));
+  return text.substr(0, text.find_last_not_of(kWhiteSpace) + 1);
 }
 
 std::optional<std::uint64_t> read_count(Bytes text) {

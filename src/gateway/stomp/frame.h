@@ -9,7 +9,8 @@
 
 namespace weir::stomp {
 
-/// The versions differ in how headers are escaped. CONNECT and CONNECTED frames are always written as in 1.0.
+/// The versions differ in how headers are escaped, and in 1.0 spaces around a name or value are only padding.
+/// CONNECT and CONNECTED frames never have escapes.
 enum class Version : std::uint8_t { v1_0, v1_1, v1_2 };
 
 struct Header {
@@ -23,6 +24,7 @@ struct Frame {
   std::string body;
 
   std::optional<Bytes> find(Bytes name) const;
+  bool is_connect() const { return command == "CONNECT" || command == "STOMP"; }
   /// Roughly the memory that it takes.
   std::size_t bytes() const;
   bool operator==(const Frame&) const = default;
@@ -66,6 +68,9 @@ class Decoder {
 void write_header(std::string& out, Version version, Bytes name, Bytes value);
 
 std::string encode(const Frame& frame, Version version);
+
+/// Without the white space at either end.
+Bytes without_padding(Bytes text);
 
 /// The whole of `text` as a decimal number without a sign.
 std::optional<std::uint64_t> read_count(Bytes text);

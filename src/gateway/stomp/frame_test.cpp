@@ -75,5 +75,13 @@ TEST(Encoder, LetsNoValuePassForAHeaderOrAFrame) {
   }
 }
 
+TEST(Decoder, DropsPaddingOnlyInVersionOne) {
+  const std::string stream = "SEND\n a : b c\t\n\n\0"s;
+  EXPECT_EQ(*decode(stream, 1, Version::v1_0), (std::vector<Frame>{{"SEND", {{"a", "b c"}}}}));
+  EXPECT_EQ(*decode(stream, 1, Version::v1_1), (std::vector<Frame>{{"SEND", {{" a ", " b c\t"}}}}));
+  EXPECT_EQ(decode("CONNECT\nclient-id: a\ncontent-length: 0\n\n\0"s, 1, Version::v1_0)->front().find("client-id"),
+            " a");
+}
+
 }  // namespace
 }  // namespace weir::stomp

@@ -19,8 +19,11 @@ constexpr Field kFields[] = {{"JMSPriority", "priority", 4},
                              {"JMSCorrelationID", "\"correlation-id\""},
                              {"JMSTimestamp", "timestamp"}};
 constexpr Bytes kDeliveryMode = "JMSDeliveryMode";
-constexpr Bytes kUnsupported[] = {"JMSMessageID", "JMSRedelivered", "JMSXDeliveryCount", "JMSDestination",
-                                  "JMSReplyTo"};
+/// Those that start with AMQ are Artemis's.
+constexpr Bytes kUnsupported[] = {"JMSMessageID", "JMSRedelivered",  "JMSXDeliveryCount", "JMSDestination",
+                                  "JMSReplyTo",   "JMSDeliveryTime", "AMQPriority",       "AMQExpiration",
+                                  "AMQDurable",   "AMQTimestamp",    "AMQSize",           "AMQUserID",
+                                  "AMQAddress",   "AMQGroupID"};
 
 /// The text of one test, such as `5 < JMSPriority`, in three parts. `name` is empty if the name is in quotes.
 struct Test {
@@ -96,13 +99,13 @@ Result<std::string> translate(const Test& test) {
 }  // namespace
 
 Result<std::string> translate_jms_names(Bytes selector) {
-  if (selector.find("JMS") == Bytes::npos) return std::string(selector);
+  if (selector.find("JMS") == Bytes::npos && selector.find("AMQ") == Bytes::npos) return std::string(selector);
   std::string text;
-  for (Lexer lexer(selector); lexer.token() != Token::end; text += ' ') {
+  for (Lexer lexer(selector); lexer.token() != Token::end;) {
     if (lexer.token() == Token::name || lexer.token() == Token::literal) {
       Result<std::string> test = translate(take_test(lexer, selector));
       if (!test) return test;
-      text += *test;
+      text += ' ' + *test + ' ';
     } else {
       const std::size_t start = lexer.place();
       lexer.advance();

@@ -40,6 +40,8 @@ inline constexpr Duration kCloseTimeout = 20s;
 /// It waits much longer for a client that has yet to read its last frames, because TCP shows a slow reader's progress
 /// only in steps of up to some megabytes.
 inline constexpr Duration kSlowReaderTimeout = 600s;
+/// How long a subscription may stand still for want of an ACK that its client has skipped.
+inline constexpr std::chrono::seconds kSkippedAckTimeout = 60s;
 /// How long CONNECTED waits for the earlier connections of its client-id, and how long one of those is still read once
 /// a later one has a SEND.
 inline constexpr Duration kHandoverTimeout = 5s;

@@ -1,7 +1,7 @@
 #include "gateway/stomp/protocol_handler.h"
 
 #include "gateway/stomp/attributes.h"
-#include "gateway/stomp/selector.h"
+#include "gateway/stomp/dialects.h"
 
 namespace weir::stomp {
 namespace {
@@ -138,7 +138,7 @@ void ProtocolHandler::look_ahead() {
 Result<Step> ProtocolHandler::handle(const Frame& frame, const Receipt& receipt) {
   if (Error error = check_kept_headers(frame); error.code != Code::ok) return error;
   const Bytes command = frame.command;
-  const bool is_connect = command == "CONNECT" || command == "STOMP";
+  const bool is_connect = frame.is_connect();
   if (is_connect != (stage_ != Stage::connected))
     return Error{Code::protocol_error, "the first frame, and only the first, must be CONNECT or STOMP"};
   if (is_connect) return connect(frame);
@@ -183,7 +183,9 @@ void ProtocolHandler::answer_acks_before(FrameNumber frame) {
 Result<Step> ProtocolHandler::connect(const Frame& frame) {
   const auto version = newest_of(frame.find("accept-version").value_or("1.0"));
   if (!version) return Error{Code::protocol_error, "the supported versions of STOMP are 1.0, 1.1 and 1.2"};
-  const auto heartbeats = Heartbeats::negotiate(frame.find("heart-beat").value_or("0,0"), now_);
+  // Version 1.0 has no heartbeats, though a client that speaks several versions may offer them all the same.
+  const bool is_v1_0 = version == Version::v1_0;
+  const auto heartbeats = Heartbeats::negotiate(is_v1_0 ? "0,0" : frame.find("heart-beat").value_or("0,0"), now_);
   if (!heartbeats)
     return Error{Code::protocol_error, "heart-beat must be two numbers of milliseconds, such as 1000,1000"};
   if (is_admitted_ && (!place_ || client_.rank != wire::kNoRank)) {
@@ -194,8 +196,9 @@ Result<Step> ProtocolHandler::connect(const Frame& frame) {
   }
   if (stage_ == Stage::awaiting_connect) {
     stage_ = Stage::authenticating;
-    client_.credential = frame.find("passcode").value_or("");
-    client_.client_id = frame.find("client-id").value_or("");
+    const Bytes passcode = frame.find("passcode").value_or(""), client_id = frame.find("client-id").value_or("");
+    client_.credential = is_v1_0 ? without_padding(passcode) : passcode;
+    client_.client_id = is_v1_0 ? without_padding(client_id) : client_id;
     client_.environment.authenticate(client_.credential, [this](const Error& error) {
       is_authenticated_ = error.code == Code::ok;
       if (!is_authenticated_) client_.fail(error);
@@ -240,14 +243,16 @@ void ProtocolHandler::send_connected(Version version, const Heartbeats& heartbea
   decoder_ = Decoder(client_.version, kFrameLimits);
   const std::string name(kVersionNames[raw(version)]);
   const Frame connected{"CONNECTED",
-                        {{"version", name}, {"heart-beat", heartbeats_.header_value()}, {"server", "Weir"}}};
+                        {{"version", name},
+                         {"session", client_.environment.make_connection_id()},
+                         {"heart-beat", heartbeats_.header_value()},
+                         {"server", "Weir"}}};
   client_.send(encode(connected, Version::v1_0));
 }
 
 Result<Step> ProtocolHandler::send(const Frame& frame, const Receipt& receipt) {
   if (Error error = check_destination(frame.find(kDestination).value_or("")); error.code != Code::ok) return error;
-  for (const Bytes option : {"AMQ_SCHEDULED_DELAY", "AMQ_SCHEDULED_PERIOD", "AMQ_SCHEDULED_CRON"})
-    if (frame.find(option)) return Error{Code::invalid_request, "scheduled delivery is not supported"};
+  if (Error error = check_send_headers(frame); error.code != Code::ok) return error;
   // Programs written for a single broker subscribe, send at once, and count on the subscription having come first.
   if (subscriptions_.are_changing() && !client_.failure()) return Step::wait;
   if (is_send_waiting_for_place()) return Step::wait;
@@ -390,7 +395,7 @@ Instant ProtocolHandler::check_timers() {
 
   const bool is_heartbeat_due = now_ >= heartbeats_.send_due();
   if (is_heartbeat_due && transport().written() == written_before_ && transport().backlog() == 0)
-    transport().send("\n");
+    transport().send_heartbeat();
   if (transport().written() != written_before_ || is_heartbeat_due) heartbeats_.on_sent(now_);
   written_before_ = transport().written();
   return std::min(

@@ -663,6 +663,81 @@ TEST_F(Stomp, ChangesThatWaitForAcksNeverStopTheReadingOfThoseAcks) {
   EXPECT_EQ(caller.read(), (Lines{"MESSAGE p:1", "ERROR quota_exceeded"}));
 }
 
+TEST_F(Stomp, OneSkippedMessageDoesNotStopTheRest) {
+  Caller caller(gateway);
+  const auto session = caller.subscribe("1", "s", "client-individual");
+  for (std::uint64_t number = 1; number < kPauseAtUnacknowledged + 10; ++number) {
+    caller.deliver(session, number);
+    ASSERT_EQ(caller.read(), Lines{fmt::format("MESSAGE p:{}", number)});
+    if (number > 1) caller.send(fmt::format("ACK\nid:p\\c{} 1", number));
+  }
+  caller.pass(2 * kSkippedAckTimeout);
+  EXPECT_THAT(caller.read(), IsEmpty());
+}
+
+TEST_F(Stomp, AChangeThatWaitsForASkippedMessageEndsInAnErrorButASlowClientIsWaitedFor) {
+  for (const bool skips : {false, true}) {
+    Caller caller(gateway);
+    const auto session = caller.subscribe("1", "s", "client-individual");
+    for (const std::uint64_t number : {1, 2}) caller.deliver(session, number);
+    caller.read();
+    caller.send("SUBSCRIBE\nid:1\nreplace:true\nreceipt:r");
+    caller.say(session, wire::Checkpoint{7});
+    caller.send(fmt::format("ACK\nid:p\\c{} 1", skips ? 2 : 1));
+    caller.pass(kSkippedAckTimeout - 1s);
+    EXPECT_FALSE(caller.protocol.has_failed());
+    for (int second = 0; second < 3; ++second) caller.pass(1s);
+    caller.pass(kCloseTimeout);
+    EXPECT_EQ(caller.read(), skips ? Lines{"ERROR quota_exceeded"} : Lines{});
+  }
+}
+
+// ---- Version 1.0, and other brokers' dialects ----
+
+TEST_F(Stomp, InVersionOneAnAckMayCarryAnIdOfItsOwn) {
+  Caller caller(gateway, "client-id:desk");
+  const auto session = caller.subscribe("1", "s", "client");
+  caller.deliver(session, 1);
+  caller.say(session, wire::Checkpoint{7});
+  caller.send("ACK\nid: 42\nmessage-id: p:1");
+  EXPECT_EQ(caller.heard(session), Lines{"confirm 7"});
+}
+
+TEST_F(Stomp, VersionOneHasNoHeartbeats) {
+  Caller caller(gateway, "heart-beat:100,100");
+  caller.read();
+  caller.pass(1min);
+  EXPECT_EQ(caller.protocol.transport().backlog(), 0);
+  EXPECT_FALSE(caller.protocol.has_failed());
+}
+
+TEST_F(Stomp, InVersionOneADestinationIsEnoughToUnsubscribeUnlessItIsAmbiguous) {
+  for (const bool is_ambiguous : {false, true}) {
+    Caller caller(gateway, "login:a");
+    const auto session = caller.subscribe("1");
+    caller.send(fmt::format("SUBSCRIBE\nid:2\ndestination:{}", is_ambiguous ? "*" : "other"));
+    caller.send("UNSUBSCRIBE\ndestination:*\nreceipt:r");
+    caller.say(session, wire::Answered{1, 2});
+    ASSERT_EQ(caller.protocol.has_failed(), is_ambiguous);
+    if (is_ambiguous) continue;
+    EXPECT_THAT(caller.heard(session), Contains("change 1 #3 1 []"));
+    caller.say(session, wire::Answered{1, 3});
+    EXPECT_EQ(caller.read(), Lines{"RECEIPT r"});
+  }
+}
+
+TEST_F(Stomp, OtherBrokersDurableHeadersMakeADurableSubscriptionOrAnError) {
+  for (const Bytes way : {"durable-subscription-name:n", "durable-subscriber-name:n", "activemq.subcriptionName:n",
+                          "durable:True\nauto-delete:false", "persistent:true"}) {
+    Caller named(gateway), nameless(gateway, "accept-version:1.2");
+    for (Caller* caller : {&named, &nameless}) caller->send(fmt::format("SUBSCRIBE\nid:n\ndestination:*\n{}", way));
+    EXPECT_THAT(nameless.read(), Contains("ERROR invalid_request")) << way;
+    named.send("SUBSCRIBE\nid:again\ndestination:*\nactivemq.subscriptionName:n");
+    named.pass(kCloseTimeout);
+    EXPECT_THAT(named.read(), Contains("ERROR duplicate_subscription")) << way;
+  }
+}
+
 // ---- Publishers ----
 
 TEST_F(Stomp, AConnectionWaitsUntilAnEarlierOneOfItsClientIdHasPublishedWhatItRead) {

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "gateway/stomp/attributes.h"
+#include "gateway/stomp/dialects.h"
 #include "gateway/stomp/jms_names.h"
+#include "matching/filter/filter.h"
 #include "matching/filter/parser.h"
 
 namespace weir::stomp {
@@ -21,14 +23,28 @@ std::string quoted(Bytes text) {
   return literal + "'";
 }
 
+constexpr Bytes kTopic = "/topic/";
+
+/// The wildcard for any number of segments, as ActiveMQ, RabbitMQ and Artemis, and Apollo write it.
+bool is_tail(Bytes segment) { return segment == ">" || segment == "#" || segment == "**"; }
+
+/// Whether a segment that is no wildcard here holds one for some broker, as `price*`, `a/#` and `a/+/c` do.
+bool has_foreign_wildcard(Bytes segment) {
+  for (std::size_t start = 0; start <= segment.size();) {
+    const Bytes level = segment.substr(start, segment.find('/', start) - start);
+    if (is_tail(level) || level == "+" || level.starts_with('*') || level.ends_with('*')) return true;
+    start += level.size() + 1;
+  }
+  return false;
+}
+
 /// A destination as a LIKE pattern, in which each wildcard is a %.
 struct Pattern {
   std::string text;
   std::size_t segments = 0;
-  bool has_star = false, has_tail = false, has_inner_tail = false;
+  bool has_star = false, has_tail = false, has_inner_tail = false, is_foreign = false;
 
   explicit Pattern(Bytes destination) {
-    constexpr Bytes kTopic = "/topic/";
     if (destination.starts_with(kTopic)) {
       text = kTopic;
       destination.remove_prefix(kTopic.size());
@@ -43,12 +59,13 @@ struct Pattern {
   void add(Bytes segment) {
     if (segments++ > 0) text += '.';
     has_inner_tail |= has_tail;
-    has_tail = segment == ">";
+    has_tail = is_tail(segment);
     has_star |= segment == "*";
-    if (segment == "*" || segment == ">") {
+    if (segment == "*" || has_tail) {
       text += '%';
       return;
     }
+    is_foreign |= has_foreign_wildcard(segment);
     for (const char letter : segment) {
       if (letter == '%' || letter == '_' || letter == '!') text += '!';
       text += letter;
@@ -60,16 +77,20 @@ struct Pattern {
 Result<std::string> condition_on(Bytes destination) {
   if (matches_every_event(destination)) return std::string();
   const Pattern pattern(destination);
+  if (pattern.is_foreign)
+    return Error{Code::invalid_request,
+                 "a wildcard must be * or >, and a whole segment between dots, as in /topic/a.*"};
   if (!pattern.has_star && !pattern.has_tail && !pattern.has_inner_tail)
     return fmt::format("{} = {}", kDestination, quoted(destination));
   if (pattern.has_inner_tail || (pattern.has_star && pattern.has_tail))
-    return Error{Code::invalid_request, "the wildcard > is supported only at the end, and not together with *"};
+    return Error{Code::invalid_request,
+                 "the wildcards >, # and ** are supported only at the end, and not together with *"};
 
   const std::string like = fmt::format("{} LIKE {} ESCAPE '!'", kDestination, quoted(pattern.text));
   if (check_syntax(like).code != Code::ok)
     return Error{Code::invalid_request, "a destination with wildcards must be UTF-8 text"};
   if (pattern.has_tail)
-    return fmt::format("({} OR {} = {})", like, kDestination, quoted(destination.substr(0, destination.size() - 2)));
+    return fmt::format("({} OR {} = {})", like, kDestination, quoted(destination.substr(0, destination.rfind('.'))));
   // A % could match a dot, so destinations with more segments than the pattern are excluded.
   std::string one_segment_more = "%";
   for (std::size_t dots = 0; dots < pattern.segments; ++dots) one_segment_more += ".%";
@@ -79,17 +100,7 @@ Result<std::string> condition_on(Bytes destination) {
 }  // namespace
 
 bool matches_every_event(Bytes destination) {
-  return destination == "*" || destination == ">" || destination == kEveryTopic;
-}
-
-Error check_destination(Bytes destination) {
-  if (destination.empty()) return {Code::invalid_request, "the frame needs a destination header"};
-  if (destination.starts_with("/queue/") || destination.starts_with("/temp-queue/"))
-    return {Code::invalid_request, "queues are not supported: every subscriber gets every event, so use /topic/NAME"};
-  if (destination.find(',') != Bytes::npos)
-    return {Code::invalid_request,
-            "lists of destinations are not supported: use /topic/> and a selector on destination"};
-  return {};
+  return destination == "*" || is_tail(destination.substr(destination.starts_with(kTopic) ? kTopic.size() : 0));
 }
 
 Result<std::string> filter_for(Bytes destination, Bytes selector) {
@@ -100,8 +111,10 @@ Result<std::string> filter_for(Bytes destination, Bytes selector) {
   // Checked alone, so that the caret points into what the client wrote and no stray parenthesis can undo ours.
   if (Error error = check_syntax(selector); error.code != Code::ok) return error;
   Result<std::string> translated = translate_jms_names(selector);
-  if (!translated || where->empty()) return translated;
-  return fmt::format("{} AND ({})", *where, *translated);
+  if (!translated) return translated;
+  std::string filter = where->empty() ? std::move(*translated) : fmt::format("{} AND ({})", *where, *translated);
+  if (check_syntax(filter).code == Code::filter_too_large) filter.insert(0, kTranslatedPrefix);
+  return filter;
 }
 
 }  // namespace weir::stomp

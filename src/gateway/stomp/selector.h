@@ -15,7 +15,4 @@ inline constexpr Bytes kEveryTopic = "/topic/>";
 /// Whether a subscription to this destination gets even the events that have none.
 bool matches_every_event(Bytes destination);
 
-/// Refuses a destination that is missing or is not a single topic, such as a queue or a list.
-Error check_destination(Bytes destination);
-
 }  // namespace weir::stomp

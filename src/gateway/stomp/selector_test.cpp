@@ -94,5 +94,28 @@ TEST(Selector, WhatCannotBeHonouredIsRefused) {
   EXPECT_EQ(filter_for("/topic/a", "x = 1) OR (x = 2").error().code, Code::invalid_filter);
 }
 
+TEST(Selector, OtherBrokersWildcardsAreHonouredOrRefused) {
+  for (const std::string tail : {"#", "**"}) {
+    EXPECT_EQ(reached_by("/topic/a." + tail), reached_by("/topic/a.>"));
+    EXPECT_EQ(*filter_for("/topic/" + tail, ""), "TRUE");
+  }
+  for (const Bytes destination : {"/topic/#.c", "/topic/a*", "/topic/a/*", "/topic/a/+/c", "/topic/a/#", "a/>"})
+    EXPECT_EQ(filter_for(destination, "").error().code, Code::invalid_request) << destination;
+  for (const std::string name : {"/topic/c#", "/topic/c++", "/topic/a>b"})
+    EXPECT_EQ(passing(name, "", "destination", {name, "/topic/c"}), name);
+}
+
+TEST(Selector, WhatTheGatewayAddsDoesNotCountTowardTheLimits) {
+  std::string largest(kMaxSelectorDepth, '(');
+  for (std::size_t n = 1; n < kMaxSelectorComparisons; ++n) largest += "JMSDeliveryMode<'O'AND ";
+  largest += "JMSPriority=4" + std::string(kMaxSelectorDepth, ')');
+  largest.resize(kMaxSelectorBytes, ' ');
+  for (const Bytes destination : {"*", "/topic/a", "/topic/*", "/topic/a.>"}) {
+    EXPECT_EQ(passing(destination, largest, "destination", {"/topic/a"}), "/topic/a");
+    EXPECT_EQ(filter_for(destination, largest + ' ').error().code, Code::filter_too_large);
+  }
+  EXPECT_EQ(passing("/topic/b", largest, "destination", {"/topic/a"}), "");
+}
+
 }  // namespace
 }  // namespace weir::stomp

@@ -155,7 +155,25 @@ Instant SessionAdapter::advance(Instant now) {
       !awaits_reader_for_bookmark())
     abandon_at_ = std::min(abandon_at_, now + kConfirmationGrace);
   if (now >= abandon_at_) close_unconfirmed();
-  return abandon_at_;
+  return std::min(abandon_at_, check_skipped_ack(now));
+}
+
+/// A client that skips a message may never mean to acknowledge it. Delivery goes on past it, but a change cannot, nor
+/// can a full window. The client is then told why nothing comes. Returns when it is next due.
+Instant SessionAdapter::check_skipped_ack(Instant now) {
+  const auto skipped = acks_.skipped();
+  const bool is_waiting = (!changes_.empty() && awaits_acks()) || acks_.outstanding() >= kPauseAtUnacknowledged;
+  if (!skipped || !is_waiting || !can_forward()) {
+    skipped_ack_deadline_ = kNever;
+  } else if (skipped_ack_deadline_ == kNever || ack_progress_ != acks_.progress()) {
+    skipped_ack_deadline_ = now + kSkippedAckTimeout;
+  } else if (now >= skipped_ack_deadline_) {
+    const std::string why = fmt::format("a subscription has waited {} s for the ACK of {}, which was skipped",
+                                        kSkippedAckTimeout.count(), *skipped);
+    client_.interrupt({Code::quota_exceeded, why}, changes_.empty() ? kNoFrame : changes_.front().receipt.frame);
+  }
+  ack_progress_ = acks_.progress();
+  return skipped_ack_deadline_;
 }
 
 /// Checkpoints are far apart, so the client may have acknowledged many messages since the last that was confirmed. A
@@ -236,7 +254,7 @@ void SessionAdapter::forward(const DeliveryQueue::Copy& copy) {
   if (copy.is_first) {
     message_id_ = fmt::format("{}:{}", copy.publisher, copy.number);
     attributes_.clear();
-    write_attributes(attributes_, client_.version, event);
+    has_destination_ = write_attributes(attributes_, client_.version, event);
   }
   const auto found = subscriptions_.find(copy.subscription);
   if (found == subscriptions_.end()) return;
@@ -245,14 +263,15 @@ void SessionAdapter::forward(const DeliveryQueue::Copy& copy) {
   std::string frame = "MESSAGE\n";
   frame.reserve(256 + attributes_.size() + payload.size());
   const auto header = [&](Bytes name, Bytes value) { write_header(frame, client_.version, name, value); };
+  // It is first because Ruby's client takes the first text that looks like it, even inside another header.
+  header("content-length", std::to_string(payload.size()));
   header("subscription", subscription.id);
   const auto ack = [&] { return message_id_ + subscription.ack_mark + ' ' + subscription.id; };
   header("message-id", subscription.has_own_message_ids ? ack() : message_id_);
   if (subscription.ack != AckMode::automatic) header("ack", ack());
   // Such an event may be owed under an earlier destination, and does not match the one that is about to replace it.
-  if (!event.find(kDestination))
+  if (!has_destination_)
     header(kDestination, matches_every_event(subscription.destination) ? subscription.destination : kEveryTopic);
-  header("content-length", std::to_string(payload.size()));
   frame.append(attributes_).append(1, '\n').append(payload).append(1, '\0');
   client_.send(frame);
   client_.environment.count(Counter::message_sent);

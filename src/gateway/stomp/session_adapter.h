@@ -100,6 +100,7 @@ class SessionAdapter {
   /// Whether it is to leave a bookmark, once the messages that need no ACK have reached the client's machine.
   bool awaits_reader_for_bookmark() const;
   void close_unconfirmed();
+  Instant check_skipped_ack(Instant now);
   bool is_large_frame_arriving() const;
   void update_pause();
   void pause(bool is_paused);
@@ -124,7 +125,10 @@ class SessionAdapter {
   DeliveryQueue queue_;
   std::deque<Deferred> deferred_;
   std::string message_id_, attributes_;  ///< Of the event whose copies are being forwarded.
+  bool has_destination_ = false;         ///< Among those attributes.
   AckTracker acks_;
+  std::uint64_t ack_progress_ = 0;
+  Instant skipped_ack_deadline_ = kNever;
   Bookmark consumed_earlier_;  ///< By earlier connections. It matters until the session's first change has been made.
   Receipt last_receipt_;
   std::size_t receipts_due_ = 0;  ///< For changes.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "gateway/stomp/attributes.h"
+#include "gateway/stomp/dialects.h"
 #include "gateway/stomp/limits.h"
 #include "gateway/stomp/selector.h"
 
@@ -21,7 +22,15 @@ Result<AckMode> ack_mode(const Frame& frame) {
 
 /// In version 1.0 the id may be left out, and the destination then serves as one.
 std::optional<Bytes> id_in(const Frame& frame, Version version) {
-  return frame.find("id") || version != Version::v1_0 ? frame.find("id") : frame.find(kDestination);
+  const auto id = frame.find("id");
+  return version == Version::v1_0 && id.value_or("").empty() ? frame.find(kDestination) : id;
+}
+
+/// The header by which an ACK names its message. Before version 1.2 an `id` may be anything, such as an attribute that
+/// the client has copied from the message, so it counts only if it is our `ack` header.
+std::optional<Bytes> acknowledged_in(const Frame& frame, Version version) {
+  const auto id = frame.find("id"), message_id = frame.find("message-id");
+  return id && (version == Version::v1_2 || id->starts_with(message_id.value_or(""))) ? id : message_id;
 }
 
 }  // namespace
@@ -38,8 +47,7 @@ std::string name_part(Bytes text) {
 Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt) {
   const auto id = id_in(frame, client_.version);
   if (!id) return refusal("SUBSCRIBE needs an id header");
-  for (const Bytes option : {"activemq.noLocal", "activemq.exclusive", "activemq.retroactive", "browser"})
-    if (frame.find(option) == "true") return refusal(fmt::format("{} is not supported", option));
+  if (Error error = check_subscribe_headers(frame); error.code != Code::ok) return error;
   if (client_.environment.are_buffers_full() && are_changing()) return Step::wait;
   if (const auto found = live_.find(*id); found != live_.end()) return replace(found->second, frame, receipt);
   if (live_.size() == kMostSubscriptions)
@@ -120,9 +128,11 @@ Result<Step> Subscriptions::unsubscribe(const Frame& frame, const Receipt& recei
   if (!name) return name.error();
   if (!name->empty()) return erase(*name, receipt);
 
-  const auto id = id_in(frame, client_.version);
-  const auto found = id ? live_.find(*id) : live_.end();
-  if (found == live_.end()) return Error{Code::unknown_subscription, "no subscription on this connection has that id"};
+  // The search reads every subscription, so a run of such frames must not be handled in one turn.
+  if (names_only_a_destination(frame) && are_changing()) return Step::wait;
+  const auto id = id_to_unsubscribe(frame);
+  if (!id) return id.error();
+  const auto found = live_.find(*id);
   const auto [adapter, number] = found->second;
   if (!adapter->is_durable() && !adapter->has_room()) return Step::wait;
   ids_given_up_ += adapter->subscription(number).ack != AckMode::automatic;
@@ -133,6 +143,26 @@ Result<Step> Subscriptions::unsubscribe(const Frame& frame, const Receipt& recei
   }
   live_.erase(found);
   return Step::done;
+}
+
+/// In version 1.0 an UNSUBSCRIBE may give the destination even if the subscription has an id.
+bool Subscriptions::names_only_a_destination(const Frame& frame) const {
+  const auto id = id_in(frame, client_.version);
+  return id && id != frame.find("id") && !live_.contains(*id);
+}
+
+Result<std::string> Subscriptions::id_to_unsubscribe(const Frame& frame) const {
+  std::optional<Bytes> id = id_in(frame, client_.version);
+  if (names_only_a_destination(frame)) {
+    const auto destination = std::exchange(id, std::nullopt);
+    for (const auto& [its_id, ref] : live_) {
+      if (ref.adapter->subscription(ref.number).destination != destination) continue;
+      if (id) return refusal("several subscriptions have that destination, so UNSUBSCRIBE needs an id header");
+      id = its_id;
+    }
+  }
+  if (id && live_.contains(*id)) return std::string(*id);
+  return Error{Code::unknown_subscription, "no subscription on this connection has that id"};
 }
 
 Result<Step> Subscriptions::erase(const std::string& name, const Receipt& receipt) {
@@ -151,7 +181,7 @@ Result<Step> Subscriptions::acknowledge(const Frame& frame) {
   // Version 1.2 repeats our `ack` header, which is the two headers of 1.1 joined by a space. In version 1.0 a
   // `message-id` may have that form too.
   std::optional<Bytes> message_id, id = frame.find("subscription");
-  if (const auto joined = frame.find("id") ? frame.find("id") : frame.find("message-id")) {
+  if (const auto joined = acknowledged_in(frame, client_.version)) {
     const std::size_t space = joined->find(' ');
     message_id = joined->substr(0, space);
     if (space != Bytes::npos) id = joined->substr(space + 1);
@@ -226,10 +256,15 @@ bool Subscriptions::are_unfinished() const {
 }
 
 Result<std::string> Subscriptions::durable_name(const Frame& frame) const {
-  const auto name = frame.find("activemq.subscriptionName");
+  const auto given = subscription_name(frame);
+  const auto name = !given && is_durable_by_id(frame) ? id_in(frame, client_.version) : given;
   if (!name) return std::string();
+  std::string session = fmt::format("stomp:{}:{}", name_part(client_.client_id), name_part(*name));
+  // A client may repeat `durable:true` in the UNSUBSCRIBE of a subscription that is not named by its id.
+  const auto found = !given && frame.command == "UNSUBSCRIBE" ? live_.find(*name) : live_.end();
+  if (found != live_.end() && found->second.adapter->name() != session) return std::string();
   if (client_.client_id.empty()) return refusal("a durable subscription needs a client-id header in CONNECT");
-  return fmt::format("stomp:{}:{}", name_part(client_.client_id), name_part(*name));
+  return session;
 }
 
 bool Subscriptions::has_most_durables() const { return adapters_.size() - (find("") != nullptr) >= kMostDurables; }

@@ -45,6 +45,9 @@ class Subscriptions {
   };
 
   Result<Step> replace(SubscriptionRef ref, const Frame& frame, const Receipt& receipt);
+  /// Returns the id of the live subscription that an UNSUBSCRIBE frame is for.
+  Result<std::string> id_to_unsubscribe(const Frame& frame) const;
+  bool names_only_a_destination(const Frame& frame) const;
   Result<Step> erase(const std::string& name, const Receipt& receipt);
   /// Returns the session name of a durable subscription, which is empty if the frame names none.
   Result<std::string> durable_name(const Frame& frame) const;

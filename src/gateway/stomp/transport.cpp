@@ -69,11 +69,17 @@ void Transport::trim() {
 }
 
 void Transport::send(Bytes frame) {
+  send_message(frame);
+  // The standard only allows a line feed here, but PHP's client drops whatever byte follows a frame.
+  if (kind_ != Kind::websocket) send_message("\n");
+}
+
+void Transport::send_message(Bytes message) {
   write([&] {
     if (kind_ == Kind::websocket) {
-      websocket::write_message(output_, frame);
+      websocket::write_message(output_, message);
     } else {
-      output_.append(frame);
+      output_.append(message);
     }
   });
 }

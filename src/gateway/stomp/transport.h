@@ -30,8 +30,9 @@ class Transport {
 
   Buffer& input() { return input_; }
   const Buffer& input() const { return input_; }
-  /// Sends a whole frame or a heartbeat. It is discarded if the transport is closed.
+  /// Sends a whole frame. It is discarded if the transport is closed.
   void send(Bytes frame);
+  void send_heartbeat() { send_message("\n"); }
   void close();
 
   /// Throws away the input, and the output too if there is more than a client that reads would have left.
@@ -54,6 +55,7 @@ class Transport {
 
   void upgrade();
   void unframe();
+  void send_message(Bytes message);
   template <class Writer>
   void write(const Writer& writer);
 

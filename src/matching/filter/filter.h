@@ -19,6 +19,14 @@ inline constexpr std::size_t kMaxPatternBytes = 1024;
 inline constexpr std::size_t kMaxSelectorMembers = 32'768;  ///< In all of a selector's IN lists together.
 inline constexpr std::size_t kMaxTerms = 32;
 
+/// The STOMP gateway adds tests on the destination to a client's selector, and may turn a test on a JMS field into two.
+/// If that takes it past a limit, the gateway puts this in front. It changes no meaning, is stored with the text, and
+/// widens the limits by as much as the gateway can add. Quotas apply as ever, so anybody may use it.
+inline constexpr Bytes kTranslatedPrefix = "(TRUE) AND (TRUE) AND ";
+inline constexpr std::size_t kMaxTranslatedBytes = kMaxSelectorBytes + 64 * kMaxSelectorComparisons;
+inline constexpr std::size_t kMaxTranslatedDepth = kMaxSelectorDepth + 2;
+inline constexpr std::size_t kMaxTranslatedComparisons = 2 * kMaxSelectorComparisons + 4;
+
 /// A compiled selector (docs/selectors.md). It consists of *terms*, which indexes and summaries understand, and a
 /// *remainder* of the conditions that the terms leave out. It accepts an event if some term does and the remainder does
 /// too. It is immutable and cheap to copy: copies share one small block of memory.

@@ -22,10 +22,20 @@ Token mirrored(Token comparison) {
   return comparison == Token::at_least ? Token::at_most : comparison;
 }
 
+struct Limits {
+  std::size_t bytes, depth, comparisons;
+};
+
+Limits limits_for(Bytes selector) {
+  if (selector.starts_with(kTranslatedPrefix))
+    return {kMaxTranslatedBytes, kMaxTranslatedDepth, kMaxTranslatedComparisons};
+  return {kMaxSelectorBytes, kMaxSelectorDepth, kMaxSelectorComparisons};
+}
+
 /// Recursive descent, one function for each rule in docs/selectors.md. `negated` carries NOT down to the tests.
 class Parser {
  public:
-  Parser(Bytes selector, Buffer& out) : lexer_(selector), out_(out) {}
+  Parser(Bytes selector, Buffer& out) : lexer_(selector), out_(out), limits_(limits_for(selector)) {}
 
   Error parse() {
     disjunction(false);
@@ -51,14 +61,14 @@ class Parser {
   void factor(bool negated) {
     while (lexer_.take(Token::not_)) negated = !negated;
     if (lexer_.token() == Token::open) {
-      if (exceeds(++depth_, kMaxSelectorDepth, "levels of parentheses")) return;
+      if (exceeds(++depth_, limits_.depth, "levels of parentheses")) return;
       lexer_.advance();
       disjunction(negated);
       expect(Token::close, "expected AND, OR or )");
       --depth_;
       return;
     }
-    if (exceeds(++comparisons_, kMaxSelectorComparisons, "comparisons")) return;
+    if (exceeds(++comparisons_, limits_.comparisons, "comparisons")) return;
     if (lexer_.token() == Token::literal) return literal_first(negated);
     if (lexer_.token() != Token::name) return fail("expected a comparison, such as size > 10");
     test(name(), negated);
@@ -209,15 +219,15 @@ class Parser {
 
   Lexer lexer_;
   Buffer& out_;
+  const Limits limits_;
   std::size_t depth_ = 0, comparisons_ = 0, members_ = 0, literal_place_ = 0;
 };
 
 }  // namespace
 
 Error parse_selector(Bytes selector, Buffer& program) {
-  if (selector.size() > kMaxSelectorBytes)
-    return {Code::filter_too_large,
-            fmt::format("the selector has {} bytes; the limit is {}", selector.size(), kMaxSelectorBytes)};
+  if (const std::size_t limit = limits_for(selector).bytes; selector.size() > limit)
+    return {Code::filter_too_large, fmt::format("the selector has {} bytes; the limit is {}", selector.size(), limit)};
   return Parser(selector, program).parse();
 }
 

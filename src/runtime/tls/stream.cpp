@@ -124,6 +124,13 @@ void Stream::encrypt(Buffer& plain, std::size_t most) {
   failure_ = take_error();
 }
 
+void Stream::limit_records(std::size_t bytes) { SSL_set_max_send_fragment(ssl_, bytes); }
+
+void Stream::close() {
+  if (!failure_.empty() || !SSL_is_init_finished(ssl_) || (SSL_get_shutdown(ssl_) & SSL_SENT_SHUTDOWN)) return;
+  if (SSL_shutdown(ssl_) < 0) ERR_clear_error();
+}
+
 ssize_t Stream::receive(int socket, Buffer& plain, std::size_t most) {
   if (over_) return 0;
   thread_local Buffer encrypted;

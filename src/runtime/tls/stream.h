@@ -32,6 +32,10 @@ class Stream {
   /// the only method that a second thread may call, and meanwhile the first must not encrypt, send or change
   /// outgoing().
   bool encrypt_into(Buffer& plain, Buffer& encrypted);
+  /// From now on no record holds more plaintext than this, which must be between 512 bytes and 16 KiB.
+  void limit_records(std::size_t bytes);
+  /// Adds close_notify to outgoing(), once, unless the stream has failed. Nothing can be encrypted afterwards.
+  void close();
   /// What is ready for the other side. decrypt() may add to it too.
   Buffer& outgoing() { return outgoing_; }
   const Buffer& outgoing() const { return outgoing_; }

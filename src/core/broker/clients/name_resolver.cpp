@@ -141,7 +141,7 @@ void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_ch
   // A session has no use for an advertisement, so none is kept in memory while its request waits. Of one that is
   // too long, one byte too many is enough for the parser to refuse it.
   const Bytes advertisement =
-      open.advertisement.substr(0, open.role == wire::Role::publisher ? kMaxSelectorBytes + 1 : 0);
+      open.advertisement.substr(0, open.role == wire::Role::publisher ? kMaxTranslatedBytes + 1 : 0);
   ask_directory({key, open, std::string(open.name), std::string(advertisement)});
 }
 

@@ -150,7 +150,7 @@ void ChangePipeline::free_dropped() {
 
 void ChangePipeline::receive(ChannelKey channel_key, const wire::Change& change) {
   // One byte too many is enough for the parser to refuse the selector, so the rest need not be kept.
-  const Bytes selector = change.selector.substr(0, kMaxSelectorBytes + 1);
+  const Bytes selector = change.selector.substr(0, kMaxTranslatedBytes + 1);
   arrivals_.push_back(
       {channel_key, change.number, change.answered, {change.op, change.id, std::string(selector), context_.clock.now}});
   if (arrivals_.size() == kMostArrivals || selector.size() > kLongSelectorBytes) take_arrivals();

@@ -1,0 +1,145 @@
+#include "gateway/stomp/dialects.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace weir::stomp {
+namespace {
+
+/// Some clients send several, and then the first here counts. The last is how early versions of ActiveMQ spelled it.
+constexpr Bytes kNameHeaders[] = {"activemq.subscriptionName", "durable-subscription-name", "durable-subscriber-name",
+                                  "activemq.subcriptionName"};
+
+constexpr Bytes kNoQueues = "queues are not supported: every subscriber gets every event, so use /topic/NAME";
+constexpr Bytes kNoScheduling = "scheduled delivery is not supported";
+constexpr Bytes kNoHistory = "a subscription gets only the events that are published after it is made";
+constexpr Bytes kNoDropping = "a subscription never drops a message";
+constexpr Bytes kNoManagement = "ActiveMQ's advisory and management destinations are not supported";
+constexpr Bytes kUseSelector = "put the condition in a header named selector";
+constexpr Bytes kUseName = "name a durable subscription with activemq.subscriptionName";
+
+struct Unsupported {
+  Bytes text, reason;
+  Bytes harmless_value = "false";
+};
+
+/// Parts of the names of SUBSCRIBE's headers, as folded() leaves them, so that each covers many spellings.
+constexpr Unsupported kSubscribeWords[] = {{"selector", kUseSelector, ""},
+                                           {"filter", kUseSelector},
+                                           {"durable", kUseName},
+                                           {"subscriptionname", kUseName},
+                                           {"nolocal", "a connection gets its own events too"},
+                                           {"browse", kNoHistory},
+                                           {"retroactive", kNoHistory},
+                                           {"fromseq", kNoHistory},
+                                           {"streamoffset", kNoHistory, "next"},
+                                           {"queuename", kNoQueues},
+                                           {"subscriptiontype", kNoQueues, "multicast"},
+                                           {"messagettl", kNoDropping},
+                                           {"xexpires", kNoDropping},
+                                           {"xmaxage", kNoDropping},
+                                           {"xmaxlength", kNoDropping},
+                                           {"deadletter", kNoDropping},
+                                           {"activemq", "of ActiveMQ's options, only those that tune it are accepted"}};
+constexpr Bytes kTuningOptions[] = {"activemqprefetchsize", "activemqdispatchasync", "activemqpriority",
+                                    "activemqmaximumpendingmessagelimit", "activemqoptimizedacknowledge"};
+
+/// A SEND's headers are the publisher's own attributes, so only names that can be nothing else are refused.
+constexpr Bytes kSchedulingPrefixes[] = {"AMQ_SCHEDULE", "_AMQ_SCHED_", "_HQ_SCHED_"};
+
+constexpr Unsupported kDestinationPrefixes[] = {
+    {"/queue/", kNoQueues},
+    {"/temp-queue/", kNoQueues},
+    {"/remote-temp-queue/", kNoQueues},
+    {"/reply-queue/", kNoQueues},
+    {"/amq/queue/", kNoQueues},
+    {"queue://", kNoQueues},
+    {"temp-queue://", kNoQueues},
+    {"jms.queue.", kNoQueues},
+    {"jms.tempqueue.", kNoQueues},
+    {"/exchange/", "exchanges are not supported: use /topic/ROUTING-KEY"},
+    {"/dsub/", "/dsub/ is not supported: subscribe to the topic, with activemq.subscriptionName"},
+    {"/topic/ActiveMQ.", kNoManagement},
+    {"activemq.management", kNoManagement},
+    {"activemq.notifications", kNoManagement}};
+
+/// In lower case, and without the marks that join words.
+std::string folded(Bytes text) {
+  std::string letters;
+  for (const char letter : text) {
+    if (letter == '-' || letter == '_' || letter == '.' || letter == ' ') continue;
+    letters += letter >= 'A' && letter <= 'Z' ? static_cast<char>(letter - 'A' + 'a') : letter;
+  }
+  return letters;
+}
+
+bool says(const Frame& frame, Bytes header, Bytes word) { return folded(frame.find(header).value_or("")) == word; }
+
+Error refusal(Bytes header, Bytes reason) {
+  constexpr std::size_t kMostBytesShown = 64;
+  return {Code::invalid_request, fmt::format("{} is not supported: {}", header.substr(0, kMostBytesShown), reason)};
+}
+
+Error check_subscribe_header(const Header& header) {
+  if (header.value.empty() || header.name == "selector" || std::ranges::count(kNameHeaders, header.name) > 0) return {};
+  const std::string name = folded(header.name), value = folded(header.value);
+  if (header.name == "durable" || header.name == "persistent" || header.name == "auto-delete") {
+    if (value == "true" || value == "false") return {};
+    return {Code::invalid_request, fmt::format("{} must be true or false", header.name)};
+  }
+  if (std::ranges::count(kTuningOptions, name) > 0) return {};
+  for (const auto& [word, reason, harmless_value] : kSubscribeWords)
+    if (name.find(word) != std::string::npos && value != harmless_value) return refusal(header.name, reason);
+  return {};
+}
+
+}  // namespace
+
+std::optional<Bytes> subscription_name(const Frame& frame) {
+  for (const Bytes header : kNameHeaders)
+    if (const auto name = frame.find(header)) return name;
+  return std::nullopt;
+}
+
+bool is_durable_by_id(const Frame& frame) {
+  if (says(frame, "auto-delete", "true")) return false;
+  if (says(frame, "durable", "true") || says(frame, "persistent", "true")) return true;
+  return frame.command == "SUBSCRIBE" && says(frame, "auto-delete", "false");
+}
+
+Error check_subscribe_headers(const Frame& frame) {
+  for (const Header& header : frame.headers)
+    if (Error error = check_subscribe_header(header); error.code != Code::ok) return error;
+  return {};
+}
+
+Error check_send_headers(const Frame& frame) {
+  for (const Header& header : frame.headers) {
+    const Bytes name = header.name, value = header.value;
+    const auto starts_name = [name](Bytes prefix) { return name.starts_with(prefix); };
+    if (std::ranges::any_of(kSchedulingPrefixes, starts_name) || (name == "x-delay" && value != "0"))
+      return {Code::invalid_request, std::string(kNoScheduling)};
+    if ((name == "retain" && value == "set") || (name == "ActiveMQ.Retain" && folded(value) == "true"))
+      return refusal(name, kNoHistory);
+    if (name == "destination-type" && folded(value) == "anycast") return refusal("ANYCAST", kNoQueues);
+    // In RabbitMQ this header also subscribes to the replies.
+    if (name == "reply-to" && value.starts_with("/temp-queue/")) return refusal("reply-to:/temp-queue/", kNoQueues);
+  }
+  return {};
+}
+
+Error check_destination(Bytes destination) {
+  const auto refused = [](Bytes reason) { return Error{Code::invalid_request, std::string(reason)}; };
+  if (destination.empty()) return refused("the frame needs a destination header");
+  for (const Unsupported& prefix : kDestinationPrefixes)
+    if (destination.starts_with(prefix.text)) return refused(prefix.reason);
+  if (destination.find("::") != Bytes::npos) return refusal("ADDRESS::QUEUE", kNoQueues);
+  if (destination.find(',') != Bytes::npos)
+    return refused("lists of destinations are not supported: use /topic/> and a selector on destination");
+  if (destination.find('=', destination.find('?')) != Bytes::npos)
+    return refused("options in a destination, as in ?consumer.retroactive=true, are not supported");
+  return {};
+}
+
+}  // namespace weir::stomp

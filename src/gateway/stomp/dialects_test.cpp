@@ -1,0 +1,68 @@
+#include "gateway/stomp/dialects.h"
+
+#include <gtest/gtest.h>
+
+namespace weir::stomp {
+namespace {
+
+TEST(Dialects, ASubscribeThatAsksForWhatWeirLacksIsRefused) {
+  for (const Header& header : std::vector<Header>{{"activemq.noLocal", "True"},
+                                                  {"no-local", "true"},
+                                                  {"activemq.exclusive", "1"},
+                                                  {"activemq.retroactive", "TRUE"},
+                                                  {"browser", "true"},
+                                                  {"from-seq", "0"},
+                                                  {"x-stream-offset", "first"},
+                                                  {"x-stream-filter", "a"},
+                                                  {"Selector", "a = 1"},
+                                                  {"activemq.selector", "FALSE"},
+                                                  {"filter", "a = 1"},
+                                                  {"x-queue-name", "q"},
+                                                  {"subscription-type", "ANYCAST"},
+                                                  {"x-message-ttl", "0"},
+                                                  {"x-dead-letter-exchange", "x"},
+                                                  {"activemq.subscriptionname", "n"},
+                                                  {"durable", "yes"}})
+    EXPECT_EQ(check_subscribe_headers({"SUBSCRIBE", {header}}).code, Code::invalid_request) << header.name;
+}
+
+TEST(Dialects, ASubscribeMayTuneABrokerOrAskForWhatItGetsAnyway) {
+  for (const Header& header : std::vector<Header>{{"activemq.prefetchSize", "1"},
+                                                  {"activemq.dispatchAsync", "true"},
+                                                  {"prefetch-count", "10"},
+                                                  {"consumer-window-size", "0"},
+                                                  {"activemq.noLocal", "false"},
+                                                  {"browser", "False"},
+                                                  {"x-stream-offset", "next"},
+                                                  {"subscription-type", "MULTICAST"},
+                                                  {"durable", "false"},
+                                                  {"auto-delete", "true"},
+                                                  {"selector", ""},
+                                                  {"content-type", "text/plain"},
+                                                  {"content-length", "0"},
+                                                  {"Authorization", "x"}})
+    EXPECT_EQ(check_subscribe_headers({"SUBSCRIBE", {header}}).code, Code::ok) << header.name;
+}
+
+TEST(Dialects, ASendIsRefusedOnlyForHeadersThatCannotBeThePublishersOwn) {
+  for (const Header& header : std::vector<Header>{{"AMQ_SCHEDULED_TIME", "9"},
+                                                  {"_AMQ_SCHED_DELIVERY", "9"},
+                                                  {"x-delay", "9"},
+                                                  {"retain", "set"},
+                                                  {"destination-type", "ANYCAST"},
+                                                  {"reply-to", "/temp-queue/a"}})
+    EXPECT_EQ(check_send_headers({"SEND", {header}}).code, Code::invalid_request) << header.name;
+  for (const char* name : {"expires", "expiration", "priority", "persistent", "delay", "retain", "filter", "reply-to"})
+    EXPECT_EQ(check_send_headers({"SEND", {{name, "9"}}}).code, Code::ok) << name;
+}
+
+TEST(Dialects, ADestinationMustBeOneTopic) {
+  for (const Bytes destination : {"/exchange/amq.topic/a", "/amq/queue/a", "/dsub/a", "jms.queue.a", "queue://a",
+                                  "a::b", "/topic/a?consumer.retroactive=true", "/topic/ActiveMQ.Advisory.Connection"})
+    EXPECT_EQ(check_destination(destination).code, Code::invalid_request) << destination;
+  for (const Bytes destination : {"a", "/topic/EUR/USD", "/topic/why?", "/topic/EUR=", "/topic/NYSE:A", "jms.topic.a"})
+    EXPECT_EQ(check_destination(destination).code, Code::ok) << destination;
+}
+
+}  // namespace
+}  // namespace weir::stomp

@@ -1,0 +1,88 @@
+"""Debian's STOMP clients for PHP, Ruby and Perl, against a running cluster.
+
+Each program in stomp_clients/ takes HOST PORT NAME COUNT. It resumes the durable subscription `inbox` of the client-id
+NAME, prints that many bodies in hexadecimal and acknowledges them, and then sends NAME to /topic/done. It uses TLS
+unless WEIR_PASSCODE is empty.
+"""
+
+import os
+import ssl
+import subprocess
+import unittest
+from pathlib import Path
+
+from harness import PATIENCE, connect
+from secure_harness import SecureTest
+from stomp_socket import frame
+
+PROGRAMS = Path(__file__).parent / "stomp_clients"
+CLIENTS = [("php", "php", "client.php"), ("perl", "perl", "client.pl"), ("ruby", "ruby", "client.rb"),
+           ("ruby11", "ruby", "client.rb", "1.1"), ("ruby12", "ruby", "client.rb", "1.2")]
+MESSAGES = [(b"", b"plain"), (b"", b""), (b"", b"\0binary\xff\n\0"), (b"", b"\n\nline feeds\n"), (b"", b"x" * 100_000),
+            (b"note:\n", b"empty value"), (b"note: \\r\n", b"blank value"), (b" :x\n", b"blank name"),
+            (b"a\\cb:c\\cd\\n\\ne\\\\\n", b"escapes"), (b"caf\xe9:caf\xe9\n", b"not UTF-8"),
+            (b"id:42\n", b"an attribute named as a header of ACK")]
+MESSAGES += [(b"", b"%d" % n) for n in range(300)]
+GOODBYE = frame("DISCONNECT", {"receipt": "bye"})
+
+
+class StompClients(SecureTest):
+    passcode = ""
+
+    def dial(self):
+        """With TLS, reading fails if the broker hangs up without close_notify."""
+        address = self.brokers["a1"]["stomp"]
+        if not self.passcode:
+            return connect(address)
+        context = self.tls()
+        context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF
+        return context.wrap_socket(connect(address), server_hostname=address.split(":")[0], suppress_ragged_eofs=False)
+
+    def exchange(self, name, frames):
+        greeting = frame("CONNECT", {"accept-version": "1.2", "client-id": name, "passcode": self.passcode})
+        with self.dial() as line, line.makefile("rb") as replies:
+            line.sendall(greeting + frames + GOODBYE)
+            reply = replies.read()
+        self.assertIn(b"RECEIPT\nreceipt-id:bye", reply)
+        return reply
+
+    def check_client(self, name, interpreter, program, *more):
+        subscribe = frame("SUBSCRIBE", {"id": 1, "destination": f"/topic/{name}", "activemq.subscriptionName": "inbox",
+                                        "receipt": "r"})
+        self.exchange(name, subscribe)
+        send = b"SEND\ndestination:/topic/%b\ncontent-length:%d\n%b\n%b\0"
+        self.exchange("feed", b"".join(send % (name.encode(), len(body), headers, body) for headers, body in MESSAGES))
+        command = [interpreter, PROGRAMS / program, *self.brokers["a1"]["stomp"].split(":"), name, str(len(MESSAGES)), *more]
+        printed = subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=PATIENCE,
+                                 env=os.environ | {"WEIR_PASSCODE": self.passcode})
+        self.assertEqual(len(printed.stdout.splitlines()), len(MESSAGES), printed.stdout[-200:])
+        self.assertEqual([bytes.fromhex(line) for line in printed.stdout.splitlines()], [body for _, body in MESSAGES])
+        self.assertEqual(printed.returncode, 0)
+
+    def check_clients(self, clients):
+        done = self.subscribe("a1", "done", "destination = '/topic/done'")
+        for name, *command in clients:
+            with self.subTest(name):
+                self.check_client(name, *command)
+                self.assertEqual(done.events(1)[0]["$payload"], name)
+
+    def test_each_reads_a_backlog_of_awkward_messages_and_publishes(self):
+        self.up("--brokers", 2)
+        self.check_clients(CLIENTS)
+
+    def test_each_does_so_over_tls_too(self):
+        self.up_secure()
+        self.passcode = self.operator
+        self.check_clients(CLIENTS[1:])  # Debian builds PHP's client without TLS.
+
+    def test_tls_ends_with_close_notify_after_a_receipt_or_an_error(self):
+        self.up_secure()
+        self.passcode = self.operator
+        for passcode, last in (self.operator, b"RECEIPT"), ("wrong", b"ERROR"):
+            with self.dial() as line, line.makefile("rb") as replies:
+                line.sendall(frame("CONNECT", {"passcode": f" {passcode}"}) + GOODBYE)
+                self.assertIn(last, replies.read())
+
+
+if __name__ == "__main__":
+    unittest.main()
