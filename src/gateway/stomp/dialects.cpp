@@ -76,7 +76,7 @@ std::string folded(Bytes text) {
 
 bool says(const Frame& frame, Bytes header, Bytes word) { return folded(frame.find(header).value_or("")) == word; }
 
-Error refusal(Bytes header, Bytes reason) {
+Error not_supported(Bytes header, Bytes reason) {
   constexpr std::size_t kMostBytesShown = 64;
   return {Code::invalid_request, fmt::format("{} is not supported: {}", header.substr(0, kMostBytesShown), reason)};
 }
@@ -90,7 +90,7 @@ Error check_subscribe_header(const Header& header) {
   }
   if (std::ranges::count(kTuningOptions, name) > 0) return {};
   for (const auto& [word, reason, harmless_value] : kSubscribeWords)
-    if (name.find(word) != std::string::npos && value != harmless_value) return refusal(header.name, reason);
+    if (name.find(word) != std::string::npos && value != harmless_value) return not_supported(header.name, reason);
   return {};
 }
 
@@ -121,10 +121,11 @@ Error check_send_headers(const Frame& frame) {
     if (std::ranges::any_of(kSchedulingPrefixes, starts_name) || (name == "x-delay" && value != "0"))
       return {Code::invalid_request, std::string(kNoScheduling)};
     if ((name == "retain" && value == "set") || (name == "ActiveMQ.Retain" && folded(value) == "true"))
-      return refusal(name, kNoHistory);
-    if (name == "destination-type" && folded(value) == "anycast") return refusal("ANYCAST", kNoQueues);
+      return not_supported(name, kNoHistory);
+    if (name == "destination-type" && folded(value) == "anycast") return not_supported("ANYCAST", kNoQueues);
     // In RabbitMQ this header also subscribes to the replies.
-    if (name == "reply-to" && value.starts_with("/temp-queue/")) return refusal("reply-to:/temp-queue/", kNoQueues);
+    if (name == "reply-to" && value.starts_with("/temp-queue/"))
+      return not_supported("reply-to:/temp-queue/", kNoQueues);
   }
   return {};
 }
@@ -134,7 +135,7 @@ Error check_destination(Bytes destination) {
   if (destination.empty()) return refused("the frame needs a destination header");
   for (const Unsupported& prefix : kDestinationPrefixes)
     if (destination.starts_with(prefix.text)) return refused(prefix.reason);
-  if (destination.find("::") != Bytes::npos) return refusal("ADDRESS::QUEUE", kNoQueues);
+  if (destination.find("::") != Bytes::npos) return not_supported("ADDRESS::QUEUE", kNoQueues);
   if (destination.find(',') != Bytes::npos)
     return refused("lists of destinations are not supported: use /topic/> and a selector on destination");
   if (destination.find('=', destination.find('?')) != Bytes::npos)
