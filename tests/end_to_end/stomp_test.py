@@ -284,9 +284,9 @@ class OneCluster(StompTest):
         writer.send_numbers([3])
         self.assertEqual(second.subscribe("/topic/n.#", **words), [])
 
-    def check_that_a_selector_may_be_at_every_limit_at_once(self):
+    def check_that_a_selector_may_have_the_most_bytes_levels_and_comparisons(self):
         caller = self.call("a1", headers={"client-id": "large"})
-        selector = "(" * 64 + "JMSPriority = 4 OR " * 4095 + "s = '{}'" + ")" * 64
+        selector = "(" * 64 + "JMSPriority = 4 OR " + "n = 1 OR " * 4094 + "s = '{}'" + ")" * 64
         caller.subscribe("/topic/large.*", selector.format("x" * ((512 << 10) + 2 - len(selector))), **DURABLE)
         self.call("b1").send("/topic/large.a", "taken")
         self.assertEqual(caller.messages(1)[0].body, "taken")
