@@ -23,8 +23,7 @@ class Directory {
   struct Answer {
     bool reached = false;  ///< False after a failure or time-out. A swap may then have happened, or may yet happen.
     bool swapped = false;
-    Value value;                  ///< The key's value once the operation was done.
-    bool is_provisional = false;  ///< See get_or_provisional().
+    Value value;  ///< The key's value once the operation was done.
   };
   /// Called exactly once, within ten seconds or so.
   using Done = std::function<void(const Answer&)>;
@@ -34,11 +33,6 @@ class Directory {
   virtual ~Directory() = default;
 
   virtual void get(std::string key, Done done) = 0;
-
-  /// Like get(), but while the directory is out of use for want of other brokers, the answer may be *provisional*: the
-  /// newest value that this broker's disk, etcd or any broker in reach knows of. A broker that is down may know of a
-  /// newer one, and the value may yet be lost, so its revision must not be compared with those of ordinary answers.
-  virtual void get_or_provisional(std::string key, Done done) { get(std::move(key), std::move(done)); }
 
   /// Writes `bytes` if the key's revision is `expected`. Empty bytes delete the key.
   virtual void swap(std::string key, Revision expected, std::string bytes, Done done) = 0;
@@ -59,6 +53,9 @@ class Directory {
 
   /// Says whether the key's latest value is one that this build cannot decode, so that operators can be told.
   virtual void set_unreadable(const std::string& /*key*/, bool /*is_unreadable*/) {}
+
+  /// Why the directory cannot be used although etcd answers. Empty if there is no such reason.
+  virtual std::string trouble() const { return {}; }
 
   /// A hint that this broker is about to write a key, or to read one that is just being written. The directory can then
   /// start to connect to the brokers that it will need for that.

@@ -74,6 +74,8 @@ struct Config {
   /// whoever can reach the broker can then do anything. Turn it on only where everybody on the network is trusted
   /// (journal/security.md).
   bool insecure = false;
+
+  std::string etcd_prefix() const { return "/weir/" + cluster + "/"; }
 };
 
 }  // namespace weir::server

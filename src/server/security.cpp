@@ -30,4 +30,8 @@ Result<net::TlsContexts> prepare_security(const Config& config) {
                    "(weir plan makes one), or give --insecure"};
 }
 
+Result<tls::Context> tls_for_etcd(const Config& config) {
+  return config.security ? tls::Context::load(tls::Context::Side::client, config.security->files) : tls::Context();
+}
+
 }  // namespace weir::server

@@ -130,21 +130,12 @@ std::uint64_t random_number() {
   return std::uint64_t{random()} << 32 | random();
 }
 
-/// With these, `weir tenant revoke` tells a broker that has moved within its machine from a machine that it has left.
-void add_peer_addresses(const os::Address& bound, boost::json::object& report) {
-  boost::json::array addresses;
-  for (const os::Address& address : os::addresses_behind_wildcard(bound)) addresses.emplace_back(address.text());
-  if (!addresses.empty()) report["peer_addresses"] = std::move(addresses);
-}
-
 BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, const accept::Metrics& acceptor,
                              const gateway::Metrics& stomp, directory::Runtime runtime, etcd::EtcdStore& store,
                              const tls::Context& tls, std::function<std::uint64_t()> read_memory) {
-  const os::Address for_peers = address_of(Service::peer, {config.listen_host, config.broker.address.port});
-  const auto add_to_report = [&loop, &acceptor, &stomp, tls, for_peers](boost::json::object& report) {
+  const auto add_to_report = [&loop, &acceptor, &stomp, tls](boost::json::object& report) {
     add_runtime_metrics(loop, acceptor, stomp, report);
     if (tls) add_certificate_expiry(tls.validity_left(), report);
-    if (tls) add_peer_addresses(for_peers, report);
   };
   return {.self = config.broker.member(),
           .founders = config.founders,
@@ -215,8 +206,8 @@ class BrokerProcess final : public loop::Protocol {
                                             .segment_bytes = config.tuning.segment_bytes,
                                             .always_on_thread = config.tuning.flush_on_thread,
                                             .reserve_bytes = config.tuning.disk_reserve_bytes}),
-        store_({config.etcd, "/weir/" + config.cluster + "/", network.source,
-                std::bind_front(&loop::EventLoop::post, &loop_), os::log, network.tls.as_client, random_number()}),
+        store_({config.etcd, config.etcd_prefix(), network.source, std::bind_front(&loop::EventLoop::post, &loop_),
+                os::log, network.tls.as_client, random_number()}),
         broker_(broker_options(config, loop_, acceptor_metrics_, stomp_metrics_, runtime_for_directory(config, cluster),
                                store_, network.tls.as_client,
                                [this] { return memory_for_shedding(stomp_metrics_, acceptor_metrics_, http_); }),

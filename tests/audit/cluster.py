@@ -85,6 +85,10 @@ class Cluster:
                                                       env=os.environ | ({} if name in self.etcd else self.environment),
                                                       start_new_session=True)
 
+    def found(self):
+        self.start(*self.nodes)
+        subprocess.run([self.program, "init", "--plan", self.plan_folder, "--timeout", str(PATIENCE)], check=True, capture_output=True)
+
     def send(self, how, *names):
         self.record.note("signal", signal=how.name, nodes=names)
         for name in names:
@@ -188,7 +192,7 @@ class Cluster:
 
     def live_an_earlier_life(self):
         """Leaves the folders of another cluster, whose brokers had the same names."""
-        self.start(*self.nodes)
+        self.found()
         self.await_health()
         self.kill(*self.nodes)
         (self.folder / "data").rename(self.folder / "earlier-life")

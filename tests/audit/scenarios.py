@@ -249,6 +249,7 @@ def join_and_retire(cluster, workload, rng):
         cluster.order("drain", leaver, "--timeout", "60")
     cluster.kill(leaver)
     cluster.order("drain", leaver, "--retire", "--timeout", "60")
+    cluster.order("drain", leaver, "--stopped")
     cluster.retired.add(leaver)
     cluster.await_health()
     cluster.kill(next_victim)

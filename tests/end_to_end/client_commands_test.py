@@ -337,7 +337,6 @@ class Operating(Case):
         self.start("tenant", "revoke", "acme", "--json")
         for answer in {"revision": 7}, {}, self.membership:
             self.broker.reply(answer)
-        self.members["c"].listener.accept()[0].close()  # That one only finds out whether it is running.
         self.members["a"].reply({})
         self.members["b"].reply({})
         self.members["c"].reply({"error": {"code": "internal", "message": "the record cannot be read"}})
@@ -361,57 +360,36 @@ class Operating(Case):
         self.expect(unconfirmed=[f"the former b at {former.address}"])
         self.expect_exit(1)
 
-    def test_a_machine_whose_address_is_only_written_differently_is_no_former_machine(self):
-        peer = Broker(self).address
-        machine = {"name": "b", "peer": peer, "present_peer": peer.replace("127.0.0.1", "localhost")}
+    def test_so_does_one_at_whose_address_nothing_listens(self):
+        former = Broker(self)
+        former.listener.shutdown(socket.SHUT_RDWR)
         self.start("tenant", "revoke", "acme", "--json")
-        for answer in {"revision": 7}, {}, self.membership | {"former_machines": [machine]}:
+        for answer in {"revision": 7}, {}, self.membership | {"former_machines": [{"name": "b", "peer": former.address}]}:
             self.broker.reply(answer)
         for member in self.members.values():
             member.reply({})
-        self.expect(unconfirmed=[])
-        self.expect_exit(0)
-
-    def revoke_after_a_move(self, listens_at):
-        """Something listens at b's former address. b reports the hosts `listens_at` as its own. Returns the port."""
-        port = self.enterContext(socket.create_server(("0.0.0.0", 0))).getsockname()[1]
-        machine = {"name": "b", "peer": f"127.0.0.1:{port}", "present_peer": f"127.0.0.2:{port}"}
-        self.start("tenant", "revoke", "acme", "--json")
-        for answer in {"revision": 7}, {}, self.membership | {"former_machines": [machine]}:
-            self.broker.reply(answer)
-        for member in self.members.values():
-            member.reply({})
-        self.members["b"].reply({"broker": "b", "peer_addresses": [f"{host}:{port}" for host in listens_at]}, number=2)
-        return port
-
-    def test_a_broker_that_listens_on_all_addresses_is_not_its_own_former_machine(self):
-        self.revoke_after_a_move(listens_at=["10.0.0.2", "127.0.0.1"])
-        self.expect(unconfirmed=[])
-        self.expect_exit(0)
-
-    def test_a_former_address_at_which_the_broker_does_not_listen_is_another_machine(self):
-        port = self.revoke_after_a_move(listens_at=["10.0.0.2"])
-        self.expect(unconfirmed=[f"the former b at 127.0.0.1:{port}"])
+        self.expect(unconfirmed=[f"the former b at {former.address}"])
         self.expect_exit(1)
 
-    def test_an_address_that_is_translated_is_not_yet_taken_for_the_brokers_own(self):
-        """This shows a known issue, so it is expected to fail. The former address is forwarded to b, whose interfaces
-        lack it. To the command that looks just like another machine."""
-        self.revoke_after_a_move(listens_at=["192.168.0.2"])
-        if self.weir.wait() == 1:
-            self.skipTest("it failed, as expected: the command named b's own address as unconfirmed")
-
-    def test_a_retired_broker_behind_a_firewall_is_not_yet_asked_to_confirm(self):
-        """This shows a known issue, so it is expected to fail. A firewall that refuses a call looks like a closed port."""
-        self.membership["members"][2]["retired"] = True
+    def revoke_while_c_refuses_calls(self, **state):
+        """A firewall that refuses a call looks like a closed port."""
+        self.membership["members"][2] |= state
         self.members["c"].listener.shutdown(socket.SHUT_RDWR)
         self.start("tenant", "revoke", "acme", "--json")
         for answer in {"revision": 7}, {}, self.membership:
             self.broker.reply(answer)
         self.members["a"].reply({})
         self.members["b"].reply({})
-        if self.weir.wait() == 0:
-            self.skipTest("it failed, as expected: the command took the broker for stopped")
+
+    def test_a_retired_broker_behind_a_firewall_leaves_a_revocation_unconfirmed(self):
+        self.revoke_while_c_refuses_calls(retired=True)
+        self.expect(unconfirmed=["c"])
+        self.expect_exit(1)
+
+    def test_a_retired_broker_that_is_recorded_as_stopped_need_not_confirm(self):
+        self.revoke_while_c_refuses_calls(retired=True, stopped=True)
+        self.expect(unconfirmed=[])
+        self.expect_exit(0)
 
     def test_an_order_that_another_change_overtook_is_given_again(self):
         self.start("drain", "b", "--undo", "--json")

@@ -111,8 +111,8 @@ class EtcdLoss(EtcdDisks, WeirTest):
             self.kill(name)
         self.wipe_etcd()
         shutil.rmtree(self.brokers["c1"]["data"])
-        self.start(self.etcd + [self.brokers["c1"]])  # With no disk, this one takes the cluster for a new one.
-        wait_until(lambda: "too few brokers" in self.status("c1").stdout, "the empty broker to look for the others")
+        self.start(self.etcd + [self.brokers["c1"]])  # With no disk, this one knows of no cluster.
+        wait_until(lambda: "weir init" in self.status("c1").stdout, "the empty broker to wait")
         self.start(broker for name, broker in self.brokers.items() if name != "c1")
         self.assertEqual(self.generations(), {1})
         self.expect_names_to_be_known()
@@ -392,12 +392,28 @@ class EtcdLossWithSecurity(EtcdDisks, SecureTest):
         for name in self.brokers:
             self.kill(name)
         self.restore(self.etcd)
-        del self.brokers["a3"]  # It stays down, so the operator must be let in before etcd has been rebuilt.
+        del self.brokers["a3"]  # It stays down, and the others admit nobody until etcd has been rebuilt.
         self.start(self.etcd + list(self.brokers.values()))
-        wait_until(lambda: "waiting for a3 (see" in weir("status", "--server", self.server).stdout, "the rebuild")
-        self.assertEqual(weir("rebuild-etcd", "--server", self.server, "--without", "a3").returncode, 0)
+        wait_until(lambda: "waiting for a3 (see weir rebuild-etcd --plan" in weir("status", "--server", self.server).stdout, "the rebuild")
+        self.assert_refused(weir("rebuild-etcd", "--server", self.server, "--without", "a3"), "--plan")
+        self.assert_refused(weir("rebuild-etcd", "--plan", self.plan, "--without", "a4"), 'no broker "a4"')
+        self.assert_refused(weir("rebuild-etcd", "--plan", self.plan, "--timeout", 1), "a3")
+        self.assertEqual(weir("rebuild-etcd", "--plan", self.plan, "--without", "a3").returncode, 0)
         self.assert_fatal(self.session(revoked, "s"), "unauthenticated")
         self.assertEqual(self.session(newcomer, "away").events(1), [{"n": 1}])
+
+    def test_an_order_in_etcd_begins_a_rebuild_only_without_every_broker_that_is_down(self):
+        self.up_secure(brokers=3)
+        self.await_health()
+        self.stop_etcd()
+        for name in self.brokers:
+            self.kill(name)
+        self.start(self.etcd + [self.brokers["a1"]])
+        wait_until(lambda: "weir rebuild-etcd --plan DIR --without" in weir("status", "--server", self.server).stdout, "the advice")
+        order = ["rebuild-etcd", "--plan", self.plan, "--without", "a2"]
+        self.assert_refused(weir(*order), "a3 does not answer")
+        self.assertIn("at generation 1", weir(*order, "--without", "a3").stdout)
+        self.assertIn("operator", self.tenant("list"))
 
 
 if __name__ == "__main__":

@@ -146,6 +146,12 @@ class WeirTest(unittest.TestCase):
         self.brokers = {broker["name"]: broker for broker in cluster["brokers"]}
         self.etcd = cluster["etcd"]
 
+    def init(self, plan):
+        """Founds a planned cluster, whose machines have been started."""
+        result = weir("init", "--plan", plan)
+        self.assertEqual(result.returncode, 0, result.stderr)
+        self.assertIn("is founded", result.stdout)
+
     def await_health(self):
         for name, broker in self.brokers.items():
             wait_until(lambda: weir("status", "--server", broker["client"]).returncode == 0, f"health at {name}")

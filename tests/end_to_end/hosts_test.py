@@ -31,10 +31,11 @@ class HostsTest(SecureTest):
 
 
 class Moving(HostsTest):
-    def test_a_broker_that_moves_within_its_machine_confirms_a_revocation(self):
+    def test_a_broker_that_moves_within_its_machine_confirms_a_revocation_once_that_is_recorded(self):
         before, after = "127.9.0.4", "127.9.0.5"
         self.make_plan([*HOSTS, f"{before}:{self.port + 6}"])
         nodes = [self.start_node(host) for host in [*HOSTS, before]]
+        self.init(self.plan)
         self.await_health()
         self.server = self.brokers["a1"]["client"]
         self.tenant("add", "acme")
@@ -47,6 +48,8 @@ class Moving(HostsTest):
         self.start_node(after)
         self.await_health()
         self.assertTrue(is_listening(f"{before}:{self.port + 6}"))
+        self.assert_refused(weir("tenant", "revoke", "acme", "--server", self.server), "weir drain a4 --stopped")
+        self.assertIn(f"the former a4 at {before}", weir("drain", "a4", "--stopped", "--server", self.server).stdout)
         self.assertIn("in force at every broker", self.tenant("revoke", "acme"))
 
 
@@ -62,6 +65,7 @@ class Placement(HostsTest):
         brokers = [f"{host}:{self.port + offset}" for host in HOSTS for offset in (0, 6, 10, 14)]
         self.assertNotIn("warning", self.make_plan(brokers))
         nodes = [self.start_node(host) for host in HOSTS]
+        self.init(self.plan)
         self.await_health()
         logs = self.status("a5")[1]["logs"]
         self.assertEqual([log for log, hosts in self.pairs("a5").items() if len(hosts) == 1], [])
@@ -92,6 +96,7 @@ class Placement(HostsTest):
         machine = f'machine = [{{name = "box", addresses = {json.dumps(HOSTS[:2])}}}]'
         self.assertIn("cannot be kept apart", self.make_plan(HOSTS[:2], machine))
         self.start_node("box")
+        self.init(self.plan)
         self.await_health()
         self.assertIn("every broker in service is on the host box", " ".join(self.status("a2")[1]["warnings"]))
 
@@ -99,6 +104,7 @@ class Placement(HostsTest):
         self.make_plan([HOSTS[0], HOSTS[0], HOSTS[1]])
         self.start_node(HOSTS[0])
         other = self.start_node(HOSTS[1])  # No cluster is founded without it.
+        self.init(self.plan)
         self.await_health()
         stop(other)
         asked = lambda: weir("status", "--server", self.brokers["a1"]["client"], "--json").stdout
@@ -128,6 +134,7 @@ class Folders(HostsTest):
         folders = [self.install(host) for host in HOSTS]
         hidden = (self.plan / "hosts").rename(self.folder / "hidden")
         nodes = [self.start_node(host, folder) for host, folder in zip(HOSTS, folders)]
+        self.init(folders[1])
         self.await_health()
         subscriber = self.subscribe("a1", "desk", "n > 0")
 

@@ -123,6 +123,7 @@ class PlanAndNode(WeirTest):
         self.assertIn("has not reached etcd", refusal.stdout + refusal.stderr)
         for host in ("localhost", "127.7.2.1", "127.7.1.1"):
             self.start_node(host)
+        self.init(self.folder / "plan")
         self.await_health()
         subscriber = self.subscribe("home-1", "watcher", "n > 0")
         self.publish("east-1", [{"n": 1}])
@@ -162,6 +163,7 @@ class PlanAndNode(WeirTest):
         self.plan(["127.7.2.1"], "--data", self.folder / "planned")
         command = re.search("^ExecStart=(.+)$", self.unit(), re.M)[1]
         nodes = [self.spawn(*shlex.split(command.replace("%i", broker["host"])), cwd="/") for broker in self.brokers.values()]
+        self.init(self.folder / "plan")
         self.await_health()
         self.assertLessEqual(set(self.brokers), {folder.name for folder in (self.folder / "planned").iterdir()})
         self.assertEqual([stop(node) for node in nodes], [0] * len(nodes))

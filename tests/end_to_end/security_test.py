@@ -158,6 +158,7 @@ class Deployment(PlanningTest):
 
         for host in ("localhost", "127.7.2.1", "127.7.1.1", "127.7.1.2"):
             self.spawn(WEIR, "node", "--plan", plan, "--host", host, "--data", self.folder / host)
+        self.init(plan)
         self.await_health()
         subscriber = self.subscribe("home-1", "watcher", "n > 0")
         events = [{"n": n, "$payload": "x" * 50_000} for n in range(1, 400)]  # More than sockets hold.
@@ -184,6 +185,7 @@ class Deployment(PlanningTest):
         certificate.write_bytes(subprocess.check_output(sign_again, input=request))
         for host in ("localhost", "127.7.2.1", "127.7.1.1", "127.7.1.2"):
             self.spawn(WEIR, "node", "--plan", plan, "--host", host, "--data", self.folder / host)
+        self.init(plan)
         self.await_health()
         server = self.brokers["west-1"]["client"]
         wait_until(lambda: "has a certificate that expires" in weir("status", "--server", server).stdout, "a warning")

@@ -52,7 +52,7 @@ class Rights(TenantTest):
             self.assert_fatal(publisher, "forbidden")
             self.assertEqual(self.answers(acme, [{"n": 2}], name)[0]["type"], "ack")
 
-    def test_a_retired_broker_counts_as_stopped_only_if_nothing_listens_at_its_address(self):
+    def test_a_retired_broker_counts_as_stopped_only_from_when_that_is_recorded_until_it_runs_again(self):
         self.tenant("add", "acme")
         staff = self.tenant("add", "staff", "--rights", "administer")
         self.assertEqual(weir("drain", "a3", "--retire", "--server", self.server).returncode, 0)
@@ -65,7 +65,15 @@ class Rights(TenantTest):
         self.assertIn("a3", json.loads(result.stdout)["unconfirmed"])
         # A killed process keeps its sockets until the last of its threads has ended.
         wait_until(lambda: not is_listening(self.brokers["a3"]["client"]), "a3's port to close")
-        self.tenant("set", "acme", "--rights", "publish")
+        change = ["tenant", "set", "acme", "--rights", "publish", "--server", self.server]
+        self.assert_refused(weir(*change), "weir drain a3 --stopped")
+        self.assertIn("the retired a3", weir("drain", "a3", "--stopped", "--server", self.server).stdout)
+        self.assertEqual(weir(*change).returncode, 0)
+
+        self.brokers["a3"]["pid"] = self.spawn(*self.brokers["a3"]["command"]).pid
+        wait_until(lambda: weir("tenant", "list", "--server", self.brokers["a3"]["client"]).returncode == 0, "a3 to admit clients")
+        self.kill("a3")
+        self.assert_refused(weir(*change), "weir drain a3 --stopped")
 
     def test_revoking_cuts_those_who_use_that_credential_at_every_broker(self):
         old = self.tenant("add", "acme")

@@ -74,6 +74,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.journal.Record", Record{});
   visit("weir.journal.Update", directory::LocalCopy::Update{});
   visit("weir.directory.Root", directory::Root{});
+  visit("weir.directory.RebuildOrder", directory::RebuildOrder{});
   visit("weir.directory.Membership", Membership{});
   visit("weir.directory.Placement", Placement{});
   visit("weir.directory.NameBinding", NameBinding{});

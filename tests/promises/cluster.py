@@ -103,6 +103,7 @@ class Cluster:
             self.groups = {}
             print("*** CUTS WILL NOT PART ETCD'S MEMBERS: that takes root, and NAT in the kernel. ***")
         self.start(*self.of)
+        sh(self.weir, "init", "--plan", self.plan, check=True)
 
     def make_plan(self, renew=None):
         """Site s has the addresses 127.s.0.* for its nodes and 127.s.1.* for its clients."""

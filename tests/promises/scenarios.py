@@ -359,7 +359,8 @@ class Scenarios:
         self.flows("one_failure", f"kill of {gone}")
         cluster.sites[cluster.of[gone]["site"]] += 1
         cluster.make_plan(), cluster.start(new := list(cluster.of)[-1])
-        cluster.retired.add(gone), self.beside(lambda: self.load.insist("drain", gone, "--retire", "--timeout", "30"))
+        cluster.retired.add(gone)
+        self.beside(lambda: self.load.insist("drain", gone, "--retire", "--timeout", "30") and self.load.insist("drain", gone, "--stopped"))
         self.moment(), self.strike(self.rng.choice([new, self.rng.choice(cluster.etcd)]), self.rng.choice(["kill", "pause", "both"])), self.moment()
 
     def rolling_restart(self):

@@ -99,7 +99,7 @@ class StagedScenarios(Scenarios):
         self.flows("one_failure", f"the old machine of {name} is back")
         if self.rng.random() < .5:  # The old one must not take the chance.
             self.come_back(name, "same"), sleep(4)
-        old.switch_off(), self.call_sessions_back()
+        old.switch_off(), self.beside(self.load.insist, "drain", name, "--stopped"), self.call_sessions_back()
 
     def any_host(self):
         return self.cluster.of[self.anyone()]["host"]

@@ -170,10 +170,11 @@ Health Health::from_membership(const Result<json::value>& reply) {
   health.membership_revision = number(*reply, "revision");
   for (const json::value& member : list(*reply, "members")) {
     health.brokers.push_back({text(member, "name"), text(member, "client"), text(member, "http"),
-                              number(member, "site"), flag(member, "draining"), flag(member, "retired")});
+                              number(member, "site"), flag(member, "draining"), flag(member, "retired"),
+                              flag(member, "stopped")});
   }
   for (const json::value& machine : list(*reply, "former_machines"))
-    health.former_machines.push_back({text(machine, "name"), text(machine, "peer"), text(machine, "present_peer")});
+    health.former_machines.push_back({text(machine, "name"), text(machine, "peer")});
   return health;
 }
 

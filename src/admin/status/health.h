@@ -28,6 +28,7 @@ struct BrokerHealth {
   std::string name, client, http;
   std::uint64_t site = 0;
   bool draining = false, retired = false;
+  bool stopped = false;  ///< It is retired, and an operator has recorded that it does not run.
 
   bool up = false, ready = false;
   std::string trouble;  ///< Why it is not up.
@@ -40,10 +41,11 @@ struct BrokerHealth {
   void take_report(const Result<boost::json::value>& reply);
 };
 
-/// A machine whose broker has since been started at another address.
+/// A machine whose broker has since been started at another address, and that no operator has recorded as stopped.
 struct FormerMachine {
   std::string name, peer;
-  std::string present_peer;  ///< Where the broker listens for peers now.
+
+  std::string text() const { return "the former " + name + " at " + peer; }
 };
 
 struct Problem {

@@ -7,7 +7,6 @@
 
 #include "admin/status/fields.h"
 #include "base/time.h"
-#include "runtime/os/socket.h"
 
 namespace weir::admin {
 namespace {
@@ -46,14 +45,6 @@ bool is_worth_repeating(const Result<std::string>& answer, Instant deadline) {
   if (!answer || Instant::clock::now() + kRetryInterval >= deadline) return false;
   const Reply reply = interpret(answer);
   return !reply && reply.error().code == Code::unavailable;
-}
-
-/// The address with its host looked up, or as it is if that fails.
-std::string in_digits(const std::string& written) {
-  const auto address = os::Address::parse(written);
-  if (!address) return written;
-  const auto endpoint = os::Endpoint::resolve(*address);
-  return endpoint ? endpoint->address().text() : written;
 }
 
 }  // namespace
@@ -171,49 +162,6 @@ Reply Observer::ask(const BrokerHealth& broker, const json::value& question) {
   return interpret(client_for(broker).ask(json::serialize(question), timeout_));
 }
 
-/// A question would not do. A broker that is paused, or that cannot check the caller's credential, gives no answer.
-void Observer::include_running_retired(Timeout patience) {
-  std::vector<std::string> names;
-  std::vector<os::Address> addresses;
-  for (const BrokerHealth& broker : membership_.brokers) {
-    const auto address = os::Address::parse(broker.client);
-    if (!broker.retired || !address) continue;
-    names.push_back(broker.name);
-    addresses.push_back(*address);
-  }
-  const std::vector<bool> listening = os::are_listening(addresses, patience);
-  for (std::size_t index = 0; index < names.size(); ++index)
-    if (listening[index]) running_retired_.insert(names[index]);
-}
-
-bool Observer::is_present_machine(const FormerMachine& machine) {
-  const auto former = os::Address::parse(in_digits(machine.peer)), present = os::Address::parse(machine.present_peer);
-  const auto broker = std::ranges::find(membership_.brokers, machine.name, &BrokerHealth::name);
-  if (!former || !present || former->port != present->port || broker == membership_.brokers.end()) return false;
-  const Reply report = ask(*broker, json::object{{"op", "report"}});
-  if (!report || text(*report, "broker") != machine.name) return false;
-  // An interface has only the first of the loopback addresses, but answers at them all.
-  const os::Address listed = former->host.starts_with("127.") ? os::Address{"127.0.0.1", former->port} : *former;
-  return std::ranges::count(list(*report, "peer_addresses"), json::value(listed.text())) > 0;
-}
-
-std::vector<std::string> Observer::running_former_machines(Timeout patience) {
-  std::vector<FormerMachine> machines;
-  std::vector<os::Address> addresses;
-  for (const FormerMachine& machine : membership_.former_machines) {
-    const auto address = os::Address::parse(machine.peer);
-    if (!address || in_digits(machine.peer) == in_digits(machine.present_peer)) continue;
-    machines.push_back(machine);
-    addresses.push_back(*address);
-  }
-  const std::vector<bool> listening = os::are_listening(addresses, patience);
-  std::vector<std::string> running;
-  for (std::size_t index = 0; index < machines.size(); ++index)
-    if (listening[index] && !is_present_machine(machines[index]))
-      running.push_back("the former " + machines[index].name + " at " + machines[index].peer);
-  return running;
-}
-
 void Observer::ask_all(const json::value& question, const std::function<void(std::size_t, const Reply&)>& on_reply,
                        Timeout max_wait) {
   const std::string written = json::serialize(question);
@@ -225,7 +173,7 @@ void Observer::ask_all(const json::value& question, const std::function<void(std
     std::size_t unanswered = 0;
     for (const std::size_t index : std::exchange(to_ask, {})) {
       const BrokerHealth& broker = membership_.brokers[index];
-      if (broker.retired && !running_retired_.contains(broker.name)) continue;
+      if (broker.retired && (broker.stopped || !asks_retired_)) continue;
       while (unanswered == kMaxConnections) loop_.poll(timeout_);
       ++unanswered;
       client_for(broker).ask(written, timeout_, [&, index](Result<std::string> answer) {

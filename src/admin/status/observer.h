@@ -2,7 +2,6 @@
 
 #include <map>
 #include <optional>
-#include <set>
 
 #include "admin/status/health.h"
 #include "weir/client.h"
@@ -63,10 +62,8 @@ class Observer {
   Health wait_longer(Timeout check) { return gather_reports(check, /*same_check=*/true); }
 
   Reply ask(const BrokerHealth& broker, const boost::json::value& question);
-  /// Finds the retired brokers at whose addresses something listens, so that ask_all() asks them too from now on.
-  void include_running_retired(Timeout patience);
-  /// Describes each machine that a broker was moved from, and at whose address for peers something still listens.
-  std::vector<std::string> running_former_machines(Timeout patience);
+  /// From now on ask_all() also asks the retired brokers that have not been recorded as stopped.
+  void include_retired() { asks_retired_ = true; }
   /// Asks all brokers that are not retired, at once. `on_reply` is told where each is in the membership.
   /// Those that answer `unavailable` are asked again, until `max_wait` is up.
   void ask_all(const boost::json::value& question, const std::function<void(std::size_t, const Reply&)>& on_reply,
@@ -75,8 +72,6 @@ class Observer {
  private:
   Client& client_for(const BrokerHealth& broker);
   std::vector<std::string> proxies_for(const BrokerHealth& broker) const;
-  /// Asks the broker that has moved whether it still listens at its former address itself.
-  bool is_present_machine(const FormerMachine& machine);
   Health gather_reports(Timeout check, bool same_check);
   void ask_for_membership();
   Error take_membership();
@@ -91,7 +86,7 @@ class Observer {
   Loop loop_;
   std::optional<Client> any_;
   std::map<std::string, Client> clients_;  ///< By address.
-  std::set<std::string> running_retired_;  ///< Their names.
+  bool asks_retired_ = false;
 };
 
 }  // namespace weir::admin

@@ -33,14 +33,15 @@ json::object describe(const ClusterView& cluster) {
   json::array former_machines;
   for (const Member& member : membership.members) {
     for (const std::string& address : member.former_addresses)
-      if (std::ranges::count(membership.members, address, &Member::peer_address) == 0)
-        former_machines.push_back({{"name", member.name}, {"peer", address}, {"present_peer", member.peer_address}});
+      if (std::ranges::count(member.stopped_addresses, address) == 0)
+        former_machines.push_back({{"name", member.name}, {"peer", address}});
     members.push_back({{"name", member.name},
                        {"site", member.site},
                        {"client", member.client_address},
                        {"http", member.http_address},
                        {"draining", member.draining},
-                       {"retired", member.retired}});
+                       {"retired", member.retired},
+                       {"stopped", member.is_stopped}});
   }
   json::array log_names;
   for (std::uint32_t log = 0; log < membership.log_count(); ++log)
@@ -57,13 +58,23 @@ Moment moment_of(const Roles& roles) {
   return {roles.services.peers.incarnation(), context.read_boot_clock ? context.read_boot_clock() : context.clock.now};
 }
 
+void set_state(Member& member, std::string_view state) {
+  if (state == "stopped") {
+    member.is_stopped = member.retired;
+    member.stopped_addresses = member.former_addresses;
+    return;
+  }
+  member.draining = state != "active";
+  member.retired = state == "retired" || (member.retired && state == "draining");
+  member.is_stopped &= member.retired;
+}
+
 void drain(const json::object& request, const Roles& roles, MembershipWatcher& membership_watcher, Reply reply) {
   const std::string state = text(request, "state");
-  if (state != "draining" && state != "active" && state != "retired")
-    return reply(outcome({Code::invalid_request, "state must be draining, active or retired"}));
+  if (state != "draining" && state != "active" && state != "retired" && state != "stopped")
+    return reply(outcome({Code::invalid_request, "state must be draining, active, retired or stopped"}));
   const auto change = [state, request, &roles](Member& member) {
-    member.draining = state != "active";
-    member.retired = state == "retired" || (member.retired && state == "draining");
+    set_state(member, state);
     const Error outdated =
         check_revision(request, roles.services.context.cluster.membership_revision, "the membership");
     return outdated.code == Code::ok ? check_moment(request, moment_of(roles)) : outdated;
@@ -135,6 +146,7 @@ std::uint64_t number(const json::object& request, std::string_view field) {
 /// rebuild that.
 std::string rebuild(const json::object& request, Roles& roles) {
   directory::Guard& directory = roles.directory;
+  if (directory.awaits_founding()) return outcome({Code::invalid_request, directory.trouble()});
   bool is_refused = false;
   if (request.contains("replace") && number(request, "replace") == directory.generation()) {
     std::set<std::string> without;

@@ -45,7 +45,7 @@ struct Broker::Parts {
         .on_enrolled = [this](Enrolment enrolment) { directory.local_copy().set_enrolment(enrolment); },
         .on_replaced =
             [this](const Member& holder) { directory.stop_as_replaced("the one at " + holder.client_address); },
-        .on_enrolment_lost = [this] { directory.restart_broker("etcd has lost its entry in the membership"); },
+        .on_enrolment_lost = [this](std::string_view why) { directory.restart_broker(why); },
         .is_directory_being_rebuilt = [this] { return directory.rebuild() != nullptr; },
         .is_linked = [this](BrokerId broker) { return static_cast<bool>(peers.reach_by_any_path(broker)); }};
     peers.on_displaced = [this](BrokerId) { directory.step_aside(); };

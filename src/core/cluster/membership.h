@@ -9,7 +9,7 @@
 namespace weir {
 
 struct Member {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14};
   std::string name;
   std::uint32_t site = 0;
   std::string peer_address;    ///< HOST:PORT at which other brokers reach it.
@@ -26,6 +26,10 @@ struct Member {
   /// A process that has lost the name asks for it again. If the holder is alive, it or a peer refuses by clearing this.
   bool is_challenged = false;
   std::uint64_t joined_in_generation = 0;  ///< How many times etcd had been rebuilt when the name was added.
+  /// An operator has recorded that this retired broker is stopped, so it need not confirm a revocation. A process that
+  /// runs under the name clears this before it admits anybody.
+  bool is_stopped = false;
+  std::vector<std::string> stopped_addresses;  ///< Those of `former_addresses` whose process is recorded as stopped.
 };
 
 /// The tenure in which a broker last enrolled, as its disk records it.

@@ -13,7 +13,7 @@ bool is_listed(const Membership& membership, const Member& self) {
   const BrokerId id = membership.find(self.name);
   return id != kNoBroker && membership[id].peer_address == self.peer_address &&
          membership[id].client_address == self.client_address && membership[id].http_address == self.http_address &&
-         membership[id].machine == self.machine;
+         membership[id].machine == self.machine && !membership[id].is_stopped;
 }
 
 }  // namespace
@@ -59,9 +59,11 @@ void MembershipWatcher::enrol(const Directory::Value& current) {
     if (listed.peer_address != self_.peer_address) {
       ++listed.tenure;
       std::erase(listed.former_addresses, self_.peer_address);
+      std::erase(listed.stopped_addresses, self_.peer_address);
       listed.former_addresses.push_back(listed.peer_address);
+      if (listed.is_stopped) listed.stopped_addresses.push_back(listed.peer_address);
     }
-    listed.is_challenged = false;
+    listed.is_challenged = listed.is_stopped = false;
     listed.peer_address = self_.peer_address;
     listed.client_address = self_.client_address;
     listed.http_address = self_.http_address;
@@ -197,7 +199,9 @@ void MembershipWatcher::apply(const Directory::Value& value) {
     context_.cluster.self = id;
     owner.on_enrolled({membership->identity, (*membership)[id].tenure});
   } else if (id != context_.cluster.self || (*membership)[id].tenure != context_.cluster.membership[id].tenure) {
-    return owner.on_enrolment_lost();
+    return owner.on_enrolment_lost("etcd has lost its entry in the membership");
+  } else if ((*membership)[id].is_stopped) {
+    return owner.on_enrolment_lost("it was recorded as stopped, but is running");
   }
   context_.cluster.membership = std::move(*membership);
   context_.cluster.membership_revision = value.revision;

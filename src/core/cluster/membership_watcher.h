@@ -25,8 +25,8 @@ class MembershipWatcher {
     std::function<void(Enrolment)> on_enrolled = [](Enrolment) {};
     /// The name belongs to another process now. This one must stop.
     std::function<void(const Member& holder)> on_replaced = [](const Member&) {};
-    /// etcd has lost the write with which this process enrolled. It must start again.
-    std::function<void()> on_enrolment_lost = [] {};
+    /// The write with which this process enrolled has been lost or undone. It must start again.
+    std::function<void(std::string_view why)> on_enrolment_lost = [](std::string_view) {};
     std::function<bool()> is_directory_being_rebuilt = [] { return false; };
     /// Dials that broker, unless it is linked.
     std::function<bool(BrokerId)> is_linked = [](BrokerId) { return false; };

@@ -33,7 +33,6 @@ void Guard::work() {
     unsent_.expire(context_.clock.now);
     unchecked_.expire(context_.clock.now);
     unconfirmed_.expire(context_.clock.now);
-    provisional_.expire(context_.clock.now);
     unflushed_.expire(context_.clock.now);
     local_.compact(context_.settings.segment_bytes);
   }
@@ -41,7 +40,7 @@ void Guard::work() {
     runtime_.on_joined(local_.header().identity);
   if (unflushed_.has_any_through(local_.flushed())) unflushed_.release_through(local_.flushed());
   poll_.send_replies();
-  release_provisional_reads();
+  if (recorded_order_) obey_recorded_order();
   if (state_ == State::rebuilding) return rebuild_->work();
   keep_polling();
   if (state_ != State::starting) fetch_watched_keys();

@@ -48,7 +48,6 @@ class Guard final : public Directory, private Rebuild::Owner {
   Guard(Context& context, Store& store, Peers& peers, Journal& journal, std::string name, Runtime runtime, Names names);
 
   void get(std::string key, Done done) override;
-  void get_or_provisional(std::string key, Done done) override;
   void swap(std::string key, Revision expected, std::string bytes, Done done) override;
   void watch(std::string prefix, Changed changed) override;
   void catch_up(const std::string& prefix, std::function<void(bool reached)> done) override;
@@ -84,11 +83,11 @@ class Guard final : public Directory, private Rebuild::Owner {
   /// Null unless the directory is being rebuilt.
   const Rebuild* rebuild() const { return rebuild_.get(); }
   /// Rebuilds the directory even if nothing is known to be wrong with it, and retires those brokers if they are not
-  /// done when all others are. Returns false if this broker may not begin a rebuild yet. If the cluster has yet to be
-  /// founded, that is done without them.
+  /// done when all others are. Returns false if this broker may not begin a rebuild yet.
   bool order_rebuild(std::set<std::string> without);
-  /// Why the directory cannot be used although etcd answers. Empty if there is no such reason.
-  std::string trouble() const;
+  /// Whether etcd holds no cluster, and this broker knows of none.
+  bool awaits_founding() const { return is_founding_ && !local_.header().has_cluster; }
+  std::string trouble() const override;
   /// Why the witnesses tolerate fewer failures than they should. It is empty if there is no such reason, and at every
   /// broker but the one in charge of replacing them.
   std::string risk() const;
@@ -119,6 +118,10 @@ class Guard final : public Directory, private Rebuild::Owner {
   };
   using Then = std::function<void(const Store::Answer&)>;
 
+  static constexpr const char* kNoCluster =
+      "etcd holds no cluster, and this broker's disk is empty. If the cluster is new, found it with weir init --plan "
+      "DIR; if not, start a broker that has its data";
+
   // Operations (guard.cpp).
   bool is_enrolled() const { return context_.cluster.self != kNoBroker; }
   bool is_just_rebuilt() const { return state_ == State::starting && has_been_in_use_; }
@@ -146,19 +149,13 @@ class Guard final : public Directory, private Rebuild::Owner {
   void on_root(const Store::Answer& answer, const RootCheck& check);
   void begin_using();
   void begin_rebuilding();
+  void obey_recorded_order();
+  std::string rebuild_command() const;
   void enter(State state);
 
-  // Founding a cluster (guard_founding.cpp).
-  bool may_found() const;
-  std::vector<BrokerId> absent_founders() const;
-  void found(const RootCheck& check);
-  std::string trouble_with_founding() const;
+  // Waiting for a cluster to be founded (guard_founding.cpp).
+  void record_empty_disk();
   bool on_empty_etcd() override;
-
-  // Provisional answers (guard_provisional.cpp).
-  void release_provisional_reads();
-  std::vector<std::string> unheard_brokers();
-  void read_provisionally(const std::string& key, std::uint64_t from_generation, Value newest, Done done);
 
   // Polls and witnesses (guard_polls.cpp).
   bool is_polling() const { return is_enrolled() && (state_ == State::checking || announced_); }
@@ -172,7 +169,6 @@ class Guard final : public Directory, private Rebuild::Owner {
   void swap_witnesses(const Witnesses& next);
   std::vector<BrokerId> members_yet_to_reply() const;
   std::vector<std::string> names_of(const std::vector<BrokerId>& brokers) const;
-  static std::string listed(const std::vector<std::string>& names);
   std::string trouble_with_poll() const;
 
   std::optional<Entries> names() override { return names_(); }
@@ -195,14 +191,14 @@ class Guard final : public Directory, private Rebuild::Owner {
 
   State state_ = State::starting;
   bool has_started_ = false, has_been_in_use_ = false, is_etcd_foreign_ = false, must_restart_ = false;
-  bool has_reported_joining_ = false, has_reported_unheard_ = false;
-  Instant waiting_since_;  ///< When the present check began, or the root began to show the present rebuild.
+  bool has_reported_joining_ = false, has_reported_no_cluster_ = false;
   /// It starts again only once its disk says so. A process that did not know would take the name from its rival.
   bool is_stepping_aside_ = false;
-  bool is_founding_ = false;  ///< etcd had no root when it was last read, and this broker knew of no cluster.
-  std::set<std::string> founding_without_;  ///< An operator has said that these have no data to wait for.
-  std::uint64_t interruptions_ = 0;         ///< The highest count in any answer so far.
-  std::uint64_t rebuilds_ = 0;              ///< Rises when one begins or ends, which voids all operations in flight.
+  bool is_founding_ = false;           ///< etcd had no root when it was last read, and this broker knew of no cluster.
+  std::uint64_t empty_disk_poll_ = 0;  ///< The poll during which the empty disk was last recorded in etcd, or is being.
+  std::optional<RebuildOrder> recorded_order_;  ///< As etcd last showed it, until it is obeyed.
+  std::uint64_t interruptions_ = 0;             ///< The highest count in any answer so far.
+  std::uint64_t rebuilds_ = 0;  ///< Rises when one begins or ends, which voids all operations in flight.
 
   bool is_reading_root_ = false;  ///< Or swapping it. There is one such request at a time.
   RootCheck last_root_check_;
@@ -222,7 +218,6 @@ class Guard final : public Directory, private Rebuild::Owner {
   HeldAnswers unchecked_;    ///< They came after an interruption.
   HeldAnswers unconfirmed_;  ///< They depend on a write that was not known to be confirmed when they were asked for.
   HeldAnswers unflushed_;    ///< Each is held under a mark in the journal, and not under a revision.
-  HeldAnswers provisional_;  ///< Provisional reads that wait to hear from the brokers in reach.
   std::vector<std::function<void()>> next_turn_;  ///< Callbacks that may not run inside the call that caused them.
   std::deque<Watch> watches_;
   std::optional<std::uint64_t> watched_generation_;

@@ -4,6 +4,7 @@
 
 #include "core/directory/guard.h"
 
+#include "core/directory/listed.h"
 #include "protocol/directory_value.h"
 
 namespace weir::directory {
@@ -13,18 +14,14 @@ constexpr std::string_view kStaleMembership = "it got its membership from an etc
 
 }  // namespace
 
-std::string Guard::listed(const std::vector<std::string>& names) {
-  constexpr std::size_t kMostListed = 10;
-  if (names.size() <= kMostListed) return fmt::format("{}", fmt::join(names, ", "));
-  return fmt::format("{} and {} more", fmt::join(names.begin(), names.begin() + kMostListed, ", "),
-                     names.size() - kMostListed);
-}
-
 /// The journal has been loaded by the first turn.
 void Guard::start() {
   has_started_ = true;
   if (runtime_.cluster && !local_.header().has_cluster) local_.set_cluster(*runtime_.cluster);
   tell_peers();
+  store_.watch(RebuildOrder::kKey, [this](const std::string&, const Store::Value& stored) {
+    recorded_order_ = decode_directory_value<RebuildOrder>(stored.bytes);
+  });
 }
 
 void Guard::tell_peers() {
@@ -52,15 +49,12 @@ void Guard::on_peers_known_write(const KnownWrite& theirs, Store::Revision confi
 void Guard::enter(State state) {
   if (state == State::rebuilding || state == State::starting) ++rebuilds_;
   state_ = state;
-  waiting_since_ = context_.clock.now;
-  has_reported_unheard_ = false;
   next_root_check_ = {};
   context_.clock.wake_at(context_.clock.now);
   wanted_ = 0;
   announced_.reset();
   unconfirmed_.release_all(false);
   unchecked_.release_all(state == State::in_use);
-  provisional_.release_all(false);
   unsent_.release_all(state == State::checking);
 }
 
@@ -83,7 +77,7 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
   is_founding_ = answer.value.revision == 0 && !check.knew_cluster;
   if (answer.value.revision == 0) {
     if (check.knew_cluster) return begin_rebuilding();
-    if (ends_poll && state_ == State::checking && may_found() && absent_founders().empty()) return found(check);
+    if (awaits_founding()) record_empty_disk();
   } else {
     const std::optional<Root> root = read_directory_value<Root>(*this, Root::kKey, answer.value.bytes);
     if (!local_.header().has_cluster) {
@@ -144,14 +138,22 @@ void Guard::begin_rebuilding() {
 }
 
 bool Guard::order_rebuild(std::set<std::string> without) {
-  if (is_founding_ && !local_.header().has_cluster) {
-    founding_without_ = std::move(without);
-    return true;
-  }
   // A rebuild can end only if some broker has a membership to write, and in a new cluster there may be none that has.
   if (local_.is_any_membership_on_disk()) begin_rebuilding();
   if (rebuild_) rebuild_->go_without(std::move(without));
   return rebuild_ != nullptr;
+}
+
+void Guard::obey_recorded_order() {
+  const RebuildOrder& order = *recorded_order_;
+  if (order.cluster != local_.header().identity || order.replaces > generation()) return;
+  if (order.replaces < generation() || order_rebuild({order.without.begin(), order.without.end()}))
+    recorded_order_.reset();
+}
+
+/// In a secure cluster, a broker that has never used etcd admits nobody, so the order has to go through etcd.
+std::string Guard::rebuild_command() const {
+  return context_.tenants.is_secure() && !has_been_in_use_ ? "weir rebuild-etcd --plan DIR" : "weir rebuild-etcd";
 }
 
 bool Guard::is_out_of_reach(const std::string& broker) {
@@ -167,7 +169,6 @@ void Guard::on_foreign_root() {
 
 void Guard::on_rebuild_joined() {
   is_etcd_foreign_ = false;
-  waiting_since_ = context_.clock.now;
   peers_.raise_start(revision_of(generation() + 1, 0));
   context_.telemetry.notice("etcd_rebuilding",
                             "failover and new names wait until every broker has written what it knows");
@@ -239,9 +240,10 @@ std::string Guard::trouble() const {
   if (rebuild_) {
     std::string text = "etcd has lost writes, or an operator asked for a rebuild, and the brokers are rebuilding it";
     if (rebuild_->waiting_for().empty()) return text;
-    return fmt::format("{}; they are waiting for {} (see weir rebuild-etcd)", text, listed(rebuild_->waiting_for()));
+    return fmt::format("{}; they are waiting for {} (see {})", text, listed(rebuild_->waiting_for()),
+                       rebuild_command());
   }
-  return is_founding_ && is_enrolled() ? trouble_with_founding() : trouble_with_poll();
+  return awaits_founding() ? kNoCluster : trouble_with_poll();
 }
 
 }  // namespace weir::directory

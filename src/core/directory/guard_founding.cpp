@@ -1,41 +1,26 @@
-// How the guard founds a cluster. Brokers with empty disks cannot tell a new cluster from one that has lost those disks
-// and etcd's. So the first root is written only when every founder has answered as a broker of the new membership. One
-// that has data never does, and begins a rebuild of its own cluster instead.
-
-#include <fmt/format.h>
+// What a broker does until an operator has founded its cluster. founding.h has the operator's side.
 
 #include "core/directory/guard.h"
 #include "protocol/directory_value.h"
 
 namespace weir::directory {
 
-/// It is left to the witnesses, since every founder links to those anyway, and to a broker that an operator has asked.
-bool Guard::may_found() const {
-  return is_founding_ && is_enrolled() && (witnesses_.includes(context_.cluster.self) || !founding_without_.empty());
-}
-
-std::vector<BrokerId> Guard::absent_founders() const {
-  std::vector<BrokerId> absent = members_yet_to_reply();
-  std::erase_if(absent,
-                [this](BrokerId id) { return founding_without_.contains(context_.cluster.membership[id].name); });
-  return absent;
-}
-
-void Guard::found(const RootCheck& check) {
-  const Root root{context_.cluster.membership.identity, 0, true, ideal_witnesses(context_.cluster.membership)};
-  store_.swap(Root::kKey, 0, encode_directory_value(root), required(), expect_root(check));
-}
-
-std::string Guard::trouble_with_founding() const {
-  if (!poll_.is_overdue()) return {};
-  std::string text =
-      "etcd holds no cluster, and too few brokers answer to found one: every founder must, with an empty disk";
-  const std::vector<std::string> absent = may_found() ? names_of(absent_founders()) : std::vector<std::string>{};
-  if (absent.empty()) return text;
-  return fmt::format(
-      "{}; there is no reply from {} (start them; only if they have no data that matters, leave them out with weir "
-      "rebuild-etcd --without)",
-      text, listed(absent));
+/// This is done again after each interruption, which begins a new poll, since etcd may have lost the record. If it has
+/// lost the membership too, the broker must enrol afresh.
+void Guard::record_empty_disk() {
+  if (!std::exchange(has_reported_no_cluster_, true)) context_.telemetry.notice("awaiting_init", kNoCluster);
+  if (!is_enrolled() || state_ != State::checking || empty_disk_poll_ == poll_.number()) return;
+  empty_disk_poll_ = poll_.number();
+  const auto finish = [this](const Store::Answer& answer) {
+    if (!answer.reached) empty_disk_poll_ = 0;
+  };
+  store_.get(Membership::kKey, required(), validated([=, this](const Store::Answer& answer) {
+               if (!answer.reached || !awaits_founding()) return finish(answer);
+               const auto membership = decode_directory_value<Membership>(value_from(0, answer.value).bytes);
+               if (!membership || membership->identity != context_.cluster.membership.identity)
+                 return restart_broker("etcd lost its data before the cluster was founded");
+               store_.swap(empty_disk_key(name_), 0, "empty", answer.newest, validated(finish));
+             }));
 }
 
 /// A broker may have saved a cluster's identity and nothing else, if power failed while that was being founded. If all

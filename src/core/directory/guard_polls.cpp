@@ -47,7 +47,6 @@ void Guard::keep_polling() {
     witnesses_.current = {{ideal_witnesses(context_.cluster.membership).all()}};
   if (state_ == State::in_use) start_or_stop_confirming();
   if (is_polling()) poll_.ask(witnesses_.all());
-  if (is_polling() && may_found()) poll_.ask(absent_founders());
   // This is how a broker soon learns that it has been made a witness.
   if (poll_.take_was_asked() && !witnesses_.includes(context_.cluster.self)) next_root_check_ = {};
   if (is_enrolled() && keeper_.is_review_due(witnesses_)) {
@@ -142,7 +141,7 @@ std::string Guard::trouble_with_poll() const {
       "from the witnesses {}",
       fmt::join(names, ", "));
   if (!local_.header().has_cluster || names.empty()) return text;
-  return fmt::format("{} (start them, or if they are gone for good, run weir rebuild-etcd --without {})", text,
+  return fmt::format("{} (start them, or if they are gone for good, run {} --without {})", text, rebuild_command(),
                      fmt::join(names, " --without "));
 }
 

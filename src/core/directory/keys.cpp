@@ -28,6 +28,8 @@ std::string done_key(std::uint64_t generation, std::string_view broker, std::uin
   return tenure == 0 ? key : fmt::format("{}/{}", key, tenure);
 }
 
+std::string empty_disk_key(std::string_view broker) { return fmt::format("empty-disks/{}", broker); }
+
 std::string stored_as_new(std::string_view bytes) { return bytes.empty() ? "" : stored(0, bytes); }
 
 std::string stored_as_restored(const Directory::Value& value) { return stored(value.revision, value.bytes); }

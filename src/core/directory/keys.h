@@ -10,7 +10,7 @@
 
 namespace weir::directory {
 
-/// The one key that belongs to no generation. It says whose directory this is, which generation is the newest, and
+/// This key belongs to no generation. It says whose directory this is, which generation is the newest, and
 /// which brokers are its witnesses.
 struct Root {
   static constexpr const char* kKey = "root";
@@ -20,6 +20,16 @@ struct Root {
   std::uint64_t generation = 0;
   bool is_complete = false;  ///< False while the brokers are still writing that generation.
   Witnesses witnesses;       ///< None until it is complete.
+};
+
+/// An operator's order to rebuild, which `weir rebuild-etcd --plan` leaves in etcd. It holds for one generation.
+struct RebuildOrder {
+  static constexpr const char* kKey = "rebuild-order";
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
+
+  std::uint64_t cluster = 0;         ///< Membership::identity
+  std::uint64_t replaces = 0;        ///< The generation.
+  std::vector<std::string> without;  ///< The brokers to retire instead of waiting for them.
 };
 
 /// That of a session's binding which is put back from outside the brokers. etcd gives its first write the revision 2.
@@ -32,6 +42,9 @@ std::string prefix_of(std::uint64_t generation);
 /// The key that a broker writes when it has put all that it knows into a generation. It names the tenure, so that a
 /// process that has been replaced cannot speak for its successor.
 std::string done_key(std::uint64_t generation, std::string_view broker, std::uint32_t tenure = 0);
+
+/// The key with which a broker tells `weir init` that it is running, and has no data of any cluster.
+std::string empty_disk_key(std::string_view broker);
 
 /// What to store for an ordinary write. Empty bytes stay empty, since they delete the key.
 std::string stored_as_new(std::string_view bytes);

@@ -175,7 +175,6 @@ void Rebuild::write_done_key(const std::string& key) {
 /// The "done" keys that count here were read before this membership was. So no broker can still add a member to it.
 void Rebuild::wait_for_others(Membership membership, const Store::Value& stored, Store::Revision root_revision) {
   Attempt& attempt = *attempt_;
-  attempt.has_looked_for_others = true;
   attempt.waiting_for.clear();
   std::vector<std::string> awaited_keys;
   for (const Member& member : membership.members) {

@@ -63,10 +63,6 @@ class Rebuild {
   bool has_joined() const { return attempt_->generation != 0; }
   /// The brokers that were not done when this one last looked.
   const std::vector<std::string>& waiting_for() const { return attempt_->waiting_for; }
-  /// Whether it has looked yet. It does so once it has done its own part.
-  bool has_looked_for_others() const { return attempt_->has_looked_for_others; }
-  /// An etcd that has this write has all that was written by the brokers that are known to be done.
-  const Store::WriteId& newest_write() const { return attempt_->newest; }
 
  private:
   /// All progress since step 1. Answers hold a weak pointer to it, so they are ignored once it has been replaced.
@@ -81,7 +77,6 @@ class Rebuild {
     Instant disk_deadline = kNever;  ///< Until when step 3 waits for this broker's own disk.
     std::set<std::string> done;      ///< The "done" keys that have been seen.
     std::vector<std::string> waiting_for;
-    bool has_looked_for_others = false;
     bool has_lost_writes = false;   ///< Some "done" key says so.
     bool has_kept_a_write = false;  ///< Some broker found the newest write that it knew of.
     std::deque<Entries::value_type> uncarried;

@@ -14,9 +14,6 @@ constexpr Duration kBetweenReads = 1s;
 constexpr std::size_t kMostChecks = 16;
 
 const Error kUnreachable{Code::unavailable, "etcd did not answer"};
-const Error kOnlyTheOperator{Code::unavailable,
-                             "etcd did not answer, or cannot be used yet; until then this broker admits only the "
-                             "tenant \"operator\""};
 /// A tenant that does not exist gets the same error, so that nobody can find out which tenants do.
 const Error kUnknown{Code::unauthenticated, "the credential is wrong, or has been revoked"};
 
@@ -38,45 +35,26 @@ TenantRegistry::TenantRegistry(Directory& directory, Accounts& accounts, std::st
 }
 
 void TenantRegistry::do_housekeeping(Instant now) {
-  if ((is_operator_certain_ && has_learnt_of_all_) || now < next_read_) return;
+  if (has_learnt_of_all_ || now < next_read_) return;
   next_read_ = kNever;
   const auto done = [this, now](bool) { next_read_ = now + kBetweenReads; };
-  if (is_operator_certain_) return learn_of_all(done);
-  read_operator(done);
+  if (knows_operator()) return learn_of_all(done);
+  refresh(kOperatorName, done);
 }
 
 void TenantRegistry::learn_of_all(std::function<void(bool)> done) {
-  if (!is_operator_certain_) return done(false);
+  if (!knows_operator()) return done(false);
   directory_.catch_up(kPrefix, [this, done = std::move(done)](bool reached) {
     has_learnt_of_all_ |= reached;
     done(reached);
   });
 }
 
-void TenantRegistry::read_operator(std::function<void(bool)> done) {
-  if (is_operator_certain_ || !is_operator_wanted_) return refresh(kOperatorName, std::move(done));
-  directory_.get_or_provisional(kPrefix + kOperatorName,
-                                [this, done = std::move(done)](const Directory::Answer& answer) {
-                                  if (answer.is_provisional)
-                                    apply_provisional_record(answer.value);
-                                  else if (answer.reached)
-                                    apply_record(kOperatorName, answer.value);
-                                  done(answer.reached && !answer.is_provisional);
-                                });
-}
-
-void TenantRegistry::apply_provisional_record(const Directory::Value& value) {
-  const Account* known = accounts_.named(kOperator);
-  if (!is_operator_certain_ && (!known || value.revision > known->revision)) set_record(kOperatorName, value);
-}
-
 void TenantRegistry::apply_record(const std::string& name, const Directory::Value& value) {
   const Account* known = accounts_.named(name);
-  const Directory::Revision known_revision = known ? known->revision : 0;
-  // The first ordinary answer about the operator counts even if there is no record, or a provisional one seemed newer.
-  const bool is_first_certain = name == kOperator && !std::exchange(is_operator_certain_, true);
-  const bool is_same = known && value.revision == known_revision && value.bytes == known->record;
-  if (is_first_certain ? !is_same : value.revision > known_revision) set_record(name, value);
+  // The first answer about the operator counts even if there is no record.
+  const bool is_news = known ? value.revision > known->revision : value.revision != 0 || name == kOperator;
+  if (is_news) set_record(name, value);
 }
 
 void TenantRegistry::set_record(const std::string& name, const Directory::Value& value) {
@@ -117,19 +95,18 @@ void TenantRegistry::check(std::string credential, OnChecked done) {
   if (credential.empty()) return done(Error{Code::unauthenticated, "this cluster needs a credential"});
   const std::string tenant(tenant_of(credential));
   if (tenant.empty()) return done(kUnknown);
-  is_operator_wanted_ |= tenant == kOperator;
+  // Nobody can get in to ask for a report, so the refusal says what this broker waits for.
+  if (const std::string trouble = knows_operator() ? "" : directory_.trouble(); !trouble.empty())
+    return done(Error{Code::unavailable, "this broker admits nobody until it can use etcd: " + trouble});
   if (checks_ == kMostChecks || !may_check_())
     return done(Error{Code::unavailable, "too many credentials are being checked"});
   ++checks_;
-  auto judge = [this, tenant, credential = std::move(credential), done = std::move(done)](bool is_certain) {
+  refresh(tenant, [this, credential = std::move(credential), done = std::move(done)](bool reached) {
     WEIR_CHECK(checks_ > 0 && checks_ <= kMostChecks);
     --checks_;
     if (Account* account = recognise(credential)) return done(account);
-    if (is_certain) return done(kUnknown);
-    done(is_operator_certain_ || tenant == kOperator ? kUnreachable : kOnlyTheOperator);
-  };
-  if (tenant == kOperator) return read_operator(std::move(judge));
-  refresh(tenant, std::move(judge));
+    done(reached ? kUnknown : kUnreachable);
+  });
 }
 
 void TenantRegistry::refresh(const std::string& tenant, std::function<void(bool)> done) {

@@ -10,8 +10,8 @@ namespace weir {
 /// Keeps a broker's accounts up to date with the directory, and checks credentials against them. The Authenticator
 /// owns it, in a secure cluster only. An account is only ever replaced by a newer revision of its record.
 ///
-/// The operator is the exception. A broker that has started but cannot use the directory may need the operator's order
-/// to get going, so it takes a provisional record of that one tenant, which any ordinary record replaces.
+/// A broker that has never been able to use the directory admits nobody, not even the operator. Its disk and etcd may
+/// both be from before a revocation.
 class TenantRegistry {
  public:
   /// Called for every change to a tenant that this broker already knew.
@@ -27,7 +27,7 @@ class TenantRegistry {
       Directory& directory, Accounts& accounts, std::string operator_hash, OnChanged on_changed,
       MayCheck may_check = [] { return true; });
 
-  /// Reads the operator's record about once a second until an ordinary answer has come, and then does the same for
+  /// Reads the operator's record about once a second until an answer has come, and then does the same for
   /// learn_of_all(). Call it at each housekeeping.
   void do_housekeeping(Instant now);
 
@@ -53,8 +53,7 @@ class TenantRegistry {
     std::function<void(Error)> done;  ///< Null once it has been called.
   };
 
-  void read_operator(std::function<void(bool is_certain)> done);
-  void apply_provisional_record(const Directory::Value& value);
+  bool knows_operator() const { return accounts_.named(kOperator) != nullptr; }
   void apply_record(const std::string& name, const Directory::Value& value);
   void set_record(const std::string& name, const Directory::Value& value);
 
@@ -65,9 +64,6 @@ class TenantRegistry {
   const MayCheck may_check_;
   std::size_t checks_ = 0;
   std::list<Write> writes_;
-  bool is_operator_certain_ = false;  ///< Otherwise its account is provisional, or there is none.
-  /// Some client has claimed to be the operator. A provisional read calls every broker, so none is made before that.
-  bool is_operator_wanted_ = false;
   bool has_learnt_of_all_ = false;
   Instant next_read_;  ///< kNever while housekeeping's last read is under way.
 };

@@ -17,10 +17,6 @@ struct SlowDirectory : Directory {
   void get(std::string key, Done done) override {
     answers.push_back([=, this] { done({reachable, false, values[key]}); });
   }
-  void get_or_provisional(std::string key, Done done) override {
-    if (!provisional) return get(key, done);
-    answers.push_back([=, value = *provisional] { done({.reached = true, .value = value, .is_provisional = true}); });
-  }
   void swap(std::string key, Revision expected, std::string bytes, Done done) override {
     const bool swapped = values[key].revision == expected;
     if (swapped) values[key] = {bytes, ++revision};
@@ -33,7 +29,6 @@ struct SlowDirectory : Directory {
   }
 
   bool reachable = true;
-  std::optional<Value> provisional;
   Revision revision = 0;
   std::map<std::string, Value> values;
   std::deque<std::function<void()>> answers;
@@ -126,26 +121,6 @@ TEST_F(TenantRegistryTest, UnknownCredentialsCanGiveTheDirectoryOnlySoMuchWork) 
   for (int attempt = 0; attempt < 1000; ++attempt) tenants_.check(new_credential("acme"), [](auto) {});
   EXPECT_LT(directory_.answers.size(), 100u);
   EXPECT_EQ(check(operator_), Code::ok);
-}
-
-TEST(ProvisionalRecord, GivesWayToAnOrdinaryOneThoughItsRevisionIsHigher) {
-  const std::string first = new_credential(kOperator), lost = new_credential(kOperator);
-  SlowDirectory directory;
-  directory.reachable = false;
-  directory.provisional = {encode_directory_value(Tenant{{hash_of(lost)}}), 100};
-  Accounts accounts;
-  TenantRegistry tenants(directory, accounts, hash_of(first), [](Account&, const Tenant&) {});
-  tenants.check(lost, [](auto) {});
-  directory.answer();
-  EXPECT_NE(tenants.recognise(lost), nullptr);
-  EXPECT_EQ(tenants.recognise(first), nullptr);
-
-  directory.reachable = true;
-  directory.provisional.reset();
-  tenants.do_housekeeping(Instant() + 1h);
-  directory.answer();
-  EXPECT_EQ(tenants.recognise(lost), nullptr);
-  EXPECT_NE(tenants.recognise(first), nullptr);
 }
 
 TEST(Account, ASecondsWorthOfChangesMayComeAtOnceHoweverLongTheWait) {

@@ -1,7 +1,5 @@
 #include "runtime/os/socket.h"
 
-#include <ifaddrs.h>
-#include <net/if.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -132,22 +130,6 @@ Address local_address(const Descriptor& socket) {
   Endpoint endpoint{.length = sizeof endpoint.storage};
   getsockname(*socket, reinterpret_cast<sockaddr*>(&endpoint.storage), &endpoint.length);
   return endpoint.address();
-}
-
-std::vector<Address> addresses_behind_wildcard(const Address& bound) {
-  const bool is_ipv4 = bound.host == "0.0.0.0";
-  ifaddrs* interfaces = nullptr;
-  if ((!is_ipv4 && bound.host != "::") || getifaddrs(&interfaces) != 0) return {};
-  std::vector<Address> addresses;
-  for (const ifaddrs* entry = interfaces; entry; entry = entry->ifa_next) {
-    if (!entry->ifa_addr || entry->ifa_addr->sa_family != (is_ipv4 ? AF_INET : AF_INET6)) continue;
-    if (!(entry->ifa_flags & IFF_RUNNING)) continue;
-    Endpoint endpoint{.length = socklen_t(is_ipv4 ? sizeof(sockaddr_in) : sizeof(sockaddr_in6))};
-    std::memcpy(&endpoint.storage, entry->ifa_addr, endpoint.length);
-    addresses.push_back({endpoint.address().host, bound.port});
-  }
-  freeifaddrs(interfaces);
-  return addresses;
 }
 
 }  // namespace weir::os

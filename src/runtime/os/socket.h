@@ -53,8 +53,4 @@ std::vector<bool> are_listening(const std::vector<Address>& addresses, Duration 
 
 Address local_address(const Descriptor& socket);
 
-/// For a listener that is bound to the wildcard address, the addresses that this machine's interfaces have now, in its
-/// family and with its port. For any other, nothing.
-std::vector<Address> addresses_behind_wildcard(const Address& bound);
-
 }  // namespace weir::os

@@ -2,10 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <algorithm>
-
-#include "tests/support/known_issue.h"
-
 namespace weir::os {
 namespace {
 
@@ -30,12 +26,6 @@ TEST(Listening, SaysWhichPortIsInUse) {
   ASSERT_FALSE(second);
   EXPECT_EQ(second.error().code, Code::address_in_use);
   EXPECT_NE(second.error().message.find(taken.text()), std::string::npos);
-}
-
-/// This shows a known issue, so its check is expected to fail. By default such a listener takes IPv4 connections too.
-TEST(Listening, DoesNotYetListIpv4AddressesBehindTheIpv6Wildcard) {
-  const std::vector<Address> addresses = addresses_behind_wildcard({"::", 7401});
-  EXPECTED_TO_FAIL(EXPECT_EQ(std::ranges::count(addresses, Address{"127.0.0.1", 7401}), 1));
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <set>
 #include <thread>
 
 #include "admin/status/fields.h"
@@ -30,7 +31,7 @@ Error no_such_broker(const admin::Health& health, std::string_view name) {
 
 struct DrainFlags : ClientFlags {
   std::string broker;
-  bool undo = false, retire = false;
+  bool undo = false, retire = false, stopped = false;
   double timeout_s = 600;
 };
 
@@ -86,8 +87,33 @@ Error wait_until_spare(const DrainFlags& flags) {
   }
 }
 
+Result<std::string> record_as_stopped(const DrainFlags& flags) {
+  // They are those of the first reading. The operator cannot have meant a machine that is replaced after that.
+  std::optional<std::set<std::string>> machines;
+  const auto make_order = [&](const json::value& state) -> Result<json::object> {
+    const admin::Health membership = admin::Health::from_membership(state);
+    const admin::BrokerHealth* broker = membership.find(flags.broker);
+    if (!broker) return no_such_broker(membership, flags.broker);
+    std::set<std::string> present;
+    if (broker->retired) present.insert("the retired " + broker->name);
+    for (const admin::FormerMachine& machine : membership.former_machines)
+      if (machine.name == flags.broker) present.insert(machine.text());
+    if (!machines) machines = present;
+    if (!std::ranges::includes(*machines, present))
+      return Error{Code::conflict, flags.broker + " has just been retired or replaced"};
+    return json::object{{"op", "drain"}, {"broker", flags.broker}, {"state", "stopped"}};
+  };
+  const auto reply =
+      admin::give_order(flags.options(), json::object{{"op", "membership"}}, make_order, kCommandTimeout);
+  if (!reply) return reply.error();
+  if (machines->empty()) return flags.broker + " is in service, and no former machine of it was left to record.";
+  return fmt::format("Recorded as stopped: {}.", fmt::join(*machines, ", "));
+}
+
 Result<std::string> drain(const DrainFlags& flags) {
-  if (flags.undo && flags.retire) return Error{Code::invalid_request, "--undo and --retire exclude each other"};
+  if (flags.undo + flags.retire + flags.stopped > 1)
+    return Error{Code::invalid_request, "--stopped, --undo and --retire exclude each other"};
+  if (flags.stopped) return record_as_stopped(flags);
   const Result<bool> was_retired = set_state(flags, flags.undo ? "active" : "draining");
   if (!was_retired) return was_retired.error();
   if (flags.undo) return flags.broker + " will get its share of the logs again.";
@@ -104,8 +130,11 @@ const Registration drain_command("drain", "Move a broker's logs to others, and w
   command.option("BROKER", flags.broker, "The broker's name, as weir status shows it").required();
   command.flag("--undo", flags.undo, "Let the broker hold logs again");
   command.flag("--retire", flags.retire, "Once it is drained, or if it is dead, take it out of the cluster for good");
+  command.flag("--stopped", flags.stopped,
+               "Record that its replaced machines, and itself if it is retired, are stopped. They then need not "
+               "confirm changes to tenants");
   command.option("--timeout", flags.timeout_s, "Seconds to wait").range(0, 1e6);
-  command.examples("weir drain a2\nweir drain a2 --undo\nweir drain a2 --retire");
+  command.examples("weir drain a2\nweir drain a2 --undo\nweir drain a2 --retire\nweir drain a2 --stopped");
   command.run([&] { return print_outcome(flags, drain(flags)); });
 });
 

@@ -41,8 +41,10 @@ int run(const Arguments& arguments) {
   }
   for (const std::string& warning : deploy::warnings_about(*inventory)) fmt::print(stderr, "warning: {}\n", warning);
   fmt::print(
-      "\nCopy {}/hosts/HOST to /etc/weir on each host, and there run, in any order:\n"
-      "  weir node --plan /etc/weir --host HOST\n",
+      "\nCopy {0}/hosts/HOST to /etc/weir on each host, and there run, in any order:\n"
+      "  weir node --plan /etc/weir --host HOST\n"
+      "If the cluster is new, then found it, once. Until then its brokers wait:\n"
+      "  weir init --plan {0}\n",
       arguments.folder);
   if (!plan.is_secure()) return 0;
   fmt::print(

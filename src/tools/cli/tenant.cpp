@@ -20,9 +20,6 @@ namespace {
 namespace json = boost::json;
 
 constexpr Duration kTimeout = 20s, kRefreshTimeout = 5s;
-/// A retired or replaced broker goes on admitting clients for as long as it runs. Most have been stopped, so the wait
-/// to find that out is short.
-constexpr std::chrono::seconds kListenTimeout{3};
 constexpr std::size_t kIdLetters = 8;
 /// The tenant of the credentials that this command makes for its own use. It is not the operator, because a credential
 /// that nobody has must not count as the one that the operator must keep.
@@ -174,10 +171,16 @@ int change_and_confirm(const TenantFlags& flags, const ClientOptions& confirmer,
   admin::Observer cluster(confirmer, kRefreshTimeout);
   if (const Error error = cluster.read_membership_from_etcd(kTimeout); error.code != Code::ok)
     return fail({error.code, "the change is saved, but no broker has confirmed it: " + error.message});
-  cluster.include_running_retired(kListenTimeout);
+  // A retired or replaced broker goes on admitting clients for as long as it runs, and its silence may be a firewall's.
+  cluster.include_retired();
   std::vector<std::string> unconfirmed = refresh_at_every_broker(flags.name, cluster);
-  for (std::string& machine : cluster.running_former_machines(kListenTimeout))
-    unconfirmed.push_back(std::move(machine));
+  std::set<std::string> out_of_service;
+  for (const std::string& name : unconfirmed)
+    if (cluster.membership().find(name)->retired) out_of_service.insert(name);
+  for (const admin::FormerMachine& machine : cluster.membership().former_machines) {
+    unconfirmed.push_back(machine.text());
+    out_of_service.insert(machine.name);
+  }
   if (flags.json) {
     const json::object line{{"tenant", flags.name},
                             {"unconfirmed", json::array(unconfirmed.begin(), unconfirmed.end())}};
@@ -188,6 +191,9 @@ int change_and_confirm(const TenantFlags& flags, const ClientOptions& confirmer,
     fmt::print("The change to {} is saved, but these brokers have not confirmed it: {}\n", flags.name,
                fmt::join(unconfirmed, ", "));
   }
+  for (const std::string& name : out_of_service)
+    fmt::print(stderr, "Note: once the retired or former {0} is stopped, record that with: weir drain {0} --stopped\n",
+               name);
   return unconfirmed.empty() ? 0 : 1;
 }
 

@@ -7,6 +7,8 @@
 #include "runtime/os/files.h"
 #include "runtime/os/process.h"
 #include "tools/deploy/children.h"
+#include "tools/deploy/etcd_connection.h"
+#include "tools/deploy/founder.h"
 #include "tools/deploy/plan.h"
 #include "tools/deploy/readiness.h"
 
@@ -14,6 +16,10 @@ namespace weir::deploy {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// This file is in a folder from before its first plan until its cluster has been founded. So a first run that is
+/// interrupted can be resumed, while a folder that has lost all its data is never taken for a new one.
+constexpr const char* kUnfoundedFile = "unfounded";
 
 /// The ports are checked first, or another cluster that has them would answer in place of this one.
 std::optional<Error> check_ports(const std::vector<Job>& jobs) {
@@ -47,6 +53,38 @@ Error died_early(const Children::Exit& exit, const fs::path& folder) {
                                          log_of(folder, exit.name).string(), last)};
 }
 
+/// Waits until `awaited` returns nothing, or a signal comes. What it returns is logged now and then.
+std::optional<Error> await(Children& children, const fs::path& folder,
+                           const std::function<std::optional<std::string>()>& awaited) {
+  Instant next_report = Instant::clock::now() + 10s;
+  while (const auto what = awaited()) {
+    const auto exits = children.wait(20ms);
+    if (children.told_to_stop()) break;
+    if (!exits.empty()) return died_early(exits.front(), folder);
+    if (Instant::clock::now() < next_report) continue;
+    os::log("waiting", *what);
+    next_report += 10s;
+  }
+  return std::nullopt;
+}
+
+std::optional<Error> found_if_new(Children& children, const fs::path& folder) {
+  std::error_code failure;
+  if (!fs::exists(folder / kUnfoundedFile, failure)) return std::nullopt;
+  auto store = connect_to_etcd(folder);
+  if (!store) return store.error();
+  Founder founder(std::move(*store));
+  auto error = await(children, folder, [&]() -> std::optional<std::string> {
+    if (founder.poll() != Founder::State::waiting) return std::nullopt;
+    return fmt::format("to found the cluster: {}; see {}", founder.reason(), (folder / "logs").string());
+  });
+  if (error || children.told_to_stop()) return error;
+  if (founder.finish() == Founder::State::refused) return Error{Code::invalid_config, founder.reason()};
+  if (unlink((folder / kUnfoundedFile).c_str()) != 0)
+    return os::last_error("cannot remove " + (folder / kUnfoundedFile).string());
+  return std::nullopt;
+}
+
 std::optional<Error> await_readiness(Children& children, const Inventory& inventory, const fs::path& folder) {
   const tls::Files files = HostFolder(folder).tls_files(inventory.name_of_etcd(0));  // etcd asks for a certificate.
   const Result<tls::Context> tls = inventory.security == Inventory::Security::tls
@@ -54,17 +92,12 @@ std::optional<Error> await_readiness(Children& children, const Inventory& invent
                                        : tls::Context();
   if (!tls) return tls.error();
   const Readiness readiness(inventory, *tls);
-  Instant next_report = Instant::clock::now() + 10s;
-  for (auto awaited = readiness.awaited(); !awaited.empty(); awaited = readiness.awaited()) {
-    const auto exits = children.wait(20ms);
-    if (children.told_to_stop()) break;
-    if (!exits.empty()) return died_early(exits.front(), folder);
-    if (Instant::clock::now() < next_report) continue;
-    os::log("waiting",
-            fmt::format("for {} processes; see {}", awaited.size(), log_of(folder, *awaited.begin()).string()));
-    next_report += 10s;
-  }
-  return std::nullopt;
+  return await(children, folder, [&]() -> std::optional<std::string> {
+    const std::set<std::string> awaited = readiness.awaited();
+    if (awaited.empty()) return std::nullopt;
+    return fmt::format("for {} processes; see {}. If all the data is gone, weir init --plan {} founds the cluster anew",
+                       awaited.size(), log_of(folder, *awaited.begin()).string(), folder.string());
+  });
 }
 
 /// Logs the children that have ended, unless we are stopping: Ctrl-C reaches the children too.
@@ -80,6 +113,7 @@ std::optional<Error> supervise_cluster(const Plan& plan, const Inventory& invent
   for (const Job& job : plan.jobs()) {
     if (auto error = children.start(job.name, job.command, log_of(folder, job.name))) return error;
   }
+  if (auto error = found_if_new(children, folder)) return error;
   if (auto error = await_readiness(children, inventory, folder)) return error;
   if (children.told_to_stop()) return std::nullopt;
   if (auto error = plan.write_cluster_json(children.pids())) return error;
@@ -104,6 +138,8 @@ std::optional<Error> run_cluster(const Inventory& inventory, const fs::path& fol
   unlink((folder / "cluster.json").c_str());
   const Plan plan(inventory, folder, Plan::Folders::shared);
   if (auto error = check_ports(plan.jobs())) return error;
+  if (!Plan::exists(folder))
+    if (auto error = os::replace_file(folder / kUnfoundedFile, "")) return error;
   if (auto error = plan.write()) return error;
   if (auto error = os::make_folder(folder / "logs")) return error;
   return supervise_cluster(plan, inventory, folder);

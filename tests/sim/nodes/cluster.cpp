@@ -38,6 +38,7 @@ Cluster::Cluster(World& world, ClusterPlan plan)
   history_.flushes_before_delivery = plan_.settings.flushes_before_delivery;
   for (const Member& member : founders_.members) add_machine(member);
   for (Machine& machine : machines_) machine.start();
+  init();
 }
 
 Member Cluster::next_member(std::uint32_t site) {

@@ -2,6 +2,7 @@
 
 #include "tests/sim/nodes/app.h"
 #include "tests/sim/nodes/cluster_report.h"
+#include "tests/sim/nodes/init_command.h"
 #include "tests/sim/nodes/machine.h"
 
 namespace weir::sim {
@@ -20,7 +21,7 @@ struct ClusterPlan {
 };
 
 /// A simulated cluster. It owns the network, etcd, the brokers' machines, the applications and their history. Brokers
-/// are named by site (a1, a2, b1 and so on), and the constructor starts them all.
+/// are named by site (a1, a2, b1 and so on), and the constructor starts them all, and `weir init`.
 class Cluster {
  public:
   Cluster(World& world, ClusterPlan plan);
@@ -44,6 +45,10 @@ class Cluster {
   /// Starts a machine with that one's name, an empty disk and, as a rule, a new address. The old one is left as it is.
   Machine& replace(Machine& old, bool keeps_address = false);
 
+  /// Starts `weir init`.
+  InitCommand& init(std::set<std::string> without = {}) {
+    return inits_.emplace_back(network_, etcd_, std::move(without));
+  }
   /// Starts an application that knows every founder's address, and tries `first` first.
   App& start_app(Host& host, Machine& first);
   SessionLife& new_session(std::string name) { return history_.sessions.emplace_back(SessionLife{std::move(name)}); }
@@ -81,6 +86,7 @@ class Cluster {
   std::map<std::uint32_t, int> named_in_site_;
   std::deque<Machine> machines_;
   std::deque<App> apps_;
+  std::deque<InitCommand> inits_;
 };
 
 }  // namespace weir::sim

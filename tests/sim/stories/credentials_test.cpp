@@ -1,10 +1,13 @@
-// A broker that has started, but cannot use etcd, must let an operator in to mend that, and no revoked credential.
+// A broker that has started, but cannot use etcd, admits nobody. The operator mends that with orders in etcd.
 
 #include <gmock/gmock.h>
 
+#include <ranges>
+
+#include "core/directory/keys.h"
 #include "core/tenant/credential.h"
+#include "protocol/directory_value.h"
 #include "tests/sim/stories/secure_cluster.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -62,9 +65,29 @@ class StartedWithoutEtcd : public testing::Test {
     broker("a1").drive().damage(Damage::rolled_back);
   }
 
-  void rebuild_without(RawConnection& connection, std::string_view names) {
-    const std::string order = fmt::format(R"({{"op":"rebuild","replace":0,"without":[{}]}})", names);
-    connection.send(wire::AdminRequest{1, order});
+  /// What a1 told the last client that it turned away.
+  std::string refusal() {
+    for (const RawConnection& connection : connections | std::views::reverse)
+      if (is_closed(connection)) return std::string(connection.received<wire::Ended>().front().message);
+    return {};
+  }
+
+  /// Does as `weir rebuild-etcd --plan`.
+  void rebuild_without(std::vector<std::string> names) {
+    const auto root = decode_directory_value<directory::Root>(cluster().etcd().keys().at(directory::Root::kKey).bytes);
+    leave_order({root.value().cluster, 0, std::move(names)});
+    until_etcd_is_in_use();
+  }
+  void leave_order(const directory::RebuildOrder& order) {
+    cluster().etcd().plant(directory::RebuildOrder::kKey, encode_directory_value(order));
+  }
+  /// Nobody is admitted until etcd has been rebuilt without those brokers, and then only the second credential is.
+  void expect_the_revocation_to_hold_without(std::vector<std::string> names) {
+    EXPECT_FALSE(get_in(kFirst));
+    EXPECT_FALSE(get_in(kSecond));
+    rebuild_without(std::move(names));
+    EXPECT_FALSE(get_in(kFirst));
+    EXPECT_TRUE(get_in(kSecond));
   }
   void until_etcd_is_in_use() {
     secure.until([&] { return cluster().ask(broker("a1"), R"({"op":"membership"})").starts_with(R"({"revision")"); },
@@ -79,14 +102,30 @@ TEST_F(StartedWithoutEtcd, TheOperatorCanLeaveOutTheWitnessesThatAreGone) {
   add_staff();
   for (Machine* machine : cluster().machines()) machine->crash(Crash::power_cut);
   broker("a1").start();
-  RawConnection* const connection = get_in(kFirst);
-  ASSERT_TRUE(connection);
-  EXPECT_FALSE(get_in(kStaff)) << "only the operator is admitted on a record that is not confirmed";
+  EXPECT_FALSE(get_in(kFirst));
+  EXPECT_THAT(refusal(), HasSubstr("weir rebuild-etcd --plan DIR --without a2 --without a3"));
+  EXPECT_FALSE(get_in(kStaff));
 
-  rebuild_without(*connection, R"("a2","a3")");
-  until_etcd_is_in_use();
+  rebuild_without({"a2", "a3"});
   EXPECT_TRUE(get_in(kStaff));
-  EXPECT_FALSE(is_closed(*connection));
+  EXPECT_TRUE(get_in(kFirst));
+}
+
+TEST_F(StartedWithoutEtcd, AnOrderInEtcdHoldsForOneGenerationOfOneCluster) {
+  const auto root = [&] {
+    return decode_directory_value<directory::Root>(cluster().etcd().keys().at(directory::Root::kKey).bytes).value();
+  };
+  leave_order({root().cluster + 1, 0});
+  pass(5s);
+  EXPECT_EQ(root().generation, 0);
+
+  leave_order({root().cluster, 0});
+  pass(5s);
+  for (Machine* machine : cluster().machines()) machine->crash();
+  for (Machine* machine : cluster().machines()) machine->start();
+  pass(10s);
+  EXPECT_EQ(root().generation, 1);
+  EXPECT_TRUE(root().is_complete);
 }
 
 TEST_F(StartedWithoutEtcd, TheOperatorCanLeaveOutAFounderThatWillNotStart) {
@@ -96,10 +135,11 @@ TEST_F(StartedWithoutEtcd, TheOperatorCanLeaveOutAFounderThatWillNotStart) {
   }
   cluster().etcd().lose_data();
   for (const char* name : {"a1", "a2"}) broker(name).start();
-  RawConnection* const connection = get_in(kFirst);
-  ASSERT_TRUE(connection);
-  rebuild_without(*connection, R"("a3")");
+  EXPECT_FALSE(get_in(kFirst));
+  EXPECT_THAT(refusal(), HasSubstr("weir init"));
+  cluster().init({"a3"});
   until_etcd_is_in_use();
+  EXPECT_TRUE(get_in(kFirst));
 }
 
 TEST_F(StartedWithoutEtcd, AnOldDiskDoesNotOverruleWhatEtcdHas) {
@@ -107,10 +147,9 @@ TEST_F(StartedWithoutEtcd, AnOldDiskDoesNotOverruleWhatEtcdHas) {
   for (const char* name : {"a2", "a3"}) broker(name).crash();
   broker("a1").start();
   EXPECT_FALSE(get_in(kFirst));
-  EXPECT_TRUE(get_in(kSecond));
 
   cluster().ask(broker("a1"), R"({"op":"rebuild","replace":0})");
-  EXPECT_FALSE(get_in(kFirst));
+  expect_the_revocation_to_hold_without({"a2", "a3"});
 }
 
 TEST_F(StartedWithoutEtcd, ARebuildFromAnOldDiskKeepsTheRevocationsThatEtcdHas) {
@@ -143,8 +182,7 @@ TEST_F(StartedWithoutEtcd, AnOldEtcdDoesNotOverruleWhatTheDiskHas) {
   for (Machine* machine : cluster().machines()) machine->crash();
   cluster().etcd().restore();
   broker("a1").start();
-  EXPECT_FALSE(get_in(kFirst));
-  EXPECT_TRUE(get_in(kSecond));
+  expect_the_revocation_to_hold_without({"a2", "a3"});
 }
 
 TEST_F(StartedWithoutEtcd, AnOldDiskDoesNotOverruleWhatOthersHavePutBack) {
@@ -154,25 +192,20 @@ TEST_F(StartedWithoutEtcd, AnOldDiskDoesNotOverruleWhatOthersHavePutBack) {
   pass(5s);
   broker("a1").start();
   EXPECT_FALSE(get_in(kStaff));
-  EXPECT_FALSE(get_in(kFirst));
-  EXPECT_TRUE(get_in(kSecond));
+  expect_the_revocation_to_hold_without({"a3"});
 }
 
 TEST_F(StartedWithoutEtcd, ABrokerWaitsForOneInReachThatHasYetToPutBackWhatItKnows) {
   restore_a1_from_before_the_revocations();
-  std::string waits;
-  cluster().on_notice = [&](Machine&, std::string_view what) { waits += what; };
   broker("a3").crash();
   cluster().cut({&broker("a2").host()}, {&cluster().etcd().host()});
   cluster().etcd().restore();
   broker("a1").start();
   EXPECT_FALSE(get_in(kFirst));
-  EXPECT_THAT(waits, HasSubstr("credentials_unchecked"));
-  cluster().on_notice = nullptr;
+  EXPECT_THAT(refusal(), HasSubstr("a2"));
 
   cluster().network().heal_all();
-  EXPECT_FALSE(get_in(kFirst));
-  EXPECT_TRUE(get_in(kSecond));
+  expect_the_revocation_to_hold_without({"a3"});
 }
 
 TEST_F(StartedWithoutEtcd, AnEmptyDiskDoesNotBringBackTheFirstCredentialWhileBrokersWithDataAnswer) {
@@ -190,12 +223,12 @@ TEST_F(StartedWithoutEtcd, AnEmptyDiskDoesNotBringBackTheFirstCredentialWhileBro
   EXPECT_TRUE(get_in(kSecond));
 }
 
-TEST_F(StartedWithoutEtcd, TenantsAreNotListedWhileOnlyTheOperatorIsKnown) {
+TEST_F(StartedWithoutEtcd, TenantsAreNotListedUntilEtcdCanBeUsed) {
   const auto list = [&] { return cluster().ask(broker("a1"), R"({"op":"tenant","action":"list"})"); };
   add_staff();
   for (Machine* machine : cluster().machines()) machine->crash();
   broker("a1").start();
-  ASSERT_TRUE(get_in(kFirst));
+  ASSERT_FALSE(get_in(kFirst));
   EXPECT_THAT(list(), HasSubstr("etcd did not answer"));
 
   broker("a2").start();
@@ -233,14 +266,13 @@ TEST_F(StartedWithoutEtcd, TheFirstListOfTenantsAfterAStartIsComplete) {
   }
 }
 
-TEST_F(StartedWithoutEtcd, ARevokedCredentialIsPutOutOnceABrokerThatKnowsBetterReturns) {
+TEST_F(StartedWithoutEtcd, ARevokedCredentialStaysOutWhenABrokerThatKnowsBetterReturns) {
   restore_a1_from_before_the_revocations();
   for (const char* name : {"a2", "a3"}) broker(name).crash();
   cluster().etcd().restore();
   broker("a1").start();
-  const RawConnection* const connection = get_in(kFirst);
+  EXPECT_FALSE(get_in(kFirst));
   broker("a2").start();
-  secure.until([&] { return !connection || is_closed(*connection); }, "the connection to be closed");
   EXPECT_FALSE(get_in(kFirst));
 }
 
@@ -255,14 +287,14 @@ TEST_F(StartedWithoutEtcd, TheOperatorIsKnownAfterTheRebuildThoughEtcdThenFails)
   EXPECT_TRUE(get_in(kFirst));
 }
 
-/// A known issue. Nothing that a1 can reach has heard of the revocation.
-TEST_F(StartedWithoutEtcd, ExpectedToFailTheOperatorsRevocationHoldsThoughOnlyStoppedBrokersKnowOfIt) {
+/// Nothing that a1 can reach has heard of the revocation.
+TEST_F(StartedWithoutEtcd, TheOperatorsRevocationHoldsThoughOnlyStoppedBrokersKnowOfIt) {
   restore_a1_from_before_the_revocations();
   for (const char* name : {"a2", "a3"}) broker(name).crash();
   cluster().etcd().restore();
   broker("a1").start();
   EXPECT_FALSE(get_in(kStaff));
-  EXPECTED_TO_FAIL(EXPECT_FALSE(get_in(kFirst)));
+  EXPECT_FALSE(get_in(kFirst));
 }
 
 }  // namespace

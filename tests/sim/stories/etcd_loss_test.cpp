@@ -308,7 +308,9 @@ TEST_F(EtcdLoss, ARebuildKeepsTheNamesAndPlacementsOfLogsWhoseHoldersAreAllGone)
 
   ASSERT_TRUE(before.contains("sessions/desk"));
   for (const auto& [key, value] : before)
-    EXPECT_TRUE(key == directory::Root::kKey || etcd().keys().contains("generation-1/" + key)) << key;
+    EXPECT_TRUE(key == directory::Root::kKey || key.starts_with(directory::empty_disk_key("")) ||
+                etcd().keys().contains("generation-1/" + key))
+        << key;
   pass(2s);  // Until the other brokers have heard too.
   recover_stuck_logs(/*empty=*/true);
 }

@@ -21,9 +21,9 @@ class Identity : public Story {
   }
 
   /// Does as an operator who is sure that those brokers have no data.
-  void found_without(Machine& asked, const std::string& names) {
+  void found_without(const std::set<std::string>& names) {
     pass(1s);
-    cluster->ask(asked, R"({"op":"rebuild","replace":0,"without":[)" + names + "]}");
+    cluster->init(names);
     until([&] { return cluster->etcd().keys().contains("root"); }, "a new cluster");
   }
 
@@ -72,7 +72,7 @@ TEST_F(Identity, ANewClusterTakesNothingFromAnOldOneThatIsSlowToStop) {
   cluster->etcd().lose_data();
   count_notices();
   start_empty(others);
-  found_without(primary(), '"' + straggler.name() + '"');
+  found_without({straggler.name()});
   pass(10s);
   EXPECT_EQ(said[straggler.name()]["peer_up"], 0);
   EXPECT_EQ(said[straggler.name()]["foreign_peer"], 1);
@@ -103,7 +103,7 @@ TEST_F(Identity, RunningBrokersDoNotFollowEtcdIntoAnotherCluster) {
   pass(100ms);
   cluster->etcd().lose_data();
   start_empty(founders);
-  found_without(replacement(), R"("a1","a2","a4")");
+  found_without({"a1", "a2", "a4"});
   pass(2s);
   release_all();
   pass(8s);
@@ -129,9 +129,10 @@ TEST_F(Identity, EmptyBrokersFoundNoClusterWhileAFounderThatMayHaveDataIsSilent)
   broker("a3").process().pause();
   cluster->etcd().lose_data();
   start_empty({&broker("a1"), &broker("a2")});
+  const InitCommand& init = cluster->init();
   pass(60s);
   ASSERT_FALSE(cluster->etcd().keys().contains("root"));
-  EXPECT_THAT(cluster->ask(broker("a1"), R"({"op":"membership"})"), testing::HasSubstr("no reply from a3"));
+  EXPECT_THAT(init.outcome().reason, testing::HasSubstr("no reply from a3"));
   broker("a3").process().resume();
   until_received(app_near("a1").subscriber(sub.life()), owed);
 }
@@ -149,7 +150,47 @@ TEST_F(Identity, AClusterFormsAfterAPowerCutAndALossOfEtcdWhileItIsFounded) {
   cluster->etcd().lose_data();
   pass(1s);
   for (Machine* machine : cluster->machines()) machine->start();
+  cluster->init();  // Nothing may be left of the first founding.
   until_replicated();
+}
+
+TEST_F(Identity, AClusterThatIsWhollyWipedWaitsForTheOperator) {
+  plan.brokers_in_site = {3};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_replicated();
+  for (Machine* machine : cluster->machines()) machine->crash();
+  pass(100ms);
+  cluster->etcd().lose_data();
+  count_notices();
+  start_empty(cluster->machines());
+  Publisher& pub = app_near("a1").publisher("feed");
+  pass(120s);
+  EXPECT_FALSE(cluster->etcd().keys().contains("root"));
+  EXPECT_FALSE(pub.opened());
+  for (Machine* machine : cluster->machines()) {
+    EXPECT_EQ(said[machine->name()]["awaiting_init"], 1);
+    EXPECT_THAT(cluster->ask(*machine, R"({"op":"report"})"), testing::HasSubstr("weir init"));
+    EXPECT_THAT(cluster->ask(*machine, R"({"op":"rebuild","replace":0})"), testing::HasSubstr("invalid_request"));
+  }
+
+  // The brokers have written a membership by now, which etcd loses too.
+  cluster->etcd().lose_data();
+  const InitCommand& init = cluster->init();
+  acknowledged(pub.publish({"red"}));
+  EXPECT_EQ(init.outcome().state, directory::FoundingOutcome::State::founded);
+}
+
+TEST_F(Identity, InitFoundsNoClusterOverBrokersThatHaveData) {
+  begin();
+  keep_busy(publisher(), subscriber());
+  for (const bool loses_etcd : {false, true}) {
+    if (loses_etcd) cluster->etcd().lose_data();
+    const InitCommand& init = cluster->init();
+    pass(5s);
+    EXPECT_EQ(init.outcome().state, directory::FoundingOutcome::State::exists);
+    EXPECT_FALSE(init.outcome().has_sent_root);
+  }
 }
 
 TEST_F(Identity, AReplacedBrokerThatBootsExits) {
@@ -441,8 +482,7 @@ TEST_F(Identity, ADisplacedMachineGetsTheNameBackOnceItsRivalIsGone) {
   EXPECT_GT(cluster->report().roles_of("a1"), 0);
 }
 
-// A known issue: such brokers do not know of the others, which have the data.
-TEST_F(Identity, ExpectedToFailFoundersThatAreAllWipedWaitForBrokersThatJoinedLater) {
+TEST_F(Identity, FoundersThatAreAllWipedWaitForBrokersThatJoinedLater) {
   plan.brokers_in_site = {2};
   plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
   cluster.emplace(world, plan);
@@ -454,8 +494,9 @@ TEST_F(Identity, ExpectedToFailFoundersThatAreAllWipedWaitForBrokersThatJoinedLa
   cluster->etcd().lose_data();
   start_empty({&broker("a1"), &broker("a2")});
   pass(10s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(cluster->etcd().keys().contains("root")));
+  EXPECT_FALSE(cluster->etcd().keys().contains("root"));
   start_empty({&joiner});
+  cluster->init();
 }
 
 TEST_F(Identity, BrokersThatJoinedLaterKeepTheirDataFromAClusterFoundedByMistakeAndCanRestoreTheirOwn) {
@@ -481,6 +522,7 @@ TEST_F(Identity, BrokersThatJoinedLaterKeepTheirDataFromAClusterFoundedByMistake
   for (Machine* machine : cluster->machines()) machine->crash();
   cluster->etcd().lose_data();
   start_empty(founders);
+  cluster->init();
   until([&] { return cluster->etcd().keys().contains("root"); }, "a new cluster");
   pass(2s);
   for (Machine* joiner : joiners) {
