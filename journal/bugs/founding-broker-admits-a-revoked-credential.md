@@ -14,4 +14,6 @@ Those that knew of the revocation did answer, but as brokers of another cluster.
 
 **What failed.** Nothing was undone.
 
+**Since closed by a rule.** The provisional record is gone. `weir init` and `weir rebuild-etcd --plan` need no credential. See [founding.md](../founding.md).
+
 **Found by** a reviewer of the fix for the operator's lock-out.

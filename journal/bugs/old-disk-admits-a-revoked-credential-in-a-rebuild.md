@@ -18,10 +18,13 @@ Tenants are now carried over by the same rule as names.
 **Cost.** A broker that starts during a rebuild refuses all other tenants, administrators included, until the rebuild ends, and the operator for at least `failback_delay`. They are told to try again. While it is
 linked to a broker that cannot do its part, it refuses the operator too, and logs `credentials_unchecked` with that broker's name. Brokers that have not restarted admit whom they did before.
 
-**What is still open.** If the broker's disk and etcd are both from before the revocation of one of the operator's own credentials, and every broker that knows of it is down or cut off from both, that credential is accepted
+**What stayed open.** If the broker's disk and etcd are both from before the revocation of one of the operator's own credentials, and every broker that knows of it is down or cut off from both, that credential is accepted
 until one of them reaches etcd (`StartedWithoutEtcd.ExpectedToFailTheOperatorsRevocationHolds...`). Everything that the broker can see is then just as if there had been no revocation and those brokers were lost for good, in
 which case it must obey the credential. So no rule at the broker can tell the two apart.
 
 **What failed.** Nothing was undone. Reading only the new generation would have left a gap: a running broker that is slow to do its part, or cannot reach etcd, has not written the revocation there yet.
+
+**Since closed by a rule.** The provisional record is gone, and a broker that has never used etcd admits nobody. The operator's order goes
+through etcd, with a broker's key. The test is now `StartedWithoutEtcd.TheOperatorsRevocationHoldsThoughOnlyStoppedBrokersKnowOfIt`. See [founding.md](../founding.md).
 
 **Found by** an independent tester of the operator's tools.

@@ -16,4 +16,7 @@ The reply has a new field, `former_machines`.
 **What is left.** A machine that the command cannot connect to is taken for stopped, [as a retired broker
 is](retired-broker-accepts-a-revoked-credential.md).
 
+**Since closed by a rule.** No address is probed or matched any more. A retired or replaced machine is unconfirmed until it confirms, or until
+`weir drain BROKER --stopped` has recorded that it is off. See [founding.md](../founding.md).
+
 **Found by** an independent tester of the operator's tools.

@@ -17,4 +17,7 @@ they save the change but exit 1.
 **What failed.** The first fix asked each retired broker a question, after the change. It took a broker for stopped if that was paused, or
 could not check the caller's new credential during a rotation. And a caller who revoked its own credential could be told of a failure.
 
+**Since closed by a rule.** No address is probed or matched any more. A retired or replaced machine is unconfirmed until it confirms, or until
+`weir drain BROKER --stopped` has recorded that it is off. See [founding.md](../founding.md).
+
 **Found by** an independent tester of the operator's tools. A reviewer of the fix found what the first fix missed.

@@ -22,4 +22,7 @@ in the new field `peer_addresses`. The command trusts that two machines do not h
 
 **What was rejected.** Asking the listener at the former address who it is cannot work, because a broker's certificate names only its present host.
 
+**Since closed by a rule.** No address is probed or matched any more. A retired or replaced machine is unconfirmed until it confirms, or until
+`weir drain BROKER --stopped` has recorded that it is off. See [founding.md](../founding.md).
+
 **Found by** an independent tester of the fix for replaced machines.

@@ -21,4 +21,6 @@ revocation of the operator's credential, and all brokers that know better are do
 **What failed.** Nothing was undone. Admitting every tenant that may administer was considered and dropped: one tenant is enough to give the order, and a member of staff who has left
 is the likeliest holder of a revoked credential.
 
+**Since closed by a rule.** The provisional record is gone. `weir init` and `weir rebuild-etcd --plan` need no credential. See [founding.md](../founding.md).
+
 **Found by** an independent tester of the operator's tools.

@@ -13,4 +13,6 @@ A script that checks whether a credential is gone would have concluded that it w
 
 **What failed.** The first fix waited only for the operator's record. The others arrive one by one, so just after an ordinary restart the list could still be partial: it had 35 to 51 of 101 tenants after four of nine restarts.
 
+**Since closed by a rule.** The provisional record is gone. `weir init` and `weir rebuild-etcd --plan` need no credential. See [founding.md](../founding.md).
+
 **Found by** a reviewer of the fix for the operator's lock-out. A reviewer of the first fix found the rest.

@@ -7,7 +7,7 @@ without security.
 or Host of a request.
 
 **Fix.** A `WebPolicy` judges both fields on the HTTP and WebSocket ports. etcd is started so that it shows its HTTP answers to no
-page, and answers only under its own names. **One part is still open:** etcd carries out a simple POST from any page, and only
+page, and answers only under its own names. **One part stayed open:** etcd carries out a simple POST from any page, and only
 hides the answer. Its gateway also accepts a WebSocket from any page, whatever `--cors` says, and hides nothing there. So a page can still read and write it.
 
 **Test.** `WebPolicy.*` and `tests/end_to_end/web_pages_test.py`.
@@ -27,5 +27,7 @@ Only a proxy in front of etcd could tell the two apart, and etcd must then liste
 chooses, its gateway dials port 0 and answers nothing. On a Unix socket it works, but etcd takes only a name in its working folder. In the data
 folder, that socket makes a plain copy of the folder fail, such as the attack `etcd-goes-back` makes. Elsewhere it needs a folder that nothing
 cleans. So a fix is possible, but it has not been built: it would put one more process in the way of every failover.
+
+**Since closed by a rule.** etcd demands a client certificate in every newly planned cluster, and the tools present one. See [founding.md](../founding.md).
 
 **Found by** the independent review of `6f17164`.

@@ -7,8 +7,8 @@ message that suggested emptying their folders, which held the last copies.
 **Cause.** Nothing that the founders can read mentions the later brokers.
 
 **Fix.** A broker whose etcd holds another cluster now calls its former peers before it exits, and status warns of that for an hour.
-Its message says to keep the folder, and the operations guide has the steps that restore the old cluster from it. **The founding itself
-is still open.**
+Its message says to keep the folder, and the operations guide has the steps that restore the old cluster from it. The founding itself
+stayed open at first.
 
 **Test.** `Identity.BrokersThatJoinedLaterKeepTheirData...` checks that their disks keep every byte, that status warns, and that the
 steps bring an acknowledged event back. `Identity.ExpectedToFailFoundersThatAreAllWiped...` shows what is open.
@@ -21,5 +21,8 @@ them wait now would have kept the cluster from ever forming. A permit that is us
 old plan has it unused. Asking an operator to confirm every founding would tell the two apart, but a plan's commands must form a cluster
 unaided. A permit that expires leaves the fault open until then, and strands a plan that is first used later. A note of the later brokers
 beside the plan is lost with the machine, like the data folder. Nor can the two clusters be merged afterwards: each has given out the same offsets and IDs.
+
+**Since closed by a rule.** A plan's commands no longer form a cluster unaided: only `weir init` founds one. The test is now
+`Identity.FoundersThatAreAllWipedWaitForBrokersThatJoinedLater`. See [founding.md](../founding.md).
 
 **Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

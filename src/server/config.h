@@ -69,6 +69,7 @@ struct Config {
   Membership founders;            ///< Empty if the broker may only join a cluster that exists.
   Tuning tuning;
   std::optional<Security> security;
+  std::optional<tls::Files> etcd_tls;  ///< What it shows to etcd. Without them it speaks plain HTTP.
   /// It may listen beyond loopback even without security. That spares certificates and the cost of TLS: at full load on
   /// 9 brokers, p99 was about 19 ms without security and 70 ms with it (journal/bugs/README.md). It is off because
   /// whoever can reach the broker can then do anything. Turn it on only where everybody on the network is trusted

@@ -16,9 +16,7 @@ Result<net::TlsContexts> load(const tls::Files& files) {
   return tls;
 }
 
-}  // namespace
-
-Result<net::TlsContexts> prepare_security(const Config& config) {
+Result<net::TlsContexts> tls_for_network(const Config& config) {
   if (config.security) return load(config.security->files);
   if (config.insecure) return net::TlsContexts{};
   const auto endpoint = os::Endpoint::resolve({config.listen_host, config.broker.address.port});
@@ -30,8 +28,18 @@ Result<net::TlsContexts> prepare_security(const Config& config) {
                    "(weir plan makes one), or give --insecure"};
 }
 
+}  // namespace
+
+Result<Tls> prepare_security(const Config& config) {
+  const auto network = tls_for_network(config);
+  if (!network) return network.error();
+  const auto etcd = tls_for_etcd(config);
+  if (!etcd) return etcd.error();
+  return Tls{*network, *etcd};
+}
+
 Result<tls::Context> tls_for_etcd(const Config& config) {
-  return config.security ? tls::Context::load(tls::Context::Side::client, config.security->files) : tls::Context();
+  return config.etcd_tls ? tls::Context::load(tls::Context::Side::client, *config.etcd_tls) : tls::Context();
 }
 
 }  // namespace weir::server

@@ -5,8 +5,13 @@
 
 namespace weir::server {
 
+struct Tls {
+  net::TlsContexts network;
+  tls::Context etcd;
+};
+
 /// Loads the TLS contexts. Fails if a broker without security would listen beyond loopback, unless `insecure` is set.
-Result<net::TlsContexts> prepare_security(const Config& config);
+Result<Tls> prepare_security(const Config& config);
 
 /// What the broker, or a command that acts in its name, shows to etcd.
 Result<tls::Context> tls_for_etcd(const Config& config);

@@ -200,16 +200,16 @@ CrashReporter::Options reporter_options(const Config& config, const net::TcpNetw
 class BrokerProcess final : public loop::Protocol {
  public:
   BrokerProcess(const Config& config, Resources resources, const net::TcpNetwork::Options& network,
-                std::optional<std::uint64_t> cluster)
+                const tls::Context& etcd_tls, std::optional<std::uint64_t> cluster)
       : loop_(network, 1us * config.tuning.turn_pace_us, config.tuning.strain_percent / 100.0),
         disk_(std::move(resources.folder), {.event_fd = loop_.event_fd(),
                                             .segment_bytes = config.tuning.segment_bytes,
                                             .always_on_thread = config.tuning.flush_on_thread,
                                             .reserve_bytes = config.tuning.disk_reserve_bytes}),
         store_({config.etcd, config.etcd_prefix(), network.source, std::bind_front(&loop::EventLoop::post, &loop_),
-                os::log, network.tls.as_client, random_number()}),
+                os::log, etcd_tls, random_number()}),
         broker_(broker_options(config, loop_, acceptor_metrics_, stomp_metrics_, runtime_for_directory(config, cluster),
-                               store_, network.tls.as_client,
+                               store_, config.security ? network.tls.as_client : etcd_tls,
                                [this] { return memory_for_shedding(stomp_metrics_, acceptor_metrics_, http_); }),
                 loop_.network(), disk_, store_, Instant::clock::now()),
         crash_reporter_(reporter_options(config, network, broker_)),
@@ -333,15 +333,15 @@ void on_stop_signal(int) {
 
 enum class ExitReason { stopped, restart };
 
-Result<ExitReason> run_broker(const Config& config, const net::TlsContexts& tls) {
+Result<ExitReason> run_broker(const Config& config, const Tls& tls) {
   auto resources = acquire_resources_with_retries(config);
   if (!resources) return resources.error();
   const auto cluster = disk::check_label(config.data, config.broker.name);
   if (!cluster) return cluster.error();
-  const net::TcpNetwork::Options network = network_options(config.tuning, resources->peer, tls);
+  const net::TcpNetwork::Options network = network_options(config.tuning, resources->peer, tls.network);
   // It keeps the folder locked until any write in progress has ended.
   const os::ExitHelper exit_helper(*resources->folder);
-  BrokerProcess process(config, std::move(*resources), network, *cluster);
+  BrokerProcess process(config, std::move(*resources), network, tls.etcd, *cluster);
   os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.broker.name,
                                  config.broker.site, network.most_connections, config.broker.address.text()));
   if (const std::uint64_t limit = with_memory_limit(config.tuning).memory_limit; limit < config.tuning.memory_limit)
@@ -356,7 +356,7 @@ Result<ExitReason> run_broker(const Config& config, const net::TlsContexts& tls)
   return process.must_restart() && !was_signalled ? ExitReason::restart : ExitReason::stopped;
 }
 
-Result<ExitReason> run_broker_if_readable(const Config& config, const net::TlsContexts& tls) {
+Result<ExitReason> run_broker_if_readable(const Config& config, const Tls& tls) {
   try {
     return run_broker(config, tls);
   } catch (const UnreadableRecord& error) {
@@ -370,7 +370,7 @@ Result<ExitReason> run_broker_if_readable(const Config& config, const net::TlsCo
 }
 
 /// An I/O error may pass, and nothing has been changed because of it, so the broker starts afresh a few times.
-Result<ExitReason> run_broker_with_retries(const Config& config, const net::TlsContexts& tls) {
+Result<ExitReason> run_broker_with_retries(const Config& config, const Tls& tls) {
   constexpr int kAttempts = 10;
   for (int attempt = 1;; ++attempt) {
     Result<ExitReason> reason = run_broker_if_readable(config, tls);

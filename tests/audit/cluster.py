@@ -281,12 +281,10 @@ class Cluster:
 
     def etcd_contents(self, member):
         """A digest of the keys that this member would give a broker, asked of etcd itself."""
-        context = None
-        if self.secure:
-            context = ssl.create_default_context(cafile=self.ca)
-            key = next(self.plan_folder.glob(f"hosts/*/tls/{member}.key"))
-            context.load_cert_chain(key.with_suffix(".pem"), key)
-        address = f"{'https' if self.secure else 'http'}://{self.nodes[member]['client']}/v3/kv/range"
+        context = ssl.create_default_context(cafile=self.ca)
+        key = next(self.plan_folder.glob(f"hosts/*/tls/{member}.key"))
+        context.load_cert_chain(key.with_suffix(".pem"), key)
+        address = f"https://{self.nodes[member]['client']}/v3/kv/range"
         try:
             with urllib.request.urlopen(address, b'{"key": "AA==", "range_end": "AA=="}', 10, context=context) as reply:
                 answer = json.load(reply)

@@ -5,6 +5,7 @@ import http.client
 import http.server
 import signal
 import socket
+import ssl
 import threading
 import unittest
 from pathlib import Path
@@ -161,6 +162,9 @@ class WithPlayedMembers(EtcdTest):
                 self.do_GET()
 
         server = self.enterContext(http.server.ThreadingHTTPServer(self.peer(name), Handler))
+        files, tls = self.folder / "plan" / "hosts" / self.peer(name)[0] / "tls", ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        tls.load_cert_chain(files / f"{name}.pem", files / f"{name}.key")
+        server.socket = tls.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
         threading.Thread(target=server.serve_forever, daemon=True).start()
         self.addCleanup(server.shutdown)
 
@@ -177,10 +181,10 @@ class BesideAMemberThatWaits(WithPlayedMembers):
         self.play("etcd-3", [])
         self.start("etcd-1")
         wait_until(lambda: is_listening("%s:%d" % self.peer("etcd-1")), "its notice")
-        commit, fingerprint, _ = http_get("%s:%d" % self.peer("etcd-1"), "/members")[1].splitlines()[1].split(" ", 2)
+        commit, fingerprint, _ = http_get("%s:%d" % self.peer("etcd-1"), "/members", self.etcd_tls)[1].splitlines()[1].split(" ", 2)
         first, self.third = f"{commit} {fingerprint} etcd-1", f"{commit} {int(fingerprint) - 1} etcd-3"
         self.notices["etcd-3"] = f"waiting to compare logs\n{self.third}\nforked from {first}\n"
-        wait_until(lambda: self.third in http_get("%s:%d" % self.peer("etcd-1"), "/members")[1], "its verdict")
+        wait_until(lambda: self.third in http_get("%s:%d" % self.peer("etcd-1"), "/members", self.etcd_tls)[1], "its verdict")
         self.notices["etcd-3"] = "[]"  # Its etcd runs.
         self.notices["etcd-2"] += f"{commit} {fingerprint} etcd-2\nagrees with {first}\nforked from {self.third}\n"
 
@@ -216,7 +220,7 @@ class BesideATrialThatHasGoneOn(WithPlayedMembers):
 
     def lists_members(self, name):
         with contextlib.suppress(OSError, http.client.HTTPException):
-            return http_get("%s:%d" % self.peer(name), "/members")[0] == 200
+            return http_get("%s:%d" % self.peer(name), "/members", self.etcd_tls)[0] == 200
 
 
 class WithAnEtcdThatIsSlowToStart(EtcdTest):
@@ -244,7 +248,7 @@ class WhileItAsksTheOthers(EtcdTest):
             silent.settimeout(PATIENCE)
             self.start("etcd-1")
             with silent.accept()[0]:
-                self.assertIn("compare logs", http_get("%s:%d" % peer("etcd-1"), "/members")[1])
+                self.assertIn("compare logs", http_get("%s:%d" % peer("etcd-1"), "/members", self.etcd_tls)[1])
 
 
 if __name__ == "__main__":

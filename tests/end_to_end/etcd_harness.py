@@ -5,7 +5,6 @@ import http.client
 import json
 import shutil
 import socket
-import ssl
 import time
 from pathlib import Path
 
@@ -85,13 +84,7 @@ class EtcdTest(WeirTest):
     def ask(self, name, call, **request):
         """None if the member does not answer, or refuses."""
         host, port = self.members[name]["client"].split(":")
-        if self.secure:
-            files = self.folder / "plan" / "hosts" / host / "tls"
-            context = ssl.create_default_context(cafile=files / "ca.pem")
-            context.load_cert_chain(files / f"{name}.pem", files / f"{name}.key")
-            connection = http.client.HTTPSConnection(host, port, timeout=2, context=context)
-        else:
-            connection = http.client.HTTPConnection(host, port, timeout=2)
+        connection = http.client.HTTPSConnection(host, port, timeout=2, context=self.etcd_tls)
         try:
             connection.request("POST", f"/v3/{call}", json.dumps(request))
             response = connection.getresponse()

@@ -9,10 +9,9 @@ import shutil
 import signal
 import subprocess
 import unittest
-import urllib.request
 from pathlib import Path
 
-from harness import PATIENCE, WeirTest, is_running, stop, wait_until, weir
+from harness import WeirTest, is_running, stop, wait_until, weir
 from secure_harness import SecureTest
 
 ETCD_NAMES = Path(__file__).resolve().parents[2] / "scripts" / "etcd-names"
@@ -215,8 +214,7 @@ class LosingSiteC(EtcdDisks):
 
     def flush(self, member):
         """etcd writes its database a moment after its log, and at once when it is asked for a checksum."""
-        checksum = urllib.request.Request(f"http://{member['client']}/v3/maintenance/hash", b"{}")
-        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(checksum, timeout=PATIENCE).close()
+        self.ask_etcd(member, "/v3/maintenance/hash", {})
 
     def empty_the_last(self):
         self.flush(self.last)

@@ -151,7 +151,9 @@ class WithoutAMajority(EtcdTest):
     def test_a_move_that_no_plan_has_counted_is_made_by_following_the_advice(self):
         self.found()
         self.crash("etcd-3")
+        keys = (self.folder / "plan" / "private").rename(self.folder / "private")
         shutil.rmtree(self.folder / "plan")
+        shutil.copytree(keys, self.folder / "plan" / "private")
         self.plan(', etcd = ["127.8.0.1", "127.8.0.2", "127.8.0.4"]')
         refusal = weir(*self.members["etcd-3"]["command"][1:]).stderr
         self.assertIn("`etcd_moves = 1`", refusal)
@@ -166,7 +168,7 @@ class WithoutAMajority(EtcdTest):
         self.crash("etcd-3")
         former = self.ids()["etcd-3"]
         wait_until(lambda: self.ask("etcd-1", "cluster/member/remove", ID=former) or "etcd-3" not in self.ids(), "its removal")
-        learner = {"peerURLs": [f"http://127.8.0.9:{self.port}"], "isLearner": True}
+        learner = {"peerURLs": [f"https://127.8.0.9:{self.port}"], "isLearner": True}
         wait_until(lambda: self.ask("etcd-1", "cluster/member/add", **learner)
                    or len(self.ask("etcd-1", "cluster/member/list")["members"]) == 3, "a learner that never runs")
         self.plan(', etcd = ["127.8.0.1", "127.8.0.2", "127.8.0.4"]')

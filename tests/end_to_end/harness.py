@@ -6,6 +6,7 @@ import queue
 import random
 import signal
 import socket
+import ssl
 import subprocess
 import tempfile
 import threading
@@ -44,11 +45,11 @@ def is_listening(address):
         return False
 
 
-def http_get(address, path):
-    """Returns the status and the body."""
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+def http_get(address, path, tls=None, body=None):
+    """Returns the status and the body. With a body of its own the request is a POST."""
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls))
     try:
-        with direct.open(f"http://{address}{path}", timeout=PATIENCE) as response:
+        with direct.open(f"{'https' if tls else 'http'}://{address}{path}", body, timeout=PATIENCE) as response:
             return response.status, response.read().decode()
     except urllib.error.HTTPError as refusal:
         return refusal.code, refusal.read().decode()
@@ -144,7 +145,15 @@ class WeirTest(unittest.TestCase):
     def adopt(self, description):
         cluster = json.loads(description.read_text())
         self.brokers = {broker["name"]: broker for broker in cluster["brokers"]}
-        self.etcd = cluster["etcd"]
+        self.etcd, self.etcd_tls = cluster["etcd"], None
+        if files := cluster.get("etcd_tls"):
+            self.etcd_tls = ssl.create_default_context(cafile=files["ca"])
+            self.etcd_tls.load_cert_chain(files["certificate"], files["key"])
+
+    def ask_etcd(self, member, path, question):
+        status, answer = http_get(member["client"], path, self.etcd_tls, json.dumps(question).encode())
+        self.assertEqual(status, 200, answer)
+        return json.loads(answer)
 
     def init(self, plan):
         """Founds a planned cluster, whose machines have been started."""

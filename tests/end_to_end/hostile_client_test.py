@@ -4,7 +4,6 @@ import base64
 import json
 import struct
 import unittest
-import urllib.request
 
 from harness import WeirTest, connect, stop, wait_until, weir
 from secure_harness import SecureTest
@@ -79,10 +78,8 @@ class Limits(RawClient):
     def name_bindings(self):
         """How many sessions' names etcd holds."""
         keys = {"key": b"/weir/weir/sessions/", "range_end": b"/weir/weir/sessions0"}
-        body = json.dumps({name: base64.b64encode(key).decode() for name, key in keys.items()}).encode()
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with direct.open(f"http://{self.etcd[0]['client']}/v3/kv/range", body) as reply:
-            return int(json.load(reply).get("count", 0))
+        question = {name: base64.b64encode(key).decode() for name, key in keys.items()}
+        return int(self.ask_etcd(self.etcd[0], "/v3/kv/range", question).get("count", 0))
 
     def test_changes_beyond_the_pending_bytes_are_refused_in_turn_and_others_go_on(self):
         self.up_and_greet("pending_bytes=128KiB")

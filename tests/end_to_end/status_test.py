@@ -5,7 +5,6 @@ import os
 import signal
 import subprocess
 import unittest
-import urllib.request
 
 from harness import PATIENCE, WeirTest, http_get, is_running, wait_until, weir
 
@@ -19,16 +18,6 @@ long pwritev(int file, const void* pieces, int count, long offset) {
   return syscall(SYS_pwritev, file, pieces, count, offset, 0);
 }
 """
-
-
-def etcd_url(member):
-    return "http://" + member["client"]
-
-
-def ask_etcd(member, path, question):
-    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with direct.open(etcd_url(member) + path, json.dumps(question).encode(), PATIENCE) as response:
-        return json.load(response)
 
 
 def name_of(member):
@@ -98,15 +87,15 @@ class EtcdMembers(StatusTest):
         self.assert_problem(status, "c1: it gets no answer from this cluster's etcd")
 
     def test_an_alarm_is_named(self):
-        member = ask_etcd(self.etcd[0], "/v3/maintenance/status", {})["header"]["member_id"]
-        ask_etcd(self.etcd[0], "/v3/maintenance/alarm", {"action": "ACTIVATE", "memberID": member, "alarm": "NOSPACE"})
+        member = self.ask_etcd(self.etcd[0], "/v3/maintenance/status", {})["header"]["member_id"]
+        self.ask_etcd(self.etcd[0], "/v3/maintenance/alarm", {"action": "ACTIVATE", "memberID": member, "alarm": "NOSPACE"})
         self.await_problem("reports the alarm NOSPACE")
-        ask_etcd(self.etcd[0], "/v3/maintenance/alarm", {"action": "DEACTIVATE", "memberID": member, "alarm": "NOSPACE"})
+        self.ask_etcd(self.etcd[0], "/v3/maintenance/alarm", {"action": "DEACTIVATE", "memberID": member, "alarm": "NOSPACE"})
         self.await_health()
 
     def test_a_look_goes_through_the_log_of_etcd_but_adds_no_revision(self):
         def progress():
-            status = ask_etcd(self.etcd[0], "/v3/maintenance/status", {})
+            status = self.ask_etcd(self.etcd[0], "/v3/maintenance/status", {})
             return status["header"]["revision"], int(status["raftIndex"])
 
         def a_look_only_commits():  # Logs may still be moving to their places at first.

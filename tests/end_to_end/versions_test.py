@@ -12,7 +12,6 @@ from pathlib import Path
 
 from harness import PATIENCE, WeirTest, connect, wait_until, weir
 from hostile_client_test import frame, varint
-from status_test import ask_etcd
 
 HELLO, WELCOME, ENDED, GREETING = 1, 32, 39, 64
 MAGIC, OLDEST_VERSION, NEWEST_VERSION, FROM, TO, CLUSTER = 1, 2, 3, 4, 5, 11
@@ -77,11 +76,11 @@ class VersionsTest(WeirTest):
         return "".join(log.read_text(errors="replace") for log in self.folder.rglob("*.log"))
 
     def stored(self, key):
-        answer = ask_etcd(self.etcd[0], "/v3/kv/range", {"key": base64.b64encode(b"/weir/weir/" + key).decode()})
+        answer = self.ask_etcd(self.etcd[0], "/v3/kv/range", {"key": base64.b64encode(b"/weir/weir/" + key).decode()})
         return base64.b64decode(answer["kvs"][0]["value"])
 
     def store(self, key, value):
-        ask_etcd(self.etcd[0], "/v3/kv/put",
+        self.ask_etcd(self.etcd[0], "/v3/kv/put",
                  {"key": base64.b64encode(b"/weir/weir/" + key).decode(), "value": base64.b64encode(value).decode()})
 
     def test_a_peer_with_no_version_in_common_is_refused_and_named_until_it_is_replaced(self):

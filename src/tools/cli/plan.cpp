@@ -39,6 +39,7 @@ int run(const Arguments& arguments) {
     processes.insert(processes.end(), contents.etcd.begin(), contents.etcd.end());
     fmt::print("{:<24} {}\n", machine, fmt::join(processes, " "));
   }
+  if (!inventory->etcd_tls) fmt::print(stderr, "warning: {}\n", deploy::kEtcdWithoutTls);
   for (const std::string& warning : deploy::warnings_about(*inventory)) fmt::print(stderr, "warning: {}\n", warning);
   fmt::print(
       "\nCopy {0}/hosts/HOST to /etc/weir on each host, and there run, in any order:\n"

@@ -75,10 +75,15 @@ std::vector<os::Address> read_etcd(Table& table) {
   return members;
 }
 
+tls::Files read_tls_files(Table& table, const std::filesystem::path& folder) {
+  for (const char* key : {"ca", "certificate", "key"}) table.require(key);
+  return {folder / table.text("ca"), folder / table.text("certificate"), folder / table.text("key")};
+}
+
 server::Security read_security(Table table, const std::filesystem::path& folder) {
-  for (const char* key : {"ca", "certificate", "key", "operator_hash"}) table.require(key);
-  server::Security security{{folder / table.text("ca"), folder / table.text("certificate"), folder / table.text("key")},
-                            table.text("operator_hash")};
+  server::Security security{read_tls_files(table, folder)};
+  table.require("operator_hash");
+  security.operator_hash = table.text("operator_hash");
   if (!is_hash(security.operator_hash)) table.complain("operator_hash", "must be a SHA-256, in hexadecimal");
   table.refuse_unknown_keys();
   return security;
@@ -127,6 +132,12 @@ Result<server::Config> read_broker_file(const std::filesystem::path& file,
   config.etcd = read_etcd(table);
   config.insecure = table.boolean("insecure");
   if (table.has("security")) config.security = read_security(table.table("security"), file.parent_path());
+  if (config.security) config.etcd_tls = config.security->files;
+  if (table.has("etcd_tls")) {
+    Table etcd_tls = table.table("etcd_tls");
+    config.etcd_tls = read_tls_files(etcd_tls, file.parent_path());
+    etcd_tls.refuse_unknown_keys();
+  }
   Overrides overrides = read_overrides(table);
   auto founders = find_founders(table, file.parent_path());
   table.refuse_unknown_keys();

@@ -27,7 +27,7 @@ struct RunOptions {
 ///     founders.toml        the brokers that the cluster was first planned with, if this machine may found it
 ///     brokers/NAME.toml    for `weir broker --config`
 ///     etcd/NAME.toml       for `weir etcd --config`
-///     tls/                 in a secure cluster: the authority's certificate, and the keys of these processes alone
+///     tls/                 the authority's certificate, and the keys of these processes alone
 class HostFolder {
  public:
   /// What host.toml says.

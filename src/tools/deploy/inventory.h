@@ -21,6 +21,9 @@ struct Inventory {
 
   std::string cluster = "weir";
   Security security = Security::tls;
+  /// etcd demands a certificate even without security, since it would obey any web page otherwise. This is false only
+  /// for a cluster that was first planned without that: its members' data lists their addresses as plain HTTP.
+  bool etcd_tls = true;
   std::filesystem::path data = "/var/lib/weir";  ///< Each process has a folder of its own name in it.
   std::string etcd_program = "etcd";
   std::vector<std::string> sites;

@@ -120,15 +120,18 @@ std::optional<Error> Plan::write() const {
   const Result<std::string> earlier_founders = has_founders ? os::read_file(folder_ / kFoundersFile) : std::string();
   if (!earlier_founders) return earlier_founders.error();
   const std::string founders = with_shape_of(*earlier_founders, founders_file());
+  // An operator who has just turned `etcd_tls` on has a plan, but no certificate yet.
+  const tls::Files of_a_member = folder_for(inventory_.etcd.front().client).tls_files(inventory_.name_of_etcd(0));
+  const bool lacks_authority = !is_secure() && os::is_absent(of_a_member.authority);
   const Result<Secrets::Keys> keys =
-      is_secure() ? secrets().read_or_make(inventory_.cluster, !earlier) : Secrets::Keys{};
+      inventory_.etcd_tls ? secrets().read_or_make(inventory_, !earlier || lacks_authority) : Secrets::Keys{};
   if (!keys) return keys.error();
 
   if (earlier && folders_ == Folders::one_for_each_host) remove_what_has_moved(*earlier);
   const auto tls_files = [this](const std::string& name, const os::Address& address) {
     return folder_for(address).tls_files(name);
   };
-  if (is_secure())
+  if (inventory_.etcd_tls)
     if (auto error = secrets().issue_all(*keys, inventory_, tls_files)) return error;
 
   std::vector<std::pair<fs::path, std::string>> files{{folder_ / kFoundersFile, founders}};
@@ -204,11 +207,12 @@ std::optional<Error> Plan::check_against(const Inventory& earlier) const {
 }
 
 std::string Plan::security_lines(const std::string& name, const std::string& operator_hash) const {
-  if (!is_secure()) return inventory_.security == Inventory::Security::none ? "insecure = true\n" : "";
   const tls::Files files = HostFolder("..").tls_files(name);
-  return fmt::format("\n[security]\nca = {}\ncertificate = {}\nkey = {}\noperator_hash = {}\n",
-                     quote(files.authority.string()), quote(files.certificate.string()), quote(files.key.string()),
-                     quote(operator_hash));
+  const std::string paths = fmt::format("ca = {}\ncertificate = {}\nkey = {}\n", quote(files.authority.string()),
+                                        quote(files.certificate.string()), quote(files.key.string()));
+  if (is_secure()) return fmt::format("\n[security]\n{}operator_hash = {}\n", paths, quote(operator_hash));
+  const std::string exposure = inventory_.security == Inventory::Security::none ? "insecure = true\n" : "";
+  return inventory_.etcd_tls ? exposure + "\n[etcd_tls]\n" + paths : exposure;
 }
 
 std::string Plan::broker_file(const server::BrokerSpec& broker, bool may_found,
@@ -254,7 +258,7 @@ std::string Plan::etcd_file(std::size_t index) const {
                     "--quota-backend-bytes=4294967296", "--snapshot-count=10000", "--logger=zap", "--log-level=warn"};
   for (std::size_t other = 0; other < inventory_.etcd.size(); ++other)
     if (other != index) config.others.push_back({inventory_.name_of_etcd(other), inventory_.etcd[other].client});
-  if (is_secure()) config.security = HostFolder("..").tls_files(name);
+  if (inventory_.etcd_tls) config.security = HostFolder("..").tls_files(name);
   config.insecure = inventory_.security == Inventory::Security::none;
   return to_toml(config);
 }
@@ -293,8 +297,17 @@ std::optional<Error> Plan::write_cluster_json(const std::map<std::string, int>& 
     entry["data"] = (inventory_.data / inventory_.name_of_etcd(etcd.size())).string();
     etcd.push_back(json::serialize(entry));
   }
-  return os::replace_file(folder_ / kClusterFile, fmt::format("{{\"brokers\": [\n{}],\n\"etcd\": [\n{}]}}\n",
-                                                              fmt::join(brokers, ",\n"), fmt::join(etcd, ",\n")));
+  std::string etcd_tls;
+  if (inventory_.etcd_tls) {
+    const server::BrokerSpec& first = inventory_.brokers.front();
+    const tls::Files files = folder_for(first.address).tls_files(first.name);
+    const json::object paths{
+        {"ca", files.authority.string()}, {"certificate", files.certificate.string()}, {"key", files.key.string()}};
+    etcd_tls = ",\n\"etcd_tls\": " + json::serialize(paths);
+  }
+  return os::replace_file(folder_ / kClusterFile,
+                          fmt::format("{{\"brokers\": [\n{}],\n\"etcd\": [\n{}]{}}}\n", fmt::join(brokers, ",\n"),
+                                      fmt::join(etcd, ",\n"), etcd_tls));
 }
 
 }  // namespace weir::deploy

@@ -10,7 +10,7 @@ namespace weir::deploy {
 ///     inventory.toml       the inventory with every default spelled out
 ///     founders.toml        the brokers that the cluster was first planned with
 ///     hosts/MACHINE/       what to copy to that machine (host_folder.h)
-///     tls/, private/       in a secure cluster (secrets.h)
+///     tls/, private/       the authority and the operator's credential (secrets.h)
 class Plan {
  public:
   enum class Folders {

@@ -47,19 +47,19 @@ std::vector<std::string> addresses_of_etcd(const Inventory& inventory, const os:
 
 }  // namespace
 
-std::optional<Error> Secrets::make(const std::string& cluster) const {
+std::optional<Error> Secrets::make(const Inventory& inventory) const {
   if (auto error = os::make_folder(authority_key().parent_path())) return error;
-  if (os::is_absent(operator_credential()))
+  if (inventory.security == Inventory::Security::tls && os::is_absent(operator_credential()))
     if (auto error = os::replace_file(operator_credential(), new_credential(kOperator) + '\n', kOwnerOnly))
       return error;
-  const tls::Identity made = tls::make_authority("Weir " + cluster);
+  const tls::Identity made = tls::make_authority("Weir " + inventory.cluster);
   if (auto error = os::replace_file(authority_key(), made.key, kOwnerOnly)) return error;
   return os::replace_file(kept_authority(), made.certificate, kOwnerOnly);
 }
 
-Result<Secrets::Keys> Secrets::read_or_make(const std::string& cluster, bool is_new_plan) const {
+Result<Secrets::Keys> Secrets::read_or_make(const Inventory& inventory, bool is_new_plan) const {
   if (is_new_plan && std::ranges::all_of(std::array{authority(), kept_authority(), authority_key()}, os::is_absent))
-    if (auto error = make(cluster)) return *error;
+    if (auto error = make(inventory)) return *error;
   const auto refuse = [&](const Error& why) {
     return Error{Code::invalid_config,
                  fmt::format("{}; put that file back (any host's tls/ca.pem will do for ca.pem), or for a new cluster "
@@ -68,6 +68,7 @@ Result<Secrets::Keys> Secrets::read_or_make(const std::string& cluster, bool is_
   };
   const auto issuer = read_identity(os::is_absent(kept_authority()) ? authority() : kept_authority(), authority_key());
   if (!issuer) return refuse(issuer.error());
+  if (inventory.security != Inventory::Security::tls) return Keys{*issuer};
   const auto credential = os::read_file(operator_credential());
   if (!credential) return refuse(credential.error());
   return Keys{*issuer, hash_of(credential->substr(0, credential->find('\n')))};

@@ -7,11 +7,11 @@
 
 namespace weir::deploy {
 
-/// The part of a plan's folder that makes a cluster secure, and that goes to no machine:
+/// The part of a plan's folder that holds its authority, and that goes to no machine:
 ///
 ///     tls/ca.pem                     the authority's certificate, for clients
 ///     private/ca.pem, ca.key         the same, and its key, which are needed only to plan again
-///     private/operator.credential
+///     private/operator.credential    in a secure cluster
 ///
 /// No file in private/ is ever replaced, since none can be made again.
 class Secrets {
@@ -31,7 +31,7 @@ class Secrets {
 
   /// Reads the secrets. It makes them only for a new plan whose folder has no trace of an authority. If any are
   /// missing otherwise, it says which, and changes nothing.
-  Result<Keys> read_or_make(const std::string& cluster, bool is_new_plan) const;
+  Result<Keys> read_or_make(const Inventory& inventory, bool is_new_plan) const;
   /// Issues a new certificate for every process.
   [[nodiscard]] std::optional<Error> issue_all(const Keys& keys, const Inventory& inventory,
                                                const FilesOf& files_of) const;
@@ -39,7 +39,7 @@ class Secrets {
  private:
   std::filesystem::path authority_key() const { return folder_ / "private" / "ca.key"; }
   std::filesystem::path kept_authority() const { return folder_ / "private" / "ca.pem"; }
-  std::optional<Error> make(const std::string& cluster) const;
+  std::optional<Error> make(const Inventory& inventory) const;
 
   std::filesystem::path folder_;
 };
