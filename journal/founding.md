@@ -27,6 +27,9 @@ Brokers write the membership as before. Each then writes `empty-disks/NAME`, on 
 The command reads those keys and writes the root by compare-and-swap, on condition that etcd still has all that it read. So brokers
 have no code that founds, nothing is left to act later, and the command can name the absent. The same `try_to_found` runs in the simulator.
 
+The first witnesses are chosen among the brokers that `--without` does not name. At first the command took the usual ones, and refused if too few were present, which
+kept a story with most of one site absent from founding at all.
+
 The wait used to take milliseconds and may now take days, so etcd may be emptied during it. A waiting broker therefore checks the membership after
 each interruption, and starts again if it has gone.
 

@@ -35,9 +35,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
     membership_ = *membership;
     for (const std::string& name : without_)
       if (membership_.find(name) == kNoBroker) return finish(State::refused, "there is no broker named " + name);
-    if (!ideal_witnesses(membership_).can_check([this](BrokerId id) {
-          return !without_.contains(membership_[id].name);
-        }))
+    if (present().size() < 2)
       return finish(State::refused, "too few brokers would be left; plan a cluster without those instead");
 
     unanswered_ = membership_.members.size();
@@ -49,6 +47,12 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
     }
   }
 
+  std::vector<BrokerId> present() const {
+    std::vector<BrokerId> brokers = possible_witnesses(membership_);
+    std::erase_if(brokers, [this](BrokerId id) { return without_.contains(membership_[id].name); });
+    return brokers;
+  }
+
   void write_root() {
     if (!absent_.empty()) {
       std::ranges::sort(absent_);
@@ -57,7 +61,7 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
                                         "weir init --without)");
     }
     has_sent_root_ = true;
-    const Root root{membership_.identity, 0, true, ideal_witnesses(membership_)};
+    const Root root{membership_.identity, 0, true, {.current = choose_witnesses(membership_, present())}};
     store_.swap(Root::kKey, 0, encode_directory_value(root), newest_, checked([this](const Store::Answer& answer) {
                   finish(answer.swapped ? State::founded : State::exists);
                 }));

@@ -37,7 +37,7 @@ TenantRegistry::TenantRegistry(Directory& directory, Accounts& accounts, std::st
 void TenantRegistry::do_housekeeping(Instant now) {
   if (has_learnt_of_all_ || now < next_read_) return;
   next_read_ = kNever;
-  const auto done = [this, now](bool) { next_read_ = now + kBetweenReads; };
+  const auto done = [this, now](bool reached) { next_read_ = reached ? now : now + kBetweenReads; };
   if (knows_operator()) return learn_of_all(done);
   refresh(kOperatorName, done);
 }
