@@ -2,16 +2,20 @@
 
 namespace weir::deploy {
 
-Readiness::Readiness(const Inventory& inventory, tls::Context tls)
-    : pause_(50ms + 1ms * inventory.brokers.size()), http_(std::nullopt, std::move(tls)) {
-  std::map<std::string, http::Client::Request> questions;
+Readiness::Readiness(const Inventory& inventory, const tls::Context& tls)
+    : pause_(50ms + 1ms * inventory.brokers.size()),
+      to_brokers_(std::nullopt, inventory.security == Inventory::Security::tls ? tls : tls::Context()),
+      to_etcd_(std::nullopt, tls) {
+  const auto await = [this](http::Client& http, const std::string& name, const http::Client::Request& question) {
+    const std::lock_guard lock(mutex_);
+    awaited_.insert(name);
+    http.run([this, &http, name, question] { ask(http, name, question); });
+  };
   for (const server::BrokerSpec& broker : inventory.brokers)
-    questions[broker.name] = {address_of(server::Service::http, broker.address), "/readyz", "", 5s};
+    await(to_brokers_, broker.name, {address_of(server::Service::http, broker.address), "/readyz", "", 5s});
   // A member answers clients only once it has joined a majority.
   for (std::size_t index = 0; index < inventory.etcd.size(); ++index)
-    questions[inventory.name_of_etcd(index)] = {inventory.etcd[index].client, "/version", "", 5s};
-  for (const auto& [name, question] : questions) awaited_.insert(name);
-  for (const auto& asked : questions) http_.run([this, asked] { ask(asked.first, asked.second); });
+    await(to_etcd_, inventory.name_of_etcd(index), {inventory.etcd[index].client, "/version", "", 5s});
 }
 
 std::set<std::string> Readiness::awaited() const {
@@ -19,9 +23,9 @@ std::set<std::string> Readiness::awaited() const {
   return awaited_;
 }
 
-void Readiness::ask(const std::string& name, const http::Client::Request& question) {
-  http_.send(question, [=, this](int status, std::string_view) {
-    if (status != 200) return http_.after(pause_, [=, this] { ask(name, question); });
+void Readiness::ask(http::Client& http, const std::string& name, const http::Client::Request& question) {
+  http.send(question, [=, this, &http](int status, std::string_view) {
+    if (status != 200) return http.after(pause_, [=, this, &http] { ask(http, name, question); });
     const std::lock_guard lock(mutex_);
     awaited_.erase(name);
   });

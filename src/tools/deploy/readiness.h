@@ -11,19 +11,23 @@ namespace weir::deploy {
 /// Asks each broker and etcd member whether it is ready, in the background, until it says yes.
 class Readiness {
  public:
-  Readiness(const Inventory& inventory, tls::Context tls);
-  ~Readiness() { http_.stop(); }
+  /// `tls` is for etcd, and in a secure cluster for the brokers too.
+  Readiness(const Inventory& inventory, const tls::Context& tls);
+  ~Readiness() {
+    to_brokers_.stop();
+    to_etcd_.stop();
+  }
 
   /// The names of those that have not said yes so far.
   std::set<std::string> awaited() const;
 
  private:
-  void ask(const std::string& name, const http::Client::Request& question);
+  void ask(http::Client& http, const std::string& name, const http::Client::Request& question);
 
   const Duration pause_;
   mutable std::mutex mutex_;
   std::set<std::string> awaited_;
-  http::Client http_;
+  http::Client to_brokers_, to_etcd_;
 };
 
 }  // namespace weir::deploy
