@@ -33,6 +33,9 @@ class EtcdTest(WeirTest):
         self.assertEqual(result.returncode, 0, result.stderr)
         self.adopt(self.folder / "plan" / "cluster.json")
         self.members = {member["name"]: member for member in self.etcd}
+        # A peer port takes only a certificate that names the caller's address, as a member's does.
+        files = self.folder / "plan" / "hosts" / self.etcd[0]["host"] / "tls"
+        self.etcd_tls.load_cert_chain(files / "etcd-1.pem", files / "etcd-1.key")
 
     # ---- Processes and disks ----
 

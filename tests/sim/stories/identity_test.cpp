@@ -193,6 +193,27 @@ TEST_F(Identity, InitFoundsNoClusterOverBrokersThatHaveData) {
   }
 }
 
+TEST_F(Identity, ARetiredBrokerStaysRecordedAsStoppedOnlyWhileItIs) {
+  begin();
+  const auto is_recorded = [&] {
+    pass(5s);
+    return cluster->ask(primary(), R"({"op":"membership"})").find(R"("stopped":true)") != std::string::npos;
+  };
+  const auto record = [&] { command(primary(), R"({"op":"drain","broker":"b2","state":"stopped"})"); };
+  command(primary(), R"({"op":"drain","broker":"b2","state":"retired"})");
+  pass(5s);
+  record();
+  EXPECT_FALSE(is_recorded());
+
+  broker("b2").crash();
+  record();
+  EXPECT_TRUE(is_recorded());
+  cluster->etcd().lose_data();
+  EXPECT_TRUE(is_recorded());
+  broker("b2").start();
+  EXPECT_FALSE(is_recorded());
+}
+
 TEST_F(Identity, AReplacedBrokerThatBootsExits) {
   begin();
   keep_busy(publisher(), subscriber());
