@@ -246,7 +246,7 @@ class OneCluster(StompTest):
             command, _, headers = (frame + "\n").partition("\n")
             reply = self.exchange(b"STOMP\naccept-version:1.2\n\n\0SUBSCRIBE\nid:live\ndestination:y\n\n\0"
                                   + f"{command}\nreceipt:77\n{headers}\n\0".encode()).decode()
-            self.assertRegex(reply, f"(?s)\0ERROR\n.*code:{code}\n.*receipt-id:77\n.*\0$", frame)
+            self.assertRegex(reply, f"(?s)\0\nERROR\n.*code:{code}\n.*receipt-id:77\n.*\0\n$", frame)
             self.assertIn(words, reply)
         self.assertIn(b"must be CONNECT", self.exchange(b"SEND\ndestination:x\n\n\0"))
         self.assertIn(b"version:1.0,1.1,1.2", self.exchange(b"CONNECT\naccept-version:2.0\n\n\0"))
@@ -270,6 +270,26 @@ class OneCluster(StompTest):
         third.until_receipt()
         writer.send_numbers([7])
         self.assertEqual(third.subscribe("/topic/n", "n < 100", **DURABLE), [])
+
+    def check_that_a_subscription_is_made_resumed_and_deleted_in_the_words_of_rabbitmq(self):
+        writer, identity, words = self.call("a1"), {"client-id": "rabbit"}, {"durable": "true", "auto-delete": "false"}
+        first = self.call("b1", headers=identity)
+        first.subscribe("/topic/n.#", **words)
+        first.disconnect()
+        writer.send_numbers([1, 2])
+        second = self.call("c1", headers=identity)
+        self.assertEqual(numbers(second.subscribe("/topic/n.#", **words)), [1, 2])
+        second.wire.unsubscribe("1", headers=words | {"receipt": "r"})
+        second.until_receipt()
+        writer.send_numbers([3])
+        self.assertEqual(second.subscribe("/topic/n.#", **words), [])
+
+    def check_that_a_selector_may_have_the_most_bytes_levels_and_comparisons(self):
+        caller = self.call("a1", headers={"client-id": "large"})
+        selector = "(" * 64 + "JMSPriority = 4 OR " + "n = 1 OR " * 4094 + "s = '{}'" + ")" * 64
+        caller.subscribe("/topic/large.*", selector.format("x" * ((512 << 10) + 2 - len(selector))), **DURABLE)
+        self.call("b1").send("/topic/large.a", "taken")
+        self.assertEqual(caller.messages(1)[0].body, "taken")
 
     def check_that_clean_disconnections_in_mid_flow_lose_and_repeat_nothing(self):
         writer, identity, seen, sent = self.call("a1"), {"client-id": "restless"}, [], 0
@@ -368,6 +388,21 @@ class Failover(StompTest):
             worker.wire.ack(backlog[9].headers["ack"])
             worker.disconnect()
         self.assertEqual(numbers(self.call("c2", headers=identity).subscribe("/topic/n", **DURABLE)), list(range(40, 100)))
+
+    def test_what_was_acknowledged_does_not_come_again_though_it_is_from_many_publishers(self):
+        self.up("--brokers", 2, "--sites", 1)
+        identity = {"client-id": "worker"}
+        founder = self.call("a1", headers=identity)
+        founder.subscribe("/topic/n", **DURABLE)
+        founder.disconnect()
+        for n in range(181):
+            self.publish("a1", [{"destination": "/topic/n", "n": n}], name=f"{n:0120}")
+        worker = self.call("a1", headers=identity)
+        worker.wire.subscribe("/topic/n", "1", "client", headers=DURABLE)
+        backlog = worker.messages(181)
+        worker.wire.ack(backlog[179].headers["ack"])
+        worker.disconnect()
+        self.assertEqual(numbers(self.call("a2", headers=identity).subscribe("/topic/n", **DURABLE)), numbers(backlog[180:]))
 
     def test_a_connection_that_was_given_up_cannot_undo_what_its_successor_did(self):
         self.up()
