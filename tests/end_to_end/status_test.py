@@ -6,7 +6,7 @@ import signal
 import subprocess
 import unittest
 
-from harness import PATIENCE, WeirTest, http_get, is_running, wait_until, weir
+from harness import WeirTest, http_get, is_running, wait_until, weir
 
 # Holds back a broker's writes while the file FLAG exists, with `flush_on_thread`, and lets it do all else.
 HUNG_DISK = r"""
