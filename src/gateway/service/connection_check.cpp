@@ -5,7 +5,7 @@ namespace {
 
 /// Checks begin this far apart for each client, so that however often status is polled, they take little of the thread.
 constexpr Duration kSpacingPerClient = 100us;
-constexpr Duration kShortestPoll = 2ms, kLongestPoll = 100ms;
+constexpr Duration kShortestCheckPoll = 2ms, kLongestCheckPoll = 100ms;
 
 }  // namespace
 
@@ -28,7 +28,7 @@ Instant ConnectionCheck::work(Instant now) {
     return kNever;
   }
   on_progress_(std::move(awaited));
-  due_ = now + std::clamp((now - began_at_) / 2, kShortestPoll, kLongestPoll);
+  due_ = now + std::clamp((now - began_at_) / 2, kShortestCheckPoll, kLongestCheckPoll);
   return due_;
 }
 
