@@ -65,6 +65,7 @@ class SilentCluster final : public Environment {
     return std::unique_ptr<NativeClient>(std::make_unique<Client>(std::move(options), clients_));
   }
   void wake() override {}
+  std::string make_connection_id() override { return "1"; }
   std::string borrow_name() override { return "borrowed"; }
   void return_name(std::string) override {}
   SendOrder& send_order() override { return send_order_; }

@@ -152,6 +152,7 @@ class Caller final : private Environment {
   bool has_unread_input() const override { return gateway_.has_unread_input; }
   void count(Counter counter) override { events_taken += counter == Counter::event_taken; }
   void on_sends_given_up(std::size_t count) override { gateway_.sends_given_up += count; }
+  std::string make_connection_id() override { return "1"; }
   std::string borrow_name() override { return "borrowed"; }
   void return_name(std::string name) override { gateway_.returned_names.push_back(std::move(name)); }
   SendOrder& send_order() override { return gateway_.order; }

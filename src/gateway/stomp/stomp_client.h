@@ -44,7 +44,7 @@ class Environment {
   /// Creates a native client, adding the cluster's address to `options`. Fails if there is no room for another.
   virtual Result<std::unique_ptr<NativeClient>> dial(ClientOptions options) = 0;
   /// For the `session` header of CONNECTED, without which some clients do not go on.
-  virtual std::string make_connection_id() { return "1"; }
+  virtual std::string make_connection_id() = 0;
   /// Asks for ProtocolHandler::advance() to be called soon.
   virtual void wake() = 0;
   /// Whether the client has sent bytes that have yet to be passed to ProtocolHandler::on_received().
