@@ -1,2 +1,2 @@
 find_package(Boost 1.81 REQUIRED COMPONENTS json)
-weir_library(etcd_launcher USES weir_directory weir_http Boost::json)
+weir_library(etcd_launcher USES weir_http Boost::json)

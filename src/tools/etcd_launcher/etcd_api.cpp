@@ -88,22 +88,6 @@ json::value leaders_status_in(std::string_view body) {
   return at(status, "/raftState") == "StateLeader" ? status : json::value();
 }
 
-std::string transaction_of(const json::array& requests) {
-  return fmt::format(R"({{"success": {}}})", json::serialize(requests));
-}
-
-/// A condition on a key's value. It is false if the key is absent.
-std::string value_is(const std::string& key, std::string_view relation, const std::string& value) {
-  return fmt::format(R"({{"key": "{}", "target": "VALUE", "result": "{}", "value": "{}"}})", to_base64(key), relation,
-                     to_base64(value));
-}
-
-std::string put_if(const std::string& key, const std::string& value, const std::vector<std::string>& conditions) {
-  return fmt::format(
-      R"({{"request_txn": {{"compare": [{}], "success": [{{"request_put": {{"key": "{}", "value": "{}"}}}}]}}}})",
-      fmt::join(conditions, ", "), to_base64(key), to_base64(value));
-}
-
 /// It lies outside the brokers' keys, which a rebuild replaces.
 std::string home_key(const Member& member) { return to_base64("/weir-etcd/homes/" + member.name); }
 
@@ -244,56 +228,6 @@ void EtcdApi::record_home(const Member& asked, const Member& member, const Home&
                                             "success": [{{"request_put": {{"key": "{0}", "value": "{2}"}}}}]}})",
                                        home_key(member), read.revision, to_base64(value));
   ask({asked.client, "/v3/kv/txn", swap, kMaxTimeout});
-}
-
-std::optional<KeyValues> EtcdApi::read(const Member& asked, const std::vector<std::string>& keys) {
-  json::array reads;
-  for (const std::string& key : keys)
-    reads.push_back(parse(fmt::format(R"({{"request_range": {{"key": "{}"}}}})", to_base64(key))));
-  const Reply reply = ask({asked.client, "/v3/kv/txn", transaction_of(reads), kMaxTimeout});
-  const json::value body = parse(reply.body);
-  const json::array* responses = at(body, "/responses").if_array();
-  if (reply.status != 200 || !responses || responses->size() != keys.size()) return std::nullopt;
-  KeyValues values;
-  for (const json::value& response : *responses) {
-    const json::value& found = at(response, "/response_range/kvs/0");
-    if (!found.is_null()) values[from_base64(text(at(found, "/key")))] = from_base64(text(at(found, "/value")));
-  }
-  return values;
-}
-
-bool EtcdApi::write_each(const Member& asked, const KeyValues& values,
-                         const std::function<std::string(const std::string&, const std::string&)>& request_for) {
-  constexpr std::size_t kMostInATransaction = 100;  // etcd allows 128.
-  for (auto next = values.begin(); next != values.end();) {
-    json::array writes;
-    for (; next != values.end() && writes.size() < kMostInATransaction; ++next)
-      writes.push_back(parse(request_for(next->first, next->second)));
-    if (ask({asked.client, "/v3/kv/txn", transaction_of(writes), kMaxTimeout}).status != 200) return false;
-  }
-  return true;
-}
-
-bool EtcdApi::put_if_absent(const Member& asked, const KeyValues& values) {
-  return write_each(asked, values, [](const std::string& key, const std::string& value) {
-    return put_if(key, value,
-                  {fmt::format(R"({{"key": "{}", "target": "CREATE", "create_revision": "0"}})", to_base64(key))});
-  });
-}
-
-bool EtcdApi::displace_restored(const Member& asked, const KeyValues& values, const std::string& key,
-                                const std::string& recency) {
-  const auto raise = [&](const std::string&, const std::string&) {
-    return put_if(key, recency, {value_is(key, "LESS", recency)});
-  };
-  const auto displace = [&](const std::string& name, const std::string& value) {
-    const std::string first_byte(1, value.front()), next_byte(1, static_cast<char>(value.front() + 1));
-    return put_if(name, value,
-                  {value_is(key, "EQUAL", recency), value_is(name, "GREATER", first_byte),
-                   value_is(name, "LESS", next_byte), value_is(name, "NOT_EQUAL", value)});
-  };
-  return put_if_absent(asked, {{key, recency}}) && write_each(asked, {{key, recency}}, raise) &&
-         write_each(asked, values, displace);
 }
 
 std::optional<std::string> EtcdApi::change_members(const Leader& leader, const std::string& verb,

@@ -3,7 +3,6 @@
 #include "runtime/http/client.h"
 #include "tools/etcd_launcher/comparison.h"
 #include "tools/etcd_launcher/config.h"
-#include "tools/etcd_launcher/database.h"
 #include "tools/etcd_launcher/survey.h"
 
 namespace weir::launcher {
@@ -54,14 +53,6 @@ class EtcdApi {
   /// Makes the record say what our plan does, unless it has changed since `read` was read. Only a new read shows the
   /// outcome.
   void record_home(const Member& asked, const Member& member, const Home& read);
-  /// Those of the keys that etcd has, as of one revision, or nothing if `asked` does not answer.
-  std::optional<KeyValues> read(const Member& asked, const std::vector<std::string>& keys);
-  /// Writes those of the keys that etcd lacks, and returns whether it got to the last.
-  bool put_if_absent(const Member& asked, const KeyValues& values);
-  /// Raises `key` to `recency`. While it has that value, writes `values` over those that begin with the same byte,
-  /// which is the revision that they were restored with. Returns whether it got to the last.
-  bool displace_restored(const Member& asked, const KeyValues& values, const std::string& key,
-                         const std::string& recency);
 
   // Each of these returns the reason if etcd refuses, and nothing if it succeeds.
   std::optional<std::string> remove(const Leader& leader, std::uint64_t member);
@@ -69,10 +60,6 @@ class EtcdApi {
   std::optional<std::string> promote(const Leader& leader, std::uint64_t member);
 
  private:
-  /// Sends the request that `request_for` makes of each key and value, and returns whether it got to the last.
-  bool write_each(const Member& asked, const KeyValues& values,
-                  const std::function<std::string(const std::string&, const std::string&)>& request_for);
-
   struct Reply {
     int status = 0;  ///< It is zero if no reply came.
     std::string body;

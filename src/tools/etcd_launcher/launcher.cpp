@@ -15,7 +15,6 @@
 #include "tools/etcd_launcher/comparison.h"
 #include "tools/etcd_launcher/etcd_api.h"
 #include "tools/etcd_launcher/etcd_process.h"
-#include "tools/etcd_launcher/kept_database.h"
 #include "tools/etcd_launcher/watchdog.h"
 
 namespace weir::launcher {
@@ -509,7 +508,6 @@ Result<Bootstrap> prepare(const Config& config) {
   if (!lock) return lock.error();
   chmod(config.data.c_str(), S_IRWXU);                         // etcd gives its folder this mode.
   if (config.others.empty()) return Bootstrap::found(config);  // There is nobody to ask, or to copy from.
-  link_database(config);                                       // The watchdog tries again, and reports a failure.
   const auto as_client = tls_for(config, tls::Context::Side::client);
   const auto as_server = tls_for(config, tls::Context::Side::mutual_server);
   if (!as_client) return as_client.error();

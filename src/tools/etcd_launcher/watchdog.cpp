@@ -12,7 +12,6 @@
 
 #include "runtime/os/process.h"
 #include "tools/etcd_launcher/etcd_api.h"
-#include "tools/etcd_launcher/kept_database.h"
 #include "tools/etcd_launcher/remote_exec.h"
 
 namespace weir::launcher {
@@ -125,7 +124,6 @@ void start_watchdog(const Config& config, const tls::Context& tls, bool is_found
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   EtcdApi api(config, tls);
   std::thread(answer_starting_members, std::cref(config), std::cref(tls)).detach();
-  std::thread(keep_database, std::cref(config), std::cref(tls)).detach();
   if (config.moves > 0) std::thread(record_homes, std::cref(config), std::cref(tls)).detach();
   StallWatch stall_watch;
   while (getppid() == member) {
