@@ -89,14 +89,15 @@ struct PublisherOptions {
 
 /// Whether a named session is expected to exist already.
 enum class OpenMode : std::uint8_t {
-  either,  ///< Resume it if it exists, and otherwise create it.
+  either,  ///< Resume it if it exists, and otherwise create it, unless the cluster may have lost it: that is
+           ///< `data_lost`.
   create,  ///< End with `session_exists` if it exists.
   resume,  ///< End with `no_such_session` unless it exists.
 };
 
 struct SessionOptions {
   /// A named session outlives the process, with its subscriptions and the events that it has yet to receive. If the
-  /// name is empty, one is generated, and closing the session deletes it.
+  /// name is empty, one is generated, and closing the session deletes it. Only those begin with `~`.
   std::string name;
   std::size_t window_changes = 64 << 10;  ///< The most changes, and bytes of them, that may be unanswered.
   std::size_t window_bytes = 32 << 20;

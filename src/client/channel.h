@@ -74,8 +74,8 @@ class Channel {
   std::uint64_t serial() const { return identity_.serial; }
   const Outbox& outbox() const { return outbox_; }
 
-  /// Returns an error if the channel's options are too large to be sent in an Open.
-  std::optional<Error> check_options() const;
+  /// Returns an error if the channel's options may not be sent in an Open.
+  virtual std::optional<Error> check_options() const;
   virtual wire::Open open_message() const;
   /// Returns false if the broker claims to have requests that were never sent.
   virtual bool on_opened(const wire::Opened& opened);

@@ -41,6 +41,14 @@ void SessionChannel::set_intent(Intent intent) {
   listener_.listening = listening();
 }
 
+std::optional<Error> SessionChannel::check_options() const {
+  if (temporary_ && mode_ == OpenMode::resume) return Error{Code::invalid_name, "only a named session can be resumed"};
+  // Such a session leaves no trace when it expires, so the next process to make it would never hear of the gap.
+  if (!temporary_ && name().starts_with(wire::kTemporaryMark) && mode_ != OpenMode::resume && !search.erasing)
+    return Error{Code::invalid_name, "only generated names may begin with ~"};
+  return Channel::check_options();
+}
+
 wire::Open SessionChannel::open_message() const {
   wire::Open open = Channel::open_message();
   open.erase = search.erasing;

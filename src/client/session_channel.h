@@ -34,6 +34,7 @@ class SessionChannel final : public Channel {
   Listener& listener() const { return listener_; }
 
   void set_intent(Intent intent) override;
+  std::optional<Error> check_options() const override;
   wire::Open open_message() const override;
   bool on_opened(const wire::Opened& opened) override;
   wire::Role role() const override { return wire::Role::subscriber; }

@@ -12,11 +12,14 @@ inline constexpr std::string_view kRankKeys = "ranks/";
 /// Each tenant has a few keys with this prefix, which list the sessions that were last deleted by a request with a
 /// rank.
 inline constexpr std::string_view kDeletedRankKeys = "deleted-ranks/";
-/// Once etcd has been rebuilt, each tenant has a few with this prefix too, which list its last deleted sessions.
+/// Earlier builds wrote a few with this prefix too, which list a tenant's last deleted sessions.
 inline constexpr std::string_view kDeletedSessionKeys = "sessions-deleted/";
 
 /// The prefixes of the keys for the placements of streams and of session groups.
 inline constexpr std::string_view kStreamKeys = "streams/", kGroupKeys = "groups/";
+
+/// Once etcd has been rebuilt, each log has a key with this prefix, which says that its names have been put back.
+inline constexpr std::string_view kListedKeys = "listed/";
 
 /// The prefix of the keys for tenants' records.
 inline constexpr std::string_view kTenantKeys = "tenants/";

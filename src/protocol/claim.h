@@ -35,6 +35,9 @@ inline constexpr Claim kCountBits = ~kLifeBits >> kBitsBelowCount << kBitsBelowC
 
 constexpr bool is_counted(Claim claim) { return is_held(claim) && (claim & kIsUncounted) == 0; }
 
+/// Whether it is the claim of the process that created the name.
+constexpr bool is_first(Claim claim) { return is_counted(claim) && (claim & kCountBits) >> kBitsBelowCount == 1; }
+
 /// Whether the one claim is known to have been given after the other, in the same life.
 constexpr bool is_later(Claim one, Claim other) {
   return is_counted(one) && is_counted(other) && !are_of_different_lives(one, other) &&

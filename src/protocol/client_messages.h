@@ -46,7 +46,12 @@ inline constexpr std::size_t kMaxNameBytes = 128;
 /// An administrator deletes another tenant's session as TENANT/NAME, and a tenant's name has up to 32 bytes.
 inline constexpr std::size_t kMaxQualifiedNameBytes = 32 + 1 + kMaxNameBytes;
 /// A session whose name starts with this is temporary. It is deleted when it expires, since no client will delete it.
+/// Clients generate such names, so for them OpenMode::either counts as `create`.
 inline constexpr char kTemporaryMark = '~';
+/// For the name under which the brokers keep a session, which in a secure cluster begins with "TENANT/".
+constexpr bool is_temporary(Bytes name, bool is_secure) {
+  return name.substr(is_secure ? name.find('/') + 1 : 0).starts_with(kTemporaryMark);
+}
 /// A client never has more requests than this unanswered on a channel.
 inline constexpr std::uint64_t kMaxUnansweredEvents = 1'000'000;
 inline constexpr std::uint64_t kMaxUnansweredChanges = 4096;
@@ -134,7 +139,16 @@ struct Open {
   /// the session, and `resume` with `no_such_session` if none has.
   OpenMode mode = OpenMode::either;
   bool accept_gap = false;  ///< A session that has stopped at lost events goes on beyond them, with the same filters.
+
+  bool is_first_of_a_session() const { return role == Role::subscriber && !resuming && !erase; }
+  bool must_be_new() const { return is_first_of_a_session() && mode == OpenMode::create; }
+  bool must_exist() const { return is_first_of_a_session() && mode == OpenMode::resume; }
 };
+
+/// Goes with `data_lost`, for OpenMode::either.
+inline constexpr Bytes kNameMayBeLost =
+    "the cluster has lost some sessions along with their names, and this may be one of them; to start afresh, open it "
+    "with `create` or delete it first";
 
 struct Publish {
   static constexpr auto kType = ClientType::publish;

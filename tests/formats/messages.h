@@ -1,7 +1,7 @@
 #pragma once
 
+#include "core/broker/binding_audit.h"
 #include "core/broker/clients/deleted_ranks.h"
-#include "core/broker/clients/deleted_sessions.h"
 #include "core/broker/clients/name_binding.h"
 #include "core/broker/usage_aggregator.h"
 #include "core/cluster/link_messages.h"

@@ -203,7 +203,7 @@ class SessionsFixture : public EdgeEnvironment {
   std::vector<std::string> erased;
   SessionRegistry sessions{context.tenants, context.telemetry, clients,
                            [this](Session& session) { on_stopping(session); },
-                           [this](const std::string& name, std::uint64_t, bool) { erased.push_back(name); }};
+                           [this](const std::string& name, std::uint64_t) { erased.push_back(name); }};
   FakeGroupLog* log;
   SessionGroup* group;
 };

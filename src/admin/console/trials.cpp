@@ -29,8 +29,7 @@ class Trials::Trial {
   Trial(Loop& loop, const ClientOptions& cluster)
       : credential_(cluster.credential),
         client_(loop, cluster),
-        session_(client_.session({.name = "~console-" + random_word().substr(0, 8) + cluster.session_suffix,
-                                  .on_event = std::bind_front(&Trial::on_event, this),
+        session_(client_.session({.on_event = std::bind_front(&Trial::on_event, this),
                                   .on_answer = std::bind_front(&Trial::on_answer, this),
                                   .on_ended = [this](const Ending& ending) { ended_ = ending.error; }})) {}
   ~Trial() { session_.erase(kEraseTimeout); }

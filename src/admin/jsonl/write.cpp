@@ -135,12 +135,13 @@ void write_line(std::string& out, const ChangeLine& change) {
   end_line(out);
 }
 
-void write_line(std::string& out, const ConnectionStatus& status) {
+void write_line(std::string& out, const ConnectionStatus& status, bool is_of_a_session) {
   begin_line(out, "status");
   write_field(out, "state", status.connected ? "connected" : "disconnected");
   write_field(out, "broker", status.broker);
   write_field(out, "address", status.address);
   if (!status.connected) write_field(out, "reason", status.reason);
+  if (status.connected && is_of_a_session) out += status.resumed ? ", \"resumed\": true" : ", \"resumed\": false";
   end_line(out);
 }
 

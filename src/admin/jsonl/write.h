@@ -16,7 +16,7 @@ void write_line(std::string& out, const Delivery& delivery);
 void write_line(std::string& out, std::string_view publisher, const PublishAnswer& answer);
 /// The answer to a change: an ack unless it has an error.
 void write_line(std::string& out, const ChangeLine& change);
-void write_line(std::string& out, const ConnectionStatus& status);
+void write_line(std::string& out, const ConnectionStatus& status, bool is_of_a_session = false);
 void write_line(std::string& out, const Ending& ending);
 
 }  // namespace weir::jsonl

@@ -168,6 +168,11 @@ Health Health::from_membership(const Result<json::value>& reply) {
   health.logs = number(*reply, "logs");
   health.log_names = sentences(*reply, "log_names");
   health.membership_revision = number(*reply, "revision");
+  if (flag(*reply, "names_lost"))
+    health.warnings.emplace_back(
+        "names_lost: sessions have been lost along with their names, so an unknown name is told data_lost unless it is "
+        "opened with create or deleted first; once their subscribers have been back, run weir session "
+        "clear-names-lost");
   for (const json::value& member : list(*reply, "members")) {
     health.brokers.push_back({text(member, "name"), text(member, "client"), text(member, "http"),
                               number(member, "site"), flag(member, "draining"), flag(member, "retired")});

@@ -47,6 +47,7 @@ json::object describe(const ClusterView& cluster) {
     log_names.emplace_back(membership.name_of(LogId{log}));
   return {{"revision", cluster.membership_revision},
           {"logs", membership.log_count()},
+          {"names_lost", membership.names_lost_in != 0},
           {"log_names", std::move(log_names)},
           {"members", std::move(members)},
           {"former_machines", std::move(former_machines)}};
@@ -69,6 +70,16 @@ void drain(const json::object& request, const Roles& roles, MembershipWatcher& m
     return outdated.code == Code::ok ? check_moment(request, moment_of(roles)) : outdated;
   };
   membership_watcher.update(text(request, "broker"), change, [reply](const Error& error) { reply(outcome(error)); });
+}
+
+void clear_names_lost(const json::object& request, const Roles& roles, MembershipWatcher& membership_watcher,
+                      Reply reply) {
+  Error outdated = check_revision(request, roles.services.context.cluster.membership_revision, "the membership");
+  if (outdated.code == Code::ok) outdated = check_moment(request, moment_of(roles));
+  if (outdated.code != Code::ok) return reply(outcome(outdated));
+  membership_watcher.set_names_lost_in(0, [reply = std::move(reply)](bool is_set) {
+    reply(outcome(is_set ? Error{} : Error{Code::unavailable, "etcd did not take the change"}));
+  });
 }
 
 /// Reads the placement of the log that the request names afresh, and then calls `then`, or replies with an error.
@@ -209,6 +220,7 @@ void answer_operator(std::string_view question, directory::Guard& directory, Mem
     return reply(hop ? as_utf8(json::serialize(*hop)) : outcome(hop.error()));
   }
   if (op == "drain") return drain(request, *roles, membership_watcher, std::move(reply));
+  if (op == "clear_names_lost") return clear_names_lost(request, *roles, membership_watcher, std::move(reply));
   if (op == "placement") return placement(request, *roles, std::move(reply));
   if (op == "recover") return recover(request, *roles, std::move(reply));
   if (op != "membership") return reply(outcome({Code::invalid_request, "unknown op: " + op}));

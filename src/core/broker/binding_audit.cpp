@@ -2,8 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "core/broker/clients/deleted_sessions.h"
+#include "core/broker/clients/deleted_ranks.h"
 #include "core/broker/clients/name_binding.h"
+#include "core/broker/listing_watcher.h"
 #include "core/broker/name_bindings.h"
 #include "protocol/directory_value.h"
 
@@ -12,15 +13,19 @@ namespace {
 
 /// Few enough that a failover's own requests do not queue behind them for long.
 constexpr std::size_t kMostInFlight = 64;
-/// Another log that comes back may take a name from one here, and only a further pass shows that.
-constexpr Duration kBetweenPasses = 600s;
 
 std::string_view name_in(std::string_view key) { return key.substr(key.find('/') + 1); }
+
+/// In a secure cluster, the session's name begins with "TENANT/".
+std::string tombstones_key(std::string_view session, bool is_secure) {
+  const std::string_view tenant = session.substr(0, is_secure ? session.find('/') : 0);
+  return DeletedRanks::key_of(tenant, session).replace(0, kDeletedRankKeys.size(), kDeletedSessionKeys);
+}
 
 }  // namespace
 
 void BindingAudit::work() {
-  if (context_.names_listed_in == 0 || directory_.rebuild()) return;
+  if (directory_.generation() == 0 || directory_.rebuild()) return;
   for (const auto& [log, replica] : logs_.replicas())
     if (replica->is_leading()) advance(*replica);
   if (context_.clock.housekeeping)
@@ -28,63 +33,93 @@ void BindingAudit::work() {
 }
 
 void BindingAudit::advance(Replica& replica) {
+  std::shared_ptr<Pass>& pass = passes_[replica.id()];
+  if (!pass || pass->epoch != replica.placement().epoch || pass->generation != directory_.generation())
+    pass = std::make_shared<Pass>(Pass{replica.placement().epoch, directory_.generation()});
+  if (generation_of(pass->key_revision) == pass->generation) return replica.clear_doubt_about_names();
+  if (!context_.clock.due(pass->resume_at)) return;
+  if (pass->in_flight == 0 && pass->unchecked.empty()) take_step(replica, pass);
+  offer_names(replica, pass);
+}
+
+void BindingAudit::take_step(Replica& replica, const std::shared_ptr<Pass>& pass) {
   const LogId log = replica.id();
-  const Placement& placement = replica.placement();
-  const std::uint64_t generation = directory_.generation();
-  std::shared_ptr<Pass>& pass = passes_[log];
-  if (!pass || pass->epoch != placement.epoch || pass->generation != generation ||
-      (pass->unchecked.empty() && context_.clock.now >= pass->expires_at)) {
-    pass = std::make_shared<Pass>(Pass{placement.epoch, generation, context_.clock.now + kBetweenPasses,
-                                       bindings_in(replica, context_.cluster.membership, placement.reset_count)});
-    std::erase_if(pass->unchecked,
-                  [=](const Name& name) { return name.second.revision >= directory::revision_of(generation, 0); });
-    pass->needs_placements = replica.are_names_in_doubt() && context_.cluster.membership.is_stream(log);
+  const auto note_key = [&](Step next) {
+    return [pass, done = expect(pass, next)](const Directory::Answer& answer) {
+      if (answer.reached) pass->key_revision = answer.value.revision;
+      done(answer.reached);
+    };
+  };
+  switch (pass->step) {
+    case Step::read_streams:
+      // Replica::upsets() may not know of every stream's recoveries yet.
+      if (replica.are_names_in_doubt() && context_.cluster.membership.is_stream(log))
+        return directory_.catch_up(std::string(kStreamKeys), expect(pass, Step::read_key));
+      [[fallthrough]];
+    case Step::read_key:
+      return directory_.get(listed_key(log), note_key(Step::read_placement));
+    case Step::read_placement:
+      return placements_.read(log, expect(pass, Step::offer_names));
+    case Step::offer_names:
+      // A primary that was deposed before the rebuild lacks the names that its successor made.
+      if (placements_.of(log).epoch != pass->epoch) return;
+      pass->unchecked = bindings_in(replica, context_.cluster.membership, replica.placement().reset_count);
+      std::erase_if(pass->unchecked,
+                    [&](const Name& name) { return generation_of(name.second.revision) >= pass->generation; });
+      pass->step = Step::report_loss;
+      return context_.clock.wake_at(context_.clock.now);
+    case Step::report_loss:
+      if (has_lost_names(replica, *pass))
+        return membership_watcher_.set_names_lost_in(pass->generation, expect(pass, Step::write_key));
+      [[fallthrough]];
+    case Step::write_key:
+      return directory_.swap(listed_key(log), pass->key_revision, "listed", note_key(Step::write_key));
   }
-  if (pass->needs_placements && context_.clock.due(pass->resume_at)) read_placements(pass);
-  while (!pass->unchecked.empty() && in_flight_ < kMostInFlight && context_.clock.due(pass->resume_at)) {
+}
+
+BindingAudit::Done BindingAudit::expect(const std::shared_ptr<Pass>& pass, Step next) {
+  ++in_flight_;
+  ++pass->in_flight;
+  return [this, pass, next](bool has_succeeded) {
+    --in_flight_;
+    --pass->in_flight;
+    context_.clock.wake_at(context_.clock.now);
+    if (has_succeeded)
+      pass->step = next;
+    else
+      pass->resume_at = context_.clock.now + context_.settings.heartbeat;
+  };
+}
+
+void BindingAudit::offer_names(const Replica& replica, const std::shared_ptr<Pass>& pass) {
+  const LogId log = replica.id();
+  const bool may_have_tombstones = replica.are_names_in_doubt() && !context_.cluster.membership.is_stream(log);
+  const auto is_current = [this, log, pass] { return passes_.contains(log) && passes_.at(log) == pass; };
+  while (!pass->unchecked.empty() && in_flight_ < kMostInFlight) {
     const Name name = std::move(pass->unchecked.back());
     pass->unchecked.pop_back();
     if (!is_still_held(log, name)) continue;
-    ++in_flight_;
-    ++pass->in_flight;
-    const std::weak_ptr weak = pass;
-    offer(log, name, weak, [this, name, weak](bool is_settled) {
-      --in_flight_;
-      context_.clock.wake_at(context_.clock.now);
-      const std::shared_ptr<Pass> asker = weak.lock();
-      if (!asker) return;
-      --asker->in_flight;
-      if (is_settled) return;
-      asker->unchecked.push_back(name);
-      asker->resume_at = context_.clock.now + context_.settings.heartbeat;
+    const Done done = [pass, name, finish = expect(pass, pass->step)](bool is_settled) {
+      if (!is_settled) pass->unchecked.push_back(name);
+      finish(is_settled);
+    };
+    directory_.put_back(name.first, name.second, [=, this](const Directory::Answer& binding) {
+      if (!is_current() || !on_answer(log, name, binding)) return done(false);
+      if (!may_have_tombstones) return done(true);
+      directory_.get(
+          tombstones_key(name_in(name.first), context_.tenants.is_secure()),
+          [=, this](const Directory::Answer& answer) { done(is_current() && on_tombstones(log, name, answer)); });
     });
   }
-  if (!pass->unchecked.empty() || pass->in_flight > 0 || pass->needs_placements) return;
-  pass->unchecked.shrink_to_fit();
-  replica.clear_doubt_about_names();
 }
 
-/// A tombstone is written before its binding is deleted. So it must be read after the binding, or both could be missed.
-void BindingAudit::offer(LogId log, const Name& name, const std::weak_ptr<Pass>& pass,
-                         const std::function<void(bool)>& done) {
-  directory_.put_back(name.first, name.second, [=, this](const Directory::Answer& binding) {
-    if (pass.expired() || !on_answer(log, name, binding)) return done(false);
-    if (context_.cluster.membership.is_stream(log) || !is_still_held(log, name)) return done(true);
-    directory_.get(
-        DeletedSessions::key_of(name_in(name.first), context_.tenants.is_secure()),
-        [=, this](const Directory::Answer& answer) { done(!pass.expired() && on_tombstones(log, name, answer)); });
-  });
-}
-
-void BindingAudit::read_placements(const std::shared_ptr<Pass>& pass) {
-  pass->needs_placements = false;
-  ++pass->in_flight;
-  directory_.catch_up(std::string(kStreamKeys), [this, pass](bool reached) {
-    --pass->in_flight;
-    pass->needs_placements = !reached;
-    if (!reached) pass->resume_at = context_.clock.now + context_.settings.heartbeat;
-    context_.clock.wake_at(context_.clock.now);
-  });
+/// Once a group has been restarted from nothing, only etcd has the names of the sessions that it had.
+bool BindingAudit::has_lost_names(const Replica& replica, const Pass& pass) const {
+  const Membership& membership = context_.cluster.membership;
+  const std::uint64_t listed_in =
+      std::max(generation_of(pass.key_revision), membership.first_generation_of(replica.id()));
+  return !membership.is_stream(replica.id()) && replica.placement().reset_count > 0 &&
+         listed_in < context_.listing.lost_writes_in;
 }
 
 bool BindingAudit::is_still_held(LogId log, const Name& name) const {
@@ -121,8 +156,9 @@ bool BindingAudit::on_tombstones(LogId log, const Name& name, const Directory::A
   const std::string session(name_in(name.first));
   const Directory::Revision binding = name.second.revision;
   const auto deleted = decode_directory_value<DeletedSessions>(answer.value.bytes);
+  const auto is_later = [&](const auto& tombstone) { return tombstone.name == session && tombstone.binding > binding; };
   // A record that does not know its binding cannot be shown to be the older.
-  if (!deleted || binding == 0 || deleted->binding_of(session) <= binding) return true;
+  if (!deleted || binding == 0 || std::ranges::none_of(deleted->tombstones, is_later)) return true;
   if (!edge_.groups().at(log).is_accepting()) return false;
   edge_.give_up(log, session);
   edge_.release_if_unused(log, session, binding);

@@ -5,36 +5,61 @@
 
 namespace weir {
 
-/// Makes the directory agree with the logs that this broker leads, once etcd has been rebuilt. Roles owns it.
+/// What earlier builds wrote under kDeletedSessionKeys. They let a name be made again, and deleted, while its log was
+/// away, and only this shows that the record in that log is out of date.
+struct DeletedSessions {
+  struct Tombstone {
+    static constexpr int kFieldNumbers[] = {1, 2};
+    std::string name;
+    Directory::Revision binding = 0;
+  };
+  static constexpr int kFieldNumbers[] = {1};
+  std::vector<Tombstone> tombstones;
+};
+
+/// Lists the logs that this broker leads, once in each generation of a rebuilt etcd. Roles owns it.
 ///
-/// A rebuild misses the names of a log whose copies are away or damaged, and such a log may come back. So in each epoch
-/// and each generation, and now and then in between, a primary offers the directory the names that are older than the
-/// generation. As in a rebuild, the later binding wins. If that is another log's, the record here is given up, and
-/// whoever uses it is told. So it is if a later session of the name has been deleted (see DeletedSessions).
+/// A rebuild misses the names of a log whose copies are away or damaged. So each log's primary puts its names back, and
+/// then writes the log's listed_key(). No name counts as new until all logs have done so (see ListingWatcher). A
+/// session group that has been restarted from nothing cannot put back the names that it lost. If etcd has lost writes
+/// too, its primary first sets Membership::names_lost_in.
+///
+/// Earlier builds could make one name in two logs. The later binding then wins, and the other record is given up.
 class BindingAudit {
  public:
-  BindingAudit(Context& context, directory::Guard& directory, Logs& logs, Edge& edge)
-      : context_(context), directory_(directory), logs_(logs), edge_(edge) {}
+  BindingAudit(LogServices& services, directory::Guard& directory, MembershipWatcher& membership_watcher, Logs& logs,
+               Edge& edge)
+      : context_(services.context),
+        placements_(services.placements),
+        directory_(directory),
+        membership_watcher_(membership_watcher),
+        logs_(logs),
+        edge_(edge) {}
 
   void work();
 
  private:
   using Name = directory::Entries::value_type;
-  /// One pass over a log's names.
+  /// Takes false if the request must be made again.
+  using Done = std::function<void(bool)>;
+  enum class Step { read_streams, read_key, read_placement, offer_names, report_loss, write_key };
+  /// The listing of one log. It begins again in each epoch, and ends at `read_key` if the log is listed already.
   struct Pass {
     Epoch epoch = 0;
     std::uint64_t generation = 0;
-    Instant expires_at;
+    Step step = Step::read_streams;
+    Directory::Revision key_revision = 0;
     directory::Entries unchecked;
     std::size_t in_flight = 0;
     Instant resume_at;
-    bool needs_placements = false;  ///< Replica::upsets() may not know of every stream's recoveries yet.
   };
 
   void advance(Replica& replica);
-  /// Calls `done` once, with false if the name must be offered again. `pass` tells whether the answers still matter.
-  void offer(LogId log, const Name& name, const std::weak_ptr<Pass>& pass, const std::function<void(bool)>& done);
-  void read_placements(const std::shared_ptr<Pass>& pass);
+  void take_step(Replica& replica, const std::shared_ptr<Pass>& pass);
+  /// Counts a request as in flight. If it succeeds, the pass goes on to `next`.
+  Done expect(const std::shared_ptr<Pass>& pass, Step next);
+  void offer_names(const Replica& replica, const std::shared_ptr<Pass>& pass);
+  bool has_lost_names(const Replica& replica, const Pass& pass) const;
   bool is_still_held(LogId log, const Name& name) const;
   /// Returns false if the name must be offered again.
   bool on_answer(LogId log, const Name& name, const Directory::Answer& answer);
@@ -42,7 +67,9 @@ class BindingAudit {
   bool on_tombstones(LogId log, const Name& name, const Directory::Answer& answer);
 
   Context& context_;
+  Placements& placements_;
   directory::Guard& directory_;
+  MembershipWatcher& membership_watcher_;
   Logs& logs_;
   Edge& edge_;
   std::map<LogId, std::shared_ptr<Pass>> passes_;

@@ -19,13 +19,7 @@ FrontEnd::FrontEnd(LogServices& services, Network& network, Directory& directory
       connection_limits_(services.context.settings, clock_, network, connections_),
       name_limits_(services.context, led_logs_),
       resolver_(services.context, network, services.placements, limiter_, connections_, name_limits_, led_logs_),
-      tombstones_(services.context, limiter_),
       load_monitor_(services.context, connections_, led_logs_) {}
-
-void FrontEnd::unbind(const std::string& name, std::uint64_t revision, bool needs_tombstone) {
-  if (needs_tombstone && context_.names_listed_in > 0) return tombstones_.replace_binding(name, revision);
-  resolver_.unbind(name, revision);
-}
 
 void FrontEnd::on_frame(ConnectionId connection, Bytes frame) {
   if (connections_.proxy().owns(connection)) return connections_.proxy().on_frame(connection, frame);

@@ -2,7 +2,6 @@
 
 #include "core/broker/clients/authenticator.h"
 #include "core/broker/clients/connection_limits.h"
-#include "core/broker/clients/tombstone_writer.h"
 #include "core/broker/led_logs.h"
 
 namespace weir {
@@ -22,8 +21,8 @@ class FrontEnd {
   void on_closed(ConnectionId connection);
   void work();
 
-  /// See NameResolver::unbind(). No tombstone is left unless etcd has been rebuilt.
-  void unbind(const std::string& name, std::uint64_t revision, bool needs_tombstone);
+  /// See NameResolver::unbind().
+  void unbind(const std::string& name, std::uint64_t revision) { resolver_.unbind(name, revision); }
   /// See NameResolver::withdraw_invitations().
   void withdraw_invitations() { resolver_.withdraw_invitations(); }
 
@@ -58,7 +57,6 @@ class FrontEnd {
   ConnectionLimits connection_limits_;
   NameLimits name_limits_;
   NameResolver resolver_;
-  TombstoneWriter tombstones_;
   LoadMonitor load_monitor_;
 };
 

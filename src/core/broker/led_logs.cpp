@@ -38,7 +38,7 @@ void LedLogs::open(LogId log, ChannelKey key, const wire::Open& open, Account* a
   if (streams_.contains(log)) {
     streams_.at(log).stream_writer.open(key, open, account);
   } else {
-    edge_.open(log, key, open, {binding.revision, binding.predates_loss});
+    edge_.open(log, key, open, {binding.revision, binding.predates_loss, binding.may_be_lost});
   }
 }
 

@@ -317,6 +317,7 @@ Findings findings_of(Roles& roles) {
   for (const auto& [target, count] : roles.front_end.proxy().by_target())
     findings.warnings.push_back(fmt::format("it proxies connections for clients that cannot reach {}: {} in all",
                                             roles.services.context.cluster.name_of(target), count));
+  roles.listing_watcher.add_to(findings);
   roles.edge.retention().add_to(findings);
   add_shedding(findings, roles);
   return findings;

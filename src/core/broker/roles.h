@@ -4,6 +4,7 @@
 #include "core/broker/clients/rank_issuer.h"
 #include "core/broker/front_end.h"
 #include "core/broker/health_check.h"
+#include "core/broker/listing_watcher.h"
 #include "core/broker/usage_aggregator.h"
 #include "core/directory/guard.h"
 #include "core/transit/relay/relay.h"
@@ -27,7 +28,8 @@ struct Roles {
   Logs logs;
   FrontEnd front_end;
   HealthCheck health_check;
-  BindingAudit binding_audit{services.context, directory, logs, edge};
+  BindingAudit binding_audit;
+  ListingWatcher listing_watcher;
   UsageAggregator usage_aggregator{services.context, services.peers, services.placements};
   RankIssuer rank_issuer{directory, services.context.cluster.membership[services.context.cluster.self].name,
                          services.context.clock.now};

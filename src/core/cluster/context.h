@@ -3,6 +3,7 @@
 #include <random>
 
 #include "core/cluster/cluster_view.h"
+#include "core/cluster/name_listing.h"
 #include "core/cluster/settings.h"
 #include "core/cluster/telemetry.h"
 #include "core/cluster/tenancy.h"
@@ -26,6 +27,7 @@ struct Context {
   /// The newest generation of the directory that is complete, or into which this broker has written all the names in
   /// its logs. It is zero until etcd is first rebuilt. Only the Guard and its Rebuild set it.
   std::uint64_t names_listed_in = 0;
+  NameListing listing = {};
 
   /// Returns whether work that can wait should do so. If it should, there will soon be another turn.
   bool puts_off() {

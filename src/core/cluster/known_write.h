@@ -6,6 +6,9 @@ namespace weir {
 
 /// A directory revision has the generation in its high bits and etcd's revision in these low ones.
 inline constexpr int kStoreRevisionBits = 48;
+constexpr std::uint64_t generation_of(std::uint64_t directory_revision) {
+  return directory_revision >> kStoreRevisionBits;
+}
 
 /// The newest write to etcd that a broker knows of, from etcd itself or from a peer. An etcd that lacks it has been
 /// rolled back.

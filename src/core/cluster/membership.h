@@ -58,13 +58,17 @@ struct Shape {
 /// Who is in the cluster. A BrokerId is an index into `members`, which only grows.
 struct Membership {
   static constexpr const char* kKey = "membership";  ///< In the directory.
-  static constexpr int kFieldNumbers[] = {1, 2, 3};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
 
   Shape shape;
   std::vector<Member> members;
   /// The cluster's id, chosen at random when the membership is first written. It is needed because another cluster may
   /// have the same names, broker ids and addresses.
   std::uint64_t identity = 0;
+  /// Unless it is zero, sessions from before this generation of the directory have been lost along with their names. An
+  /// unknown name may be one of those, so it is not taken for a new one unless its client says so. An operator clears
+  /// it.
+  std::uint64_t names_lost_in = 0;
 
   const Member& operator[](BrokerId id) const { return members[raw(id)]; }
   bool has(BrokerId id) const { return raw(id) < members.size(); }
@@ -72,6 +76,10 @@ struct Membership {
 
   std::uint32_t log_count() const { return shape.streams + members.size() * shape.groups_per_broker; }
   bool is_stream(LogId log) const { return raw(log) < shape.streams; }
+  /// The generation of the directory in which the log was added to the cluster.
+  std::uint64_t first_generation_of(LogId log) const {
+    return is_stream(log) ? 0 : members[(raw(log) - shape.streams) / shape.groups_per_broker].joined_in_generation;
+  }
   /// "stream-3" or "sessions-a1-0".
   std::string name_of(LogId log) const;
 };

@@ -1,6 +1,5 @@
 #include "core/cluster/membership_watcher.h"
 
-#include "core/cluster/known_write.h"
 #include "protocol/directory_value.h"
 
 namespace weir {
@@ -52,7 +51,7 @@ void MembershipWatcher::enrol(const Directory::Value& current) {
   if (stop_if_replaced(*membership)) return;
   if (const BrokerId id = membership->find(self_.name); id == kNoBroker) {
     membership->members.push_back(self_);
-    membership->members.back().joined_in_generation = current.revision >> kStoreRevisionBits;
+    membership->members.back().joined_in_generation = context_.listing.generation;
   } else {  // The same broker at a new address. It keeps its site, which other brokers' roles depend on.
     Member& listed = membership->members[raw(id)];
     if (must_challenge(*membership, listed) && !has_won_challenge(*membership, id, current)) return;
@@ -203,6 +202,19 @@ void MembershipWatcher::apply(const Directory::Value& value) {
   context_.cluster.membership_revision = value.revision;
   context_.cluster.membership_bytes = value.bytes;
   context_.cluster.layout = Layout(context_.cluster.membership, context_.settings.relay_fanout);
+}
+
+void MembershipWatcher::set_names_lost_in(std::uint64_t generation, std::function<void(bool)> done) {
+  const ClusterView& cluster = context_.cluster;
+  const auto finish = [=, this, &cluster](const Directory::Answer& answer) {
+    if (answer.reached) apply(answer.value);
+    done(answer.reached && cluster.membership.names_lost_in == generation);
+  };
+  Membership membership = cluster.membership;
+  if (std::exchange(membership.names_lost_in, generation) == generation)
+    return directory_.get(Membership::kKey, finish);
+  directory_.swap(Membership::kKey, cluster.membership_revision,
+                  encode_directory_value(membership, cluster.membership_bytes), finish);
 }
 
 void MembershipWatcher::refresh(std::function<void(bool)> done) {

@@ -99,6 +99,21 @@ void Guard::put_back(std::string key, Value value, Done done) {
              }));
 }
 
+void Guard::list_unchecked(const std::string& prefix, const std::function<void(const Revisions&)>& done,
+                           Revisions found) {
+  const std::string stored_prefix = prefix_of(generation());
+  const std::string after = stored_prefix + (found.empty() ? prefix : found.rbegin()->first);
+  std::string end = stored_prefix + prefix;
+  ++end.back();
+  store_.list(after, end,
+              [=, this, asked_in = generation(), found = std::move(found)](const Store::Page& page) mutable {
+                for (const auto& [stored_key, stored] : page.values)
+                  found[stored_key.substr(stored_prefix.size())] = value_from(asked_in, stored).revision;
+                if (page.has_more && !page.values.empty()) return list_unchecked(prefix, done, std::move(found));
+                done(found);
+              });
+}
+
 /// Wraps `then` in a check of whether the answer shows an interruption or a lost write, which starts a check or a
 /// rebuild. If the answer cannot be used, `then` is told that etcd was not reached.
 Store::Done Guard::validated(Then then) {

@@ -61,6 +61,11 @@ class Guard final : public Directory, private Rebuild::Owner {
   /// Does for one key what a rebuild does: it writes the value, with its revision, unless the key has one at least as
   /// new. A value of the present generation is never written. If the answer has an older value, ask again.
   void put_back(std::string key, Value value, Done done);
+  using Revisions = std::map<std::string, Revision>;
+  /// Finds the keys under the prefix, or some of them if etcd fails. Only an ordinary read that succeeds afterwards
+  /// shows that etcd was fit for use. `found` has those of earlier pages.
+  void list_unchecked(const std::string& prefix, const std::function<void(const Revisions&)>& done,
+                      Revisions found = {});
 
   /// The journal's records must be restored into it before the first turn.
   LocalCopy& local_copy() { return local_; }
@@ -94,6 +99,8 @@ class Guard final : public Directory, private Rebuild::Owner {
   std::string risk() const;
   /// The brokers that are draining, but may not be stopped yet because they are still needed as witnesses.
   std::vector<std::string> draining_witnesses() const;
+  /// Joins the first few names, and counts the rest.
+  static std::string listed(const std::vector<std::string>& names);
 
  private:
   enum class State {
@@ -172,7 +179,6 @@ class Guard final : public Directory, private Rebuild::Owner {
   void swap_witnesses(const Witnesses& next);
   std::vector<BrokerId> members_yet_to_reply() const;
   std::vector<std::string> names_of(const std::vector<BrokerId>& brokers) const;
-  static std::string listed(const std::vector<std::string>& names);
   std::string trouble_with_poll() const;
 
   std::optional<Entries> names() override { return names_(); }

@@ -29,6 +29,9 @@ void Guard::start() {
 
 void Guard::tell_peers() {
   context_.names_listed_in = std::max(generation(), local_.header().contributed_to);
+  // Until the root has been read, nothing is known to be intact.
+  if (std::exchange(context_.listing.generation, generation()) != generation())
+    context_.listing.intact_since = generation();
   peers_.set_known_write(local_.header().newest, confirmed_);
 }
 
@@ -98,6 +101,8 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
                              root->is_complete && header.contributed_to <= generation();
     if (!is_expected) return begin_rebuilding();
     root_revision_ = answer.value.revision;
+    context_.listing.intact_since = root->generation - root->intact_rebuilds;
+    context_.listing.lost_writes_in = root->lost_writes_in;
     // A poll counts only if it was of the witnesses that the root still names afterwards. If not, it goes on.
     if (witnesses_ != root->witnesses) {
       witnesses_ = root->witnesses;

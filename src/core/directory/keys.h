@@ -14,16 +14,16 @@ namespace weir::directory {
 /// which brokers are its witnesses.
 struct Root {
   static constexpr const char* kKey = "root";
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6};
 
   std::uint64_t cluster = 0;  ///< Membership::identity
   std::uint64_t generation = 0;
   bool is_complete = false;  ///< False while the brokers are still writing that generation.
   Witnesses witnesses;       ///< None until it is complete.
+  /// The latest generation whose rebuild found that etcd had lost writes, or may have, and how many rebuilds in a row
+  /// have found that it had lost none. Earlier builds recorded neither.
+  std::uint64_t lost_writes_in = 0, intact_rebuilds = 0;
 };
-
-/// That of a session's binding which is put back from outside the brokers. etcd gives its first write the revision 2.
-inline constexpr Directory::Revision kLowestRevision = 1;
 
 /// Each rebuild writes its keys under a new prefix. So nothing has to be deleted first, and a late write that was meant
 /// for an earlier generation does no harm.

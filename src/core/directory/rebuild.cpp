@@ -73,11 +73,14 @@ void Rebuild::on_root(const Store::Value& stored) {
   const std::optional<Root> root = stored.revision ? decode_directory_value<Root>(stored.bytes) : Root{cluster};
   if (!root || root->cluster != cluster) return owner_.on_foreign_root();
   if (root->generation < next) {
-    return swap(Root::kKey, stored.revision, encode_directory_value(Root{cluster, next, false}),
+    const bool has_gone_back = !root->is_complete || root->generation + 1 < next;
+    const Root begun{cluster, next, false, {}, has_gone_back ? next : root->lost_writes_in, root->intact_rebuilds};
+    return swap(Root::kKey, stored.revision, encode_directory_value(begun),
                 [this](const Store::Answer& answer) { on_root(answer.value); });
   }
   if (root->is_complete) return owner_.on_generation(root->generation);
   if (root->generation > next) return owner_.on_generation(root->generation - 1);
+  attempt_->root = *root;
   if (!has_joined()) return join(next);
   get(prefix_of(next) + Membership::kKey,
       [this, stored](const Store::Answer& answer) { on_membership(answer.value, stored.revision); });
@@ -187,7 +190,9 @@ void Rebuild::wait_for_others(Membership membership, const Store::Value& stored,
 
   if (attempt.waiting_for.empty()) {
     // The old witnesses have no say in this, because every broker knows of the rebuild.
-    const Root complete{local_.header().identity, attempt.generation, true, ideal_witnesses(membership)};
+    Root complete{local_.header().identity, attempt.generation, true, ideal_witnesses(membership)};
+    complete.lost_writes_in = attempt.was_etcd_intact() ? attempt.root.lost_writes_in : attempt.generation;
+    if (complete.lost_writes_in < attempt.generation) complete.intact_rebuilds = attempt.root.intact_rebuilds + 1;
     return carry_over(membership, [=, this] {
       swap(Root::kKey, root_revision, encode_directory_value(complete),
            [this](const Store::Answer& answer) { on_root(answer.value); });

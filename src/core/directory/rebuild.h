@@ -88,6 +88,9 @@ class Rebuild {
     std::string carried_to;         ///< The last key of the old generation that this broker has queued.
     std::string others_carried_to;  ///< The same for all brokers, when this one last looked.
     Instant carry_at = kNever;      ///< When this broker takes that task over, unless it moves on by then.
+    Root root;                      ///< As it was last read.
+
+    bool was_etcd_intact() const { return has_kept_a_write && !has_lost_writes; }
   };
   using Then = std::function<void(const Store::Answer&)>;
 

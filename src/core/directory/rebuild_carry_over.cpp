@@ -11,8 +11,8 @@
 namespace weir::directory {
 namespace {
 
-constexpr std::string_view kCarriedKeys[] = {kGroupKeys,   kPublisherKeys, kDeletedSessionKeys,
-                                             kSessionKeys, kStreamKeys,    kTenantKeys};
+constexpr std::string_view kCarriedKeys[] = {kGroupKeys,   kListedKeys, kPublisherKeys, kDeletedSessionKeys,
+                                             kSessionKeys, kStreamKeys, kTenantKeys};
 static_assert(std::ranges::is_sorted(kCarriedKeys));
 /// All those keys sort between these two.
 constexpr const char* kFirst = "groups";
@@ -63,12 +63,9 @@ void Rebuild::carry_page_after(const std::string& key) {
 }
 
 /// For an old value whose revision is the higher. After etcd has lost writes, that may be one that a broker wrote
-/// before it had noticed, so it must not displace what a broker knows. A binding from an etcd member's former database
-/// is not such knowledge, and may be of any age.
+/// before it had noticed, so it must not displace what a broker knows.
 bool Rebuild::should_carry(const Entries::value_type& old, const Directory::Value& present) const {
-  if (present.revision == kLowestRevision && old.first.starts_with(kSessionKeys)) return true;
-  const bool is_intact = attempt_->has_kept_a_write && !attempt_->has_lost_writes;
-  return present.revision == 0 || (is_intact && present.bytes != old.second.bytes);
+  return present.revision == 0 || (attempt_->was_etcd_intact() && present.bytes != old.second.bytes);
 }
 
 }  // namespace weir::directory

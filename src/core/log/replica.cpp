@@ -307,7 +307,6 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
   // An earlier process may have started the state afresh on an operator's order, and died before it could say so.
   const bool was_reset = epoch_of(local_log().head()) >= placement_.epoch + kEpochsSkippedByForce;
   next.reset_count = std::max(forced_reset_count().value_or(0), placement_.reset_count + was_reset);
-  if (may_refound_a_lost_group()) next.reset_count = std::max(next.reset_count, 1u);
   if (forced_reset_count() || (placement_.revision != 0 && !is_same_process_)) {
     next.recovered_in = next.epoch;
     ++next.recovery_count;
@@ -321,14 +320,6 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
   if (leaving != other && (!is_leading() || leading().backup_was_complete)) next.former = leaving;
   proposal_ = Proposal{next, peers_.incarnation_of(other), next.epoch};
   send_proposal();
-}
-
-/// A broker's session groups are founded as it joins. If one has no placement after a later rebuild of etcd, then etcd
-/// has lost that along with both copies, and the group's sessions must hear of a loss.
-bool Replica::may_refound_a_lost_group() const {
-  const ClusterView& cluster = context_.cluster;
-  return placement_.revision == 0 && !cluster.membership.is_stream(id()) &&
-         peers_.known_write().generation > cluster.membership[cluster.layout.home_of(id())].joined_in_generation;
 }
 
 void Replica::send_proposal() {

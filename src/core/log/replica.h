@@ -210,7 +210,6 @@ class Replica {
   void replace_stalled_learner();
   void advance_learner();
   void propose(BrokerId primary, const Replicator& partner);
-  bool may_refound_a_lost_group() const;
   void send_proposal();
   bool directory_is_answering();
   Replicator* replicator(Link link, replication::ReplicationId replication_id);

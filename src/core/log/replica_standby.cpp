@@ -107,6 +107,10 @@ void Replica::watch_heir() {
 }
 
 void Replica::found_log() {
+  // Unlike a stream's, a group's placement is known to few brokers. If etcd may have lost it, an operator must decide.
+  if (const Membership& membership = context_.cluster.membership;
+      !membership.is_stream(id()) && membership.first_generation_of(id()) < context_.listing.intact_since)
+    return drop_learner();
   const auto& choices = selector_.holders();
   const auto rank = std::ranges::find(choices, context_.cluster.self) - choices.begin();
   // If we have real entries but there is no placement, the directory has been lost, and an operator must decide what to

@@ -13,7 +13,8 @@ namespace {
 constexpr Duration kConfirmationGrace = 20ms;
 }  // namespace
 
-Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client, std::string name, AckMode ack) {
+Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client, std::string name, AckMode ack,
+                                                             OpenMode mode) {
   std::unique_ptr<SessionAdapter> adapter(new SessionAdapter(client, std::move(name), ack));
   SessionAdapter* const self = adapter.get();
   const auto on_checkpoint = [self](Checkpoint checkpoint) { self->defer([=] { self->on_checkpoint(checkpoint); }); };
@@ -23,6 +24,7 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
     });
   };
   const auto on_ended = [self](const Ending& ending) { self->defer([=] { self->on_ended(ending); }); };
+  const auto on_status = [self](const ConnectionStatus& status) { self->is_resumed_ |= status.resumed; };
   // Nobody can resume a temporary session, so there is no reason to hold its checkpoints back.
   auto native = adapter->is_durable() ? client.dial(on_checkpoint) : client.dial();
   if (!native) return native.error();
@@ -40,7 +42,9 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
                                                      .window_bytes = kMostUnansweredBytes,
                                                      .on_event = std::bind_front(&SessionAdapter::on_event, self),
                                                      .on_answer = on_answer,
-                                                     .on_ended = on_ended});
+                                                     .on_status = on_status,
+                                                     .on_ended = on_ended,
+                                                     .mode = mode});
   return adapter;
 }
 
@@ -260,7 +264,8 @@ void SessionAdapter::forward(const DeliveryQueue::Copy& copy) {
 }
 
 void SessionAdapter::on_answer(ChangeOp op, SubscriptionId number, const Error& outcome) {
-  const PendingReceipt change = std::move(changes_.front());
+  PendingReceipt change = std::move(changes_.front());
+  if (op == ChangeOp::ensure) change.receipt.resumed = is_resumed_;
   changes_.pop_front();
   if (change.receipt) {
     --receipts_due_;

@@ -33,7 +33,8 @@ struct Subscription {
 class SessionAdapter {
  public:
   /// With an empty name the session is temporary. Fails if there is no room for another native client.
-  static Result<std::unique_ptr<SessionAdapter>> open(StompClient& client, std::string name, AckMode ack);
+  static Result<std::unique_ptr<SessionAdapter>> open(StompClient& client, std::string name, AckMode ack,
+                                                      OpenMode mode);
 
   // ---- Changes. Each needs has_room(). ----
 
@@ -131,6 +132,7 @@ class SessionAdapter {
   bool has_dropped_ = false;      ///< A message was thrown away, so no receipt may vouch for the messages before it.
   bool is_forwarding_ = true, is_paused_ = false, is_detaching_ = false, is_erasing_ = false, is_over_ = false;
   bool has_left_bookmark_ = false;
+  bool is_resumed_ = false;
   Instant abandon_at_ = kNever;
 };
 

@@ -23,7 +23,10 @@ PendingReceipt StompClient::reserve_receipt(Receipt receipt) {
 void StompClient::answer(const Receipt& receipt, Code code, Bytes message) {
   environment.wake();
   if (code != Code::ok) return fail({code, std::string(message)}, receipt);
-  if (receipt && receipt.frame < first_refused_) send(encode({"RECEIPT", {{"receipt-id", *receipt.id}}}, version));
+  if (!receipt || receipt.frame >= first_refused_) return;
+  Frame frame{"RECEIPT", {{"receipt-id", *receipt.id}}};
+  if (receipt.resumed) frame.headers.push_back({"resumed", *receipt.resumed ? "true" : "false"});
+  send(encode(frame, version));
 }
 
 void StompClient::fail(const Error& error, const Receipt& receipt) {

@@ -72,6 +72,7 @@ inline constexpr FrameNumber kNoFrame = std::numeric_limits<FrameNumber>::max();
 struct Receipt {
   std::optional<std::string> id;  ///< The frame's `receipt` header.
   FrameNumber frame = kNoFrame;
+  std::optional<bool> resumed = {};  ///< For the SUBSCRIBE of a durable subscription: whether it existed already.
 
   explicit operator bool() const { return id.has_value(); }
 };

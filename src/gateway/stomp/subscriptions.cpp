@@ -19,6 +19,14 @@ Result<AckMode> ack_mode(const Frame& frame) {
   return refusal("ack must be auto, client or client-individual");
 }
 
+Result<OpenMode> open_mode(const Frame& frame, bool is_durable) {
+  const Bytes mode = frame.find("open").value_or("either");
+  if (mode == "either") return OpenMode::either;
+  if (mode != "create" && mode != "resume") return refusal("open must be create, resume or either");
+  if (!is_durable) return refusal("only a durable subscription can have an open header");
+  return mode == "create" ? OpenMode::create : OpenMode::resume;
+}
+
 /// In version 1.0 the id may be left out, and the destination then serves as one.
 std::optional<Bytes> id_in(const Frame& frame, Version version) {
   return frame.find("id") || version != Version::v1_0 ? frame.find("id") : frame.find(kDestination);
@@ -55,6 +63,8 @@ Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt
 
   const auto ack = ack_mode(frame);
   if (!ack) return ack.error();
+  const auto mode = open_mode(frame, !name->empty());
+  if (!mode) return mode.error();
   const Bytes destination = frame.find(kDestination).value_or("");
   const auto filter = filter_for(destination, frame.find("selector").value_or(""));
   if (!filter) return filter.error();
@@ -62,7 +72,7 @@ Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt
   if (*ack != AckMode::automatic) mark_acks(subscription, !name->empty());
   if (Error error = client_.environment.check_room_to_keep(subscription.bytes()); error.code != Code::ok) return error;
   if (!adapter) {
-    const auto opened = open(*name, name->empty() ? AckMode::automatic : *ack);
+    const auto opened = open(*name, name->empty() ? AckMode::automatic : *ack, *mode);
     if (!opened) return opened.error();
     adapter = *opened;
   }
@@ -239,10 +249,10 @@ bool Subscriptions::awaits_room_for_durable() const {
   return has_most_durables() && std::ranges::any_of(adapters_, &SessionAdapter::is_detaching);
 }
 
-Result<SessionAdapter*> Subscriptions::open(const std::string& name, AckMode ack) {
+Result<SessionAdapter*> Subscriptions::open(const std::string& name, AckMode ack, OpenMode mode) {
   if (!name.empty() && has_most_durables())
     return Error{Code::quota_exceeded, fmt::format("a connection may have {} durable subscriptions", kMostDurables)};
-  auto adapter = SessionAdapter::open(client_, name, ack);
+  auto adapter = SessionAdapter::open(client_, name, ack, mode);
   if (!adapter) return adapter.error();
   return adapters_.emplace_back(std::move(*adapter)).get();
 }

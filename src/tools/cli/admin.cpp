@@ -1,12 +1,15 @@
-// The commands with which an operator changes a cluster: drain, recover and session delete.
+// The commands with which an operator changes a cluster: drain, recover and session.
 
 #include <fmt/format.h>
 
+#include <deque>
+#include <future>
 #include <thread>
 
 #include "admin/status/fields.h"
 #include "admin/status/order.h"
 #include "admin/status/recovery_check.h"
+#include "admin/status/recovery_plan.h"
 #include "base/time.h"
 #include "protocol/order_lifetime.h"
 #include "tools/cli/client_flags.h"
@@ -113,7 +116,7 @@ const Registration drain_command("drain", "Move a broker's logs to others, and w
 
 struct RecoverFlags : ClientFlags {
   std::string log, broker;
-  bool empty = false;
+  bool empty = false, all = false;
 };
 
 Result<std::string> recover(const RecoverFlags& flags) {
@@ -142,16 +145,56 @@ Result<std::string> recover(const RecoverFlags& flags) {
   return fmt::format("{} is taking over {}. weir status will tell when it has two copies.", flags.broker, flags.log);
 }
 
+/// Several orders are under way at once, since each waits a while for the holders that are gone.
+Result<std::string> recover_all(const RecoverFlags& flags) {
+  constexpr std::size_t kMostAtOnce = 8;
+  const admin::Health health = admin::check_cluster(flags.options(), kRecoveryCheckTimeout);
+  if (health.brokers.empty()) return Error{Code::unavailable, health.problems.front().text};
+  std::deque<std::pair<std::string, std::future<Result<std::string>>>> under_way;
+  std::vector<std::string> recovered, lost;
+  Error failure;
+  const auto finish_one = [&] {
+    const std::string log = under_way.front().first;
+    const Result<std::string> outcome = under_way.front().second.get();
+    under_way.pop_front();
+    print_note(outcome ? *outcome : fmt::format("{}: {}", log, outcome.error().message));
+    if (outcome) return recovered.push_back(log);
+    failure = {outcome.error().code, fmt::format("{} was not recovered: {}", log, outcome.error().message)};
+  };
+  for (const auto& [log, broker, empty] : admin::plan_recoveries(health)) {
+    if (empty && !flags.empty) {
+      lost.push_back(log);
+      continue;
+    }
+    if (under_way.size() == kMostAtOnce) finish_one();
+    RecoverFlags one = flags;
+    one.log = log;
+    one.broker = broker;
+    one.empty = empty;
+    under_way.emplace_back(log, std::async(std::launch::async, recover, one));
+  }
+  while (!under_way.empty()) finish_one();
+  if (failure.code != Code::ok) return failure;
+  if (!lost.empty())
+    return Error{Code::data_lost, fmt::format("no whole copy of {} is in reach; bring a holder back, or add --empty",
+                                              fmt::join(lost, ", "))};
+  if (recovered.empty()) return std::string("No log is waiting for a recovery.");
+  return fmt::format("Recovering {}. weir status will tell when each has two copies.", fmt::join(recovered, ", "));
+}
+
 const Registration recover_command("recover", "Restart a log whose other copy is gone for good", [](Command& command) {
   auto& flags = command.state<RecoverFlags>();
   flags.declare(command);
-  command.option("LOG", flags.log, "The log's name, as weir status shows it").required();
-  command.option("--on", flags.broker, "The broker that is to lead it, from its own copy")
-      .value_name("BROKER")
-      .required();
+  command.option("LOG", flags.log, "The log's name, as weir status shows it").not_empty();
+  command.option("--on", flags.broker, "The broker that is to lead it, from its own copy").value_name("BROKER");
+  command.flag("--all", flags.all, "Recover every log that waits, each from its best copy");
   command.flag("--empty", flags.empty, "No copy is left: start afresh. Sessions that lose something are told so");
-  command.examples("weir recover stream-3 --on a2\nweir recover stream-3 --on a2 --empty");
-  command.run([&] { return print_outcome(flags, recover(flags)); });
+  command.examples("weir recover stream-3 --on a2\nweir recover stream-3 --on a2 --empty\nweir recover --all");
+  command.run([&] {
+    if (flags.log.empty() != flags.all || flags.broker.empty() != flags.all)
+      return print_outcome(flags, Error{Code::invalid_request, "give either LOG and --on BROKER, or --all"});
+    return print_outcome(flags, flags.all ? recover_all(flags) : recover(flags));
+  });
 });
 
 // ---- weir session ----
@@ -173,6 +216,25 @@ Result<std::string> delete_session(const DeleteFlags& flags) {
   return "Session " + flags.name + " is deleted.";
 }
 
+/// Returns only once the brokers that are up have heard, so that none of them still refuses a new session.
+Result<std::string> clear_names_lost(const ClientFlags& flags) {
+  const auto make_order = [](const json::value&) -> Result<json::object> {
+    return json::object{{"op", "clear_names_lost"}};
+  };
+  const auto reply =
+      admin::give_order(flags.options(), json::object{{"op", "membership"}}, make_order, kCommandTimeout);
+  if (!reply) return reply.error();
+  for (const Instant deadline = Instant::clock::now() + kCommandTimeout; Instant::clock::now() < deadline;) {
+    const admin::Health health = admin::check_cluster(flags.options(), kRecoveryCheckTimeout);
+    const auto is_behind = [&](const admin::BrokerHealth& broker) {
+      return broker.up && admin::number(broker.report, "membership_revision") < health.membership_revision;
+    };
+    if (std::ranges::none_of(health.brokers, is_behind)) break;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return std::string("An unknown name is taken for a new session.");
+}
+
 const Registration session_command("session", "Manage durable sessions", [](Command& group) {
   Command command = group.subcommand("delete", "Delete a session, with its subscriptions and all that it is owed");
   auto& flags = command.state<DeleteFlags>();
@@ -180,6 +242,12 @@ const Registration session_command("session", "Manage durable sessions", [](Comm
   command.option("NAME", flags.name, "The session's name").required();
   command.examples("weir session delete alarms");
   command.run([&] { return print_outcome(flags, delete_session(flags)); });
+
+  Command clear = group.subcommand("clear-names-lost", "Stop telling unknown sessions that they may have been lost");
+  auto& cluster = clear.state<ClientFlags>();
+  cluster.declare(clear);
+  clear.examples("weir session clear-names-lost");
+  clear.run([&] { return print_outcome(cluster, clear_names_lost(cluster)); });
 });
 
 }  // namespace

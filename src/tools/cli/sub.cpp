@@ -16,6 +16,9 @@ struct SubFlags : ClientFlags {
   bool from_stdin = false;
   std::uint64_t count = 0;
   std::vector<std::string> filters;
+  bool create = false, resume = false;
+
+  OpenMode mode() const { return create ? OpenMode::create : resume ? OpenMode::resume : OpenMode::either; }
 };
 
 /// How long to wait for the session to close while nothing arrives. It is durable, so giving up loses nothing.
@@ -59,6 +62,7 @@ class Sub {
         .on_answer = [this](const ChangeAnswer& answer) { on_answer(answer); },
         .on_status = [this](const ConnectionStatus& status) { on_status(status); },
         .on_ended = [this](const Ending& ending) { on_ended(ending); },
+        .mode = flags.mode(),
     });
   }
 
@@ -182,10 +186,10 @@ class Sub {
   }
 
   void on_status(const ConnectionStatus& status) {
-    if (flags_.json)
-      jsonl::write_line(terminal_.output(), status);
-    else
-      print_note(status, was_lost_);
+    if (flags_.json) return jsonl::write_line(terminal_.output(), status, /*is_of_a_session=*/true);
+    print_note(status, was_lost_);
+    if (status.connected && !temporary() && !std::exchange(has_opened_, true))
+      print_note(fmt::format("session {} is {}", flags_.session, status.resumed ? "resumed" : "new"));
   }
 
   void on_ended(Ending ending) {
@@ -208,6 +212,7 @@ class Sub {
   std::uint64_t printed_ = 0;
   Instant leave_by_ = kNever;
   bool was_lost_ = false, discarding_ = false, finished_ = false, has_progressed_ = false;
+  bool has_opened_ = false;
   int status_ = 0;
 };
 
@@ -217,6 +222,8 @@ const Registration sub("sub", "Subscribe, and print the events that match", [](C
   command
       .option("--session", flags.session, "A durable session to make or resume (default: one that is deleted at exit)")
       .value_name("NAME");
+  command.flag("--create", flags.create, "Fail if the session exists already");
+  command.flag("--resume", flags.resume, "Fail unless the session exists already");
   command.flag("--stdin", flags.from_stdin, "Read changes from standard input, one JSON object to a line");
   command.option("-c,--count", flags.count,
                  "Exit after this many events; if more were due, some may come again next time");
@@ -229,6 +236,7 @@ echo '{"op": "subscribe", "id": 7, "filter": "celsius > 40"}' | weir sub --sessi
     if (flags.filters.empty() && flags.session.empty() && !flags.from_stdin) {
       return fail({Code::invalid_request, "give a FILTER, --stdin or a --session to resume; see weir sub --help"});
     }
+    if (flags.create && flags.resume) return fail({Code::invalid_request, "--create and --resume exclude each other"});
     return Sub(flags).run();
   });
 });

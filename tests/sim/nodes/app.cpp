@@ -113,6 +113,7 @@ void Actor::on_status(const ConnectionStatus& status) {
   app_.world().note(name_, "@{} {} {} {}", now, status.connected ? "is served by" : "lost", status.broker,
                     status.reason);
   broker_ = status.connected ? status.broker : "";
+  if (status.connected) resumed_ = status.resumed;
   if (status.connected) incarnation_.opened = std::min(incarnation_.opened, now);
 }
 
@@ -160,10 +161,11 @@ void Publisher::on_answer(const PublishAnswer& answer) {
 
 // ---- Subscriber ----
 
-Subscriber::Subscriber(App& app, SessionLife& life)
+Subscriber::Subscriber(App& app, SessionLife& life, OpenMode mode)
     : Actor(app, life.name, life.incarnations.emplace_back()), life_(life), record_(life.incarnations.back()) {
-  SessionOptions options;
+  SessionOptions options{.mode = mode};
   listen(options);
+  if (name_.starts_with(wire::kTemporaryMark)) options.name.clear();
   options.on_event = [this](const Delivery& delivery) { on_event(delivery); };
   options.on_answer = [this](const ChangeAnswer& answer) { on_answer(answer); };
   options.on_ended = [this, record = options.on_ended](const Ending& ending) {

@@ -25,6 +25,7 @@ class Actor {
   bool active() const { return incarnation_.left == kNotYet && !incarnation_.asked_to_close; }
   bool left() const { return incarnation_.left != kNotYet; }
   bool opened() const { return incarnation_.opened != kNotYet; }
+  bool resumed() const { return resumed_; }
   std::optional<Code> ending() const { return incarnation_.ending; }
   /// The broker that serves it, or empty.
   const std::string& broker() const { return broker_; }
@@ -59,6 +60,7 @@ class Actor {
   void on_ended(const Ending& ending);
 
   std::string broker_;
+  bool resumed_ = false;
   std::deque<Then> thens_;
   Tag answered_ = 0;
 };
@@ -82,7 +84,7 @@ class Publisher final : public Actor {
 /// One incarnation of a session's subscriber.
 class Subscriber final : public Actor {
  public:
-  Subscriber(App& app, SessionLife& life);
+  Subscriber(App& app, SessionLife& life, OpenMode mode);
 
   SessionLife& life() { return life_; }
   /// The serials of the events that this process has had, in order.
@@ -113,7 +115,9 @@ class App final : public Process {
 
   /// These open a publisher or a session. The object that is returned lasts until the run ends.
   Publisher& publisher(std::string name, std::optional<Predicate> advertisement = {});
-  Subscriber& subscriber(SessionLife& life) { return subscribers_.emplace_back(*this, life); }
+  Subscriber& subscriber(SessionLife& life, OpenMode mode = OpenMode::either) {
+    return subscribers_.emplace_back(*this, life, mode);
+  }
 
   /// Makes the application take up to this long to process what it was given, and so to confirm a checkpoint.
   void set_confirm_delay(Duration delay) { confirm_delay_ = delay; }

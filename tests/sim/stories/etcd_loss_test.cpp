@@ -1,11 +1,12 @@
 // etcd goes back in time. The brokers must notice before they act on it, and then rebuild it.
 
-#include "core/broker/clients/deleted_sessions.h"
+#include "core/broker/binding_audit.h"
+#include "core/broker/clients/deleted_ranks.h"
+#include "core/broker/clients/name_binding.h"
 #include "core/directory/keys.h"
 #include "protocol/directory_value.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -590,6 +591,17 @@ class EtcdLossWithoutALog : public EtcdLoss {
     }
     pass(5s);
   }
+  /// Earlier builds made new names without waiting for the logs, and the records that they left must still be mended.
+  void admit_names_as_earlier_builds_did() {
+    for (int log = 0; log < 11; ++log) {
+      const std::string key = fmt::format("generation-1/listed/{}", log);
+      if (etcd().keys().contains(key)) continue;
+      etcd().plant(key, directory::stored_as_new("listed"));
+      // A key from an earlier generation counts for nothing.
+      world.after(1s, [this, key] { etcd().plant(key, directory::stored_as_restored({"listed", 1})); });
+    }
+    pass(2s);
+  }
 
   std::vector<Machine*> absent;
 };
@@ -613,6 +625,7 @@ TEST_F(EtcdLossWithoutALog, ASessionThatWasMadeAgainMeanwhileIsNotServedTwice) {
   acknowledged(sub->subscribe(1, everything()));
   sub->life().may_end_with = Code::data_lost;
   rebuild_without(edge(), broker("b1"));
+  admit_names_as_earlier_builds_did();
   Subscriber& second = subscriber("desk", "b2");
   acknowledged(second.subscribe(1, everything()));
   bring_back();
@@ -627,6 +640,7 @@ TEST_F(EtcdLossWithoutALog, ARecordThatWasGivenUpDoesNotHideTheLaterSession) {
   acknowledged(sub->subscribe(1, everything()));
   sub->life().may_end_with = Code::data_lost;
   rebuild_without(edge(), broker("b1"));
+  admit_names_as_earlier_builds_did();
   Subscriber& second = subscriber("desk", "b2");
   acknowledged(second.subscribe(1, everything()));
   second.close();
@@ -650,9 +664,14 @@ TEST_F(EtcdLossWithoutALog, ASessionThatWasMadeAgainAndDeletedIsNotRevived) {
   acknowledged(untouched.subscribe(1, everything()));
   untouched.close();
   rebuild_without(edge(), broker("b1"));
+  admit_names_as_earlier_builds_did();
   Subscriber& second = subscriber("desk", "b2");
+  const DeletedSessions deleted{
+      {{"desk", directory::value_from(1, etcd().keys().at("generation-1/sessions/desk")).revision}}};
   second.erase();
   until([&] { return second.left(); }, "the deletion");
+  etcd().plant(DeletedRanks::key_of("", "desk").replace(0, kDeletedRankKeys.size(), "generation-1/sessions-deleted/"),
+               directory::stored_as_new(encode_directory_value(deleted)));
   sub->life().over = true;  // Nothing more is owed to any earlier session of that name.
   pass(1s);
   bring_back();
@@ -668,7 +687,6 @@ TEST_F(EtcdLossWithoutALog, ASessionThatWasMadeAgainAndDeletedIsNotRevived) {
   EXPECT_THAT(third.received(), testing::IsEmpty());
 }
 
-/// A tombstone speaks only against records that are older than the session that was deleted.
 TEST_F(EtcdLoss, ASessionThatWasMadeAfterADeletionOutlivesTheNextRebuild) {
   begin();
   etcd().lose_data();
@@ -682,53 +700,66 @@ TEST_F(EtcdLoss, ASessionThatWasMadeAfterADeletionOutlivesTheNextRebuild) {
   command(broker("b2"), R"({"op":"rebuild","replace":1})");
   pass(15s);
   ASSERT_EQ(generations(), 2);
-  EXPECT_TRUE(etcd().keys().contains("generation-2/" + DeletedSessions::key_of("desk", /*is_secure=*/false)));
   expect_names_to_be_known();
 }
 
-/// A known issue: a deletion that finds nothing leaves no tombstone, and says that it has deleted nothing.
-TEST_F(EtcdLossWithoutALog, ItsSessionCannotYetBeDeletedWhileItIsAway) {
+TEST_F(EtcdLossWithoutALog, DeletingItsSessionWaitsUntilItReturns) {
   begin();
   sub = &subscriber("desk", "b5");
   sub->close();
   rebuild_without(edge(), broker("b1"));
   Subscriber& deletion = app_near("b2").subscriber(cluster->new_session("desk"));
   deletion.erase();
-  ending_of(deletion);
+  pass(10s);
+  EXPECT_FALSE(deletion.left());
   bring_back();
   pass(10s);
   until_replicated();
-  EXPECTED_TO_FAIL(EXPECT_EQ(cluster->report().totals["sessions"], 0));
+  EXPECT_EQ(ending_of(deletion), Code::closed);
+  EXPECT_EQ(cluster->report().totals["sessions"], 0);
 }
 
-/// A known issue: nothing in reach says that the name existed.
-TEST_F(EtcdLossWithoutALog, ItsAbsentSessionStillStartsAfreshWhileItIsAway) {
+TEST_F(EtcdLossWithoutALog, ItsAbsentSessionWaitsUntilItReturns) {
   begin();
   sub = &subscriber("desk", "b5");
   acknowledged(sub->subscribe(1, everything()));
-  sub->life().may_end_with = Code::data_lost;
   sub->app().kill();
+  owed = &acknowledged(publisher().publish({"red"}));
   rebuild_without(edge(), broker("b1"));
-  Subscriber& back = successor(*sub);
-  pass(3s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(back.opened()));
+  Subscriber& back = app_near("b2").subscriber(sub->life());
+  pass(10s);
+  EXPECT_FALSE(back.opened());
+  EXPECT_THAT(cluster->ask(broker("b2"), R"({"op":"report"})"),
+              testing::ContainsRegex("new sessions wait for the names in [^;]*sessions-b5-0"));
+  bring_back();
+  until_received(back, *owed);
+  EXPECT_TRUE(back.resumed());
 }
 
-/// The binding is changed as another group would change it that came back with a later record of the name.
-TEST_F(EtcdLossWithoutALog, ASessionWhoseNameIsTakenAfterItWasCheckedIsNotServedForEver) {
+TEST_F(EtcdLossWithoutALog, NotEvenCreateMakesItsNameInASecondLog) {
   begin();
   sub = &subscriber("desk", "b5");
-  sub->life().may_end_with = Code::data_lost;
-  subscriber("other", "b2");
-  etcd().lose_data();
-  until_rebuilt();
-  pass(5s);
-  etcd().plant("generation-1/sessions/desk", etcd().keys().at("generation-1/sessions/other").bytes);
-  pass(590s);
-  EXPECT_EQ(ending_of(*sub), Code::data_lost);
+  rebuild_without(edge(), broker("b1"));
+  Subscriber& rival = app_near("b2").subscriber(cluster->new_session("desk"), OpenMode::create);
+  rival.life().may_end_with = Code::session_exists;
+  pass(10s);
+  bring_back();
+  EXPECT_EQ(ending_of(rival), Code::session_exists);
+  EXPECT_FALSE(rival.opened());
+  acknowledged(sub->subscribe(1, everything()));
 }
 
-/// The publisher's name is made again in the other stream. A subscriber drops an event whose ID does not rise.
+TEST_F(EtcdLossWithoutALog, OtherSessionsAndNewPublishersDoNotWaitForAGroup) {
+  begin();
+  use_names();
+  rebuild_without(edge(), broker("b1"));
+  expect_names_to_be_known();
+  acknowledged(subscriber("~generated", "b2").subscribe(1, everything()));
+  acknowledged(publisher("new").publish({"red"}));
+}
+
+/// An earlier build makes the publisher's name again in the other stream. A subscriber drops an event whose ID does not
+/// rise.
 class EtcdLossWithoutAStream : public EtcdLossWithoutALog {
  protected:
   void make_publisher_again() {
@@ -737,6 +768,7 @@ class EtcdLossWithoutAStream : public EtcdLossWithoutALog {
     acknowledged(sub->subscribe(1, everything()));
     publish_once("a3");
     rebuild_without(primary(), backup());
+    admit_names_as_earlier_builds_did();
     publish_once("b1");
   }
   void publish_once(std::string_view near) {
@@ -794,28 +826,23 @@ TEST_F(EtcdLossWithoutAStream, NorDoesOneThatComesJustAsTheStreamReturns) {
   until_received(*sub, acknowledged(early->publish({"green"})));
 }
 
-/// A known issue: nothing puts the events of two streams in order.
-class EtcdLossWithAnEarlierBacklog : public EtcdLossWithoutAStream {
- protected:
-  void TearDown() override {
-    for (const auto& [promise, detail] : check_all(cluster->history(), true)) {
-      if (promise == std::string_view("order"))
-        EXPECTED_TO_FAIL(ADD_FAILURE() << detail);
-      else
-        ADD_FAILURE() << promise << ": " << detail;
-    }
-  }
-};
-
-TEST_F(EtcdLossWithAnEarlierBacklog, DeliversItThoughNotYetInOrder) {
+TEST_F(EtcdLossWithoutAStream, ItsPublisherWaitsUntilItReturnsAndSoKeepsItsOrder) {
   begin();
   Subscriber& away = subscriber("away", "b5");
   acknowledged(away.subscribe(1, everything()));
   away.close();
   until([&] { return away.left(); });
-  make_publisher_again();
+  sub = &subscriber();
+  acknowledged(sub->subscribe(1, everything()));
+  publish_once("a3");
+  rebuild_without(primary(), backup());
+  Publisher& again = app_near("b1").publisher("feed");
+  const Publication& later = again.publish({"red"});
+  pass(10s);
+  EXPECT_FALSE(again.opened());
   Subscriber& back = successor(away);
   bring_back();
+  acknowledged(later);
   until_replicated();
   pass(5s);
   for (const Publication& event : cluster->history().events) until_received(back, event);

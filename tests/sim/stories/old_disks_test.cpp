@@ -342,7 +342,7 @@ TEST_F(AColdBackup, DoesNotYetEndASessionIfOnlyItsStreamHasRestartedSince) {
 /// Site a is lost for good, and etcd's contents with it.
 class ASiteIsLostWithEtcd : public BothDisksAreOld {
  protected:
-  void lose_them(bool keeps_names = false) {
+  void lose_them(bool keeps_names = false, bool gives_groups_up = true) {
     pass(1s);
     for (const char* name : {"a1", "a2", "a3", "a4"}) kill_for_good(broker(name));
     const auto keys = cluster->etcd().keys();
@@ -354,14 +354,14 @@ class ASiteIsLostWithEtcd : public BothDisksAreOld {
     command(broker("b2"), R"({"op":"rebuild","replace":0,"without":["a1","a2","a3","a4"]})");
     pass(15s);
     command(broker("b2"), R"({"op":"recover","log":"stream-0","empty":true})");
-    if (keeps_names) start_its_groups_afresh();
+    if (gives_groups_up) start_its_groups_afresh();
     pass(10s);
   }
   void start_its_groups_afresh() {
     for (const char* log : {"sessions-a1-0", "sessions-a2-0", "sessions-a3-0", "sessions-a4-0"})
       command(broker("b2"), fmt::format(R"({{"op":"recover","log":"{}","empty":true}})", log));
   }
-  /// Writes the bindings among those keys that the rebuilt etcd lacks, as `weir etcd` does from a former database.
+  /// Writes the bindings among those keys that the rebuilt etcd lacks, as `weir etcd` of earlier builds did.
   void put_names_back(const auto& former_keys) {
     for (const auto& [key, value] : former_keys) {
       const std::string rebuilt = directory::prefix_of(1) + key;
@@ -371,6 +371,27 @@ class ASiteIsLostWithEtcd : public BothDisksAreOld {
     pass(1s);
     start_its_groups_afresh();
     pass(10s);
+  }
+  /// Opens a session that the checkers take for a new one, and returns `ok` or why it was refused.
+  Code try_to_open(const std::string& name, OpenMode mode = OpenMode::either) {
+    Subscriber& sub = app_near("b2").subscriber(cluster->new_session(name), mode);
+    until([&] { return sub.opened() || sub.left(); }, "an answer");
+    sub.life().may_end_with = sub.ending();
+    sub.drop();
+    return sub.ending().value_or(Code::ok);
+  }
+  void erase(const std::string& name) {
+    Subscriber& deletion = app_near("b4").subscriber(cluster->new_session(name));
+    deletion.erase();
+    EXPECT_EQ(ending_of(deletion), Code::closed);
+  }
+  bool are_names_lost() {
+    return cluster->ask(broker("b2"), R"({"op":"membership"})").find(R"("names_lost":true)") != std::string::npos;
+  }
+  void clear_names_lost() {
+    command(broker("b2"), fmt::format(R"({{"op":"clear_names_lost","revision":{}}})",
+                                      *cluster->report().membership_revisions.rbegin()));
+    pass(2s);
   }
 };
 
@@ -388,8 +409,7 @@ TEST_F(ASiteIsLostWithEtcd, ItsRunningSessionsAreTold) {
   EXPECT_EQ(ending_of(sub), Code::data_lost);
 }
 
-/// The operator has used scripts/etcd-names.
-TEST_F(ASiteIsLostWithEtcd, AbsentSessionsAreToldIfTheLastMembersNamesArePutBack) {
+TEST_F(ASiteIsLostWithEtcd, AbsentSessionsAreToldIfEtcdStillHasTheirNames) {
   begin();
   Subscriber& sub = reader("desk", "a3");
   sub.app().kill();
@@ -402,24 +422,26 @@ TEST_F(ASiteIsLostWithEtcd, AbsentSessionsAreToldIfTheNamesArePutBackAfterTheReb
   Subscriber& sub = reader("desk", "a3");
   sub.app().kill();
   const auto keys = cluster->etcd().keys();
-  lose_them();
+  lose_them(/*keeps_names=*/false, /*gives_groups_up=*/false);
   put_names_back(keys);
   EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
 }
 
-TEST_F(ASiteIsLostWithEtcd, ASessionIsNotYetToldIfItReturnsBeforeItsName) {
+TEST_F(ASiteIsLostWithEtcd, ASessionIsToldIfItReturnsBeforeItsGroupIsGivenUp) {
   begin();
   Subscriber& sub = reader("desk", "a3");
   sub.app().kill();
   const auto keys = cluster->etcd().keys();
-  lose_them();
-  Subscriber& back = successor(sub);
+  lose_them(/*keeps_names=*/false, /*gives_groups_up=*/false);
+  Subscriber& back = app_near("b2").subscriber(sub.life());
+  pass(10s);
+  EXPECT_FALSE(back.opened() || back.left());
   put_names_back(keys);
   pass(3s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(back.ending(), Code::data_lost));
+  EXPECT_EQ(back.ending(), Code::data_lost);
 }
 
-TEST_F(ASiteIsLostWithEtcd, ASessionIsNotYetToldIfItsGroupHadBeenStartedAfreshBefore) {
+TEST_F(ASiteIsLostWithEtcd, ASessionIsToldIfItsGroupHadBeenStartedAfreshBefore) {
   begin();
   holders = {&holder("sessions-a3-0", "primary"), &holder("sessions-a3-0", "backup")};
   for (Machine* machine : holders) machine->crash();
@@ -431,22 +453,95 @@ TEST_F(ASiteIsLostWithEtcd, ASessionIsNotYetToldIfItsGroupHadBeenStartedAfreshBe
   Subscriber& sub = reader("desk", "a3");
   sub.app().kill();
   const auto keys = cluster->etcd().keys();
-  lose_them();
+  lose_them(/*keeps_names=*/false, /*gives_groups_up=*/false);
   put_names_back(keys);
   Subscriber& back = successor(sub);
   pass(3s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(back.ending(), Code::data_lost));
+  EXPECT_EQ(back.ending(), Code::data_lost);
 }
 
 /// No disk of any etcd member is left.
-TEST_F(ASiteIsLostWithEtcd, ItsAbsentSessionsAreNotYetTold) {
+TEST_F(ASiteIsLostWithEtcd, ItsAbsentSessionsAreTold) {
   begin();
   Subscriber& sub = reader("desk", "a3");
   sub.app().kill();
   lose_them();
   Subscriber& back = successor(sub);
   pass(3s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(back.ending(), Code::data_lost));
+  EXPECT_EQ(back.ending(), Code::data_lost);
+}
+
+TEST_F(ASiteIsLostWithEtcd, AnUnknownNameIsNewOnlyIfItsClientOrTheOperatorSaysSo) {
+  begin();
+  lose_them();
+  EXPECT_EQ(try_to_open("one", OpenMode::resume), Code::no_such_session);
+  EXPECT_EQ(try_to_open("one"), Code::data_lost);
+  EXPECT_EQ(try_to_open("one", OpenMode::create), Code::ok);
+  EXPECT_EQ(try_to_open("one"), Code::ok);
+  EXPECT_EQ(try_to_open("~generated"), Code::ok);
+  EXPECT_EQ(try_to_open("two"), Code::data_lost);
+  clear_names_lost();
+  EXPECT_EQ(try_to_open("two"), Code::ok);
+}
+
+TEST_F(ASiteIsLostWithEtcd, DeletingANameFreesIt) {
+  begin();
+  ASSERT_EQ(try_to_open("survivor"), Code::ok);
+  lose_them();
+  for (const char* name : {"unknown", "survivor"}) {
+    for (int deletions = 1; deletions <= 2; ++deletions) {
+      for (int n = 0; n < deletions; ++n) erase(name);
+      pass(1min);
+      EXPECT_EQ(try_to_open(name, OpenMode::resume), Code::no_such_session) << name;
+      EXPECT_EQ(try_to_open(name), Code::ok) << name;
+    }
+  }
+}
+
+/// etcd has gone back to when an earlier session of that name was in the other site.
+TEST_F(ASiteIsLostWithEtcd, AStaleBindingDoesNotHideALostSession) {
+  begin();
+  ASSERT_EQ(try_to_open("desk"), Code::ok);
+  const auto keys = cluster->etcd().keys();
+  erase("desk");
+  pass(1s);
+  Subscriber& sub = reader("desk", "a3");
+  sub.app().kill();
+  lose_them(/*keeps_names=*/false, /*gives_groups_up=*/false);
+  put_names_back(keys);
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
+  EXPECT_EQ(try_to_open("desk"), Code::data_lost);
+  erase("desk");
+  EXPECT_EQ(try_to_open("desk"), Code::ok);
+}
+
+TEST_F(ASiteIsLostWithEtcd, ALaterRebuildThatLosesNothingDoesNotSayAgainThatNamesAreLost) {
+  begin();
+  lose_them();
+  EXPECT_TRUE(are_names_lost());
+  clear_names_lost();
+  command(broker("b2"), R"({"op":"rebuild","replace":1})");
+  pass(10s);
+  EXPECT_EQ(try_to_open("desk"), Code::ok);
+  EXPECT_FALSE(are_names_lost());
+}
+
+/// Once the groups have been given up, only etcd has the names of their sessions.
+TEST_F(ASiteIsLostWithEtcd, ItsAbsentSessionsAreToldThoughEtcdIsLostOnlyAfterwards) {
+  begin();
+  Subscriber& sub = reader("desk", "a3");
+  sub.app().kill();
+  pass(1s);
+  for (const char* name : {"a1", "a2", "a3", "a4"}) kill_for_good(broker(name));
+  command(broker("b2"), R"({"op":"rebuild","replace":0,"without":["a1","a2","a3","a4"]})");
+  pass(15s);
+  command(broker("b2"), R"({"op":"recover","log":"stream-0","empty":true})");
+  start_its_groups_afresh();
+  pass(10s);
+  EXPECT_EQ(try_to_open("new"), Code::ok);
+  cluster->etcd().lose_data();
+  pass(10s);
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
 }
 
 }  // namespace

@@ -118,6 +118,42 @@ TEST_F(Session, ThatIsTemporaryIsToldThatItExpiredThoughNoRecordOfItIsLeft) {
   EXPECT_EQ(ending_of(sub), Code::session_expired);
 }
 
+TEST_F(Session, IsCreatedOrResumedOnlyAsItsProcessAsks) {
+  begin();
+  const auto expect_refusal = [&](OpenMode mode, Code code) {
+    Subscriber& refused = app_near("b2").subscriber(cluster->new_session("desk"), mode);
+    refused.life().may_end_with = code;
+    EXPECT_EQ(ending_of(refused), code);
+  };
+  expect_refusal(OpenMode::resume, Code::no_such_session);
+  EXPECT_FALSE(cluster->etcd().keys().contains("sessions/desk"));
+
+  Subscriber& first = app_near("b5").subscriber(cluster->new_session("desk"), OpenMode::create);
+  acknowledged(first.subscribe(1, topic_is("red")));
+  expect_refusal(OpenMode::create, Code::session_exists);
+  kill_for_good(edge());
+  acknowledged(first.subscribe(2, topic_is("blue")));
+  EXPECT_FALSE(first.resumed());
+  first.app().kill();
+
+  Subscriber& second = app_near("b2").subscriber(first.life(), OpenMode::resume);
+  until_received(second, acknowledged(publisher().publish({"red"})));
+  EXPECT_TRUE(second.resumed());
+}
+
+TEST_F(Session, IsNotRefusedToItsCreatorWhoseFirstAnswerWasLost) {
+  begin();
+  Subscriber& sub = app_near("b5").subscriber(cluster->new_session("desk"), OpenMode::create);
+  edge().drive().set_slow(200ms);
+  until([&] { return cluster->report().totals["sessions"] == 1; }, "the session's record");
+  hold(edge().host(), sub.app().host());
+  pass(250ms);
+  ASSERT_FALSE(sub.opened());
+  kill_for_good(edge());
+  acknowledged(sub.subscribe(1, topic_is("red")));
+  EXPECT_FALSE(sub.resumed());
+}
+
 TEST_F(Session, LaggingBeyondTheLimitIsToldSo) {
   plan.settings.session_limit = 20s;
   plan.settings.client_backlog_bytes = 16 << 10;

@@ -32,6 +32,13 @@ Error NameLimits::check_new_binding(Account* account, wire::Role role, LogId log
   return check_new_name(account, role, log);
 }
 
+Error NameLimits::check_freeing(const Account* account) const {
+  const std::uint64_t quota = account ? account->tenant.quotas.most.sessions : 0;
+  const auto freed = names_freed_.find(account);
+  if (freed == names_freed_.end() || freed->second < (quota ? quota : context_.settings.max_sessions)) return {};
+  return {Code::quota_exceeded, "too many unknown sessions have been deleted; open this one with `create` instead"};
+}
+
 bool NameLimits::allow_reopening(Account* account, const wire::Open& open) {
   if (!account || account->spend_on_reopening(resource_of(open.role), open.advertisement.size(), context_.clock.now))
     return true;

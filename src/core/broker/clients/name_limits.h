@@ -33,6 +33,10 @@ class NameLimits {
   Error check_new_name(Account* account, wire::Role role, LogId log);
   /// The same, before the name's binding is written to the directory.
   Error check_new_binding(Account* account, wire::Role role, LogId log);
+  /// While names are lost, deleting an unknown session leaves a binding that frees its name. A tenant could fill the
+  /// directory so, and may therefore free only as many names through this process as it may have sessions.
+  Error check_freeing(const Account* account) const;
+  void on_freed(const Account* account) { ++names_freed_[account]; }
   /// Charges the tenant for opening a name that its log already knows, or returns false if it does that too often.
   /// Reopening needs no lookup in the directory, but it does add an entry to the log.
   bool allow_reopening(Account* account, const wire::Open& open);
@@ -46,6 +50,7 @@ class NameLimits {
   Context& context_;
   Counts& counts_;
   std::uint64_t fingerprint_at_count_ = 0;
+  std::map<const Account*, std::uint64_t> names_freed_;
 };
 
 }  // namespace weir

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "core/broker/clients/deleted_ranks.h"
 #include "core/broker/clients/name_binding.h"
+#include "core/cluster/known_write.h"
 #include "core/tenant/credential.h"
 #include "protocol/directory_value.h"
 
@@ -74,8 +75,9 @@ NameResolver::NameResolver(Context& context, Network& network, Placements& place
 void NameResolver::open(ConnectionId connection, const wire::Open& open) {
   const ChannelKey key{connection, open.channel};
   Channels& channels = channels_[connection];
-  if (open.channel <= channels.last || open.role > wire::Role::subscriber || open.instance == 0 ||
-      (open.erase && open.role == wire::Role::publisher) || channels.resolving.size() >= kMostResolving)
+  if (open.channel <= channels.last || open.role > wire::Role::subscriber || open.mode > wire::OpenMode::resume ||
+      open.instance == 0 || (open.erase && open.role == wire::Role::publisher) ||
+      channels.resolving.size() >= kMostResolving)
     return connections_.close_for_protocol_error(connection, "that channel cannot be opened");
   channels.last = open.channel;
   const Account* account = connections_.account_of(connection);
@@ -111,9 +113,28 @@ bool NameResolver::is_resolving(ChannelKey key) const {
   return channels != channels_.end() && channels->second.resolving.contains(key.channel);
 }
 
+/// If etcd is rebuilt while an operation waits for its turn, what the operation relied on may no longer be there.
+std::function<bool()> NameResolver::while_wanted(ChannelKey key) const {
+  return [this, key, generation = context_.listing.generation] {
+    return is_resolving(key) && generation == context_.listing.generation;
+  };
+}
+
 void NameResolver::unbind(const std::string& name, std::uint64_t revision) {
   if (revision == 0) return;
   directory_.erase(context_.tenants.accounts.owner_of(name), key_of(wire::Role::subscriber, name), revision);
+}
+
+bool NameResolver::is_temporary(const wire::Open& open) const {
+  return open.role == wire::Role::subscriber && wire::is_temporary(open.name, context_.tenants.is_secure());
+}
+
+bool NameResolver::is_listing_complete(wire::Role role) const {
+  return role == wire::Role::publisher ? context_.listing.has_all_publishers() : context_.listing.has_all_sessions();
+}
+
+bool NameResolver::could_be_a_lost_name(const wire::Open& open) const {
+  return context_.cluster.membership.names_lost_in != 0 && open.role == wire::Role::subscriber && !is_temporary(open);
 }
 
 bool NameResolver::is_log_for(wire::Role role, LogId log) const {
@@ -131,6 +152,8 @@ void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_ch
     return check_rank({key, open, std::string(open.name)});
   if (is_known) {
     if (!limits_.allow_reopening(connections_.account_of(key.connection), open)) return redirect(key, log);
+    if (open.erase && could_be_a_lost_name(open) && logs_.knows(log, open.name))
+      return delete_leaving_binding({key, open, std::string(open.name)}, log);
     return open_or_redirect(key, open, log, {});
   }
   if (log != kNoLog && accept_invitation(key, open)) return;
@@ -154,7 +177,7 @@ void NameResolver::submit(Request request, DirectoryLimiter::Operation operation
   channels_.at(key.connection).resolving.insert(key.channel);
   const std::size_t bytes = request.bytes() + 2 * operation.bytes.size();
   pending_bytes += bytes;
-  operation.is_wanted = [this, key] { return is_resolving(key); };
+  operation.is_wanted = while_wanted(key);
   operation.done = [this, &pending_bytes, bytes, then = std::move(then),
                     request = std::move(request)](const Directory::Answer& answer) {
     pending_bytes -= bytes;
@@ -225,17 +248,23 @@ void NameResolver::ask_directory(Request request) {
   const bool is_new_channel = channels_.at(key.connection).resolving.insert(key.channel).second;
   WEIR_CHECK(is_new_channel);
   const wire::Role role = request.fields.role;
-  // A deletion only reads. If the name has no binding, there is nothing to delete.
-  const LogId choice = request.fields.erase ? kNoLog : choose_log(key.connection, role);
-  if (!request.fields.erase) request.over_limit = limits_.check_new_binding(account, role, choice);
+  const wire::Open open = request.open();
+  // A name that its client has just generated is in no log, listed or not.
+  const bool is_generated = is_temporary(open) && !open.erase && !open.resuming && !open.must_exist();
+  request.is_listing_complete = is_generated || is_listing_complete(role);
+  request.may_be_lost = could_be_a_lost_name(open);
+  const bool wants_binding = request.may_be_lost ? open.erase || open.must_be_new() : !open.erase && !open.must_exist();
+  const bool may_bind = wants_binding && request.is_listing_complete;
+  const LogId choice = may_bind ? choose_log(key.connection, role) : kNoLog;
+  if (may_bind)
+    request.over_limit = open.erase ? limits_.check_freeing(account) : limits_.check_new_binding(account, role, choice);
   const bool only_reads = choice == kNoLog || request.over_limit.code != Code::ok;
   const bool is_counted = account && role == wire::Role::publisher && !only_reads;
   if (is_counted) ++account->publishers_bound;
   pending_bytes += request.bytes();
   if (role == wire::Role::subscriber) invitations_.on_write_begun(request.name);
 
-  DirectoryLimiter::Operation operation{.key = key_of(role, request.name),
-                                        .is_wanted = [this, key] { return is_resolving(key); }};
+  DirectoryLimiter::Operation operation{.key = key_of(role, request.name), .is_wanted = while_wanted(key)};
   if (!only_reads) {
     WEIR_CHECK(is_log_for(role, choice));
     request.epoch = placements_.of(choice).epoch;
@@ -246,6 +275,7 @@ void NameResolver::ask_directory(Request request) {
     WEIR_CHECK(pending_bytes >= request.bytes() && (!is_counted || account->publishers_bound > 0));
     pending_bytes -= request.bytes();
     if (is_counted && !answer.swapped) --account->publishers_bound;
+    if (request.fields.erase && answer.swapped) limits_.on_freed(account);
     on_binding(request, answer);
     // If no session was created, nothing else would ever delete the binding. Deleting it is safe, because any other
     // request that has found it must write it again before using it.
@@ -264,25 +294,64 @@ void NameResolver::on_binding(const Request& request, const Directory::Answer& a
   const bool was_resolving = cancel(key);
   if (!was_resolving) return;
   const wire::Open open = request.open();
-  const bool is_unbound = answer.reached && answer.value.bytes.empty();
-  if (is_unbound && request.over_limit.code != Code::ok) return refuse(key, request.over_limit);
-  if (is_unbound && open.erase && open.claim == wire::kUnclaimed)
-    return refuse(key, {Code::no_such_session, "there is no session of that name"});
-  if (is_unbound && open.erase) return refuse(key, {Code::session_deleted, "the session was deleted"});
   if (!answer.reached) return redirect(key, kNoLog);
+  if (answer.value.bytes.empty()) return on_unbound(request);
   const auto stored = read_directory_value<NameBinding>(directory_, key_of(open.role, open.name), answer.value.bytes);
   if (stored && open.role == wire::Role::subscriber && raw(stored->log) >= context_.cluster.membership.log_count())
     return check_unknown_group(request, stored->log, answer.value.revision);
   if (!stored || !is_log_for(open.role, stored->log)) return redirect(key, kNoLog);
   const LogId log = stored->log;
-  const Binding binding{answer.value.revision, stored->reset_count < placements_.of(log).reset_count};
+  const Membership& membership = context_.cluster.membership;
+  // A binding that is older than its group was for a lost group that had the same number.
+  const std::uint64_t trusted_since =
+      std::max(membership.first_generation_of(log), could_be_a_lost_name(open) ? membership.names_lost_in : 0);
+  const bool is_suspect = answer.swapped ? request.may_be_lost : generation_of(answer.value.revision) < trusted_since;
+  const Binding binding{answer.value.revision, stored->reset_count < placements_.of(log).reset_count,
+                        is_suspect && !open.must_be_new()};
   if (!logs_.leads(log) || logs_.knows(log, open.name)) return open_or_redirect(key, open, log, binding);
+  // The binding may be from an old copy, and a log that is away may have a later one.
+  if (!request.is_listing_complete) return redirect(key, kNoLog);
+  // The name is free already, and the binding that says so must stay.
+  if (open.erase && could_be_a_lost_name(open) && !binding.predates_loss && !binding.may_be_lost)
+    return open_or_redirect(key, open, log, {});
+  // The log gives the refusal, since it must first show that this broker has not been deposed.
+  if (!open.erase && !binding.predates_loss && (binding.may_be_lost || open.must_exist()))
+    return open_or_redirect(key, open, log, binding);
   // If the log has moved away and back since the write, another primary may have had the binding deleted.
   const bool has_log_moved = answer.swapped && request.epoch != placements_.of(log).epoch;
   if (is_overtaken || has_log_moved) return redirect(key, log);
   if (answer.swapped) return on_bound_here(key, open, log, binding);
   if (needs_invitation(open, binding) && share_invitation(key, open.name, log)) return;
-  rewrite_binding(request, log, answer.value, binding.predates_loss);
+  Request again = request;
+  again.may_be_lost = binding.may_be_lost;
+  rewrite_binding(std::move(again), log, answer.value, binding.predates_loss);
+}
+
+/// The name has no binding, and the request was not allowed to make one.
+void NameResolver::on_unbound(const Request& request) {
+  const ChannelKey key = request.key;
+  const wire::Open open = request.open();
+  if (!request.is_listing_complete) return redirect(key, kNoLog);
+  if (request.over_limit.code != Code::ok) return refuse(key, request.over_limit);
+  const bool has_nothing_to_delete = open.erase && !request.may_be_lost;
+  if (open.must_exist() || (has_nothing_to_delete && open.claim == wire::kUnclaimed))
+    return refuse(key, {Code::no_such_session, "there is no session of that name"});
+  if (has_nothing_to_delete) return refuse(key, {Code::session_deleted, "the session was deleted"});
+  if (request.may_be_lost && !open.erase && !open.must_be_new())
+    return refuse(key, {Code::data_lost, std::string(wire::kNameMayBeLost)});
+  redirect(key, kNoLog);  // This broker leads no log for it.
+}
+
+void NameResolver::delete_leaving_binding(const Request& request, LogId log, Directory::Revision expected) {
+  const std::string bytes = encode_directory_value(NameBinding{log, placements_.of(log).reset_count});
+  submit(request, {.key = key_of(wire::Role::subscriber, request.name), .expected = expected, .bytes = bytes},
+         [this, log](const Request& asked, const Directory::Answer& answer) {
+           if (!answer.reached || !logs_.leads(log) || !logs_.knows(log, asked.name)) return redirect(asked.key, log);
+           const auto stored = decode_directory_value<NameBinding>(answer.value.bytes);
+           if (!answer.swapped && (answer.value.revision == 0 || (stored && stored->log == log)))
+             return delete_leaving_binding(asked, log, answer.value.revision);
+           open_or_redirect(asked.key, asked.open(), log, {});
+         });
 }
 
 /// This broker may merely be late to hear of a new member. A group is in the membership before any name is bound to it,
@@ -316,7 +385,7 @@ void NameResolver::rewrite_binding(Request request, LogId log, const Directory::
     invitations_.on_write_begun(request.name);
   }
   channels_.at(key.connection).resolving.insert(key.channel);
-  const auto is_wanted = [this, key] { return is_resolving(key); };
+  const auto is_wanted = while_wanted(key);
   Account* const account = connections_.account_of(key.connection);
   // The request goes on counting against its tenant, which keeps new ones out for as long as too many are waiting.
   std::uint64_t& pending_bytes = context_.tenants.accounts.pending_bytes_of(account);

@@ -15,12 +15,17 @@ namespace weir {
 /// The FrontEnd owns it. The directory is asked only when neither the client nor a log here knows where the name is, so
 /// that known names can be opened while the directory is down. A log never takes a new name unless this broker has just
 /// written that name's binding. A session is created in two steps, as Invitations explains.
+///
+/// A missing binding shows that a name is new only once every log has been listed (see NameListing), and until then the
+/// client is told to try again. While Membership::names_lost_in is set, it does not show that for a session even then.
+/// Deleting a session then leaves a fresh binding, which says that the name is free.
 class NameResolver {
  public:
   /// What the directory said of a name's binding. It is empty if the directory was not asked.
   struct Binding {
     std::uint64_t revision = 0;
     bool predates_loss = false;  ///< It was made before the log was restarted from nothing.
+    bool may_be_lost = false;    ///< It is too old to show that the name is free, since names have been lost.
   };
 
   /// What it needs of the logs that this broker leads.
@@ -73,8 +78,10 @@ class NameResolver {
     ChannelKey key;
     wire::Open fields;  ///< Its views are no longer valid. Use open().
     std::string name, advertisement;
-    Error over_limit;  ///< Why no new binding was offered for it, if a limit prevented that.
-    Epoch epoch = 0;   ///< That of the log to which it binds the name, when it asked for the write.
+    Error over_limit;                 ///< Why no new binding was offered for it, if a limit prevented that.
+    Epoch epoch = 0;                  ///< That of the log to which it binds the name, when it asked for the write.
+    bool is_listing_complete = true;  ///< When the directory was asked, it had the names of all logs.
+    bool may_be_lost = false;         ///< As in Binding, for what the directory had before this request wrote to it.
 
     wire::Open open() const;
     std::size_t bytes() const;
@@ -95,11 +102,19 @@ class NameResolver {
   void check_rank(Request request, DirectoryLimiter::Operation operation = {});
   void on_deleted_ranks(const Request& request, const std::string& key, const Directory::Answer& answer);
   bool has_been_renamed(const Account& account, const wire::Open& open, std::string_view name) const;
+  bool is_temporary(const wire::Open& open) const;
+  bool is_listing_complete(wire::Role role) const;
+  /// Whether the Open is for a session that could be one of those whose names were lost.
+  bool could_be_a_lost_name(const wire::Open& open) const;
+  /// Writes the binding of a session in that log again, so that it outlasts the session, and then deletes the session.
+  void delete_leaving_binding(const Request& request, LogId log, Directory::Revision expected = 0);
   bool is_log_for(wire::Role role, LogId log) const;
   LogId choose_log(ConnectionId connection, wire::Role role);
   void ask_directory(Request request);
   bool is_resolving(ChannelKey key) const;
+  std::function<bool()> while_wanted(ChannelKey key) const;
   void on_binding(const Request& request, const Directory::Answer& answer);
+  void on_unbound(const Request& request);
   /// For a session that is bound to a group which this broker's membership lacks.
   void check_unknown_group(const Request& request, LogId group, Directory::Revision binding);
   void erase_binding(const Request& request, Directory::Revision binding);

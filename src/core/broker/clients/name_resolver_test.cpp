@@ -62,6 +62,42 @@ TEST_F(NameResolverTest, BindsANewNameUnderItsTenantBeforeOpeningIt) {
   EXPECT_EQ(acme.pending_bytes, 0u);
 }
 
+TEST_F(NameResolverTest, NoNameThatALogLacksIsOpenedOrDeletedUntilAllGroupsAreListed) {
+  context.listing.generation = 1;
+  bind("acme/stale", kOwnGroup);
+  for (const char* name : {"s", "stale"}) {
+    for (const wire::Open& request : {wire::Open{.name = name}, wire::Open{.name = name, .erase = true},
+                                      wire::Open{.name = name, .mode = wire::OpenMode::create},
+                                      wire::Open{.name = name, .mode = wire::OpenMode::resume}}) {
+      open(client, request);
+      directory.answer();
+      EXPECT_EQ(sent(client), "retry");
+    }
+  }
+  EXPECT_EQ(directory.revision, 1u);
+  EXPECT_TRUE(logs.opened.empty());
+}
+
+TEST_F(NameResolverTest, ASessionThatWasBoundToAGroupsNumberBeforeItsBrokerJoinedIsLost) {
+  bind("acme/s", kOwnGroup);
+  context.cluster.membership.members[0].joined_in_generation = 1;
+  open(client, {.name = "s", .claim = wire::kUnclaimed});
+  directory.answer();
+  EXPECT_TRUE(logs.opened.at(0).binding.may_be_lost);
+  EXPECT_EQ(binding_of("acme/s").revision, 1u);
+}
+
+TEST_F(NameResolverTest, WhileNamesAreLostATenantFreesNoMoreOfThemThanItMayHaveSessions) {
+  context.cluster.membership.names_lost_in = 1;
+  acme.tenant.quotas.most.sessions = 2;
+  for (const char* name : {"a", "b", "c"}) {
+    open(client, {.name = name, .erase = true, .claim = wire::kUnclaimed});
+    directory.answer();
+  }
+  EXPECT_EQ(sent(client), "refused: quota_exceeded");
+  EXPECT_EQ(directory.revision, 2u);
+}
+
 TEST_F(NameResolverTest, KeepsAConnectionsSessionsTogetherAndSpreadsConnectionsOverItsOwnGroups) {
   logs.names[kOthersGroup] = {};
   open(client, {.name = "a"});

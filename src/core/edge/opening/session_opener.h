@@ -15,6 +15,7 @@ class SessionOpener {
   struct NameBinding {
     std::uint64_t revision = 0;
     bool predates_loss = false;  ///< It was made before the group's log was lost and restarted from nothing.
+    bool may_be_lost = false;    ///< It is too old to show that the name is free, since names have been lost.
   };
 
   SessionOpener(Telemetry& telemetry, std::mt19937_64& random, Network& network, SessionRegistry& sessions,

@@ -22,6 +22,8 @@ Error end_reason(Code code) {
       return {code, "the session was deleted"};
     case Code::no_such_session:
       return {code, "there is no session of that name"};
+    case Code::session_exists:
+      return {code, "a session of that name exists already; resume it, or delete it first"};
     default:
       return {code, std::string(name_of(code))};
   }
@@ -120,9 +122,7 @@ Session& SessionRegistry::add(SessionGroup& group, ChannelKey channel_key, std::
 }
 
 bool SessionRegistry::is_temporary(std::string_view name) const {
-  // In a secure cluster the name begins with "TENANT/".
-  const std::size_t own_name = tenants_.operator_hash.empty() ? 0 : name.find('/') + 1;
-  return name.substr(own_name).starts_with(wire::kTemporaryMark);
+  return wire::is_temporary(name, tenants_.is_secure());
 }
 
 void SessionRegistry::stop(Session& session) {
@@ -180,9 +180,7 @@ void SessionRegistry::give_up(SessionGroup& group, const SessionTable::Session& 
 void SessionRegistry::erase(SessionGroup& group, const SessionTable::Session* record, std::string name,
                             std::uint64_t binding_revision) {
   if (record) group.write(SessionTable::Erased{record->number});
-  group.when_saved([this, name = std::move(name), binding_revision] {
-    on_erased_(name, binding_revision, /*needs_tombstone=*/!is_temporary(name));
-  });
+  group.when_saved([this, name = std::move(name), binding_revision] { on_erased_(name, binding_revision); });
 }
 
 void SessionRegistry::release_if_unused(LogId log, const std::string& name, std::uint64_t binding_revision) {
@@ -215,7 +213,7 @@ bool SessionRegistry::release_once_saved(SessionGroup& group, const std::string&
   if (!group.is_accepting() || group.session_table().find(name)) return false;
   // The log must first show that we are not a deposed primary, whose successor might have such a session.
   group.when_saved([this, &group, name, binding_revision] {
-    if (!group.session_table().find(name)) on_erased_(name, binding_revision, /*needs_tombstone=*/false);
+    if (!group.session_table().find(name)) on_erased_(name, binding_revision);
   });
   return true;
 }

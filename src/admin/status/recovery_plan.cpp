@@ -1,0 +1,50 @@
+#include "admin/status/recovery_plan.h"
+
+#include <algorithm>
+#include <map>
+#include <tuple>
+
+namespace weir::admin {
+namespace {
+
+/// A broker that could be given a log, and what it has of that log.
+struct Candidate {
+  const BrokerHealth* broker;
+  LogCopy copy;
+};
+
+std::vector<Candidate> candidates_for(const Health& health, const std::string& log) {
+  std::vector<Candidate> candidates;
+  for (const BrokerHealth& broker : health.brokers) {
+    if (!broker.up) continue;
+    const auto copy = std::ranges::find(broker.copies, log, &LogCopy::log);
+    candidates.push_back({&broker, copy == broker.copies.end() ? LogCopy{} : *copy});
+  }
+  return candidates;
+}
+
+}  // namespace
+
+std::vector<PlannedRecovery> plan_recoveries(const Health& health) {
+  std::vector<PlannedRecovery> plan;
+  std::map<const BrokerHealth*, int> given;
+  for (const std::string& log : health.log_names) {
+    const std::vector<Candidate> candidates = candidates_for(health, log);
+    const auto is_working = [](const Candidate& one) { return one.copy.holds_role() && one.copy.complete; };
+    if (candidates.empty() || std::ranges::any_of(candidates, is_working)) continue;
+    std::uint64_t saved = 0;
+    for (const Candidate& one : candidates) saved = std::max(saved, one.copy.saved);
+    const auto whole_to = [saved](const LogCopy& copy) {
+      return copy.recoverable && copy.head >= saved ? copy.head : 0;
+    };
+    const Candidate best = std::ranges::max(candidates, {}, [&](const Candidate& one) {
+      return std::tuple(whole_to(one.copy), !one.broker->draining, one.copy.history_bytes, one.copy.holds_role(),
+                        !one.copy.log.empty(), -given[one.broker]);
+    });
+    ++given[best.broker];
+    plan.push_back({log, best.broker->name, whole_to(best.copy) == 0});
+  }
+  return plan;
+}
+
+}  // namespace weir::admin

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "admin/status/health.h"
+
+namespace weir::admin {
+
+/// One order of `weir recover --all`.
+struct PlannedRecovery {
+  std::string log, broker;
+  bool empty = false;  ///< No copy in reach has all that was saved.
+
+  friend bool operator==(const PlannedRecovery&, const PlannedRecovery&) = default;
+};
+
+/// Finds every log that no broker in reach can go on with by itself. Each is given to the broker with its best copy, or
+/// else to the one that has the most of it. Those of which nothing is left are spread over the brokers in service.
+std::vector<PlannedRecovery> plan_recoveries(const Health& health);
+
+}  // namespace weir::admin
