@@ -128,7 +128,8 @@ class Subscriber(Client):
 
     def __init__(self, cluster, name, via, seed, standing=None, only=False):
         self.standing = standing
-        super().__init__(cluster, name, via, seed, ["sub", "--session", name.name, "--stdin"], only)
+        session = [] if name.name.startswith("~") else ["--session", name.name]  # A temporary one's name is generated.
+        super().__init__(cluster, name, via, seed, ["sub", *session, "--stdin"], only)
 
     def request(self):
         if self.standing:

@@ -382,8 +382,14 @@ def temporary_session_expires(cluster, workload, rng):
     name = dataclasses.replace(workload.name("zenith", ""), name="~passer-by")
     workload.await_progress([sleeper := workload.add(Subscriber, name, standing=filters.EVERYTHING)])
     workload.record.note("may_end", tenant=name.tenant, name=name.name, code="session_expired")
+
+    def expiries():
+        """The names of the gateways' temporary sessions have an @."""
+        return cluster.logged("session_expired", "~sub-") - cluster.logged("session_expired", "~sub-", "@")
+
+    earlier = expiries()
     sleeper.send(signal.SIGSTOP)
-    wait_until(lambda: cluster.logged("session_expired", name.name), "the temporary session to expire")
+    wait_until(lambda: expiries() > earlier, "the temporary session to expire")
     cluster.await_health()
     cluster.kill(edge := sleeper.broker)
     sleeper.send(signal.SIGCONT)

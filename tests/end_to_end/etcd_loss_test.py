@@ -1,21 +1,13 @@
 """etcd goes back in time under a real cluster. Nothing may be lost, and no name may be taken for a new one."""
 
-import base64
-import contextlib
 import json
 import os
-import re
 import shutil
 import signal
-import subprocess
 import unittest
-import urllib.request
-from pathlib import Path
 
-from harness import PATIENCE, WeirTest, is_running, stop, wait_until, weir
+from harness import WeirTest, is_running, stop, wait_until, weir
 from secure_harness import SecureTest
-
-ETCD_NAMES = Path(__file__).resolve().parents[2] / "scripts" / "etcd-names"
 
 
 def holds_its_ports(pid):
@@ -131,33 +123,6 @@ class EtcdLoss(EtcdDisks, WeirTest):
         self.assertEqual(self.generations(), {1})
         self.expect_names_to_be_known()
 
-    def test_the_names_on_the_last_member_with_data_can_be_saved_and_put_back(self):
-        *lost, last = self.etcd
-        config = last["command"][last["command"].index("--config") + 1]
-
-        def names(verb, file):
-            return subprocess.run([ETCD_NAMES, verb, config, self.folder / file], capture_output=True).returncode == 0
-
-        def saved_in(file):
-            return {base64.b64decode(name["key"]): name["value"] for name in json.loads((self.folder / file).read_text())}
-
-        self.use_names()
-        wanted = {b"/weir/weir/sessions/away", b"/weir/weir/publishers/feed", b"/weir/weir/streams/0"}
-        wait_until(lambda: names("save", "before") and wanted <= saved_in("before").keys(), "it to have the names")
-        for member in lost:
-            os.kill(member["pid"], signal.SIGKILL)
-        for name in self.brokers:
-            self.kill(name)
-        self.assertTrue(names("save", "before"))
-        self.wipe_etcd()
-        self.start(self.etcd)
-        wait_until(lambda: names("restore", "before"), "etcd to take the names")
-        self.assertTrue(names("save", "after"))
-        self.assertEqual(saved_in("after"), saved_in("before"))
-        self.start(self.brokers.values())
-        self.assertEqual(self.generations(), {1})
-        self.expect_names_to_be_known()
-
     def test_a_restart_of_etcd_that_loses_nothing_causes_no_rebuild(self):
         self.use_names()
         self.stop_etcd()
@@ -186,193 +151,68 @@ class EtcdLoss(EtcdDisks, WeirTest):
         self.expect_names_to_be_known()
 
 
-class LosingSiteC(EtcdDisks):
-    """The steps of losing site c, and of getting back the names of its sessions."""
+class ASiteIsLostWithEtcd(EtcdDisks, WeirTest):
+    """Site c stops with both copies of the sessions that it held, and etcd is emptied and rebuilt without it."""
 
-    def names(self, verb, member, file="names"):
-        config = member["command"][member["command"].index("--config") + 1]
-        return subprocess.run([ETCD_NAMES, verb, config, self.folder / file], capture_output=True).returncode == 0
+    def setUp(self):
+        super().setUp()
+        self.up("--brokers", 6, "--sites", 3, "--streams", 2)
+        self.await_health()
+        self.server = self.brokers["b1"]["client"]
+        wait_until(self.is_site_c_self_contained, "the groups to be at home")
+        for via, session in (("c1", "lost"), ("c2", "lost-too"), ("b1", "healthy")):
+            stop(self.subscribe(via, session, "n >= 0").process)
+        self.publish("a1", [{"n": 1}])
+        self.site = [self.brokers.pop("c1"), self.brokers.pop("c2")]
+        for blow in (signal.SIGSTOP, signal.SIGKILL):  # Neither has time to pass a log on when the other dies.
+            for broker in self.site:
+                os.kill(broker["pid"], blow)
+        self.wipe_etcd()
+        self.start(self.etcd)
+        wait_until(lambda: "waiting for c1, c2 (see" in self.order("status").stdout, "the rebuild")
+        self.succeed("rebuild-etcd", "--without", "c1", "--without", "c2")
+        wait_until(lambda: "new sessions wait for the names in sessions-c1-0" in self.order("status").stdout,
+                   "status to name the logs")
 
-    def sessions_at(self, member, prefix=b"/weir/weir/sessions/"):
-        saved = json.loads((self.folder / "seen").read_text()) if self.names("save", member, "seen") else []
-        keys = [base64.b64decode(name["key"]) for name in saved]
-        return {key.removeprefix(prefix).decode() for key in keys if key.startswith(prefix)}
+    def order(self, *words):
+        return weir(*words, "--server", self.server)
 
-    def end(self, processes):
-        """All are frozen first, so that none has time to pass a log on when another dies."""
-        for blow in (signal.SIGSTOP, signal.SIGKILL):
-            for process in processes:
-                os.kill(process["pid"], blow)
-        wait_until(lambda: not any(holds_its_ports(process["pid"]) for process in processes), "them to die")
+    def succeed(self, *words):
+        result = self.order(*words)
+        self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
 
-    def kept_database(self, member):
-        return self.folder / "cluster" / f"{member['name']}.kept-db"
+    def is_site_c_self_contained(self):
+        return all(log["log"].startswith("sessions-c") == broker["name"].startswith("c")
+                   for broker in json.loads(self.order("status", "--json").stdout)["brokers"]
+                   for log in broker["report"]["logs"])
 
-    def replace_disks(self, members):
-        for member in members:
-            shutil.rmtree(self.data_of(member))
-            self.kept_database(member).unlink(missing_ok=True)
-
-    def flush(self, member):
-        """etcd writes its database a moment after its log, and at once when it is asked for a checksum."""
-        checksum = urllib.request.Request(f"http://{member['client']}/v3/maintenance/hash", b"{}")
-        urllib.request.build_opener(urllib.request.ProxyHandler({})).open(checksum, timeout=PATIENCE).close()
-
-    def empty_the_last(self):
-        self.flush(self.last)
-        self.end([self.last])
-        shutil.rmtree(self.data_of(self.last))
-
-    def rebuild(self):
-        server = self.brokers["b1"]["client"]
-        wait_until(lambda: "waiting for c1, c2 (see" in weir("status", "--server", server).stdout, "the rebuild")
-        result = weir("rebuild-etcd", "--server", server, "--without", "c1", "--without", "c2")
-        self.assertEqual(result.returncode, 0, result.stderr)
-
-    def await_link(self, member):
-        """It is made once the former database has been dealt with."""
-        database = self.data_of(member) / "member" / "snap" / "db"
-        wait_until(lambda: subprocess.call(["test", database, "-ef", self.kept_database(member)]) == 0, "the new link")
-
-    def await_names(self):
-        wait_until(lambda: "lost" in self.sessions_at(self.last, b"/weir/weir/generation-1/sessions/"), "the lost name")
-
-    def expect_only_the_lost_session_to_be_told(self):
-        server = self.brokers["b1"]["client"]
-
-        def is_healthy():
-            status = weir("status", "--server", server)
-            for log, spare in re.findall(r"(sessions-c\S+): (?:no broker that|0 primary.* (\w+) is spare)", status.stdout):
-                weir("recover", log, "--server", server, "--on", spare or "b1", "--empty")
-            return status.returncode == 0
-
-        wait_until(is_healthy, "the lost logs to be started afresh")
-        # On a busy machine a copy may have moved to another site, and then the session still has its filter.
+    def test_its_sessions_wait_and_lose_nothing_if_it_returns(self):
         lost = self.resume("b1", "lost")
-        with contextlib.suppress(BrokenPipeError):
-            os.write(lost.process.stdin.fileno(), b'{"op": "modify", "id": 1, "filter": "n > 0"}\n')
-        answer = lost.next()
-        self.assertIn(answer.get("code", answer["type"]), ("data_lost", "ack"))
-        self.assertEqual(self.resume("b1", "healthy").change("modify", 1, "n > 0")["type"], "ack")
-        self.subscribe("b1", "deleted", "n > 0")
-
-
-class ASiteIsLostWithTwoMembers(LosingSiteC, WeirTest):
-    """Site c is lost with both copies of the sessions that it held, and two etcd members with it. Only the third
-    member has the names of those sessions."""
-
-    def setUp(self):
-        super().setUp()
-        self.up("--brokers", 6, "--sites", 3, "--streams", 2)
+        self.assertEqual(self.resume("b1", "healthy").events(1), [{"n": 1}])
+        self.assertIn("add --empty", self.order("recover", "--all").stderr)
+        self.start(self.site)
+        for broker in self.site:
+            self.succeed("drain", broker["name"], "--undo")
+        wait_until(lambda: self.order("recover", "--all").returncode == 0, "the recovery")
+        self.assertEqual(lost.events(1), [{"n": 1}])
         self.await_health()
-        for via, session in (("c1", "lost"), ("c1", "deleted"), ("b1", "healthy")):
-            stop(self.subscribe(via, session, "n >= 0").process)
-        self.assertEqual(weir("session", "delete", "deleted", "--server", self.brokers["c1"]["client"]).returncode, 0)
-        self.last, *self.lost = self.etcd
-        wait_until(lambda: self.sessions_at(self.last) == {"lost", "healthy"}, "the last member to have the names")
-        self.end(self.lost + [self.brokers.pop("c1"), self.brokers.pop("c2")])
+        self.subscribe("b1", "new", "n > 0")
 
-    def test_its_absent_sessions_are_told(self):
-        self.replace_disks(self.lost)
-        self.empty_the_last()
-        self.start(self.etcd)
-        self.await_names()
-        self.rebuild()
-        self.expect_only_the_lost_session_to_be_told()
-        self.await_link(self.last)
-
-    def test_they_are_told_if_the_last_member_starts_after_the_rebuild(self):
-        self.replace_disks(self.lost)
-        self.empty_the_last()
-        self.start(self.lost)
-        self.rebuild()
-        self.start([self.last])
-        self.await_names()
-        self.expect_only_the_lost_session_to_be_told()
-
-    def test_they_are_told_if_saved_names_are_restored_after_the_rebuild(self):
-        self.assertTrue(self.names("save", self.last))
-        self.end([self.last])
-        self.replace_disks(self.etcd)
-        self.start(self.etcd)
-        self.rebuild()
-        wait_until(lambda: self.names("restore", self.last), "etcd to take the names")
-        self.expect_only_the_lost_session_to_be_told()
-
-
-class AMemberHasStaleNames(LosingSiteC, WeirTest):
-    """While one etcd member is down, "deleted" is deleted, and "lost" is deleted in site b and made again in site c."""
-
-    def setUp(self):
-        super().setUp()
-        self.up("--brokers", 6, "--sites", 3, "--streams", 2)
+    def test_its_sessions_are_told_if_it_is_given_up(self):
+        lost = self.resume("b1", "lost")
+        self.succeed("recover", "--all", "--empty")
+        self.assertEqual(lost.next()["code"], "data_lost")
         self.await_health()
-        self.stale, self.other, self.last = self.etcd
-        for via, session in (("b1", "lost"), ("b1", "deleted"), ("b1", "healthy")):
-            stop(self.subscribe(via, session, "n >= 0").process)
-        wait_until(lambda: len(self.sessions_at(self.stale)) == 3, "the first member to have the names")
-        wait_until(self.kept_database(self.stale).exists, "its link")
-        self.assertTrue(self.names("save", self.stale, "old-names"))
-        self.flush(self.stale)
-        self.end([self.stale])
-        for session in ("lost", "deleted"):
-            wait_until(lambda: weir("session", "delete", session, "--server", self.brokers["b1"]["client"]).returncode == 0
-                       or session not in self.sessions_at(self.last), "the deletion")
-        stop(self.subscribe("c1", "lost", "n >= 0").process)
-        stop(self.subscribe("b1", "latest", "n >= 0").process)
-        wait_until(lambda: "latest" in self.sessions_at(self.last), "the last member to have the names")
-        self.assertTrue(self.names("save", self.last))
-        self.empty_the_last()
-        self.end([self.other, self.brokers.pop("c1"), self.brokers.pop("c2")])
-        self.replace_disks([self.other])
-        shutil.rmtree(self.data_of(self.stale))
-
-    def start_and_await_names(self, *members):
-        file = self.folder / f"{members[0]['name']}.txt"
-        with open(file, "w") as output:
-            for member in members:
-                member["pid"] = self.spawn(*member["command"], stdout=output, stderr=output).pid
-        wait_until(lambda: b"etcd_names_restored" in file.read_bytes(), "the names")
-
-    def test_they_give_way_to_saved_names(self):
-        self.kept_database(self.last).unlink(missing_ok=True)
-        self.start_and_await_names(*self.etcd)
-        wait_until(lambda: self.names("restore", self.stale), "etcd to take the names")
-        self.rebuild()
-        self.expect_only_the_lost_session_to_be_told()
-
-    def test_an_old_file_does_not_yet_give_way_to_a_member_with_later_data(self):
-        """This shows a known issue, so it is expected to fail. It is reported as skipped when it does."""
-        self.start_and_await_names(self.last, self.other)
-        wait_until(lambda: self.names("restore", self.last, "old-names"), "etcd to take the names")
-        self.rebuild()
-        self.start([self.stale])
-        try:
-            self.expect_only_the_lost_session_to_be_told()
-        except AssertionError as failure:
-            self.skipTest(f"it failed, as expected: {failure}")
-
-    def test_they_give_way_to_those_of_a_member_with_later_data(self):
-        self.start_and_await_names(self.stale, self.other)
-        self.start_and_await_names(self.last)
-        self.rebuild()
-        self.expect_only_the_lost_session_to_be_told()
-
-    def test_they_do_not_displace_those_of_a_member_with_later_data(self):
-        self.start_and_await_names(self.last, self.other)
-        self.start_and_await_names(self.stale)
-        self.rebuild()
-        self.expect_only_the_lost_session_to_be_told()
-
-    def test_they_stay_away_if_the_link_is_deleted_and_the_folder_emptied(self):
-        for member in (self.stale, self.last):
-            self.kept_database(member).unlink(missing_ok=True)
-        self.start(self.etcd)
-        self.rebuild()
-        self.await_link(self.stale)
-        restored = b"/weir/weir/generation-1/sessions/"
-        wait_until(lambda: "healthy" in self.sessions_at(self.stale, restored), "the rebuilt names")
-        self.assertNotIn("deleted", self.sessions_at(self.stale, restored))
+        self.assertIn("names_lost", self.order("status").stdout)
+        self.assertEqual(self.resume("b1", "healthy").events(1), [{"n": 1}])
+        self.assertEqual(self.resume("a1", "lost-too").next()["code"], "data_lost")
+        self.assertEqual(self.resume("a1", "lost", "--resume").next()["code"], "no_such_session")
+        self.assertEqual(self.resume("a1", "lost", "--create").change("subscribe", 1, "n > 0")["type"], "ack")
+        self.succeed("session", "delete", "lost-too")
+        self.subscribe("a2", "lost-too", "n > 0")
+        self.succeed("session", "clear-names-lost")
+        self.subscribe("a2", "new", "n > 0")
+        self.assertNotIn("names_lost", self.order("status").stdout)
 
 
 class EtcdLossWithSecurity(EtcdDisks, SecureTest):

@@ -154,9 +154,9 @@ class WeirTest(unittest.TestCase):
         os.kill(self.brokers[name]["pid"], signal.SIGKILL)
         wait_until(lambda: not is_running(self.brokers[name]["pid"]), f"{name} to die")
 
-    def resume(self, via, session):
+    def resume(self, via, session, *options):
         process = self.spawn(WEIR, "sub", "--server", self.brokers[via]["client"], "--session", session, "--json",
-                             "--stdin", stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+                             "--stdin", *options, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.addCleanup(process.stdin.close)
         return Subscriber(process)
 
