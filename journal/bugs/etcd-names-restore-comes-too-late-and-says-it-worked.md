@@ -14,4 +14,6 @@ restored them. The script said that it had restored 25 keys. Yet the lost sessio
 
 **What is left.** A lost session that is opened between the rebuild's end and the return of its name is not told (`ASiteIsLostWithEtcd.ASessionIsNotYetToldIfItReturnsBeforeItsName`).
 
+**Since then.** `weir etcd` keeps no names, and `scripts/etcd-names` is gone, with the tests of both. The brokers record that names are lost, so nothing is left of this: see [names and listing](../names-and-listing.md).
+
 **Found by** an independent tester of the operator's tools.

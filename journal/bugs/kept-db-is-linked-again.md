@@ -14,4 +14,6 @@ and started it. It [put its names back](losing-the-first-of-two-sites-is-silent.
 **What is left.** Without that step, the deleted name is told `data_lost` until it is deleted again (`FormerSessions.StillIncludeANameThatWasDeleted...`). Every record of the deletion has been lost, so the disks that
 are left are just as they would be if the session had lived. To stay silent would hide real losses.
 
+**Since then.** `weir etcd` keeps no names, and `scripts/etcd-names` is gone, with the tests of both. The brokers record that names are lost, so nothing is left of this: see [names and listing](../names-and-listing.md).
+
 **Found by** an independent tester of that fix.

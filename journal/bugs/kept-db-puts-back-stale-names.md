@@ -16,4 +16,6 @@ which that is, and each such write is conditional on it. None of them can displa
 **What is left.** Names that come after the rebuild has ended displace nothing (`FormerSessions.DoNotYetDisplaceStaleOnesAfterTheRebuild`). The script does not record how old its names are, so a member could
 otherwise displace later ones.
 
+**Since then.** `weir etcd` keeps no names, and `scripts/etcd-names` is gone, with the tests of both. The brokers record that names are lost, so nothing is left of this: see [names and listing](../names-and-listing.md).
+
 **Found by** an independent tester of that fix.

@@ -35,4 +35,6 @@ has its name, so its next process cannot be told from that of a new session. Thr
 
 Going on from that member alone [was tried, and failed](force-new-cluster-never-recovers.md).
 
+**Since then.** `weir etcd` keeps no names, and `scripts/etcd-names` is gone, with the tests of both. The brokers record that names are lost, so nothing is left of this: see [names and listing](../names-and-listing.md).
+
 **Found by** an independent tester of the operator's tools.

@@ -14,4 +14,6 @@ is told `data_lost`, and a deletion removes the binding if nobody has written it
 
 **What is left.** No log records this loss. If another broker joins and is given that group's number before the name is opened, the session starts afresh, as it did before names were put back.
 
+**Since then.** A binding that is older than its group's broker is told `data_lost` too: see [names and listing](../names-and-listing.md).
+
 **Found by** an independent tester of that fix.

@@ -12,4 +12,6 @@ that it mended struck operators who followed the guide, and this one needs a fil
 
 **Cost.** None.
 
+**Since then.** `weir etcd` keeps no names, and `scripts/etcd-names` is gone, with the tests of both. The brokers record that names are lost, so nothing is left of this: see [names and listing](../names-and-listing.md).
+
 **Found by** an independent tester of that fix.

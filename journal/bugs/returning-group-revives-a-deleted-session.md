@@ -25,4 +25,6 @@ could not be kept from deleting a later one. A tombstone is also forgotten after
 
 **What was rejected.** Keeping the bindings of deleted sessions would need no new format, but etcd would grow without limit.
 
+**Since then.** A deletion waits until the group is back, and no tombstone is written. Nothing remains: see [names and listing](../names-and-listing.md).
+
 **Found by** a reviewer, by reading. The simulator then showed it.

@@ -24,4 +24,6 @@ reach says that it existed. [The promises](../../docs/promises.md#the-limits) st
 `EtcdLossWithoutALog.ItsAbsentSessionStill...` is expected to fail. If two logs with the same name are
 both left out and both return, the one that returns first may keep its record for up to ten minutes more.
 
+**Since then.** An unknown name waits until every log is back, and the check runs once in each generation. Nothing remains: see [names and listing](../names-and-listing.md).
+
 **Found by** a reviewer of the fixes for names, by reading. The simulator then showed it.

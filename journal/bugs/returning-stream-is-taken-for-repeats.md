@@ -21,4 +21,6 @@ changed, and a client that keeps the old rule still drops those events. A bookma
 Only making no new publisher while a stream is left out would prevent it. Every new publisher would then wait until the stream had returned or
 been recovered, and until its primary had checked its names, which no other broker can see at present. That was not tried.
 
+**Since then.** The publisher waits until the stream is back, and so keeps its order: see [names and listing](../names-and-listing.md).
+
 **Found by** an independent tester of the fix for publishers' IDs.

@@ -46,11 +46,11 @@ proctype client(byte g) {
 end:
   do
   :: atomic {
-       !away[g] && !has[g] && ((binding == NONE && !seen_names_lost) || (binding == g && !binding_predates_reset))
 #ifndef NO_GATE
-       && seen_listed
+       seen_listed &&
 #endif
-       -> assert(!exists && !has[1 - g]); binding = g; has[g] = true; exists = true
+       !away[g] && !has[g] && ((binding == NONE && !seen_names_lost) || (binding == g && !binding_predates_reset)) ->
+       assert(!exists && !has[1 - g]); binding = g; has[g] = true; exists = true
      }
   :: atomic { !away[g] && has[g] -> has[g] = false; binding = NONE; exists = false }
   :: atomic { seen_listed && binding == NONE && !seen_names_lost -> assert(!exists) }  /* Nothing to delete. */

@@ -29,6 +29,7 @@ struct Changed {
 struct StatusChanged {
   bool connected;
   std::string broker, reason;
+  bool resumed;
 };
 using Notification = std::variant<Delivered, Published, Changed, StatusChanged, Checkpoint, Ending>;
 

@@ -49,7 +49,7 @@ py::tuple tuple_of(const Changed& answer) {
   return py::make_tuple("changed", object_of(answer.outcome), static_cast<int>(answer.op), answer.id);
 }
 py::tuple tuple_of(const StatusChanged& status) {
-  return py::make_tuple("status", status.connected, object_of(status.broker), object_of(status.reason));
+  return py::make_tuple("status", status.connected, object_of(status.broker), object_of(status.reason), status.resumed);
 }
 py::tuple tuple_of(Checkpoint checkpoint) {
   return py::make_tuple("checkpoint", static_cast<std::uint64_t>(checkpoint));
@@ -98,7 +98,8 @@ class Channel {
   template <class Options>
   Options with_status_callbacks(Options options) {
     options.on_status = [this](const ConnectionStatus& status) {
-      mailbox_.post(StatusChanged{status.connected, std::string(status.broker), std::string(status.reason)});
+      mailbox_.post(
+          StatusChanged{status.connected, std::string(status.broker), std::string(status.reason), status.resumed});
     };
     options.on_ended = [this](const Ending& ending) { mailbox_.post(ending); };
     return options;
@@ -155,7 +156,7 @@ class PublisherChannel : public Channel {
 class SessionChannel : public Channel {
  public:
   /// Nobody can resume a session without a name, so its changes need not wait for the application.
-  SessionChannel(Servers servers, std::string credential, std::string ca, std::string name)
+  SessionChannel(Servers servers, std::string credential, std::string ca, std::string name, std::uint8_t mode)
       : Channel({servers, credential, ca}, /*holds_checkpoints=*/!name.empty()) {
     const auto on_event = [this](const Delivery& delivery) {
       const auto& [publisher, number, event, ids] = delivery;
@@ -170,7 +171,8 @@ class SessionChannel : public Channel {
                                                                               .window_changes = SIZE_MAX,
                                                                               .window_bytes = SIZE_MAX,
                                                                               .on_event = on_event,
-                                                                              .on_answer = on_answer}));
+                                                                              .on_answer = on_answer,
+                                                                              .mode = OpenMode{mode}}));
   }
 
   const std::string& name() const { return session_.name(); }
@@ -216,7 +218,7 @@ PYBIND11_MODULE(_native, module) {
       .def("try_publish", &PublisherChannel::try_publish)
       .def("receipt", &PublisherChannel::receipt);
   py::class_<SessionChannel, Channel>(module, "Session")
-      .def(py::init<Servers, string, string, string>())
+      .def(py::init<Servers, string, string, string, std::uint8_t>())
       .def("name", &SessionChannel::name)
       .def("try_change", &SessionChannel::try_change)
       .def("confirm", &SessionChannel::confirm)

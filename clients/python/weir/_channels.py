@@ -15,10 +15,11 @@ from weakref import WeakSet, ref
 
 from . import _native
 from ._refusals import Refusals
-from ._values import Answer, Cluster, Ended, Event, Op, Receipt, Refused, Value
+from ._values import Answer, Cluster, Ended, Event, Op, OpenMode, Receipt, Refused, Value
 
 SUBSCRIBE, MODIFY, UNSUBSCRIBE, ENSURE = range(4)  # As in weir::ChangeOp.
 OP_NAMES: tuple[Op, ...] = ("subscribe", "modify", "unsubscribe", "modify")
+OPEN_MODES: tuple[OpenMode, ...] = ("either", "create", "resume")  # As in weir::OpenMode.
 MOST_UNANSWERED_CHANGES = 65_536
 # A few brokers of `weir up`, since one may be dead, and then a broker with no settings.
 LOCAL_SERVERS = "127.1.0.1:7400,127.1.0.2:7400,127.2.0.1:7400,127.0.0.1:7400"
@@ -43,6 +44,7 @@ class Channel(Generic[Native]):
         self._was_close_cut_short = False
         self._position = (0, 0)  # How many notifications have been handled, and how many of those were answers.
         self._final_requests = 0
+        self._resumed: bool | None = None
         self.name: str = native.name()
         self.broker: str | None = None
         """The broker in use, as last heard. Failing over needs nothing from the application."""
@@ -85,7 +87,9 @@ class Channel(Generic[Native]):
         if notification[0] == "ended":
             self._ending = notification[1]
             return
-        _, connected, broker, reason = notification
+        _, connected, broker, reason, resumed = notification
+        if connected:
+            self._resumed = resumed
         self.broker = broker if connected else None
         log.info("%s is %s", self.name, f"connected to {broker}" if connected else f"not connected: {reason}")
 
@@ -165,17 +169,25 @@ class PublisherChannel(Channel[_native.Publisher]):
 
 
 class SessionChannel(Channel[_native.Session]):
-    def __init__(self, cluster: Cluster | str = "", name: str = "") -> None:
+    def __init__(self, cluster: Cluster | str = "", name: str = "", *, mode: OpenMode = "either") -> None:
         """A session with a name outlives the process, with its subscriptions and the events it has yet to receive.
 
-        One without is deleted when it is closed.
+        One without is deleted when it is closed. With the `mode` "create" it ends with `session_exists` if it exists, and
+        with "resume" it ends with `no_such_session` unless it does.
         """
-        super().__init__(_native.Session(*connection_args(cluster), name))
+        if mode not in OPEN_MODES:
+            raise ValueError(f"mode must be one of {', '.join(OPEN_MODES)}")
+        super().__init__(_native.Session(*connection_args(cluster), name, OPEN_MODES.index(mode)))
         self._is_durable = bool(name)
         self._has_dropped_a_change = False
         self._refusal_while_closing: Refused | None = None
         self._peeked: Event | Answer | None = None  # What the latest read found, at `_peeked_at`, until it is confirmed.
         self._peeked_at = self._position
+
+    @property
+    def resumed(self) -> bool | None:
+        """Whether an earlier process made the session. It is known by the first event or answer, and None until then."""
+        return self._resumed
 
     def subscribe(self, id: int, filter: str) -> None:
         """Like the other changes this only queues the request. Its `Answer` comes among the events."""

@@ -7,6 +7,7 @@ from typing import Literal
 
 Value = str | int | float | bool
 Op = Literal["subscribe", "modify", "unsubscribe"]
+OpenMode = Literal["either", "create", "resume"]
 
 
 @dataclass(frozen=True)

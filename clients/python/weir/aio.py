@@ -14,7 +14,7 @@ from typing import Self, TypeVar, cast
 from . import _blocking, _native
 from ._blocking import CLEANUP_TIMEOUT_SECONDS, Handler
 from ._channels import Channel, Native, PublisherChannel, SessionChannel
-from ._values import Answer, Cluster, Ended, Event, Receipt, Value
+from ._values import Answer, Cluster, Ended, Event, OpenMode, Receipt, Value
 
 __all__ = ["Publisher", "Session", "delete_session"]
 
@@ -124,8 +124,8 @@ class Publisher(PublisherChannel):
 class Session(SessionChannel):
     """See `weir.Session`. One task reads or closes it, and any may make changes. A `handle` may be a coroutine."""
 
-    def __init__(self, cluster: Cluster | str = "", name: str = "") -> None:
-        super().__init__(cluster, name)
+    def __init__(self, cluster: Cluster | str = "", name: str = "", *, mode: OpenMode = "either") -> None:
+        super().__init__(cluster, name, mode=mode)
         self._waiters = _Waiters()
 
     async def receive(self) -> Event | Answer:

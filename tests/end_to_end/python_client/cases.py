@@ -84,6 +84,19 @@ class OneCluster(WeirTest):
             self.assertRaises(TypeError, publisher.publish, {"x": None})
             self.assertRaises(OverflowError, publisher.publish, {"x": 2**63})
 
+    def check_that_a_session_is_created_or_resumed_only_as_asked(self):
+        def is_resumed(mode):
+            with weir.Session(self.server, "modes", mode=mode) as session:
+                session.ensure(1, "topic = 'modes'")
+                session.flush(self.fail)
+                return session.resumed
+
+        self.assertRaisesRegex(weir.Ended, "^no_such_session", is_resumed, "resume")
+        self.assertIs(is_resumed("create"), False)
+        self.assertRaisesRegex(weir.Ended, "^session_exists", is_resumed, "create")
+        self.assertIs(is_resumed("resume"), True)
+        self.assertRaises(ValueError, is_resumed, "new")
+
     def check_that_refusals_raise_and_leave_the_rest_working(self):
         with weir.Session(self.server) as session, weir.Publisher(self.server, advertisement="size < 5") as publisher:
             session.ensure(1, "size >")
