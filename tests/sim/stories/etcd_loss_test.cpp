@@ -433,7 +433,8 @@ TEST_F(EtcdLoss, AgainBeforeAnyBrokerHasUsedTheRebuiltEtcdDoesNotRebindAName) {
 
   etcd().lose_data();
   Subscriber& resumed = app.subscriber(sub->life());
-  until([&] { return etcd().keys().contains("generation-1/sessions/desk"); }, "the false binding");
+  // No broker binds a name before the logs are listed, so this stands in for b2's write.
+  etcd().plant("generation-1/sessions/desk", directory::stored_as_new(encode_directory_value(NameBinding{LogId{7}})));
   release_all();
   until_received(resumed, *owed);
 }
@@ -523,9 +524,12 @@ TEST_F(EtcdLossWithALateName, IsNotAcknowledgedWhileARebuildCouldMissIt) {
   isolate(broker("b1"));
   finish_rebuild();
 
-  Subscriber& next = successor(*sub);
-  acknowledged(next.subscribe(2, topic_is("blue")));
+  Subscriber& next = app_near("b2").subscriber(sub->life());
+  const Change& next_change = next.subscribe(2, topic_is("blue"));
+  pass(3s);
+  EXPECT_FALSE(next.opened());
   release_all();
+  acknowledged(next_change);
   until_replicated();
   acknowledged(publisher().publish({"red"}));
   EXPECT_EQ(cluster->report().totals["sessions"], 1);
