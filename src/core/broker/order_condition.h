@@ -18,7 +18,7 @@ inline Error check_revision(const boost::json::object& order, Directory::Revisio
   const auto revision = seen->to_number<Directory::Revision>(malformed);
   if (malformed) return {Code::invalid_request, "a revision is a whole number"};
   if (revision == present) return {};
-  return {Code::conflict, std::string(subject) + " has changed since the command read it, so nothing was done"};
+  return {Code::conflict, std::string(subject).append(" has changed since the command read it, so nothing was done")};
 }
 
 /// A reading of the clock of one broker's process, which only that process can interpret.

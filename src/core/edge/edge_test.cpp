@@ -30,7 +30,7 @@ struct EdgeTest : EdgeEnvironment {
     }
   }
 
-  Edge edge{flows, clients, [](const std::string&, std::uint64_t, bool) {}};
+  Edge edge{flows, clients, [](const std::string&, std::uint64_t) {}};
   FakeGroupLog* log;
 };
 
