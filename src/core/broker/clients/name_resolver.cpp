@@ -164,7 +164,7 @@ void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_ch
   // A session has no use for an advertisement, so none is kept in memory while its request waits. Of one that is
   // too long, one byte too many is enough for the parser to refuse it.
   const Bytes advertisement =
-      open.advertisement.substr(0, open.role == wire::Role::publisher ? kMaxSelectorBytes + 1 : 0);
+      open.advertisement.substr(0, open.role == wire::Role::publisher ? kMaxTranslatedBytes + 1 : 0);
   ask_directory({key, open, std::string(open.name), std::string(advertisement)});
 }
 
@@ -207,6 +207,10 @@ void NameResolver::on_deleted_ranks(const Request& request, const std::string& k
   const wire::Rank deleted_by = listed.rank_of(open.name);
   if (open.rank < deleted_by)
     return refuse(request.key, {Code::fenced, "a later connection of this client-id has deleted the session"});
+  // Only an Open that quotes its invitation creates a session. A rebuild of etcd drops every deletion before it.
+  const bool creates = !open.erase && invitations_.find(open.name, open.claim);
+  if (creates && open.rank < std::max(listed.highest_dropped, directory_.rebuilt_at()))
+    return refuse(request.key, {Code::fenced, "this connection is too old to create a session: connect again"});
   if (!open.erase || open.rank == deleted_by) return route(request.key, open, /*is_rank_checked=*/true);
   listed.note(open.name, open.rank);
   check_rank(request, {.expected = answer.value.revision, .bytes = encode_directory_value(listed)});
