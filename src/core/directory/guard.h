@@ -61,6 +61,11 @@ class Guard final : public Directory, private Rebuild::Owner {
   /// Does for one key what a rebuild does: it writes the value, with its revision, unless the key has one at least as
   /// new. A value of the present generation is never written. If the answer has an older value, ask again.
   void put_back(std::string key, Value value, Done done);
+  using Revisions = std::map<std::string, Revision>;
+  /// Finds the keys under the prefix, or some of them if etcd fails. Only an ordinary read that succeeds afterwards
+  /// shows that etcd was fit for use. `found` has those of earlier pages.
+  void list_unchecked(const std::string& prefix, const std::function<void(const Revisions&)>& done,
+                      Revisions found = {});
 
   /// The journal's records must be restored into it before the first turn.
   LocalCopy& local_copy() { return local_; }
