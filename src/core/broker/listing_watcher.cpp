@@ -1,9 +1,8 @@
 #include "core/broker/listing_watcher.h"
 
-#include "core/directory/listed.h"
-
 #include <fmt/format.h>
 
+#include "core/directory/listed.h"
 #include "core/directory/routine_interval.h"
 #include "ports/name_keys.h"
 
