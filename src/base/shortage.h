@@ -9,9 +9,8 @@ namespace weir {
 /// Says how far a stream must be trimmed because a broker that holds it is running out of space. Every field is zero
 /// while there is ample room.
 struct Shortage {
-  static constexpr int kFieldNumbers[] = {1, 2, 3};
+  static constexpr int kFieldNumbers[] = {1, 3};
   Offset trim_soon = 0;            ///< Keeping the entries up to here takes more than half of what the broker may keep.
-  Offset trim_now = 0;             ///< Keeping those up to here takes more than all of it.
   std::uint32_t used_percent = 0;  ///< Of what the broker may keep.
 
   friend bool operator==(const Shortage&, const Shortage&) = default;
@@ -19,8 +18,7 @@ struct Shortage {
 
 /// Combines the shortages of a stream's primary and backup, so that trimming for the result satisfies both.
 inline Shortage worse_of(const Shortage& one, const Shortage& other) {
-  return {std::max(one.trim_soon, other.trim_soon), std::max(one.trim_now, other.trim_now),
-          std::max(one.used_percent, other.used_percent)};
+  return {std::max(one.trim_soon, other.trim_soon), std::max(one.used_percent, other.used_percent)};
 }
 
 }  // namespace weir

@@ -57,7 +57,7 @@ void BrokerFinder::start(Channel& channel) {
 void BrokerFinder::stop(Channel& channel) {
   lost_addresses_.erase(channel.serial());
   abandon_pending(channel.search);
-  if (channel.search.open()) abandon(std::exchange(channel.search.current, {}), channel.has_left());
+  if (channel.search.open()) abandon(std::exchange(channel.search.current, {}));
   schedule(channel, kNever);
 }
 
@@ -261,8 +261,8 @@ Attempt BrokerFinder::send_open(Channel& channel, const std::string& address, bo
   return {&link, open.channel, was_redirected};
 }
 
-void BrokerFinder::abandon(const Attempt& attempt, bool has_left) {
-  links_.send(*attempt.link, wire::Close{.channel = attempt.number, .graceful = false, .has_left = has_left});
+void BrokerFinder::abandon(const Attempt& attempt) {
+  links_.send(*attempt.link, wire::Close{.channel = attempt.number, .graceful = false});
   attempt.link->channels.erase(attempt.number);
   attempt.link->sessions.erase(attempt.number);
 }

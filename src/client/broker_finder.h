@@ -45,7 +45,7 @@ class BrokerFinder {
   void on_claim(Channel& channel, const Link& link, wire::Claim claim);
   void retry_lost_broker(Channel& channel);
   Attempt send_open(Channel& channel, const std::string& address, bool was_redirected);
-  void abandon(const Attempt& attempt, bool has_left = false);
+  void abandon(const Attempt& attempt);
   void abandon_pending(Search& search);
   void report_loss(Channel& channel, const Link& link, std::string_view reason);
 

@@ -200,7 +200,7 @@ TEST_F(Finding, LeavesABrokerThatWasReplacedWithoutKnowingIt) {
   pass(2s, {"a"});
   harness.say("b", welcome("b"), wire::Opened{1, kLog});
   EXPECT_EQ(harness.heard("a"), Lines{"close 1"});
-  EXPECT_EQ(harness.heard("b"), (Lines{"open 1 p resuming", "publish 1 #1-1 resent"}));
+  EXPECT_EQ(harness.heard("b"), (Lines{"open 1 p resuming", "publish 1 #1-1"}));
 }
 
 TEST_F(Finding, KeepsAnOpenChannelThoughAnotherBrokerRefusesTheConnection) {

@@ -46,8 +46,6 @@ class Channel {
   Queued refuse(Error error, Tag tag = 0) { return refuse(std::move(error), Request{.tag = tag}); }
   /// Takes no more requests, and ends cleanly once all are answered.
   void close();
-  /// A gateway's channel is closed whatever has become of the gateway's own client. This says that the client left.
-  void note_client_left() { has_client_left_ = true; }
 
   bool ended() const { return ending_.code != Code::ok; }
   const Error& ending() const { return ending_; }
@@ -66,11 +64,6 @@ class Channel {
   virtual void set_intent(Intent intent);
   /// Whether the application is still given the channel's events and answers.
   bool listening() const { return intent_ <= Intent::close; }
-  /// See wire::Close.
-  bool has_left() const {
-    return role() == wire::Role::subscriber && intent_ != Intent::run &&
-           (identity_.rank == wire::kNoRank || has_client_left_);
-  }
   std::uint64_t serial() const { return identity_.serial; }
   const Outbox& outbox() const { return outbox_; }
 
@@ -122,7 +115,7 @@ class Channel {
   void give_answer(const Request& request, std::uint64_t number, Code code, Bytes message);
 
   Intent intent_ = Intent::run;
-  bool is_answering_ = false, is_reporting_end_ = false, has_client_left_ = false;
+  bool is_answering_ = false, is_reporting_end_ = false;
   std::string name_;
   Identity identity_;
   DirtyChannels& dirty_channels_;

@@ -21,14 +21,13 @@ void Outbox::push_refused(Request request, Error error) {
 
 Outbox::Run Outbox::take(std::uint64_t window, std::size_t max_bytes) {
   const std::uint64_t first = sent_ + 1;
-  const bool resent = first <= ever_sent_;
   std::size_t bytes = request(first).bytes;
   sent_ = first;
-  while (can_send(window) && sent_ != ever_sent_ && bytes + request(sent_ + 1).bytes <= max_bytes) {
+  while (can_send(window) && bytes + request(sent_ + 1).bytes <= max_bytes) {
     ++sent_;
     bytes += request(sent_).bytes;
   }
-  const Run run{first, bodies_.view().substr(sent_bytes_, bytes), resent};
+  const Run run{first, bodies_.view().substr(sent_bytes_, bytes)};
   sent_bytes_ += bytes;
   ever_sent_ = std::max(ever_sent_, sent_);
   return run;

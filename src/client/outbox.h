@@ -34,7 +34,6 @@ class Outbox {
   struct Run {
     std::uint64_t first = 0;
     Bytes bytes;
-    bool resent = false;
   };
 
   /// The request's bytes are `body`, after its length as a varint if `sized`.

@@ -40,7 +40,8 @@ void PublisherChannel::send(Buffer& out, wire::Channel number) {
   if (std::exchange(wants_keep_alive_, false) && unanswered() == 0) report_refusals(out, number);
   while (can_send_events()) {
     const Outbox::Run run = outbox_.take(wire::kMaxUnansweredEvents, kBatchBytes);
-    wire::write(out, wire::Publish{number, run.first, outbox_.answered(), run.resent, run.bytes});
+    wire::write(
+        out, wire::Publish{.channel = number, .first = run.first, .answered = outbox_.answered(), .events = run.bytes});
     reported_ = outbox_.answered();
   }
 }

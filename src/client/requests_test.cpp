@@ -50,7 +50,7 @@ TEST_F(Publishing, ResendsOnlyWhatTheNextBrokerLacks) {
   feed.publish(event.bytes(), 5);
   EXPECT_EQ(harness.heard("b"), Lines{"open 1 p resuming after 1"});
   harness.say("b", welcome("b"), wire::Opened{1, kLog, 2}, wire::Refused{1, 1, 2, Code::disk_full});
-  EXPECT_EQ(harness.heard("b"), (Lines{"publish 1 #3-4 resent", "publish 1 #5-5"}));
+  EXPECT_EQ(harness.heard("b"), (Lines{"publish 1 #3-5"}));
   harness.say("b", wire::Answered{1, 5});
   EXPECT_EQ(told(), (Lines{"1 ok 1", "2 disk_full 0", "3 ok 3", "4 ok 4", "5 ok 5"}));
 }

@@ -59,7 +59,7 @@ void SessionChannel::send(Buffer& out, wire::Channel number) {
   }
   if (intent() == Intent::close && (unanswered() == 0 || !bookmark_.empty()) && !close_sent_) {
     close_sent_ = true;
-    wire::write(out, wire::Close{.channel = number, .graceful = true, .has_left = has_left(), .bookmark = bookmark_});
+    wire::write(out, wire::Close{.channel = number, .graceful = true, .bookmark = bookmark_});
   }
 }
 

@@ -59,10 +59,6 @@ class Network {
   /// read, and where it is not known. It takes a system call.
   virtual Duration unacknowledged_for(ConnectionId) const { return {}; }
 
-  /// Call it while a connection's close is being reported. True if the other end closed or reset it, and false if it
-  /// timed out or was dropped here.
-  virtual bool was_hung_up(ConnectionId) const { return false; }
-
   /// Stops or resumes reporting the connection's frames, from the next one on. This applies back-pressure to the
   /// sender.
   virtual void pause_input(ConnectionId connection, bool paused) = 0;

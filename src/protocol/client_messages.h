@@ -70,7 +70,7 @@ struct Hello {
   /// These two test whether the path carries full packets. The first asks for that much padding in the Welcome.
   std::uint32_t wanted_padding = 0;
   Bytes padding;
-  bool is_from_proxy = false;  ///< A broker says it for a client, so a hang-up may be that broker's doing.
+  bool unused = false;
 
   static Hello offering(VersionRange versions, Bytes credential) {
     return {kClientMagic, versions.oldest, credential, versions.newest - versions.oldest};
@@ -135,7 +135,7 @@ struct Publish {
   Channel channel = 0;
   std::uint64_t first = 0;  ///< The first event's request number. Frames leave no gaps and never overlap.
   std::uint64_t answered = 0;
-  bool resent = false;  ///< These were sent before, on an earlier channel.
+  bool unused = false;
   Bytes events;  ///< Each a varint length and an encoded event (matching/filter/event.h). Keep it near 64 KiB or less.
 
   std::size_t count() const {
@@ -176,7 +176,7 @@ struct Close {
   /// True: the client goes on delivering and confirming until Ended{closed}, and the next process gets no repeats.
   /// False: the channel is gone at once with no answer, and later confirmations do not apply to it.
   bool graceful = false;
-  bool has_left = false;  ///< The subscriber has given the session up or has died, and is not trying to get back.
+  bool unused = false;
   /// For a graceful Close of a session with a rank, whose client cannot confirm all that it was sent. It says which
   /// unconfirmed events the client has consumed, in a form that only gateways read. The broker saves it for the next
   /// process, and then closes the session without waiting for confirmations or changes.

@@ -377,42 +377,35 @@ class Ballast(Publisher):
         return super().request() | {"hue": "none", "level": 99, "venue": "south", "$payload": "x" * 30_000}
 
 
-def disks_fill(cluster, workload, rng, when_full, with_crash):
+def disks_fill(cluster, workload, rng, with_crash):
     """A session stays away until real disks are full. One that left much later, and everyone else, must lose nothing."""
-    restart_with(cluster, f"when_full={when_full}")
+    restart_with(cluster)
     workload.await_progress()
     number = next(tenant_numbers)
-    # A session is ended for room only if it is owed most of what it keeps.
-    standing = lambda: filters.EVERYTHING if when_full == "end-sessions" else filters.draw(rng)
-    oldest, younger = (workload.add(Subscriber, workload.name("zenith", f"{age}{number}"), standing=standing())
+    oldest, younger = (workload.add(Subscriber, workload.name("zenith", f"{age}{number}"), standing=filters.draw(rng))
                        for age in ("oldest", "younger"))
     workload.await_progress([oldest, younger])
     oldest.stop()
     is_named = lambda status: any(known_as(cluster, oldest.name) in warning for warning in status["warnings"])
-    has_expired = lambda: cluster.logged("session_expired", known_as(cluster, oldest.name))
     fullest = 0
 
     def is_full():
         nonlocal fullest
         fullest = max(fullest, cluster.fullest_disk())
-        return has_expired() if when_full == "end-sessions" else ballast.refused_for_room > 20
+        return ballast.refused_for_room > 20
 
     ballast = workload.add(Ballast, workload.name("zenith", f"ballast{number}"))
     wait_until(lambda: time.sleep(0.5) or is_full() or is_named(cluster.status()), "a warning", patience=180)
-    if when_full == "end-sessions":
-        workload.record.note("may_end", tenant=oldest.name.tenant, name=oldest.name.name, code="session_expired")
-    if with_crash or when_full == "refuse-publishes":
-        workload.record.note("may_refuse")
+    workload.record.note("may_refuse")
     if with_crash:
         cluster.kill(victim := cluster.fullest_broker())
         workload.await_progress()
         cluster.start(victim)
     else:  # History that was fetched after a crash is freed only as a whole, and might take this one with it.
         younger.stop()
-    wait_until(lambda: time.sleep(0.2) or is_full(), f"{when_full} to take effect", patience=240)
+    wait_until(lambda: time.sleep(0.2) or is_full(), "publishes to be refused", patience=240)
     workload.record.note("room_ran_out", session=known_as(cluster, oldest.name), fullest=fullest)
-    if when_full == "refuse-publishes":
-        linger(rng, 12, 14)
+    linger(rng, 12, 14)
     ballast.busy = False
     younger.stop()
     returned = [workload.again(oldest), workload.again(younger)]
@@ -428,7 +421,7 @@ def disks_fill(cluster, workload, rng, when_full, with_crash):
 
 def crash_on_full_disks(cluster, workload, rng):
     """An absent session has nearly filled a stream's disks, and status still exits 0. Then one of them is lost."""
-    restart_with(cluster, "when_full=refuse-publishes")
+    restart_with(cluster)
     number = next(tenant_numbers)
     absent = workload.add(Subscriber, workload.name("zenith", f"absent{number}"), standing=filters.draw(rng))
     workload.await_progress()
@@ -480,6 +473,4 @@ def stalls_series(rng, is_long):
 
 def room_series(rng, is_long):
     crashes = rng.sample([True, False], 2)
-    modes = ["end-sessions", "refuse-publishes"]
-    pairs = itertools.product(modes, crashes) if is_long else zip(modes, crashes)
-    return [(disks_fill, *pair) for pair in pairs] + [(crash_on_full_disks,)] * is_long
+    return [(disks_fill, with_crash) for with_crash in crashes] * (1 + is_long) + [(crash_on_full_disks,)] * is_long

@@ -9,7 +9,6 @@ from harness import connect, http_get, stop, wait_until, weir
 from stomp_socket import frame
 
 SMALL_DISKS = ("--set", "retention_bytes=4MiB", "--set", "segment_bytes=64KiB", "--set", "watermark_interval=100ms")
-END_SESSIONS = ("--set", "when_full=end-sessions")
 BATCH = [{"n": 1, "$payload": "x" * 10_000}] * 5
 
 
@@ -19,9 +18,6 @@ class RetentionTest(raw.RawClient):
         texts = [http_get(broker["http"], "/metrics")[1] for broker in self.brokers.values()]
         return max((float(value) for text in texts for value in re.findall(rf"^{re.escape(name)} (\S+)$", text, re.M)),
                    default=0)
-
-    def expired(self):
-        return self.metric('weir_notices_total{what="session_expired"}')
 
     def status(self):
         result = weir("status", "--server", self.brokers["a1"]["client"])
@@ -68,21 +64,22 @@ class Room(RetentionTest):
         self.up("--brokers", 2, "--sites", 1, "--streams", 1, *SMALL_DISKS, *settings)
         self.await_health()
 
-    def test_the_oldest_absent_session_is_named_and_then_ended_and_no_publish_is_refused(self):
-        self.start(*END_SESSIONS)
+    def delete(self, name):
+        result = weir("session", "delete", name, "--server", self.brokers["a1"]["client"])
+        self.assertEqual(result.returncode, 0, result.stderr)
+
+    def test_the_oldest_absent_session_is_named_and_deleting_it_frees_the_room(self):
+        self.start()
         self.leave("oldest")
         self.publish_until_warned("oldest")
         self.leave("younger")
-        missed = 0
-        while not self.expired():
-            self.publish("a1", BATCH)
-            missed += len(BATCH)
-            self.await_round()
-        self.assertEqual(self.resume("a1", "oldest").next()["code"], "session_expired")
-        self.assertEqual(len(self.resume("a1", "younger").events(missed)), missed)
+        self.publish("a1", BATCH)
+        self.delete("oldest")
+        wait_until(lambda: self.metric("weir_retention_used_ratio") < 0.5, "the room to be freed")
+        self.assertEqual(len(self.resume("a1", "younger").events(len(BATCH))), len(BATCH))
 
     def test_history_that_a_new_backup_has_fetched_is_freed_oldest_first_too(self):
-        self.up("--brokers", 3, "--sites", 1, "--streams", 1, *SMALL_DISKS, *END_SESSIONS)
+        self.up("--brokers", 3, "--sites", 1, "--streams", 1, *SMALL_DISKS)
         self.await_health()
         self.leave("oldest")
         for _ in range(16):
@@ -99,20 +96,17 @@ class Room(RetentionTest):
         wait_until(lambda: self.stream_at("a1")["in_sync"] and self.stream_at("a1")["partner"] in self.brokers,
                    "a new backup to fetch the history")
         missed += self.publish_until_warned("oldest")
-        # Publishing stops once the room is used up. If it went on, the younger session's own events could outgrow the
-        # room, and it would be right to end that session too.
-        while not self.expired():
-            if self.metric("weir_retention_used_ratio") < 1:
-                self.publish("a1", BATCH)
-                missed += len(BATCH)
+        while self.metric("weir_retention_used_ratio") < 1:
+            self.publish("a1", BATCH)
+            missed += len(BATCH)
             self.await_round()
+        self.delete("oldest")
         for _ in range(30):
             self.await_round()
         self.assertLess(self.metric("weir_retention_used_ratio"), 1)
-        self.assertEqual(self.resume("a1", "oldest").next()["code"], "session_expired")
         self.assertEqual(len(self.resume("a1", "younger").events(missed)), missed)
 
-    def test_by_default_publishes_are_refused_instead(self):
+    def test_publishes_are_refused_until_the_absent_session_is_back(self):
         self.start()
         self.leave("absent")
         saved = self.publish_until_warned("absent")

@@ -8,7 +8,7 @@ from harness import WeirTest, stop, weir
 SIZES = ["segment_bytes", "cache_bytes", "unsaved_bytes", "chunk_bytes", "link_backlog_bytes", "client_backlog_bytes",
          "edge_backlog_bytes", "hold_bytes", "catch_up_buffer_bytes", "replay_cache_bytes", "pending_bytes"]
 PACES = ["edge_tick", "relay_tick", "relay_pace", "flush_tick", "events_first", "turn_pace_us", "client_pace_us",
-         "socket_writer_writes", "strain_percent", "flushes_before_delivery", "relay_fanout", "checkpoint", "watermark_interval"]
+         "socket_writer_writes", "strain_percent", "relay_fanout", "checkpoint", "watermark_interval"]
 LEAST, MOST = 0, 1
 
 
@@ -38,6 +38,10 @@ class Settings(WeirTest):
         self.assertRegex(self.complaint("--set", "chunk_bytes=1GiB"), "'chunk_bytes' must be .* from 1KiB to 4MiB")
         self.assertRegex(self.complaint("--set", "heartbeat=1min"), "'heartbeat' must be .* from 1ms to 1s")
         self.assertRegex(self.complaint("--lanes", "65"), "--lanes.*64")
+
+    def test_no_setting_gives_up_a_flush_or_ends_sessions_for_room(self):
+        for name, value in [("flushes_before_delivery", 1), ("acknowledge_before_flush", "true"), ("when_full", "end-sessions")]:
+            self.assertIn(f"'{name}' is not a setting", self.complaint("--set", f"{name}={value}"))
 
     def test_the_least_values_work(self):
         self.assert_survives_a_restart({name: self.range_of(name)[LEAST] for name in SIZES + PACES})

@@ -119,7 +119,7 @@ struct NextClose {
   static constexpr auto kType = wire::ClientType::close;
   static constexpr std::size_t kRequiredFields = 2;
   wire::Channel channel = 0;
-  bool graceful = false, has_left = false;
+  bool graceful = false, unused = false;
   Bytes bookmark;
   std::uint32_t added = 30, added_later = 0;
 };
@@ -156,7 +156,7 @@ TEST(AClientFrame, HasTheBytesOfVersionOne) {
                     .advertisement = "a",
                     .erase = false},
                {2, 2, 1, 1, 'n', 3, 1, 4, 5, 1, 'a', 0});
-  expect_bytes(Publish{.channel = 2, .first = 3, .answered = 4, .resent = true, .events = "e"},
+  expect_bytes(Publish{.channel = 2, .first = 3, .answered = 4, .unused = true, .events = "e"},
                {3, 2, 3, 4, 1, 1, 'e'});
   expect_bytes(wire::Change{.channel = 3, .number = 4, .answered = 5, .op = Op::modify, .id = -4, .selector = "s"},
                {4, 3, 4, 5, 1, 7, 1, 's'});

@@ -98,10 +98,7 @@ class Harness final : public Network {
       const bool known =
           wire::dispatch<wire::Open, wire::Publish, wire::Change, wire::Confirm, wire::Close, wire::AdminRequest>(
               frame, [&](const auto& message) { lines.push_back(describe(message)); });
-      wire::dispatch<wire::Close>(frame, [this](const wire::Close& close) {
-        has_said_left = close.has_left;
-        bookmark = close.bookmark;
-      });
+      wire::dispatch<wire::Close>(frame, [this](const wire::Close& close) { bookmark = close.bookmark; });
       const bool is_opening = wire::dispatch<wire::Hello, wire::Forward>(frame, [](const auto&) {});
       WEIR_CHECK(known || is_opening);
       wire::dispatch<wire::Publish>(frame, [&](const auto& publish) {
@@ -127,8 +124,7 @@ class Harness final : public Network {
   void close(ConnectionId id) override { dialled.at(id).closed = true; }
 
   Instant now{1h}, due = kNever;
-  std::optional<bool> has_said_left;  ///< In the last Close that heard() has returned.
-  std::string bookmark;               ///< That of the last Close.
+  std::string bookmark;  ///< That of the last Close.
   Duration round_trip_to_all{};
   std::map<ConnectionId, Dialled> dialled;
   Core core;
@@ -149,7 +145,7 @@ class Harness final : public Network {
   static std::string describe(const wire::Publish& publish) {
     std::uint64_t last = publish.first - 1;
     for (Reader in(publish.events); !in.empty(); in.sized_bytes()) ++last;
-    return fmt::format("publish {} #{}-{}{}", publish.channel, publish.first, last, publish.resent ? " resent" : "");
+    return fmt::format("publish {} #{}-{}", publish.channel, publish.first, last);
   }
   static std::string describe(const wire::Change& change) {
     return fmt::format("change {} #{} {} [{}]", change.channel, change.number, change.id, change.selector);

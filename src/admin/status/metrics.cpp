@@ -43,7 +43,7 @@ constexpr Scalar kScalars[] = {
     {"counters", "bytes_between_sites", "between_sites_bytes_total", "Bytes received from brokers in other sites."},
     {"gauges", "sessions", "sessions", "Sessions of the groups led here, attached or not."},
     {"gauges", "publishers", "publishers", "Publishers attached here."},
-    {"gauges", "publishers_awaiting_room", "publishers_awaiting_room", "Publishers whose resent events wait for room."},
+    {"gauges", "publishers_awaiting_room", "publishers_awaiting_room", "Publishers whose requests wait for room."},
     {"gauges", "subscriptions", "subscriptions", "Filters in this edge's index."},
     {"gauges", "edge_summary_entries", "edge_entries", "Summary entries that cover this edge's filters."},
     {"gauges", "summary_entries", "entries", "Entries in the summaries of this edge and its relays."},

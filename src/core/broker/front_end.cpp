@@ -40,11 +40,7 @@ void FrontEnd::on_frame(ConnectionId connection, Bytes frame) {
   if (!understood) connections_.close_for_protocol_error(connection, "that was not a frame of Weir's client protocol");
 }
 
-void FrontEnd::on_closed(ConnectionId connection) {
-  const ConnectionTable::Client* client = connections_.find(connection);
-  if (client && !client->is_from_proxy && network_.was_hung_up(connection)) edge_.note_hang_up(connection);
-  connections_.on_closed(connection);
-}
+void FrontEnd::on_closed(ConnectionId connection) { connections_.on_closed(connection); }
 
 void FrontEnd::on(ConnectionId connection, const wire::Publish& publish) {
   for (auto& [log, stream] : logs_.streams())

@@ -23,7 +23,7 @@ struct PlantedBugs {
 /// For a time limit that is not set.
 inline constexpr Duration kNoTimeLimit = Duration::max();
 
-/// What an operator may tune, and the simulator shrinks. No promise depends on any of these.
+/// What an operator may tune, and the simulator shrinks. Only the two limits on sessions can cost an event.
 /// Each needs a line with its range in tools/deploy/tuning.cpp, which does not compile without it.
 struct Settings {
   Duration heartbeat = 150ms;
@@ -43,29 +43,11 @@ struct Settings {
   /// acknowledged events. Set it if publishing matters more than what an absent subscriber is owed
   /// (journal/retention.md and journal/bugs/partition-ends-a-session.md).
   Duration session_limit = kNoTimeLimit;
-  Duration temporary_session_limit = 5min;  ///< The same, for a session whose name starts with `~`.
-  /// What gives way when the events kept for sessions would fill a disk: "end-sessions" or "refuse-publishes".
-  /// "end-sessions" lets publishing go on at the expense of the sessions at fault; this gain has no measured figure. It
-  /// is off because it drops acknowledged events, and cannot always tell whose fault a delay is. Choose it if
-  /// publishing matters more than what those sessions are owed (journal/bugs/partition-ends-a-session.md).
-  std::string when_full = "refuse-publishes";
+  Duration temporary_session_limit = 5min;            ///< The same, for a session whose name starts with `~`.
   std::uint64_t retention_bytes = ~std::uint64_t{0};  ///< A broker whose journal is this large counts as full.
   /// So does one whose logs' entries take this much memory. Zero is a sixth of `memory_limit`.
   std::uint64_t log_index_bytes = 0;
 
-  /// How many of its two disks an event must be on before subscribers get it. With fewer than two, a log can forget an
-  /// event that was delivered, and promises can break, which is why it is two. Waiting for none and not for one took
-  /// the median from 12.3 to 10.5 ms on 80 brokers that shared a disk, and gained nothing on 9. Those were single runs.
-  /// The gain of one over two was not measured by itself: on 9 brokers the median was 8.7 ms with one and 10.2 with
-  /// two, in builds that differ in other fixes too. Lower it only if subscribers can bear to miss events after a power
-  /// cut, or after a disk is lost as its partner crashes (journal/delivery-and-the-disk.md,
-  /// journal/bugs/lost_disk_keeps_order.md and journal/bugs/README.md).
-  std::uint32_t flushes_before_delivery = 2;
-  /// Acknowledges an entry once both copies have it in memory. On 9 brokers at 0.3 of the full load, that took a
-  /// publish from 5.6 to 3.7 ms at the median and from 9.5 to 6.1 ms at p99. It is off because acknowledged events can
-  /// then be lost if both holders lose power or crash together. Turn it on only if publishers need those milliseconds
-  /// more than that promise (journal/flush-policy.md).
-  bool acknowledge_before_flush = false;
   /// "merged", "exact" or "flood". On 9 brokers at 0.3 of the full load, "flood" took 0.8 GB of memory against 1.5 GB,
   /// at the same latency. It is off because every edge then takes the whole feed, so that more brokers cannot carry
   /// more events. Choose it for a small cluster on one fast network. "exact" pulls no unwanted event, where "merged"
@@ -99,8 +81,6 @@ struct Settings {
 
   PlantedBugs planted;
 
-  /// Whether a primary lets nothing out that it could not yet acknowledge as being on two disks.
-  bool commits_only_saved() const { return flushes_before_delivery == 2 && !acknowledge_before_flush; }
   /// Whether there is room to leave out every other heartbeat.
   bool has_heartbeats_to_spare() const { return heartbeat_timeout > 4 * heartbeat; }
 };

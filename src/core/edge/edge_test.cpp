@@ -58,43 +58,6 @@ TEST_F(EdgeTest, ADisconnectionLeavesOnlyTheRecord) {
   EXPECT_EQ(log->table.find("s")->selectors.size(), 1u);
 }
 
-TEST_F(EdgeTest, ASubscriberHasLeftIfItHangsUpButNotIfItsConnectionIsDropped) {
-  context.settings.when_full = "end-sessions";
-  const auto has_left_after = [this](const auto& going) {
-    edge.open(FakeGroupLog::kId, {kClient, 2}, {.name = "s", .instance = 1}, {});
-    run();
-    going();
-    edge.disconnect(kClient);
-    run();
-    return log->table.find("s")->has_left;
-  };
-  edge.disconnect(kClient);
-  EXPECT_TRUE(has_left_after([this] { edge.note_hang_up(kClient); }));
-  EXPECT_FALSE(has_left_after([] {}));
-  EXPECT_TRUE(has_left_after([this] { edge.close({kClient, 2}, {.has_left = true}); }));
-  EXPECT_TRUE(has_left_after([this] { edge.close({kClient, 2}, {.graceful = true}); }));
-  EXPECT_FALSE(has_left_after([this] {
-    edge.close({kClient, 2}, {});
-    edge.note_hang_up(kClient);
-  }));
-}
-
-TEST_F(EdgeTest, OnlyAGatewayCanSayThatItsClientHasLeft) {
-  context.settings.when_full = "end-sessions";
-  const auto has_left_after = [this](const auto& going) {
-    edge.open(FakeGroupLog::kId, {kClient, 2}, {.name = "s", .instance = 1, .rank = 5}, {});
-    run();
-    going();
-    edge.disconnect(kClient);
-    run();
-    return log->table.find("s")->has_left;
-  };
-  edge.disconnect(kClient);
-  EXPECT_FALSE(has_left_after([this] { edge.note_hang_up(kClient); }));
-  EXPECT_FALSE(has_left_after([this] { edge.close({kClient, 2}, {.graceful = true}); }));
-  EXPECT_TRUE(has_left_after([this] { edge.close({kClient, 2}, {.graceful = true, .has_left = true}); }));
-}
-
 TEST_F(EdgeTest, ABookmarkClosesASessionWithoutConfirmingAndIsKeptUntilItsNextChange) {
   const ChannelKey key{kClient, 2};
   const auto reopen = [&](std::uint64_t instance) {

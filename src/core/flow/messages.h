@@ -97,11 +97,10 @@ struct ReplayCredit {
 
 /// No session of the group is owed anything at or before the offset, or ever will be.
 struct LowWatermark {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
   LogId group;
   Stream stream;
   Offset offset;
-  Offset after_ending;  ///< What it would be if the group ended the sessions that are away or not keeping up.
 };
 
 struct LowWatermarks {

@@ -8,15 +8,16 @@
 
 namespace weir {
 
-/// Works out how much of a primary's log is committed and saved, and acknowledges entries to their writers. A Replica
+/// Works out how much of a primary's log is committed, and acknowledges entries to their writers. A Replica
 /// has one for as long as it leads, through any number of epochs. Entries that are still unacknowledged when it is
 /// destroyed are never acknowledged.
 ///
-/// It keeps saved <= committed <= head, and none of the three ever goes back.
+/// An entry commits only once it is saved, which is on both disks. With one, that disk could be lost as the other
+/// holder crashes. The log would then forget an event that subscribers already have, and its publisher would send it
+/// again, to a new place in the order.
 class CommitTracker {
  public:
-  explicit CommitTracker(ReplicaStorage& storage)
-      : settings_(storage.services().context.settings), storage_(storage), committed_(storage.local_log().saved()) {}
+  explicit CommitTracker(ReplicaStorage& storage) : settings_(storage.services().context.settings), storage_(storage) {}
 
   /// Call it for each entry that the primary appends. `saved` is called once the entry may be acknowledged.
   void on_appended(Offset offset, std::size_t bytes, std::function<void()> saved);
@@ -25,7 +26,7 @@ class CommitTracker {
   /// `followers` is the least progress of all that could be the backup. `round` is the latest that the primary began.
   void advance(replication::Progress followers, std::uint64_t round);
 
-  Offset committed() const { return committed_; }
+  Offset committed() const { return local_log().saved(); }
   /// The latest round of probes that the followers have answered.
   std::uint64_t confirmed() const { return confirmed_; }
   std::size_t unsaved_bytes() const { return unsaved_bytes_; }
@@ -33,8 +34,6 @@ class CommitTracker {
   bool is_congested() const {
     return unsaved_bytes_ > settings_.unsaved_bytes && unsaved_.size() >= kEntriesAlwaysAllowed;
   }
-  /// The last entry that is on as many disks as a commit needs.
-  Offset durable_enough(const replication::Progress& partners) const;
   void check_invariants() const;
 
  private:
@@ -52,11 +51,10 @@ class CommitTracker {
 
   const Settings& settings_;
   ReplicaStorage& storage_;
-  Offset epoch_start_ = 0, committed_;
+  Offset epoch_start_ = 0;
   std::uint64_t confirmed_ = 0;
   std::deque<Unsaved> unsaved_;
   std::size_t unsaved_bytes_ = 0;
-  std::size_t acknowledged_early_ = 0;  ///< How many at the front of `unsaved_`, with `acknowledge_before_flush`.
 };
 
 }  // namespace weir

@@ -113,8 +113,7 @@ void Follower::work() {
                           storage_.shortage(),
                           intent_,
                           services.journal.is_exhausted(),
-                          lacks_room_,
-                          services.context.settings.commits_only_saved()};
+                          lacks_room_};
   if (progress == reported_) return;
   // The source commits and acknowledges on this report, so it must not claim more than we hold, or less than the last.
   WEIR_CHECK(progress.flushed <= progress.head);
@@ -124,8 +123,7 @@ void Follower::work() {
   // A session group waits only for entries to be saved, so a new head need not be reported until it has been flushed.
   Progress but_for_head = progress;
   but_for_head.head = reported_.head;
-  const bool is_urgent = services.context.cluster.membership.is_stream(storage_.id()) ||
-                         services.context.settings.acknowledge_before_flush;
+  const bool is_urgent = services.context.cluster.membership.is_stream(storage_.id());
   if (!is_urgent && but_for_head == reported_) return;
   reported_ = progress;
   services.peers.send(link_, progress);

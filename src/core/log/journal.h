@@ -109,8 +109,6 @@ class Journal {
   bool is_session_group(LogId log) const {
     return !context_.cluster.membership.is_stream(log) && raw(log) < context_.cluster.membership.log_count();
   }
-  /// Says how much of the log's history is here only because its usual holder failed.
-  void set_inherited(LogId log, SpaceBudget::Amount amount) { budget_.set_inherited(log, amount); }
   /// Which segments must be removed to stay well below that limit.
   const SpaceBudget::Assessment& space() const { return budget_.assessment(); }
   /// It rises each time that space() has been worked out afresh.

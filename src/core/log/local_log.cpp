@@ -50,11 +50,6 @@ std::uint64_t LocalLog::bytes() const {
   return sum;
 }
 
-SpaceBudget::Amount LocalLog::kept_through(Offset offset) const {
-  if (offset <= trimmed_) return {};
-  return {run_.bytes_through(offset) - run_.bytes_through(trimmed_), std::uint64_t(after(offset) - after(trimmed_))};
-}
-
 Offset LocalLog::trim_to_free(std::uint64_t segment) const {
   if (segment == 0) return 0;
   const Offset last = run_.end_of_oldest(run_.bytes_within(segment));

@@ -83,10 +83,6 @@ class LocalLog {
   std::uint64_t bytes() const;
   /// The same, without the snapshot.
   std::uint64_t history_bytes() const { return bytes() - snapshot_bytes_; }
-  /// What the entries that have not been trimmed take, up to that one.
-  SpaceBudget::Amount kept_through(Offset offset) const;
-  /// The newest entry that may have been fetched as history.
-  Offset fetched_to() const { return out_of_order_to_; }
   /// How far the log must be trimmed to free as many bytes as it has in that segment and all before it. Zero if it has
   /// been. Those are the very same entries, unless history was fetched.
   Offset trim_to_free(std::uint64_t segment) const;

@@ -103,7 +103,7 @@ enum class Intent : std::uint8_t {
 /// Sent only by a follower that is in sync.
 struct Progress {
   static constexpr auto kType = PeerType::progress;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 20, 21, 22};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 20, 21};
   LogId log;
   ReplicationId replication_id;
   Offset head, flushed;
@@ -111,9 +111,8 @@ struct Progress {
   bool complete, disk_nearly_full;
   Shortage shortage;
   Intent intent;
-  bool disk_exhausted = false;      ///< It has no room even for refusals.
-  bool lacks_room = false;          ///< It has stopped fetching the log's history, which would not fit.
-  bool commits_only_saved = false;  ///< Its settings say so, for any epoch that it may lead.
+  bool disk_exhausted = false;  ///< It has no room even for refusals.
+  bool lacks_room = false;      ///< It has stopped fetching the log's history, which would not fit.
 
   friend bool operator==(const Progress&, const Progress&) = default;
 };

@@ -30,15 +30,11 @@ Replica::Replica(LogServices& services, LogId id, std::unique_ptr<LocalLog> foun
       latest_known_(placements_.of(id)),
       storage_(services, id, std::move(found), std::move(state_machine)),
       on_leading_(std::move(on_leading)),
-      changed_at_(context_.clock.now) {
-  // We cannot tell why an earlier process fetched history, and no session may be ended on a guess.
-  storage_.set_inherited_to(local_log().fetched_to());
-}
+      changed_at_(context_.clock.now) {}
 
 void Replica::work() {
   if (latest_known_.revision > placement_.revision) adopt_placement(latest_known_);
   advance_inquiries();
-  note_inherited_history();
   storage_.work();
   if (context_.cluster.membership.is_stream(id())) local_log().keep_epoch_ends(placement_.epoch);
   for (Replicator* paired : {backup(), learners_replicator()})
@@ -58,17 +54,6 @@ void Replica::work() {
   if (learner_ && !proposal_) advance_learner();
   if (context_.clock.housekeeping && placement_.names(context_.cluster.self)) selector_.keep_links_open();
   if (context_.clock.housekeeping) check_invariants();
-}
-
-/// A log comes to a broker where the layout does not want it only because another has failed or is full, and a failover
-/// may have filled that one. So all the history that such a broker fetches is inherited, as a backup or as a learner.
-void Replica::note_inherited_history() {
-  Offset offset = storage_.inherited_to();
-  if (!local_log().is_complete()) offset = std::max(offset, local_log().start());
-  if (offset == 0) return;
-  const std::vector<BrokerId>& holders = selector_.holders();
-  const bool is_at_home = std::ranges::find(holders, context_.cluster.self) - holders.begin() < 2;
-  storage_.set_inherited_to(is_at_home || offset <= local_log().trimmed() ? 0 : offset);
 }
 
 bool Replica::is_trusted() const {
@@ -312,10 +297,7 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
     next.recovered_in = next.epoch;
     ++next.recovery_count;
   }
-  if (!(primary == self ? context_.settings.commits_only_saved() : partner.progress().commits_only_saved))
-    next.commits_saved_since = 0;
-  else if (next.commits_saved_since == 0)
-    next.commits_saved_since = next.epoch;
+  if (next.commits_saved_since == 0) next.commits_saved_since = next.epoch;
   // The holder that is leaving is the best source of history besides us, unless it never got a complete copy itself.
   const BrokerId leaving = placement_.partner_of(self);
   if (leaving != other && (!is_leading() || leading().backup_was_complete)) next.former = leaving;

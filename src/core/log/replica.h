@@ -246,7 +246,6 @@ class Replica {
   void send_copy_report(Link link);
   /// Names the time for which we have had no source under this placement, so that a late answer can be recognised.
   std::uint64_t report_question() const { return static_cast<std::uint64_t>(changed_at_.time_since_epoch().count()); }
-  void note_inherited_history();
   bool may_fill_a_hole_from(BrokerId partner) const;
   bool follows_another_than(BrokerId source) const;
   bool may_accept(Link from, const replication::Invite& invite) const;

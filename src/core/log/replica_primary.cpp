@@ -71,10 +71,7 @@ bool Replica::is_disk_exhausted() const {
 }
 
 Shortage Replica::shortage() const {
-  Shortage shortage = worse_of(storage_.shortage(), backup() ? backup()->progress().shortage : Shortage{});
-  // The log is moving off the full disk, which will make room without ending any session.
-  if (learner_ && is_disk_nearly_full() && !learner_->replicator->progress().lacks_room) shortage.trim_now = 0;
-  return shortage;
+  return worse_of(storage_.shortage(), backup() ? backup()->progress().shortage : Shortage{});
 }
 
 void Replica::lead() {
@@ -86,8 +83,6 @@ void Replica::lead() {
   if (!backup()) return;
   backup()->probe(round_);
   release_spare_copies();
-  const bool only_backup_is_missing = backup()->progress().head < leading().commits.durable_enough({});
-  if (only_backup_is_missing && context_.cluster.membership.is_stream(id())) peers_.expedite(backup()->link());
   if (!proposal_) leave_slow_disk();
   if (leading().handover) return hand_over();
   if (!context_.clock.housekeeping || learner_ || leading().evacuation || proposal_) return;

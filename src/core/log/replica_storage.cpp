@@ -18,8 +18,6 @@ ReplicaStorage::ReplicaStorage(LogServices& services, LogId id, std::unique_ptr<
       flushed_(local_log_->head()) {
   state_machine_->read_snapshot(local_log_->stored_snapshot());
   apply_after(local_log_->snapshot_offset());
-  // An assessment from before the logs were opened knew nothing of inherited history.
-  assessed_ = services_.journal.assessments();
 }
 
 void ReplicaStorage::apply_after(Offset offset) {
@@ -101,8 +99,6 @@ void ReplicaStorage::withdraw_recovery() {
 
 void ReplicaStorage::clear_state() {
   WEIR_CHECK(!incoming_);
-  inherited_to_ = 0;
-  note_inherited();
   state_machine_ = state_machine_->make_empty();
   draft_.reset();
   size_meter_ = {};
@@ -200,17 +196,9 @@ void ReplicaStorage::begin_draft_if_it_fits() {
 void ReplicaStorage::assess_shortage() {
   if (assessed_ == services_.journal.assessments()) return;
   assessed_ = services_.journal.assessments();
-  note_inherited();
   const SpaceBudget::Assessment& space = services_.journal.space();
-  shortage_ = {local_log_->trim_to_free(space.remove_soon), local_log_->trim_to_free(space.worth_a_session)};
+  shortage_ = {local_log_->trim_to_free(space.remove_soon)};
   if (shortage_.trim_soon) shortage_.used_percent = space.used_percent;
-}
-
-void ReplicaStorage::set_inherited_to(Offset offset) {
-  // History comes fast, so while it is being fetched the next assessment must not go by an old figure.
-  const bool has_changed = std::exchange(inherited_to_, offset) != offset;
-  if (has_changed || (offset != 0 && noted_start_ != local_log_->start())) note_inherited();
-  noted_start_ = local_log_->start();
 }
 
 void ReplicaStorage::compact() {

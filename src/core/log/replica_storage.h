@@ -60,9 +60,6 @@ class ReplicaStorage {
   bool is_complete_on_disk() const { return complete_at_ && *complete_at_ <= services_.journal.flushed(); }
   /// How far this broker needs the log trimmed. Only a stream has one, since a session group keeps no history.
   const Shortage& shortage() const { return shortage_; }
-  /// Says that the entries up to this one are here only because another holder failed.
-  void set_inherited_to(Offset offset);
-  Offset inherited_to() const { return inherited_to_; }
   void work();
 
  private:
@@ -76,7 +73,6 @@ class ReplicaStorage {
   void write_out_draft();
   void add_to_draft(Bytes parts);
   void assess_shortage();
-  void note_inherited() { services_.journal.set_inherited(id_, local_log_->kept_through(inherited_to_)); }
 
   LogServices& services_;
   const LogId id_;
@@ -105,7 +101,6 @@ class ReplicaStorage {
   std::deque<std::pair<Offset, Journal::Mark>> unflushed_;
   Offset head_at_housekeeping_ = 0;
   Shortage shortage_;
-  Offset inherited_to_ = 0, noted_start_ = 0;
   std::uint64_t assessed_ = 0;  ///< The number of the assessment that `shortage_` comes from.
   SegmentCleaner cleaner_{services_.context, services_.journal, *local_log_};
   Repairer repairer_{services_.context, services_.journal, *local_log_};

@@ -7,7 +7,7 @@
 namespace weir {
 namespace {
 
-/// The margin holds the growth of this many ticks. Ending a session takes under half of that, even after a failover.
+/// The margin holds the growth of this many ticks.
 constexpr std::size_t kTicksOfMargin = 60;
 /// Within this many ticks the disk reports the space of a removed segment, and logs begin to move off a full disk.
 constexpr std::size_t kTicksToSettle = 3;
@@ -132,7 +132,7 @@ std::uint64_t SpaceBudget::room_to_plan_for() const {
   const std::uint64_t latest = readings_.front().room;
   const std::uint64_t best = std::ranges::max_element(readings_.begin(), recent_end, {}, &Reading::room)->room;
   // Publishes are refused already, so it is worth waiting a moment to see whether the logs move away before any session
-  // is ended.
+  // is named as the cause.
   if (latest <= bytes_) return best;
   return std::min(best, latest + removed_ - std::prev(recent_end)->removed);
 }
@@ -157,9 +157,6 @@ void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t,
   assessment_.used_percent = std::min<std::uint64_t>(percent_of_budget(bytes_, records_), 1000);
   if (assessment_.used_percent < 50) return;
 
-  Amount inherited;
-  for (const auto& [log, amount] : inherited_)
-    inherited = {inherited.bytes + amount.bytes, inherited.records + amount.records};
   // The room that is kept for snapshots may be borrowed, since none is begun unless it fits.
   const std::uint64_t room_for_copies = std::max(free_bytes, unclaimed_bytes);
   std::uint64_t bytes = 0, records = 0;
@@ -179,9 +176,6 @@ void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t,
     const std::uint64_t percent = is_being_written ? 0 : percent_of_budget(bytes, records);
     if (percent >= 50 && !assessment_.remove_soon) assessment_.remove_soon = number;
     if (percent >= 100 && !assessment_.remove_now) assessment_.remove_now = number;
-    if (percent >= 100 && !assessment_.worth_a_session &&
-        percent_of_budget(less_or_zero(bytes, inherited.bytes), less_or_zero(records, inherited.records)) >= 100)
-      assessment_.worth_a_session = number;
   }
   std::ranges::reverse(assessment_.sparse);
 }

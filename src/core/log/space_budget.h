@@ -15,7 +15,7 @@ namespace weir {
 /// it, and tells it of every record and segment. It does no I/O.
 ///
 /// Two things run out: the disk, or `retention_bytes` of it, and the memory that indexes the records. The budget stops
-/// short of either by a margin, so that there is time to end sessions and trim before publishes are refused.
+/// short of either by a margin, so that there is time to warn, and to trim, before publishes are refused.
 ///
 /// A disk with no free byte cannot save the progress that would let it be trimmed. So everything that can grow without
 /// end has a limit: events and long histories stop at the reserve, and refusals and short histories within it. What is
@@ -28,10 +28,6 @@ class SpaceBudget {
   /// Copies take room until their segment is empty, so all logs work on this many sparse segments, and finish those
   /// first.
   static constexpr std::size_t kSegmentsCleanedAtOnce = 2;
-
-  struct Amount {
-    std::uint64_t bytes = 0, records = 0;
-  };
 
   /// What is spare by each of the two limits on the journal's bytes.
   struct Spare {
@@ -52,9 +48,6 @@ class SpaceBudget {
     /// The segments, in rising order, whose live records are to be written again elsewhere, since that frees enough.
     /// The two segments above are chosen as if that had been done. There are none below half of the budget.
     std::vector<std::uint64_t> sparse = {};
-    /// What `remove_now` would be without the history that failovers have brought here. No session is to blame for
-    /// that.
-    std::uint64_t worth_a_session = 0;
 
     bool is_up_to_a_sparse_one(std::uint64_t segment) const { return !sparse.empty() && segment <= sparse.back(); }
 
@@ -91,7 +84,6 @@ class SpaceBudget {
   /// No bytes are said to be free then, however large that amount is.
   void note_shortfall(std::uint64_t bytes) { shortfall_ = bytes; }
   bool was_written_while_full(std::uint64_t segment) const { return bytes_when_full_ && segment > segment_when_full_; }
-  void set_inherited(LogId log, Amount amount) { inherited_[log] = amount; }
 
   /// What the journal has grown by in the last sixty ticks, which is a minute by default.
   std::uint64_t recent_growth() const { return readings_.empty() ? 0 : grown_ - readings_.back().grown; }
@@ -134,7 +126,6 @@ class SpaceBudget {
   std::optional<std::uint64_t> bytes_when_full_;  ///< The least that the journal has had since it became full.
   std::uint64_t segment_when_full_ = 0;           ///< Zero if it was full already when the broker started.
   bool has_room_ = false;
-  std::map<LogId, Amount> inherited_;
   RewriteCredit disk_credit_, retention_credit_;
   std::deque<Reading> readings_;  ///< Newest first.
   Assessment assessment_;

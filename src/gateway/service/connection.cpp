@@ -8,7 +8,6 @@
 #include "client/driver.h"
 #include "core/tenant/credential.h"
 #include "runtime/os/process.h"
-#include "runtime/os/reset.h"
 
 namespace weir::gateway {
 namespace {
@@ -115,7 +114,6 @@ void Connection::read(Instant now) {
   if (count > 0 && !tenant_) unauthenticated_bytes_ += count;
   if (count > 0) return protocol_.on_received(input.view(), now);
   if (count < 0 && should_retry()) return;
-  if ((count < 0 && !os::is_reset(errno)) || os::was_resending(*socket_)) protocol_.transport().on_cut_off();
   is_input_ended_ = true;
   protocol_.transport().on_hung_up();
   if (count < 0) protocol_.transport().abort_output();
@@ -155,7 +153,6 @@ bool Connection::write() {
   stomp::Transport& transport = protocol_.transport();
   const ssize_t count = send(transport.output());
   if (count < 0) {
-    if (!os::is_reset(errno)) transport.on_cut_off();
     is_output_ended_ = true;
     transport.abort_output();
   } else {
@@ -188,7 +185,6 @@ Instant Connection::track_delivery(Instant now) {
   const bool is_being_read = !is_input_ended_ && protocol_.wants_input();
   if (!is_being_read && ::getsockopt(*socket_, SOL_SOCKET, SO_ERROR, &error, &size) == 0 &&
       (error == EPIPE || error == ECONNRESET || error == ETIMEDOUT)) {
-    if (!os::is_reset(error)) protocol_.transport().on_cut_off();
     is_output_ended_ = true;
     protocol_.transport().abort_output();
     wake();

@@ -91,10 +91,6 @@ class Caller final : private Environment {
     turn();
   }
   Lines heard(std::size_t client) { return clients_.at(client) ? harness(client).heard(kBroker) : Lines(); }
-  std::optional<bool> has_said_left(std::size_t client) {
-    heard(client);
-    return harness(client).has_said_left;
-  }
   std::string bookmark_left(std::size_t client) {
     heard(client);
     return harness(client).bookmark;
@@ -241,24 +237,6 @@ TEST_F(Stomp, AClientThatIsStillReadingAfterItsDisconnectIsNotTimedOut) {
   }
   caller.say(session, wire::Ended{1, Code::closed});
   EXPECT_EQ(caller.read(), Lines{"RECEIPT bye"});
-}
-
-TEST_F(Stomp, TheBrokerIsToldWhetherTheClientLeftOrFellSilent) {
-  const auto has_left_after = [this](const auto& going) {
-    Caller caller(gateway, "client-id:desk\naccept-version:1.2\nheart-beat:1000,0");
-    const std::size_t client = caller.subscribe("1", "s");
-    going(caller);
-    caller.turn();
-    return caller.has_said_left(client);
-  };
-  EXPECT_EQ(has_left_after([](Caller& caller) { caller.send("DISCONNECT"); }), true);
-  EXPECT_EQ(has_left_after([](Caller& caller) { caller.protocol.transport().on_hung_up(); }), true);
-  EXPECT_EQ(has_left_after([](Caller& caller) { caller.pass(1min); }), false);
-  const auto time_out = [](Caller& caller) {
-    caller.protocol.transport().on_cut_off();
-    caller.protocol.transport().on_hung_up();
-  };
-  EXPECT_EQ(has_left_after(time_out), false);
 }
 
 TEST_F(Stomp, ADisconnectGetsNoReceiptUnlessItsDurableSubscriptionsHaveClosed) {

@@ -86,7 +86,6 @@ void SessionAdapter::detach(Receipt receipt, bool is_listening) {
   is_detaching_ = true;
   last_receipt_ = std::move(receipt);
   is_forwarding_ = is_listening && is_durable() && acks_.mode() == AckMode::automatic;
-  if (!client_.failure() && !client_.transport.is_cut_off()) session().note_client_left();
   session().close();
 }
 

@@ -15,8 +15,6 @@ class Transport {
   void on_received(Bytes bytes);
   /// The client will send no more, though it may still be reading.
   void on_hung_up() { has_hung_up_ = true; }
-  /// The connection has failed other than by the client's hanging up.
-  void on_cut_off() { is_cut_off_ = true; }
   /// Discards the output and closes, as after a failed write. There may still be input to read.
   void abort_output();
   /// The owner of the socket consumes this as it sends it.
@@ -42,7 +40,6 @@ class Transport {
   std::size_t output_bytes() const { return output_.bytes_held(); }
 
   bool has_hung_up() const { return has_hung_up_; }
-  bool is_cut_off() const { return is_cut_off_; }
   bool is_closed() const { return is_closed_; }
   std::size_t backlog() const { return output_.size(); }
   /// Counts of bytes since the start.
@@ -63,7 +60,7 @@ class Transport {
   websocket::Unframer unframer_;
   websocket::Status status_ = websocket::Status::normal;
   std::uint64_t written_ = 0, delivered_ = 0;
-  bool has_hung_up_ = false, is_closed_ = false, is_cut_off_ = false;
+  bool has_hung_up_ = false, is_closed_ = false;
 };
 
 }  // namespace weir::stomp

@@ -2,15 +2,12 @@
 
 #include <sys/socket.h>
 
-#include "runtime/os/reset.h"
-
 namespace weir::net {
 
 bool Connection::receive(Buffer& into, std::size_t most) {
   const ssize_t count = tls ? tls->receive(*socket, into, most) : recv(*socket, into.room(most), most, 0);
   if (count <= 0) {
     readable = false;
-    has_failed |= count < 0 && errno != EAGAIN && !os::is_reset(errno);
     return count < 0 && errno == EAGAIN && !broken;
   }
   if (!tls) into.commit(count);
@@ -18,10 +15,6 @@ bool Connection::receive(Buffer& into, std::size_t most) {
   // closed, one more read is needed to report the end of the stream.
   readable = static_cast<std::size_t>(count) == most || hung_up || broken;
   return true;
-}
-
-bool Connection::was_hung_up() const {
-  return !has_failed && (!tls || tls->failure().empty()) && !os::was_resending(*socket);
 }
 
 std::size_t Connection::send() {
@@ -33,7 +26,6 @@ std::size_t Connection::send() {
   const ssize_t count = tls ? tls->send(*socket, output) : ::send(*socket, output.data(), output.size(), MSG_NOSIGNAL);
   if (count < 0 && (tls || errno != EAGAIN)) {
     broken = readable = true;
-    has_failed |= !os::is_reset(errno);
   }
   if (count > 0 && !tls) output.consume(count);
   writable = !has_to_send();

@@ -27,8 +27,6 @@ struct Connection {
   bool hung_up = false;   ///< The other side will send no more.
   bool broken = false;    ///< Nothing more can be sent.
   bool closed = false;    ///< It has been closed, and is destroyed at its next write.
-  /// A read or a write has failed other than by a reset, as when TCP gives up on silence. Only one call gets the error.
-  bool has_failed = false;
   bool paused = false;
   bool unreported = false;  ///< `input` may hold whole frames.
   bool queued_to_read = false, queued_to_write = false;
@@ -38,8 +36,6 @@ struct Connection {
 
   /// Appends one read of at most `most` bytes. Returns false at the end of the stream.
   bool receive(Buffer& into, std::size_t most);
-  /// Call it at the end of the stream. Says whether the other end closed or reset a connection that was working.
-  bool was_hung_up() const;
 
   /// Writes as much of `output` as the kernel takes, and returns the number of bytes sent.
   std::size_t send();

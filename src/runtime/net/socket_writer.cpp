@@ -5,8 +5,6 @@
 #include "runtime/os/process.h"
 #include "runtime/os/try_thread.h"
 
-#include "runtime/os/reset.h"
-
 namespace weir::net {
 
 SocketWriter::~SocketWriter() {
@@ -51,7 +49,6 @@ void SocketWriter::write(PendingWrite& pending) {
   if (bytes.empty()) return;
   const ssize_t count = send(pending.socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
   pending.is_broken |= count < 0 && errno != EAGAIN;
-  pending.was_reset = count < 0 && os::is_reset(errno);
   pending.sent = std::max<ssize_t>(count, 0);
   bytes.consume(pending.sent);
   pending.is_full = !bytes.empty();

@@ -26,7 +26,7 @@ class SocketWriter {
     Buffer bytes;      ///< What to send. Afterwards it holds what was neither sent nor encrypted.
     Buffer encrypted;  ///< Afterwards, what was encrypted but not sent. It precedes `bytes`.
     std::size_t sent = 0;
-    bool is_full = false, is_broken = false, was_reset = false;
+    bool is_full = false, is_broken = false;
   };
 
   ~SocketWriter();

@@ -246,10 +246,7 @@ void TcpNetwork::read(Connection& connection, Receiver& receiver) {
   // Frames that a pause held back are reported before more is read. Otherwise pausing would not bound memory.
   if (!connection.unreported) {
     const std::size_t before = bytes.size();
-    if (!connection.receive(bytes, kReadBytes)) {
-      if (connection.was_hung_up()) last_hung_up_ = connection.id;
-      return drop(connection, receiver);
-    }
+    if (!connection.receive(bytes, kReadBytes)) return drop(connection, receiver);
     if (connection.tls && connection.has_to_send()) output(connection.id);  // TLS has a message of its own to send.
     ++counters_.reads;
     counters_.bytes_read += bytes.size() - before;

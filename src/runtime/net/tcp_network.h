@@ -86,7 +86,6 @@ class TcpNetwork final : public Network {
   std::size_t partial_bytes(ConnectionId connection) const override;
   std::size_t bytes_held(ConnectionId connection) const override;
   Duration unacknowledged_for(ConnectionId connection) const override;
-  bool was_hung_up(ConnectionId connection) const override { return connection == last_hung_up_; }
   void pause_input(ConnectionId connection, bool paused) override;
   void set_input_group(ConnectionId connection, InputGroup group) override;
   Duration input_delay(ConnectionId connection) const override;
@@ -145,7 +144,6 @@ class TcpNetwork final : public Network {
   ClientPace client_pace_{options_.client_pace, options_.most_extra_client_rest};
   Instant next_client_writes_, next_collection_ = kNever;
   Counters counters_;
-  std::optional<ConnectionId> last_hung_up_;
   os::LogLimiter tls_log_limiter_;
   /// By port. They are declared last so that their threads end before any socket closes.
   std::array<SocketWriter, 2> socket_writers_;

@@ -106,7 +106,6 @@ bool TcpNetwork::collect_from_socket_writer(Port port, Instant now) {
     connection.with_socket_writer = 0;
     connection.writable |= !pending.is_full;
     if (pending.is_broken) connection.broken = connection.readable = true;
-    connection.has_failed |= pending.is_broken && !pending.was_reset;
     prepend(pending.bytes, connection.output);
     if (connection.tls) prepend(pending.encrypted, connection.tls->outgoing());
     if (connection.has_to_send()) queue_to_write(connection);

@@ -252,11 +252,10 @@ weir tenant add acme --rights publish,subscribe --entitlement "venue = 'north'" 
     const int status = issue(flags, "add");
     if (status == 0 && !flags.json && flags.quotas.at("lag_seconds") <= 0 &&
         std::ranges::count(flags.rights, "subscribe"))
-      fmt::print(
-          stderr,
-          "Note: {} has no --max-lag. Unless the brokers set session_limit or when_full, a session that it leaves "
-          "behind can fill the disks, and every tenant's publishes are then refused.\n",
-          flags.name);
+      fmt::print(stderr,
+                 "Note: {} has no --max-lag. Unless the brokers set session_limit, a session that it leaves "
+                 "behind can fill the disks, and every tenant's publishes are then refused.\n",
+                 flags.name);
     return status;
   });
 }

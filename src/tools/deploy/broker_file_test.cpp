@@ -55,13 +55,13 @@ TEST_F(BrokerFile, FoundersMayBeInlineOrInAFileOfTheirOwn) {
 TEST_F(BrokerFile, SettingsHaveUnitsAndTheCommandLinePrevails) {
   const auto config = read(kLeast +
                                "[settings]\nedge_tick = '1.5ms'\nsegment_bytes = '2MiB'\nhold_bytes = 4096\n"
-                               "acknowledge_before_flush = true\nturn_pace_us = 1",
+                               "flush_on_thread = true\nturn_pace_us = 1",
                            {"turn_pace_us=250"});
   ASSERT_TRUE(config);
   EXPECT_EQ(config->tuning.edge_tick, 1500us);
   EXPECT_EQ(config->tuning.segment_bytes, 2 << 20);
   EXPECT_EQ(config->tuning.hold_bytes, 4096);
-  EXPECT_TRUE(config->tuning.acknowledge_before_flush);
+  EXPECT_TRUE(config->tuning.flush_on_thread);
   EXPECT_EQ(config->tuning.turn_pace_us, 250);
 }
 

@@ -49,7 +49,6 @@ struct Setting {
 };
 
 constexpr std::string_view kSummaryPolicies[] = {"merged", "exact", "flood"};
-constexpr std::string_view kWhenFull[] = {"end-sessions", "refuse-publishes"};
 constexpr std::uint64_t kMaxDisk = 1024 * 1024 * kGiB;
 /// The upper limit for memory settings. It is more than any machine has, and leaves room to multiply in 64 bits.
 constexpr std::uint64_t kMaxMemory = 1024 * kGiB;
@@ -74,11 +73,8 @@ constexpr Setting kSettings[] = {
     {"watermark_interval", Time(&Tuning::watermark_interval, 1ms, 1min)},
     {"session_limit", TimeLimit{Time(&Tuning::session_limit, 2ms, 10'000h)}},
     {"temporary_session_limit", Time(&Tuning::temporary_session_limit, 2ms, 10'000h)},
-    {"when_full", Choice{&Tuning::when_full, kWhenFull}},
     {"retention_bytes", Size(&Tuning::retention_bytes, kMiB, kMaxDisk)},
     {"log_index_bytes", Size(&Tuning::log_index_bytes, 16 * kMiB, kMaxMemory)},
-    {"flushes_before_delivery", Count(&Tuning::flushes_before_delivery, 0, 2)},
-    {"acknowledge_before_flush", Flag{&Tuning::acknowledge_before_flush}},
     {"summary_policy", Choice{&Tuning::summary_policy, kSummaryPolicies}},
     {"relay_fanout", Count(&Tuning::relay_fanout, 0, 100'000)},
     {"segment_bytes", Size(&Tuning::segment_bytes, kKiB, kLargestSegmentBytes)},

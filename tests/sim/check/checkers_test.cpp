@@ -53,17 +53,6 @@ class Checkers : public testing::Test {
     subscriber().ending = Code::closed;
     restart_subscriber();
   }
-  void lose_both_copies() {
-    history.flushes_before_delivery = 1;
-    history.crashes = {{"a1", history.now()}, {"a2", history.now()}};
-    history.disks_lost = {{"a1", history.now()}};
-    for (const Publication& event : history.events) history.disks_lost[0].events_held.insert(event.serial);
-  }
-  /// The logical time after it is left free, for a test to put something there.
-  void resend(Publication& event) {
-    event.resent.push_back(history.now());
-    history.now();
-  }
 
   std::set<std::string> broken() const {
     std::set<std::string> promises;
@@ -147,105 +136,14 @@ TEST_F(Checkers, CatchARepeatAfterACleanClose) {
   EXPECT_THAT(broken(), ElementsAre("once"));
 }
 
-/// An event is delivered, lost with both its holders and one disk, sent again, and acknowledged just before a clean
-/// close. The next process gets it too. Each test takes away one thing that the excuse needs.
-class RepeatAfterALoss : public Checkers {
- protected:
-  RepeatAfterALoss() {
-    subscribe("red");
-    Publication& red = send("red");
-    deliver(red);
-    lose_both_copies();
-    resend(red);
-    answer(red);
-    close_and_restart_subscriber();
-    deliver(red);
-  }
-
-  Publication& event() { return history.events[0]; }
-};
-
-TEST_F(RepeatAfterALoss, IsExcused) { EXPECT_THAT(broken(), IsEmpty()); }
-
-TEST_F(RepeatAfterALoss, IsCaughtIfOnlyOneBrokerCrashedHoweverOften) {
-  history.crashes[1].broker = history.crashes[0].broker;
-  EXPECT_THAT(broken(), ElementsAre("once"));
-}
-
-TEST_F(RepeatAfterALoss, IsCaughtIfACrashWasBeforeTheEventWasSent) {
-  history.crashes[0].after = event().sent - 1;
-  EXPECT_THAT(broken(), ElementsAre("once"));
-}
-
-TEST_F(RepeatAfterALoss, IsCaughtIfACrashWasAfterTheEventWasSentAgain) {
-  history.crashes[1].after = event().resent[0] + 1;
-  EXPECT_THAT(broken(), ElementsAre("once"));
-}
-
-TEST_F(RepeatAfterALoss, IsCaughtIfNoDiskWasLost) {
-  history.disks_lost.clear();
-  EXPECT_THAT(broken(), ElementsAre("once"));
-}
-
-TEST_F(RepeatAfterALoss, IsCaughtIfTheEventHadToBeOnTwoDisks) {
-  history.flushes_before_delivery = 2;
-  history.disks_lost.push_back(history.disks_lost[0]);
-  EXPECT_THAT(broken(), ElementsAre("once"));
-  history.disks_lost.back().broker = "another";
-  EXPECT_THAT(broken(), ElementsAre("once"));
-}
-
-TEST_F(RepeatAfterALoss, IsCaughtIfTheLogKeptTheEvent) {
-  event().resent.clear();
-  EXPECT_THAT(broken(), ElementsAre("once"));
-}
-
-TEST_F(RepeatAfterALoss, IsCaughtIfTheLostDiskDidNotHoldTheEvent) {
-  history.disks_lost[0].events_held.clear();
-  EXPECT_THAT(broken(), ElementsAre("once"));
-}
-
-TEST_F(RepeatAfterALoss, IsExcusedIfASlowProcessReadTheLostCopyOnlyAfterItWasSentAgain) {
-  history.sessions[0].incarnations[0].receipts[0].at = event().resent[0] + 1;
-  EXPECT_THAT(broken(), IsEmpty());
-}
-
-TEST_F(RepeatAfterALoss, IsCaughtWithinOneProcess) {
-  deliver(event());
-  EXPECT_THAT(broken(), ElementsAre("once"));
-}
-
-TEST_F(RepeatAfterALoss, IsCaughtIfItComesYetAgainAfterAnotherCleanClose) {
-  close_and_restart_subscriber();
-  deliver(event());
-  EXPECT_THAT(broken(), ElementsAre("once"));
-}
-
-TEST_F(Checkers, ExcuseAReorderingOnlyAcrossARestartAndIfBothEventsWereLost) {
+TEST_F(Checkers, CatchAReorderingAcrossARestart) {
   subscribe("red");
   Publication &first = send("red"), &second = send("red");
   deliver(second);
-  lose_both_copies();
-  resend(first);
-  resend(second);
   answer(first);
   answer(second);
-  const History one_process = history;
   restart_subscriber();
   deliver(first);
-  EXPECT_THAT(broken(), IsEmpty());
-
-  const History excused = history;
-  for (const std::size_t kept : {0, 1}) {
-    history = excused;
-    history.events[kept].resent.clear();
-    EXPECT_THAT(broken(), ElementsAre("order"));
-  }
-  history = excused;
-  history.disks_lost.clear();
-  EXPECT_THAT(broken(), ElementsAre("order"));
-  history = one_process;
-  deliver(history.events[0]);
   EXPECT_THAT(broken(), ElementsAre("order"));
 }
 

@@ -42,9 +42,6 @@ struct Publication : Request {
   EventContent content;
   Code deserves = Code::ok;  ///< The refusal that it must get, if any.
   std::uint64_t number = 0;  ///< From its acknowledgement.
-  /// The last logical time before each time that it reached a broker again. A publisher sends an event again only when
-  /// its stream's primary has said that the log lacks it.
-  std::vector<LogicalTime> resent;
 
   std::string describe() const;
 };
@@ -85,20 +82,11 @@ struct SessionLife {
   Duration time_at_fault{};
 };
 
-/// Something that happened to a broker.
-struct Fault {
-  std::string broker;
-  LogicalTime after = 0;                ///< The last logical time before it.
-  std::set<std::uint64_t> events_held;  ///< For a disk: the serials of the unanswered events that were on it.
-};
-
 /// The record of one run. The Cluster owns it, applications append to it, and the checkers read it.
 struct History {
   std::deque<Publication> events;
   std::map<std::string, std::deque<Incarnation>> publishers;
   std::deque<SessionLife> sessions;
-  std::vector<Fault> crashes, disks_lost;
-  std::uint32_t flushes_before_delivery = 2;
   bool disk_was_full = false;
   /// For each time that a broker was short of memory: when that began, and when the broker had seen it end.
   std::vector<std::pair<LogicalTime, LogicalTime>> memory_shortages;

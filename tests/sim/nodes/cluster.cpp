@@ -2,40 +2,15 @@
 
 #include "base/check.h"
 #include "core/directory/keys.h"
-#include "matching/filter/event.h"
 #include "protocol/client_messages.h"
 #include "protocol/directory_value.h"
 
 namespace weir::sim {
-namespace {
-
-void note_resent_events(History& history, Bytes frame) {
-  wire::dispatch<wire::Publish>(frame, [&](const wire::Publish& publish) {
-    if (!publish.resent) return;
-    for (Reader in(publish.events); !in.empty();) {
-      const Bytes event = in.sized_bytes();
-      if (validate_event(event).code != Code::ok) continue;
-      const std::optional<Value> serial = EventView(event).find("serial");
-      if (serial) history.events.at(get<std::int64_t>(*serial)).resent.push_back(history.latest);
-    }
-  });
-}
-
-/// Records which unanswered events the disk holds. It must be called just before the disk is damaged.
-void note_lost_disk(History& history, Machine& machine) {
-  history.disks_lost.push_back({machine.name(), history.latest});
-  for (const Publication& event : history.events)
-    if (event.answered == kNotYet && machine.drive().holds(event.content.encode(event.serial).bytes()))
-      history.disks_lost.back().events_held.insert(event.serial);
-}
-
-}  // namespace
 
 Cluster::Cluster(World& world, ClusterPlan plan)
     : world_(world), plan_(std::move(plan)), network_(world, plan_.network), etcd_(network_), founders_{plan_.shape} {
   for (std::uint32_t site = 0; site < plan_.brokers_in_site.size(); ++site)
     for (std::uint32_t i = 0; i < plan_.brokers_in_site[site]; ++i) founders_.members.push_back(next_member(site));
-  history_.flushes_before_delivery = plan_.settings.flushes_before_delivery;
   for (const Member& member : founders_.members) add_machine(member);
   for (Machine& machine : machines_) machine.start();
 }
@@ -66,9 +41,6 @@ Machine& Cluster::add_machine(const Member& member) {
   };
   Machine& machine = machines_.emplace_back(network_, etcd_, std::move(options), plan_.flush_time);
   if (plan_.disk_bytes) machine.drive().set_capacity(*plan_.disk_bytes);
-  machine.on_crash = [this, name = member.name] { history_.crashes.push_back({name, history_.latest}); };
-  machine.drive().on_damage = [this, &machine] { note_lost_disk(history_, machine); };
-  machine.on_client_frame = [this](Bytes frame) { note_resent_events(history_, frame); };
   return machine;
 }
 
@@ -80,9 +52,6 @@ Machine& Cluster::join(std::uint32_t site) {
 
 Machine& Cluster::replace(Machine& old, bool keeps_address) {
   old.gone = old.is_replaced = true;
-  // To the cluster, this is a crash and the loss of a disk.
-  old.on_crash();
-  old.drive().on_damage();
   old.has_address = !keeps_address;
   Member member = old.member();
   for (std::string* address : {&member.peer_address, &member.client_address, &member.http_address})

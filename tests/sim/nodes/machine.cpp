@@ -94,16 +94,12 @@ void Machine::start() {
       });
     });
   };
-  process().on_client_frame = [this](Bytes frame) {
-    if (on_client_frame) on_client_frame(frame);
-  };
 }
 
 void Machine::crash(Crash how) {
   if (!up()) return;
   network_.world().note(name(), "{}", how == Crash::killed ? "IS KILLED" : "LOSES POWER");
   network_.set_power(host_, how == Crash::killed);
-  if (on_crash) on_crash();
   process().kill();
   drive_.unmount(how == Crash::power_cut);
 }

@@ -65,7 +65,7 @@ void Nemesis::split_brain() {
   cluster_.cut(misled, others);
   const Duration timeout = cluster_.plan().settings.heartbeat_timeout;
   Machine& backup = cluster_.machine(primary->partner);
-  const bool restarts = random_.percent(50) && !cluster_.plan().settings.acknowledge_before_flush;
+  const bool restarts = random_.percent(50);
   if (restarts && random_.percent(50)) cluster_.etcd().hold_swaps(backup.host());
   world_.run_for(timeout * random_.between(3, 8));
   if (restarts) {
@@ -163,8 +163,7 @@ void Nemesis::heal() {
 }
 
 void Nemesis::inject(const Kind& kind) {
-  // With `acknowledge_before_flush`, a crash of both copies may lose events, so no broker is crashed.
-  if (kind.crashes && (!crashes_ || cluster_.plan().settings.acknowledge_before_flush)) return;
+  if (kind.crashes && !crashes_) return;
   world_.count(fmt::format("fault.{}", kind.name));
   world_.note("nemesis", "FAULT {}", kind.name);
   if (Undo undo = (this->*kind.inject)())

@@ -38,7 +38,7 @@ Settings draw_settings(Random& random) {
   settings.watermark_interval = random.scaled(100ms, 1s);
   settings.session_limit = random.percent(10) ? random.scaled(300ms, 3s) : kNoTimeLimit;
 
-  settings.acknowledge_before_flush = random.percent(5);
+  random.next();
   settings.summary_policy = random.one_of({"merged", "merged", "exact", "flood"});
   settings.relay_fanout = random.one_of({0, 2, 2, 3, 3, 40, 40});
 
@@ -72,14 +72,12 @@ ClusterPlan draw_plan(Random& random) {
   plan.network.jitter = random.scaled(10us, 5ms);
   plan.network.window_bytes = random.scaled(2 << 10, 256 << 10);
   plan.flush_time = random.scaled(200us, 10ms);
-  // This reuses a draw that is made anyway, so that the runs of other seeds do not change.
-  if (plan.flush_time / 1us % 8 == 0) plan.settings.flushes_before_delivery = 1;
   plan.network.handshakes = random.one_of({0, 1});
   plan.network.dial_timeout = random.one_of({1s, 120s});
   if (random.percent(35))
     while (plan.brokers_on_host.size() < plan.brokers_in_site.size())
       plan.brokers_on_host.push_back(draw_hosts(random));
-  plan.settings.when_full = random.percent(20) ? "refuse-publishes" : "end-sessions";
+  random.next();
   if (random.percent(8))
     plan.settings.retention_bytes = plan.settings.segment_bytes * random.scaled(8, 64) + (32 << 10);
   if (random.percent(3))
@@ -93,7 +91,6 @@ void shrink_disks(ClusterPlan& plan) {
   const std::uint64_t segment = plan.settings.segment_bytes;
   plan.settings.disk_reserve_bytes = 16 * segment + (512 << 10);
   plan.disk_bytes = plan.settings.disk_reserve_bytes + segment * (8 + plan.network.in_site.count() % 16) + (32 << 10);
-  plan.settings.when_full = plan.flush_time.count() % 2 ? "refuse-publishes" : "end-sessions";
 }
 
 std::uint64_t room_of(const ClusterPlan& plan) {
@@ -105,33 +102,26 @@ bool has_little_room(const ClusterPlan& plan) {
   return room_of(plan) < ample.retention_bytes || plan.settings.log_index_bytes != ample.log_index_bytes;
 }
 
-bool can_expire(const ClusterPlan& plan) {
-  return plan.settings.session_limit != kNoTimeLimit ||
-         (has_little_room(plan) && plan.settings.when_full == "end-sessions");
-}
-
-Duration least_lag_to_make_room(const ClusterPlan& plan) {
-  return has_little_room(plan) ? 10 * plan.settings.watermark_interval : kNoTimeLimit;
-}
+bool can_expire(const ClusterPlan& plan) { return plan.settings.session_limit != kNoTimeLimit; }
 
 Duration least_fault_for_expiry(const ClusterPlan& plan) {
   constexpr int kFastestClock = 5;
-  return std::min(plan.settings.session_limit, least_lag_to_make_room(plan)) / kFastestClock;
+  return plan.settings.session_limit / kFastestClock;
 }
 
 std::string describe(const ClusterPlan& plan) {
   const Settings& s = plan.settings;
   return fmt::format(
       "brokers {}, {} streams, {} lanes, {} groups each, {} summaries, fan-out {}; silence {:.3}s, settle {:.3}s, "
-      "session limit {:.3}s, when full {}; bytes: retention {}, disk {}, index {}, segment {}, cache {}, unsaved {}, "
+      "session limit {:.3}s; bytes: retention {}, disk {}, index {}, segment {}, cache {}, unsaved {}, "
       "chunk {}, "
       "link {}, client {}, edge {}, hold {}, "
       "window {}",
       fmt::join(plan.brokers_in_site, "+"), plan.shape.streams, plan.shape.lanes, plan.shape.groups_per_broker,
       s.summary_policy, s.relay_fanout, seconds(s.heartbeat_timeout), seconds(s.failback_delay),
-      seconds(s.session_limit), s.when_full, s.retention_bytes, plan.disk_bytes.value_or(0), s.log_index_bytes,
-      s.segment_bytes, s.cache_bytes, s.unsaved_bytes, s.chunk_bytes, s.link_backlog_bytes, s.client_backlog_bytes,
-      s.edge_backlog_bytes, s.hold_bytes, plan.network.window_bytes);
+      seconds(s.session_limit), s.retention_bytes, plan.disk_bytes.value_or(0), s.log_index_bytes, s.segment_bytes,
+      s.cache_bytes, s.unsaved_bytes, s.chunk_bytes, s.link_backlog_bytes, s.client_backlog_bytes, s.edge_backlog_bytes,
+      s.hold_bytes, plan.network.window_bytes);
 }
 
 }  // namespace weir::sim

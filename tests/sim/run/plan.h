@@ -15,8 +15,6 @@ std::uint64_t room_of(const ClusterPlan& plan);
 bool has_little_room(const ClusterPlan& plan);
 /// Whether the plan lets a session of the workload expire.
 bool can_expire(const ClusterPlan& plan);
-/// A session that has been behind for less than this is not ended to make room.
-Duration least_lag_to_make_room(const ClusterPlan& plan);
 /// For how long the application of such a session must have been at fault, in the world's time.
 Duration least_fault_for_expiry(const ClusterPlan& plan);
 

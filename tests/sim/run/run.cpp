@@ -75,12 +75,10 @@ class Run {
     if (random_.percent(8) && spare_broker) return broken_link();
     if (random_.percent(6)) return long_path();
     if (!cluster_.plan().brokers_on_host.empty() && random_.percent(30) && lose_host()) return;
-    // With `acknowledge_before_flush`, a crash of both holders is documented to lose events.
-    const bool may_crash_both_holders = !cluster_.plan().settings.acknowledge_before_flush;
-    if (random_.percent(6) && may_crash_both_holders) return damage_both_holders();
+    if (random_.percent(6)) return damage_both_holders();
     if (random_.percent(5)) return damage_running_broker();
     if (random_.percent(4)) return fail_reads();
-    if (random_.percent(8) && may_crash_both_holders) return cut_power_in_turn();
+    if (random_.percent(8)) return cut_power_in_turn();
     const auto draw = random_.below(100);
     if (draw < 20) {
       begin("damaged_disk");
@@ -287,16 +285,11 @@ class Run {
   /// Any number of disks fail every read for a while, and some of their brokers restart meanwhile.
   void fail_reads() {
     begin("read_errors");
-    // With `acknowledge_before_flush`, a crash of both holders is documented to lose events.
-    std::size_t crashes_left = cluster_.plan().settings.acknowledge_before_flush ? 1 : cluster_.machines().size();
     for (Machine* machine : cluster_.machines()) {
       if (random_.percent(30)) continue;
       world_.note(machine->name(), "DISK FAILS TO READ");
       machine->drive().fail_reads(true);
-      if (random_.percent(50) && crashes_left > 0) {
-        --crashes_left;
-        machine->crash(any_crash());
-      }
+      if (random_.percent(50)) machine->crash(any_crash());
       machine->start();
     }
     if (random_.percent(50)) nemesis_.fault_burst(true);
@@ -694,7 +687,7 @@ class Run {
   }
 
   bool resent_events_may_await_room() {
-    if (!has_little_room(cluster_.plan()) || cluster_.plan().settings.when_full != "refuse-publishes") return false;
+    if (!has_little_room(cluster_.plan())) return false;
     ClusterReport report = cluster_.report();
     return report.totals["disk_nearly_full"] > 0 && report.totals["publishers_awaiting_room"] > 0;
   }

@@ -82,11 +82,10 @@ class SilentRound {
     for (Duration waited{}; waited < kTimeToTakeNotice; waited += 1s) pass(1s);
     const std::uint64_t room = room_for(cluster_.report());
     if (room > kMostRoom || has_little_room(cluster_.plan())) return std::nullopt;
-    const bool keeps_sessions = settings_.when_full == "refuse-publishes";
-    cluster_.history().disk_was_full |= keeps_sessions;
+    cluster_.history().disk_was_full = true;
     world_.count("round.small_disks");
     // The network must be able to carry these events. Otherwise the workload's sessions fall behind through no fault of
-    // their own, and the brokers are right to refuse publishes rather than end them.
+    // their own.
     cluster_.network().set_window(
         std::max<std::size_t>(cluster_.plan().network.window_bytes, 4 * room / kEventsToFill));
     for (Machine* machine : cluster_.machines())
@@ -95,12 +94,10 @@ class SilentRound {
     for (int sent = 0; sent < 3 * kEventsToFill / 2; ++sent) {
       const Publication* event = publish(room / kEventsToFill);
       if (!event) return Violation{"progress", "a publish was not answered beside a silent client"};
-      if (event->refused() && keeps_sessions) break;
-      if (event->refused()) return Violation{"room", "a client that never confirms got a publish refused"};
+      if (event->refused()) break;
       pass((settings_.watermark_interval + 2 * settings_.heartbeat) / kEventsInATick);
     }
-    if (keeps_sessions && client_.has_expired())
-      return Violation{"room", "a session was ended, though the operator prefers to refuse publishes"};
+    if (client_.has_expired()) return Violation{"room", "a session was ended, though it has no time limit"};
     return std::nullopt;
   }
 

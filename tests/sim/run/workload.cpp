@@ -110,9 +110,9 @@ bool Workload::has_trouble(const Session& session) {
   };
   // A long path counts only if it leads to its own broker, or it is looking for one, and only against a time limit of
   // a few round trips, which no client could keep: it must find its broker again within the limit, be sent what it
-  // missed, and confirm that. Making room has such a limit too.
+  // missed, and confirm that.
   constexpr int kRoundTripsToCatchUp = 5;
-  const Duration limit = std::min(cluster_.plan().settings.session_limit, least_lag_to_make_room(cluster_.plan()));
+  const Duration limit = cluster_.plan().settings.session_limit;
   const auto is_far_from = [&, broker = session.subscriber->broker()](Machine* machine) {
     const Duration round_trip = 2 * SimNetwork::distance(host, machine->host());
     return limit < kRoundTripsToCatchUp * round_trip && (broker.empty() || broker == machine->name());

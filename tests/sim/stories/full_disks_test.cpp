@@ -152,7 +152,6 @@ TEST_F(FullDisk, DoesNotSendALogWhereItWouldNotFit) {
 }
 
 TEST_F(FullDisk, IsLeftForABrokerWhereTheLogOnlyJustFitsAndStatusSaysIfThereIsNone) {
-  plan.settings.when_full = "refuse-publishes";
   begin();
   cluster->history().disk_was_full = true;
   Publisher& pub = publisher();

@@ -12,7 +12,6 @@ class ADiskIsLostAsItsPartnerCrashes : public Story {
     backup().crash(Crash::power_cut);
     backup().drive().damage(Damage::emptied);
     lose_unflushed(primary());
-    cluster->history().disks_lost.clear();  // So that the checkers make no exception.
     for (Machine* machine : {&primary(), &backup()}) machine->start();
   }
 };

@@ -201,19 +201,6 @@ TEST_F(NoProofOfALossIsInTime, IfThoseWhoReadTheEventAreDown) {
   for (const char* name : {"a3", "a4"}) broker(name).start();
 }
 
-TEST_F(NoProofOfALossIsInTime, IfEventsMayBeDeliveredUnsaved) {
-  plan.settings.flushes_before_delivery = 1;
-  begin();
-  Subscriber& absent = reader("absent");
-  absent.app().kill();
-  back_up(kStream);
-  const Publication& lost = publish_once();
-  pass(1s);
-  restore();
-  excuse(lost);
-  expect_it_to_be_told(absent);
-}
-
 /// The count of recoveries has only so many bits of an ID.
 TEST_F(BothDisksAreOld, IdsMayYetRepeatAfterAThousandRecoveries) {
   begin();
@@ -230,26 +217,6 @@ TEST_F(BothDisksAreOld, IdsMayYetRepeatAfterAThousandRecoveries) {
   const Publication& later = publish_once();
   EXPECTED_TO_FAIL(EXPECT_GT(later.number, lost.number));
   excuse(lost);
-}
-
-/// Earlier builds delivered an event that was on one disk. Its publisher sends it again, so nothing is missing.
-TEST_F(BothDisksAreOld, NobodyIsToldOfWhatWasDeliveredUnsavedBeforeAnUpgrade) {
-  plan.settings.flushes_before_delivery = 1;
-  begin();
-  Publisher& pub = publisher();
-  Subscriber& sub = subscriber();
-  acknowledged(sub.subscribe(1, everything()));
-  pass(1s);
-  primary().drive().set_slow(1h);
-  until_received(sub, pub.publish({"red"}));
-  backup().crash(Crash::power_cut);
-  backup().drive().damage(Damage::emptied);
-  lose_unflushed(primary());
-  for (Machine* machine : {&primary(), &backup()}) {
-    machine->settings().flushes_before_delivery = 2;
-    machine->start();
-  }
-  until_received(sub, acknowledged(pub.publish({"blue"})));
 }
 
 /// Every machine is stopped for a backup, runs for a while, and is then restored from that backup.

@@ -3,7 +3,6 @@
 #include "core/log/space_budget.h"
 #include "tests/sim/nodes/silent_client.h"
 #include "tests/sim/stories/story.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -16,8 +15,6 @@ using Stall = SilentClient::Stall;
 class Retention : public Story {
  protected:
   static constexpr std::uint64_t kRoom = 1 << 20;
-
-  Retention() { plan.settings.when_full = "end-sessions"; }
 
   Subscriber& reader(std::string name, std::string_view near = "b5") {
     Subscriber& sub = subscriber(std::move(name), near);
@@ -53,14 +50,24 @@ class Retention : public Story {
     }
     return false;
   }
+  /// Returns false if 2,000 more entries were taken.
+  bool fill_index_until_refused(Publisher& pub) {
+    cluster->history().disk_was_full = true;
+    for (int entry = 0; entry < 2000; ++entry, pass(100ms))
+      if (answered(pub.publish({"red"})).refused()) return true;
+    return false;
+  }
   /// Expects the session to be alive, and has a change acknowledged. The checkers then verify that it missed nothing.
   void expect_not_ended(Subscriber& sub) {
     ASSERT_TRUE(sub.active()) << sub.name();
     acknowledged(sub.unsubscribe(1));
   }
-  void expect_expired(Subscriber& absent) {
-    absent.life().may_end_with = Code::session_expired;
-    EXPECT_EQ(ending_of(successor(absent)), Code::session_expired);
+  /// An operator gives the session's events up.
+  void erase(Subscriber& absent) {
+    absent.life().may_end_with = Code::session_deleted;
+    Subscriber& last = app_near("b5").subscriber(absent.life());
+    last.erase();
+    EXPECT_EQ(ending_of(last), Code::session_deleted);
   }
   std::uint64_t expired() { return cluster->report().totals["session_expired"]; }
   void cut_sites_apart() {
@@ -266,15 +273,16 @@ TEST_P(NeverConfirming, EndsAtTheTimeLimit) {
   expect_not_ended(neighbour);
 }
 
-TEST_P(NeverConfirming, EndsBeforeItHasFilledTheDisks) {
+TEST_P(NeverConfirming, GetsPublishesRefusedIfItHasNoTimeLimit) {
   begin();
   shrink_all();
   Publisher& pub = publisher();
   Subscriber& neighbour = reader("neighbour");
   SilentClient silent(*cluster, edge(), "silent");
   ASSERT_TRUE(silent.fall_silent(GetParam()));
-  fill(pub, 150);
-  EXPECT_TRUE(silent.has_expired());
+  EXPECT_TRUE(fill_until_refused(pub));
+  pass(1min);
+  EXPECT_FALSE(silent.has_expired());
   expect_not_ended(neighbour);
 }
 
@@ -295,7 +303,7 @@ TEST_F(Retention, KeepsANamedSessionThroughALunchBreakButNotATemporaryOne) {
   EXPECT_EQ(ending_of(temporary), Code::session_expired);
 }
 
-TEST_F(Retention, WarnsAndThenEndsOnlyTheOldestSessionInTheCluster) {
+TEST_F(Retention, WarnsOfTheOldestSessionUntilItIsDeleted) {
   begin();
   shrink_all();
   Publisher& pub = publisher();
@@ -307,12 +315,8 @@ TEST_F(Retention, WarnsAndThenEndsOnlyTheOldestSessionInTheCluster) {
 
   fill(pub, 30);
   EXPECT_THAT(cluster->report().warnings, Contains(AllOf(HasSubstr("oldest"), HasSubstr(kStream))));
-  EXPECT_EQ(expired(), 0);
 
-  for (int percent = 45; percent < 100 && expired() == 0; ++percent) fill(pub, 1);
-  pass(30s);
-  EXPECT_EQ(expired(), 1);
-  expect_expired(oldest);
+  erase(oldest);
   expect_not_ended(successor(younger));
   expect_not_ended(present);
   pass(10s);
@@ -342,7 +346,6 @@ class FetchedHistory : public Retention {
     until_replicated();
     replacement().host().distance = {};
     ASSERT_EQ(holder(kStream, "backup").name(), replacement().name());
-    ASSERT_EQ(expired(), 0);
   }
   /// Fills slowly, so that the margin, which is a minute's growth, stays small.
   void fill_slowly(int percent) {
@@ -351,13 +354,23 @@ class FetchedHistory : public Retention {
       pass(4s);
     }
   }
-  /// Returns within a fifth of a second of the expiry.
-  void fill_until_one_more_expires() {
-    const std::uint64_t before = expired();
-    for (int event = 0; event < 2500 && expired() == before; ++event) {
+  /// Deletes the oldest session that is left within a fifth of a second of the budget running out.
+  void fill_and_erase(Subscriber& oldest) {
+    for (int event = 0; event < 2500 && used_percent() < 100; ++event) {
       acknowledged(pub->publish({.topic = "red", .payload_bytes = 350}));
       pass(200ms);
     }
+    ASSERT_GE(used_percent(), 100);
+    erase(oldest);
+  }
+  std::uint64_t used_percent() {
+    std::uint64_t most = 0;
+    for (Machine* machine : cluster->machines()) {
+      ClusterReport report;
+      report.add(machine->name(), cluster->ask(*machine, R"({"op":"report"})"));
+      most = std::max(most, report.totals["retention_used_percent"]);
+    }
+    return most;
   }
   std::uint64_t rewritten() { return cluster->report().totals["bytes_rewritten"]; }
   /// The sessions that are left must then be served from what the new backup has on its disk.
@@ -373,15 +386,13 @@ class FetchedHistory : public Retention {
 };
 
 TEST_F(FetchedHistory, IsFreedOldestFirst) {
-  for (const std::uint64_t ended : {1, 2}) {
-    fill_until_one_more_expires();
+  for (const int oldest : {0, 1}) {
+    fill_and_erase(*absent[oldest]);
     fill_slowly(10);
-    ASSERT_EQ(expired(), ended);
+    ASSERT_LT(used_percent(), 100);
   }
   EXPECT_THAT(rewritten(), AllOf(testing::Gt(0), testing::Lt(kRoom / 5)));
   lose_the_primary();
-  expect_expired(*absent[0]);
-  expect_expired(*absent[1]);
   expect_not_ended(successor(*absent[2]));
 }
 
@@ -389,7 +400,7 @@ class InterruptedCleaning : public FetchedHistory, public testing::WithParamInte
 
 TEST_P(InterruptedCleaning, LosesNothingAndIsTakenUpAgain) {
   const auto [crash, delay_ms] = GetParam();
-  fill_until_one_more_expires();
+  fill_and_erase(*absent[0]);
   ASSERT_EQ(rewritten(), 0);
   const std::uint64_t used = replacement().drive().used_bytes();
   for (const Duration end = world.now() + 10s; rewritten() == 0 && world.now() < end;) pass(1ms);
@@ -404,7 +415,6 @@ TEST_P(InterruptedCleaning, LosesNothingAndIsTakenUpAgain) {
   ASSERT_EQ(holder(kStream, "backup").name(), replacement().name());
   EXPECT_LT(replacement().drive().used_bytes(), used - kRoom / 10);
   lose_the_primary();
-  expect_expired(*absent[0]);
   expect_not_ended(successor(*absent[1]));
   expect_not_ended(successor(*absent[2]));
 }
@@ -417,26 +427,10 @@ TEST_F(Retention, HeedsTheBackupsDiskToo) {
   shrink(backup());
   Publisher& pub = publisher();
   Subscriber& absent = absentee("absent");
-  fill(pub, 120);
+  fill(pub, 60);
   EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
-  expect_expired(absent);
-}
-
-TEST_F(Retention, KeepsUpWithManySessionsThatLeftOneAfterAnother) {
-  begin();
-  shrink_all();
-  Publisher& pub = publisher();
-  App& tenant = app_near("b5");
-  for (int number = 0; number < 400; ++number) {
-    SessionLife& life = cluster->new_session(fmt::format("desk{}", number));
-    life.over = true;  // None of these sessions returns for the events that it is owed.
-    Subscriber& sub = tenant.subscriber(life);
-    acknowledged(sub.subscribe(1, topic_is("red")));
-    sub.drop();
-    publish_bulk(pub, "red", 3);
-    pass(250ms);
-  }
-  EXPECT_THAT(expired(), AllOf(testing::Gt(0), testing::Lt(300)));
+  EXPECT_THAT(cluster->report().warnings, Contains(AllOf(HasSubstr("absent"), HasSubstr(kStream))));
+  expect_not_ended(successor(absent));
 }
 
 TEST_F(Retention, EndsNoSessionThatHasNoFilters) {
@@ -454,7 +448,6 @@ TEST_F(Retention, EndsNoSessionThatHasNoFilters) {
 }
 
 TEST_F(Retention, RefusesNoPublishForAnOpenSessionThatHasNoFiltersAndDoesNotConfirm) {
-  plan.settings.when_full = "refuse-publishes";
   begin();
   shrink_all();
   Publisher& pub = publisher();
@@ -587,71 +580,52 @@ TEST_F(Retention, SparesASessionWhoseProxyHasCrashed) {
   expect_not_ended(sub);
 }
 
-/// This shows a known issue, so its check is expected to fail. A machine without power looks like one that is cut off.
-TEST_F(Retention, StillRefusesPublishesForASessionWhoseMachineHasLostPower) {
+TEST_F(Retention, SparesASessionWhoseMachineHasLostPower) {
   begin();
   shrink_all();
   Publisher& pub = publisher();
   Subscriber& sub = reader("desk");
-  sub.life().may_end_with = Code::session_expired;
   cluster->network().set_power(sub.app().host(), false);
   sub.app().kill();
-  const bool is_refused = fill_until_refused(pub);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(is_refused));
-  successor(sub);
+  EXPECT_TRUE(fill_until_refused(pub));
+  expect_not_ended(successor(sub));
 }
 
-/// This shows a known issue, so its last check is expected to fail. A forged reset looks like the client's death.
-TEST_F(Retention, DoesNotYetSpareASessionThatAFirewallResetsAndKeepsOut) {
+TEST_F(Retention, SparesASessionThatAFirewallResetsAndKeepsOut) {
   begin();
   shrink_all();
   Publisher& pub = publisher();
   Subscriber& sub = reader("desk");
-  sub.life().may_end_with = Code::session_expired;
   sub.app().pause();  // It is kept out for as long as the firewall refuses it.
   for (Socket* socket : cluster->network().open_sockets())
     if (socket->host == &sub.app().host()) cluster->network().reset(*socket);
-  fill_until_refused(pub);
-  const std::uint64_t ended = expired();
+  EXPECT_TRUE(fill_until_refused(pub));
   sub.app().resume();
   pass(20s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(ended, 0));
+  expect_not_ended(sub);
 }
 
-/// This shows a known issue, so its last check is expected to fail. To a broker this is a client that never confirms.
-TEST_F(Retention, DoesNotYetSpareAConnectedSessionWhoseProcessIsPaused) {
+TEST_F(Retention, SparesAConnectedSessionWhoseProcessIsPaused) {
   begin();
   shrink_all();
   Publisher& pub = publisher();
   Subscriber& sub = reader("desk");
-  sub.life().may_end_with = Code::session_expired;
   sub.app().pause();
   acknowledged(pub.publish({"red"}));
-  fill_until_refused(pub, "blue");
-  const std::uint64_t ended = expired();
+  EXPECT_TRUE(fill_until_refused(pub, "blue"));
   sub.app().resume();
   pass(20s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(ended, 0));
+  expect_not_ended(sub);
 }
 
-TEST_F(Retention, EndsAClosedSessionEvenAfterItsGroupHasFailedOver) {
+TEST_F(Retention, SparesAClosedSessionAfterItsGroupHasFailedOver) {
   begin();
   shrink_all();
   Subscriber& absent = reader("absent");
   leave(absent);
   kill_for_good(edge());
-  fill(publisher(), 150);
-  expect_expired(absent);
-}
-
-TEST_F(Retention, EndsTheSessionOfAKilledClientEvenAfterItsGroupHasFailedOver) {
-  begin();
-  shrink_all();
-  Subscriber& absent = absentee("absent");
-  pass(1s);
-  kill_for_good(edge());
-  fill(publisher(), 150);
-  expect_expired(absent);
+  EXPECT_TRUE(fill_until_refused(publisher()));
+  expect_not_ended(successor(absent));
 }
 
 TEST_F(Retention, EndsNoOpenSessionThatHasNoFiltersThoughItsConnectionHasStalled) {
@@ -659,14 +633,14 @@ TEST_F(Retention, EndsNoOpenSessionThatHasNoFiltersThoughItsConnectionHasStalled
   shrink_all();
   Publisher& pub = publisher();
   Subscriber& busy_one = reader("busy");
-  busy_one.life().may_end_with = Code::session_expired;
   Subscriber& idle = busy_one.app().subscriber(cluster->new_session("idle"));
   acknowledged(idle.subscribe(1, topic_is("blue")));
   acknowledged(idle.unsubscribe(1));
   idle.app().set_confirming(false);
-  fill(pub, 150);
+  EXPECT_TRUE(fill_until_refused(pub));
   idle.app().set_confirming(true);
-  EXPECT_EQ(expired(), 1);
+  pass(20s);
+  EXPECT_EQ(expired(), 0);
   ASSERT_TRUE(idle.active());
   acknowledged(idle.subscribe(1, topic_is("red")));
   until_received(idle, pub.publish({"red"}));
@@ -679,8 +653,8 @@ TEST_F(Retention, CountsTheMemoryThatIndexesTheLogs) {
   Subscriber& absent = absentee("absent");
   fill(pub, 130);
   EXPECT_THAT(cluster->report().warnings, Contains(HasSubstr("log_index_bytes")));
-  fill(pub, 170);
-  expect_expired(absent);
+  EXPECT_TRUE(fill_index_until_refused(pub));
+  expect_not_ended(successor(absent));
 }
 
 TEST_F(Retention, GivesTheIndexASixthOfTheMemoryLimitAndShedsNobodyForIt) {
@@ -701,12 +675,11 @@ TEST_F(Retention, GivesTheIndexASixthOfTheMemoryLimitAndShedsNobodyForIt) {
   EXPECT_THAT(cluster->report().warnings, Contains(HasSubstr("memory_limit")));
 
   primary().memory_in_use = 0;
-  fill(pub, 170);
-  expect_expired(absent);
+  EXPECT_TRUE(fill_index_until_refused(pub));
+  expect_not_ended(successor(absent));
 }
 
-TEST_F(Retention, RefusesPublishesInsteadIfTheOperatorPrefers) {
-  plan.settings.when_full = "refuse-publishes";
+TEST_F(Retention, RefusesPublishesUntilTheAbsentSessionIsBack) {
   begin();
   shrink_all();
   Publisher& pub = publisher();
@@ -733,19 +706,6 @@ TEST_F(Retention, EndsNobodyForRoomWhileNamesCannotBeLookedUp) {
   cluster->etcd().set_down(false);
   pass(5s);  // A client that has been refused for long does not try again at once.
   expect_not_ended(successor(absent));
-}
-
-TEST_F(Retention, EndsAnAbsentSessionForRoomOnceItHasHadTimeToReturnAfterAnOutage) {
-  begin();
-  shrink_all();
-  Publisher& pub = publisher();
-  Subscriber& absent = absentee("absent");
-  cluster->etcd().set_down(true);
-  EXPECT_TRUE(fill_until_refused(pub));
-  cluster->etcd().set_down(false);
-  pass(30s);
-  acknowledged(pub.publish({"red"}));
-  expect_expired(absent);
 }
 
 TEST_F(Retention, EndsNobodyWhenSomethingElseHasFilledTheDisks) {
@@ -783,7 +743,6 @@ TEST_F(Retention, EndsNobodyWhileASiteThatIsCutOffHoldsTheLogsBack) {
   EXPECT_EQ(expired(), 0);
 
   Subscriber& again = app_near("a4").subscriber(absent.life());
-  absent.life().may_end_with = Code::session_expired;  // From here on it does hold the logs back.
   release_all();
   expect_not_ended(far);
   until([&] { return again.opened() || again.left(); }, "the session to open");

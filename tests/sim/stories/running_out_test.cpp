@@ -476,17 +476,16 @@ TEST_F(SmallDisks, HaveRoomForTheProgressOfManySessionsThatKeepComingBack) {
   expect_recovery_once_the_subscriber_is_back();
 }
 
-TEST_F(SmallDisks, EndNoSessionByDefault) {
+TEST_F(SmallDisks, EndNoSession) {
   begin_filled(110);
   pass(5min);
   expect_recovery_once_the_subscriber_is_back();
 }
 
-/// The operator lets sessions be ended for room. The absent one fits within each broker's budget, but not together with
+/// The absent session fits within each broker's budget, but not together with
 /// the history of a third stream. The disks fill slowly, because fast growth lowers the budget.
-class SmallDisksThatEndSessions : public SmallDisks {
+class SmallDisksAndAFailover : public SmallDisks {
  protected:
-  SmallDisksThatEndSessions() { plan.settings.when_full = "end-sessions"; }
   void restart_in_turn(const std::vector<Machine*>& machines) {
     for (Machine* machine : machines) {
       pass(30s);
@@ -496,7 +495,7 @@ class SmallDisksThatEndSessions : public SmallDisks {
   }
 };
 
-TEST_F(SmallDisksThatEndSessions, EndNoneForHistoryThatAFailoverBrought) {
+TEST_F(SmallDisksAndAFailover, EndNoSessionForHistoryThatAFailoverBrought) {
   begin_filled(70, 8s);
   broker("a1").crash();
   keep_publishing(60s, 20s);
@@ -506,7 +505,7 @@ TEST_F(SmallDisksThatEndSessions, EndNoneForHistoryThatAFailoverBrought) {
   expect_recovery_once_the_subscriber_is_back();
 }
 
-TEST_F(SmallDisksThatEndSessions, EndNoneWhenTheBrokersWithThatHistoryRestart) {
+TEST_F(SmallDisksAndAFailover, EndNoSessionWhenTheBrokersWithThatHistoryRestart) {
   begin_filled(71, 8s);
   broker("a1").crash();
   restart_in_turn({&broker("a2"), &broker("a3")});
@@ -515,7 +514,7 @@ TEST_F(SmallDisksThatEndSessions, EndNoneWhenTheBrokersWithThatHistoryRestart) {
 }
 
 /// The broker that returns begins a copy of the third stream too, among the history of its own two, and gives it up.
-TEST_F(SmallDisksThatEndSessions, EndNoneForTheRoomThatADiscardedCopyTook) {
+TEST_F(SmallDisksAndAFailover, EndNoSessionForTheRoomThatADiscardedCopyTook) {
   begin_filled(76, 8s);
   broker("a2").crash();
   restart_in_turn({&broker("a1"), &broker("a3")});
@@ -804,12 +803,7 @@ TEST_P(HarriedHeir, LosesNothing) {
   acknowledged(pub->publish({"red"}));
 }
 
-class BackupWithoutHistoryThatEndsSessions : public BackupWithoutHistory {
- protected:
-  BackupWithoutHistoryThatEndsSessions() { plan.settings.when_full = "end-sessions"; }
-};
-
-TEST_F(BackupWithoutHistoryThatEndsSessions, IsReplacedByABrokerWhereTheHistoryJustFitsAndNoSessionIsEnded) {
+TEST_F(BackupWithoutHistory, IsReplacedByABrokerWhereTheHistoryJustFitsAndNoSessionIsEnded) {
   pass(70s);
   broker("b2").drive().set_capacity(plan.settings.disk_reserve_bytes + primary().drive().used_bytes() * 108 / 100);
   pass(60s);

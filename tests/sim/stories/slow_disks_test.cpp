@@ -241,8 +241,7 @@ TEST_F(SlowDisk, ThatIsSlowOnlyUnderLoadIsTriedLessAndLessOften) {
   EXPECT_LE(times_slow(), at_first + 1);
 }
 
-TEST_F(SlowDisk, WithNowhereToGoHoldsPublishersBackEvenIfNoFlushIsAwaited) {
-  plan.settings.acknowledge_before_flush = true;
+TEST_F(SlowDisk, WithNowhereToGoHoldsPublishersBack) {
   plan.settings.unsaved_bytes = 64 << 10;
   begin();
   Publisher& pub = publisher();
@@ -252,8 +251,7 @@ TEST_F(SlowDisk, WithNowhereToGoHoldsPublishersBackEvenIfNoFlushIsAwaited) {
   hang_all(false);
 }
 
-TEST_F(SlowDisk, WithNowhereToGoHoldsChangesBackEvenIfNoFlushIsAwaited) {
-  plan.settings.acknowledge_before_flush = true;
+TEST_F(SlowDisk, WithNowhereToGoHoldsChangesBack) {
   plan.settings.unsaved_bytes = 64 << 10;
   begin();
   Subscriber& sub = subscriber();

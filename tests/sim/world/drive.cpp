@@ -40,7 +40,6 @@ void Drive::tear(Write& write) {
 }
 
 void Drive::damage(Damage damage) {
-  if (on_damage) on_damage();
   Random& random = world_.random();
   if (damage == Damage::rolled_back) files_ = backup_;
   if (damage == Damage::emptied) files_.clear();
@@ -58,27 +57,20 @@ void Drive::damage(Damage damage) {
 }
 
 void Drive::flip_bit(std::uint64_t segment, std::uint64_t byte_offset) {
-  if (on_damage) on_damage();
   files_.at(segment).at(byte_offset) ^= static_cast<char>(1 << world_.random().below(8));
 }
 
 void Drive::erase(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length) {
-  if (on_damage) on_damage();
   files_.at(segment).replace(byte_offset, length, length, '\0');
 }
 
 void Drive::delete_file(std::uint64_t segment) {
-  if (on_damage) on_damage();
   files_.erase(segment);
   deleted_.insert(segment);
 }
 
 bool Drive::is_being_removed(std::uint64_t segment) const {
   return std::ranges::any_of(unflushed_, [&](const Write& write) { return write.removal && write.segment == segment; });
-}
-
-bool Drive::holds(Bytes bytes) const {
-  return std::ranges::any_of(files_, [bytes](const auto& file) { return file.second.find(bytes) != Bytes::npos; });
 }
 
 std::uint64_t Drive::used_bytes() const {

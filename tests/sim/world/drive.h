@@ -56,13 +56,10 @@ class Drive : public Disk {
   void flip_bit(std::uint64_t segment, std::uint64_t byte_offset);
   void erase(std::uint64_t segment, std::uint64_t byte_offset, std::size_t length);
   void delete_file(std::uint64_t segment);
-  std::function<void()> on_damage;
 
   /// What would survive a power cut, by segment.
   const std::map<std::uint64_t, std::string>& files() const { return files_; }
 
-  /// Whether those bytes would survive a power cut.
-  bool holds(Bytes bytes) const;
   std::uint64_t used_bytes() const;
   std::size_t segment_count() const;
   /// Whether a flush is waiting for free space.

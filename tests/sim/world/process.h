@@ -68,8 +68,6 @@ class Process : public Network {
   std::size_t partial_bytes(ConnectionId connection) const override;
   Duration round_trip(ConnectionId connection) const override;
   Duration unacknowledged_for(ConnectionId connection) const override;
-  /// A connection that has been accepted never times out here.
-  bool was_hung_up(ConnectionId) const override { return true; }
   void pause_input(ConnectionId connection, bool paused) override;
   void close(ConnectionId connection) override;
 

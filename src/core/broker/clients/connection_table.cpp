@@ -58,7 +58,6 @@ void ConnectionTable::start_proxying(ConnectionId connection, Identity identity,
   const std::size_t size = hello.wanted_padding > 0 ? kPaddedHelloBytes : 0;
   const std::string padding(size - std::min(credential.size(), size), '\0');
   hello.padding = padding;
-  hello.is_from_proxy = true;
   const Error error = proxy_.open(connection, target, hello, identity.account);
   if (error.code != Code::ok) return reject(connection, error);
   admit(connection, std::move(identity)).is_proxied = true;

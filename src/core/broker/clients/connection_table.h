@@ -23,7 +23,6 @@ class ConnectionTable {
     bool is_admitted = false;
     /// Its frames are copied to and from another broker. It has no channels here, and gets no frames of our own.
     bool is_proxied = false;
-    bool is_from_proxy = false;                           ///< Its other end is a broker that proxies it.
     bool skips_heartbeat = false;                         ///< At the next call of send_heartbeats().
     wire::VersionRange versions = wire::kClientVersions;  ///< Those that its Hello offered.
     std::uint32_t wanted_padding = 0;                     ///< For its first Welcome.
@@ -39,7 +38,6 @@ class ConnectionTable {
   void note_hello(ConnectionId connection, const wire::Hello& hello) {
     Client& client = clients_.at(connection);
     client.versions = hello.versions();
-    client.is_from_proxy = hello.is_from_proxy;
     client.wanted_padding = std::min(hello.wanted_padding, wire::kMaxWelcomePadding);
   }
   void on_closed(ConnectionId connection);

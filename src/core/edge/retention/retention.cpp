@@ -10,7 +10,7 @@ namespace {
 
 /// A client that has been turned away for long leaves up to 8 s between its attempts (client/broker_finder.cpp).
 constexpr Duration kTimeToReturn = 10s;
-/// A session that has been at fault for fewer rounds counts as keeping up, and is not ended to make room.
+/// A session that has been at fault for fewer rounds counts as keeping up, and is not named as at risk.
 constexpr int kRoundsToFallBehind = 10;
 /// A tenant that stays too heavy for its broker's memory for longer than this is to blame for its sessions' absence.
 constexpr Duration kLongestExcuseForShedding = 10min;
@@ -18,17 +18,16 @@ constexpr std::size_t kMostSessionsNamed = 3;
 
 }  // namespace
 
-Retention::Retention(FlowTable& flows, const Network& network, Placements& placements, Upstream& upstream,
+Retention::Retention(Context& context, Peers& peers, const Network& network, Placements& placements, Upstream& upstream,
                      SessionRegistry& sessions, LiveOffsets& offsets, const Quarantine& quarantine)
-    : context_(flows.context),
+    : context_(context),
       network_(network),
-      peers_(flows.peers),
+      peers_(peers),
       placements_(placements),
       upstream_(upstream),
       sessions_(sessions),
       offsets_(offsets),
       quarantine_(quarantine),
-      survey_(flows),
       last_work_(context_.clock.now),
       last_review_(context_.clock.now) {}
 
@@ -72,45 +71,6 @@ void Retention::work() {
   });
   at_risk_.clear();
   for (auto& [id, group] : groups) review(group, groups_.at(id), edge);
-  begin_survey(edge);
-}
-
-void Retention::begin_survey(const OffsetVector& edge) {
-  std::vector<BacklogSurvey::Request> requests;
-  for (const auto& [id, number] : std::exchange(to_survey_, {})) {
-    const auto& records = sessions_.groups().at(id).session_table().sessions();
-    const auto record = records.find(number);
-    if (record == records.end()) continue;  // It has just been ended.
-    requests.push_back({id, &record->second, context_.tenants.accounts.owner_of(record->second.name),
-                        groups_.at(id).sessions.at(number).tally});
-  }
-  survey_.begin_pass(std::move(requests), edge);
-}
-
-void Retention::advance_survey() {
-  if (!survey_.work()) return;
-  for (auto& [id, group] : sessions_.groups())
-    if (const auto state = groups_.find(id); state != groups_.end()) end_those_surveyed(group, state->second);
-}
-
-/// A stream that asks for a session to be ended has little room left, so this does not wait for the next round.
-void Retention::end_those_surveyed(SessionGroup& group, const GroupState& state) {
-  if (!group.is_accepting() || state.is_disrupted) return;
-  for (const auto& [number, session_state] : state.sessions) {
-    const auto& tally = session_state.tally;
-    if (!session_state.asked_to_end_at || !tally || group.attached(number)) continue;
-    if (!tally->is_mostly_owed() || is_short_of(*tally->through, *session_state.asked_to_end_at)) continue;
-    group.flush();
-    const auto& records = group.session_table().sessions();
-    const auto found = records.find(number);
-    if (found == records.end()) continue;
-    const SessionTable::Session& record = found->second;
-    const bool is_as_it_left = record.ended == Code::ok && record.has_left && !record.selectors.empty() &&
-                               record.cursor && *record.cursor == *tally->from;
-    if (!is_as_it_left) continue;
-    end_for_room(group, record, session_state.asked_by);
-    group.flush();
-  }
 }
 
 void Retention::review(SessionGroup& group, GroupState& state, const OffsetVector& edge) {
@@ -141,7 +101,7 @@ void Retention::begin_round(SessionGroup& group, GroupState& state) {
 
 void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVector& edge) {
   WEIR_CHECK(group.is_accepting());
-  const Duration length = context_.settings.watermark_interval, elapsed = context_.clock.now - state.began;
+  const Duration length = context_.settings.watermark_interval;
   state.served_for = state.is_disrupted ? Duration{} : state.served_for + length;
   state.asks_directory = false;
   const std::set<SessionTable::Number> departed = group.take_departed();
@@ -174,8 +134,6 @@ void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVe
     const bool was_kept_out = was_absent && is_kept_out(record, session_state);
     const bool was_turned_away = was_out_of_reach || was_kept_out || (was_absent && state.is_disrupted);
     if (session) session_state.suspect_for = {};
-    session_state.grace =
-        std::clamp(session_state.grace + (was_turned_away ? elapsed : -elapsed), Duration{}, kTimeToReturn);
 
     FaultTimer::Round round{.length = length, .was_present = session || has_left};
     if (state.is_disrupted) {
@@ -194,9 +152,6 @@ void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVe
     session_state.needed = needed;
     if (is_served && round.unsent == 0) session_state.shed_for = {};
     session_state.timer.add(round);
-    session_state.timer_within_reach.add(round);
-    if (was_absent || (round.was_at_fault && is_cut_off(*session))) session_state.timer_within_reach = {};
-    if (round.was_present) session_state.tally = nullptr;
     WEIR_CHECK(round.was_at_fault || session_state.timer.proven() == Duration{});
     if (session_state.timer.proven() >= limit) sessions_.end_permanently(group, record, Code::session_expired);
   }
@@ -252,7 +207,7 @@ bool Retention::is_waiting_for_its_share(const Session& session, const GroupStat
 /// A new process may need the directory to find its session. Only a read that began in this round shows that it could
 /// have. That is checked only for a session that could be ended.
 bool Retention::is_name_out_of_reach(const SessionGroup& group, GroupState& state, Duration limit) {
-  if (limit == kNoTimeLimit && shortages_.empty()) return false;
+  if (limit == kNoTimeLimit) return false;
   state.asks_directory = true;
   return placements_.read_at(group.id()) < state.began;
 }
@@ -285,41 +240,9 @@ Duration Retention::time_limit_of(const SessionTable::Session& record) const {
   return limit;
 }
 
-/// The client's machine acknowledges what it is sent even if the process does not read it.
-bool Retention::is_cut_off(const Session& session) const {
-  return network_.unacknowledged_for(session.connection->id) >= context_.settings.heartbeat_timeout;
-}
-
-bool Retention::may_end_for_room(const SessionGroup& group, const SessionTable::Session& record,
-                                 SessionState& session_state) {
-  const Settings& settings = context_.settings;
-  const bool is_of_a_gateway = record.rank != wire::kNoRank;
-  if (settings.when_full != "end-sessions" || session_state.grace != Duration{}) return false;
-  if (group.attached(record.number))
-    return !is_of_a_gateway &&
-           session_state.timer_within_reach.behind() >= kRoundsToFallBehind * settings.watermark_interval;
-  // The survey must not run filters that may have brought a broker down.
-  const bool is_suspect = record.reported_by || !record.unfinished_loads.empty() ||
-                          quarantine_.is_stall_unresolved(record.name, context_.clock.now);
-  if (is_suspect) session_state.tally = nullptr;
-  if (!record.has_left || is_suspect) return false;
-
-  const Offsets& needed = *record.cursor;
-  const auto is_held_back = [&](const auto& report) {
-    return report.first < needed.size() && needed[report.first] < report.second.shortage.trim_soon;
-  };
-  if (std::ranges::none_of(shortages_, is_held_back)) return false;
-  std::shared_ptr<BacklogSurvey::Tally>& tally = session_state.tally;
-  if (!tally || *tally->from != needed) tally = std::make_shared<BacklogSurvey::Tally>(record.cursor);
-  to_survey_.emplace_back(group.id(), record.number);
-  return tally->is_mostly_owed();
-}
-
-bool Retention::make_room(SessionGroup& group, const SessionTable::Session& record, SessionState& session_state,
-                          bool may_end) {
+bool Retention::make_room(SessionGroup& group, const SessionTable::Session& record) {
   const OffsetVector cursor = needed_from(group, record);
   const Offsets& needed = *cursor;
-  const OffsetVector asked_before = std::exchange(session_state.asked_to_end_at, nullptr);
   Session* session = group.attached(record.number);
   const bool is_owed_nothing = session && record.selectors.empty() && !session->batch_size();
   std::optional<Risk> risk;
@@ -330,16 +253,6 @@ bool Retention::make_room(SessionGroup& group, const SessionTable::Session& reco
       sessions_.redirect(*session);
       return true;
     }
-    const bool is_asked_to_end = may_end && needed[stream] < report.shortage.trim_now;
-    if (is_asked_to_end) {
-      session_state.asked_to_end_at = asked_before ? asked_before : offsets_.current();
-      session_state.asked_by = stream;
-    }
-    // What has filled the disk may be a flood of other events that came after the last survey.
-    if (is_asked_to_end && (session || !is_short_of(*session_state.tally->through, *session_state.asked_to_end_at))) {
-      end_for_room(group, record, stream);
-      return true;
-    }
     if (needed[stream] < report.shortage.trim_soon && (!risk || risk->used_percent < report.shortage.used_percent))
       risk = {history_.lag_of(needed), record.name, stream, report.shortage.used_percent};
   }
@@ -347,17 +260,10 @@ bool Retention::make_room(SessionGroup& group, const SessionTable::Session& reco
   return false;
 }
 
-void Retention::end_for_room(SessionGroup& group, const SessionTable::Session& record, flow::Stream stream) {
-  context_.telemetry.notice(
-      "session_ended_for_room",
-      fmt::format("on {} by ending {}", context_.cluster.membership.name_of(LogId{stream}), record.name));
-  sessions_.end_permanently(group, record, Code::session_expired);
-}
-
 void Retention::report_low_watermark(SessionGroup& group, GroupState& state, const OffsetVector& edge) {
   const bool is_serving = !state.is_disrupted && state.served_for > Duration{};
   // A session that needs nothing now will first need events after a fence, and so after the edge's present offsets.
-  Offsets low_watermark = *edge, after_ending = *edge;
+  Offsets low_watermark = *edge;
   for (const auto& [number, record] : group.session_table().sessions()) {
     const OffsetVector needed = needed_from(group, record);
     if (!needed) continue;
@@ -365,31 +271,25 @@ void Retention::report_low_watermark(SessionGroup& group, GroupState& state, con
     const bool has_fallen_behind =
         is_serving && session_state != state.sessions.end() &&
         session_state->second.timer.behind() >= kRoundsToFallBehind * context_.settings.watermark_interval;
-    const bool may_end = has_fallen_behind && may_end_for_room(group, record, session_state->second);
-    if (has_fallen_behind && make_room(group, record, session_state->second, may_end)) continue;
-    if (!has_fallen_behind && session_state != state.sessions.end()) session_state->second.asked_to_end_at = nullptr;
+    if (has_fallen_behind && make_room(group, record)) continue;
     lower(low_watermark, *needed);
-    if (!may_end) lower(after_ending, *needed);
   }
   const Offsets& saved = group.saved_low_watermark();
   for (flow::Stream stream = 0; stream < saved.size(); ++stream)
-    upstream_.add_low_watermark({group.id(), stream, saved[stream], after_ending[stream]});
+    upstream_.add_low_watermark({group.id(), stream, saved[stream]});
   group.save_low_watermark(std::move(low_watermark));
 }
 
 void Retention::add_to(Findings& findings) const {
   std::vector<Risk> oldest(std::min(at_risk_.size(), kMostSessionsNamed));
   std::ranges::partial_sort_copy(at_risk_, oldest, std::greater<>{}, &Risk::lag, &Risk::lag);
-  const std::string_view outcome = context_.settings.when_full == "end-sessions"
-                                       ? "the session is ended, or publishes are refused if it is not to blame"
-                                       : "publishes will soon be refused";
   for (const Risk& risk : oldest)
-    findings.warnings.push_back(
-        fmt::format("session {} is {} s behind and keeps {} from being trimmed; a broker that holds that stream has "
-                    "used {}% of its room for events, and at 100% {}; start its subscriber, or give its events up with "
-                    "`weir session delete`",
-                    risk.session, risk.lag / 1s, context_.cluster.membership.name_of(LogId{risk.stream}),
-                    risk.used_percent, outcome));
+    findings.warnings.push_back(fmt::format(
+        "session {} is {} s behind and keeps {} from being trimmed; a broker that holds that stream has "
+        "used {}% of its room for events, and at 100% publishes will soon be refused; start its subscriber, or give "
+        "its events up with "
+        "`weir session delete`",
+        risk.session, risk.lag / 1s, context_.cluster.membership.name_of(LogId{risk.stream}), risk.used_percent));
   if (at_risk_.size() > oldest.size())
     findings.warnings.push_back(fmt::format("{} more sessions keep streams that are short of room from being trimmed",
                                             at_risk_.size() - oldest.size()));

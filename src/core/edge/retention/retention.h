@@ -3,7 +3,6 @@
 #include "core/cluster/findings.h"
 #include "core/edge/delivery/live_offsets.h"
 #include "core/edge/opening/quarantine.h"
-#include "core/edge/retention/backlog_survey.h"
 #include "core/edge/retention/fault_timer.h"
 #include "core/edge/retention/lag_history.h"
 #include "core/edge/sessions/session_registry.h"
@@ -13,20 +12,18 @@ namespace weir {
 /// Works out each session group's low watermark and reports it to the streams. It also ends sessions that hold the
 /// watermark back for too long. The Edge owns it.
 ///
-/// A session is ended only for its own fault: for being away or behind beyond a time limit, or when a stream has no
-/// room to keep its events. Time is therefore counted in rounds, separately for each group. A round lasts at least one
+/// A session is ended only for its own fault: for being away or behind beyond a time limit.
+/// Time is therefore counted in rounds, separately for each group. A round lasts at least one
 /// `watermark_interval`. It ends only once a fence has passed and the group's log has saved all that it had at the
 /// start, which shows that the group could have served its sessions. No session is charged for a round that ended late,
 /// or in which clients were turned away.
 ///
-/// Ending a session for room takes proof, because publishes can always be refused instead. Either its client is within
-/// reach and does not keep up, or its client has closed it or hung up, and most of what it keeps in the streams is owed
-/// to it. A client that merely fell silent may have been cut off, and so may the client of a connected STOMP gateway.
+/// No session is ended for room. Those that hold back a stream which is short of it are named to the operator.
 ///
 /// A temporary session that a broker's process made is deleted as soon as that process is proved to be gone.
 class Retention {
  public:
-  Retention(FlowTable& flows, const Network& network, Placements& placements, Upstream& upstream,
+  Retention(Context& context, Peers& peers, const Network& network, Placements& placements, Upstream& upstream,
             SessionRegistry& sessions, LiveOffsets& offsets, const Quarantine& quarantine);
 
   void on_shortage(flow::Stream stream, const Shortage& shortage);
@@ -35,9 +32,6 @@ class Retention {
   void note_unread(ConnectionId connection);
   /// Call it at every round of housekeeping. Every live batch so far must have been delivered.
   void work();
-  /// Call it in every turn.
-  void advance_survey();
-  const BacklogSurvey& survey() const { return survey_; }
 
   /// How long ago, roughly, the edge was where that cursor is.
   Duration lag_of(const OffsetVector& cursor) const { return cursor ? history_.lag_of(*cursor) : Duration{}; }
@@ -54,24 +48,13 @@ class Retention {
     FaultTimer timer;
     OffsetVector needed;        ///< What needed_from() gave in the last round.
     bool has_returned = false;  ///< Its client has been here since the group last failed to serve.
-    /// While this is above zero, it is not ended to make room. It rises while the session is away and might not be let
-    /// back in, and falls otherwise, since the longer a client has been turned away, the longer it waits to try again.
-    Duration grace{};
-    Duration suspect_for{};  ///< For how long it has been away while opening it would have put it in quarantine.
-    Duration shed_for{};     ///< For how long its tenant has been unloaded for memory, since it last kept up.
+    Duration suspect_for{};     ///< For how long it has been away while opening it would have put it in quarantine.
+    Duration shed_for{};        ///< For how long its tenant has been unloaded for memory, since it last kept up.
     /// The part of a round for which it has waited for its tenant's share of time, and has not been charged yet.
     double rounds_waited = 0;
     /// The process that its name ends with, if any, and when the name was first read here.
     Incarnation owner;
     Instant owner_seen_at;
-
-    /// Like `timer`, but it starts afresh after each round in which the client was not connected and within reach.
-    FaultTimer timer_within_reach;
-    /// Null unless its client has left, and it has held back a stream that is short of room.
-    std::shared_ptr<BacklogSurvey::Tally> tally;
-    /// The edge's offsets when a stream first asked for it to be ended. The tally must have got that far.
-    OffsetVector asked_to_end_at;
-    flow::Stream asked_by = 0;
   };
   struct GroupState {
     std::map<SessionTable::Number, SessionState> sessions;
@@ -95,7 +78,6 @@ class Retention {
     std::uint32_t used_percent;
   };
 
-  void begin_survey(const OffsetVector& edge);
   void review(SessionGroup& group, GroupState& state, const OffsetVector& edge);
   void begin_round(SessionGroup& group, GroupState& state);
   void end_round(SessionGroup& group, GroupState& state, const OffsetVector& edge);
@@ -106,13 +88,9 @@ class Retention {
   bool is_name_out_of_reach(const SessionGroup& group, GroupState& state, Duration limit);
   bool is_kept_out(const SessionTable::Session& record, SessionState& session_state) const;
   Duration time_limit_of(const SessionTable::Session& record) const;
-  bool is_cut_off(const Session& session) const;
-  /// Whether a session that has fallen behind is proved to be at fault. It may ask for a survey, to find that out.
-  bool may_end_for_room(const SessionGroup& group, const SessionTable::Session& record, SessionState& session_state);
-  /// Ends the session if `may_end` and a stream needs that, and returns true. Otherwise it may note it as at risk.
-  bool make_room(SessionGroup& group, const SessionTable::Session& record, SessionState& session_state, bool may_end);
-  void end_for_room(SessionGroup& group, const SessionTable::Session& record, flow::Stream stream);
-  void end_those_surveyed(SessionGroup& group, const GroupState& state);
+  /// For a session that has fallen behind. If it holds back a stream that is short of room, it is noted as at risk, or
+  /// sent to open again if that frees the stream at no loss. Returns true in that last case.
+  bool make_room(SessionGroup& group, const SessionTable::Session& record);
   void report_low_watermark(SessionGroup& group, GroupState& state, const OffsetVector& edge);
 
   Context& context_;
@@ -126,8 +104,6 @@ class Retention {
   std::map<LogId, GroupState> groups_;
   std::map<flow::Stream, ShortageReport> shortages_;
   LagHistory history_;
-  BacklogSurvey survey_;
-  std::vector<std::pair<LogId, SessionTable::Number>> to_survey_;  ///< Empty except during work().
   std::vector<Risk> at_risk_;
   Instant last_work_, last_review_;
 };

@@ -19,31 +19,9 @@ struct RetentionTest : DeliveryFixture {
   void add_absent_session(std::string_view name, std::string_view selector = "x > 0") {
     const SessionRef session = add_session(name);
     group->write(SessionTable::FilterPut{session->number(), 7, selector});
-    group->write_offsets(*session, offsets.current(), /*has_left=*/true);
+    group->write_offsets(*session, offsets.current());
     sessions.remove(*session);
     save();
-  }
-
-  /// Answers the survey's replay, if there is one, with an event for each entry.
-  void answer_survey() {
-    retention.advance_survey();
-    Buffer sent;
-    peers.take_loopback(sent);
-    Bytes frames = sent.view();
-    for (Bytes frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;) {
-      wire::dispatch<flow::Attach>(frame, [this](const flow::Attach& attach) {
-        const std::string event(Event().set("x", surveyed_x).set("s", surveyed_s).bytes());
-        flow::EventWriter writer;
-        wire::Dictionary dictionary;
-        for (Offset offset = attach.from + 1; offset <= attach.until; ++offset) {
-          const wire::Publication publication{"publisher", offset, event};
-          writer.add({offset, publication, dictionary.of(publication)});
-        }
-        flows.receive(self, flow::Batch{attach.flow, 0, attach.from, attach.until, 0, false, writer.view()});
-      });
-    }
-    flows.replay_allowance.begin_turn();
-    retention.advance_survey();
   }
 
   /// An event is published in each heartbeat interval.
@@ -53,7 +31,6 @@ struct RetentionTest : DeliveryFixture {
       deliver(0);
       if (shortage) retention.on_shortage(0, *shortage);
       retention.work();
-      answer_survey();
       pass_fences();
       sessions.flush_groups();
       if (is_log_working) log->save();
@@ -65,10 +42,8 @@ struct RetentionTest : DeliveryFixture {
   FakeDirectory directory;
   Placements answered_placements{context.clock, context.cluster, directory};
   Quarantine quarantine{60s};
-  Retention retention{flows, clients, answered_placements, upstream, sessions, offsets, quarantine};
+  Retention retention{context, peers, clients, answered_placements, upstream, sessions, offsets, quarantine};
   std::optional<Shortage> shortage;
-  std::int64_t surveyed_x = 1;  ///< What the events are said to have, when they are read again.
-  std::string surveyed_s;
 };
 
 TEST_F(RetentionTest, TheLowWatermarkStaysAtTheOldestSessionThatHasFilters) {
@@ -167,15 +142,6 @@ TEST_F(RetentionTest, TimeInQuarantineIsNotChargedButAbsenceAfterItIs) {
   EXPECT_EQ(fate_of("suspect"), Code::session_expired);
 }
 
-TEST_F(RetentionTest, ASessionThatIsKeptOutForACrashIsNotEndedForRoom) {
-  context.settings.when_full = "end-sessions";
-  add_absent_session("suspect");
-  group->write(SessionTable::CrashReported{log->table.find("suspect")->number, true});
-  shortage = Shortage{.trim_soon = kFirstHead + 1, .trim_now = kFirstHead + 1, .used_percent = 100};
-  run_for(5min);
-  EXPECT_EQ(fate_of("suspect"), Code::ok);
-}
-
 TEST_F(RetentionTest, ATenantThatIsUnloadedForMemoryIsExcusedButNotForEver) {
   context.settings.session_limit = 15s;
   context.tenants.accounts["acme"].name = "acme";
@@ -202,19 +168,7 @@ TEST_F(RetentionTest, TimeForWhichASessionWaitsForItsOwnTenantsShareIsCharged) {
   EXPECT_EQ(fate_of("acme/desk"), Code::session_expired);
 }
 
-TEST_F(RetentionTest, ASessionIsEndedForRoomInTheRoundInWhichItsStreamAsks) {
-  context.settings.when_full = "end-sessions";
-  add_absent_session("absent");
-  shortage = Shortage{.trim_soon = kFirstHead + 1, .used_percent = 60};
-  run_for(60s);
-  ASSERT_EQ(fate_of("absent"), Code::ok);
-  shortage->trim_now = kFirstHead + 1;
-  run_for(context.settings.watermark_interval + context.settings.heartbeat);
-  EXPECT_EQ(fate_of("absent"), Code::session_expired);
-}
-
-TEST_F(RetentionTest, ASessionThatHoldsBackAStreamThatIsShortOfRoomIsAtRiskAndThenEnded) {
-  context.settings.when_full = "end-sessions";
+TEST_F(RetentionTest, ASessionThatHoldsBackAStreamThatIsShortOfRoomIsAtRiskButNeverEnded) {
   add_absent_session("absent");
   run_for(30s);
   EXPECT_EQ(retention.sessions_at_risk(), 0u);
@@ -222,101 +176,9 @@ TEST_F(RetentionTest, ASessionThatHoldsBackAStreamThatIsShortOfRoomIsAtRiskAndTh
   run_for(2s);
   EXPECT_EQ(retention.sessions_at_risk(), 1u);
   EXPECT_EQ(fate_of("absent"), Code::ok);
-  shortage->trim_now = kFirstHead + 1;
-  run_for(2s);
-  EXPECT_EQ(fate_of("absent"), Code::session_expired);
-}
-
-TEST_F(RetentionTest, ASessionIsNotEndedForAFloodThatCameAfterItWasLastSurveyed) {
-  context.settings.when_full = "end-sessions";
-  add_absent_session("absent");
-  shortage = Shortage{.trim_soon = kFirstHead + 1, .used_percent = 60};
-  run_for(30s);
-  surveyed_x = 0;
-  send_batch({.to = head + 1000});
-  shortage->trim_now = kFirstHead + 1;
-  run_for(30s);
+  shortage->used_percent = 100;
+  run_for(5min);
   EXPECT_EQ(fate_of("absent"), Code::ok);
-}
-
-TEST_F(RetentionTest, TheSessionOfAGatewayIsEndedForRoomOnlyOnceItsClientHasLeft) {
-  context.settings.when_full = "end-sessions";
-  add_absent_session("stomp");
-  const SessionTable::Number number = log->table.find("stomp")->number;
-  group->write(SessionTable::SessionOpened{number, "stomp", 1, 9, 0, wire::kNoClaim, /*rank=*/5});
-  group->write(SessionTable::CurrentOffsets{*offsets.current()});
-  group->write(SessionTable::OffsetsReached{number});
-  shortage = Shortage{.trim_soon = kFirstHead + 1, .trim_now = kFirstHead + 1, .used_percent = 100};
-  run_for(1min);
-  EXPECT_EQ(fate_of("stomp"), Code::ok);
-  group->write(SessionTable::CurrentOffsets{*log->table.find("stomp")->cursor});
-  group->write(SessionTable::OffsetsReached{number, /*has_left=*/true});
-  run_for(1min);
-  EXPECT_EQ(fate_of("stomp"), Code::session_expired);
-}
-
-/// This shows a known issue, so its last check is expected to fail.
-TEST_F(RetentionTest, DoesNotYetEndAGatewaysConnectedSessionThatNeverConfirms) {
-  context.settings.when_full = "end-sessions";
-  std::vector<SessionRef> kept;  // This fixture does not take the filters of an ended session out of the index.
-  for (const auto& [name, channel, rank] : {std::tuple{"native", 1u, wire::kNoRank}, {"stomp", 2u, 5}}) {
-    const SessionRef session = kept.emplace_back(add_session(name, {kOtherClient, channel}));
-    group->write(SessionTable::SessionOpened{session->number(), name, 1, 9, 0, wire::kNoClaim, rank});
-    group->write(SessionTable::FilterPut{session->number(), 7, "x = 0"});
-    group->write_offsets(*session, offsets.current());
-    save();
-    add_filter(*session, 7, "x = 0");
-    run_for(1s);
-    if (auto& unconfirmed = as_owner(session->connection->checkpoints).unconfirmed; unconfirmed.empty())
-      unconfirmed.emplace_back().sent_at = context.clock.now;
-  }
-  shortage = Shortage{.trim_soon = kFirstHead + 1, .trim_now = kFirstHead + 1, .used_percent = 100};
-  run_for(5min);
-  EXPECT_EQ(fate_of("native"), Code::session_expired);
-  EXPECTED_TO_FAIL(EXPECT_EQ(fate_of("stomp"), Code::session_expired));
-}
-
-TEST_F(RetentionTest, TheFiltersOfASessionThatMayHaveCrashedABrokerAreNotSurveyed) {
-  context.settings.when_full = "end-sessions";
-  add_absent_session("poison");
-  group->write(SessionTable::LoadAttempts{log->table.find("poison")->number, {{BrokerId{1}, 1}}});
-  shortage = Shortage{.trim_soon = kFirstHead + 1, .trim_now = kFirstHead + 1, .used_percent = 100};
-  run_for(5min);
-  EXPECT_EQ(fate_of("poison"), Code::ok);
-}
-
-TEST_F(RetentionTest, ACrashInTheSurveyWouldNameTheSessionWhoseFilterItRuns) {
-  /// It stands for a signal handler, since the survey reads it just before and after each long check.
-  struct Watcher : WorkClock {
-    Duration read() override {
-      if (const auto* subject = survey->session_at_work()) seen.emplace(subject->group, subject->name);
-      return {};
-    }
-    const BacklogSurvey* survey = nullptr;
-    std::set<std::pair<LogId, std::string>> seen;
-  } watcher;
-  watcher.survey = &retention.survey();
-  context.work_clock = &watcher;
-  context.settings.when_full = "end-sessions";
-  surveyed_s.assign(10'000, 'b');
-  add_absent_session("plain");
-  add_absent_session("searcher", "s LIKE '%a_c%'");
-  run_for(30s);
-  shortage = Shortage{.trim_soon = kFirstHead + 1, .used_percent = 60};
-  run_for(5s);
-  context.work_clock = nullptr;
-  EXPECT_THAT(watcher.seen, ElementsAre(testing::Pair(FakeGroupLog::kId, "searcher")));
-  EXPECT_EQ(retention.survey().session_at_work(), nullptr);
-}
-
-TEST_F(RetentionTest, CompilingAFilterForTheSurveyIsAMarkedStep) {
-  add_absent_session("absent");
-  const SessionTable::Session* record = log->table.find("absent");
-  deliver(0);
-  BacklogSurvey survey(flows);
-  survey.begin_pass({{FakeGroupLog::kId, record, nullptr, std::make_shared<BacklogSurvey::Tally>(record->cursor)}},
-                    offsets.current());
-  EXPECT_EQ(survey.progress(), 2u) << "one step has begun and ended";
 }
 
 TEST_F(RetentionTest, ASessionThatWouldLoadWithinItsLimitAtAQuietBrokerOutlastsItsWholeWaitInACrowd) {

@@ -18,13 +18,13 @@ Instant SessionGroup::takes_events_until() const {
   return log_->lease() && std::ranges::any_of(attached_, is_served) ? log_->lease()->ends_at() : kNever;
 }
 
-void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets, bool has_left, Bytes bookmark) {
+void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets, Bytes bookmark) {
   WEIR_CHECK(offsets && session.number() != 0 && session.group == this);
   if (last_offsets_ != offsets) {
     last_offsets_ = offsets;
     write(SessionTable::CurrentOffsets{*offsets});
   }
-  write(SessionTable::OffsetsReached{session.number(), has_left, bookmark});
+  write(SessionTable::OffsetsReached{session.number(), bookmark});
   session.logged.edit() = offsets;
 }
 

@@ -30,7 +30,6 @@ void SessionTable::apply(const SessionOpened& note) {
   session.claim = note.claim;
   session.rank = note.rank;
   session.log_start = note.log_start;
-  session.has_left = false;
   // A new process numbers its changes from one again.
   if (std::exchange(session.instance, note.instance) != note.instance) session.outcomes = {};
 }
@@ -42,7 +41,6 @@ void SessionTable::apply(const AboutOne& note) {
 
 void SessionTable::apply(Session& session, const OffsetsReached& note) {
   session.cursor = at_;
-  session.has_left |= note.has_left;
   if (!note.bookmark.empty()) std::string(note.bookmark).swap(session.bookmark);  // A longer one's room is freed.
 }
 
@@ -163,7 +161,7 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
   if (!session.cursor) return;
   wire::write(out, CurrentOffsets{*session.cursor});
-  wire::write(out, OffsetsReached{number, session.has_left, session.bookmark});
+  wire::write(out, OffsetsReached{number, session.bookmark});
 }
 
 /// Entries that come between two parts put and remove filters by id, so they are right whether or not that id has been

@@ -44,7 +44,6 @@ class SessionTable : public StateMachine {
     wire::Claim claim = wire::kNoClaim;
     wire::Rank rank = wire::kNoRank;
     std::uint64_t log_start = 0;  ///< The latest in which it was opened. See wire::Opened.
-    bool has_left = false;        ///< Its last subscriber closed it or hung up, and so was not merely cut off.
     /// See wire::Close. A change drops it, since the offsets then cover all that earlier processes were sent.
     std::string bookmark;
 
@@ -87,10 +86,9 @@ class SessionTable : public StateMachine {
   };
   struct OffsetsReached {
     static constexpr auto kType = Note::offsets_reached;
-    static constexpr int kFieldNumbers[] = {1, 2, 3};
+    static constexpr int kFieldNumbers[] = {1, 3};
     Number session;
-    bool has_left = false;  ///< Its subscriber has closed it or hung up.
-    Bytes bookmark;         ///< If it is empty, the session keeps the one that it has.
+    Bytes bookmark;  ///< If it is empty, the session keeps the one that it has.
   };
   struct FilterPut {
     static constexpr auto kType = Note::filter_put;

@@ -5,27 +5,22 @@
 namespace weir {
 namespace {
 
-const Instant kStart = Instant{} + 1h;
-
 TEST(GroupLowWatermarks, AGroupThatHasNotReportedMayNeedEverything) {
   GroupLowWatermarks low_watermarks;
   low_watermarks.set_groups(2, 4);
-  low_watermarks.note({LogId{2}, 0, 50, 90}, kStart);
-  low_watermarks.note({LogId{1}, 0, 50, 90}, kStart);
-  low_watermarks.note({LogId{4}, 0, 50, 90}, kStart);
+  low_watermarks.note({LogId{2}, 0, 50});
+  low_watermarks.note({LogId{1}, 0, 50});
+  low_watermarks.note({LogId{4}, 0, 50});
   EXPECT_EQ(low_watermarks.lowest(), 0);
-  EXPECT_EQ(low_watermarks.lowest_after_ending(kStart), 0);
 }
 
-TEST(GroupLowWatermarks, ALowWatermarkOnlyRisesButAnOfferToEndSessionsExpires) {
+TEST(GroupLowWatermarks, ALowWatermarkOnlyRises) {
   GroupLowWatermarks low_watermarks;
   low_watermarks.set_groups(2, 4);
-  low_watermarks.note({LogId{2}, 0, 50, 90}, kStart);
-  low_watermarks.note({LogId{3}, 0, 70, 95}, kStart);
-  low_watermarks.note({LogId{3}, 0, 10, 80}, kStart + 5s);
+  low_watermarks.note({LogId{2}, 0, 50});
+  low_watermarks.note({LogId{3}, 0, 70});
+  low_watermarks.note({LogId{3}, 0, 10});
   EXPECT_EQ(low_watermarks.lowest(), 50);
-  EXPECT_EQ(low_watermarks.lowest_after_ending(kStart), 80);
-  EXPECT_EQ(low_watermarks.lowest_after_ending(kStart + 1s), 50);
 }
 
 }  // namespace

@@ -189,7 +189,6 @@ void StreamWriter::finish_opening(ChannelKey key) {
   const PublisherTable::Publisher& publisher = *publisher_table_.find(channel.name);
   channel.is_open = true;
   channel.id_base = publisher.id_base;
-  channel.ids_possibly_seen = publisher.ids_possibly_seen;
   channel.taken = publisher.outcomes.taken;
   wire::write(network_.output(key.connection),
               wire::Opened{key.channel, replica_.id(), channel.taken, channel.id_base, channel.name, channel.claim});
@@ -215,13 +214,13 @@ bool StreamWriter::keeps_too_many_refusals(const Channel& channel) const {
   return usage.refusal_bytes > context_.most_pending_bytes() / 8;
 }
 
-bool StreamWriter::take(Channel& channel, Bytes events, DiskSpace space) {
+bool StreamWriter::take(Channel& channel, Bytes events, bool is_full) {
   std::vector<Refusal> refusals;
   bool stopped_early = false;
   for (Reader in(events); !in.empty();) {
     ++channel.taken;
     const wire::Publication publication{channel.name, channel.id_base + channel.taken, in.sized_bytes()};
-    if (Error error = check_event(channel, publication.event, space == DiskSpace::none); error.code != Code::ok) {
+    if (Error error = check_event(channel, publication.event, is_full); error.code != Code::ok) {
       if (refusals.empty() && keeps_too_many_refusals(channel)) {
         stopped_early = true;
         --channel.taken;
@@ -235,10 +234,6 @@ bool StreamWriter::take(Channel& channel, Bytes events, DiskSpace space) {
     }
     ++context_.telemetry.counters.events_published;
     ++event_count_;
-    if (space == DiskSpace::reserve) {
-      reserve_used_ += publication.size();
-      reserve_used_to_ = 0;
-    }
     events_.append_varint(publication.size());
     publication.write(events_);
   }
@@ -311,17 +306,10 @@ void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
   if (publish.first != channel.taken + 1 || publish.answered > channel.answered) return end(key, kOutOfSequence);
   if (has_too_many_events(publish)) return end(key, {Code::protocol_error, "a frame had too many events"});
 
-  // An event that is being sent again may have been delivered just before a power cut, so it is too late to refuse it.
-  const bool may_have_been_seen = publish.resent && channel.id_base + publish.first <= channel.ids_possibly_seen;
-  const bool is_full = replica_.is_disk_nearly_full(), uses_reserve = is_full && may_have_been_seen;
-  // At most `unsaved_bytes` of events can have been lost, but we cannot tell which, so the reserve is that large. Once
-  // it is used up, resent events are neither accepted nor refused.
-  if (uses_reserve && reserve_used_ >= context_.settings.unsaved_bytes) return await_room(channel, channel.name);
+  const bool is_full = replica_.is_disk_nearly_full();
   // A refusal is logged like any other answer, so it needs room too.
   if (is_full && replica_.is_disk_exhausted()) return await_room(channel, channel.name);
-  DiskSpace space = DiskSpace::plenty;
-  if (is_full) space = uses_reserve ? DiskSpace::reserve : DiskSpace::none;
-  const bool took_all = take(channel, publish.events, space);
+  const bool took_all = take(channel, publish.events, is_full);
   wire::write(notes_, PublisherTable::RequestsTaken{channel.name, channel.taken, publish.answered});
   answers_.emplace_back(key, channel.taken);
   if (!took_all)
@@ -432,7 +420,6 @@ std::size_t StreamWriter::publishers_awaiting_room() const {
 
 /// Redirects the publishers whose events were dropped unanswered, so that they open again and resend them.
 void StreamWriter::redirect_those_awaiting_room() {
-  reserve_used_ = 0;
   is_anybody_awaiting_room_ = false;
   for (auto next = channels_.begin(); next != channels_.end();) {
     const auto& [key, channel] = *next++;
@@ -440,21 +427,11 @@ void StreamWriter::redirect_those_awaiting_room() {
   }
 }
 
-/// Once the resent events that were written into the reserve have been trimmed, the next may take their place. They
-/// must not wait until the disk has room, since other publishers' refusals alone can keep it full.
-bool StreamWriter::is_reserve_given_back() {
-  if (reserve_used_ == 0 || !events_.empty() || append_queue_.waiting_bytes() > 0) return false;
-  if (reserve_used_to_ == 0) reserve_used_to_ = replica_.local_log().head();
-  return replica_.local_log().trimmed() >= reserve_used_to_ && !replica_.is_disk_exhausted();
-}
-
 void StreamWriter::work() {
   if (!replica_.is_congested() && !replica_.could_overrun_reserve(0)) uncongested_at_ = context_.clock.now;
-  if ((reserve_used_ > 0 || is_anybody_awaiting_room_) && !replica_.is_disk_nearly_full())
-    redirect_those_awaiting_room();
+  if (is_anybody_awaiting_room_ && !replica_.is_disk_nearly_full()) redirect_those_awaiting_room();
   if (!queue_.empty()) take_queued();
   if (replica_.can_append()) append();
-  if (is_reserve_given_back()) redirect_those_awaiting_room();
   if (replica_.is_stuck_without_backup()) redirect_all();
   if (!paused_.empty()) resume_input();
   if (!is_accepting()) handovers_.on_outage(context_.clock.now);

@@ -60,16 +60,14 @@ class StreamWriter {
     bool awaits_room = false;       ///< Its frames are dropped unanswered, until the disks have free space.
     bool wants_to_close = false;    ///< It closes once its queued frames have been taken.
     bool is_ranked = false;
-    bool is_awaited = false;                           ///< A higher rank is waiting for its name.
-    std::uint64_t id_base = 0, ids_possibly_seen = 0;  ///< See PublisherTable::Publisher.
-    std::uint64_t taken = 0;                           ///< The number of the last request that was accepted or refused.
-    std::uint64_t answered = 0;                        ///< The number of the last request that was answered.
-    wire::Claim claim = wire::kNoClaim;                ///< For its Opened.
-    Instant answered_at;                               ///< When it was opened, or last answered.
+    bool is_awaited = false;             ///< A higher rank is waiting for its name.
+    std::uint64_t id_base = 0;           ///< See PublisherTable::Publisher.
+    std::uint64_t taken = 0;             ///< The number of the last request that was accepted or refused.
+    std::uint64_t answered = 0;          ///< The number of the last request that was answered.
+    wire::Claim claim = wire::kNoClaim;  ///< For its Opened.
+    Instant answered_at;                 ///< When it was opened, or last answered.
   };
   using Channels = std::map<ChannelKey, Channel>;
-  /// Whether events have free disk space, may use the space that is reserved for resent events, or must be refused.
-  enum class DiskSpace { plenty, reserve, none };
 
   void note_holder(Bytes name, const NameHolder& holder, const Account* account);
   Instant active_until(std::string_view name) const;
@@ -84,7 +82,7 @@ class StreamWriter {
   void take_queued();
   void take_frame(ChannelKey key, const wire::Publish& publish);
   /// Adds each event, or its refusal, to the entry being gathered. Returns false if it had to stop short.
-  bool take(Channel& channel, Bytes events, DiskSpace space);
+  bool take(Channel& channel, Bytes events, bool is_full);
   void await_room(Channel& channel, std::string_view name);
   void append(std::function<void()> saved = {});
   void answer(ChannelKey key, std::uint64_t through);
@@ -95,7 +93,6 @@ class StreamWriter {
   void redirect_all();
   void resume_input();
   void redirect_those_awaiting_room();
-  bool is_reserve_given_back();
 
   Context& context_;
   Network& network_;
@@ -107,9 +104,6 @@ class StreamWriter {
   PublishQueue queue_;
   Handovers handovers_;
   std::set<ChannelKey> paused_;  ///< Channels with so much in the queue that their connections are not read.
-  /// The bytes of resent events that were accepted since a disk became full, or since the last such were trimmed.
-  std::uint64_t reserve_used_ = 0;
-  Offset reserve_used_to_ = 0;  ///< None of those is in a later entry. It is zero until they are all in the log.
   bool is_anybody_awaiting_room_ = false;
   Instant uncongested_at_ = context_.clock.now;
 
