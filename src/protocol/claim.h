@@ -13,7 +13,7 @@ namespace weir::wire {
 /// to another process. The high half is drawn when the name is created, and so tells its lives apart.
 using Claim = std::uint64_t;
 
-/// In an Open, this means that the request is unconditional. Anywhere else, it means that no claim is given.
+/// No claim is given. An Open that says so is refused.
 inline constexpr Claim kNoClaim = 0;
 /// The claim of a name that does not exist.
 inline constexpr Claim kUnclaimed = 1;
@@ -27,8 +27,8 @@ constexpr bool are_of_different_lives(Claim one, Claim other) {
   return is_held(one) && is_held(other) && (one & kLifeBits) != (other & kLifeBits);
 }
 
-/// The low half counts the name's holders in its top bits, and is otherwise random. Once that count has run out, or an
-/// earlier build has given a claim, it is all random for the rest of the name's life, and has this bit.
+/// The low half counts the name's holders in its top bits, and is otherwise random. Once that count has run out,
+/// it is all random for the rest of the name's life, and has this bit.
 inline constexpr Claim kIsUncounted = 2;
 inline constexpr int kBitsBelowCount = 18;
 inline constexpr Claim kCountBits = ~kLifeBits >> kBitsBelowCount << kBitsBelowCount;

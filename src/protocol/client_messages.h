@@ -213,7 +213,7 @@ struct Opened {
   std::uint64_t taken = 0;    ///< The broker has all requests up to this one. The client sends the rest.
   std::uint64_t id_base = 0;  ///< A publisher's request n is the event NAME:(id_base + n).
   Bytes id_name;  ///< That NAME, which in a secure cluster may be a pseudonym. If empty, it is the opened name.
-  Claim claim = kNoClaim;       ///< This process's claim, for its later Opens. It is given only if the Open quoted one.
+  Claim claim = kNoClaim;       ///< This process's claim, for its later Opens.
   bool takes_bookmark = false;  ///< The Close of this session may have a bookmark.
   Bytes bookmark;               ///< The last that a Close has left, unless the session has been changed since.
   /// How often a session's log has started, when it was founded or from its disks alone. Zero means that it is not

@@ -25,8 +25,7 @@ struct NameHolder {
     const bool is_other_life = wire::are_of_different_lives(open.claim, stored_claim);
     if (open.erase && is_other_life) return Verdict::other_life;
     if (open.rank != wire::kNoRank && open.rank < rank) return Verdict::fenced;
-    if (!open.resuming)
-      return open.claim == wire::kNoClaim || open.claim == claim() ? Verdict::obey : Verdict::outdated;
+    if (!open.resuming) return open.claim == claim() ? Verdict::obey : Verdict::outdated;
     if (open.instance != instance) return Verdict::fenced;
     // A late copy of this same process's first Open may have created the name again.
     if (is_other_life) return Verdict::other_life;

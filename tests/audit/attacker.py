@@ -115,12 +115,12 @@ def flood_names():
     """New sessions and publishers, and deletions of sessions that never were. Each costs etcd something."""
     def flood():
         with connect() as connection:
-            for first in itertools.count(1, 200):
+            for first in itertools.count(1, 400):
+                asked = {}
                 for channel in range(first, first + 200):
                     role, erase = rng.choice([(wire.SUBSCRIBER, False), (wire.SUBSCRIBER, True), (wire.PUBLISHER, False)])
-                    connection.send(wire.opening(channel, role, f"n{rng.randrange(10**12)}", 1, erase))
-                for _ in range(200):
-                    connection.next(wire.OPENED, wire.REDIRECT, wire.ENDED)
+                    asked[channel] = (role, f"n{rng.randrange(10**12)}", 1, erase)
+                for _ in connection.open_all(asked):
                     counts["names answered"] += 1
 
     for _ in range(12):
@@ -158,12 +158,11 @@ def trespass():
 
     def take_names():
         with connect() as connection:
-            for channel in range(1, 20):
+            for channel in range(1, 39, 2):
                 role, stem = rng.choice([(wire.SUBSCRIBER, "desk"), (wire.PUBLISHER, "feed")])
                 name = rng.choice(["", "acme/", "zenith/", "../acme/", "/zenith/"]) + f"{stem}{rng.randrange(4)}"
-                connection.send(wire.opening(channel, role, name, rng.randint(1, 2**60), role and rng.random() < 0.5))
-                connection.next(wire.OPENED, wire.REDIRECT, wire.ENDED)
-                counts["names answered"] += 1
+                for _ in connection.open_all({channel: (role, name, rng.randint(1, 2**60), role and rng.random() < 0.5)}):
+                    counts["names answered"] += 1
 
     def give_orders():
         with connect() as connection:

@@ -19,8 +19,22 @@ def frame(kind, *fields):
     return struct.pack("<IB", len(body) + 1, kind) + body
 
 
-def opening(channel, role, name, instance, erase=False):
-    return frame(OPEN, channel, role, name.encode(), instance, 0, NO_LOG, 0, b"", int(erase))
+def opening(channel, role, name, instance, erase=False, log=NO_LOG, claim=1):
+    return frame(OPEN, channel, role, name.encode(), instance, 0, log, 0, b"", int(erase), claim)
+
+
+def take_varint(body):
+    """Returns the first number, and the rest."""
+    length = next(at for at, byte in enumerate(body) if byte < 128) + 1
+    return sum((byte & 127) << 7 * at for at, byte in enumerate(body[:length])), body[length:]
+
+
+def redirection(body):
+    """The channel, log and claim of a Redirect. The claim is zero if it gives none."""
+    channel, body = take_varint(body)
+    log, body = take_varint(body)
+    length, body = take_varint(body)
+    return channel, log, take_varint(body[length:] + b"\0")[0]
 
 
 @functools.cache
@@ -64,3 +78,21 @@ class Connection:
         while (received := self.receive())[0] not in kinds:
             pass
         return received
+
+    def open_all(self, asked):
+        """Sends an Open with each channel's arguments, and yields at each final answer.
+
+        One that is given a claim is sent once more, on a channel beyond all of those.
+        """
+        last = spare = max(asked)
+        self.send(*(opening(channel, *arguments) for channel, arguments in asked.items()))
+        unanswered = len(asked)
+        while unanswered:
+            kind, body = self.next(OPENED, REDIRECT, ENDED)
+            channel, log, claim = redirection(body) if kind == REDIRECT else (0, 0, 0)
+            if claim and channel <= last:
+                spare += 1
+                self.send(opening(spare, *asked[channel], log=log, claim=claim))
+            else:
+                unanswered -= 1
+                yield

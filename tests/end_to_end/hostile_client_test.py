@@ -10,8 +10,8 @@ from harness import WeirTest, connect, stop, wait_until, weir
 from secure_harness import SecureTest
 
 HELLO, OPEN, PUBLISH, CHANGE, CONFIRM, CLOSE = 1, 2, 3, 4, 5, 6
-WELCOME, OPENED, ANSWERED, REFUSED, DELIVERIES, CHECKPOINT, ENDED = 32, 33, 35, 36, 37, 38, 39
-PUBLISHER, SUBSCRIBER, NO_LOG = 0, 1, 2**32 - 1
+WELCOME, OPENED, REDIRECT, ANSWERED, REFUSED, DELIVERIES, CHECKPOINT, ENDED = 32, 33, 34, 35, 36, 37, 38, 39
+PUBLISHER, SUBSCRIBER, NO_LOG, UNCLAIMED = 0, 1, 2**32 - 1, 1
 EMPTY_EVENT, BAD_EVENT = b"\4\0\0\0\0", b"\0"  # Each with its length.
 
 
@@ -24,8 +24,26 @@ def frame(kind, *fields):
     return struct.pack("<IB", len(body) + 1, kind) + body
 
 
-def opening(channel, role, name, advertisement=b""):
-    return frame(OPEN, channel, role, name, 1, 0, NO_LOG, 0, advertisement, 0)
+def numbers_in(body):
+    """The fields of a frame that has only numbers and empty strings."""
+    numbers, shift = [0], 0
+    for byte in body:
+        numbers[-1] |= (byte & 127) << shift
+        shift += 7
+        if byte < 128:
+            numbers.append(0)
+            shift = 0
+    return numbers[:-1]
+
+
+def opening(channel, role, name, advertisement=b"", log=NO_LOG, claim=UNCLAIMED):
+    return frame(OPEN, channel, role, name, 1, 0, log, 0, advertisement, 0, claim)
+
+
+def accepting(channel, name, invitation):
+    """The Open that creates a session, given the body of the Redirect that answered the first one."""
+    _, log, _, claim = numbers_in(invitation)[:4]
+    return opening(channel, SUBSCRIBER, name, log=log, claim=claim)
 
 
 class RawClient(WeirTest):
@@ -36,17 +54,25 @@ class RawClient(WeirTest):
         self.input = self.enterContext(self.wire.makefile("rb"))
         self.wire.sendall(frame(HELLO, b"weir", 1, b""))
 
-    def next(self, *kinds):
+    def next(self, *kinds, source=None):
         """The next frame of one of those kinds, and its body."""
+        source = source or self.input
         while True:
-            length, kind = struct.unpack("<IB", self.input.read(5))
-            body = self.input.read(length - 1)
+            length, kind = struct.unpack("<IB", source.read(5))
+            body = source.read(length - 1)
             if kind in kinds:
                 return kind, body
 
     def open(self, channel, role, name):
-        self.wire.sendall(opening(channel, role, name))
+        is_session = role == SUBSCRIBER
+        self.wire.sendall(accepting(channel, name, self.invitation(name)) if is_session else opening(channel, role, name))
         self.next(OPENED)
+
+    def invitation(self, name):
+        """Asks on another connection, so that no channel of the test's is used up."""
+        with connect(self.brokers["a1"]["client"]) as link, link.makefile("rb") as replies:
+            link.sendall(frame(HELLO, b"weir", 1, b"") + opening(1, SUBSCRIBER, name))
+            return self.next(REDIRECT, source=replies)[1]
 
 
 class FullDisk(RawClient):

@@ -66,10 +66,14 @@ class Orders(SecureTest):
                 connection.send(wire.frame(wire.ASK, 1, json.dumps(order | more).encode()))
                 return connection.next(wire.REPLY)[1]
 
+            def conditions():
+                reply = ask(action="refresh")
+                return json.loads(reply[reply.index(b'{"'):])
+
             self.assertNotIn(b"error", ask(dry_run=True))
             self.assertEqual(self.tenants()["acme"]["credentials"], [order["id"]])
             for _ in range(2):
-                self.assertNotIn(b"error", ask(checked=True))
+                self.assertNotIn(b"error", ask(checked=True, **conditions()))
         self.assertEqual(self.tenants()["acme"]["credentials"], [])
 
     def test_the_command_that_revokes_one_credential_may_be_given_again(self):

@@ -7,7 +7,7 @@ import unittest
 
 from harness import PATIENCE, connect
 from hostile_client_test import (ANSWERED, CHANGE, CHECKPOINT, CONFIRM, EMPTY_EVENT, ENDED, HELLO, NO_LOG, OPEN, OPENED,
-                                 PUBLISH, PUBLISHER, SUBSCRIBER, frame, opening, varint)
+                                 PUBLISH, PUBLISHER, REDIRECT, SUBSCRIBER, accepting, frame, numbers_in, opening, varint)
 from secure_harness import SecureTest
 
 
@@ -35,7 +35,7 @@ class Connection:
 
 
 def deletions(first, count):
-    return b"".join(frame(OPEN, n, SUBSCRIBER, b"nobody-%d" % n, 1, 0, NO_LOG, 0, b"", 1) for n in range(first, first + count))
+    return b"".join(frame(OPEN, n, SUBSCRIBER, b"nobody-%d" % n, 1, 0, NO_LOG, 0, b"", 1, 1) for n in range(first, first + count))
 
 
 class Tenants(SecureTest):
@@ -53,8 +53,9 @@ class Tenants(SecureTest):
         rival = self.listen(self.tenant("add", "rival"), "algo", "price BETWEEN 3 AND 5")
         spy = Connection(self, self.tenant("add", "spy"))
         spy.send(opening(1, SUBSCRIBER, b"spy"))
+        spy.send(accepting(2, b"spy", spy.next(REDIRECT)))
         spy.next(OPENED)
-        spy.send(frame(CHANGE, 1, 1, 0, 0, 0, b"price > 0"))
+        spy.send(frame(CHANGE, 2, 1, 0, 0, 0, b"price > 0"))
         spy.next(ANSWERED)
         numbers = []
         for price in range(1, 9):
@@ -89,18 +90,22 @@ class Tenants(SecureTest):
     def test_a_new_tenant_opens_all_its_sessions_at_once(self):
         acme = Connection(self, self.tenant("add", "acme"))
         acme.send(b"".join(opening(n, SUBSCRIBER, b"algo-%d" % n) for n in range(1, 1001)))
+        invitations = {numbers_in(body)[0]: body for body in [acme.next(REDIRECT) for _ in range(1000)]}
+        acme.send(b"".join(accepting(1000 + n, b"algo-%d" % n, invitations[n]) for n in range(1, 1001)))
         for _ in range(1000):
             acme.next(OPENED)
 
     def test_a_slowed_publisher_does_not_hold_up_a_session_on_its_connection(self):
         acme = Connection(self, self.tenant("add", "acme", "--rights", "publish,subscribe", "--max-events", 1))
-        for channel, role in ((1, PUBLISHER), (2, SUBSCRIBER)):
-            acme.send(opening(channel, role, b"both"))
-            acme.next(OPENED)
+        acme.send(opening(1, PUBLISHER, b"both"))
+        acme.next(OPENED)
+        acme.send(opening(2, SUBSCRIBER, b"both"))
+        acme.send(accepting(3, b"both", acme.next(REDIRECT)))
+        acme.next(OPENED)
         acme.send(frame(PUBLISH, 1, 1, 0, 0, EMPTY_EVENT * 1000))  # The tenant now owes 1,000 seconds.
         self.assertEqual(acme.next(ANSWERED), varint(1) + varint(1000))
-        acme.send(frame(PUBLISH, 1, 1001, 0, 0, EMPTY_EVENT) + frame(CHANGE, 2, 1, 0, 0, 0, b"n > 0"))
-        self.assertEqual(acme.next(ANSWERED), varint(2) + varint(1))
+        acme.send(frame(PUBLISH, 1, 1001, 0, 0, EMPTY_EVENT) + frame(CHANGE, 3, 1, 0, 0, 0, b"n > 0"))
+        self.assertEqual(acme.next(ANSWERED), varint(3) + varint(1))
         self.tenant("set", "acme", "--max-events", 0)
         self.assertEqual(acme.next(ANSWERED), varint(1) + varint(1001))
 

@@ -9,11 +9,11 @@
 
 namespace weir {
 
-/// An operator's order may name the "revision" of `subject` that its sender had read. It then holds for that revision
+/// An operator's order names the "revision" of `subject` that its sender had read. It holds for that revision
 /// only, so that a copy which arrives late cannot undo a later order. Call this just before the change is made.
 inline Error check_revision(const boost::json::object& order, Directory::Revision present, std::string_view subject) {
   const boost::json::value* seen = order.if_contains("revision");
-  if (!seen) return {};
+  if (!seen) return {Code::invalid_request, "an order must quote the \"revision\" of " + std::string(subject)};
   boost::json::error_code malformed;
   const auto revision = seen->to_number<Directory::Revision>(malformed);
   if (malformed) return {Code::invalid_request, "a revision is a whole number"};
@@ -29,11 +29,11 @@ struct Moment {
   boost::json::object to_json() const { return {{"incarnation", incarnation}, {"ms", time.time_since_epoch() / 1ms}}; }
 };
 
-/// An order may quote a "moment" that this broker gave its sender. It then holds only for kOrderLifetime, even if no
+/// An order quotes a "moment" that this broker gave its sender. It holds only for kOrderLifetime, even if no
 /// revision has changed. Call this just before the change is made.
 inline Error check_moment(const boost::json::object& order, const Moment& present) {
   const boost::json::value* seen = order.if_contains("moment");
-  if (!seen) return {};
+  if (!seen) return {Code::invalid_request, "an order must quote a \"moment\" that this broker gave"};
   const auto field = [seen](std::string_view name) {
     boost::json::error_code ignored;
     const boost::json::value* value = seen->is_object() ? seen->get_object().if_contains(name) : nullptr;

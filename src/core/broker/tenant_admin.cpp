@@ -158,9 +158,11 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
     });
   }
   const auto edit = [&accounts, request, name, now](Tenant& tenant) {
-    if (Error outdated = check_revision(request, revision_of(accounts, name), "the tenant"); outdated.code != Code::ok)
-      return outdated;
-    if (Error expired = check_moment(request, now()); expired.code != Code::ok) return expired;
+    if (!request.contains("dry_run")) {
+      Error outdated = check_revision(request, revision_of(accounts, name), "the tenant");
+      if (outdated.code == Code::ok) outdated = check_moment(request, now());
+      if (outdated.code != Code::ok) return outdated;
+    }
     const Error error = apply(tenant, request);
     // The order that lifts the limit would need a connection itself.
     if (name == kOperator && request.contains(kConnections.key) && tenant.quotas.most.connections != 0)

@@ -18,7 +18,7 @@ struct Incarnation {
 struct ProcessStart {
   static constexpr int kFieldNumbers[] = {1, 2};
   std::uint64_t revision = 0;  ///< As Directory::Revision.
-  std::uint32_t rank = 0;      ///< From one. Zero: the process is of an earlier build, or none is known.
+  std::uint32_t rank = 0;      ///< From one. Zero if none is known.
 
   friend auto operator<=>(const ProcessStart&, const ProcessStart&) = default;
 };

@@ -13,10 +13,17 @@ struct EdgeTest : EdgeEnvironment {
     auto owned = std::make_unique<FakeGroupLog>();
     log = owned.get();
     edge.lead(std::move(owned));
-    edge.open(FakeGroupLog::kId, {kClient, 1}, {.name = "s", .instance = 1}, {});
+    open({kClient, 1}, {.name = "s", .instance = 1});
     run();
     edge.change({kClient, 1}, {.channel = 1, .number = 1, .id = 7, .selector = "x > 0"});
     run();
+  }
+
+  /// Quotes the name's present claim.
+  void open(ChannelKey key, wire::Open request) {
+    const SessionTable::Session* record = log->table.find(request.name);
+    request.claim = record ? record->holder().claim() : wire::kUnclaimed;
+    edge.open(FakeGroupLog::kId, key, request, {});
   }
 
   /// Runs some turns, in which the log and the stream's primary answer promptly.
@@ -62,7 +69,7 @@ TEST_F(EdgeTest, ABookmarkClosesASessionWithoutConfirmingAndIsKeptUntilItsNextCh
   const ChannelKey key{kClient, 2};
   const auto reopen = [&](std::uint64_t instance) {
     edge.disconnect(kClient);
-    edge.open(FakeGroupLog::kId, key, {.name = "s", .instance = instance, .rank = instance}, {});
+    open(key, {.name = "s", .instance = instance, .rank = instance});
     run();
   };
   reopen(5);
@@ -94,7 +101,7 @@ TEST_F(EdgeTest, BookmarksTakeTurnsAtTheReserveOfAFullDiskAndNoneIsDropped) {
   context.settings.disk_reserve_bytes = 64 * wire::kMaxBookmarkBytes;
   for (wire::Channel channel = kFirst; channel < kFirst + kCount; ++channel) {
     const std::string name = std::to_string(channel);
-    edge.open(FakeGroupLog::kId, {kClient, channel}, {.name = name, .instance = 1, .rank = 1}, {});
+    open({kClient, channel}, {.name = name, .instance = 1, .rank = 1});
     run();
     edge.change({kClient, channel}, {.channel = channel, .number = 1, .id = 7, .selector = "x > 0"});
     run();
@@ -131,7 +138,7 @@ TEST_F(EdgeTest, ABookmarkIsNotKeptBeyondItsTenantsShareOfThePoolForRecords) {
   std::vector<std::string> names;
   for (wire::Channel channel = 2; channel < 34; ++channel) {
     names.push_back("t/" + std::to_string(channel));
-    edge.open(FakeGroupLog::kId, {kClient, channel}, {.name = names.back(), .instance = 1, .rank = 1}, {});
+    open({kClient, channel}, {.name = names.back(), .instance = 1, .rank = 1});
     run();
     edge.change({kClient, channel}, {.channel = channel, .number = 1, .id = 7, .selector = "x > 0"});
     run();

@@ -17,7 +17,7 @@ Follower::Follower(ReplicaStorage& storage, Link link, const Invite& invite, boo
 }
 
 bool Follower::may_have_unlisted_names() const {
-  return next_generation_ != 0 && next_generation_ <= storage_.services().context.names_listed_in;
+  return next_generation_ <= storage_.services().context.names_listed_in;
 }
 
 bool Follower::may_take(const Append& append) const {

@@ -27,7 +27,7 @@ struct Invite {
   ReplicationId proposal_token;
   Placement placement;
   bool forced;  ///< An operator has declared the source's copy to be the log.
-  /// One more than the newest generation of the directory that the source knows is complete. Zero in earlier builds.
+  /// One more than the newest generation of the directory that the source knows is complete.
   std::uint64_t next_generation = 0;
 };
 
@@ -161,7 +161,7 @@ struct CopyReport {
   Offset furthest = 0;  ///< It is beyond the head if there are entries which damage keeps the sender from applying.
   std::uint64_t history_bytes = 0;  ///< Room that a new copy there would not need again.
   Offset spoiled = 0;          ///< The newest entry that reached the sender's disk whole, and has been damaged since.
-  std::uint64_t question = 0;  ///< It changes whenever the sender has followed a source. Earlier builds send none.
+  std::uint64_t question = 0;  ///< It changes whenever the sender has followed a source.
 };
 
 /// Tells a former holder that the log has two complete copies elsewhere, so that it may discard its own.

@@ -212,9 +212,8 @@ void Replica::on(Link, const DiscardCopy& discard) {
   // neither of us knows it yet. Of a recovery, the directory can tell us that it never took effect.
   const bool is_abandoned = has_unrecorded_restart() && placements_.read_at(id()) > changed_at_;
   const bool may_be_newer = epoch_of(local_log().head()) > placement_.epoch && !is_abandoned;
-  // A source that we have followed since our report may have proposed us. An earlier build does not say which report it
-  // answers, nor has it asked its backup.
-  const bool may_be_proposed = discard.answer == 0 ? !proposal_tokens_.empty() : discard.answer != report_question();
+  // A source that we have followed since our report may have proposed us.
+  const bool may_be_proposed = discard.answer != report_question();
   if (!is_spare || discard.placement.revision != placement_.revision || may_be_newer || may_be_proposed) return;
   storage_.discard();
   proposal_tokens_.clear();  // An empty copy must not be trusted, even if such a placement appears later.

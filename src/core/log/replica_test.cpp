@@ -238,10 +238,9 @@ TEST_F(AnUnannouncedTakeover, IsNotUndoneByTheFormerPrimary) {
   expect_that_the_log_goes_on();
 }
 
-TEST_F(AnUnannouncedTakeover, IsNotUndoneByALateAnswerOrByAnEarlierBuilds) {
-  for (const std::uint64_t question : {1, 0})
-    replica(third).receive(group[third].peers().reach(first),
-                           replication::DiscardCopy{ReplicaGroup::kLog, replica(first).placement(), question});
+TEST_F(AnUnannouncedTakeover, IsNotUndoneByALateAnswer) {
+  replica(third).receive(group[third].peers().reach(first),
+                         replication::DiscardCopy{ReplicaGroup::kLog, replica(first).placement(), /*answer=*/1});
   EXPECT_EQ(group[third].text(), "a");
   expect_that_the_log_goes_on();
 }

@@ -44,9 +44,7 @@ Result<bool> set_state(const DrainFlags& flags, std::string_view state) {
       if (state == "retired" && admin::field(member, "draining") == false)
         return Error{Code::conflict, "the drain of " + flags.broker + " has been undone, so it is not retired"};
     }
-    // A broker of an older release would take "draining" as an order to bring a retired broker back.
-    const bool stays_retired = was_retired && state == "draining";
-    return json::object{{"op", "drain"}, {"broker", flags.broker}, {"state", stays_retired ? "retired" : state}};
+    return json::object{{"op", "drain"}, {"broker", flags.broker}, {"state", state}};
   };
   const auto reply =
       admin::give_order(flags.options(), json::object{{"op", "membership"}}, make_order, kCommandTimeout);

@@ -137,8 +137,6 @@ void Command::run(std::function<int()> action) {
 
 void Command::keep(std::shared_ptr<void> state) { program_.states.push_back(std::move(state)); }
 
-void Command::alias(const std::string& name) { app_.alias(name); }
-
 Registration::Registration(const char* name, const char* summary, void (*declare)(Command&)) {
   registry()[name] = {summary, declare};
 }

@@ -79,9 +79,6 @@ class Command {
   /// Sets the examples at the end of --help, one on each line.
   void examples(const std::string& lines);
 
-  /// Gives this command a second name.
-  void alias(const std::string& name);
-
   /// Makes this command a group, such as "session" in `weir session delete`.
   Command subcommand(const std::string& name, const std::string& summary);
 

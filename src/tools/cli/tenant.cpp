@@ -293,7 +293,6 @@ void declare_list(Command command) {
 }
 
 const Registration registration("tenant", "Manage the tenants of a secure cluster", [](Command& group) {
-  group.alias("firm");  // Operators' scripts still use the earlier name.
   declare_add(group.subcommand("add", "Add a tenant, and print its credential. By default it may only subscribe"));
   declare_list(group.subcommand("list", "Show every tenant's rights, entitlement and quotas"));
   declare_set(group.subcommand(

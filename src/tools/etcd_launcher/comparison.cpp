@@ -33,13 +33,13 @@ struct Subject {
 
   std::uint64_t commit = 0, fingerprint = 0;
   std::string name;
-  std::uint64_t last_term = 0, last_index = 0;  ///< An earlier build leaves them out.
+  std::uint64_t last_term = 0, last_index = 0;
 };
 
 /// Whether that member would vote for this log, although it lacks an entry that the member has committed. If the two
 /// votes are a majority, Raft rules that out unless the logs have forked.
 bool would_be_elected_without_its_entries(const LogEnd& log, const Subject& voter) {
-  if (voter.last_index == 0 || voter.fingerprint == 0) return false;
+  if (voter.fingerprint == 0) return false;
   const std::uint64_t ours = log.fingerprint_at(voter.commit);
   const bool lacks_entry = log.index < voter.commit || (ours != 0 && ours != voter.fingerprint);
   return lacks_entry && std::tie(log.term, log.index) >= std::tie(voter.last_term, voter.last_index);

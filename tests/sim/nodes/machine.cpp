@@ -94,6 +94,9 @@ void Machine::start() {
       });
     });
   };
+  process().on_client_frame = [this](Bytes frame) {
+    if (on_client_frame) on_client_frame(frame);
+  };
 }
 
 void Machine::crash(Crash how) {

@@ -75,6 +75,7 @@ class Machine {
   void start();
   void crash(Crash how = Crash::killed);
 
+  std::function<void(Bytes frame)> on_client_frame;
   std::vector<std::function<void()>> on_next_memory_reading;
   std::uint64_t memory_in_use = 0;  ///< The memory use that its processes are told of.
   bool gone = false;                ///< Dead for good, or retired: nobody should wait for it.

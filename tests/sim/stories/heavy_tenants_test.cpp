@@ -88,7 +88,8 @@ TEST_F(AHeavyTenant, IsToldToTryAgainIfItAsksForANewSessionWhileItIsUnloaded) {
   subscribe_to_patterns(2000);
   publish_many("rival");
   RawConnection& connection = secure.connect("acme");
-  connection.send(wire::Open{.channel = 1, .role = Role::subscriber, .name = "new", .instance = 1});
+  connection.send(
+      wire::Open{.channel = 1, .role = Role::subscriber, .name = "new", .instance = 1, .claim = wire::kUnclaimed});
   secure.until([&] { return connection.frames().size() == 2; }, "an answer");
   EXPECT_EQ(connection.received<wire::Redirect>().size(), 1u);
 }
@@ -137,7 +138,8 @@ TEST_F(AHeavyTenant, MustWaitOnceItsAdvertisementsHaveTakenItsShareOfTime) {
                                .role = Role::publisher,
                                .name = "feed" + std::to_string(channel),
                                .instance = 1,
-                               .advertisement = advertisement});
+                               .advertisement = advertisement,
+                               .claim = wire::kUnclaimed});
     secure.world().run_for(10ms);
   }
   secure.world().run_for(1s);

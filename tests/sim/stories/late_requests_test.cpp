@@ -245,13 +245,18 @@ TEST_F(LateOrder, WhoseWriteIsHeldUpOnItsWayToEtcdStillActs) {
   EXPECTED_TO_FAIL(EXPECT_THAT(cluster->ask(relay(), kMembership), kShowsNoDrain));
 }
 
-/// This shows a known issue, so its last check is expected to fail.
-TEST_F(LateOrder, OfAnEarlierBuildStillUndoesALaterOne) {
+TEST_F(LateOrder, WithoutARevisionOrAMomentIsRefused) {
   begin();
-  command(edge(), kDrain);
-  command(edge(), R"({"op":"drain","broker":"a4","state":"active"})");
-  cluster->ask(edge(), kDrain);
-  EXPECTED_TO_FAIL(EXPECT_THAT(cluster->ask(relay(), kMembership), kShowsNoDrain));
+  for (const char* condition : {"revision", "moment"}) {
+    boost::json::value order =
+        boost::json::parse(conditional(*cluster, edge(), kMembership, kDrain, /*is_timed=*/true));
+    order.as_object().erase(condition);
+    std::string reply;
+    edge().process().ask(boost::json::serialize(order), [&](std::string said) { reply = std::move(said); });
+    until([&] { return !reply.empty(); }, "a reply");
+    EXPECT_THAT(reply, testing::AllOf(HasSubstr("invalid_request"), HasSubstr(condition)));
+  }
+  EXPECT_THAT(cluster->ask(relay(), kMembership), kShowsNoDrain);
 }
 
 TEST_F(LateOrder, ToDrainLeavesARetiredBrokerRetired) {

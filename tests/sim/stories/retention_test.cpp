@@ -218,6 +218,57 @@ TEST_F(Retention, EndsASessionThatReadsMoreSlowlyThanItsEventsCome) {
   EXPECT_EQ(sub.ending(), Code::session_expired);
 }
 
+/// The parameter is the size of its connection's buffers. It reads and confirms all the time, at half the feed's rate.
+class ASteadilySlowReader : public Retention, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, ASteadilySlowReader, testing::Values(2 << 10, 16 << 10, 32 << 20));
+
+TEST_P(ASteadilySlowReader, ExpiresOnceItIsAsFarBehindAsItsLimitAndNoSooner) {
+  plan.settings.session_limit = 10s;
+  plan.settings.client_backlog_bytes = GetParam();
+  plan.network.window_bytes = std::min(GetParam(), 64 << 10);
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& sub = reader("desk");
+  sub.life().may_end_with = Code::session_expired;
+  sub.app().set_reading_time(40us);
+  const Duration began = world.now();
+  while (expired() == 0 && world.now() - began < 2min)
+    for (int event = 0; event < 50; ++event, pass(20ms)) pub.publish({.topic = "red", .payload_bytes = 950});
+  EXPECT_THAT((world.now() - began) / 1s, AllOf(testing::Ge(18), testing::Le(35)));
+  EXPECT_EQ(ending_of(sub), Code::session_expired);
+}
+
+/// Each piece of a replay overfills the small buffer for a moment. It is the brokers that cannot keep up with the feed.
+TEST_F(Retention, SparesAClientThatReadsEachBurstAtOnce) {
+  plan.settings.session_limit = 2s;
+  plan.settings.client_backlog_bytes = plan.settings.catch_up_buffer_bytes = plan.settings.replay_cache_bytes = 512;
+  plan.settings.chunk_bytes = 4 << 10;
+  plan.network.window_bytes = 2 << 10;
+  plan.network.between_sites = 50ms;
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& sub = reader("desk");
+  for (int event = 0; event < 1500; ++event, pass(10ms)) pub.publish({.topic = "red", .payload_bytes = 4000});
+  world.run_until([&] { return sub.received().size() == 1500; }, 3min, 1s);
+  expect_not_ended(sub);
+}
+
+/// A fence between the sites takes several times `watermark_interval`, and so does each round.
+TEST_F(Retention, EndsASessionOnTimeThoughRoundsAreSlow) {
+  plan.settings.session_limit = 30s;
+  plan.settings.watermark_interval = 100ms;
+  plan.network.between_sites = 150ms;
+  begin();
+  Subscriber& sub = reader("desk");
+  pass(15s);
+  leave(sub);
+  pass(30s);
+  EXPECT_EQ(expired(), 0);
+  pass(3s);
+  sub.life().may_end_with = Code::session_expired;
+  EXPECT_EQ(ending_of(successor(sub)), Code::session_expired);
+}
+
 TEST_F(Retention, EndsASessionThatKeepsComingBackAndNeverConfirms) {
   plan.settings.session_limit = 10s;
   begin();

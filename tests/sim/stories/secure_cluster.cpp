@@ -94,13 +94,21 @@ RawConnection& SecureCluster::connect(const std::string& tenant, std::string_vie
 
 RawChannel SecureCluster::open(const std::string& tenant, RawConnection& connection, wire::Role role,
                                std::string_view name, std::string_view advertisement) {
-  const wire::Channel number = connection.new_channel();
-  connection.send(
-      wire::Open{.channel = number, .role = role, .name = name, .instance = 1, .advertisement = advertisement});
-  const auto is_last = [&](const auto& messages) { return !messages.empty() && messages.back().channel == number; };
-  until([&] { return is_last(connection.received<wire::Opened>()) || is_last(connection.received<wire::Redirect>()); },
+  wire::Open request{
+      .role = role, .name = name, .instance = 1, .advertisement = advertisement, .claim = wire::kUnclaimed};
+  const auto is_last = [&](const auto& messages) {
+    return !messages.empty() && messages.back().channel == request.channel;
+  };
+  while (request.claim != wire::kNoClaim) {
+    request.channel = connection.new_channel();
+    connection.send(request);
+    until(
+        [&] { return is_last(connection.received<wire::Opened>()) || is_last(connection.received<wire::Redirect>()); },
         fmt::format("{} to open", name));
-  if (is_last(connection.received<wire::Opened>())) return {&connection, number};
+    if (is_last(connection.received<wire::Opened>())) return {&connection, request.channel};
+    request.log = connection.received<wire::Redirect>().back().log;
+    request.claim = connection.received<wire::Redirect>().back().claim;
+  }
   const Bytes address = connection.received<wire::Redirect>().back().address;
   return open(tenant, connect(tenant, address.substr(0, address.find(':'))), role, name, advertisement);
 }

@@ -22,8 +22,13 @@ class ATenant : public testing::Test {
   }
   static wire::Channel ask_for(RawConnection& connection, std::string_view name, bool erase, LogId log = kNoLog) {
     const wire::Channel channel = connection.new_channel();
-    connection.send(wire::Open{
-        .channel = channel, .role = Role::subscriber, .name = name, .instance = 1, .log = log, .erase = erase});
+    connection.send(wire::Open{.channel = channel,
+                               .role = Role::subscriber,
+                               .name = name,
+                               .instance = 1,
+                               .log = log,
+                               .erase = erase,
+                               .claim = wire::kUnclaimed});
     return channel;
   }
   RawChannel open(const std::string& tenant, Role role, std::string_view name, std::string_view advertisement = {}) {
@@ -41,7 +46,7 @@ TEST_F(ATenant, WritesNothingByDeletingSessionsThatDoNotExist) {
   RawConnection& connection = secure.connect("acme");
   for (int n = 0; n < 100; ++n) ask_for(connection, fmt::format("nobody-{}", n), /*erase=*/true);
   secure.until([&] { return connection.received<wire::Ended>().size() == 100; }, "the answers");
-  for (const wire::Ended& ended : connection.received<wire::Ended>()) EXPECT_EQ(ended.code, Code::session_deleted);
+  for (const wire::Ended& ended : connection.received<wire::Ended>()) EXPECT_EQ(ended.code, Code::no_such_session);
   EXPECT_EQ(etcd().revision(), before);
 }
 
@@ -60,6 +65,7 @@ TEST_P(AnAdministrator, ThatDeletesItsOwnSessionIsNotTakenToMeanAnothers) {
                              .instance = 1,
                              .resuming = GetParam(),
                              .erase = true,
+                             .claim = connection.received<wire::Opened>().back().claim,
                              .is_own_name = !GetParam()});
   secure.world().run_for(2s);
   EXPECT_TRUE(etcd().keys().contains("sessions/rival/algo"));
@@ -154,11 +160,19 @@ TEST_F(ATenant, OverItsRateStillHasChangesAndCheckpointsAnsweredOnTheSameConnect
 TEST_F(ATenant, CannotFillTheBrokersLogWithWhatItCausesAtWill) {
   int lines = 0;
   secure.cluster().on_notice = [&](Machine&, std::string_view what) { lines += what == "publisher_fenced"; };
-  RawConnection& connection = *open("acme", Role::publisher, "feed").connection;
-  for (std::uint64_t instance = 2; instance < 20'000; ++instance)
-    connection.send(wire::Open{.channel = connection.new_channel(), .name = "feed", .instance = instance});
-  secure.world().run_for(5s);
-  EXPECT_EQ(connection.received<wire::Ended>().size(), 19'998u);
+  constexpr std::size_t kNames = 200;
+  RawConnection& connection = *open("acme", Role::publisher, "feed-0").connection;
+  for (std::size_t n = 1; n < kNames; ++n) secure.open("acme", connection, Role::publisher, fmt::format("feed-{}", n));
+  for (std::uint64_t instance = 2; instance < 102; ++instance) {
+    const auto opened = connection.received<wire::Opened>();
+    for (std::size_t n = 0; n < kNames; ++n)
+      connection.send(wire::Open{.channel = connection.new_channel(),
+                                 .name = fmt::format("feed-{}", n),
+                                 .instance = instance,
+                                 .claim = opened[opened.size() - kNames + n].claim});
+    secure.world().run_for(50ms);
+  }
+  EXPECT_EQ(connection.received<wire::Ended>().size(), 20'000u);
   EXPECT_NEAR(lines, 10'000, 60);
 }
 
@@ -166,7 +180,8 @@ TEST_F(ATenant, CannotAdvertiseWhatWouldStallTheStream) {
   std::string text = "n = 1";
   for (int n = 0; n < 2000; ++n) text += fmt::format(" AND (x{} = 1 OR n = 1)", n);
   RawConnection& connection = secure.connect("acme");
-  connection.send(wire::Open{.channel = 1, .name = "feed", .instance = 1, .advertisement = text});
+  connection.send(
+      wire::Open{.channel = 1, .name = "feed", .instance = 1, .advertisement = text, .claim = wire::kUnclaimed});
   secure.until([&] { return connection.frames().size() == 2; }, "an answer");
   ASSERT_EQ(connection.received<wire::Ended>().size(), 1u);
   EXPECT_THAT(connection.received<wire::Ended>().front().message, HasSubstr("too much work"));
@@ -176,12 +191,16 @@ TEST_F(ATenant, MayReopenItsNamesOnlySoFastAndIsThenToldToTryAgain) {
   secure.set_terms("acme", R"(,"publishers":10,"sessions":10)");
   for (const Role role : {Role::publisher, Role::subscriber}) {
     RawConnection& connection = *open("acme", role, "again").connection;
-    for (std::uint64_t instance = 2; instance < 8000; ++instance)
-      connection.send(
-          wire::Open{.channel = connection.new_channel(), .role = role, .name = "again", .instance = instance});
+    const wire::Claim claim = connection.received<wire::Opened>().back().claim;
+    const auto throttled = [this] { return secure.cluster().report().totals["reopening_throttled"]; };
+    const std::uint64_t before = throttled();
+    for (int n = 0; n < 8000; ++n)
+      connection.send(wire::Open{
+          .channel = connection.new_channel(), .role = role, .name = "again", .instance = 1, .claim = claim});
     secure.world().run_for(200ms);
-    EXPECT_NEAR(connection.received<wire::Ended>().size(), 5000, 200) << "each that is let in fences the one before";
-    EXPECT_NEAR(connection.received<wire::Redirect>().size(), 3000, 200);
+    EXPECT_NEAR(throttled() - before, 3000, 200);
+    EXPECT_GE(connection.received<wire::Redirect>().size(), 8000u) << "each that is let in displaces the one before";
+    EXPECT_TRUE(connection.received<wire::Ended>().empty());
     secure.world().run_for(5s);
     EXPECT_EQ(secure.open("acme", connection, role, "again").connection, &connection);
   }
@@ -227,7 +246,11 @@ TEST_F(ATenantWithLittleRoom, IsChargedForAnAdvertisementAsItIsCompiled) {
   ASSERT_LT(30 * text.size(), 400'000u) << "the texts alone must fit";
   RawConnection& connection = secure.connect("acme");
   for (wire::Channel n = 1; n <= 30; ++n) {
-    connection.send(wire::Open{.channel = n, .name = fmt::format("feed-{}", n), .instance = 1, .advertisement = text});
+    connection.send(wire::Open{.channel = n,
+                               .name = fmt::format("feed-{}", n),
+                               .instance = 1,
+                               .advertisement = text,
+                               .claim = wire::kUnclaimed});
     secure.until([&] { return connection.frames().size() > n; }, "an answer");
   }
   ASSERT_FALSE(connection.received<wire::Ended>().empty());

@@ -45,8 +45,7 @@ Result<std::string> cluster_name(const Account& account, const wire::Open& open)
 
 /// Whether an Open of a name that its log does not know is the first of the two steps that create a session.
 bool needs_invitation(const wire::Open& open, NameResolver::Binding binding) {
-  return open.role == wire::Role::subscriber && open.claim != wire::kNoClaim && !open.erase && !open.resuming &&
-         !binding.predates_loss;
+  return open.role == wire::Role::subscriber && !open.erase && !open.resuming && !binding.predates_loss;
 }
 
 }  // namespace
@@ -78,6 +77,8 @@ void NameResolver::open(ConnectionId connection, const wire::Open& open) {
       (open.erase && open.role == wire::Role::publisher) || channels.resolving.size() >= kMostResolving)
     return connections_.close_for_protocol_error(connection, "that channel cannot be opened");
   channels.last = open.channel;
+  if (open.claim == wire::kNoClaim)
+    return refuse(key, {Code::invalid_request, "an Open must quote the name's claim, or 1 if none is known"});
   const Account* account = connections_.account_of(connection);
   if (!has_valid_name(account, open))
     return refuse(key, {Code::invalid_name, "a name is 1 to 128 printable ASCII characters, without spaces"});

@@ -16,8 +16,32 @@ class NameResolverTest : public front_end_test::Fixture {
     open.channel = ++last_channel;
     open.role = wire::Role::subscriber;
     open.instance = 1;
+    if (open.claim == wire::kNoClaim) open.claim = wire::kUnclaimed;
+    opens[connection][open.channel] = open;
     resolver.open(connection, open);
     return {connection, last_channel};
+  }
+  /// Lets the directory answer, and has the clients accept every invitation. Their other frames stay unread.
+  void answer_and_accept() {
+    directory.answer();
+    for (const auto& [connection, asked] : opens) {
+      const std::string output(network.output(connection).view());
+      network.output(connection).clear();
+      for (Bytes frames = output, before = frames, frame;
+           wire::split_frame(frames, frame, frames.size()) == wire::Split::frame; before = frames) {
+        wire::Redirect invitation;
+        wire::dispatch<wire::Redirect>(frame, [&](const wire::Redirect& redirect) { invitation = redirect; });
+        if (!wire::is_held(invitation.claim)) {
+          network.output(connection).append(before.substr(0, before.size() - frames.size()));
+          continue;
+        }
+        wire::Open accepting = asked.at(invitation.channel);
+        accepting.log = invitation.log;
+        accepting.claim = invitation.claim;
+        open(connection, accepting);
+      }
+    }
+    directory.answer();
   }
   /// Lets the directory answer, and returns the Open with which the client would accept its invitation to create "s".
   wire::Open invited_open() {
@@ -40,6 +64,7 @@ class NameResolverTest : public front_end_test::Fixture {
 
   const ConnectionId client = connect(acme);
   wire::Channel last_channel = 0;
+  std::map<ConnectionId, std::map<wire::Channel, wire::Open>> opens;
   Placements placements{context.clock, context.cluster, directory};
   NameLimits limits{context, logs};
   NameResolver resolver{context, network, placements, limiter, connections, limits, logs};
@@ -55,7 +80,7 @@ TEST_F(NameResolverTest, OpensAKnownNameWithoutAskingTheDirectory) {
 TEST_F(NameResolverTest, BindsANewNameUnderItsTenantBeforeOpeningIt) {
   open(client, {.name = "s"});
   EXPECT_TRUE(logs.opened.empty());
-  directory.answer();
+  answer_and_accept();
   EXPECT_EQ(logs.opened.at(0).name, "acme/s");
   EXPECT_EQ(logs.opened.at(0).log, decode_directory_value<NameBinding>(binding_of("acme/s").bytes).value().log);
   EXPECT_EQ(acme.here.sessions, 1u);
@@ -68,7 +93,7 @@ TEST_F(NameResolverTest, KeepsAConnectionsSessionsTogetherAndSpreadsConnectionsO
   open(client, {.name = "b"});
   open(connect(acme), {.name = "c"});
   open(connect(acme), {.name = "d"});
-  directory.answer();
+  answer_and_accept();
   ASSERT_EQ(logs.opened.size(), 4u);
   EXPECT_EQ(logs.opened[0].log, logs.opened[1].log);
   EXPECT_NE(logs.opened[0].log, logs.opened[2].log);
@@ -89,7 +114,7 @@ TEST_F(NameResolverTest, WritesABindingAgainBeforeUsingItSoThatALateDeletionFail
   open(client, {.name = "s"});
   directory.answer();
   resolver.unbind("acme/s", old);
-  directory.answer();
+  answer_and_accept();
   EXPECT_GT(binding_of("acme/s").revision, old);
   EXPECT_EQ(logs.opened.at(0).binding.revision, binding_of("acme/s").revision);
 }
@@ -112,7 +137,7 @@ TEST_F(NameResolverTest, ASessionWhoseGroupIsNotInTheClusterIsLostUntilItIsDelet
   directory.answer();
   EXPECT_EQ(sent(client), "refused: session_deleted");
   open(client, {.name = "s"});
-  directory.answer();
+  answer_and_accept();
   EXPECT_EQ(logs.opened.size(), 1u);
   EXPECT_EQ(acme.pending_bytes, 0u);
 }
@@ -162,6 +187,18 @@ TEST_F(NameResolverTest, HasTheClientRetryWhileTheDirectoryOrTheLogIsUnavailable
   EXPECT_EQ(sent(client), "retry, retry");
 }
 
+/// It could be a late copy, which would fence a live process or delete its session.
+TEST_F(NameResolverTest, RefusesAnOpenWithoutAClaim) {
+  logs.names[kOwnGroup] = {"acme/s"};
+  for (const bool erase : {false, true})
+    resolver.open(
+        client,
+        {.channel = ++last_channel, .role = wire::Role::subscriber, .name = "s", .instance = 1, .erase = erase});
+  resolver.open(client, {.channel = ++last_channel, .role = wire::Role::publisher, .name = "p", .instance = 1});
+  EXPECT_EQ(sent(client), "refused: invalid_request, refused: invalid_request, refused: invalid_request");
+  EXPECT_TRUE(logs.opened.empty());
+}
+
 TEST_F(NameResolverTest, RefusesBadNamesAndMissingRights) {
   open(client, {.name = "two words"});
   acme.tenant.rights.subscribe = false;
@@ -173,11 +210,11 @@ TEST_F(NameResolverTest, OnlyAnAdministratorReachesAnotherTenantsSessionAndOnlyT
   logs.names[kOwnGroup] = {"rival/s"};
   open(client, {.name = "rival/s", .erase = true});
   directory.answer();
-  EXPECT_EQ(sent(client), "refused: session_deleted");
+  EXPECT_EQ(sent(client), "refused: no_such_session");
   acme.tenant.rights.administer = true;
   open(client, {.name = "rival/s", .erase = true});
   open(client, {.name = "rival/s"});
-  directory.answer();
+  answer_and_accept();
   EXPECT_EQ(logs.opened.at(0).name, "rival/s");
   EXPECT_EQ(logs.opened.at(1).name, "acme/rival/s");
 }
@@ -195,7 +232,7 @@ TEST_F(NameResolverTest, ALowerRankCannotCreateWhatAHigherOneHasDeleted) {
   EXPECT_EQ(binding_of("acme/s").revision, 0u);
   open(client, {.name = "other", .rank = 10});
   open(client, {.name = "s", .rank = 20});
-  directory.answer();
+  answer_and_accept();
   EXPECT_EQ(logs.opened.size(), 3u);
   EXPECT_EQ(acme.pending_bytes, 0u);
 }
@@ -380,7 +417,8 @@ TEST_F(NameResolverTest, APublisherThatOpenedBothItsNamesIsEndedOnlyIfItUsedTheO
                            .name = "p",
                            .instance = 1,
                            .resuming = true,
-                           .log = kStream});
+                           .log = kStream,
+                           .claim = wire::kUnclaimed});
     return sent(client);
   };
   logs.names[kStream] = {acme.other_publisher_name("p")};
@@ -396,9 +434,12 @@ TEST_F(NameResolverTest, AnOpenThatWaitsForTheDirectoryASecondTimeStillCounts) {
   directory.put("publishers/p", encode_directory_value(NameBinding{kStream}));
   acme.tenant.rights.publish = acme.tenant.rights.public_names = true;
   const std::string advertisement(10'000, ' ');
-  resolver.open(
-      client,
-      {.channel = 1, .role = wire::Role::publisher, .name = "p", .instance = 1, .advertisement = advertisement});
+  resolver.open(client, {.channel = 1,
+                         .role = wire::Role::publisher,
+                         .name = "p",
+                         .instance = 1,
+                         .advertisement = advertisement,
+                         .claim = wire::kUnclaimed});
   directory.answers.front()();
   directory.answers.pop_front();
   ASSERT_TRUE(logs.opened.empty());

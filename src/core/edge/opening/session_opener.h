@@ -23,8 +23,6 @@ class SessionOpener {
   /// The group must be accepting. The binding matters only for a name that the group does not know. A request on a
   /// channel that is in use is ignored.
   void open(LogId group, ChannelKey channel_key, const wire::Open& open, NameBinding binding);
-  /// Answers the new processes that no longer have to wait for an earlier primary's DeliveryLease to end.
-  void work(TurnClock& clock);
 
  private:
   /// An Open that has been saved.
@@ -42,7 +40,6 @@ class SessionOpener {
   bool check_claim(Session& session, const SessionTable::Session& record, const wire::Open& open);
   bool check_entitlement(Session& session, const SessionTable::Session& record);
   void displace(Session& holder, const wire::Open& open);
-  void on_saved(const Saved& open);
   void finish(const Saved& open);
   Error reason_for_absence(const Session& session, const wire::Open& open) const;
 
@@ -52,7 +49,6 @@ class SessionOpener {
   SessionRegistry& sessions_;
   CrashGuard& crash_guard_;
   FilterLoader& loader_;
-  std::multimap<Instant, Saved> awaiting_lease_;  ///< By when each may be answered.
 };
 
 }  // namespace weir

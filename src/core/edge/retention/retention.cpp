@@ -16,6 +16,18 @@ constexpr int kRoundsToFallBehind = 10;
 constexpr Duration kLongestExcuseForShedding = 10min;
 constexpr std::size_t kMostSessionsNamed = 3;
 
+/// How many entries of all streams lie between the two. It is zero for a null cursor.
+std::uint64_t entries_between(const OffsetVector& cursor, const Offsets& edge) {
+  if (!cursor) return 0;
+  std::uint64_t entries = 0;
+  for (std::size_t stream = 0; stream < std::min(cursor->size(), edge.size()); ++stream) {
+    const Offset from = (*cursor)[stream], to = edge[stream];
+    // An offset's count can go back from one epoch to the next.
+    if (from < to) entries += count_of(from) < count_of(to) ? count_of(to) - count_of(from) : 1;
+  }
+  return entries;
+}
+
 }  // namespace
 
 Retention::Retention(Context& context, Peers& peers, const Network& network, Placements& placements, Upstream& upstream,

@@ -12,17 +12,10 @@ namespace weir {
 /// The primary asks its backup whether it still leads. If the backup confirms that, the edge may take the events that
 /// arrived before the question. The lease thus never reaches into the future, and the clock serves only to put arrivals
 /// and questions in order: its rate does not matter. A slow backup only delays events.
-///
-/// An edge of an earlier build goes on for three heartbeats after its last confirmed question. For its sake, a new
-/// primary lets no new process open a session for four heartbeats.
 class DeliveryLease {
  public:
-  DeliveryLease(Instant led_since, Duration heartbeat) : predecessors_ends_at_(led_since + 4 * heartbeat) {}
-
   /// The edge may take the events that arrived before this.
   Instant ends_at() const { return ends_at_; }
-  /// By then, the lease of every earlier primary has ended.
-  Instant predecessors_ends_at() const { return predecessors_ends_at_; }
   /// When the oldest unanswered question was asked, or kNever.
   Instant unanswered_since() const { return asked_.empty() ? kNever : asked_.front().at; }
   /// Whether to ask now for the sake of an event that arrived then. Events that arrive while a question is under way
@@ -44,7 +37,6 @@ class DeliveryLease {
     Instant at;
   };
 
-  const Instant predecessors_ends_at_;
   Instant ends_at_ = Instant::min();
   std::deque<Question> asked_;
 };

@@ -42,8 +42,7 @@ class GroupLog {
 /// The GroupLog of a real broker. The replica must outlive it.
 class ReplicatedGroupLog final : public GroupLog {
  public:
-  ReplicatedGroupLog(Replica& replica, Context& context)
-      : replica_(replica), clock_(context.clock), lease_(context.clock.now, context.settings.heartbeat) {}
+  ReplicatedGroupLog(Replica& replica, Context& context) : replica_(replica), clock_(context.clock) {}
 
   LogId id() const override { return replica_.id(); }
   const SessionTable& session_table() const override {

@@ -77,7 +77,7 @@ class UnconfirmedGroup : public SessionsFixture, public testing::WithParamInterf
     const DeliveryLease* lease() const override { return &own_lease; }
 
     LogId own_id;
-    DeliveryLease own_lease{Instant(), 150ms};
+    DeliveryLease own_lease;
   };
 
   /// Adds a group with one session, whose client has the connection of the same number.

@@ -87,9 +87,8 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
   if (verdict == NameHolder::Verdict::outdated)
     return wire::write(network_.output(key.connection),
                        wire::Redirect{key.channel, replica_.id(), {}, present.claim()});
-  // A publisher that has had more answers than the table records was fenced out, and then a late copy of an
-  // unconditional Open took the name back. If its claim shows that the name has not changed hands, the log has lost
-  // them.
+  // If a publisher has had more answers than the table records, and its claim shows that the name has not changed
+  // hands, then the log has lost them.
   if (verdict != NameHolder::Verdict::obey || (open.resuming && (!known || open.answered > known->outcomes.taken))) {
     const bool is_lost = !known || verdict == NameHolder::Verdict::other_life || present.has_forgotten(open) ||
                          (verdict == NameHolder::Verdict::obey && present.is_unbroken_for(open));
@@ -112,7 +111,7 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
   advertise(channel.advertisement);
   charge_for_advertising(account, stopwatch.lap());
   const NameHolder next = present.after(open, context_.random);
-  if (open.claim != wire::kNoClaim) channel.claim = next.claim();
+  channel.claim = next.claim();
   channels_[key] = std::move(channel);
   const bool is_sole_holder = channels_by_name_.emplace(open.name, key).second;
   WEIR_CHECK(is_sole_holder);

@@ -10,6 +10,10 @@
 namespace weir {
 namespace {
 
+wire::Claim claim_of_feed(const StreamWriter& writer) {
+  return writer.knows("feed") ? writer.publisher_table().find("feed")->holder().claim() : wire::kUnclaimed;
+}
+
 using testing::ElementsAre;
 using testing::IsEmpty;
 
@@ -60,6 +64,7 @@ class StreamWriterTest : public testing::Test, protected TestPrimary {
 
   std::vector<std::string> open(ChannelKey key, wire::Open open) {
     open.name = "feed";
+    if (open.claim == wire::kNoClaim) open.claim = claim_of_feed(*writer);
     writer->open(key, open, nullptr);
     return replies_to(key);
   }
@@ -156,7 +161,7 @@ std::pair<std::uint64_t, std::uint64_t> ids_around_a_restore(std::uint64_t lost_
     ReplicaGroup::Process& primary = group[holders[0]];
     Clients clients;
     StreamWriter writer(primary.context(), clients, *primary.replica);
-    writer.open(kFirst, {.name = "feed", .instance = instance}, nullptr);
+    writer.open(kFirst, {.name = "feed", .instance = instance, .claim = claim_of_feed(writer)}, nullptr);
     group.run_for(1s);
     return *static_cast<const PublisherTable&>(primary.replica->state_machine()).find("feed");
   };
