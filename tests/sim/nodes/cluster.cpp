@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "core/directory/keys.h"
 #include "protocol/directory_value.h"
-#include "tests/sim/nodes/orders.h"
 
 namespace weir::sim {
 
@@ -135,7 +134,7 @@ bool Cluster::has_in_directory(const std::string& key) const {
 
 std::string Cluster::ask(Machine& machine, std::string json) {
   const auto reply = std::make_shared<std::string>();
-  ask_as_operator(machine.process(), json, [reply](std::string answer) { *reply = std::move(answer); });
+  machine.process().ask(json, [reply](std::string answer) { *reply = std::move(answer); });
   world_.run_until([&] { return !reply->empty() || !machine.up(); }, 5s);
   world_.note(machine.name(), "was asked {} and said {}", json, *reply);
   return *reply;

@@ -1,5 +1,7 @@
 #include "tests/sim/nodes/machine.h"
 
+#include <boost/json.hpp>
+
 namespace weir::sim {
 
 BrokerProcess::BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options,
@@ -36,7 +38,34 @@ void BrokerProcess::on_closed(ConnectionId connection) {
   call_broker([&] { broker_->on_closed(connection); });
 }
 
-void BrokerProcess::ask(std::string json, std::function<void(std::string)> reply) {
+namespace {
+
+/// The question whose reply has the conditions of that order. There is none for a request that changes nothing.
+std::optional<boost::json::object> question_before(boost::json::object order) {
+  if (order["op"] == "drain") return boost::json::object{{"op", "membership"}};
+  if (order["op"] == "recover") return boost::json::object{{"op", "placement"}, {"log", order["log"]}};
+  if (order["op"] == "tenant" && order["action"] != "list" && order["action"] != "refresh")
+    return boost::json::object{{"op", "tenant"}, {"action", "refresh"}, {"name", order["name"]}};
+  return std::nullopt;
+}
+
+}  // namespace
+
+void BrokerProcess::ask(std::string request, std::function<void(std::string)> done) {
+  const boost::json::object order = boost::json::parse(request).as_object();
+  const std::optional<boost::json::object> question = question_before(order);
+  if (!question || (order.contains("revision") && order.contains("moment")))
+    return ask_verbatim(request, std::move(done));
+  ask_verbatim(boost::json::serialize(*question), [this, order, done](std::string reply) {
+    const boost::json::object seen = boost::json::parse(reply).as_object();
+    if (seen.contains("error")) return done(std::move(reply));
+    boost::json::object whole = order;
+    for (const char* condition : {"revision", "moment"}) whole.emplace(condition, seen.at(condition));
+    ask_verbatim(boost::json::serialize(whole), done);
+  });
+}
+
+void BrokerProcess::ask_verbatim(std::string json, std::function<void(std::string)> reply) {
   post([this, json = std::move(json), reply = std::move(reply)] { call_broker([&] { broker_->ask(json, reply); }); });
 }
 

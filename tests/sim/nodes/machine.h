@@ -26,7 +26,10 @@ class BrokerProcess final : public Process {
   }
 
   /// Sends an admin request. `reply` is never called if the process dies first.
-  void ask(std::string json, std::function<void(std::string)> reply);
+  void ask_verbatim(std::string json, std::function<void(std::string)> reply);
+  /// The same, as the command line would. If it is an order that lacks its "revision" or its "moment", the broker is
+  /// first asked for those, and if it cannot say, `done` gets that error.
+  void ask(std::string request, std::function<void(std::string)> done);
 
  private:
   /// By its own clock, every broker is short of time for a fifth of each second, and crowded for one second in three.

@@ -2,7 +2,6 @@
 
 #include <boost/json.hpp>
 
-#include "tests/sim/nodes/orders.h"
 #include "tests/sim/nodes/stranding.h"
 
 namespace weir::sim {
@@ -254,11 +253,9 @@ Nemesis::Undo Nemesis::drain_briefly() {
   const auto request = [name](std::string_view state) {
     return fmt::format(R"({{"op":"drain","broker":"{}","state":"{}"}})", name, state);
   };
-  ask_as_operator(random_.pick(cluster_.machines())->process(), request("draining"), [](std::string) {});
+  random_.pick(cluster_.machines())->process().ask(request("draining"), [](std::string) {});
   const auto count = [this, name](std::string) { ++drains_ended_[name]; };
-  return [this, request, count] {
-    ask_as_operator(random_.pick(cluster_.machines())->process(), request("active"), count);
-  };
+  return [this, request, count] { random_.pick(cluster_.machines())->process().ask(request("active"), count); };
 }
 
 // ---- The network ----

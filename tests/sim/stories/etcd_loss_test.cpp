@@ -916,8 +916,11 @@ TEST_F(EtcdLoss, AWriteIsNotConfirmedWhileAPowerCutCouldMakeTheWitnessesForgetIt
   begin();
   const std::string drain = R"({"op":"drain","broker":"a4","state":"draining"})";
   for (Machine* machine : cluster->machines()) machine->drive().hang_writes(true);
+  const Directory::Revision before = etcd().revision();
   EXPECT_NE(cluster->ask(edge(), drain), "{}");
+  EXPECT_GT(etcd().revision(), before);
   for (Machine* machine : cluster->machines()) machine->drive().hang_writes(false);
+  pass(1s);  // An order begins with a read, which is refused at once until the witnesses have answered.
   command(edge(), drain);
 }
 

@@ -269,7 +269,7 @@ TEST_F(FullDisk, IsPassedOverInAFailover) {
   EXPECT_EQ(holder(kStream, "backup").name(), "a4");
 }
 
-TEST_F(FullDisk, TakesOnlySoManyEventsThatAreSentAgainAndKeepsTheRestWaiting) {
+TEST_F(FullDisk, RefusesEventsThatAreSentAgainLikeAnyOthers) {
   plan.settings.unsaved_bytes = 16 << 10;
   begin();
   Publisher& pub = publisher();
@@ -280,37 +280,20 @@ TEST_F(FullDisk, TakesOnlySoManyEventsThatAreSentAgainAndKeepsTheRestWaiting) {
   absent.app().kill();
   fill_all_but(nullptr);
 
-  // The next primary cannot rule out that these events were delivered, so it may not refuse them.
+  // The next primary lacks these events, so nobody can have been sent them.
   hold(pub.app().host(), primary().host());
   const Publication* last = nullptr;
   for (int i = 0; i < 500; ++i) last = &pub.publish({.topic = "red", .payload_bytes = 1000});
   pass(10ms);
   kill_for_good(primary());
   pass(20s);
-  EXPECT_THAT(sub.received().size(), testing::AllOf(testing::Gt(0), testing::Lt(100)));
-  EXPECT_EQ(last->answered, kNotYet);
+  EXPECT_THAT(sub.received(), testing::IsEmpty());
+  EXPECT_EQ(answered(*last).code, Code::disk_full);
 
   empty_all();
-  until_received(sub, acknowledged(*last));
+  pass(1s);
+  until_received(sub, acknowledged(pub.publish({"red"})));
   successor(absent);
-}
-
-/// Found by the simulator. They waited for the disk to have room, and other publishers' refusals kept it full.
-TEST_F(FullDisk, TakesMoreEventsThatAreSentAgainOnceTheFirstHaveBeenTrimmed) {
-  plan.settings.unsaved_bytes = 16 << 10;
-  begin();
-  Publisher& pub = publisher();
-  Subscriber& sub = subscriber();
-  acknowledged(sub.subscribe(1, topic_is("red")));
-  fill_all_but(nullptr);
-
-  hold(pub.app().host(), primary().host());
-  const Publication* last = nullptr;
-  for (int i = 0; i < 250; ++i) last = &pub.publish({.topic = "red", .payload_bytes = 1000});
-  pass(10ms);
-  kill_for_good(primary());
-  answered(*last);
-  empty_all();
 }
 
 /// Found by the simulator. The file of one large record was used again and again, and kept its size.

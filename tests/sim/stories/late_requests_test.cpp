@@ -252,7 +252,7 @@ TEST_F(LateOrder, WithoutARevisionOrAMomentIsRefused) {
         boost::json::parse(conditional(*cluster, edge(), kMembership, kDrain, /*is_timed=*/true));
     order.as_object().erase(condition);
     std::string reply;
-    edge().process().ask(boost::json::serialize(order), [&](std::string said) { reply = std::move(said); });
+    edge().process().ask_verbatim(boost::json::serialize(order), [&](std::string said) { reply = std::move(said); });
     until([&] { return !reply.empty(); }, "a reply");
     EXPECT_THAT(reply, testing::AllOf(HasSubstr("invalid_request"), HasSubstr(condition)));
   }

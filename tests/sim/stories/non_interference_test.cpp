@@ -72,7 +72,14 @@ std::string spy_on(const Rival& rival) {
 
   std::string text;
   int deliveries = 0;
-  for (const std::string& frame : secure.transcript_of("spy")) {
+  for (std::string frame : secure.transcript_of("spy")) {
+    // Claims are random but for their count of the name's holders.
+    wire::dispatch<wire::Opened, wire::Redirect>(std::string(frame), [&](auto message) {
+      message.claim &= wire::kCountBits;
+      Buffer rewritten;
+      wire::write(rewritten, message);
+      frame = rewritten.view().substr(sizeof(std::uint32_t));
+    });
     deliveries += frame.front() == raw(wire::ClientType::deliveries);
     const std::vector<std::uint8_t> body(frame.begin() + 1, frame.end());
     text += fmt::format("{}: {:02x}\n", int{frame.front()}, fmt::join(body, ""));

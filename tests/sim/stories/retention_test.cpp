@@ -64,10 +64,9 @@ class Retention : public Story {
   }
   /// An operator gives the session's events up.
   void erase(Subscriber& absent) {
-    absent.life().may_end_with = Code::session_deleted;
     Subscriber& last = app_near("b5").subscriber(absent.life());
     last.erase();
-    EXPECT_EQ(ending_of(last), Code::session_deleted);
+    EXPECT_EQ(ending_of(last), Code::closed);
   }
   std::uint64_t expired() { return cluster->report().totals["session_expired"]; }
   void cut_sites_apart() {
@@ -333,7 +332,8 @@ TEST_P(NeverConfirming, GetsPublishesRefusedIfItHasNoTimeLimit) {
   ASSERT_TRUE(silent.fall_silent(GetParam()));
   EXPECT_TRUE(fill_until_refused(pub));
   pass(1min);
-  EXPECT_FALSE(silent.has_expired());
+  EXPECT_EQ(expired(), 0);
+  silent.leave();
   expect_not_ended(neighbour);
 }
 

@@ -83,7 +83,15 @@ TEST_F(ATenant, ThatFloodsEveryBrokerGetsOneQuotaInAllAndIsToldWhyWhileARivalGoe
 
   RawConnection& rival = secure.connect("rival");
   for (int n = 0; n < 1000; ++n) ask_for(rival, fmt::format("algo-{}", n), /*erase=*/false);
-  secure.world().run_for(1s);
+  secure.world().run_for(900ms);
+  for (const wire::Redirect& invitation : rival.received<wire::Redirect>())
+    rival.send(wire::Open{.channel = rival.new_channel(),
+                          .role = Role::subscriber,
+                          .name = fmt::format("algo-{}", invitation.channel - 1),
+                          .instance = 1,
+                          .log = invitation.log,
+                          .claim = invitation.claim});
+  secure.world().run_for(100ms);
   EXPECT_EQ(rival.received<wire::Opened>().size(), 1000u);
 
   // It had a burst of 400 at each broker before they heard of each other, and owes that for the next 40 s.
