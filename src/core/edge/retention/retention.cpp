@@ -113,7 +113,7 @@ void Retention::begin_round(SessionGroup& group, GroupState& state) {
 
 void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVector& edge) {
   WEIR_CHECK(group.is_accepting());
-  const Duration length = context_.settings.watermark_interval;
+  const Duration length = state.is_disrupted ? Duration{} : context_.clock.now - state.began;
   state.served_for = state.is_disrupted ? Duration{} : state.served_for + length;
   state.asks_directory = false;
   const std::set<SessionTable::Number> departed = group.take_departed();
@@ -143,7 +143,7 @@ void Retention::end_round(SessionGroup& group, GroupState& state, const OffsetVe
 
     const bool was_absent = !session || has_left;
     const bool was_out_of_reach = was_absent && is_name_out_of_reach(group, state, limit);
-    const bool was_kept_out = was_absent && is_kept_out(record, session_state);
+    const bool was_kept_out = was_absent && is_kept_out(record, session_state, length);
     const bool was_turned_away = was_out_of_reach || was_kept_out || (was_absent && state.is_disrupted);
     if (session) session_state.suspect_for = {};
 
@@ -225,17 +225,18 @@ bool Retention::is_name_out_of_reach(const SessionGroup& group, GroupState& stat
 }
 
 /// Whether this broker would refuse an absent session, for a reason that is not its tenant's doing.
-bool Retention::is_kept_out(const SessionTable::Session& record, SessionState& session_state) const {
+bool Retention::is_kept_out(const SessionTable::Session& record, SessionState& session_state,
+                            Duration round_length) const {
   // A client that has been told of its quarantine may well wait for the end of it before it asks.
   const Duration quarantine = quarantine_.length_for(record.unfinished_loads.size(), record.reported_by.has_value());
   const bool is_suspect = session_state.suspect_for < quarantine;
-  if (is_suspect) session_state.suspect_for += context_.settings.watermark_interval;
+  if (is_suspect) session_state.suspect_for += round_length;
 
   const LoadShedder::Shed* shed =
       context_.tenants.shedder.find(tenant_of(context_.tenants.accounts.owner_of(record.name)));
   const bool is_shed =
       shed && shed->cause == LoadShedder::Cause::memory && session_state.shed_for < kLongestExcuseForShedding;
-  if (is_shed) session_state.shed_for += context_.settings.watermark_interval;
+  if (is_shed) session_state.shed_for += round_length;
   return is_suspect || is_shed || quarantine_.holds(record.name, context_.clock.now);
 }
 

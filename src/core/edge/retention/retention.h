@@ -12,8 +12,8 @@ namespace weir {
 /// Works out each session group's low watermark and reports it to the streams. It also ends sessions that hold the
 /// watermark back for too long. The Edge owns it.
 ///
-/// A session is ended only for its own fault: for being away or behind beyond a time limit.
-/// Time is therefore counted in rounds, separately for each group. A round lasts at least one
+/// A session is ended only for its own fault: for being away or behind beyond a time limit. Time is therefore charged
+/// round by round, separately for each group, and each round counts for as long as it took. A round lasts at least one
 /// `watermark_interval`. It ends only once a fence has passed and the group's log has saved all that it had at the
 /// start, which shows that the group could have served its sessions. No session is charged for a round that ended late,
 /// or in which clients were turned away.
@@ -86,7 +86,7 @@ class Retention {
   bool is_waiting_for_client(const Session& session, const GroupState& state) const;
   bool is_waiting_for_its_share(const Session& session, const GroupState& state, SessionState& session_state) const;
   bool is_name_out_of_reach(const SessionGroup& group, GroupState& state, Duration limit);
-  bool is_kept_out(const SessionTable::Session& record, SessionState& session_state) const;
+  bool is_kept_out(const SessionTable::Session& record, SessionState& session_state, Duration round_length) const;
   Duration time_limit_of(const SessionTable::Session& record) const;
   /// For a session that has fallen behind. If it holds back a stream that is short of room, it is noted as at risk, or
   /// sent to open again if that frees the stream at no loss. Returns true in that last case.
