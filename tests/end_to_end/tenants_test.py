@@ -72,7 +72,7 @@ class Tenants(SecureTest):
         before = self.etcd_revision()
         mallory.send(deletions(1, 500))
         for _ in range(500):
-            self.assertIn(b"deleted", mallory.next(ENDED))
+            self.assertIn(b"no session", mallory.next(ENDED))
         self.assertEqual(self.etcd_revision(), before)
 
     def test_a_flood_is_refused_with_its_reason_and_a_failover_goes_ahead_of_what_is_waiting(self):

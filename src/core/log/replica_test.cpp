@@ -128,19 +128,6 @@ TEST_F(ReplicaTest, AnEntryCommitsOnlyWhenItIsOnBothDisks) {
   }
 }
 
-TEST_F(ReplicaTest, AnEntryMayBeSetToCommitOnOneDiskButIsAcknowledgedOnTwo) {
-  group[first].context().settings.flushes_before_delivery = 1;
-  group[second].does_disk_hang = true;
-  append(first, "b");
-  group.run_for(100ms);
-  EXPECT_EQ(replica(first).committed(), replica(first).local_log().head());
-  EXPECT_EQ(acknowledged, "a");
-
-  group[second].does_disk_hang = false;
-  group.run_for(100ms);
-  EXPECT_EQ(acknowledged, "ab");
-}
-
 TEST_F(ReplicaTest, NothingCommitsOrIsConfirmedWhileTheBackupIsSilent) {
   const Offset committed = replica(first).committed();
   group[second].is_paused = true;

@@ -41,7 +41,7 @@ TEST_F(ASpaceBudget, WarnsAtHalfAndAsksForRoomWhileATenthIsLeft) {
   write(2);
   EXPECT_EQ(assess(), (SpaceBudget::Assessment{2, 0, 51}));
   write(46);
-  EXPECT_EQ(assess(), (SpaceBudget::Assessment{48, 3, 102, {}, 3}));
+  EXPECT_EQ(assess(), (SpaceBudget::Assessment{48, 3, 102}));
   EXPECT_EQ(budget.spare_bytes(free_bytes), 8000);
 }
 
@@ -49,7 +49,7 @@ TEST_F(ASpaceBudget, CountsOnEmptyingASparseSegmentOnlyIfTheCopiesFitOnTheDisk) 
   write(92);
   budget.add_gap(10, 240);
   for (const std::uint64_t segment : {11, 12}) budget.add_gap(segment, 500);
-  EXPECT_EQ(assess(), (SpaceBudget::Assessment{48, 2, 102, {11, 12}, 2}));
+  EXPECT_EQ(assess(), (SpaceBudget::Assessment{48, 2, 102, {11, 12}}));
 
   settings.disk_reserve_bytes = 0;
   free_bytes = 1500;

@@ -239,16 +239,18 @@ TEST_P(ASteadilySlowReader, ExpiresOnceItIsAsFarBehindAsItsLimitAndNoSooner) {
 
 /// Each piece of a replay overfills the small buffer for a moment. It is the brokers that cannot keep up with the feed.
 TEST_F(Retention, SparesAClientThatReadsEachBurstAtOnce) {
-  plan.settings.session_limit = 2s;
+  plan.settings.session_limit = 1s;
   plan.settings.client_backlog_bytes = plan.settings.catch_up_buffer_bytes = plan.settings.replay_cache_bytes = 512;
-  plan.settings.chunk_bytes = 4 << 10;
-  plan.network.window_bytes = 2 << 10;
-  plan.network.between_sites = 50ms;
+  plan.settings.chunk_bytes = 256;
+  plan.network.window_bytes = 1'000'000;
+  plan.network.between_sites = 100ms;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = reader("desk");
-  for (int event = 0; event < 1500; ++event, pass(10ms)) pub.publish({.topic = "red", .payload_bytes = 4000});
-  world.run_until([&] { return sub.received().size() == 1500; }, 3min, 1s);
+  for (int event = 0; event < 3000; ++event, pass(1ms)) pub.publish({.topic = "red", .payload_bytes = 1000});
+  pass(3s);
+  EXPECT_LT(sub.received().size(), 3000u) << "it must be further behind than its limit";
+  world.run_until([&] { return sub.ending() || sub.received().size() == 3000; }, 3min, 1s);
   expect_not_ended(sub);
 }
 

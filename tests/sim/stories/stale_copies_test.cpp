@@ -765,7 +765,7 @@ TEST_F(StaleCopy, SuppliesARecoveryThatIsInterruptedTwice) {
     chosen.crash();
     chosen.start();
   };
-  interrupt_once_it_has_written(12);
+  interrupt_once_it_has_written(13);  // Its mark, and the twelve entries of the last epoch.
   kill_for_good(primary());
   backup().start();
   pass(5s);

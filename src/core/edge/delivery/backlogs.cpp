@@ -14,10 +14,21 @@ std::size_t Backlogs::limit() const {
                                settings_.edge_backlog_bytes / sessions_.connections().size());
 }
 
+/// Returns the unread bytes. The time since the last call counts as unread only if there were some at both ends of it.
+std::size_t Backlogs::observe(ClientConnection& connection) const {
+  ClientConnection::Backlog& backlog = connection.backlog.edit();
+  const std::size_t bytes = network_.backlog(connection.id);
+  const Duration elapsed = clock_.now - std::exchange(backlog.seen_at, clock_.now);
+  const bool was_empty = std::exchange(backlog.was_seen_empty, bytes == 0);
+  const Duration change = was_empty || bytes == 0 ? -elapsed : elapsed;
+  backlog.unread_time = std::clamp(backlog.unread_time + change, Duration{}, settings_.watermark_interval);
+  return bytes;
+}
+
 bool Backlogs::measure(ClientConnection& connection) {
   ClientConnection::Backlog& backlog = connection.backlog.edit();
   total_bytes_ -= backlog.bytes;
-  backlog.bytes = network_.backlog(connection.id);
+  backlog.bytes = observe(connection);
   total_bytes_ += backlog.bytes;
   const std::size_t most = limit();
   if (backlog.bytes > most / kShareOfBacklogForReplays) backlog.backed_up_at = clock_.now;
@@ -29,8 +40,8 @@ void Backlogs::forget(const ClientConnection& connection) {
   total_bytes_ -= connection.backlog().bytes;
 }
 
-bool Backlogs::has_room_for_replay(const ClientConnection& connection) const {
-  return network_.backlog(connection.id) <= limit() / kShareOfBacklogForReplays;
+bool Backlogs::has_room_for_replay(ClientConnection& connection) const {
+  return observe(connection) <= limit() / kShareOfBacklogForReplays;
 }
 
 bool Backlogs::is_full(const ClientConnection& connection) const { return network_.backlog(connection.id) > limit(); }

@@ -20,13 +20,15 @@ class Backlogs {
   void forget(const ClientConnection& connection);
 
   /// Whether the client has so little unread that it may be sent a replay.
-  bool has_room_for_replay(const ClientConnection& connection) const;
+  /// It also notes what it sees, since measure() follows a write and so would miss that the backlog had emptied.
+  bool has_room_for_replay(ClientConnection& connection) const;
   /// Whether the client has more unread than a connection may.
   bool is_full(const ClientConnection& connection) const;
   std::size_t total_bytes() const { return total_bytes_; }
 
  private:
   std::size_t limit() const;
+  std::size_t observe(ClientConnection& connection) const;
 
   const Settings& settings_;
   const TurnClock& clock_;

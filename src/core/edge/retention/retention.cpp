@@ -186,7 +186,10 @@ bool Retention::has_outlived_its_owner(const SessionTable::Session& record, Sess
 
 bool Retention::is_waiting_for_client(const Session& session, const GroupState& state) const {
   const ClientConnection& connection = *session.connection;
-  if (connection.backlog().backed_up_at >= state.began) return true;
+  // One burst can overfill any connection, so a backlog counts only if there has lately been one for most of the time.
+  const ClientConnection::Backlog& backlog = connection.backlog();
+  if (backlog.backed_up_at >= state.began && backlog.unread_time > context_.settings.watermark_interval / 2)
+    return true;
   if (connection.checkpoints().unconfirmed.empty()) return false;
   // A replay stands still while a change batch is open, so a long run of batches, each confirmed a little late, also
   // counts as waiting for the client.

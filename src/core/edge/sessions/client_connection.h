@@ -46,6 +46,10 @@ struct alignas(64) ClientConnection {
   struct Backlog {
     std::size_t bytes = 0;                  ///< What the client had left unread when that was last measured.
     Instant backed_up_at = Instant::min();  ///< When the client last had too much unread to be sent a replay.
+    /// It rises with the time for which something is unread, up to `watermark_interval`, and falls with all other time.
+    Duration unread_time{};
+    Instant seen_at;
+    bool was_seen_empty = true;
   };
 
   struct SentCheckpoint {

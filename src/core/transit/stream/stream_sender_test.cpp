@@ -90,7 +90,7 @@ class StreamSenderTest : public testing::Test, protected TestPrimary {
     const Membership& membership = primary.context().cluster.membership;
     flow::LowWatermarks message{kFlow};
     for (std::uint32_t group = membership.shape.streams; group < membership.log_count() - silent; ++group)
-      message.low_watermarks.push_back({LogId{group}, raw(ReplicaGroup::kLog), offset, offset});
+      message.low_watermarks.push_back({LogId{group}, raw(ReplicaGroup::kLog), offset});
     send(message);
   }
 
