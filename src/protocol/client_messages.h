@@ -24,6 +24,7 @@ enum class ClientType : std::uint8_t {
   close,
   admin_request,
   forward,
+  ping,
   welcome = 32,
   opened,
   redirect,
@@ -35,6 +36,7 @@ enum class ClientType : std::uint8_t {
   reply,
   heartbeat,
   part,
+  pong,
 };
 
 /// Chosen by the client, and not reused on a connection, not even when a channel is opened again after a Redirect.
@@ -174,7 +176,7 @@ struct Confirm {
   std::uint64_t checkpoint = 0;
 };
 
-inline constexpr std::size_t kMaxBookmarkBytes = 16 << 10;
+inline constexpr std::size_t kMaxBookmarkBytes = 1 << 20;
 
 struct Close {
   static constexpr auto kType = ClientType::close;
@@ -186,7 +188,8 @@ struct Close {
   bool unused = false;
   /// For a graceful Close of a session with a rank, whose client cannot confirm all that it was sent. It says which
   /// unconfirmed events the client has consumed, in a form that only gateways read. The broker saves it for the next
-  /// process, and then closes the session without waiting for confirmations or changes.
+  /// process, and then closes the session without waiting for confirmations or changes. Only if it was saved is
+  /// the code of the Ended `closed`.
   Bytes bookmark;
 };
 
@@ -196,6 +199,13 @@ struct AdminRequest {
   static constexpr std::size_t kRequiredFields = 2;
   std::uint64_t id = 0;
   Bytes json;
+};
+
+/// Tests the connection in both directions. Answered at once by Pong.
+struct Ping {
+  static constexpr auto kType = ClientType::ping;
+  static constexpr std::size_t kRequiredFields = 1;
+  std::uint64_t number = 0;
 };
 
 // ---- From the broker ----
@@ -290,6 +300,13 @@ struct Reply {
   static constexpr std::size_t kRequiredFields = 2;
   std::uint64_t id = 0;
   Bytes json;
+};
+
+/// Answers the Ping that has the same number.
+struct Pong {
+  static constexpr auto kType = ClientType::pong;
+  static constexpr std::size_t kRequiredFields = 1;
+  std::uint64_t number = 0;
 };
 
 /// The broker sends this when it has sent nothing else for a while.

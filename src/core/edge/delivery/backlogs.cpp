@@ -14,14 +14,16 @@ std::size_t Backlogs::limit() const {
                                settings_.edge_backlog_bytes / sessions_.connections().size());
 }
 
-/// Returns the unread bytes. The time since the last call counts as unread only if there were some at both ends of it.
+/// Returns the unread bytes. The time since the last call counts as unread only if there were some at both ends of it,
+/// and they cannot be those of a write in this turn.
 std::size_t Backlogs::observe(ClientConnection& connection) const {
   ClientConnection::Backlog& backlog = connection.backlog.edit();
   const std::size_t bytes = network_.backlog(connection.id);
   const Duration elapsed = clock_.now - std::exchange(backlog.seen_at, clock_.now);
   const bool was_empty = std::exchange(backlog.was_seen_empty, bytes == 0);
-  const Duration change = was_empty || bytes == 0 ? -elapsed : elapsed;
-  backlog.unread_time = std::clamp(backlog.unread_time + change, Duration{}, settings_.watermark_interval);
+  const bool has_lasted = !was_empty && bytes > 0 && connection.output().written_at != clock_.now;
+  backlog.unread_time =
+      std::clamp(backlog.unread_time + (has_lasted ? elapsed : -elapsed), Duration{}, settings_.watermark_interval);
   return bytes;
 }
 
