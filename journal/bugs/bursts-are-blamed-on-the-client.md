@@ -6,10 +6,9 @@ at once ended with `session_expired`. The time limit was 746 ms, and a client's 
 **Cause.** A whole round counts against a client if its connection held an eighth of that backlog limit at any moment in it (`Retention::is_waiting_for_client`). One burst of the replay
 does that, however soon it is read. If every round has such a burst, the broker's own slowness is charged to the client.
 
-**Fix.** None, and none has been built. To count only a backlog that lasts would excuse a client that really is slow, since a replay pauses at that mark and so keeps the backlog near it. A fix has to
-measure for how much of a round the connection was backed up.
+**Fix.** A backlog counts only if the connection has lately had one for most of the time. See [no-unsafe-modes](../no-unsafe-modes.md).
 
-**Test.** `tests/known_issues/bursts-are-blamed-on-the-client`, which is expected to fail.
+**Test.** `Retention.SparesAClientThatReadsEachBurstAtOnce`, and `ASteadilySlowReader.*` for the opposite mistake.
 
 **Cost.** None.
 

@@ -9,7 +9,7 @@ cluster's brokers were replaced at new addresses. When it then opened a session,
 connection would not help a client that is paused or cut off. The way out lies outside the cluster: a host name, which the client looks up again when it dials.
 The simulator's workload now restarts such an application, but only if it had no connection when the round began and was never sent the address of any broker that is left.
 
-**Test.** `Identity.AClientThatSlept...` is expected to fail. So is `tests/known_issues/client-knows-only-replaced-brokers`, in which the client has a
+**Test.** `Identity.AClientThatSlept...` is expected to fail. So is `Identity.AClientThatWasCutOff...`, in which the client has a
 connection, but it is stalled. `Identity.AClientFollowsBothReplacements...` shows that a connected client keeps up.
 
 **Cost.** None.

@@ -8,7 +8,7 @@ In the second one broker was a second away, and why the disk stayed full has not
 
 **Fix.** None, and none has been tried.
 
-**Test.** `tests/known_issues/publisher-waits-long-for-room`, which is expected to fail.
+**Test.** `SmallDisks.DoNotYetAnswerAPublisherThatOpensWhileTheyAreExhausted`, which is expected to fail.
 
 **Cost.** None.
 

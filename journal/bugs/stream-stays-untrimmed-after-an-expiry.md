@@ -6,11 +6,11 @@ the seed reported no lost event and no wrong answer.
 It was one of five failures in 100,000 fresh seeds at `f8152a97`. The others were [bursts-are-blamed-on-the-client](bursts-are-blamed-on-the-client.md), two of
 [publisher-waits-long-for-room](publisher-waits-long-for-room.md), and seed 132062003, which looks like [client-knows-only-replaced-brokers](client-knows-only-replaced-brokers.md).
 
-**Cause.** It has not been traced.
+**Cause.** Another session had closed, and its group had then moved, which gives it 10 s to return. Each round was counted as 115 ms, but took 411 ms.
 
-**Fix.** None, and none has been tried.
+**Fix.** A round counts for as long as it took. See [no-unsafe-modes](../no-unsafe-modes.md).
 
-**Test.** `tests/known_issues/stream-stays-untrimmed-after-an-expiry`, which is expected to fail.
+**Test.** `Retention.EndsASessionOnTimeThoughRoundsAreSlow`.
 
 **Cost.** None.
 

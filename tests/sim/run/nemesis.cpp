@@ -7,7 +7,7 @@
 namespace weir::sim {
 
 Nemesis::Nemesis(Cluster& cluster, Workload& workload)
-    : cluster_(cluster), workload_(workload), world_(cluster.world()), random_(world_.random().fork()) {
+    : cluster_(cluster), workload_(workload), world_(cluster.world()) {
 #define KIND(name, ...) \
   { #name, &Nemesis::name, __VA_ARGS__ }
   const Kind all[] = {
@@ -25,21 +25,31 @@ Nemesis::Nemesis(Cluster& cluster, Workload& workload)
       KIND(short_of_memory, 2),    KIND(strand_opens, 4),
   };
 #undef KIND
-  const unsigned share = random_.one_of({20, 50, 100});
+  const unsigned share = random("share_of_kinds").one_of({20, 50, 100});
   while (kinds_.empty())
     for (const Kind& kind : all)
-      if (random_.percent(share)) kinds_.insert(kinds_.end(), kind.weight, kind);
+      if (random(fmt::format("uses.{}", kind.name)).percent(share)) kinds_.push_back(kind);
   cluster.on_notice = [this](Machine& machine, std::string_view) { inject_soon(machine); };
+}
+
+/// Each kind draws as many numbers as its weight, and the highest wins. So a new kind changes only the draws it wins.
+const Nemesis::Kind& Nemesis::any_kind() {
+  std::pair<std::uint64_t, std::size_t> highest;
+  for (std::size_t index = 0; index < kinds_.size(); ++index) {
+    Random& draws = random(fmt::format("picks.{}", kinds_[index].name));
+    for (int draw = 0; draw < kinds_[index].weight; ++draw) highest = std::max(highest, {draws.next(), index});
+  }
+  return kinds_[highest.second];
 }
 
 void Nemesis::fault_burst(bool crashes) {
   is_in_burst_ = true;
   crashes_ = crashes;
-  timed_faults_ = random_.one_of({0, 1, 3});
+  timed_faults_ = random("fault_burst").one_of({0, 1, 3});
   const Duration timeout = cluster_.plan().settings.heartbeat_timeout;
-  for (auto faults = random_.scaled(1, 20); faults > 0; --faults) {
-    inject(random_.pick(kinds_));
-    world_.run_for(random_.scaled(timeout / 30, 2 * timeout));
+  for (auto faults = random("fault_burst").scaled(1, 20); faults > 0; --faults) {
+    inject(any_kind());
+    world_.run_for(random("fault_burst").scaled(timeout / 30, 2 * timeout));
   }
   is_in_burst_ = false;
 }
@@ -47,15 +57,16 @@ void Nemesis::fault_burst(bool crashes) {
 void Nemesis::split_brain() {
   const ClusterReport report = cluster_.report();
   const ClusterReport::Copy* primary =
-      report.find(fmt::format("stream-{}", random_.below(cluster_.plan().shape.streams)), "primary");
+      report.find(fmt::format("stream-{}", random("split_brain").below(cluster_.plan().shape.streams)), "primary");
   if (!primary) return;
   std::vector<Host*> misled, others;
   for (Host& host : cluster_.network().hosts()) {
     const bool knows_better = host.name == primary->partner || &host == &cluster_.etcd().host();
-    (host.name == primary->broker || (!knows_better && random_.percent(50)) ? misled : others).push_back(&host);
+    (host.name == primary->broker || (!knows_better && random("split_brain").percent(50)) ? misled : others)
+        .push_back(&host);
   }
   // Clients may reach both sides, so that each session can find its edge and each publisher the new primary.
-  if (random_.percent(70)) {
+  if (random("split_brain").percent(70)) {
     for (const Workload::ClientHost& client_host : workload_.client_hosts()) {
       std::erase(misled, client_host.host);
       std::erase(others, client_host.host);
@@ -65,18 +76,18 @@ void Nemesis::split_brain() {
   cluster_.cut(misled, others);
   const Duration timeout = cluster_.plan().settings.heartbeat_timeout;
   Machine& backup = cluster_.machine(primary->partner);
-  const bool restarts = random_.percent(50);
-  if (restarts && random_.percent(50)) cluster_.etcd().hold_swaps(backup.host());
-  world_.run_for(timeout * random_.between(3, 8));
+  const bool restarts = random("split_brain").percent(50);
+  if (restarts && random("split_brain").percent(50)) cluster_.etcd().hold_swaps(backup.host());
+  world_.run_for(timeout * random("split_brain").between(3, 8));
   if (restarts) {
     // The backup forgets that it took over, or tried to, and the old primary finds it again before anyone else.
     const std::vector<Host*> host{&backup.host()};
     cluster_.etcd().stop_holding_swaps();
-    cluster_.etcd().host().lag = random_.scaled(1ms, timeout);
+    cluster_.etcd().host().lag = random("split_brain").scaled(1ms, timeout);
     backup.crash();
     cluster_.heal(misled, host);
     backup.start();
-    world_.run_for(random_.scaled(timeout / 2, 3 * timeout));
+    world_.run_for(random("split_brain").scaled(timeout / 2, 3 * timeout));
     cluster_.etcd().host().lag = {};
     cluster_.etcd().let_swaps_through();
   }
@@ -89,7 +100,7 @@ void Nemesis::reset_links_between_brokers() {
     return std::ranges::any_of(machines, [host](Machine* machine) { return &machine->host() == host; });
   };
   for (Socket* socket : cluster_.network().open_sockets())
-    if (is_broker(socket->host) && is_broker(socket->peer->host) && random_.percent(20))
+    if (is_broker(socket->host) && is_broker(socket->peer->host) && random("reset_links_between_brokers").percent(20))
       cluster_.network().reset(*socket);
 }
 
@@ -111,9 +122,11 @@ void Nemesis::break_one_link() {
       });
       if (is_in_use) pairs.insert(pairs.end(), 20, {client_host.host, &machine->host()});
     }
-  const auto [one, other] = random_.pick(pairs);
-  if (std::ranges::count(workload_.client_hosts(), one, &Workload::ClientHost::host) && random_.percent(35)) {
-    const bool outward = random_.percent(75), inward = !outward || random_.percent(67);
+  const auto [one, other] = random("break_one_link").pick(pairs);
+  if (std::ranges::count(workload_.client_hosts(), one, &Workload::ClientHost::host) &&
+      random("break_one_link").percent(35)) {
+    const bool outward = random("break_one_link").percent(75),
+               inward = !outward || random("break_one_link").percent(67);
     world_.count("fault.large_packets_lost");
     world_.note("nemesis", "loses large packets {} {}-{} {}", one->name, inward ? "<" : "", outward ? ">" : "",
                 other->name);
@@ -122,8 +135,8 @@ void Nemesis::break_one_link() {
     undos_.push_back([&network] { network.stop_losing_large_packets(); });
     return;
   }
-  if (random_.percent(70)) return undos_.push_back(cut({one}, {other}));
-  const bool both_ways = random_.percent(60);
+  if (random("break_one_link").percent(70)) return undos_.push_back(cut({one}, {other}));
+  const bool both_ways = random("break_one_link").percent(60);
   world_.note("nemesis", "refuses calls {} {}-> {}", one->name, both_ways ? "<" : "", other->name);
   network.refuse(*one, *other);
   if (both_ways) network.refuse(*other, *one);
@@ -134,7 +147,7 @@ void Nemesis::lengthen_paths() {
   SimNetwork& network = cluster_.network();
   Host &chosen = victim().host(), &etcd = cluster_.etcd().host();
   std::vector<Host*> far;
-  if (const auto draw = random_.below(100); draw < 50) {
+  if (const auto draw = random("lengthen_paths").below(100); draw < 50) {
     for (Host& host : network.hosts())
       if (host.site == chosen.site && &host != &etcd) far.push_back(&host);
   } else if (draw < 70) {
@@ -144,13 +157,14 @@ void Nemesis::lengthen_paths() {
   } else {
     far.push_back(&etcd);
   }
-  const Duration round_trip = random_.one_of({250ms, 500ms, 1000ms});
+  const Duration round_trip = random("lengthen_paths").one_of({250ms, 500ms, 1000ms});
   world_.note("nemesis", "moves {} and {} others {} ms away", far[0]->name, far.size() - 1, round_trip / 1ms);
   for (Host* host : far) host->distance = round_trip / 2;
   // Making a connection takes several round trips, so it is harder than keeping one.
-  const unsigned share = random_.one_of({0, 100, 100});
+  const unsigned share = random("lengthen_paths").one_of({0, 100, 100});
   for (Socket* socket : network.open_sockets())
-    if (socket->host->distance > socket->peer->host->distance && random_.percent(share)) network.reset(*socket);
+    if (socket->host->distance > socket->peer->host->distance && random("lengthen_paths").percent(share))
+      network.reset(*socket);
   undos_.push_back([far] {
     for (Host* host : far) host->distance = {};
   });
@@ -175,7 +189,8 @@ void Nemesis::inject(const Kind& kind) {
 
 void Nemesis::undo_later(Undo undo) {
   const Duration timeout = cluster_.plan().settings.heartbeat_timeout;
-  undo_after(random_.percent(60) ? random_.scaled(timeout, 8 * timeout) : random_.scaled(1ms, timeout),
+  undo_after(random("undo_later").percent(60) ? random("undo_later").scaled(timeout, 8 * timeout)
+                                              : random("undo_later").scaled(1ms, timeout),
              std::move(undo));
 }
 
@@ -188,18 +203,18 @@ void Nemesis::undo_after(Duration lasts, Undo undo) {
 /// Sometimes injects a fault into a broker that has just given a notice. It has begun something rare, and bugs are
 /// likeliest in the next few milliseconds.
 void Nemesis::inject_soon(Machine& machine) {
-  if (!is_in_burst_ || timed_faults_ == 0 || !random_.percent(10)) return;
+  if (!is_in_burst_ || timed_faults_ == 0 || !random("inject_soon").percent(10)) return;
   --timed_faults_;
-  world_.after(random_.scaled(10us, 20ms), [this, &machine] {
+  world_.after(random("inject_soon").scaled(10us, 20ms), [this, &machine] {
     if (!is_in_burst_) return;
     marked_ = &machine;
-    inject(random_.pick(kinds_));
+    inject(any_kind());
     marked_ = nullptr;
   });
 }
 
 Machine& Nemesis::victim() {
-  Machine& machine = marked_ && !marked_->gone ? *marked_ : *random_.pick(cluster_.machines());
+  Machine& machine = marked_ && !marked_->gone ? *marked_ : *random("victim").pick(cluster_.machines());
   world_.note("nemesis", "picks {}", machine.name());
   return machine;
 }
@@ -208,7 +223,7 @@ Machine& Nemesis::victim() {
 
 Nemesis::Undo Nemesis::crash_broker() {
   Machine& machine = victim();
-  machine.crash(random_.one_of({Crash::killed, Crash::power_cut}));
+  machine.crash(random("crash_broker").one_of({Crash::killed, Crash::power_cut}));
   return [&machine] { machine.start(); };
 }
 
@@ -237,14 +252,14 @@ Nemesis::Undo Nemesis::pause_broker() {
 }
 
 Nemesis::Undo Nemesis::jump_clock() {
-  (random_.percent(80) ? static_cast<Process&>(victim().process()) : *client_host().app)
-      .jump_clock(random_.scaled(100ms, 1h));
+  (random("jump_clock").percent(80) ? static_cast<Process&>(victim().process()) : *client_host().app)
+      .jump_clock(random("jump_clock").scaled(100ms, 1h));
   return {};
 }
 
 Nemesis::Undo Nemesis::skew_clock() {
   Process& process = victim().process();
-  process.set_clock_rate(random_.one_of({20, 50, 200, 500}));
+  process.set_clock_rate(random("skew_clock").one_of({20, 50, 200, 500}));
   return [&process] { process.set_clock_rate(100); };
 }
 
@@ -253,16 +268,18 @@ Nemesis::Undo Nemesis::drain_briefly() {
   const auto request = [name](std::string_view state) {
     return fmt::format(R"({{"op":"drain","broker":"{}","state":"{}"}})", name, state);
   };
-  random_.pick(cluster_.machines())->process().ask(request("draining"), [](std::string) {});
+  random("drain_briefly").pick(cluster_.machines())->process().ask(request("draining"), [](std::string) {});
   const auto count = [this, name](std::string) { ++drains_ended_[name]; };
-  return [this, request, count] { random_.pick(cluster_.machines())->process().ask(request("active"), count); };
+  return [this, request, count] {
+    random("drain_briefly").pick(cluster_.machines())->process().ask(request("active"), count);
+  };
 }
 
 // ---- The network ----
 
 /// Cuts the links between the two sets of hosts, in both directions or in one.
 Nemesis::Undo Nemesis::cut(std::vector<Host*> one, std::vector<Host*> other) {
-  const bool outward = random_.percent(75), inward = !outward || random_.percent(67);
+  const bool outward = random("cut").percent(75), inward = !outward || random("cut").percent(67);
   world_.note("nemesis", "cuts {}... {}-{} {}...", one[0]->name, inward ? "<" : "", outward ? ">" : "", other[0]->name);
   const auto apply = [=, this](void (SimNetwork::*action)(const Host&, const Host&)) {
     for (const Host* a : one)
@@ -278,8 +295,8 @@ Nemesis::Undo Nemesis::cut(std::vector<Host*> one, std::vector<Host*> other) {
 Nemesis::Undo Nemesis::isolate_broker() {
   Host& host = victim().host();
   std::vector<Host*> others = cluster_.hosts_other_than(host);
-  if (random_.percent(40)) std::erase(others, &cluster_.etcd().host());
-  if (random_.percent(50))
+  if (random("isolate_broker").percent(40)) std::erase(others, &cluster_.etcd().host());
+  if (random("isolate_broker").percent(50))
     for (const Workload::ClientHost& spared : workload_.client_hosts()) std::erase(others, spared.host);
   return cut({&host}, others);
 }
@@ -289,7 +306,7 @@ Nemesis::Undo Nemesis::cut_pair() {
   std::vector<Host*> others{&cluster_.etcd().host()};
   for (Machine* machine : cluster_.machines())
     if (&machine->host() != &host) others.push_back(&machine->host());
-  return cut({&host}, {random_.pick(others)});
+  return cut({&host}, {random("cut_pair").pick(others)});
 }
 
 Nemesis::Undo Nemesis::cut_site() {
@@ -303,43 +320,47 @@ Nemesis::Undo Nemesis::cut_site() {
 Nemesis::Undo Nemesis::cut_anyhow() {
   Host& chosen = victim().host();
   std::vector<Host*> sides[2] = {{&chosen}, {}};
-  for (Host* host : cluster_.hosts_other_than(chosen)) sides[sides[1].empty() || random_.percent(50)].push_back(host);
+  for (Host* host : cluster_.hosts_other_than(chosen))
+    sides[sides[1].empty() || random("cut_anyhow").percent(50)].push_back(host);
   return cut(sides[0], sides[1]);
 }
 
 /// Many stalls, each too short to be taken for a failure, so that messages on different links overtake each other.
 Nemesis::Undo Nemesis::stall_links() {
   const Duration timeout = cluster_.plan().settings.heartbeat_timeout;
-  for (auto stalls = random_.scaled(2, 60); stalls > 0; --stalls) {
-    const Host &from = random_.pick(cluster_.network().hosts()), &to = random_.pick(cluster_.network().hosts());
-    world_.after(random_.between(0ns, 2 * timeout), [&, this, lasts = random_.scaled(1ms, timeout / 4)] {
-      if (!is_in_burst_ || &from == &to) return;
-      cluster_.network().cut(from, to);
-      undo_after(lasts, [&, this] { cluster_.network().heal(from, to); });
-    });
+  for (auto stalls = random("stall_links").scaled(2, 60); stalls > 0; --stalls) {
+    const Host &from = random("stall_links").pick(cluster_.network().hosts()),
+               &to = random("stall_links").pick(cluster_.network().hosts());
+    world_.after(random("stall_links").between(0ns, 2 * timeout),
+                 [&, this, lasts = random("stall_links").scaled(1ms, timeout / 4)] {
+                   if (!is_in_burst_ || &from == &to) return;
+                   cluster_.network().cut(from, to);
+                   undo_after(lasts, [&, this] { cluster_.network().heal(from, to); });
+                 });
   }
   return {};
 }
 
 Nemesis::Undo Nemesis::cut_client() {
   Host& host = *client_host().host;
-  return cut({&host}, random_.percent(50) ? cluster_.hosts_other_than(host) : std::vector{&victim().host()});
+  return cut({&host},
+             random("cut_client").percent(50) ? cluster_.hosts_other_than(host) : std::vector{&victim().host()});
 }
 
 /// Names change hands while some of the Opens that ask for them are held up, to arrive seconds later.
 Nemesis::Undo Nemesis::strand_opens() {
   SimNetwork& network = cluster_.network();
-  const auto left = std::make_shared<std::uint64_t>(random_.between(1, 4));
+  const auto left = std::make_shared<std::uint64_t>(random("strand_opens").between(1, 4));
   network.strands = [this, &network, left](Socket& from, Bytes bytes) {
     const bool is_client = std::ranges::count(workload_.client_hosts(), from.host, &Workload::ClientHost::host) > 0;
     const std::optional<wire::Open> open = is_client && *left > 0 ? first_open_in(bytes) : std::nullopt;
-    if (!open || !random_.percent(40)) return false;
+    if (!open || !random("strand_opens").percent(40)) return false;
     --*left;
     world_.count("network.open_stranded");
     world_.note("nemesis", "strands an Open from {} to {}", from.host->name, from.peer->host->name);
-    const Duration delay = random_.scaled(500ms, 9s);
+    const Duration delay = random("strand_opens").scaled(500ms, 9s);
     undo_after(delay, [&network, &from] { network.release(from); });
-    world_.after(random_.between(0ns, delay), [this, name = std::string(open->name)] {
+    world_.after(random("strand_opens").between(0ns, delay), [this, name = std::string(open->name)] {
       if (is_in_burst_) workload_.hand_over(name);
     });
     return true;
@@ -354,16 +375,17 @@ Nemesis::Undo Nemesis::strand_opens() {
 }
 
 Nemesis::Undo Nemesis::reset_connections() {
-  const unsigned share = random_.one_of({10, 30, 100});
-  const Host* only = random_.percent(60) ? &victim().host() : nullptr;
+  const unsigned share = random("reset_connections").one_of({10, 30, 100});
+  const Host* only = random("reset_connections").percent(60) ? &victim().host() : nullptr;
   for (Socket* socket : cluster_.network().open_sockets())
-    if ((!only || socket->host == only) && random_.percent(share)) cluster_.network().reset(*socket);
+    if ((!only || socket->host == only) && random("reset_connections").percent(share))
+      cluster_.network().reset(*socket);
   return {};
 }
 
 Nemesis::Undo Nemesis::delay_host() {
-  Host& host = random_.percent(75) ? victim().host() : *client_host().host;
-  host.lag = random_.scaled(10ms, cluster_.plan().settings.heartbeat_timeout);
+  Host& host = random("delay_host").percent(75) ? victim().host() : *client_host().host;
+  host.lag = random("delay_host").scaled(10ms, cluster_.plan().settings.heartbeat_timeout);
   return [&host] { host.lag = {}; };
 }
 
@@ -371,16 +393,16 @@ Nemesis::Undo Nemesis::delay_host() {
 
 Nemesis::Undo Nemesis::slow_disk() {
   Drive& drive = victim().drive();
-  drive.set_slow(random_.scaled(20ms, 2s));
+  drive.set_slow(random("slow_disk").scaled(20ms, 2s));
   return [&drive] { drive.set_slow({}); };
 }
 
 /// Hangs a disk's writes, its reads, or both.
 Nemesis::Undo Nemesis::hung_disk() {
   Drive& drive = victim().drive();
-  const bool writes = random_.percent(80);
+  const bool writes = random("hung_disk").percent(80);
   drive.hang_writes(writes);
-  drive.hang_reads(!writes || random_.percent(50));
+  drive.hang_reads(!writes || random("hung_disk").percent(50));
   return [&drive] {
     drive.hang_writes(false);
     drive.hang_reads(false);
@@ -390,10 +412,10 @@ Nemesis::Undo Nemesis::hung_disk() {
 /// Either each flush is slow, or throughput has collapsed.
 Nemesis::Undo Nemesis::crawling_disk() {
   Drive& drive = victim().drive();
-  if (random_.percent(50))
-    drive.set_crawling(random_.scaled(100ms, 3s));
+  if (random("crawling_disk").percent(50))
+    drive.set_crawling(random("crawling_disk").scaled(100ms, 3s));
   else
-    drive.set_crawling({}, random_.scaled(1ms, 30ms));
+    drive.set_crawling({}, random("crawling_disk").scaled(1ms, 30ms));
   return [&drive] { drive.set_crawling({}); };
 }
 
@@ -410,15 +432,15 @@ Nemesis::Undo Nemesis::full_disk() {
   Drive& drive = victim().drive();
   cluster_.history().disk_was_full = true;
   drive.set_full(true);
-  // Half of the time no byte is left, and flushes wait. The clock decides that, which takes no random draw.
-  if (cluster_.world().now() / 1us % 2 == 0) drive.set_free(0);
+  // Half of the time no byte is left, and flushes wait.
+  if (random("full_disk").percent(50)) drive.set_free(0);
   return [&drive] { drive.set_full(false); };
 }
 
 /// Near the limit a broker refuses what is new, and beyond it also disconnects its sessions.
 Nemesis::Undo Nemesis::short_of_memory() {
   Machine& machine = victim();
-  machine.memory_in_use = cluster_.plan().settings.memory_limit / 100 * random_.between(86, 130);
+  machine.memory_in_use = cluster_.plan().settings.memory_limit / 100 * random("short_of_memory").between(86, 130);
   History& history = cluster_.history();
   history.memory_shortages.emplace_back(history.latest, kNotYet);
   return [&machine, &history, index = history.memory_shortages.size() - 1] {
@@ -440,7 +462,7 @@ Nemesis::Undo Nemesis::etcd_down() {
 }
 
 Nemesis::Undo Nemesis::etcd_flaky() {
-  cluster_.etcd().set_flaky(random_.one_of({30, 60, 90}));
+  cluster_.etcd().set_flaky(random("etcd_flaky").one_of({30, 60, 90}));
   return [this] { cluster_.etcd().set_flaky(0); };
 }
 
@@ -452,8 +474,8 @@ Nemesis::Undo Nemesis::etcd_late_swaps() {
 }
 
 Nemesis::Undo Nemesis::etcd_slow() {
-  cluster_.etcd().host().lag = random_.scaled(1ms, 500ms);
-  cluster_.etcd().set_watch_lag(random_.scaled(10ms, 2s));
+  cluster_.etcd().host().lag = random("etcd_slow").scaled(1ms, 500ms);
+  cluster_.etcd().set_watch_lag(random("etcd_slow").scaled(10ms, 2s));
   return [this] {
     cluster_.etcd().host().lag = {};
     cluster_.etcd().set_watch_lag({});
@@ -479,7 +501,7 @@ Nemesis::Undo Nemesis::rebuild_etcd() {
 
 Nemesis::Undo Nemesis::kill_app() {
   Workload::ClientHost& chosen = client_host();
-  if (chosen.app->alive()) cluster_.network().set_power(*chosen.host, random_.percent(70));
+  if (chosen.app->alive()) cluster_.network().set_power(*chosen.host, random("kill_app").percent(70));
   chosen.app->kill();
   return [this] { workload_.revive(); };
 }

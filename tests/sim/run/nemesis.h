@@ -34,12 +34,14 @@ class Nemesis {
     bool crashes = false;
   };
 
+  Random& random(std::string_view choice) { return world_.random(fmt::format("nemesis.{}", choice)); }
+  const Kind& any_kind();
   void inject(const Kind& kind);
   void undo_later(Undo undo);
   void undo_after(Duration lasts, Undo undo);
   void inject_soon(Machine& machine);
   Machine& victim();
-  Workload::ClientHost& client_host() { return random_.pick(workload_.client_hosts()); }
+  Workload::ClientHost& client_host() { return random("client_host").pick(workload_.client_hosts()); }
   Undo cut(std::vector<Host*> one, std::vector<Host*> other);
 
   Undo crash_broker();
@@ -81,8 +83,7 @@ class Nemesis {
   Cluster& cluster_;
   Workload& workload_;
   World& world_;
-  Random random_;
-  std::vector<Kind> kinds_;  ///< Each kind appears as often as its weight.
+  std::vector<Kind> kinds_;  ///< Those that this run uses.
   std::deque<Undo> undos_;
   std::map<std::string, int> drains_ended_;
   bool is_in_burst_ = false, crashes_ = false;

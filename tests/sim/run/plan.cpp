@@ -19,78 +19,86 @@ std::vector<std::uint32_t> draw_hosts(Random& random) {
   return sizes;
 }
 
-Shape draw_shape(Random& random, std::uint32_t sites) {
-  const std::uint32_t lanes = sites * random.one_of({1, 1, 1, 2});
-  return {sites, lanes * random.one_of({1, 1, 2}), lanes, random.one_of({1u, 1u, 2u})};
+Shape draw_shape(World& world, std::uint32_t sites) {
+  const std::uint32_t lanes = sites * world.random("shape.lanes").one_of({1, 1, 1, 2});
+  return {sites, lanes * world.random("shape.streams").one_of({1, 1, 2}), lanes,
+          world.random("shape.groups").one_of({1u, 1u, 2u})};
 }
 
-Settings draw_settings(Random& random) {
-  Settings settings;
-  settings.heartbeat = random.between(60ms, Duration(150ms));
-  settings.heartbeat_timeout = settings.heartbeat * random.between(3, 5);
-  settings.failback_delay = random.scaled(200ms, 1500ms);
-  settings.slow_disk = random.scaled(20ms, 200ms);
-  settings.edge_tick = random.scaled(100us, 20ms);
-  settings.relay_tick = random.scaled(100us, 10ms);
-  settings.relay_pace = 4 * settings.relay_tick;
-  settings.flush_tick = random.scaled(100us, 20ms);
-  settings.checkpoint = random.scaled(10ms, 300ms);
-  settings.watermark_interval = random.scaled(100ms, 1s);
-  settings.session_limit = random.percent(10) ? random.scaled(300ms, 3s) : kNoTimeLimit;
-
-  random.next();
-  settings.summary_policy = random.one_of({"merged", "merged", "exact", "flood"});
-  settings.relay_fanout = random.one_of({0, 2, 2, 3, 3, 40, 40});
-
-  const auto shrink = [&](std::uint64_t& bytes, std::int64_t least) {
-    if (random.percent(70)) bytes = random.scaled(least, 64 * least);
+Settings draw_settings(World& world) {
+  const auto random = [&world](std::string_view choice) -> Random& {
+    return world.random(fmt::format("settings.{}", choice));
   };
-  settings.segment_bytes = random.scaled(2 << 10, 64 << 10);
-  shrink(settings.cache_bytes, 128);
-  shrink(settings.unsaved_bytes, 512);
-  shrink(settings.chunk_bytes, 256);
-  shrink(settings.link_backlog_bytes, 512);
-  shrink(settings.client_backlog_bytes, 512);
-  shrink(settings.edge_backlog_bytes, 4096);
-  shrink(settings.hold_bytes, 128);
-  shrink(settings.catch_up_buffer_bytes, 512);
-  shrink(settings.replay_cache_bytes, 256);
+  Settings settings;
+  settings.heartbeat = random("heartbeat").between(60ms, Duration(150ms));
+  settings.heartbeat_timeout = settings.heartbeat * random("heartbeat_timeout").between(3, 5);
+  settings.failback_delay = random("failback_delay").scaled(200ms, 1500ms);
+  settings.slow_disk = random("slow_disk").scaled(20ms, 200ms);
+  settings.edge_tick = random("edge_tick").scaled(100us, 20ms);
+  settings.relay_tick = random("relay_tick").scaled(100us, 10ms);
+  settings.relay_pace = 4 * settings.relay_tick;
+  settings.flush_tick = random("flush_tick").scaled(100us, 20ms);
+  settings.checkpoint = random("checkpoint").scaled(10ms, 300ms);
+  settings.watermark_interval = random("watermark_interval").scaled(100ms, 1s);
+  settings.session_limit =
+      random("session_limit").percent(10) ? random("session_limit").scaled(300ms, 3s) : kNoTimeLimit;
+
+  settings.summary_policy = random("summary_policy").one_of({"merged", "merged", "exact", "flood"});
+  settings.relay_fanout = random("relay_fanout").one_of({0, 2, 2, 3, 3, 40, 40});
+
+  const auto shrink = [&](std::string_view name, std::uint64_t& bytes, std::int64_t least) {
+    if (random(name).percent(70)) bytes = random(name).scaled(least, 64 * least);
+  };
+  settings.segment_bytes = random("segment_bytes").scaled(2 << 10, 64 << 10);
+  shrink("cache_bytes", settings.cache_bytes, 128);
+  shrink("unsaved_bytes", settings.unsaved_bytes, 512);
+  shrink("chunk_bytes", settings.chunk_bytes, 256);
+  shrink("link_backlog_bytes", settings.link_backlog_bytes, 512);
+  shrink("client_backlog_bytes", settings.client_backlog_bytes, 512);
+  shrink("edge_backlog_bytes", settings.edge_backlog_bytes, 4096);
+  shrink("hold_bytes", settings.hold_bytes, 128);
+  shrink("catch_up_buffer_bytes", settings.catch_up_buffer_bytes, 512);
+  shrink("replay_cache_bytes", settings.replay_cache_bytes, 256);
   settings.memory_limit = 1 << 30;
   // A match counts as 30 ns and checks are sampled every 20 us, so turns run out of time at all sorts of places.
-  if (random.percent(30)) settings.matching_per_turn = random.scaled(200ns, 30us);
+  if (random("matching_per_turn").percent(30))
+    settings.matching_per_turn = random("matching_per_turn").scaled(200ns, 30us);
   return settings;
 }
 
 }  // namespace
 
-ClusterPlan draw_plan(Random& random) {
-  ClusterPlan plan{draw_sites(random)};
-  plan.shape = draw_shape(random, plan.brokers_in_site.size());
-  plan.settings = draw_settings(random);
-  plan.network.in_site = random.scaled(20us, 1ms);
-  plan.network.between_sites = random.scaled(1ms, 15ms);
-  plan.network.jitter = random.scaled(10us, 5ms);
-  plan.network.window_bytes = random.scaled(2 << 10, 256 << 10);
-  plan.flush_time = random.scaled(200us, 10ms);
-  plan.network.handshakes = random.one_of({0, 1});
-  plan.network.dial_timeout = random.one_of({1s, 120s});
-  if (random.percent(35))
+ClusterPlan draw_plan(World& world) {
+  const auto random = [&world](std::string_view choice) -> Random& {
+    return world.random(fmt::format("plan.{}", choice));
+  };
+  ClusterPlan plan{draw_sites(random("sites"))};
+  plan.shape = draw_shape(world, plan.brokers_in_site.size());
+  plan.settings = draw_settings(world);
+  plan.network.in_site = random("in_site").scaled(20us, 1ms);
+  plan.network.between_sites = random("between_sites").scaled(1ms, 15ms);
+  plan.network.jitter = random("jitter").scaled(10us, 5ms);
+  plan.network.window_bytes = random("window_bytes").scaled(2 << 10, 256 << 10);
+  plan.flush_time = random("flush_time").scaled(200us, 10ms);
+  plan.network.handshakes = random("handshakes").one_of({0, 1});
+  plan.network.dial_timeout = random("dial_timeout").one_of({1s, 120s});
+  if (random("shares_hosts").percent(35))
     while (plan.brokers_on_host.size() < plan.brokers_in_site.size())
-      plan.brokers_on_host.push_back(draw_hosts(random));
-  random.next();
-  if (random.percent(8))
-    plan.settings.retention_bytes = plan.settings.segment_bytes * random.scaled(8, 64) + (32 << 10);
-  if (random.percent(3))
-    plan.settings.log_index_bytes = SpaceBudget::kIndexBytesPerRecord * random.scaled(2000, 20'000);
-  if (plan.network.jitter.count() % 10 == 0 && !has_little_room(plan)) shrink_disks(plan);
+      plan.brokers_on_host.push_back(draw_hosts(random("hosts")));
+  if (random("retention_bytes").percent(8))
+    plan.settings.retention_bytes = plan.settings.segment_bytes * random("retention_bytes").scaled(8, 64) + (32 << 10);
+  if (random("log_index_bytes").percent(3))
+    plan.settings.log_index_bytes = SpaceBudget::kIndexBytesPerRecord * random("log_index_bytes").scaled(2000, 20'000);
+  if (random("small_disks").percent(10) && !has_little_room(plan)) shrink_disks(world, plan);
   return plan;
 }
 
-/// This reuses draws too. The disks are really this small, and a flush that does not fit waits.
-void shrink_disks(ClusterPlan& plan) {
+/// The disks are really this small, and a flush that does not fit waits.
+void shrink_disks(World& world, ClusterPlan& plan) {
   const std::uint64_t segment = plan.settings.segment_bytes;
   plan.settings.disk_reserve_bytes = 16 * segment + (512 << 10);
-  plan.disk_bytes = plan.settings.disk_reserve_bytes + segment * (8 + plan.network.in_site.count() % 16) + (32 << 10);
+  plan.disk_bytes =
+      plan.settings.disk_reserve_bytes + segment * world.random("plan.disk_bytes").between(8, 23) + (32 << 10);
 }
 
 std::uint64_t room_of(const ClusterPlan& plan) {

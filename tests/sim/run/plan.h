@@ -5,9 +5,9 @@
 namespace weir::sim {
 
 /// Draws a cluster of any shape, with limits so small that what is rare in production is common.
-ClusterPlan draw_plan(Random& random);
+ClusterPlan draw_plan(World& world);
 /// Makes the disks so small that they really fill, as they do for a tenth of the seeds anyway.
-void shrink_disks(ClusterPlan& plan);
+void shrink_disks(World& world, ClusterPlan& plan);
 
 /// How large a broker's journal may become before it is full.
 std::uint64_t room_of(const ClusterPlan& plan);

@@ -16,27 +16,28 @@ constexpr SubscriptionId kStandingIds = 5, kFloodId = kStandingIds + 1;
 }  // namespace
 
 Workload::Workload(Cluster& cluster)
-    : cluster_(cluster), random_(cluster.world().random().fork()), advertising_percent_(random_.one_of({0, 50, 100})) {
-  for (auto client_hosts = random_.between(2, 4); client_hosts > 0; --client_hosts)
-    client_hosts_.push_back(
-        {&cluster.network().add_host(fmt::format("host{}", client_hosts), random_.below(cluster.plan().shape.sites))});
-  for (auto publishers = random_.between(1, 4); publishers > 0; --publishers)
-    publishers_.push_back({fmt::format("feed{}", publishers), &random_.pick(client_hosts_)});
-  for (auto sessions = random_.between(1, 6); sessions > 0; --sessions) add_session();
+    : cluster_(cluster), advertising_percent_(random("advertising").one_of({0, 50, 100})) {
+  for (auto client_hosts = random("hosts").between(2, 4); client_hosts > 0; --client_hosts)
+    client_hosts_.push_back({&cluster.network().add_host(fmt::format("host{}", client_hosts),
+                                                         random("sites").below(cluster.plan().shape.sites))});
+  for (auto publishers = random("publishers").between(1, 4); publishers > 0; --publishers)
+    publishers_.push_back({fmt::format("feed{}", publishers), &random("publishers").pick(client_hosts_)});
+  for (auto sessions = random("sessions").between(1, 6); sessions > 0; --sessions) add_session();
   revive();
   if (can_expire(cluster.plan())) {
     cluster.history().least_fault_for_expiry = least_fault_for_expiry(cluster.plan());
     watch_for_faults();
   }
-  repeat(random_.scaled(10ms, 200ms), &Workload::publish_some);
-  repeat(random_.scaled(30ms, 500ms), &Workload::change_some);
-  repeat(random_.scaled(100ms, 1s), &Workload::race);
-  if (random_.percent(4))
-    cluster.world().after(random_.scaled(10ms, 2s), [this] { subscribe_in_bulk(random_.pick(sessions_)); });
+  repeat(random("publish_some.pace").scaled(10ms, 200ms), &Workload::publish_some);
+  repeat(random("change_some.pace").scaled(30ms, 500ms), &Workload::change_some);
+  repeat(random("race.pace").scaled(100ms, 1s), &Workload::race);
+  if (random("bulk").percent(4))
+    cluster.world().after(random("bulk").scaled(10ms, 2s),
+                          [this] { subscribe_in_bulk(random("bulk").pick(sessions_)); });
 }
 
 void Workload::repeat(Duration mean_gap, void (Workload::*action)()) {
-  cluster_.world().after(random_.between(0ns, 2 * mean_gap), [=, this] {
+  cluster_.world().after(random("repeat").between(0ns, 2 * mean_gap), [=, this] {
     if (running_) (this->*action)();
     repeat(mean_gap, action);
   });
@@ -47,19 +48,19 @@ void Workload::repeat(Duration mean_gap, void (Workload::*action)()) {
 void Workload::add_session() {
   SessionLife& life = cluster_.new_session(fmt::format("desk{}", sessions_.size() + 1));
   if (can_expire(cluster_.plan())) life.may_end_with = Code::session_expired;
-  sessions_.push_back({&life, &random_.pick(client_hosts_)});
+  sessions_.push_back({&life, &random("add_session").pick(client_hosts_)});
 }
 
 void Workload::add_names() {
-  publishers_.push_back({fmt::format("feed{}", publishers_.size() + 1), &random_.pick(client_hosts_)});
+  publishers_.push_back({fmt::format("feed{}", publishers_.size() + 1), &random("add_names").pick(client_hosts_)});
   add_session();
   revive();
 }
 
 void Workload::open(PublisherSlot& slot) {
-  const bool advertises = random_.percent(advertising_percent_);
+  const bool advertises = random("open").percent(advertising_percent_);
   slot.publisher = &slot.client_host->app->publisher(
-      slot.name, advertises ? std::optional(draw_advertisement(random_)) : std::nullopt);
+      slot.name, advertises ? std::optional(draw_advertisement(random("open"))) : std::nullopt);
 }
 
 void Workload::open(Session& session) {
@@ -85,8 +86,8 @@ void Workload::revive() {
     if (client_host.app && client_host.app->alive()) continue;
     client_host.was_idle = false;
     cluster_.network().set_power(*client_host.host, true);
-    client_host.app = &cluster_.start_app(*client_host.host, *random_.pick(cluster_.machines()));
-    if (random_.percent(30)) client_host.app->set_confirm_delay(random_.scaled(1ms, 100ms));
+    client_host.app = &cluster_.start_app(*client_host.host, *random("revive").pick(cluster_.machines()));
+    if (random("revive").percent(30)) client_host.app->set_confirm_delay(random("revive").scaled(1ms, 100ms));
   }
   for (PublisherSlot& slot : publishers_)
     if (!slot.publisher || slot.publisher->left()) open(slot);
@@ -166,10 +167,10 @@ std::string Workload::why_not_bound() const {
 }
 
 void Workload::reopen_one() {
-  Actor* actor = random_.pick(publishers_).publisher;
-  if (random_.percent(60)) actor = random_.pick(sessions_).subscriber;
+  Actor* actor = random("reopen_one").pick(publishers_).publisher;
+  if (random("reopen_one").percent(60)) actor = random("reopen_one").pick(sessions_).subscriber;
   if (actor && actor->active()) {
-    if (random_.percent(50))
+    if (random("reopen_one").percent(50))
       actor->close();
     else
       actor->drop();
@@ -177,32 +178,33 @@ void Workload::reopen_one() {
 }
 
 void Workload::usurp_one() {
-  ClientHost& client_host = random_.pick(client_hosts_);
+  ClientHost& client_host = random("usurp_one").pick(client_hosts_);
   if (!client_host.app->alive()) return;
   const auto usurp = [&](auto& holder, Actor* first, auto send_from_first) {
     if (!first || !first->active() || !first->opened()) return;
     holder.client_host = &client_host;
     open(holder);
     for (int i = 0; i < 3; ++i)
-      cluster_.world().after(random_.scaled(1ms, 500ms), [=, this] {
+      cluster_.world().after(random("usurp_one").scaled(1ms, 500ms), [=, this] {
         if (running_ && first->active()) send_from_first();
       });
   };
-  if (PublisherSlot& slot = random_.pick(publishers_); random_.percent(40))
-    return usurp(slot, slot.publisher, [this, first = slot.publisher] { first->publish(draw_content(random_)); });
-  Session& session = random_.pick(sessions_);
+  if (PublisherSlot& slot = random("usurp_one").pick(publishers_); random("usurp_one").percent(40))
+    return usurp(slot, slot.publisher,
+                 [this, first = slot.publisher] { first->publish(draw_content(random("usurp_one"))); });
+  Session& session = random("usurp_one").pick(sessions_);
   usurp(session, session.subscriber, [this, &session, first = session.subscriber] {
     session.maybe_live.insert(1);
-    first->modify(1, draw_filter(random_));
+    first->modify(1, draw_filter(random("usurp_one")));
   });
 }
 
 void Workload::hand_over(const std::string& name) {
-  ClientHost& client_host = random_.pick(client_hosts_);
+  ClientHost& client_host = random("hand_over").pick(client_hosts_);
   if (!running_ || !client_host.app->alive()) return;
   const auto replace = [&](auto& holder, Actor* present) {
     if (!present || !present->active()) return;
-    if (!present->opened() || random_.percent(50)) present->drop();
+    if (!present->opened() || random("hand_over").percent(50)) present->drop();
     holder.client_host = &client_host;
     open(holder);
   };
@@ -213,7 +215,7 @@ void Workload::hand_over(const std::string& name) {
 }
 
 void Workload::erase_one() {
-  Session& session = random_.pick(sessions_);
+  Session& session = random("erase_one").pick(sessions_);
   if (!session.subscriber || !session.subscriber->active() || session.life->over) return;
   // A process that is fenced out, but has not heard so yet, may be told of the deletion instead.
   if (std::ranges::count(session.life->incarnations, kNotYet, &Incarnation::left) > 1) return;
@@ -237,21 +239,21 @@ bool Workload::unsubscribe_all() {
 // ---- Publishes and changes ----
 
 void Workload::publish(EventContent content, Then then) {
-  Publisher* publisher = random_.pick(publishers_).publisher;
+  Publisher* publisher = random("publish").pick(publishers_).publisher;
   if (!running_ || !publisher->active() || publisher->unanswered() >= kMaxUnansweredEvents) return;
   for (int tries = 0; !then && tries < 3 && publisher->advertisement(); ++tries)
-    if (!publisher->advertisement()->accepts(content)) content = draw_content(random_);
+    if (!publisher->advertisement()->accepts(content)) content = draw_content(random("publish"));
   publisher->publish(std::move(content), std::move(then));
 }
 
 void Workload::publish_some() {
-  for (auto count = random_.percent(10) ? random_.between(2, 20) : 1; count > 0; --count)
-    publish(draw_content(random_));
-  if (bulk_filters_) publish({fmt::format("hoard{}", random_.between(1, bulk_filters_))});
+  for (auto count = random("publish_some").percent(10) ? random("publish_some").between(2, 20) : 1; count > 0; --count)
+    publish(draw_content(random("publish_some")));
+  if (bulk_filters_) publish({fmt::format("hoard{}", random("publish_some").between(1, bulk_filters_))});
 }
 
 Workload::Session* Workload::free_session() {
-  Session& session = random_.pick(sessions_);
+  Session& session = random("free_session").pick(sessions_);
   return session.subscriber && session.subscriber->active() && session.subscriber->unanswered() < kMaxUnansweredChanges
              ? &session
              : nullptr;
@@ -267,14 +269,14 @@ void Workload::change(Session& session, ChangeOp op, SubscriptionId id, Predicat
 /// several turns.
 void Workload::subscribe_in_bulk(Session& session) {
   if (!session.subscriber || !session.subscriber->active()) return;
-  bulk_filters_ = random_.scaled(200, 2000);
+  bulk_filters_ = random("subscribe_in_bulk").scaled(200, 2000);
   for (std::int64_t n = 1; n <= bulk_filters_; ++n)
     change(session, ChangeOp::subscribe, -n, topic_is(fmt::format("hoard{}", n)));
 }
 
 void Workload::overload_one() {
   constexpr std::int64_t kEvents = 150, kMostBuffered = 64 << 10;
-  ClientHost& client_host = *random_.pick(sessions_).client_host;
+  ClientHost& client_host = *random("overload_one").pick(sessions_).client_host;
   for (Session& session : sessions_)
     if (session.client_host == &client_host) change(session, ChangeOp::subscribe, kFloodId, topic_is("flood"));
 
@@ -282,16 +284,16 @@ void Workload::overload_one() {
   // session to catch up.
   const Settings& settings = cluster_.plan().settings;
   const std::int64_t buffered = cluster_.plan().network.window_bytes + settings.client_backlog_bytes;
-  const std::int64_t payload = std::min(buffered, kMostBuffered) * random_.between(4, 12) / kEvents;
-  const Duration lasts = (4 * settings.checkpoint + settings.heartbeat) * random_.between(3, 8);
+  const std::int64_t payload = std::min(buffered, kMostBuffered) * random("overload_one").between(4, 12) / kEvents;
+  const Duration lasts = (4 * settings.checkpoint + settings.heartbeat) * random("overload_one").between(3, 8);
   World& world = cluster_.world();
   for (std::int64_t event = 0; event < kEvents; ++event)
     world.after(lasts * event / kEvents,
                 [=, this] { publish({.topic = "flood", .payload_bytes = std::size_t(payload)}, [] {}); });
-  client_host.app->set_reading_time(lasts / (kEvents * payload) * random_.between(15, 40) / 10);
-  world.after(lasts * random_.between(1, 3), [app = client_host.app] { app->set_reading_time({}); });
-  if (random_.percent(30))
-    world.after(random_.between(lasts / 2, lasts), [this] {
+  client_host.app->set_reading_time(lasts / (kEvents * payload) * random("overload_one").between(15, 40) / 10);
+  world.after(lasts * random("overload_one").between(1, 3), [app = client_host.app] { app->set_reading_time({}); });
+  if (random("overload_one").percent(30))
+    world.after(random("overload_one").between(lasts / 2, lasts), [this] {
       if (running_) reopen_one();
     });
 }
@@ -300,22 +302,22 @@ void Workload::change_some() {
   Session* session = free_session();
   if (!session) return;
   do {
-    const SubscriptionId id = random_.between(1, kStandingIds);
+    const SubscriptionId id = random("change_some").between(1, kStandingIds);
     const auto known = session->believed.find(id);
-    if (random_.percent(4)) {
+    if (random("change_some").percent(4)) {
       session->subscriber->send(
           {{}, known == session->believed.end() ? ChangeOp::subscribe : ChangeOp::modify, id, {}, true});
-    } else if (known == session->believed.end() || random_.percent(5)) {
-      session->believed[id] = draw_filter(random_);
+    } else if (known == session->believed.end() || random("change_some").percent(5)) {
+      session->believed[id] = draw_filter(random("change_some"));
       change(*session, ChangeOp::subscribe, id, session->believed[id]);
-    } else if (random_.percent(20)) {
-      if (random_.percent(90)) session->believed.erase(known);
+    } else if (random("change_some").percent(20)) {
+      if (random("change_some").percent(90)) session->believed.erase(known);
       change(*session, ChangeOp::unsubscribe, id);
     } else {
-      known->second = draw_successor(random_, known->second);
+      known->second = draw_successor(random("change_some"), known->second);
       change(*session, ChangeOp::modify, id, known->second);
     }
-  } while (random_.percent(30) && session->subscriber->unanswered() < kMaxUnansweredChanges);
+  } while (random("change_some").percent(30) && session->subscriber->unanswered() < kMaxUnansweredChanges);
 }
 
 // ---- Races ----
@@ -324,14 +326,14 @@ void Workload::change_some() {
 std::pair<Predicate, EventContent> Workload::private_pair() {
   const std::int64_t n = next_private_++;
   const std::string topic = fmt::format("private{}", n);
-  if (random_.percent(50)) return {topic_is(topic), EventContent{topic, -1.0 * n}};
+  if (random("private_pair").percent(50)) return {topic_is(topic), EventContent{topic, -1.0 * n}};
   return {Predicate{{Clause{.at_least = -1.0 * n, .below = 0.5 - n}}}, EventContent{"oak", -1.0 * n}};
 }
 
 void Workload::race() {
   Session *one = free_session(), *other = free_session();
   if (one && other) {
-    if (random_.percent(70))
+    if (random("race").percent(70))
       switch_race(*one);
     else
       uncover_race(*one, *other);

@@ -50,6 +50,8 @@ class Workload {
   bool unsubscribe_all();
 
  private:
+  Random& random(std::string_view choice) { return cluster_.world().random(fmt::format("workload.{}", choice)); }
+
   /// A publisher's name, and its current incarnation.
   struct PublisherSlot {
     std::string name;
@@ -88,7 +90,6 @@ class Workload {
   std::pair<Predicate, EventContent> private_pair();
 
   Cluster& cluster_;
-  Random random_;
   bool running_ = false;
   std::int64_t bulk_filters_ = 0;
   unsigned advertising_percent_;

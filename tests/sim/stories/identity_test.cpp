@@ -572,6 +572,28 @@ TEST_F(Identity, AClientThatSleptThroughBothReplacementsStillFindsNoBroker) {
   pub.drop();
 }
 
+/// This shows the same known issue for a client that has a connection, which is stalled.
+TEST_F(Identity, AClientThatWasCutOffThroughBothReplacementsStillFindsNoBroker) {
+  plan.brokers_in_site = {2};
+  plan.shape = {.sites = 1, .streams = 1, .lanes = 1, .groups_per_broker = 1};
+  cluster.emplace(world, plan);
+  until_replicated();
+  Publisher& pub = publisher("feed", "a1");
+  const std::vector<Host*> founders{&broker("a1").host(), &broker("a2").host()};
+  cluster->cut({&pub.app().host()}, founders);
+  for (const char* name : {"a2", "a1"}) {
+    broker(name).crash();
+    cluster->replace(broker(name));
+    pass(2s);
+    until_replicated();
+  }
+  release_all();
+  const Publication& event = pub.publish({"red"});
+  pass(30s);
+  EXPECTED_TO_FAIL(EXPECT_TRUE(event.acknowledged()));
+  pub.drop();
+}
+
 TEST_F(Identity, AReplacedBrokerCannotEndARebuildInItsSuccessorsPlace) {
   begin();
   Machine& old = primary();

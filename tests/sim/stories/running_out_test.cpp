@@ -476,6 +476,21 @@ TEST_F(SmallDisks, HaveRoomForTheProgressOfManySessionsThatKeepComingBack) {
   expect_recovery_once_the_subscriber_is_back();
 }
 
+/// This shows a known issue, so its check is expected to fail. Opening takes a log entry, for which there is no room.
+TEST_F(SmallDisks, DoNotYetAnswerAPublisherThatOpensWhileTheyAreExhausted) {
+  begin_filled(110);
+  for (int second = 0; cluster->report().totals["publishers_awaiting_room"] < pubs.size(); ++second) {
+    ASSERT_LT(second, 60);
+    keep_publishing(1s, 50ms);
+  }
+  pubs[0]->app().kill();
+  pubs[0] = &app_near("a1").publisher(pubs[0]->name());
+  const Publication& event = pubs[0]->publish({"red"});
+  pass(30s);
+  EXPECTED_TO_FAIL(EXPECT_NE(event.answered, kNotYet));
+  expect_recovery_once_the_subscriber_is_back();
+}
+
 TEST_F(SmallDisks, EndNoSession) {
   begin_filled(110);
   pass(5min);

@@ -7,6 +7,11 @@
 
 namespace weir::sim {
 
+Random& World::random(std::string_view choice) {
+  const std::uint64_t seed = XXH3_64bits_withSeed(choice.data(), choice.size(), SplitMix::scramble(seed_));
+  return choices_.try_emplace(std::string(choice), seed).first->second;
+}
+
 void World::after(Duration delay, std::function<void()> action) {
   queue_.push_back({now_ + delay, asked_++, std::move(action)});
   std::ranges::push_heap(queue_, later);

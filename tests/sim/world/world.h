@@ -19,11 +19,15 @@ enum class Trace { nothing, story, frames };
 /// Nothing may use another clock or source of randomness, so that a run is a function of its seed alone.
 class World {
  public:
-  explicit World(std::uint64_t seed, Trace trace = Trace::nothing) : random_(seed), trace_(trace) {}
+  explicit World(std::uint64_t seed, Trace trace = Trace::nothing) : seed_(seed), random_(seed), trace_(trace) {}
 
   /// True time since the run began. Processes have clocks of their own.
   Duration now() const { return now_; }
+  /// For the noise of the hardware: delays, torn writes and the like.
   Random& random() { return random_; }
+  /// The stream for one choice of a random run. It depends only on the seed and the name, so a choice that is added or
+  /// removed changes no other.
+  Random& random(std::string_view choice);
 
   /// Actions due at the same time happen in the order asked.
   void after(Duration delay, std::function<void()> action);
@@ -55,7 +59,9 @@ class World {
   static bool later(const Due& a, const Due& b) { return a.time != b.time ? a.time > b.time : a.order > b.order; }
   void print(std::string_view who, std::string_view text) const;
 
+  std::uint64_t seed_;
   Random random_;
+  std::map<std::string, Random> choices_;
   Trace trace_;
   Duration now_{};
   std::uint64_t asked_ = 0, digest_ = 0;

@@ -120,5 +120,15 @@ TEST(Drive, APowerCutSparesWhatWasFlushedAndMaySpoilTheRest) {
   EXPECT_THAT(tail_survived, ElementsAre(false, true));
 }
 
+TEST(Choices, DependOnTheSeedAndTheNameButNotOnOtherDraws) {
+  World plain(1), busy(1), other(2);
+  busy.random().next();
+  const std::uint64_t added = busy.random("added").next(), first = plain.random("kept").next();
+  EXPECT_EQ(busy.random("kept").next(), first);
+  EXPECT_NE(added, first);
+  EXPECT_NE(other.random("kept").next(), first);
+  EXPECT_NE(plain.random("kept").next(), first);
+}
+
 }  // namespace
 }  // namespace weir::sim

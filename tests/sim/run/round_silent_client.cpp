@@ -1,12 +1,10 @@
-#include "tests/sim/run/silent_round.h"
-
 #include "tests/sim/nodes/silent_client.h"
 #include "tests/sim/run/plan.h"
+#include "tests/sim/run/rounds.h"
 
 namespace weir::sim {
 namespace {
 
-constexpr Duration kSilentPatience = 30s;
 /// By then every broker has waited for clients to return from earlier faults, and has seen whose fault this one is.
 constexpr Duration kTimeToTakeNotice = 25s;
 
@@ -49,7 +47,7 @@ class SilentRound {
   /// Returns null if there was no answer.
   const Publication* publish(std::size_t bytes) {
     const Publication& event = client_.publisher().publish({.topic = "bulk", .payload_bytes = bytes});
-    return world_.run_until([&] { return event.answered != kNotYet; }, kSilentPatience, 5ms) ? &event : nullptr;
+    return world_.run_until([&] { return event.answered != kNotYet; }, kPatience, 5ms) ? &event : nullptr;
   }
 
   /// Waits until every stream is trimmed as far as it had been written at the time of `before`.
@@ -64,7 +62,7 @@ class SilentRound {
       }
       return true;
     };
-    if (world_.run_until(is_trimmed, kSilentPatience, 500ms)) return std::nullopt;
+    if (world_.run_until(is_trimmed, kPatience, 500ms)) return std::nullopt;
     return Violation{"logs_trimmed", "a client that never confirms keeps " + held + " from being trimmed"};
   }
 
@@ -111,8 +109,13 @@ class SilentRound {
 
 }  // namespace
 
-std::optional<Violation> play_silent_round(Cluster& cluster, Workload& workload, Random& random) {
-  return SilentRound(cluster, workload, random).play();
+/// A client stops confirming for good, while the rest of the workload goes on. Its sessions must expire at the time
+/// limit if there is one, and the logs must then be trimmed. Otherwise they must be kept even when the disks are full.
+/// The cluster must be fully replicated.
+bool play_silent_client(Run& run) {
+  run.begin("silent_client");
+  run.stuck = SilentRound(run.cluster, run.workload, run.world.random("round.silent_client")).play();
+  return run.recover();
 }
 
 }  // namespace weir::sim
