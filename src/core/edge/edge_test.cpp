@@ -37,7 +37,7 @@ struct EdgeTest : EdgeEnvironment {
     }
   }
 
-  Edge edge{flows, clients, [](const std::string&, std::uint64_t, bool) {}};
+  Edge edge{flows, clients, [](const std::string&, std::uint64_t) {}};
   FakeGroupLog* log;
 };
 
