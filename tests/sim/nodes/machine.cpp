@@ -42,7 +42,7 @@ namespace {
 
 /// The question whose reply has the conditions of that order. There is none for a request that changes nothing.
 std::optional<boost::json::object> question_before(boost::json::object order) {
-  if (order["op"] == "drain") return boost::json::object{{"op", "membership"}};
+  if (order["op"] == "drain" || order["op"] == "clear_names_lost") return boost::json::object{{"op", "membership"}};
   if (order["op"] == "recover") return boost::json::object{{"op", "placement"}, {"log", order["log"]}};
   if (order["op"] == "tenant" && order["action"] != "list" && order["action"] != "refresh")
     return boost::json::object{{"op", "tenant"}, {"action", "refresh"}, {"name", order["name"]}};
