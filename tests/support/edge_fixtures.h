@@ -214,7 +214,7 @@ class DeliveryFixture : public SessionsFixture, private BatchSink {
   DeliveryFixture() { pass_fences(); }
 
   virtual void on_batch(const flow::Batch&) {}
-  void on_stopping(Session& session) override { dispatcher.discard_held(session); }
+  void on_stopping(Session& session) override { dispatcher.writer().discard_held(session); }
 
   void pass_fences() {
     context.clock.now += 10ms;
@@ -223,10 +223,11 @@ class DeliveryFixture : public SessionsFixture, private BatchSink {
   }
 
   Version add_filter(Session& session, wire::SubscriptionId id, std::string_view selector,
-                     Dispatcher::Phase phase = Dispatcher::Phase::steady) {
+                     FilterTable::Phase phase = FilterTable::Phase::steady) {
     const Filter filter = *Filter::parse(selector);
-    const Version version = dispatcher.add_to_summary(session, id, filter, filter.footprint().cost(selector.size()));
-    dispatcher.index(version, filter, phase);
+    const Version version =
+        dispatcher.filters().add_to_summary(session, id, filter, filter.footprint().cost(selector.size()));
+    dispatcher.filters().index(version, filter, phase);
     return version;
   }
 
@@ -284,7 +285,7 @@ class ChangesFixture : public CatchUpFixture {
   }
 
   LoadPacer load_pacer;
-  QuotaKeeper quotas{context, sessions, dispatcher, load_pacer};
+  QuotaKeeper quotas{context, sessions, dispatcher.filters(), load_pacer};
   ChangePipeline changes{context, clients,     upstream, sessions, dispatcher,
                          offsets, checkpoints, catch_up, quotas,   load_pacer};
 };

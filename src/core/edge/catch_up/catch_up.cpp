@@ -95,12 +95,13 @@ void CatchUp::join(Session& session) {
 void CatchUp::make_live(Session& session) {
   Session::Progress& progress = session.progress.edit();
   WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
-  WEIR_CHECK(!progress.has_gap && !progress.replayed && !session.matching().is_holding && session.batch_size() == 0);
+  WEIR_CHECK(!progress.has_gap && !progress.replayed && !session.is_holding() && session.batch_size() == 0);
   session.state = State::live;
   progress.is_ahead_of_sent = false;
   progress.joined = nullptr;
   progress.barrier = {};
-  dispatcher_.on_caught_up(session);
+  dispatcher_.overflows().on_caught_up(session);
+  session.replay_tier.edit() = 0;
   on_progress_(session);
 }
 
@@ -127,8 +128,8 @@ void CatchUp::on_live_batch(const flow::Batch& batch) {
 
 void CatchUp::after_live_delivery(bool is_complete) {
   Telemetry& telemetry = flows_.context.telemetry;
-  for (const SessionRef& session : dispatcher_.take_overflowed()) {
-    telemetry.notice(session->matching().is_holding ? "hold_overflowed" : "output_overflowed", session->record().name);
+  for (const SessionRef& session : dispatcher_.overflows().take()) {
+    telemetry.notice(session->is_holding() ? "hold_overflowed" : "output_overflowed", session->record().name);
     fall_behind_live(*session);
   }
   if (!is_complete) {
@@ -159,7 +160,7 @@ void CatchUp::on_connection_full(const ClientConnection& connection) {
 
 void CatchUp::fall_behind(Session& session, OffsetVector sent) {
   WEIR_CHECK(sent && session.is_active() && session.is_loaded());
-  dispatcher_.discard_held(session);
+  dispatcher_.writer().discard_held(session);
   Session::Progress& progress = session.progress.edit();
   progress.sent = std::move(sent);
   progress.is_ahead_of_sent |= session.batch_size() > 0;
@@ -181,7 +182,7 @@ void CatchUp::fall_behind_partly_sent(Session& session, OffsetVector sent) {
 
 /// The session missed some events of the last live delivery. If it was holding events, those are discarded too.
 void CatchUp::fall_behind_live(Session& session) {
-  fall_behind_partly_sent(session, session.matching().is_holding ? session.progress().sent : delivered_);
+  fall_behind_partly_sent(session, session.is_holding() ? session.progress().sent : delivered_);
 }
 
 /// The session cannot be sent the rest of the batch that its replay group is delivering.
@@ -279,12 +280,12 @@ void CatchUp::start(const OffsetVector& now, bool far) {
   for (const SessionRef& session : waiting_)
     if (is_ready(*session, *now, far))
       requests.push_back({session->account, far ? entries_behind(*session->progress().sent, *now) : 0,
-                          session->delivery().needs_own_replay, session->delivery().replay_tier});
+                          session->needs_own_replay(), session->replay_tier()});
   const ReplayScheduler::Tenants chosen = schedulers_[far].choose(requests, running, flows_.context.clock.now);
   const bool has_place_for_a_short_one = chosen.empty() && running.replays == ReplayScheduler::kUsualReplays;
   if (chosen.empty() && !has_place_for_a_short_one) return;
   const auto is_short = [&](const Session& session) {
-    return !session.delivery().needs_own_replay && session.delivery().replay_tier == 0 &&
+    return !session.needs_own_replay() && session.replay_tier() == 0 &&
            entries_behind(*session.progress().sent, *now) < least_left / kTimesShorter;
   };
   const auto stays = [&](const SessionRef& session) {
@@ -299,7 +300,7 @@ void CatchUp::start(const OffsetVector& now, bool far) {
   replay_group.replays.resize(now->size());
   replay_group.last_delivery = flows_.context.clock.now;
   for (const SessionRef& member : replay_group.members) {
-    WEIR_CHECK(member->state == State::behind && !member->progress().replayed && member->delivery().held.empty());
+    WEIR_CHECK(member->state == State::behind && !member->progress().replayed && member->held().empty());
     lower(replay_group.cursor, *member->progress().sent);
     if (member->progress().joined && is_short_of(*member->progress().sent, *member->progress().joined))
       raise(replay_group.joined, *member->progress().joined);
@@ -308,7 +309,8 @@ void CatchUp::start(const OffsetVector& now, bool far) {
   }
   find_barrier(replay_group);
   if (should_read_primaries(replay_group, *now))
-    replay_group.encoded_summary.emplace(*replay_group.summarise(flows_.context.settings, dispatcher_.load_marker()));
+    replay_group.encoded_summary.emplace(
+        *replay_group.summarise(flows_.context.settings, dispatcher_.filters().load_marker()));
   flows_.context.telemetry.notice("catch_up_started", std::to_string(replay_group.members.size()) + " sessions");
   flows_.context.clock.wake_at(flows_.context.clock.now);
 }
@@ -408,7 +410,7 @@ bool CatchUp::ReplayGroup::has_at_most(std::size_t filters) const {
 std::uint64_t CatchUp::ReplayGroup::bytes_of_filters() const {
   std::uint64_t bytes = 0;
   for (const SessionRef& member : members)
-    if (has(member)) bytes += member->delivery().loaded.bytes;
+    if (has(member)) bytes += member->loaded().bytes;
   return bytes;
 }
 
@@ -433,7 +435,7 @@ std::unique_ptr<Summary> CatchUp::ReplayGroup::summarise(const Settings& setting
 
 const Summary& CatchUp::summary_of(ReplayGroup& replay_group) {
   if (!replay_group.summary && replay_group.has_at_most(kMostFiltersToSummarise))
-    replay_group.summary = replay_group.summarise(flows_.context.settings, dispatcher_.load_marker());
+    replay_group.summary = replay_group.summarise(flows_.context.settings, dispatcher_.filters().load_marker());
   return replay_group.summary ? *replay_group.summary : upstream_.summary();
 }
 
@@ -470,11 +472,12 @@ bool CatchUp::deliver_entries(ReplayGroup& replay_group) {
   batch.next =
       dispatcher_.deliver_replayed(batch.events, first, batch.stream, replay_group.cursor, batch.long_searches, end);
   replay_group.costs.add_events(batch.next - first);
-  for (const SessionRef& session : dispatcher_.take_overflowed()) drop_from_replay(*session);
+  for (const SessionRef& session : dispatcher_.overflows().take()) drop_from_replay(*session);
   if (batch.next < end) return false;
   Offset& cursor = replay_group.cursor[batch.stream];
   cursor = end == batch.events.size() ? batch.to : std::max(cursor, batch.events[end - 1].offset);
-  for (ClientConnection* connection : dispatcher_.written()) checkpoints_.send_if_much_was_delivered(*connection);
+  for (ClientConnection* connection : dispatcher_.writer().written())
+    checkpoints_.send_if_much_was_delivered(*connection);
   return true;
 }
 
@@ -583,7 +586,7 @@ void CatchUp::drop_costly_tenants(ReplayGroup& replay_group, const MatchingWork&
   // The tenants are in the order of their addresses, which must not decide who replays first: seeds would not repeat.
   for (const SessionRef& member : replay_group.members) {
     if (!replay_group.has(member) || std::ranges::find(costly, member->account) == costly.end()) continue;
-    dispatcher_.on_costly_replay(*member);
+    ++member->replay_tier.edit();
     drop_from_replay(*member);
   }
 }

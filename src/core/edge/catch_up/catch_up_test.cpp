@@ -109,7 +109,7 @@ TEST_F(ASharedReplay, DoesNotWaitForATenantWithCostlyFilters) {
   EXPECT_LT(events_sent_to(kOtherClient), kEvents / 2);
   replay_until_live(costly);
   EXPECT_EQ(events_sent_to(kOtherClient), kEvents);
-  EXPECT_EQ(costly->delivery().replay_tier, 0u);
+  EXPECT_EQ(costly->replay_tier(), 0u);
 }
 
 TEST_F(ASharedReplay, KeepsTenantsTogetherWhoseFiltersCostTheSame) {

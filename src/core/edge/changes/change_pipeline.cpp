@@ -8,7 +8,7 @@
 namespace weir {
 namespace {
 
-using Phase = Dispatcher::Phase;
+using Phase = FilterTable::Phase;
 using State = Session::State;
 
 /// No more than this many changes are prefetched at once.
@@ -68,7 +68,9 @@ ChangePipeline::ChangePipeline(Context& context, Network& network, Upstream& ups
       network_(network),
       upstream_(upstream),
       sessions_(sessions),
-      dispatcher_(dispatcher),
+      filters_(dispatcher.filters()),
+      sweeper_(dispatcher.sweeper()),
+      writer_(dispatcher.writer()),
       offsets_(offsets),
       checkpoints_(checkpoints),
       catch_up_(catch_up),
@@ -90,9 +92,9 @@ void ChangePipeline::start(Session& session, std::uint64_t client_has) {
 }
 
 Version ChangePipeline::add_stored_filter(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost) {
-  const Version version = dispatcher_.add_to_summary(session, id, filter, cost);
+  const Version version = filters_.add_to_summary(session, id, filter, cost);
   session.changes.edit().versions[id] = version;
-  dispatcher_.index(version, filter, Phase::steady);
+  filters_.index(version, filter, Phase::steady);
   return version;
 }
 
@@ -127,7 +129,7 @@ void ChangePipeline::on_stopping(Session& session) {
   for (const auto& [id, version] : changes.versions) versions.push_back(version);
   for (const Change& change : std::span(changes.pending).first(changes.admitted))
     if (change.replaces != kNoVersion) versions.push_back(change.replaces);
-  dispatcher_.retire_all(session, std::move(versions));
+  sweeper_.retire_all(session, std::move(versions));
   changes.versions.clear();
   if (changes.pending.size() > kMostDroppedAtOnce) {
     dropped_.push_back(std::move(changes.pending));
@@ -176,7 +178,7 @@ void ChangePipeline::take_arrivals() {
 
 void ChangePipeline::prefetch_current_version(const Session& session, wire::SubscriptionId id) const {
   const auto& versions = session.changes().versions;
-  if (const auto found = versions.find(id); found != versions.end()) dispatcher_.prefetch(found->second);
+  if (const auto found = versions.find(id); found != versions.end()) filters_.prefetch(found->second);
 }
 
 void ChangePipeline::take(Session& session, Arrival& arrival) {
@@ -246,7 +248,7 @@ void ChangePipeline::admit(int& budget) {
     const std::size_t last = std::min(changes.pending.size(), changes.admitted + in_a_row);
     while (changes.admitted < last && budget > 0 && allowance.allows_more_than(changes.admitted_bytes)) {
       Change& change = changes.pending[changes.admitted];
-      dispatcher_.prepare_to_add();
+      filters_.prepare_to_add();
       Stopwatch stopwatch(context_.work_clock);
       const auto [cost, must_await_room] = admit(*session, change);
       budget -= quotas_.charge_for_loading(*session, cost, stopwatch.lap()) + change.selector.size() / 256;
@@ -309,8 +311,8 @@ ChangePipeline::Admission ChangePipeline::admit(Session& session, Change& change
     ++session.changes.edit().unsaved_removals;
     versions.erase(found);
   } else {
-    if (exists) dispatcher_.prefetch(current);  // Its cost is needed as soon as the selector is compiled.
-    const LoadMarker::Step step(dispatcher_.load_marker(), &session);
+    if (exists) filters_.prefetch(current);  // Its cost is needed as soon as the selector is compiled.
+    const LoadMarker::Step step(filters_.load_marker(), &session);
     auto filter = session.compile(change.selector);
     if (filter) cost = filter->footprint().cost(change.selector.size());
     if (filter && quotas_.lacks_disk_room(session, *filter, cost, current))
@@ -319,7 +321,7 @@ ChangePipeline::Admission ChangePipeline::admit(Session& session, Change& change
     if (change.error.code != Code::ok) return {cost};
     if (!exists && session.changes().unsaved_removals > 0) --session.changes.edit().unsaved_removals;
     change.filter = std::move(*filter);
-    change.adds = dispatcher_.add_to_summary(session, change.id, change.filter, cost, current);
+    change.adds = filters_.add_to_summary(session, change.id, change.filter, cost, current);
     quotas_.note_selector(session, change.adds, change.selector);
     session.changes.edit().record_growth += change.record_growth;
     if (exists)
@@ -328,7 +330,7 @@ ChangePipeline::Admission ChangePipeline::admit(Session& session, Change& change
       versions.emplace(change.id, change.adds);
   }
   change.replaces = current;
-  if (planted.narrow_before_swap && exists) dispatcher_.remove_from_summary(current);
+  if (planted.narrow_before_swap && exists) filters_.remove_from_summary(current);
   return {cost};
 }
 
@@ -369,11 +371,11 @@ void ChangePipeline::prefetch_openings(flow::FenceNumber passed) {
   std::for_each(to_open_.begin(), soon, [&](const SessionRef& session) {
     if (session->changes().admitted == 0) return;
     const Change& change = session->changes().pending.front();
-    dispatcher_.prefetch(change);
+    filters_.prefetch(change);
     if (!session->batch_size() && change.fence <= passed && change.adds != kNoVersion && change.replaces != kNoVersion)
       replaced.push_back(change.replaces);
   });
-  dispatcher_.prefetch_index({replaced.data(), replaced.size()});
+  filters_.prefetch_index({replaced.data(), replaced.size()});
 }
 
 /// No event tells us when a replay passes a session's barrier, so the sessions that are behind are polled.
@@ -411,12 +413,12 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
     bytes += change.bytes_to_log();
     if (change.error.code != Code::ok) refused_bytes += refusal_bytes(change.error.message);
     if (change.adds != kNoVersion) {
-      const LoadMarker::Step step(dispatcher_.load_marker(), &session);
+      const LoadMarker::Step step(filters_.load_marker(), &session);
       Stopwatch stopwatch(context_.work_clock);
-      dispatcher_.index(change.adds, change.filter, Phase::entering, change.replaces);
+      filters_.index(change.adds, change.filter, Phase::entering, change.replaces);
       change.filter = {};
       const Work to_load =
-          std::max(dispatcher_.forms().work_to_load(session.account, dispatcher_.cost(change.adds)), stopwatch.lap());
+          std::max(filters_.forms().work_to_load(session.account, filters_.cost(change.adds)), stopwatch.lap());
       const int extra = share_of_turn(to_load) - 1;
       work += to_load;
       budget -= extra;
@@ -424,12 +426,12 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
     }
     if (change.replaces == kNoVersion) continue;
     // A batch is acknowledged all at once, so a version that is both added and replaced within it is never in force.
-    if (dispatcher_.phase(change.replaces) == Phase::entering) {
+    if (filters_.phase(change.replaces) == Phase::entering) {
       std::ranges::find(changes.pending, change.replaces, &Change::adds)->adds = kNoVersion;
       retire(session, change.replaces);
       change.replaces = kNoVersion;
     } else {
-      dispatcher_.set_phase(change.replaces, Phase::leaving);
+      filters_.set_phase(change.replaces, Phase::leaving);
     }
   }
   if (batch_size == 0) return;
@@ -443,7 +445,7 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
 
 void ChangePipeline::retire(Session& session, Version version) {
   quotas_.refund_version(session, version);
-  dispatcher_.retire(version);
+  filters_.retire(version);
 }
 
 // ---- Step 5: log the batch ----
@@ -458,8 +460,8 @@ void ChangePipeline::on_batch_confirmed(Session& session, const OffsetVector& of
   Cost cost = session.logged_cost();
   for (const Change& change : std::span(changes.pending).first(session.batch_size())) {
     ++request;
-    if (change.adds != kNoVersion) cost += dispatcher_.cost_to_log(change.adds);
-    if (change.replaces != kNoVersion) cost -= dispatcher_.cost_to_log(change.replaces);
+    if (change.adds != kNoVersion) cost += filters_.cost_to_log(change.adds);
+    if (change.replaces != kNoVersion) cost -= filters_.cost_to_log(change.replaces);
     if (change.error.code != Code::ok)
       group.write(SessionTable::Refused{number, {request, request, change.error.code, change.error.message}});
     else if (change.op == wire::Op::unsubscribe)
@@ -484,7 +486,7 @@ void ChangePipeline::acknowledge() {
   for (const SessionRef& session : to_acknowledge_) session->prefetch();
   for (const SessionRef& session : to_acknowledge_) session->prefetch_changes();
   for (const SessionRef& session : to_acknowledge_)
-    if (session->batch_size()) dispatcher_.prefetch(session->changes().pending.front());
+    if (session->batch_size()) filters_.prefetch(session->changes().pending.front());
   for (const SessionRef& session : to_acknowledge_) acknowledge(*session);
   to_acknowledge_.clear();
 }
@@ -506,7 +508,7 @@ void ChangePipeline::acknowledge(Session& session) {
       outcomes.refusals.push_back({request, request, change.error.code, change.error.message});
     context_.telemetry.timings.change.record(context_.clock.now - change.arrived);
     if (change.replaces != kNoVersion) retire(session, change.replaces);
-    if (change.adds != kNoVersion) dispatcher_.set_phase(change.adds, Phase::steady);
+    if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::steady);
   }
   if (must_prove_refusals_heard(session)) changes.unheard_refusal_bytes = 0;
   for (const Refusal& refusal : outcomes.refusals) changes.unheard_refusal_bytes += refusal_bytes(refusal.message);
@@ -515,7 +517,7 @@ void ChangePipeline::acknowledge(Session& session) {
   changes.pending.erase(changes.pending.begin(), changes.pending.begin() + count);
   refund_saved_removals(session);
   release_spare_room(changes);
-  dispatcher_.release(session);
+  writer_.release(session);
   wake(session);
 }
 

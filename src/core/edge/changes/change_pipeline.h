@@ -117,7 +117,9 @@ class ChangePipeline final : public Checkpoints::Listener {
   Network& network_;
   Upstream& upstream_;
   SessionRegistry& sessions_;
-  Dispatcher& dispatcher_;
+  FilterTable& filters_;
+  FilterSweeper& sweeper_;
+  DeliveryWriter& writer_;
   LiveOffsets& offsets_;
   Checkpoints& checkpoints_;
   CatchUp& catch_up_;

@@ -74,7 +74,7 @@ TEST_F(ChangePipelineTest, AChangeWaitsForItsFenceThenForTheClientThenForTheLog)
   save();
   work();
   EXPECT_THAT(clients.read(kClient), ElementsAre("answered 2", "event 104 to 1:7"));
-  EXPECT_EQ(dispatcher.size(), 1u);
+  EXPECT_EQ(dispatcher.filters().size(), 1u);
 }
 
 TEST_F(ChangePipelineTest, RefusalsAreLoggedAndAnsweredInOrder) {
@@ -98,7 +98,7 @@ TEST_F(ChangePipelineTest, EnsureSubscribesOrModifiesAsOneRequest) {
   complete();
   EXPECT_THAT(clients.read(kClient), ElementsAre("refused 3 invalid_filter", "refused 4 invalid_filter"));
   EXPECT_EQ(session->record().selectors.find(7), "x = 2");
-  EXPECT_EQ(dispatcher.size(), 1u);
+  EXPECT_EQ(dispatcher.filters().size(), 1u);
 }
 
 TEST_F(ChangePipelineTest, AVersionThatIsReplacedWithinItsBatchIsNeverInForce) {
@@ -122,7 +122,7 @@ TEST_F(ChangePipelineTest, AChangeOutOfSequenceEndsTheSessionAndRetiresAllItsFil
   request(Op::unsubscribe, 7);
   complete();
   EXPECT_THAT(clients.read(kClient), ElementsAre("ended protocol_error"));
-  EXPECT_EQ(dispatcher.size(), 0u);
+  EXPECT_EQ(dispatcher.filters().size(), 0u);
   EXPECT_EQ(upstream.summary().members(), 0u);
   EXPECT_EQ(context.tenants.accounts.pending_bytes_of(nullptr), 0u);
 }
@@ -424,17 +424,17 @@ struct ALargeSession : ChangePipelineTest {
 };
 
 TEST_F(ALargeSession, IsRetiredOverManyTurnsThatFollowAtOnce) {
-  const std::uint64_t one_filter = large->delivery().loaded.bytes / kFilters;
+  const std::uint64_t one_filter = large->loaded().bytes / kFilters;
   sessions.remove(*large);
   for (std::uint64_t left = kFilters; left > 0;) {
     context.clock.next_turn = kNever;
     dispatcher.end_turn();
-    const std::uint64_t before = std::exchange(left, large->delivery().loaded.bytes / one_filter);
+    const std::uint64_t before = std::exchange(left, large->loaded().bytes / one_filter);
     ASSERT_THAT(before - left, testing::AllOf(testing::Gt(0u), testing::Le(12u)));
     EXPECT_TRUE(left == 0 || context.clock.next_turn == context.clock.now);
   }
   for (int turn = 0; turn < kFilters; ++turn) dispatcher.end_turn();
-  EXPECT_EQ(dispatcher.size(), 0u);
+  EXPECT_EQ(dispatcher.filters().size(), 0u);
   EXPECT_EQ(large->use_count(), 1u);
 }
 
@@ -454,19 +454,19 @@ TEST_F(ALargeSession, MatchesNothingWhileItIsRetiredThoughItsConnectionIsGoneAnd
     dispatcher.charge_tenants();
     ASSERT_THAT(clients.read(kOtherClient), ElementsAre(fmt::format("event {} to 1:1000", head)));
   }
-  EXPECT_EQ(dispatcher.size(), 1u);
+  EXPECT_EQ(dispatcher.filters().size(), 1u);
 }
 
 TEST_F(ALargeSession, LeavesTheIndexBeforeItIsRetiredIfItsTenantWasShedForItsMatching) {
   account.name = "t";
   context.tenants.shedder.on_matching_overload("t", context.clock.now);
-  const Cost loaded = large->delivery().loaded;
+  const Cost loaded = large->loaded();
   sessions.remove(*large);
   for (int turn = 0; turn < 3; ++turn) dispatcher.end_turn();
-  EXPECT_THAT(dispatcher.size(), testing::AllOf(testing::Gt(0u), testing::Lt(100u)));
+  EXPECT_THAT(dispatcher.filters().size(), testing::AllOf(testing::Gt(0u), testing::Lt(100u)));
   dispatcher.end_turn();
-  EXPECT_EQ(dispatcher.size(), 0u);
-  EXPECT_EQ(large->delivery().loaded, loaded);
+  EXPECT_EQ(dispatcher.filters().size(), 0u);
+  EXPECT_EQ(large->loaded(), loaded);
   for (int turn = 0; turn < kFilters; ++turn) dispatcher.end_turn();
   EXPECT_EQ(upstream.summary().members(), 0u);
 }

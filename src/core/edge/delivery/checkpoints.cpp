@@ -50,7 +50,8 @@ Checkpoints::Checkpoints(const Settings& settings, const TurnClock& clock, Netwo
       clock_(clock),
       network_(network),
       sessions_(sessions),
-      dispatcher_(dispatcher),
+      filters_(dispatcher.filters()),
+      writer_(dispatcher.writer()),
       offsets_(offsets) {}
 
 void Checkpoints::add(Session& session, Kind kind, OffsetVector offsets) {
@@ -89,7 +90,7 @@ void Checkpoints::send_if_much_was_delivered(ClientConnection& connection) {
 }
 
 void Checkpoints::add_routine_items(ClientConnection& connection) {
-  dispatcher_.note_routine_checkpoint(connection);
+  writer_.note_routine_checkpoint(connection);
   for (const auto& [channel, session] : connection.sessions()) weir::prefetch(session.get());
   connection.checkpoints.edit().next.reserve(connection.sessions().size());
   for (const auto& [channel, session] : connection.sessions()) {
@@ -124,7 +125,7 @@ void Checkpoints::write(ClientConnection& connection) {
   ClientConnection::CheckpointQueue& queue = connection.checkpoints.edit();
   queue.must_send = false;
   ++queue.last_number;
-  if (dispatcher_.take_unconfirmed(connection)) queue.last_after_events = queue.last_number;
+  if (writer_.take_unconfirmed(connection)) queue.last_after_events = queue.last_number;
   if (queue.next.capacity() > 2 * queue.next.size()) queue.next.shrink_to_fit();
   queue.unconfirmed.push_back({queue.last_number, std::exchange(queue.next, {}), clock_.now});
   wire::write(network_.output(connection.id), wire::Checkpoint{queue.last_number});
@@ -175,7 +176,7 @@ void Checkpoints::prefetch(const std::vector<CheckpointItem>& items) const {
     if (item.kind == Kind::change_batch) item.session->prefetch_changes();
   for (const CheckpointItem& item : items)
     if (item.kind == Kind::change_batch && item.session->batch_size())
-      dispatcher_.prefetch(item.session->changes().pending.front());
+      filters_.prefetch(item.session->changes().pending.front());
 }
 
 void Checkpoints::act_on(const CheckpointItem& item, Listener& listener) {

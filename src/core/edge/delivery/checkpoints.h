@@ -55,7 +55,8 @@ class Checkpoints {
   const TurnClock& clock_;
   Network& network_;
   SessionRegistry& sessions_;
-  Dispatcher& dispatcher_;
+  const FilterTable& filters_;
+  DeliveryWriter& writer_;
   LiveOffsets& offsets_;
   std::vector<ConnectionId> to_send_;  ///< The connections that have new items.
   ConnectionId last_routine_{};        ///< The connection that was last given routine items.

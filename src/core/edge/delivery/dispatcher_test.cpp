@@ -8,7 +8,7 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-using Phase = Dispatcher::Phase;
+using Phase = FilterTable::Phase;
 
 struct DispatcherTest : DeliveryFixture {
   const SessionRef session = add_session("s");
@@ -30,7 +30,7 @@ TEST_F(DispatcherTest, HoldsEverythingFromTheFirstEventOnWhichTwoVersionsDiffer)
   add_filter(*session, 7, "x > 5", Phase::entering);
   for (const int x : {9, 3, 9}) deliver(x);
   EXPECT_THAT(clients.read(kClient), ElementsAre("event 101 to 1:7"));
-  dispatcher.release(*session);
+  dispatcher.writer().release(*session);
   EXPECT_THAT(clients.read(kClient), ElementsAre("event 103 to 1:7"));
 }
 
@@ -38,18 +38,18 @@ TEST_F(DispatcherTest, ReportsASessionForWhichTooMuchWouldBeHeld) {
   context.settings.hold_bytes = 1;
   add_filter(*session, 7, "x > 0", Phase::entering);
   deliver(1);
-  EXPECT_THAT(dispatcher.take_overflowed(), IsEmpty());
+  EXPECT_THAT(dispatcher.overflows().take(), IsEmpty());
   deliver(1);
-  EXPECT_THAT(dispatcher.take_overflowed(), ElementsAre(session));
+  EXPECT_THAT(dispatcher.overflows().take(), ElementsAre(session));
 }
 
 TEST_F(DispatcherTest, ARetiredVersionMatchesNothingAndIsClearedAtTheEndOfTheTurn) {
-  dispatcher.retire(add_filter(*session, 7, "x > 0"));
-  EXPECT_EQ(dispatcher.size(), 1u);
+  dispatcher.filters().retire(add_filter(*session, 7, "x > 0"));
+  EXPECT_EQ(dispatcher.filters().size(), 1u);
   deliver(1);
   EXPECT_THAT(clients.read(kClient), IsEmpty());
-  EXPECT_EQ(dispatcher.size(), 0u);
-  EXPECT_EQ(session->delivery().loaded, Cost{});
+  EXPECT_EQ(dispatcher.filters().size(), 0u);
+  EXPECT_EQ(session->loaded(), Cost{});
 }
 
 TEST_F(DispatcherTest, TimeThatNoEstimateCoversStillEndsTheTurn) {
@@ -76,13 +76,14 @@ TEST_F(DispatcherTest, FiltersThatJustMissEndTheTurnAndAreChargedToTheirTenant) 
   EXPECT_LT(light.pays_for_replays_until, context.clock.now);
   dispatcher.end_turn();
 
-  for (Version version = 0; version < 20'000; ++version) dispatcher.retire(version);
+  for (Version version = 0; version < 20'000; ++version) dispatcher.filters().retire(version);
   for (int n = 0; n < 128; ++n) publish(100);
   EXPECT_FALSE(dispatcher.deliver_live());
   dispatcher.charge_tenants();
   dispatcher.end_turn();
-  EXPECT_LT(dispatcher.size(), 11'000u) << "once they are retired, they leave the index before anything else is done";
-  while (dispatcher.size() > 1000) dispatcher.end_turn();
+  EXPECT_LT(dispatcher.filters().size(), 11'000u)
+      << "once they are retired, they leave the index before anything else is done";
+  while (dispatcher.filters().size() > 1000) dispatcher.end_turn();
   session->account = other->account = nullptr;
 }
 
@@ -114,7 +115,7 @@ TEST_F(DispatcherTest, RetiredFiltersLeaveTheIndexFirstAlsoOnAMachineThatIsSlowe
   Account heavy{.tenant = {.quotas = kDefaultQuotas}};
   session->account = &heavy;
   for (int id = 0; id < 20'000; ++id) add_filter(*session, id, "x > 100");
-  for (Version version = 0; version < 20'000; ++version) dispatcher.retire(version);
+  for (Version version = 0; version < 20'000; ++version) dispatcher.filters().retire(version);
   FakeWorkClock slow(20ms);
   context.work_clock = &slow;
   for (int n = 0; n < 1000; ++n) publish(100);
@@ -122,7 +123,7 @@ TEST_F(DispatcherTest, RetiredFiltersLeaveTheIndexFirstAlsoOnAMachineThatIsSlowe
   dispatcher.charge_tenants();
   context.work_clock = nullptr;
   dispatcher.end_turn();
-  EXPECT_EQ(dispatcher.size(), 0u);
+  EXPECT_EQ(dispatcher.filters().size(), 0u);
   EXPECT_EQ(add_filter(*session, 0, "x > 0"), 20'000u) << "no time has gone on freeing their versions";
   session->account = nullptr;
 }
@@ -134,13 +135,13 @@ struct ThePlacesOfClearedFilters : DispatcherTest {
     session->account = &tenant;
     const Filter filter = *Filter::parse("x > 0");
     for (Version version = 0; version < kVersions; ++version)
-      dispatcher.add_to_summary(*session, version, filter, filter.footprint().cost(5));
+      dispatcher.filters().add_to_summary(*session, version, filter, filter.footprint().cost(5));
   }
   ~ThePlacesOfClearedFilters() override { session->account = nullptr; }
 
   void clear_all_but_one_in(Version many) {
     for (Version version = 0; version < kVersions; ++version)
-      if (version % many != 0) dispatcher.retire(version);
+      if (version % many != 0) dispatcher.filters().retire(version);
     for (int turn = 0; turn < 1000; ++turn) dispatcher.end_turn();
     ASSERT_EQ(upstream.summary().members(), kVersions / many);
     std::ignore = upstream.summary().entries();  // It applies the changes that it has queued.
@@ -151,13 +152,14 @@ struct ThePlacesOfClearedFilters : DispatcherTest {
 
 TEST_F(ThePlacesOfClearedFilters, AreFreed) {
   clear_all_but_one_in(kVersions);
-  EXPECT_THAT(dispatcher.spare_bytes(), testing::AllOf(testing::Gt(8 * kVersions), testing::Lt(32 * kVersions)))
+  EXPECT_THAT(dispatcher.filters().spare_bytes(),
+              testing::AllOf(testing::Gt(8 * kVersions), testing::Lt(32 * kVersions)))
       << "little is left but the lists of free numbers";
 }
 
 TEST_F(ThePlacesOfClearedFilters, CountAsSpareWhereFiltersThatStayKeepThemFromBeingFreed) {
   clear_all_but_one_in(128);
-  EXPECT_GT(dispatcher.spare_bytes(), 150 * kVersions);
+  EXPECT_GT(dispatcher.filters().spare_bytes(), 150 * kVersions);
 }
 
 TEST_F(DispatcherTest, ATenantIsChargedForABurstAboutWhatItsFiltersWouldTake) {
@@ -206,7 +208,7 @@ TEST_F(DispatcherTest, OneFiltersSearchesOfALongStringAreSpreadOverTheTurnsOfARe
   const std::string event(Event().set("s", std::string(50'000, 'a')).bytes());
   publish_event(Event().set("s", std::string(50'000, 'a')));
   EXPECT_TRUE(dispatcher.deliver_live());
-  ASSERT_THAT(dispatcher.take_overflowed(), ElementsAre(session));
+  ASSERT_THAT(dispatcher.overflows().take(), ElementsAre(session));
 
   const wire::Publication publication{"publisher", head, event};
   flow::EventWriter writer;
@@ -235,8 +237,9 @@ TEST_F(LongFrames, AnEventWithMoreRecipientsThanAFrameHoldsIsWrittenInParts) {
   const SessionRef session = add_session("s");
   const Filter filter = *Filter::parse("x = 1");
   for (std::size_t count = 0; count * kMaxVarintBytes <= wire::kMaxClientFrameBytes; ++count) {
-    const Version version = dispatcher.add_to_summary(*session, INT64_MAX - count, filter, filter.footprint().cost(5));
-    dispatcher.index(version, filter, Dispatcher::Phase::steady);
+    const Version version =
+        dispatcher.filters().add_to_summary(*session, INT64_MAX - count, filter, filter.footprint().cost(5));
+    dispatcher.filters().index(version, filter, FilterTable::Phase::steady);
   }
   publish(1);
   std::ignore = dispatcher.deliver_live();  // The turn may well run out of time after this one event.

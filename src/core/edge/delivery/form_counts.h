@@ -11,8 +11,8 @@ namespace weir {
 
 /// Counts the different forms (see Form) among each tenant's filters at one edge. The index keeps separate trees for
 /// each form, and an event may have to be matched against all of them, so a tenant may have only so many. The
-/// Dispatcher owns it, and numbers the filters. Each form of a tenant counts once for each of its terms, for as long as
-/// some filter has it.
+/// FilterTable owns it, and numbers the filters. Each form of a tenant counts once for each of its terms, for as long
+/// as some filter has it.
 class FormCounts {
  public:
   static constexpr std::size_t kMostTerms = 8192;

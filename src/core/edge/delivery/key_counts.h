@@ -14,7 +14,7 @@ namespace weir {
 /// one filter names costs ten times as much as a value that a thousand share, which a filter's own Cost cannot show.
 ///
 /// A *key* here is one value in terms of one form. A term with no set has its bounds as its key. Each tenant is counted
-/// as if it were alone, so that its charge tells it nothing of the others. The Dispatcher owns this, and numbers the
+/// as if it were alone, so that its charge tells it nothing of the others. The FilterTable owns this, and numbers the
 /// filters.
 class KeyCounts {
  public:

@@ -13,7 +13,7 @@ const OffsetVector& LiveOffsets::current() {
 }
 
 OffsetVector LiveOffsets::reached(const Session& session) {
-  if (session.state == Session::State::live && !session.matching().is_holding) return current();
+  if (session.state == Session::State::live && !session.is_holding()) return current();
   const Session::Progress& progress = session.progress();
   if (!progress.replayed) return progress.sent;
   WEIR_CHECK(session.state == Session::State::catching_up && progress.sent);

@@ -9,7 +9,7 @@ namespace weir {
 
 /// Adds up one turn's work of searching strings that are longer than quotas assume. Publishers choose those lengths, so
 /// no tenant is charged for this work, or shed for it. It is only rationed: a tenant that has had its share of the
-/// turn goes on in a replay, at its own pace, and the other tenants go on without it. The Dispatcher owns it.
+/// turn goes on in a replay, at its own pace, and the other tenants go on without it. MatchingCharges owns it.
 class LongSearchShares {
  public:
   /// A turn has room for this many shares.

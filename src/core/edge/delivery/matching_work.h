@@ -8,8 +8,8 @@
 
 namespace weir {
 
-/// Adds up the estimated work of matching in one turn, and which tenants' filters caused it. The Dispatcher owns it,
-/// and stops matching when the turn's work is done. The total is exact. The tenants' parts are sampled, so that an
+/// Adds up the estimated work of matching in one turn, and which tenants' filters caused it. MatchingCharges owns it,
+/// and matching stops when the turn's work is done. The total is exact. The tenants' parts are sampled, so that an
 /// event with few matches costs only an addition.
 class MatchingWork {
  public:

@@ -16,13 +16,13 @@ Error reason_for_bad_filter(wire::SubscriptionId id, const Error& error) {
 
 }  // namespace
 
-FilterLoader::FilterLoader(Context& context, Upstream& upstream, SessionRegistry& sessions, Dispatcher& dispatcher,
+FilterLoader::FilterLoader(Context& context, Upstream& upstream, SessionRegistry& sessions, FilterTable& filters,
                            CatchUp& catch_up, QuotaKeeper& quotas, LoadPacer& load_pacer, ChangePipeline& changes,
                            CrashGuard& crash_guard)
     : context_(context),
       upstream_(upstream),
       sessions_(sessions),
-      dispatcher_(dispatcher),
+      filters_(filters),
       catch_up_(catch_up),
       quotas_(quotas),
       load_pacer_(load_pacer),
@@ -59,9 +59,9 @@ FilterLoader::Outcome FilterLoader::load(Session& session, int& budget) {
   for (auto next = selectors.after(already_loaded); next != selectors.end(); ++next) {
     if (budget <= 0) return Outcome::out_of_budget;
     if (load_pacer_.must_wait(session, context_.clock.now)) return Outcome::paced;
-    dispatcher_.prepare_to_add();
+    filters_.prepare_to_add();
     Stopwatch stopwatch(context_.work_clock);
-    const LoadMarker::Step step(dispatcher_.load_marker(), &session);
+    const LoadMarker::Step step(filters_.load_marker(), &session);
     const auto filter = session.compile(next->selector);
     if (!filter) {
       context_.telemetry.notice("stored_filter_invalid", session.record().name);
@@ -87,8 +87,7 @@ void FilterLoader::request_fence(Session& session) {
   crash_guard_.on_load_ended(session, /*is_finished=*/true);
   quotas_.on_loaded(session);
   // The stored cost may differ, since a session's share of the summaries depends on which filters were here before it.
-  const Session::Delivery& delivery = session.delivery();
-  session.group->write_cost(session, {delivery.loaded.bytes + delivery.summary_share, delivery.loaded.work});
+  session.group->write_cost(session, {session.loaded().bytes + session.summary_share(), session.loaded().work});
   awaiting_fence_.push_back(&session);
   changes_.wake(session);
 }

@@ -12,9 +12,8 @@ namespace weir {
 /// meanwhile.
 class FilterLoader {
  public:
-  FilterLoader(Context& context, Upstream& upstream, SessionRegistry& sessions, Dispatcher& dispatcher,
-               CatchUp& catch_up, QuotaKeeper& quotas, LoadPacer& load_pacer, ChangePipeline& changes,
-               CrashGuard& crash_guard);
+  FilterLoader(Context& context, Upstream& upstream, SessionRegistry& sessions, FilterTable& filters, CatchUp& catch_up,
+               QuotaKeeper& quotas, LoadPacer& load_pacer, ChangePipeline& changes, CrashGuard& crash_guard);
 
   /// The log has saved that the session is open here. The last two arguments are from the client's request.
   void start(Session& session, std::uint64_t client_has, bool is_resuming);
@@ -45,7 +44,7 @@ class FilterLoader {
   Context& context_;
   Upstream& upstream_;
   SessionRegistry& sessions_;
-  Dispatcher& dispatcher_;
+  FilterTable& filters_;
   CatchUp& catch_up_;
   QuotaKeeper& quotas_;
   LoadPacer& load_pacer_;

@@ -41,7 +41,8 @@ struct OpeningTest : ChangesFixture {
   }
 
   CrashGuard crash_guard{context, peers, sessions};
-  FilterLoader loader{context, upstream, sessions, dispatcher, catch_up, quotas, load_pacer, changes, crash_guard};
+  FilterLoader loader{context, upstream,   sessions, dispatcher.filters(), catch_up,
+                      quotas,  load_pacer, changes,  crash_guard};
   SessionOpener opener{context.telemetry, context.random, clients, sessions, crash_guard, loader};
 };
 
@@ -63,9 +64,9 @@ TEST_F(OpeningTest, AResumedSessionIsSentTheAnswersItMissedAndIsLoadedInSlices) 
   save();
   EXPECT_THAT(clients.read(kClient), ElementsAre("opened after 3", "answered 3"));
   load(2);
-  EXPECT_EQ(dispatcher.size(), 2u);
+  EXPECT_EQ(dispatcher.filters().size(), 2u);
   load(2);
-  EXPECT_EQ(dispatcher.size(), 3u);
+  EXPECT_EQ(dispatcher.filters().size(), 3u);
   pass_fences();
   load();
   EXPECT_EQ(session->state, State::behind);
@@ -210,7 +211,7 @@ TEST_F(OpeningTest, ASessionThatIsBlamedForACrashIsNotLoaded) {
   load();
   EXPECT_THAT(clients.read(kClient), ElementsAre("ended quota_exceeded"));
   EXPECT_TRUE(log->table.find("s")->reported_by);
-  EXPECT_EQ(dispatcher.size(), 0u);
+  EXPECT_EQ(dispatcher.filters().size(), 0u);
 }
 
 /// The report was logged by an earlier primary, and its withdrawal went to that one too.

@@ -8,7 +8,7 @@ constexpr std::size_t kOrdinarySelectorBytes = 4096;
 /// `session` is null if no client has it open. One that has stopped has retired its filters, but its record has them.
 Usage usage_of(const SessionTable::Session& record, const Session* session) {
   const bool is_loaded = session && session->is_loaded() && session->is_active();
-  const Cost cost = is_loaded ? session->delivery().loaded : record.cost;
+  const Cost cost = is_loaded ? session->loaded() : record.cost;
   return {.sessions = 1,
           .subscriptions = is_loaded ? session->changes().versions.size() + session->changes().unsaved_removals
                                      : record.selectors.size(),
@@ -36,9 +36,9 @@ Error too_expensive(Work work) {
 
 }  // namespace
 
-QuotaKeeper::QuotaKeeper(Context& context, const SessionRegistry& sessions, const Dispatcher& dispatcher,
+QuotaKeeper::QuotaKeeper(Context& context, const SessionRegistry& sessions, const FilterTable& filters,
                          LoadPacer& load_pacer)
-    : context_(context), sessions_(sessions), dispatcher_(dispatcher), load_pacer_(load_pacer) {}
+    : context_(context), sessions_(sessions), filters_(filters), load_pacer_(load_pacer) {}
 
 /// Sessions that are away count too, since they take memory and could all come back.
 void QuotaKeeper::count_usage() {
@@ -86,10 +86,9 @@ void QuotaKeeper::weigh_tenants(LoadShedder::Weights& weights) const {
       auto& weight = weights[tenant_of(account)];
       std::uint64_t bytes = record.bytes_held();
       if (const Session* session = group.attached(number)) {
-        const Session::Delivery& delivery = session->delivery();
         // The cost of a filter includes its text in the record.
-        bytes = std::max({bytes, delivery.loaded.bytes, record.cost.bytes});
-        bytes += sizeof(Session) + delivery.held.capacity();
+        bytes = std::max({bytes, session->loaded().bytes, record.cost.bytes});
+        bytes += sizeof(Session) + session->held().capacity();
       }
       weight += bytes;
     }
@@ -129,7 +128,7 @@ Error QuotaKeeper::reserve(const Session& session, Change& change) {
 }
 
 std::int64_t QuotaKeeper::growth_of_summaries(const Session& session, const Filter& filter, Version replaces) const {
-  return session.account ? dispatcher_.keys().growth(*session.account, filter, replaces) : 0;
+  return session.account ? filters_.keys().growth(*session.account, filter, replaces) : 0;
 }
 
 std::uint32_t QuotaKeeper::growth_of_record(Bytes selector, Version replaces) const {
@@ -147,14 +146,14 @@ void QuotaKeeper::note_selector(const Session& session, Version version, Bytes s
 
 bool QuotaKeeper::lacks_disk_room(const Session& session, const Filter& filter, Cost cost, Version replaces) const {
   if (!session.group->reserve_allowance().lacks_room()) return false;
-  const Cost before = replaces == kNoVersion ? Cost{} : dispatcher_.cost(replaces);
+  const Cost before = replaces == kNoVersion ? Cost{} : filters_.cost(replaces);
   return std::int64_t(cost.bytes) + growth_of_summaries(session, filter, replaces) > std::int64_t(before.bytes);
 }
 
 /// A modify that raises no cost is allowed whatever the quota, since that is how a tenant gets back within it.
 Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& filter, Cost cost, Version replaces) {
   const bool is_new = replaces == kNoVersion;
-  const Cost before = is_new ? Cost{} : dispatcher_.cost(replaces);
+  const Cost before = is_new ? Cost{} : filters_.cost(replaces);
   const std::int64_t in_summaries = growth_of_summaries(session, filter, replaces);
   const bool takes_more_bytes = std::int64_t(cost.bytes) + in_summaries > std::int64_t(before.bytes);
   const bool takes_more_work = cost.work > before.work;
@@ -169,9 +168,9 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& 
   const bool is_one_more = is_new && session.changes().unsaved_removals == 0;
   if (is_one_more)
     if (Error error = check_room(account, kSubscriptions, 1); error.code != Code::ok) return error;
-  if (account.has_time_quota() && !dispatcher_.forms().has_room(account, filter)) return too_many_forms(account);
+  if (account.has_time_quota() && !filters_.forms().has_room(account, filter)) return too_many_forms(account);
   // A client that never confirms could pile up versions of one subscription. Beyond the quota they count as pending.
-  const bool piles_up = !is_new && dispatcher_.phase(replaces) != Dispatcher::Phase::steady;
+  const bool piles_up = !is_new && filters_.phase(replaces) != FilterTable::Phase::steady;
   const bool may_exceed = !piles_up || account.pending_bytes + cost.bytes <= context_.most_pending_bytes();
   Error no_room = check_room(account, kFilterBytes, cost.bytes + std::max<std::int64_t>(in_summaries, 0));
   const bool exceeds = no_room.code != Code::ok;
@@ -207,7 +206,7 @@ void QuotaKeeper::refund_subscription(const Session& session) {
 
 void QuotaKeeper::refund_version(const Session& session, Version version) {
   if (!session.account) return;
-  const Cost cost = dispatcher_.cost(version);
+  const Cost cost = filters_.cost(version);
   session.account->here.filter_bytes -= cost.bytes;
   session.account->here.filter_work -= cost.work;
   context_.tenants.accounts.has_unreported_usage = true;
@@ -215,7 +214,7 @@ void QuotaKeeper::refund_version(const Session& session, Version version) {
 
 int QuotaKeeper::charge_for_loading(const Session& session, Cost cost, Work measured) {
   bytes_loaded_ += cost.bytes;
-  const Work work = std::max(dispatcher_.forms().work_to_load(session.account, cost), measured);
+  const Work work = std::max(filters_.forms().work_to_load(session.account, cost), measured);
   Accounts& accounts = context_.tenants.accounts;
   if (accounts.has_several_in_use) load_pacer_.charge(session, work, accounts.shared_time, context_.clock.now);
   return share_of_turn(work);
@@ -225,7 +224,7 @@ int QuotaKeeper::charge_for_loading(const Session& session, Cost cost, Work meas
 /// those entries directly, so the share is taken off. If the figures do not fit that, they were stored by a broker with
 /// another cost model, and everything is counted afresh.
 void QuotaKeeper::on_loaded(const Session& session) {
-  const Cost stored = session.logged_cost(), loaded = session.delivery().loaded;
+  const Cost stored = session.logged_cost(), loaded = session.loaded();
   if (stored.bytes < loaded.bytes || stored.work != loaded.work)
     count_usage();
   else if (session.account)

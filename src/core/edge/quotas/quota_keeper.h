@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/edge/delivery/dispatcher.h"
+#include "core/edge/delivery/filter_table.h"
 #include "core/edge/quotas/load_pacer.h"
 #include "core/edge/quotas/stored_bytes.h"
 #include "core/edge/sessions/session_registry.h"
@@ -14,7 +14,7 @@ namespace weir {
 /// everything is counted afresh before anything is refused.
 class QuotaKeeper {
  public:
-  QuotaKeeper(Context& context, const SessionRegistry& sessions, const Dispatcher& dispatcher, LoadPacer& load_pacer);
+  QuotaKeeper(Context& context, const SessionRegistry& sessions, const FilterTable& filters, LoadPacer& load_pacer);
 
   /// Counts every tenant's sessions and filters here afresh.
   void count_usage();
@@ -56,7 +56,7 @@ class QuotaKeeper {
 
   Context& context_;
   const SessionRegistry& sessions_;
-  const Dispatcher& dispatcher_;
+  const FilterTable& filters_;
   LoadPacer& load_pacer_;
   StoredBytes stored_;
   std::vector<std::uint32_t> selector_bytes_;  ///< By version.

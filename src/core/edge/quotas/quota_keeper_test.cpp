@@ -16,7 +16,7 @@ struct QuotaKeeperTest : DeliveryFixture {
 
   Account& account = context.tenants.accounts["t"];
   LoadPacer load_pacer;
-  QuotaKeeper quotas{context, sessions, dispatcher, load_pacer};
+  QuotaKeeper quotas{context, sessions, dispatcher.filters(), load_pacer};
   const SessionRef session = add_session("t/s");
 };
 

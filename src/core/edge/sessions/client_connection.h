@@ -34,7 +34,7 @@ struct alignas(64) ClientConnection {
 
   struct Output {
     Buffer* buffer = nullptr;            ///< Null unless events have been written to it in this turn.
-    std::uint64_t last_event = 0;        ///< The Dispatcher's number for the last event that was written.
+    std::uint64_t last_event = 0;        ///< The DeliveryWriter's number for the last event that was written.
     std::size_t frame_start = kNoFrame;  ///< Where in `buffer` the frame begins that events are being added to.
     wire::DeltaEncoder delta_encoder;
     bool has_unconfirmed = false;           ///< Something has been delivered since the last checkpoint.
@@ -66,7 +66,7 @@ struct alignas(64) ClientConnection {
   explicit ClientConnection(ConnectionId id) : id(id) {}
 
   // The first cache line holds all that a delivery touches.
-  OwnedBy<Dispatcher, Output> output;
+  OwnedBy<DeliveryWriter, Output> output;
 
   const ConnectionId id;
   OwnedBy<SessionRegistry, boost::container::flat_map<wire::Channel, SessionRef>> sessions;

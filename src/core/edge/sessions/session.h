@@ -16,12 +16,15 @@ class CatchUp;
 class ChangePipeline;
 class Checkpoints;
 class CrashGuard;
-class Dispatcher;
+class DeliveryWriter;
 class FilterLoader;
+class FilterTable;
+class Overflows;
 class SessionGroup;
+class SessionMatches;
 struct ClientConnection;
 
-/// One version of one subscription's filter, as the Dispatcher numbers them.
+/// One version of one subscription's filter, as the FilterTable numbers them.
 using Version = std::uint32_t;
 inline constexpr Version kNoVersion = ~0u;
 
@@ -61,23 +64,6 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     gone,
   };
 
-  /// What the Dispatcher touches for every event that matches one of the session's filters.
-  struct Matching {
-    std::uint64_t last_event = 0;   ///< The Dispatcher's number for the last such event.
-    std::uint32_t first_match = 0;  ///< The head of the list of the session's matches for that event.
-    bool is_holding = false;        ///< Live events go to `held` until the open change batch is acknowledged.
-    bool has_overflowed = false;    ///< An event for it was dropped, so it is about to fall behind.
-  };
-  /// The rest of the Dispatcher's state.
-  struct Delivery {
-    Cost loaded;                      ///< The cost of all its versions that are not retired.
-    std::uint64_t summary_share = 0;  ///< What those versions count for in summaries. See KeyCounts::share().
-    Buffer held;                      ///< Whole frames of deliveries.
-    /// It fell behind through searching long strings, so until it is live again its tenant shares no replay group.
-    bool needs_own_replay = false;
-    /// How many replay groups it has had to leave for its tenant's costly filters, since it was last live.
-    std::uint32_t replay_tier = 0;
-  };
   struct Changes {
     /// Its subscriptions as they will be when all admitted changes have taken effect.
     boost::unordered_flat_map<wire::SubscriptionId, Version, KeyedHash> versions;
@@ -125,7 +111,13 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   OwnedBy<SessionGroup, SessionTable::Number> number;
   ClientConnection* connection = nullptr;
   SessionGroup* group = nullptr;
-  OwnedBy<Dispatcher, Matching> matching;
+  /// The number of the last event that matched one of its filters, and the head of its list of matches for that event.
+  OwnedBy<SessionMatches, std::uint64_t> last_event;
+  OwnedBy<SessionMatches, std::uint32_t> first_match;
+  /// Live events go to `held` until the open change batch is acknowledged.
+  OwnedBy<DeliveryWriter, bool> is_holding;
+  /// An event for it was dropped, so it is about to fall behind.
+  OwnedBy<Overflows, bool> has_overflowed;
   /// The last offsets written to the group's log. If it opened with no filters, they are null until its first change.
   OwnedBy<SessionGroup, OffsetVector> logged;
 
@@ -136,7 +128,14 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   OwnedBy<FilterLoader, std::uint64_t> join_fence;
   /// The cost of its filters as last written to the group's log.
   OwnedBy<SessionGroup, Cost> logged_cost;
-  OwnedBy<Dispatcher, Delivery> delivery;
+  /// The cost of all its versions that are not retired, and what they count for in summaries. See KeyCounts::share().
+  OwnedBy<FilterTable, Cost> loaded;
+  OwnedBy<FilterTable, std::uint64_t> summary_share;
+  OwnedBy<DeliveryWriter, Buffer> held;  ///< Whole frames of deliveries.
+  /// It fell behind through searching long strings, so until it is live again its tenant shares no replay group.
+  OwnedBy<Overflows, bool> needs_own_replay;
+  /// How many replay groups it has had to leave for its tenant's costly filters, since it was last live.
+  OwnedBy<CatchUp, std::uint32_t> replay_tier;
   OwnedBy<CatchUp, Progress> progress;
   /// While the log says that the session is being loaded here, these are the unfinished attempts before this one.
   OwnedBy<CrashGuard, std::optional<std::vector<Incarnation>>> earlier_loads;

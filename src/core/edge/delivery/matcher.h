@@ -1,0 +1,81 @@
+#pragma once
+
+#include "core/edge/delivery/filter_table.h"
+#include "core/edge/delivery/matching_charges.h"
+#include "core/edge/delivery/overflows.h"
+#include "core/flow/events.h"
+
+namespace weir {
+
+/// Matches groups of events against a FilterTable. A Job goes in, and matches and costs come out. It writes to no
+/// connection and charges no tenant. The Dispatcher owns it.
+class Matcher final : private CheckObserver {
+ public:
+  /// The replay group that events are matched for.
+  struct Replay {
+    const Offsets* cursor = nullptr;  ///< Its sessions have this as their `replayed`.
+    LongSearchResults* results = nullptr;
+    bool is_shared = false;          ///< It has sessions of several tenants.
+    bool must_match_one = false;     ///< The first event is matched whatever the limit, so that it makes progress.
+    Work most_work_of_a_tenant = 0;  ///< Beyond this, even that event is abandoned.
+  };
+  struct Job {
+    MatchingCosts* costs = nullptr;  ///< What the turn has cost so far. Matching adds to it.
+    Work work_limit = 0;             ///< Matching stops once the work in `costs` is beyond this.
+    Work long_search_share = 0;      ///< How much each tenant may spend on long searches.
+    std::optional<Replay> replay;    ///< Without it the events are live.
+  };
+
+  Matcher(const Context& context, FilterTable& filters, Overflows& overflows)
+      : context_(context), filters_(filters), overflows_(overflows) {}
+
+  /// The job holds for every match() until the next call.
+  void begin(const Job& job) {
+    job_ = job;
+    must_match_one_ = job.replay && job.replay->must_match_one;
+    // Nearly every session wants live events, so there it is not worth asking.
+    wants_only_some = job.replay.has_value();
+  }
+  /// Matches a group of events, from the index `first` and before `end`. Returns how many, which is zero if there was
+  /// no time for the first.
+  std::size_t match(const flow::EventList& events, std::size_t first, std::size_t end);
+  /// The versions that accept each event of that group.
+  const Matches& found() const { return found_; }
+
+  bool must_match_one() const { return must_match_one_; }
+  bool is_out_of_time() const { return job_.costs->work.total() > job_.work_limit; }
+
+  /// The session whose filter is being run just now, or null. A signal handler may call this and progress().
+  const Session* session_at_work() const;
+  std::uint64_t progress() const { return check_marker.progress(); }
+
+ private:
+  bool on_check(std::uint32_t version, Work work, std::size_t event) override;
+  bool wants(std::uint32_t version) const override;
+  void on_walk(std::uint32_t version, Work work) override;
+  Verdict run_long_check(std::uint32_t version, const LongCheck& check, std::size_t event) override;
+  /// Goes on with the check while the tenant has time for it. Returns whether it has finished.
+  bool advance(Version version, const LongCheck& check, LongCheck::Progress& progress);
+  /// Returns whether none is left.
+  bool finish_deferred_checks(Bytes event);
+  /// Returns how many of the events it has matched, into `found_`.
+  std::size_t match_group(std::span<const Bytes> events);
+  void charge_for_slow_walks(std::size_t events, Work measured, Work estimated);
+
+  const Context& context_;
+  FilterTable& filters_;
+  Overflows& overflows_;
+  Job job_;
+  bool must_match_one_ = false;
+
+  std::array<Bytes, Matches::kMaxEvents> bodies_;
+  std::size_t group_size_ = Matches::kMaxEvents;  ///< It shrinks while events have very many matches.
+  Matches found_;
+  std::size_t first_ = 0;          ///< The index of the first event of the group that is being matched.
+  Work measured_long_checks_ = 0;  ///< In that group.
+  bool has_deferred_ = false;      ///< Some check of that group's first event is unfinished.
+  /// The estimated walk through the index for that group, by tenant.
+  boost::container::small_vector<std::pair<Account*, Work>, 8> walks_;
+};
+
+}  // namespace weir

@@ -1,0 +1,31 @@
+#include "core/edge/delivery/matching_charges.h"
+
+namespace weir {
+
+Work MatchingCharges::most_work_of_a_replay() const {
+  return std::max<Duration>(2 * context_.settings.matching_per_turn, 160ms) / 1ns;
+}
+
+/// A replay runs as fast as it can, so its work says nothing about a tenant's rate. It counts only against a tenant
+/// that caused the replay, or if a single event overran the turn. The latter applies even to a broker's only tenant,
+/// since the broker could be taken for dead.
+void MatchingCharges::charge_tenants() {
+  charged_ += live_.work.total() + replay_.work.total();
+  const bool is_shared = context_.tenants.accounts.has_several_in_use;
+  for (const Account* account : live_.work.charge_tenants(context_.clock.now))
+    if (is_shared) context_.tenants.shedder.on_matching_overload(account->name, context_.clock.now);
+  for (const Account* account : replay_.work.charge_for_replays(most_work_of_a_replay(), is_shared, context_.clock.now))
+    context_.tenants.shedder.on_matching_overload(account->name, context_.clock.now);
+  live_.long_searches.clear();
+}
+
+MatchingTime MatchingCharges::take_time() {
+  MatchingTime time{.total = std::exchange(charged_, 0)};
+  for (MatchingCosts* costs : {&live_, &replay_}) {
+    time.walk_of_retired += std::exchange(costs->walk_of_retired, 0);
+    time.missed_by_estimates += std::exchange(costs->missed_by_estimates, 0);
+  }
+  return time;
+}
+
+}  // namespace weir

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "core/edge/sessions/session.h"
+
+namespace weir {
+
+/// The sessions whose events were dropped because too much would have had to be held, written or searched. They are
+/// sent nothing more until they have been taken. The Dispatcher owns it.
+class Overflows {
+ public:
+  void add(Session& session) {
+    if (session.has_overflowed()) return;
+    session.has_overflowed.edit() = true;
+    sessions_.push_back(&session);
+  }
+  void add_for_long_searches(Session& session) {
+    session.needs_own_replay.edit() = true;
+    add(session);
+  }
+
+  /// Call it after each delivery, and make those sessions fall behind.
+  std::vector<SessionRef> take() {
+    for (const SessionRef& session : sessions_) session->has_overflowed.edit() = false;
+    return std::exchange(sessions_, {});
+  }
+  /// The session is live again, so its tenant may share replay groups again.
+  void on_caught_up(Session& session) { session.needs_own_replay.edit() = false; }
+
+ private:
+  std::vector<SessionRef> sessions_;
+};
+
+}  // namespace weir
