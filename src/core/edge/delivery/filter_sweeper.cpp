@@ -30,7 +30,7 @@ void FilterSweeper::retire_departed(Work most) {
     const Version version = versions.back();
     versions.pop_back();
     out_of_index = std::min(out_of_index, versions.size());
-    WEIR_CHECK(filters_[version].session == session && filters_[version].phase != Phase::retired);
+    WEIR_CHECK(filters_[version].session == session && filters_[version].phase != FilterTable::Phase::retired);
     if (session->account) session->account->departing_bytes -= filters_.keys().share(version);
     filters_.retire(version);
     if (versions.empty()) departures_.pop_front();
