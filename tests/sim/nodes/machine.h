@@ -26,7 +26,10 @@ class BrokerProcess final : public Process {
   }
 
   /// Sends an admin request. `reply` is never called if the process dies first.
-  void ask(std::string json, std::function<void(std::string)> reply);
+  void ask_verbatim(std::string json, std::function<void(std::string)> reply);
+  /// The same, as the command line would. If it is an order that lacks its "revision" or its "moment", the broker is
+  /// first asked for those, and if it cannot say, `done` gets that error.
+  void ask(std::string request, std::function<void(std::string)> done);
 
  private:
   /// By its own clock, every broker is short of time for a fifth of each second, and crowded for one second in three.
@@ -75,7 +78,6 @@ class Machine {
   void start();
   void crash(Crash how = Crash::killed);
 
-  std::function<void()> on_crash;
   std::function<void(Bytes frame)> on_client_frame;
   std::vector<std::function<void()>> on_next_memory_reading;
   std::uint64_t memory_in_use = 0;  ///< The memory use that its processes are told of.

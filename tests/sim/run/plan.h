@@ -5,9 +5,9 @@
 namespace weir::sim {
 
 /// Draws a cluster of any shape, with limits so small that what is rare in production is common.
-ClusterPlan draw_plan(Random& random);
+ClusterPlan draw_plan(World& world);
 /// Makes the disks so small that they really fill, as they do for a tenth of the seeds anyway.
-void shrink_disks(ClusterPlan& plan);
+void shrink_disks(World& world, ClusterPlan& plan);
 
 /// How large a broker's journal may become before it is full.
 std::uint64_t room_of(const ClusterPlan& plan);
@@ -15,8 +15,6 @@ std::uint64_t room_of(const ClusterPlan& plan);
 bool has_little_room(const ClusterPlan& plan);
 /// Whether the plan lets a session of the workload expire.
 bool can_expire(const ClusterPlan& plan);
-/// A session that has been behind for less than this is not ended to make room.
-Duration least_lag_to_make_room(const ClusterPlan& plan);
 /// For how long the application of such a session must have been at fault, in the world's time.
 Duration least_fault_for_expiry(const ClusterPlan& plan);
 
