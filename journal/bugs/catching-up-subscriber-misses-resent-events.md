@@ -14,3 +14,5 @@ which lacked the other ten. The client then took those for repeats.
 **Cost.** Delivery waits for the slower of the two flushes.
 
 **Found by** the independent review of `6f17164`.
+
+**Since then.** `flushes_before_delivery` is gone, so delivery always waits for both disks. See [no-unsafe-modes](../no-unsafe-modes.md).

@@ -16,3 +16,5 @@ same bytes at the same times in both. It must obey in the second run, so it obey
 stranded just as the first was. That would only move the fault, and would break the clients that expect Opened.
 
 **Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.
+
+**Since then.** Fixed: such requests are refused. See [no-unsafe-modes](../no-unsafe-modes.md).

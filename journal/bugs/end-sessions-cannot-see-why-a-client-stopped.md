@@ -27,3 +27,5 @@ would let the client that never confirms stop all publishing. Copying the few ev
 filters. But it needs a second store of events, and the same choice returns when that is full.
 
 **Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.
+
+**Since then.** Closed: `when_full` is gone, and no session is ended for room. See [no-unsafe-modes](../no-unsafe-modes.md).

@@ -23,3 +23,5 @@ other work kept fully busy, so the figures are rough. The new build has other fi
 | Two flushes | 11.3, 24.6, 10.8 | 27, 82, 30 |
 
 **Found by** the independent review of `6f17164`.
+
+**Since then.** `flushes_before_delivery` is gone, so delivery always waits for both disks. See [no-unsafe-modes](../no-unsafe-modes.md).

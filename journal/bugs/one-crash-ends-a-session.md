@@ -18,3 +18,5 @@ before it had opened its logs. And the room of a discarded copy stayed in use, a
 Now all history that is fetched outside a log's usual holders is left out, that first judgement is ignored, and such segments are cleaned.
 
 **Found by** the independent review of `6f17164`.
+
+**Since then.** Closed: `when_full` is gone, and no session is ended for room. See [no-unsafe-modes](../no-unsafe-modes.md).

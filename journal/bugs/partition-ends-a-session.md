@@ -29,3 +29,5 @@ still ended (`Retention.DoesNotYetSpareAConnectedSession...`). Clients send no h
 confirm, which must be ended ([more](end-sessions-cannot-see-why-a-client-stopped.md)).
 
 **Found by** the independent review of `6f17164`.
+
+**Since then.** Closed: `when_full` is gone, and no session is ended for room. See [no-unsafe-modes](../no-unsafe-modes.md).

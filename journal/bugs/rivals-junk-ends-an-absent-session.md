@@ -17,3 +17,5 @@ filters. While a stream is over half of its room, an edge with such sessions tha
 ms of each turn. A session that is suspected of crashing a broker is not surveyed, and is spared.
 
 **Found by** the independent review of `6f17164`.
+
+**Since then.** Closed: `when_full` is gone, and no session is ended for room. See [no-unsafe-modes](../no-unsafe-modes.md).

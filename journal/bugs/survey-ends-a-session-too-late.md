@@ -16,3 +16,5 @@ milliseconds, but its result was looked at only in the next round.
 **Cost.** None.
 
 **Found by** an end-to-end test on a busy machine.
+
+**Since then.** Closed: `when_full` is gone, and no session is ended for room. See [no-unsafe-modes](../no-unsafe-modes.md).

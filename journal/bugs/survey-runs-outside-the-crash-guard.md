@@ -15,3 +15,5 @@ Long checks count towards the survey's share of a turn by their measured time.
 **Cost.** Three stores for each check in the survey.
 
 **Found by** a developer who was reading the code.
+
+**Since then.** Closed: `when_full` is gone, and no session is ended for room. See [no-unsafe-modes](../no-unsafe-modes.md).
