@@ -53,7 +53,7 @@ The limit of 10,000 counted every message since the oldest unacknowledged one.
 
 A change still cannot pass a skipped message, since it is logged together with the position before which all is confirmed. Resuming
 is a change, and a session that is behind gets nothing while one waits. So after 60 s without a message or an ACK the client gets an ERROR that
-names the message. A client that acknowledges in order is never timed out.
+names the message. If no later message has been acknowledged, that takes [ten minutes](checking-the-rules-clients.md).
 
 ## The selector's limits
 

@@ -43,9 +43,11 @@ class AckTracker {
   AckMode mode() const { return mode_; }
   /// The number of unacknowledged messages.
   std::size_t outstanding() const { return unacknowledged_.size(); }
-  /// The id of the oldest of them, if the client has acknowledged a later message.
+  /// The id of the oldest of them, of which there must be one.
+  Bytes oldest() const { return window_.front().id; }
+  /// The same, if the client has acknowledged a later message.
   std::optional<Bytes> skipped() const {
-    return window_.size() > outstanding() ? std::optional<Bytes>(window_.front().id) : std::nullopt;
+    return window_.size() > outstanding() ? std::optional(oldest()) : std::nullopt;
   }
   /// Rises with each message that needs an ACK, and again when it gets it.
   std::uint64_t progress() const { return 2 * forwarded_ - outstanding(); }

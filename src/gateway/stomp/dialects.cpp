@@ -12,6 +12,7 @@ constexpr Bytes kNameHeaders[] = {"activemq.subscriptionName", "durable-subscrip
                                   "activemq.subcriptionName"};
 
 constexpr Bytes kNoQueues = "queues are not supported: every subscriber gets every event, so use /topic/NAME";
+constexpr Bytes kNoExchanges = "exchanges are not supported: use /topic/ROUTING-KEY";
 constexpr Bytes kNoScheduling = "scheduled delivery is not supported";
 constexpr Bytes kNoHistory = "a subscription gets only the events that are published after it is made";
 constexpr Bytes kNoDropping = "a subscription never drops a message";
@@ -35,6 +36,7 @@ constexpr Unsupported kSubscribeWords[] = {{"selector", kUseSelector, ""},
                                            {"fromseq", kNoHistory},
                                            {"streamoffset", kNoHistory, "next"},
                                            {"queuename", kNoQueues},
+                                           {"routingkey", kNoExchanges},
                                            {"subscriptiontype", kNoQueues, "multicast"},
                                            {"messagettl", kNoDropping},
                                            {"xexpires", kNoDropping},
@@ -42,6 +44,9 @@ constexpr Unsupported kSubscribeWords[] = {{"selector", kUseSelector, ""},
                                            {"xmaxlength", kNoDropping},
                                            {"deadletter", kNoDropping},
                                            {"activemq", "of ActiveMQ's options, only those that tune it are accepted"}};
+/// Each has its default. Under any other spelling, another value would be ignored and so would cost messages.
+constexpr std::pair<Bytes, Bytes> kHonouredOptions[] = {
+    {"ack", "auto"}, {"auto-delete", "true"}, {"open", "either"}, {"persistent", "false"}};
 constexpr Bytes kTuningOptions[] = {"activemqprefetchsize", "activemqdispatchasync", "activemqpriority",
                                     "activemqmaximumpendingmessagelimit", "activemqoptimizedacknowledge"};
 
@@ -58,7 +63,7 @@ constexpr Unsupported kDestinationPrefixes[] = {
     {"temp-queue://", kNoQueues},
     {"jms.queue.", kNoQueues},
     {"jms.tempqueue.", kNoQueues},
-    {"/exchange/", "exchanges are not supported: use /topic/ROUTING-KEY"},
+    {"/exchange/", kNoExchanges},
     {"/dsub/", "/dsub/ is not supported: subscribe to the topic, with activemq.subscriptionName"},
     {"/topic/ActiveMQ.", kNoManagement},
     {"activemq.management", kNoManagement},
@@ -88,6 +93,9 @@ Error check_subscribe_header(const Header& header) {
     if (value == "true" || value == "false") return {};
     return {Code::invalid_request, fmt::format("{} must be true or false", header.name)};
   }
+  for (const auto& [option, default_value] : kHonouredOptions)
+    if (header.name != option && name == folded(option) && value != default_value)
+      return not_supported(header.name, fmt::format("spell it {}", option));
   if (std::ranges::count(kTuningOptions, name) > 0) return {};
   for (const auto& [word, reason, harmless_value] : kSubscribeWords)
     if (name.find(word) != std::string::npos && value != harmless_value) return not_supported(header.name, reason);

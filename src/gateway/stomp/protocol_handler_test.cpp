@@ -694,6 +694,21 @@ TEST_F(Stomp, AChangeThatWaitsForASkippedMessageEndsInAnErrorButASlowClientIsWai
   }
 }
 
+/// A replay stands still while a change waits, so the client gets no later message that it could acknowledge.
+TEST_F(Stomp, AChangeDoesNotWaitInSilenceForEverForTheOnlyMessage) {
+  Caller caller(gateway);
+  const auto session = caller.subscribe("1", "s", "client-individual");
+  caller.deliver(session, 1);
+  caller.read();
+  caller.send("SUBSCRIBE\nid:1\nreplace:true");
+  caller.say(session, wire::Checkpoint{7});
+  caller.pass(kSlowReaderTimeout - 1s);
+  EXPECT_FALSE(caller.protocol.has_failed());
+  for (int second = 0; second < 3; ++second) caller.pass(1s);
+  caller.pass(kCloseTimeout);
+  EXPECT_EQ(caller.read(), Lines{"ERROR quota_exceeded"});
+}
+
 // ---- Version 1.0, and other brokers' dialects ----
 
 TEST_F(Stomp, InVersionOneAnAckMayCarryAnIdOfItsOwn) {

@@ -28,11 +28,13 @@ constexpr Bytes kTopic = "/topic/";
 /// The wildcard for any number of segments, as ActiveMQ, RabbitMQ and Artemis, and Apollo write it.
 bool is_tail(Bytes segment) { return segment == ">" || segment == "#" || segment == "**"; }
 
-/// Whether a segment that is no wildcard here holds one for some broker, as `price*`, `a/#` and `a/+/c` do.
+/// Whether a segment that is no wildcard here holds one for some broker, as `I*M`, `{[0-9]+}` and `a/+/c` do.
 bool has_foreign_wildcard(Bytes segment) {
+  const bool is_regex = segment.starts_with('{') && segment.find_first_of("[(|+?\\") != Bytes::npos;
+  if (is_regex || segment.find('*') != Bytes::npos) return true;
   for (std::size_t start = 0; start <= segment.size();) {
     const Bytes level = segment.substr(start, segment.find('/', start) - start);
-    if (is_tail(level) || level == "+" || level.starts_with('*') || level.ends_with('*')) return true;
+    if (is_tail(level) || level == "+") return true;
     start += level.size() + 1;
   }
   return false;

@@ -99,9 +99,10 @@ TEST(Selector, OtherBrokersWildcardsAreHonouredOrRefused) {
     EXPECT_EQ(reached_by("/topic/a." + tail), reached_by("/topic/a.>"));
     EXPECT_EQ(*filter_for("/topic/" + tail, ""), "TRUE");
   }
-  for (const Bytes destination : {"/topic/#.c", "/topic/a*", "/topic/a/*", "/topic/a/+/c", "/topic/a/#", "a/>"})
+  for (const Bytes destination : {"/topic/#.c", "/topic/a*", "/topic/a/*", "/topic/a/+/c", "/topic/a/#", "a/>",
+                                  "/topic/I*M", "/topic/a.{[0-9]+}", "/topic/{a|b}.c"})
     EXPECT_EQ(filter_for(destination, "").error().code, Code::invalid_request) << destination;
-  for (const std::string name : {"/topic/c#", "/topic/c++", "/topic/a>b"})
+  for (const std::string name : {"/topic/c#", "/topic/c++", "/topic/a>b", "/topic/{6f96-19ff}"})
     EXPECT_EQ(passing(name, "", "destination", {name, "/topic/c"}), name);
 }
 

@@ -162,17 +162,19 @@ Instant SessionAdapter::advance(Instant now) {
 }
 
 /// A client that skips a message may never mean to acknowledge it. Delivery goes on past it, but a change cannot, nor
-/// can a full window. The client is then told why nothing comes. Returns when it is next due.
+/// can a full window. The client is then told why nothing comes. If the message was the last before a change, it may
+/// only be a slow job, and gets far longer. Returns when it is next due.
 Instant SessionAdapter::check_skipped_ack(Instant now) {
-  const auto skipped = acks_.skipped();
-  const bool is_waiting = (!changes_.empty() && awaits_acks()) || acks_.outstanding() >= kPauseAtUnacknowledged;
-  if (!skipped || !is_waiting || !can_forward()) {
+  const bool is_waiting =
+      (!changes_.empty() && awaits_acks()) || (acks_.skipped() && acks_.outstanding() >= kPauseAtUnacknowledged);
+  const Duration patience = acks_.skipped() ? kSkippedAckTimeout : kSlowReaderTimeout;
+  if (acks_.mode() != AckMode::individual || !is_waiting || !can_forward()) {
     skipped_ack_deadline_ = kNever;
   } else if (skipped_ack_deadline_ == kNever || ack_progress_ != acks_.progress()) {
-    skipped_ack_deadline_ = now + kSkippedAckTimeout;
+    skipped_ack_deadline_ = now + patience;
   } else if (now >= skipped_ack_deadline_) {
-    const std::string why = fmt::format("a subscription has waited {} s for the ACK of {}, which was skipped",
-                                        kSkippedAckTimeout.count(), *skipped);
+    const std::string why =
+        fmt::format("a subscription has waited {} s for the ACK of {}", patience / 1s, acks_.oldest());
     client_.interrupt({Code::quota_exceeded, why}, changes_.empty() ? kNoFrame : changes_.front().receipt.frame);
   }
   ack_progress_ = acks_.progress();
