@@ -483,7 +483,7 @@ TEST_F(Retention, HeedsTheBackupsDiskToo) {
   fill(pub, 60);
   EXPECT_EQ(holder(kStream, "backup").name(), backup().name());
   EXPECT_THAT(cluster->report().warnings, Contains(AllOf(HasSubstr("absent"), HasSubstr(kStream))));
-  fill(pub, 60);  // This is more than the backup has room for.
+  EXPECT_TRUE(fill_until_refused(pub) || holder(kStream, "backup").name() != backup().name());
   expect_not_ended(successor(absent));
 }
 
