@@ -85,6 +85,10 @@ class Cluster:
                                                       env=os.environ | ({} if name in self.etcd else self.environment),
                                                       start_new_session=True)
 
+    def found(self):
+        self.start(*self.nodes)
+        subprocess.run([self.program, "init", "--plan", self.plan_folder, "--timeout", str(PATIENCE)], check=True, capture_output=True)
+
     def send(self, how, *names):
         self.record.note("signal", signal=how.name, nodes=names)
         for name in names:
@@ -188,7 +192,7 @@ class Cluster:
 
     def live_an_earlier_life(self):
         """Leaves the folders of another cluster, whose brokers had the same names."""
-        self.start(*self.nodes)
+        self.found()
         self.await_health()
         self.kill(*self.nodes)
         (self.folder / "data").rename(self.folder / "earlier-life")
@@ -277,12 +281,10 @@ class Cluster:
 
     def etcd_contents(self, member):
         """A digest of the keys that this member would give a broker, asked of etcd itself."""
-        context = None
-        if self.secure:
-            context = ssl.create_default_context(cafile=self.ca)
-            key = next(self.plan_folder.glob(f"hosts/*/tls/{member}.key"))
-            context.load_cert_chain(key.with_suffix(".pem"), key)
-        address = f"{'https' if self.secure else 'http'}://{self.nodes[member]['client']}/v3/kv/range"
+        context = ssl.create_default_context(cafile=self.ca)
+        key = next(self.plan_folder.glob(f"hosts/*/tls/{member}.key"))
+        context.load_cert_chain(key.with_suffix(".pem"), key)
+        address = f"https://{self.nodes[member]['client']}/v3/kv/range"
         try:
             with urllib.request.urlopen(address, b'{"key": "AA==", "range_end": "AA=="}', 10, context=context) as reply:
                 answer = json.load(reply)

@@ -5,7 +5,6 @@ import http.client
 import json
 import shutil
 import socket
-import ssl
 import time
 from pathlib import Path
 
@@ -34,6 +33,9 @@ class EtcdTest(WeirTest):
         self.assertEqual(result.returncode, 0, result.stderr)
         self.adopt(self.folder / "plan" / "cluster.json")
         self.members = {member["name"]: member for member in self.etcd}
+        # A peer port takes only a certificate that names the caller's address, as a member's does.
+        files = self.folder / "plan" / "hosts" / self.etcd[0]["host"] / "tls"
+        self.etcd_tls.load_cert_chain(files / "etcd-1.pem", files / "etcd-1.key")
 
     # ---- Processes and disks ----
 
@@ -85,13 +87,7 @@ class EtcdTest(WeirTest):
     def ask(self, name, call, **request):
         """None if the member does not answer, or refuses."""
         host, port = self.members[name]["client"].split(":")
-        if self.secure:
-            files = self.folder / "plan" / "hosts" / host / "tls"
-            context = ssl.create_default_context(cafile=files / "ca.pem")
-            context.load_cert_chain(files / f"{name}.pem", files / f"{name}.key")
-            connection = http.client.HTTPSConnection(host, port, timeout=2, context=context)
-        else:
-            connection = http.client.HTTPConnection(host, port, timeout=2)
+        connection = http.client.HTTPSConnection(host, port, timeout=2, context=self.etcd_tls)
         try:
             connection.request("POST", f"/v3/{call}", json.dumps(request))
             response = connection.getresponse()
