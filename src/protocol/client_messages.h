@@ -48,7 +48,12 @@ inline constexpr std::size_t kMaxNameBytes = 128;
 /// An administrator deletes another tenant's session as TENANT/NAME, and a tenant's name has up to 32 bytes.
 inline constexpr std::size_t kMaxQualifiedNameBytes = 32 + 1 + kMaxNameBytes;
 /// A session whose name starts with this is temporary. It is deleted when it expires, since no client will delete it.
+/// Clients generate such names, so for them OpenMode::either counts as `create`.
 inline constexpr char kTemporaryMark = '~';
+/// For the name under which the brokers keep a session, which in a secure cluster begins with "TENANT/".
+constexpr bool is_temporary(Bytes name, bool is_secure) {
+  return name.substr(is_secure ? name.find('/') + 1 : 0).starts_with(kTemporaryMark);
+}
 /// A client never has more requests than this unanswered on a channel.
 inline constexpr std::uint64_t kMaxUnansweredEvents = 1'000'000;
 inline constexpr std::uint64_t kMaxUnansweredChanges = 4096;
@@ -72,7 +77,7 @@ struct Hello {
   /// These two test whether the path carries full packets. The first asks for that much padding in the Welcome.
   std::uint32_t wanted_padding = 0;
   Bytes padding;
-  bool is_from_proxy = false;  ///< A broker says it for a client, so a hang-up may be that broker's doing.
+  bool unused = false;
 
   static Hello offering(VersionRange versions, Bytes credential) {
     return {kClientMagic, versions.oldest, credential, versions.newest - versions.oldest};
@@ -136,7 +141,16 @@ struct Open {
   /// the session, and `resume` with `no_such_session` if none has.
   OpenMode mode = OpenMode::either;
   bool accept_gap = false;  ///< A session that has stopped at lost events goes on beyond them, with the same filters.
+
+  bool is_first_of_a_session() const { return role == Role::subscriber && !resuming && !erase; }
+  bool must_be_new() const { return is_first_of_a_session() && mode == OpenMode::create; }
+  bool must_exist() const { return is_first_of_a_session() && mode == OpenMode::resume; }
 };
+
+/// Goes with `data_lost`, for OpenMode::either.
+inline constexpr Bytes kNameMayBeLost =
+    "the cluster has lost some sessions along with their names, and this may be one of them; to start afresh, open it "
+    "with `create` or delete it first";
 
 struct Publish {
   static constexpr auto kType = ClientType::publish;
@@ -144,7 +158,7 @@ struct Publish {
   Channel channel = 0;
   std::uint64_t first = 0;  ///< The first event's request number. Frames leave no gaps and never overlap.
   std::uint64_t answered = 0;
-  bool resent = false;  ///< These were sent before, on an earlier channel.
+  bool unused = false;
   Bytes events;  ///< Each a varint length and an encoded event (matching/filter/event.h). Keep it near 64 KiB or less.
 
   std::size_t count() const {
@@ -185,7 +199,7 @@ struct Close {
   /// True: the client goes on delivering and confirming until Ended{closed}, and the next process gets no repeats.
   /// False: the channel is gone at once with no answer, and later confirmations do not apply to it.
   bool graceful = false;
-  bool has_left = false;  ///< The subscriber has given the session up or has died, and is not trying to get back.
+  bool unused = false;
   /// For a graceful Close of a session with a rank, whose client cannot confirm all that it was sent. It says which
   /// unconfirmed events the client has consumed, in a form that only gateways read. The broker saves it for the next
   /// process, and then closes the session without waiting for confirmations or changes. Only if it was saved is
@@ -230,7 +244,7 @@ struct Opened {
   std::uint64_t taken = 0;    ///< The broker has all requests up to this one. The client sends the rest.
   std::uint64_t id_base = 0;  ///< A publisher's request n is the event NAME:(id_base + n).
   Bytes id_name;  ///< That NAME, which in a secure cluster may be a pseudonym. If empty, it is the opened name.
-  Claim claim = kNoClaim;       ///< This process's claim, for its later Opens. It is given only if the Open quoted one.
+  Claim claim = kNoClaim;       ///< This process's claim, for its later Opens.
   bool takes_bookmark = false;  ///< The Close of this session may have a bookmark.
   Bytes bookmark;               ///< The last that a Close has left, unless the session has been changed since.
   /// How often a session's log has started, when it was founded or from its disks alone. Zero means that it is not

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "core/broker/binding_audit.h"
 #include "core/broker/clients/deleted_ranks.h"
-#include "core/broker/clients/deleted_sessions.h"
 #include "core/broker/clients/name_binding.h"
 #include "core/broker/usage_aggregator.h"
 #include "core/cluster/link_messages.h"
@@ -74,6 +74,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.journal.Record", Record{});
   visit("weir.journal.Update", directory::LocalCopy::Update{});
   visit("weir.directory.Root", directory::Root{});
+  visit("weir.directory.RebuildOrder", directory::RebuildOrder{});
   visit("weir.directory.Membership", Membership{});
   visit("weir.directory.Placement", Placement{});
   visit("weir.directory.NameBinding", NameBinding{});

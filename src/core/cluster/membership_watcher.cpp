@@ -1,6 +1,5 @@
 #include "core/cluster/membership_watcher.h"
 
-#include "core/cluster/known_write.h"
 #include "protocol/directory_value.h"
 
 namespace weir {
@@ -13,7 +12,7 @@ bool is_listed(const Membership& membership, const Member& self) {
   const BrokerId id = membership.find(self.name);
   return id != kNoBroker && membership[id].peer_address == self.peer_address &&
          membership[id].client_address == self.client_address && membership[id].http_address == self.http_address &&
-         membership[id].machine == self.machine;
+         membership[id].machine == self.machine && !membership[id].is_stopped;
 }
 
 }  // namespace
@@ -52,16 +51,18 @@ void MembershipWatcher::enrol(const Directory::Value& current) {
   if (stop_if_replaced(*membership)) return;
   if (const BrokerId id = membership->find(self_.name); id == kNoBroker) {
     membership->members.push_back(self_);
-    membership->members.back().joined_in_generation = current.revision >> kStoreRevisionBits;
+    membership->members.back().joined_in_generation = context_.listing.generation;
   } else {  // The same broker at a new address. It keeps its site, which other brokers' roles depend on.
     Member& listed = membership->members[raw(id)];
     if (must_challenge(*membership, listed) && !has_won_challenge(*membership, id, current)) return;
     if (listed.peer_address != self_.peer_address) {
       ++listed.tenure;
       std::erase(listed.former_addresses, self_.peer_address);
+      std::erase(listed.stopped_addresses, self_.peer_address);
       listed.former_addresses.push_back(listed.peer_address);
+      if (listed.is_stopped) listed.stopped_addresses.push_back(listed.peer_address);
     }
-    listed.is_challenged = false;
+    listed.is_challenged = listed.is_stopped = false;
     listed.peer_address = self_.peer_address;
     listed.client_address = self_.client_address;
     listed.http_address = self_.http_address;
@@ -197,12 +198,27 @@ void MembershipWatcher::apply(const Directory::Value& value) {
     context_.cluster.self = id;
     owner.on_enrolled({membership->identity, (*membership)[id].tenure});
   } else if (id != context_.cluster.self || (*membership)[id].tenure != context_.cluster.membership[id].tenure) {
-    return owner.on_enrolment_lost();
+    return owner.on_enrolment_lost("etcd has lost its entry in the membership");
+  } else if ((*membership)[id].is_stopped) {
+    return owner.on_enrolment_lost("it was recorded as stopped, but is running");
   }
   context_.cluster.membership = std::move(*membership);
   context_.cluster.membership_revision = value.revision;
   context_.cluster.membership_bytes = value.bytes;
   context_.cluster.layout = Layout(context_.cluster.membership, context_.settings.relay_fanout);
+}
+
+void MembershipWatcher::set_names_lost_in(std::uint64_t generation, std::function<void(bool)> done) {
+  const ClusterView& cluster = context_.cluster;
+  const auto finish = [=, this, &cluster](const Directory::Answer& answer) {
+    if (answer.reached) apply(answer.value);
+    done(answer.reached && cluster.membership.names_lost_in == generation);
+  };
+  Membership membership = cluster.membership;
+  if (std::exchange(membership.names_lost_in, generation) == generation)
+    return directory_.get(Membership::kKey, finish);
+  directory_.swap(Membership::kKey, cluster.membership_revision,
+                  encode_directory_value(membership, cluster.membership_bytes), finish);
 }
 
 void MembershipWatcher::refresh(std::function<void(bool)> done) {

@@ -25,8 +25,8 @@ class MembershipWatcher {
     std::function<void(Enrolment)> on_enrolled = [](Enrolment) {};
     /// The name belongs to another process now. This one must stop.
     std::function<void(const Member& holder)> on_replaced = [](const Member&) {};
-    /// etcd has lost the write with which this process enrolled. It must start again.
-    std::function<void()> on_enrolment_lost = [] {};
+    /// The write with which this process enrolled has been lost or undone. It must start again.
+    std::function<void(std::string_view why)> on_enrolment_lost = [](std::string_view) {};
     std::function<bool()> is_directory_being_rebuilt = [] { return false; };
     /// Dials that broker, unless it is linked.
     std::function<bool(BrokerId)> is_linked = [](BrokerId) { return false; };
@@ -46,6 +46,8 @@ class MembershipWatcher {
   void refresh(std::function<void(bool reached)> done);
   /// Changes one member's entry, unless `change` returns an error. The ClusterView is up to date when that is called.
   void update(std::string name, std::function<Error(Member&)> change, std::function<void(Error)> done);
+  /// Sets Membership::names_lost_in. It fails unless the directory still has the membership of the ClusterView.
+  void set_names_lost_in(std::uint64_t generation, std::function<void(bool is_set)> done);
 
  private:
   void apply(const Directory::Value& value);

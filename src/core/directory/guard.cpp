@@ -33,7 +33,6 @@ void Guard::work() {
     unsent_.expire(context_.clock.now);
     unchecked_.expire(context_.clock.now);
     unconfirmed_.expire(context_.clock.now);
-    provisional_.expire(context_.clock.now);
     unflushed_.expire(context_.clock.now);
     local_.compact(context_.settings.segment_bytes);
   }
@@ -41,7 +40,7 @@ void Guard::work() {
     runtime_.on_joined(local_.header().identity);
   if (unflushed_.has_any_through(local_.flushed())) unflushed_.release_through(local_.flushed());
   poll_.send_replies();
-  release_provisional_reads();
+  if (recorded_order_) obey_recorded_order();
   if (state_ == State::rebuilding) return rebuild_->work();
   keep_polling();
   if (state_ != State::starting) fetch_watched_keys();
@@ -97,6 +96,21 @@ void Guard::put_back(std::string key, Value value, Done done) {
                expect_change();
                store_.swap(stored_key, answer.value.revision, stored_as_restored(value), required(), finish);
              }));
+}
+
+void Guard::list_unchecked(const std::string& prefix, const std::function<void(const Revisions&)>& done,
+                           Revisions found) {
+  const std::string stored_prefix = prefix_of(generation());
+  const std::string after = stored_prefix + (found.empty() ? prefix : found.rbegin()->first);
+  std::string end = stored_prefix + prefix;
+  ++end.back();
+  store_.list(after, end,
+              [=, this, asked_in = generation(), found = std::move(found)](const Store::Page& page) mutable {
+                for (const auto& [stored_key, stored] : page.values)
+                  found[stored_key.substr(stored_prefix.size())] = value_from(asked_in, stored).revision;
+                if (page.has_more && !page.values.empty()) return list_unchecked(prefix, done, std::move(found));
+                done(found);
+              });
 }
 
 /// Wraps `then` in a check of whether the answer shows an interruption or a lost write, which starts a check or a

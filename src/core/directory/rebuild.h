@@ -63,10 +63,6 @@ class Rebuild {
   bool has_joined() const { return attempt_->generation != 0; }
   /// The brokers that were not done when this one last looked.
   const std::vector<std::string>& waiting_for() const { return attempt_->waiting_for; }
-  /// Whether it has looked yet. It does so once it has done its own part.
-  bool has_looked_for_others() const { return attempt_->has_looked_for_others; }
-  /// An etcd that has this write has all that was written by the brokers that are known to be done.
-  const Store::WriteId& newest_write() const { return attempt_->newest; }
 
  private:
   /// All progress since step 1. Answers hold a weak pointer to it, so they are ignored once it has been replaced.
@@ -81,13 +77,15 @@ class Rebuild {
     Instant disk_deadline = kNever;  ///< Until when step 3 waits for this broker's own disk.
     std::set<std::string> done;      ///< The "done" keys that have been seen.
     std::vector<std::string> waiting_for;
-    bool has_looked_for_others = false;
     bool has_lost_writes = false;   ///< Some "done" key says so.
     bool has_kept_a_write = false;  ///< Some broker found the newest write that it knew of.
     std::deque<Entries::value_type> uncarried;
     std::string carried_to;         ///< The last key of the old generation that this broker has queued.
     std::string others_carried_to;  ///< The same for all brokers, when this one last looked.
     Instant carry_at = kNever;      ///< When this broker takes that task over, unless it moves on by then.
+    Root root;                      ///< As it was last read.
+
+    bool was_etcd_intact() const { return has_kept_a_write && !has_lost_writes; }
   };
   using Then = std::function<void(const Store::Answer&)>;
 

@@ -13,7 +13,8 @@ namespace {
 constexpr Duration kConfirmationGrace = 20ms;
 }  // namespace
 
-Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client, std::string name, AckMode ack) {
+Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client, std::string name, AckMode ack,
+                                                             OpenMode mode) {
   std::unique_ptr<SessionAdapter> adapter(new SessionAdapter(client, std::move(name), ack));
   SessionAdapter* const self = adapter.get();
   const auto on_checkpoint = [self](Checkpoint checkpoint) { self->defer([=] { self->on_checkpoint(checkpoint); }); };
@@ -23,6 +24,7 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
     });
   };
   const auto on_ended = [self](const Ending& ending) { self->defer([=] { self->on_ended(ending); }); };
+  const auto on_status = [self](const ConnectionStatus& status) { self->is_resumed_ |= status.resumed; };
   // Nobody can resume a temporary session, so there is no reason to hold its checkpoints back.
   auto native = adapter->is_durable() ? client.dial(on_checkpoint) : client.dial();
   if (!native) return native.error();
@@ -40,7 +42,9 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
                                                      .window_bytes = kMostUnansweredBytes,
                                                      .on_event = std::bind_front(&SessionAdapter::on_event, self),
                                                      .on_answer = on_answer,
-                                                     .on_ended = on_ended});
+                                                     .on_status = on_status,
+                                                     .on_ended = on_ended,
+                                                     .mode = mode});
   return adapter;
 }
 
@@ -86,7 +90,6 @@ void SessionAdapter::detach(Receipt receipt, bool is_listening) {
   is_detaching_ = true;
   last_receipt_ = std::move(receipt);
   is_forwarding_ = is_listening && is_durable() && acks_.mode() == AckMode::automatic;
-  if (!client_.failure() && !client_.transport.is_cut_off()) session().note_client_left();
   session().close();
 }
 
@@ -159,17 +162,19 @@ Instant SessionAdapter::advance(Instant now) {
 }
 
 /// A client that skips a message may never mean to acknowledge it. Delivery goes on past it, but a change cannot, nor
-/// can a full window. The client is then told why nothing comes. Returns when it is next due.
+/// can a full window. The client is then told why nothing comes. If the message was the last before a change, it may
+/// only be a slow job, and gets far longer. Returns when it is next due.
 Instant SessionAdapter::check_skipped_ack(Instant now) {
-  const auto skipped = acks_.skipped();
-  const bool is_waiting = (!changes_.empty() && awaits_acks()) || acks_.outstanding() >= kPauseAtUnacknowledged;
-  if (!skipped || !is_waiting || !can_forward()) {
+  const bool is_waiting =
+      (!changes_.empty() && awaits_acks()) || (acks_.skipped() && acks_.outstanding() >= kPauseAtUnacknowledged);
+  const Duration patience = acks_.skipped() ? kSkippedAckTimeout : kSlowReaderTimeout;
+  if (acks_.mode() != AckMode::individual || !is_waiting || !can_forward()) {
     skipped_ack_deadline_ = kNever;
   } else if (skipped_ack_deadline_ == kNever || ack_progress_ != acks_.progress()) {
-    skipped_ack_deadline_ = now + kSkippedAckTimeout;
+    skipped_ack_deadline_ = now + patience;
   } else if (now >= skipped_ack_deadline_) {
-    const std::string why = fmt::format("a subscription has waited {} s for the ACK of {}, which was skipped",
-                                        kSkippedAckTimeout.count(), *skipped);
+    const std::string why =
+        fmt::format("a subscription has waited {} s for the ACK of {}", patience / 1s, acks_.oldest());
     client_.interrupt({Code::quota_exceeded, why}, changes_.empty() ? kNoFrame : changes_.front().receipt.frame);
   }
   ack_progress_ = acks_.progress();
@@ -281,7 +286,8 @@ void SessionAdapter::forward(const DeliveryQueue::Copy& copy) {
 }
 
 void SessionAdapter::on_answer(ChangeOp op, SubscriptionId number, const Error& outcome) {
-  const PendingReceipt change = std::move(changes_.front());
+  PendingReceipt change = std::move(changes_.front());
+  if (op == ChangeOp::ensure) change.receipt.resumed = is_resumed_;
   changes_.pop_front();
   if (change.receipt) {
     --receipts_due_;
