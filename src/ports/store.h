@@ -9,8 +9,8 @@ namespace weir {
 
 /// Direct access to etcd: a map with compare-and-swap that is linearizable only for as long as its disks can be
 /// trusted. A restore from backup, or a member that returns with an old or empty disk, takes it back to an earlier
-/// state, from which it hands out the same revisions again. Answers therefore carry the evidence that is needed to
-/// notice that.
+/// state, from which it hands out the same revisions again. If some member keeps the later state, the store has forked,
+/// and may answer from either branch. Answers therefore carry the evidence that is needed to notice that.
 ///
 /// Only src/core/directory uses this port. It gives the rest of the broker a Directory, which is never rolled back.
 /// Callbacks run on the broker's thread, never from inside a call. Keys are text, and values any bytes.
@@ -34,9 +34,13 @@ class Store {
     friend bool operator==(const WriteId&, const WriteId&) = default;
   };
 
+  using Writes = std::vector<WriteId>;
+  /// The most writes that one operation may require.
+  static constexpr std::size_t kMostRequired = 64;
+
   struct Answer {
     bool reached = false;  ///< False after a failure or time-out. A swap may then have happened, or may yet happen.
-    /// The store lacks the required write, and so it did nothing. Operations may share a transaction, so this may also
+    /// The store lacks a required write, and so it did nothing. Operations may share a transaction, so this may also
     /// be the answer to one that required less than another that was waiting at the same time.
     bool lacks_required = false;
     bool swapped = false;
@@ -51,10 +55,10 @@ class Store {
 
   virtual ~Store() = default;
 
-  virtual void get(std::string key, WriteId required, Done done) = 0;
+  virtual void get(std::string key, Writes required, Done done) = 0;
 
   /// Writes `bytes` if the key's revision is `expected`. Empty bytes delete the key.
-  virtual void swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) = 0;
+  virtual void swap(std::string key, Revision expected, std::string bytes, Writes required, Done done) = 0;
 
   struct Page {
     bool reached = false;

@@ -99,6 +99,10 @@ void Guard::put_back(std::string key, Value value, Done done) {
              }));
 }
 
+Store::Writes Guard::required() const {
+  return {local_.header().newest.write, local_.header().confirmed, state_ == State::in_use ? seen_ : Store::WriteId{}};
+}
+
 /// Wraps `then` in a check of whether the answer shows an interruption or a lost write, which starts a check or a
 /// rebuild. If the answer cannot be used, `then` is told that etcd was not reached.
 Store::Done Guard::validated(Then then) {
@@ -108,6 +112,7 @@ Store::Done Guard::validated(Then then) {
       begin_rebuilding();
       return then({});
     }
+    if (answer.interruptions > interruptions_ || answer.newest.revision > seen_.revision) seen_ = answer.newest;
     if (answer.interruptions > interruptions_) {
       interruptions_ = answer.interruptions;
       if (state_ != State::starting) begin_checking();
@@ -118,7 +123,7 @@ Store::Done Guard::validated(Then then) {
 
 /// Turns the store's answer into the directory's, and gives that to `done` as soon as it may be acted on.
 Store::Done Guard::when_usable(const std::string& key, Done done) {
-  return validated([=, this, known = local_.revision_of(key), confirmed = confirmed_](const Store::Answer& stored) {
+  return validated([=, this, known = local_.revision_of(key), confirmed = confirmed()](const Store::Answer& stored) {
     if (!stored.reached) return done({});
     const Answer answer{true, stored.swapped, value_from(generation(), stored.value)};
     // etcd can lose one value and keep later writes, for example if somebody deletes a key by hand.
@@ -151,7 +156,7 @@ Store::Done Guard::when_usable(const std::string& key, Done done) {
 /// `confirmed` must be from before the request was sent. A later confirmation may refer to an etcd that has since lost
 /// this write and used its revision again, and only a further answer without an interruption rules that out.
 void Guard::deliver_when_confirmed(Store::Revision revision, Store::Revision confirmed, HeldAnswers::Deliver deliver) {
-  WEIR_CHECK(state_ == State::in_use && revision <= required().revision);
+  WEIR_CHECK(state_ == State::in_use && revision <= seen_.revision);
   if (revision <= std::max(confirmed, confirmed_at_root_)) return deliver(true);
   unconfirmed_.add(context_.clock.now, revision, std::move(deliver));
   want_confirmed(revision);

@@ -36,6 +36,10 @@ struct Runtime {
 /// answered once more without an interruption. That confirms all earlier writes too. Brokers tell each other how far
 /// writes are confirmed, so a reader seldom has to poll.
 ///
+/// If etcd has forked, a higher revision says nothing about a lower one. So a poll ends only when etcd has shown the
+/// poller's write together with every write that other polls have left at the witnesses. All confirmed writes are then
+/// on one branch, and a broker that is answered from another finds a write missing.
+///
 ///     starting --> checking <--> in use
 ///        ^  \         |            |
 ///        |   +--------+------------+--> rebuilding
@@ -111,6 +115,8 @@ class Guard final : public Directory, private Rebuild::Owner {
     bool knew_cluster = false;
     std::uint64_t finished_poll = 0;  ///< The number of the poll that had enough replies, or zero.
     Store::Revision confirmed = 0;
+    Store::Writes unconfirmed;  ///< Those that it requires.
+    bool is_partial = false;    ///< There were more than one read can require.
   };
   /// A watched key that has changed. It is read once that write is known to be confirmed, or at the deadline.
   struct Unfetched {
@@ -124,7 +130,9 @@ class Guard final : public Directory, private Rebuild::Owner {
   bool is_just_rebuilt() const { return state_ == State::starting && has_been_in_use_; }
   void send_later(std::function<void()> send, Done done);
   bool fail_if_unusable(Done& done);
-  const Store::WriteId& required() const { return local_.header().newest.write; }
+  Store::Writes required() const;
+  /// Some broker has confirmed all writes up to this revision of etcd's own.
+  Store::Revision confirmed() const { return local_.header().confirmed.revision; }
   Store::Done validated(Then then);
   Store::Done when_usable(const std::string& key, Done done);
   void deliver_when_confirmed(Store::Revision revision, Store::Revision confirmed, HeldAnswers::Deliver deliver);
@@ -140,7 +148,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   void start();
   void note_write(const Store::WriteId& write);
   void tell_peers();
-  void on_peers_known_write(const KnownWrite& theirs, Store::Revision confirmed);
+  void on_peers_known_write(const KnownWrite& theirs, const Store::WriteId& confirmed);
   void begin_checking();
   Store::Done expect_root(const RootCheck& check);
   void on_root(const Store::Answer& answer, const RootCheck& check);
@@ -163,7 +171,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   // Polls and witnesses (guard_polls.cpp).
   bool is_polling() const { return is_enrolled() && (state_ == State::checking || announced_); }
   void want_confirmed(Store::Revision revision);
-  void note_confirmed(Store::Revision revision);
+  void note_confirmed(const Store::WriteId& write);
   void start_or_stop_confirming();
   void keep_polling();
   void read_root_if_due();
@@ -213,10 +221,10 @@ class Guard final : public Directory, private Rebuild::Owner {
   bool is_review_due_ = false;         ///< It has not looked for a replacement since it last found itself in charge.
 
   // These are etcd's own revisions, within the present generation.
-  Store::Revision confirmed_ = 0;             ///< Some broker has confirmed all writes up to here.
-  Store::Revision confirmed_at_root_ = 0;     ///< The same, but etcd has answered a read of the root since.
-  Store::Revision wanted_ = 0;                ///< This broker polls until `confirmed_` has reached it.
-  std::optional<Store::Revision> announced_;  ///< What the poll under way will confirm.
+  Store::WriteId seen_;                      ///< The newest write in any answer since the last interruption.
+  Store::Revision confirmed_at_root_ = 0;    ///< Confirmed, and etcd has answered a read of the root since.
+  Store::Revision wanted_ = 0;               ///< This broker polls until confirmed() has reached it.
+  std::optional<Store::WriteId> announced_;  ///< What the poll under way will confirm.
 
   HeldAnswers unsent_;       ///< Operations that wait for the first read of the root after a rebuild.
   HeldAnswers unchecked_;    ///< They came after an interruption.

@@ -29,17 +29,17 @@ void Guard::start() {
 
 void Guard::tell_peers() {
   context_.names_listed_in = std::max(generation(), local_.header().contributed_to);
-  peers_.set_known_write(local_.header().newest, confirmed_);
+  peers_.set_known_write(local_.header().newest, local_.header().confirmed);
 }
 
 void Guard::note_write(const Store::WriteId& write) {
-  if (write.revision <= required().revision) return;
+  if (write.revision <= local_.header().newest.write.revision) return;
   local_.set_newest({generation(), write});
   tell_peers();
 }
 
 /// A broker passes on only writes that it has checked, so a peer that knows of any belongs to a real cluster.
-void Guard::on_peers_known_write(const KnownWrite& theirs, Store::Revision confirmed) {
+void Guard::on_peers_known_write(const KnownWrite& theirs, const Store::WriteId& confirmed) {
   if (must_restart_ || theirs == KnownWrite{} || theirs.generation < generation()) return;
   if (local_.header().has_cluster && local_.header().identity != context_.cluster.membership.identity)
     return restart_broker(kStaleMembership);
@@ -50,7 +50,10 @@ void Guard::on_peers_known_write(const KnownWrite& theirs, Store::Revision confi
 }
 
 void Guard::enter(State state) {
-  if (state == State::rebuilding || state == State::starting) ++rebuilds_;
+  if (state == State::rebuilding || state == State::starting) {
+    ++rebuilds_;
+    seen_ = {};
+  }
   state_ = state;
   waiting_since_ = context_.clock.now;
   has_reported_unheard_ = false;
@@ -65,7 +68,7 @@ void Guard::enter(State state) {
 }
 
 void Guard::begin_checking() {
-  poll_.begin(PeerPoll::Purpose::check);
+  poll_.begin(PeerPoll::Purpose::check, seen_);
   enter(State::checking);
 }
 
@@ -79,7 +82,9 @@ Store::Done Guard::expect_root(const RootCheck& check) {
 
 void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
   // An interruption begins a new poll, so there has been none since the poll that this ends began.
-  bool ends_poll = check.finished_poll == poll_.number();
+  bool ends_poll = check.finished_poll == poll_.number() && !check.is_partial;
+  local_.merge_unconfirmed(check.unconfirmed);
+  if (check.is_partial) next_root_check_ = {};
   is_founding_ = answer.value.revision == 0 && !check.knew_cluster;
   if (answer.value.revision == 0) {
     if (check.knew_cluster) return begin_rebuilding();
@@ -120,7 +125,7 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
     note_confirmed(*announced_);
     // The witnesses pass this on to any broker that is polling for the same writes.
     for (const BrokerId witness : witnesses_.all()) peers_.tell_known_write(peers_.reach(witness));
-    confirmed_at_root_ = std::max(confirmed_at_root_, *announced_);
+    confirmed_at_root_ = std::max(confirmed_at_root_, announced_->revision);
   }
   if (state_ != State::in_use) return;
   note_write(answer.newest);
@@ -187,7 +192,7 @@ void Guard::on_generation(std::uint64_t generation) {
   const bool was_left_out = local_.header().contributed_to != generation;
   if (was_left_out) local_.forget_values();
   local_.set_newest({generation});
-  confirmed_ = confirmed_at_root_ = 0;
+  confirmed_at_root_ = 0;
   tell_peers();
   if (rebuild_ && rebuild_->has_joined())
     context_.telemetry.notice("etcd_rebuilt", fmt::format("generation {}", generation));

@@ -50,7 +50,7 @@ bool Guard::on_empty_etcd() {
   const bool has_logs = !names_();
   if (has_logs) return true;
   local_.forget_cluster();
-  confirmed_ = confirmed_at_root_ = 0;
+  confirmed_at_root_ = 0;
   tell_peers();
   rebuild_.reset();
   enter(State::starting);

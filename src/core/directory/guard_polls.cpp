@@ -23,19 +23,19 @@ void Guard::want_confirmed(Store::Revision revision) {
   context_.clock.wake_at(context_.clock.now);
 }
 
-void Guard::note_confirmed(Store::Revision revision) {
-  if (revision <= confirmed_) return;
-  confirmed_ = revision;
+void Guard::note_confirmed(const Store::WriteId& write) {
+  if (write.revision <= confirmed()) return;
+  local_.set_confirmed(write);
   tell_peers();
 }
 
 /// Writes that arrive during a poll share the next.
 void Guard::start_or_stop_confirming() {
-  if (wanted_ <= confirmed_) {
+  if (wanted_ <= confirmed()) {
     announced_.reset();  // Another broker's poll may have been quicker than ours.
-  } else if (!announced_ || *announced_ <= confirmed_) {
-    announced_ = required().revision;
-    poll_.begin(PeerPoll::Purpose::confirm);
+  } else if (!announced_ || announced_->revision <= confirmed()) {
+    announced_ = seen_;
+    poll_.begin(PeerPoll::Purpose::confirm, seen_);
     const Duration while_polling = routine_interval(context_.cluster.membership, context_.settings.heartbeat);
     next_root_check_ = std::min(next_root_check_, context_.clock.now + while_polling);
   }
@@ -60,8 +60,8 @@ void Guard::keep_polling() {
 
 void Guard::read_root_if_due() {
   const std::uint64_t finished_poll = is_polling() && poll_.has_enough_replies(witnesses_) ? poll_.number() : 0;
-  const bool is_awaited = finished_poll != 0 || unconfirmed_.has_any_through(confirmed_);
-  const bool has_changed = finished_poll > last_root_check_.finished_poll || confirmed_ > last_root_check_.confirmed;
+  const bool is_awaited = finished_poll != 0 || unconfirmed_.has_any_through(confirmed());
+  const bool has_changed = finished_poll > last_root_check_.finished_poll || confirmed() > last_root_check_.confirmed;
   if (!(is_awaited && has_changed) && context_.clock.now < next_root_check_) return;
 
   const Duration heartbeat = context_.settings.heartbeat;
@@ -71,9 +71,13 @@ void Guard::read_root_if_due() {
   else
     next_root_check_ = context_.clock.now +
                        routine_interval(context_.cluster.membership, is_polling() ? heartbeat : kBetweenRootChecks);
-  // The read requires the newest write that this broker knows of. After a poll, that includes what the witnesses knew.
-  last_root_check_ = {local_.header().has_cluster, finished_poll, confirmed_};
-  store_.get(Root::kKey, required(), expect_root(last_root_check_));
+  // The read requires the writes that this broker knows of. After a poll, that includes what the witnesses knew.
+  Store::Writes writes = required();
+  const Store::Writes& all = local_.header().unconfirmed;
+  const Store::Writes newest(all.end() - std::min(all.size(), Store::kMostRequired - writes.size()), all.end());
+  writes.insert(writes.end(), newest.begin(), newest.end());
+  last_root_check_ = {local_.header().has_cluster, finished_poll, confirmed(), newest, newest.size() < all.size()};
+  store_.get(Root::kKey, std::move(writes), expect_root(last_root_check_));
   if (is_polling() && !finished_poll) read_membership_if_it_lacks_a_witness();
 }
 
@@ -92,10 +96,10 @@ void Guard::read_membership_if_it_lacks_a_witness() {
 /// Until the second write, the old set has had a part in every poll, so it is always safe to go back to it.
 void Guard::keep_witnesses() {
   if (!witnesses_.former.empty()) {
-    if (confirmed_ >= root_revision_) return swap_witnesses({.current = witnesses_.current});
+    if (confirmed() >= root_revision_) return swap_witnesses({.current = witnesses_.current});
     if (std::exchange(is_review_due_, false) && keeper_.should_abandon_replacement(witnesses_))
       return swap_witnesses({.current = witnesses_.former});
-    if (wanted_ < root_revision_ && root_revision_ <= required().revision) want_confirmed(root_revision_);
+    if (wanted_ < root_revision_ && root_revision_ <= seen_.revision) want_confirmed(root_revision_);
   } else if (std::exchange(is_review_due_, false)) {
     if (const auto replacement = keeper_.find_replacement(witnesses_.current))
       swap_witnesses({.current = *replacement, .former = witnesses_.current});
@@ -105,7 +109,7 @@ void Guard::keep_witnesses() {
 void Guard::swap_witnesses(const Witnesses& next) {
   if (context_.clock.now < next_root_swap_) return;
   const Root root{local_.header().identity, generation(), true, next};
-  const Store::Done finish = expect_root({.knew_cluster = true, .confirmed = confirmed_});
+  const Store::Done finish = expect_root({.knew_cluster = true, .confirmed = confirmed()});
   store_.swap(Root::kKey, root_revision_, encode_directory_value(root), required(),
               [=, this](const Store::Answer& answer) {
                 if (!answer.reached) next_root_swap_ = context_.clock.now + context_.settings.heartbeat;

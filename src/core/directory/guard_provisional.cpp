@@ -62,7 +62,7 @@ std::vector<std::string> Guard::unheard_brokers() {
 /// Reads the key in this broker's generation and in the next, which a rebuild may be writing. Both reads require the
 /// newest write of the brokers that have been heard from, so they fail if etcd lacks something that one of those knows.
 void Guard::read_provisionally(const std::string& key, std::uint64_t from_generation, Value newest, Done done) {
-  const Store::WriteId& heard = rebuild_ ? rebuild_->newest_write() : required();
+  const Store::Writes heard = rebuild_ ? Store::Writes{rebuild_->newest_write()} : required();
   store_.get(prefix_of(from_generation) + key, heard, [=, this, since = waiting_since_](const Store::Answer& stored) {
     const bool has_changed = since != waiting_since_ || (rebuild_ && !rebuild_->has_looked_for_others());
     if (!stored.reached || stored.lacks_required || has_changed) return done({});

@@ -50,9 +50,36 @@ void LocalCopy::set_enrolment(Enrolment enrolment) {
 void LocalCopy::set_newest(const KnownWrite& newest) {
   const KnownWrite& before = header_.newest;
   WEIR_CHECK(std::pair(newest.generation, newest.write.revision) > std::pair(before.generation, before.write.revision));
+  if (newest.generation != before.generation) {
+    header_.confirmed = {};
+    header_.unconfirmed.clear();
+  }
   header_.newest = newest;
   write({.header = header_});
   newest_write_mark_ = journal_.written();
+}
+
+/// This only forgets, so it can reach the journal with the next record.
+void LocalCopy::set_confirmed(const Store::WriteId& write) {
+  header_.confirmed = write;
+  std::erase_if(header_.unconfirmed, [&](const Store::WriteId& kept) { return kept.revision <= write.revision; });
+}
+
+void LocalCopy::add_unconfirmed(std::uint64_t generation, const Store::Writes& writes) {
+  if (!header_.has_cluster || generation != header_.newest.generation) return;
+  Store::Writes& kept = header_.unconfirmed;
+  const std::size_t before = kept.size();
+  for (const Store::WriteId& added : writes)
+    if (added.revision > header_.confirmed.revision && !std::ranges::count(kept, added))
+      kept.insert(std::ranges::upper_bound(kept, added.revision, {}, &Store::WriteId::revision), added);
+  if (kept.size() == before) return;
+  write({.header = header_});
+  newest_write_mark_ = journal_.written();
+}
+
+void LocalCopy::merge_unconfirmed(const Store::Writes& shown) {
+  std::erase_if(header_.unconfirmed,
+                [&](const Store::WriteId& kept) { return std::ranges::count(shown, kept) && kept != shown.back(); });
 }
 
 void LocalCopy::set_contributed_to(std::uint64_t generation) {

@@ -12,20 +12,23 @@ namespace weir::directory {
 /// What this broker knows of the directory, kept in its journal so that a restart does not lose it. The Guard owns it,
 /// and uses it only to notice that etcd has lost writes, and then to rebuild etcd.
 ///
-/// Every change is written to the journal at once. So whatever a log writes afterwards is never flushed without it,
-/// though a power cut may keep unflushed entries and lose the change.
+/// All that it learns is written to the journal at once. So whatever a log writes afterwards is never flushed without
+/// it, though a power cut may keep unflushed entries and lose the change.
 class LocalCopy {
  public:
   /// Marks this class's records in the journal. No real log has this number.
   static constexpr LogId kLog{raw(kNoLog) - 1};
 
   struct Header {
-    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
+    static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 10, 11};
     bool has_cluster = false;
     std::uint64_t identity = 0;
     KnownWrite newest;
     std::uint64_t contributed_to = 0;  ///< The last generation into which this broker put all that it knew.
     Enrolment enrolment;
+    Store::WriteId confirmed;  ///< The newest write of this generation that some broker is known to have confirmed.
+    /// Later ones that polls have named, in the order of their revisions. They may be on different branches.
+    Store::Writes unconfirmed;
   };
   /// The body of one journal record.
   struct Update {
@@ -58,7 +61,12 @@ class LocalCopy {
   void set_enrolment(Enrolment enrolment);
   bool is_enrolment_on_disk() const { return is_on_disk(enrolment_mark_); }
   void set_newest(const KnownWrite& newest);
-  /// Once the journal is on disk up to this mark, a restart would find the present newest write, or a newer.
+  /// Forgets the unconfirmed writes up to its revision. Each is in its past, or else can never be confirmed.
+  void set_confirmed(const Store::WriteId& write);
+  void add_unconfirmed(std::uint64_t generation, const Store::Writes& writes);
+  /// One answer of etcd has shown all of these, so the last is evidence of the others.
+  void merge_unconfirmed(const Store::Writes& shown);
+  /// Once the journal is on disk up to this mark, a restart would find the present evidence of writes, or better.
   Journal::Mark newest_write_mark() const { return newest_write_mark_; }
   /// The same for all the values that have been remembered.
   Journal::Mark newest_value_mark() const { return newest_value_mark_; }

@@ -2,7 +2,10 @@
 
 namespace weir::directory {
 
-void PeerPoll::begin(Purpose purpose) {
+void PeerPoll::begin(Purpose purpose, const Store::WriteId& seen) {
+  // Until the cluster is founded, etcd has nothing to lose.
+  seen_ = local_.header().has_cluster ? KnownWrite{local_.header().newest.generation, seen} : KnownWrite{};
+  local_.add_unconfirmed(seen_.generation, {seen_.write});
   ++number_;
   purpose_ = purpose;
   began_ = clock_.now;
@@ -18,12 +21,13 @@ void PeerPoll::ask(const std::vector<BrokerId>& brokers) {
     const Link link = is_late ? peers_.reach_by_any_path(broker) : peers_.reach(broker);
     if (!link || asked_[broker].link == link) continue;
     asked_[broker].link = link;
-    peers_.send(link, Query{number_, purpose_});
+    peers_.send(link, Query{number_, purpose_, seen_});
   }
 }
 
 bool PeerPoll::on_frame(Link from, Bytes frame) {
   const auto on_query = [&](const Query& query) {
+    local_.add_unconfirmed(query.seen.generation, {query.seen.write});
     owed_[from.peer] = {from, query.number, query.purpose == Purpose::check ? 0 : local_.newest_write_mark()};
     was_asked_ = true;
     send_replies();
@@ -31,6 +35,7 @@ bool PeerPoll::on_frame(Link from, Bytes frame) {
   const auto on_reply = [&](const Reply& reply) {
     // A reply on another link may be meant for an earlier process of this broker, which used the same numbers.
     if (reply.number != number_ || asked_[from.peer].link != from) return;
+    local_.add_unconfirmed(reply.generation, reply.unconfirmed);
     asked_[from.peer].has_replied = true;
     clock_.wake_at(clock_.now);
   };
@@ -41,7 +46,7 @@ void PeerPoll::send_replies() {
   std::erase_if(owed_, [this](const auto& entry) {
     const OwedReply& owed = entry.second;
     if (!local_.is_on_disk(owed.after)) return false;
-    peers_.send(owed.link, Reply{owed.number});
+    peers_.send(owed.link, Reply{owed.number, local_.header().newest.generation, local_.header().unconfirmed});
     return true;
   });
 }

@@ -13,8 +13,9 @@ namespace weir::directory {
 /// Exchanges what this broker knows of etcd with the witnesses, by getting a fresh reply from enough of them. It also
 /// replies to other brokers' polls. The Guard owns it.
 ///
-/// Queries and replies need not name any write, because Peers sends a broker's newest known write ahead of anything
-/// else on a link.
+/// A query leaves the poller's newest write with the witness, and the reply brings back all the unconfirmed writes that
+/// have been left there. The newest confirmed one needs no field, because Peers sends it ahead of anything else on a
+/// link. So of two polls that share a witness, the later hears of the earlier one's write.
 class PeerPoll {
  public:
   enum class Purpose : std::uint8_t {
@@ -23,21 +24,24 @@ class PeerPoll {
   };
   struct Query {
     static constexpr auto kType = wire::PeerType::poll_query;
-    static constexpr int kFieldNumbers[] = {1, 2};
+    static constexpr int kFieldNumbers[] = {1, 2, 3};
     std::uint64_t number;
     Purpose purpose;
+    KnownWrite seen;
   };
   struct Reply {
     static constexpr auto kType = wire::PeerType::poll_reply;
-    static constexpr int kFieldNumbers[] = {1};
+    static constexpr int kFieldNumbers[] = {1, 2, 3};
     std::uint64_t number;
+    std::uint64_t generation;
+    Store::Writes unconfirmed;
   };
 
-  PeerPoll(const Settings& settings, TurnClock& clock, Peers& peers, const LocalCopy& local)
+  PeerPoll(const Settings& settings, TurnClock& clock, Peers& peers, LocalCopy& local)
       : settings_(settings), clock_(clock), peers_(peers), local_(local) {}
 
-  /// Begins a new poll, and forgets all replies so far.
-  void begin(Purpose purpose);
+  /// Begins a new poll, and forgets all replies so far. `seen` is the newest write that etcd has shown this broker.
+  void begin(Purpose purpose, const Store::WriteId& seen);
   /// Rises with every poll, and is never zero.
   std::uint64_t number() const { return number_; }
   /// Asks whoever has not been asked on its present link. Call it in every turn until has_enough_replies().
@@ -68,9 +72,10 @@ class PeerPoll {
   const Settings& settings_;
   TurnClock& clock_;
   Peers& peers_;
-  const LocalCopy& local_;
+  LocalCopy& local_;
   std::uint64_t number_ = 1;
   Purpose purpose_ = Purpose::check;
+  KnownWrite seen_;
   Instant began_;
   bool was_asked_ = false;
   std::map<BrokerId, Asked> asked_;

@@ -60,11 +60,11 @@ Store::Done Rebuild::expect_answer(Then then, std::function<void()> if_unreached
 }
 
 void Rebuild::get(std::string key, Then then) {
-  store_.get(std::move(key), attempt_->newest, expect_answer(std::move(then)));
+  store_.get(std::move(key), {attempt_->newest}, expect_answer(std::move(then)));
 }
 
 void Rebuild::swap(std::string key, Store::Revision expected, std::string bytes, Then then) {
-  store_.swap(std::move(key), expected, std::move(bytes), attempt_->newest, expect_answer(std::move(then)));
+  store_.swap(std::move(key), expected, std::move(bytes), {attempt_->newest}, expect_answer(std::move(then)));
 }
 
 void Rebuild::on_root(const Store::Value& stored) {
@@ -100,10 +100,10 @@ void Rebuild::write_entry(Entries::value_type entry, bool is_carried) {
   const auto on_read = [=, this](const Store::Answer& answer) {
     const Directory::Value present = value_from(attempt_->generation, answer.value);
     if (present.revision >= entry.second.revision || (is_carried && !should_carry(entry, present))) return;
-    store_.swap(key, answer.value.revision, stored_as_restored(entry.second), attempt_->newest,
+    store_.swap(key, answer.value.revision, stored_as_restored(entry.second), {attempt_->newest},
                 expect_answer(on_swapped, try_again));
   };
-  store_.get(key, attempt_->newest, expect_answer(on_read, try_again));
+  store_.get(key, {attempt_->newest}, expect_answer(on_read, try_again));
 }
 
 void Rebuild::on_membership(const Store::Value& stored, Store::Revision root_revision) {
@@ -166,10 +166,11 @@ void Rebuild::write_done_key(const std::string& key) {
   const Store::Done write = expect_answer([=, this](const Store::Answer&) {
     swap(key, 0, *is_intact ? if_intact : kDone, [this, key](const Store::Answer&) { attempt_->done_as = key; });
   });
-  store_.get(Root::kKey, local_.header().newest.write, [is_intact, write](Store::Answer answer) {
-    *is_intact = !std::exchange(answer.lacks_required, false);
-    write(answer);
-  });
+  store_.get(Root::kKey, {local_.header().newest.write, local_.header().confirmed},
+             [is_intact, write](Store::Answer answer) {
+               *is_intact = !std::exchange(answer.lacks_required, false);
+               write(answer);
+             });
 }
 
 /// The "done" keys that count here were read before this membership was. So no broker can still add a member to it.

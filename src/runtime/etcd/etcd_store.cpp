@@ -14,12 +14,12 @@ EtcdStore::EtcdStore(Options options)
   http_.run([this] { members_.keep_checking(); });
 }
 
-void EtcdStore::get(std::string key, WriteId required, Done done) {
-  submit({.key = options_.prefix + key, .required = required, .done = std::move(done)});
+void EtcdStore::get(std::string key, Writes required, Done done) {
+  submit({.key = options_.prefix + key, .required = std::move(required), .done = std::move(done)});
 }
 
-void EtcdStore::swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) {
-  submit({options_.prefix + key, true, expected, std::move(bytes), required, std::move(done)});
+void EtcdStore::swap(std::string key, Revision expected, std::string bytes, Writes required, Done done) {
+  submit({options_.prefix + key, true, expected, std::move(bytes), std::move(required), std::move(done)});
 }
 
 void EtcdStore::submit(Operation operation) {

@@ -28,8 +28,8 @@ class EtcdStore final : public Store {
   explicit EtcdStore(Options options);
   ~EtcdStore() override { http_.stop(); }
 
-  void get(std::string key, WriteId required, Done done) override;
-  void swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) override;
+  void get(std::string key, Writes required, Done done) override;
+  void swap(std::string key, Revision expected, std::string bytes, Writes required, Done done) override;
   void list(std::string after, std::string end, std::function<void(const Page&)> done) override;
   void watch(std::string prefix, std::function<void(const std::string& key, const Value&)> changed) override;
 

@@ -116,7 +116,7 @@ class EtcdStoreTest : public testing::Test {
   std::condition_variable posted;
   std::vector<std::function<void()>> tasks;
   std::map<std::string, std::string> seen;
-  Store::WriteId required;
+  Store::Writes required;
   std::optional<EtcdStore> store;
 };
 
@@ -277,13 +277,13 @@ TEST_F(EtcdStoreTest, AnswersNameTheNewestWriteAndAMissingOneStopsTheOperation) 
   const Answer written = swap("k", 0, "first");
   EXPECT_EQ(written.newest, (Store::WriteId{written.value.revision, 1}));
   connect(2);
-  required = written.newest;
+  required = {written.newest};
   EXPECT_EQ(get("other").newest, written.newest);
 
   // Writer 2 takes etcd past this revision, as writers do that have not noticed a loss. Writer 1 never wrote at it.
   const Store::WriteId lost{swap("other", 0, "x").value.revision, 1};
   write("other", "y");
-  required = lost;
+  required = {get("other").newest, lost};
   EXPECT_TRUE(get("k").lacks_required);
   EXPECT_TRUE(swap("k", written.value.revision, "second").lacks_required);
   required = {};
@@ -303,7 +303,7 @@ TEST_F(EtcdStoreTest, AnEtcdThatStartsAgainFromNothingCountsAsAnInterruptionAndI
   EXPECT_GT(get("log/1").interruptions, before.interruptions);
   write("log/2", "at a low revision");
   EXPECT_TRUE(run_until([&] { return seen.contains("log/2"); }));
-  required = before.newest;
+  required = {before.newest};
   EXPECT_TRUE(get("log/1").lacks_required);
 }
 
@@ -318,7 +318,7 @@ TEST_F(EtcdStoreTest, AWriterNeverMakesALostWriteOfItsOwnSeemPresent) {
   start_members();
   for (int n = 0; n < 10; ++n) write("k", std::to_string(n));
   ASSERT_GT(get("k").newest.revision, lost.revision);
-  required = lost;
+  required = {lost};
   EXPECT_TRUE(get("k").lacks_required);
 }
 

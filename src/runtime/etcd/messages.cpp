@@ -97,6 +97,10 @@ std::string key_of_writer(const std::string& prefix, std::uint64_t id) {
   return fmt::format("{}writers/{}", prefix, id);
 }
 
+std::string is_at_revision(std::string_view key, Store::Revision revision) {
+  return fmt::format(R"({{"key":"{}","target":"MOD","mod_revision":"{}"}})", to_base64(key), revision);
+}
+
 /// Comparisons that hold if etcd has every write that the operations require.
 std::vector<std::string> requirements(const std::string& prefix, const std::vector<Operation>& operations) {
   std::map<std::uint64_t, Store::Revision> by_writer;
@@ -122,11 +126,14 @@ std::string transaction_request(const Writer& writer, const std::vector<Operatio
   std::string if_refused;
   if (std::ranges::any_of(operations, &Operation::is_swap)) {
     const std::string own_key = key_of_writer(writer.prefix, writer.id);
-    comparisons.push_back(
-        fmt::format(R"({{"key":"{}","target":"MOD","mod_revision":"{}"}})", to_base64(own_key), writer.last_write));
-    if_refused = get_request(own_key);
-    requests.push_back(put_request(own_key, ""));
-    requests.push_back(put_request(last_writer, std::to_string(writer.id)));
+    comparisons.push_back(is_at_revision(own_key, writer.last_write));
+    const std::string resent_key = fmt::format("{}resent/{}", writer.prefix, writer.id);
+    comparisons.push_back(is_at_revision(resent_key, 0));
+    if_refused = get_request(own_key) + "," + get_request(resent_key);
+    if (writer.successor) requests.push_back(put_request(resent_key, ""));
+    const std::uint64_t id = writer.successor ? writer.successor : writer.id;
+    requests.push_back(put_request(key_of_writer(writer.prefix, id), ""));
+    requests.push_back(put_request(last_writer, std::to_string(id)));
   }
   requests.push_back(get_request(last_writer));
   return fmt::format(R"({{"compare":[{}],"success":[{}],"failure":[{}]}})", fmt::join(comparisons, ","),
@@ -148,7 +155,9 @@ std::optional<Outcome> read_transaction(std::string_view response, const Writer&
   const json::array& responses = list(field(whole, "responses"));
   if (!is_true(field(whole, "succeeded"))) {
     const auto own_key = responses.empty() ? std::nullopt : answer_to_get(responses.front());
-    outcome.is_writer_stale = own_key && own_key->value.revision != writer.last_write;
+    const auto resent_key = responses.size() < 2 ? std::nullopt : answer_to_get(responses[1]);
+    outcome.is_writer_stale =
+        (own_key && own_key->value.revision != writer.last_write) || (resent_key && resent_key->value.revision != 0);
     outcome.answers.assign(operations.size(), {.reached = true, .lacks_required = true});
     return outcome;
   }

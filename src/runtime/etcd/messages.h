@@ -14,7 +14,7 @@ struct Operation {
   bool is_swap = false;
   Store::Revision expected = 0;
   std::string bytes;
-  Store::WriteId required;
+  Store::Writes required;
   Store::Done done;
 };
 
@@ -26,6 +26,10 @@ struct Writer {
   std::string prefix;
   std::uint64_t id = 0;
   Store::Revision last_write = 0;
+  /// If not zero, the transaction is being sent again, and writes under this new ID. Two branches of a forked etcd may
+  /// each carry out one copy, and must not seem to share a write. Such a copy also writes `resent/ID`, which stops
+  /// every other copy on its branch.
+  std::uint64_t successor = 0;
 };
 
 struct Outcome {

@@ -16,9 +16,14 @@ class TransactionSender : public std::enable_shared_from_this<TransactionSender>
  public:
   /// Returns whether the response was valid, in which case sending stops.
   using HandleResponse = std::function<bool(std::size_t member, std::string_view response)>;
+  /// Returns the body of the first request, or of a later one.
+  using MakeRequest = std::function<std::string(bool is_resent)>;
 
-  TransactionSender(http::Client& http, Members& members, std::string request, HandleResponse handle_response)
-      : http_(http), members_(members), request_(std::move(request)), handle_response_(std::move(handle_response)) {}
+  TransactionSender(http::Client& http, Members& members, MakeRequest make_request, HandleResponse handle_response)
+      : http_(http),
+        members_(members),
+        make_request_(std::move(make_request)),
+        handle_response_(std::move(handle_response)) {}
 
   void send(std::size_t member);
   void stop();
@@ -32,7 +37,7 @@ class TransactionSender : public std::enable_shared_from_this<TransactionSender>
 
   http::Client& http_;
   Members& members_;
-  const std::string request_;
+  const MakeRequest make_request_;
   const HandleResponse handle_response_;
   std::vector<http::Client::Cancel> attempts_, probes_;
   bool stopped_ = false;

@@ -1,6 +1,7 @@
 #include "runtime/etcd/transactions.h"
 
 #include <algorithm>
+#include <set>
 
 #include "runtime/etcd/transaction_sender.h"
 
@@ -9,6 +10,7 @@ namespace {
 
 // By default etcd takes 128 operations, counting those nested in the largest, and 1.5 MiB.
 constexpr std::size_t kMostOperations = 120;
+static_assert(Store::kMostRequired <= kMostOperations);
 constexpr std::size_t kMostBytes = 256 << 10;
 constexpr std::size_t kMostBatchesInFlight = 2;
 
@@ -22,7 +24,7 @@ struct Transactions::Batch {
   std::vector<Operation> operations;
   Writer writer;
   Instant sent = Instant::clock::now();
-  bool finished = false;
+  bool was_resent = false, finished = false;
 };
 
 void Transactions::add(Operation operation) {
@@ -60,11 +62,14 @@ void Transactions::expire_waiting() {
 std::vector<Operation> Transactions::take_batch() {
   std::vector<Operation> taken;
   std::size_t bytes = 0;
+  std::set<std::uint64_t> required_writers;  // Each takes one comparison, and etcd limits those as it does operations.
   for (auto next = waiting_.begin(); next != waiting_.end() && taken.size() < batch_limit_ && bytes < kMostBytes;) {
+    if (required_writers.size() + next->operation.required.size() > kMostOperations) break;
     if (!keys_in_flight_.insert(next->operation.key).second) {
       ++next;
       continue;
     }
+    for (const Store::WriteId& write : next->operation.required) required_writers.insert(write.writer);
     bytes += next->operation.bytes.size();
     taken.push_back(std::move(next->operation));
     next = waiting_.erase(next);
@@ -97,15 +102,22 @@ void Transactions::send_batch(std::vector<Operation> operations) {
     }
     if (writes) {
       const Store::Answer& answer = outcome->answers.front();
-      if (!answer.lacks_required) batch->writer.last_write = answer.newest.revision;
-      idle_writers_.push_back(batch->writer);
+      if (!answer.lacks_required)
+        idle_writers_.push_back({batch->writer.prefix, answer.newest.writer, answer.newest.revision});
+      else if (!batch->was_resent)
+        idle_writers_.push_back(batch->writer);
     }
     for (Store::Answer& answer : outcome->answers) answer.interruptions = interruptions;
     finish(*batch, std::move(outcome->answers));
     return true;
   };
-  const auto sender = std::make_shared<TransactionSender>(
-      http_, members_, transaction_request(batch->writer, batch->operations), handle_response);
+  const auto make_request = [this, batch](bool is_resent) {
+    batch->was_resent = is_resent;
+    Writer writer = batch->writer;
+    if (is_resent) writer.successor = unused_writer_.id++;
+    return transaction_request(writer, batch->operations);
+  };
+  const auto sender = std::make_shared<TransactionSender>(http_, members_, make_request, handle_response);
   sender->send(last_responder_.value_or(members_.current()));
   http_.after(kTimeout, [this, batch, weak = std::weak_ptr(sender)] {
     if (const auto late = weak.lock()) late->stop();

@@ -42,8 +42,10 @@ std::string take(int file) {
   setrlimit(RLIMIT_CPU, &cpu);
   setrlimit(RLIMIT_CORE, &core);
   dup2(job.errors, STDERR_FILENO);
-  const RunOptions run_options{
-      .seed = job.seed, .planted = options.planted, .has_small_disks = options.has_small_disks};
+  const RunOptions run_options{.seed = job.seed,
+                               .planted = options.planted,
+                               .has_small_disks = options.has_small_disks,
+                               .forks_etcd = options.forks_etcd};
   const Outcome outcome = run(run_options);
   Report report{outcome.violations};
   if (options.twice && run(run_options).digest != outcome.digest)

@@ -11,6 +11,7 @@ struct BatchOptions {
   bool twice = false;  ///< Runs each seed again, and fails it unless every byte sent is the same.
   PlantedBugs planted;
   bool has_small_disks = false;
+  bool forks_etcd = false;
 };
 
 struct BatchResult {

@@ -2,6 +2,7 @@
 
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
+#include "tests/sim/run/fork_round.h"
 #include "tests/sim/run/nemesis.h"
 #include "tests/sim/run/plan.h"
 #include "tests/sim/run/silent_round.h"
@@ -25,7 +26,7 @@ class Run {
         workload_(cluster_),
         nemesis_(cluster_, workload_) {}
 
-  Violations play() {
+  Violations play(bool forks_etcd) {
     cluster_.history().disk_was_full = has_little_room(cluster_.plan());
     workload_.set_running(true);
     // Some clusters get faults while they are still forming.
@@ -41,7 +42,10 @@ class Run {
       if (random_.percent(15) && !test_status()) break;
       if (random_.percent(cluster_.plan().settings.session_limit != kNoTimeLimit ? 25 : 1) && !play_silent_client())
         break;
-      play_round();
+      if (forks_etcd)
+        fork_etcd();
+      else
+        play_round();
       // Half of the runs end with no traffic, so that no later event can reveal a gap that a broker has missed.
       if (rounds == 1 && random_.percent(50)) workload_.set_running(false);
       nemesis_.heal();
@@ -596,6 +600,12 @@ class Run {
     await_use_of_etcd();
   }
 
+  void fork_etcd() {
+    begin("etcd_forks");
+    play_fork_round(cluster_, workload_, nemesis_, random_);
+    await_use_of_etcd();
+  }
+
   /// Makes every broker use etcd, as `weir status` would. Until a broker next does so, it cannot know that etcd has
   /// gone back.
   void await_use_of_etcd() {
@@ -851,7 +861,7 @@ Outcome run(const RunOptions& options) {
   world.note("plan", "{}", describe(plan));
   for (const auto& sizes : plan.brokers_on_host)
     world.note("plan", "a site's hosts have {} brokers in turn", fmt::join(sizes, ", "));
-  Violations violations = Run(world, std::move(plan)).play();
+  Violations violations = Run(world, std::move(plan)).play(options.forks_etcd);
   return {std::move(violations), world.counts(), world.digest()};
 }
 

@@ -11,6 +11,7 @@ struct RunOptions {
   Trace trace = Trace::nothing;
   PlantedBugs planted;
   bool has_small_disks = false;
+  bool forks_etcd = false;  ///< In every round.
 };
 
 struct Outcome {

@@ -20,6 +20,12 @@ TEST(Simulation, KeepsEveryPromise) {
   EXPECT_GT(result.counts.at("checked.owed_deliveries").times, 10'000);
 }
 
+TEST(Simulation, KeepsEveryPromiseWhileEtcdIsForked) {
+  BatchOptions options = seeds(1, 40);
+  options.forks_etcd = true;
+  EXPECT_GT(run_batch(options, fail).counts.at("round.etcd_forks").times, 40);
+}
+
 TEST(Simulation, RepeatsItselfToTheByte) {
   BatchOptions options = seeds(201, 220);
   options.twice = true;

@@ -1,5 +1,6 @@
 #include "tests/sim/world/etcd.h"
 
+#include "base/check.h"
 #include "core/directory/keys.h"
 
 namespace weir::sim {
@@ -8,21 +9,21 @@ namespace {
 const Store::Answer kLacksRequired{.reached = true, .lacks_required = true};
 }
 
-void Etcd::Client::get(std::string key, WriteId required, Done done) {
+void Etcd::Client::get(std::string key, Writes required, Done done) {
   ++(key == directory::Root::kKey ? etcd_.root_reads_ : etcd_.requests_);
   const auto operation = [&etcd = etcd_, key, required] {
-    return etcd.has(required) ? etcd.answer(key, false) : kLacksRequired;
+    return etcd.has_all(required) ? etcd.answer(key, false) : kLacksRequired;
   };
   etcd_.request(process_, operation, std::move(done));
 }
 
-void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) {
+void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, Writes required, Done done) {
   ++etcd_.requests_;
   if (idle_writers_.empty()) idle_writers_.push_back({.writer = ++etcd_.writers_made_});
   const WriteId last = idle_writers_.back();
   idle_writers_.pop_back();
   const auto operation = [=, &etcd = etcd_] {
-    if (!etcd.has(required)) return kLacksRequired;
+    if (!etcd.has_all(required)) return kLacksRequired;
     const std::uint64_t writer = etcd.has(last) ? last.writer : ++etcd.writers_made_;
     // As in the real client, a swap leaves its writer's record even if it fails.
     Contents& contents = etcd.contents_;
@@ -68,6 +69,44 @@ void Etcd::set_down(bool down) {
 void Etcd::go_back_to(Contents contents) {
   contents_ = std::move(contents);
   ++interruptions_;
+  restart_watches();
+}
+
+void Etcd::fork(bool both_take_writes) {
+  other_branch_ = contents_;
+  both_take_writes_ = both_take_writes;
+}
+
+void Etcd::switch_branches() { go_back_to(std::exchange(other_branch_, contents_)); }
+
+void Etcd::set_on_other_branch(const Host& host, bool is_on_other) {
+  if (on_other_branch_.contains(&host) == is_on_other) return;
+  if (is_on_other)
+    on_other_branch_.insert(&host);
+  else
+    on_other_branch_.erase(&host);
+  ++changes_of_member_[&host];
+  restart_watches();
+}
+
+void Etcd::end_fork() {
+  while (!on_other_branch_.empty()) set_on_other_branch(**on_other_branch_.begin(), false);
+}
+
+Store::Answer Etcd::on_branch_of(Process& process, const Operation& operation) {
+  if (!on_other_branch_.contains(&process.host())) return operation();
+  Contents leading = std::exchange(contents_, other_branch_);
+  Store::Answer result = operation();
+  Contents after = std::exchange(contents_, std::move(leading));
+  if (after.revision != other_branch_.revision && !both_take_writes_) {
+    operation();
+    return {};
+  }
+  other_branch_ = std::move(after);
+  return result;
+}
+
+void Etcd::restart_watches() {
   for (Watch& watch : watches_) {
     watch.told = 0;
     schedule(watch);
@@ -81,6 +120,11 @@ Store::Answer Etcd::answer(const std::string& key, bool swapped) const {
 bool Etcd::has(Store::WriteId write) const {
   const auto latest = contents_.writers.find(write.writer);
   return write.revision == 0 || (latest != contents_.writers.end() && latest->second >= write.revision);
+}
+
+bool Etcd::has_all(const Store::Writes& writes) const {
+  WEIR_CHECK(writes.size() <= Store::kMostRequired);
+  return std::ranges::all_of(writes, std::bind_front(&Etcd::has, this));
 }
 
 void Etcd::let_swaps_through() {
@@ -97,13 +141,14 @@ void Etcd::request(Process& process, Operation operation, Store::Done done) {
   const auto reply = [this, &world, &process, done](Duration delay, Store::Answer answer) {
     // A process whose request fails cannot tell that from a restart of etcd.
     if (!answer.reached) ++failures_[&process];
-    answer.interruptions = interruptions_ + failures_[&process];
+    answer.interruptions = interruptions_ + failures_[&process] + changes_of_member_[&process.host()];
     world.after(delay, [&process, done, answer] { process.post([done, answer] { done(answer); }); });
   };
   world.after(network_.latency(process.host(), host_), [=, this, &world, &process] {
     Random& random = world.random();
     if (!reachable(process)) return reply(random.scaled(1ms, 1s), {});
-    if (!random.percent(flaky_percent_)) return reply(network_.latency(host_, process.host()), operation());
+    if (!random.percent(flaky_percent_))
+      return reply(network_.latency(host_, process.host()), on_branch_of(process, operation));
     world.count("etcd.outcome_unknown");
     if (random.percent(70)) world.after(random.scaled(100us, 2s), operation);
     reply(random.scaled(1ms, 1s), {});
@@ -137,17 +182,18 @@ void Etcd::tell(Watch& watch) {
   }
   if (world.random().percent(2)) watch.told = 0;  // A watch whose connection broke starts again with all the keys.
   std::vector<std::pair<std::string, Store::Value>> news;
-  for (auto key = contents_.keys.lower_bound(watch.prefix);
-       key != contents_.keys.end() && key->first.starts_with(watch.prefix); ++key)
+  const Contents& seen = on_other_branch_.contains(&watch.process->host()) ? other_branch_ : contents_;
+  for (auto key = seen.keys.lower_bound(watch.prefix); key != seen.keys.end() && key->first.starts_with(watch.prefix);
+       ++key)
     if (key->second.revision > watch.told) news.emplace_back(*key);
-  watch.told = contents_.revision;
-  world.after(network_.latency(host_, watch.process->host()), [this, &watch, news = std::move(news)] {
+  watch.told = seen.revision;
+  world.after(network_.latency(host_, watch.process->host()), [this, &watch, &seen, news = std::move(news)] {
     if (!news.empty())
       watch.process->post([&watch, news] {
         for (const auto& [key, value] : news) watch.changed(key, value);
       });
     watch.scheduled = false;
-    if (watch.told != contents_.revision) schedule(watch);
+    if (watch.told != seen.revision) schedule(watch);
   });
 }
 

@@ -1,12 +1,14 @@
 #pragma once
 
+#include <set>
+
 #include "ports/store.h"
 #include "tests/sim/world/process.h"
 
 namespace weir::sim {
 
 /// A simulated etcd: a map on a host of its own, which can be cut off or slowed like any other. The Cluster owns it. It
-/// is linearizable until restore() or lose_data() makes it go back in time.
+/// is linearizable until restore() or lose_data() makes it go back in time, or fork() gives it two histories.
 class Etcd {
  public:
   explicit Etcd(SimNetwork& network) : network_(network), host_(network.add_host("etcd", 0)) {}
@@ -36,6 +38,15 @@ class Etcd {
   /// Goes back to the last backup, or to nothing if there is none. Revisions go back too, and are handed out again.
   void restore() { go_back_to(backup_); }
   void lose_data() { go_back_to({}); }
+  /// Gives etcd a second branch, which is at first a copy of the leading one. A member that is on it answers reads. It
+  /// passes swaps to the leading branch and never answers them, unless `both_take_writes`.
+  void fork(bool both_take_writes);
+  /// An election makes the other branch the leading one.
+  void switch_branches();
+  /// From now on that host talks to a member on the other branch, or on the leading one.
+  void set_on_other_branch(const Host& host, bool is_on_other);
+  /// Only the leading branch is left.
+  void end_fork();
   /// Writes a key, as a request does that a broker sent before it noticed that etcd had gone back.
   void plant(const std::string& key, const std::string& bytes) {
     ++contents_.revision;
@@ -60,8 +71,8 @@ class Etcd {
   class Client : public Store {
    public:
     Client(Etcd& etcd, Process& process) : etcd_(etcd), process_(process) {}
-    void get(std::string key, WriteId required, Done done) override;
-    void swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) override;
+    void get(std::string key, Writes required, Done done) override;
+    void swap(std::string key, Revision expected, std::string bytes, Writes required, Done done) override;
     void list(std::string after, std::string end, std::function<void(const Page&)> done) override;
     void watch(std::string prefix, Changed changed) override;
 
@@ -86,14 +97,20 @@ class Etcd {
   Store::Value value_of(const std::string& key) const;
   Store::Answer answer(const std::string& key, bool swapped) const;
   bool has(Store::WriteId write) const;
+  bool has_all(const Store::Writes& writes) const;
   void write(const std::string& key, const std::string& bytes);
   void go_back_to(Contents contents);
+  void restart_watches();
+  Store::Answer on_branch_of(Process& process, const Operation& operation);
   void schedule(Watch& watch, Duration at_least = {});
   void tell(Watch& watch);
 
   SimNetwork& network_;
   Host& host_;
-  Contents contents_, backup_;
+  Contents contents_, backup_, other_branch_;
+  std::set<const Host*> on_other_branch_;
+  std::map<const Host*, std::uint64_t> changes_of_member_;
+  bool both_take_writes_ = false;
   std::uint64_t interruptions_ = 1;  ///< The interruptions that every client counts.
   std::map<const Process*, std::uint64_t> failures_;
   std::uint64_t writers_made_ = 0;

@@ -1,0 +1,113 @@
+// etcd has two histories, which use the same revisions for different writes. Brokers may act on only one of them.
+
+#include "tests/sim/stories/story.h"
+
+namespace weir::sim {
+namespace {
+
+/// One new name is bound on each branch to another group, by a3 and by a4. The name must still have only one session.
+class ForkedEtcd : public Story, public testing::WithParamInterface<std::vector<std::uint32_t>> {
+ protected:
+  Etcd& etcd() { return cluster->etcd(); }
+  Host& first_broker() { return broker("a3").host(); }
+
+  void SetUp() override {
+    plan.brokers_in_site = GetParam();
+    plan.shape = {.sites = std::uint32_t(GetParam().size()), .streams = 1, .lanes = 1, .groups_per_broker = 1};
+    begin();
+    life = &cluster->new_session("desk");
+    pass(2s);
+  }
+
+  /// Nobody hears from the first broker until release_all(), so its write is not confirmed.
+  void bind_on_the_first_branch(int later_writes) {
+    App& app = app_near("a3");
+    pass(100ms);
+    etcd().fork(/*both_take_writes=*/false);
+    for (Machine* other : cluster->machines())
+      if (&other->host() != &first_broker()) hold(first_broker(), other->host());
+    app.subscriber(*life);
+    until([&] { return cluster->has_in_directory("sessions/desk"); });
+    while (later_writes-- > 0) {
+      const std::string name = fmt::format("other{}", later_writes);
+      app.subscriber(cluster->new_session(name));
+      until([&] { return cluster->has_in_directory("sessions/" + name); });
+    }
+    pass(5ms);
+    app.kill();
+  }
+
+  void open_on_the_second_branch() {
+    etcd().switch_branches();
+    etcd().set_on_other_branch(first_broker(), true);
+    second = &app_near("a4").subscriber(*life);
+    until([&] { return second->opened(); });
+  }
+
+  /// A later process, which asks the first broker, takes the session from the one that asked the second.
+  void expect_one_session() {
+    world.after(3s, [this] { etcd().end_fork(); });
+    until([&] { return second->opened(); });
+    Subscriber& last = app_near("a3").subscriber(*life);
+    acknowledged(last.subscribe(1, everything()));
+    pass(10s);
+    EXPECT_EQ(name_of(second->ending().value_or(Code::ok)), "fenced");
+    until_received(last, acknowledged(publisher().publish({"red"})));
+  }
+
+  SessionLife* life = nullptr;
+  Subscriber* second = nullptr;
+};
+
+TEST_P(ForkedEtcd, AWriteIsNotConfirmedByAnotherOfTheSameRevision) {
+  bind_on_the_first_branch(0);
+  open_on_the_second_branch();
+  release_all();
+  expect_one_session();
+}
+
+TEST_P(ForkedEtcd, ALongerBranchDoesNotHideAConfirmedWriteWhenItLeadsAgain) {
+  bind_on_the_first_branch(3);
+  open_on_the_second_branch();
+  etcd().set_down(true);
+  release_all();
+  pass(1s);
+  etcd().switch_branches();
+  etcd().end_fork();
+  etcd().set_down(false);
+  expect_one_session();
+}
+
+TEST_P(ForkedEtcd, AWriteThatIsReadFromOneBranchIsNotConfirmedBesideANewOneOfTheOther) {
+  bind_on_the_first_branch(0);
+  etcd().switch_branches();
+  etcd().set_on_other_branch(first_broker(), true);
+  release_all();
+  second = &app_near("a4").subscriber(*life);
+  expect_one_session();
+}
+
+using Sites = std::vector<std::uint32_t>;
+INSTANTIATE_TEST_SUITE_P(Clusters, ForkedEtcd, testing::Values(Sites{4}, Sites{9}, Sites{4, 5}, Sites{4, 2, 2}));
+
+/// Any two confirmations share a witness here.
+using ForkedEtcdWithFiveWitnesses = ForkedEtcd;
+
+TEST_P(ForkedEtcdWithFiveWitnesses, OnlyOneOfTwoBranchesThatTakeWritesAtOnceIsActedOn) {
+  App &one = app_near("a3"), &other = app_near("a4");
+  pass(100ms);
+  etcd().fork(/*both_take_writes=*/true);
+  etcd().set_on_other_branch(first_broker(), true);
+  one.subscriber(*life);
+  other.subscriber(*life);
+  until([&] { return cluster->has_in_directory("sessions/desk"); });
+  one.kill();
+  other.kill();
+  second = &app_near("a4").subscriber(*life);
+  expect_one_session();
+}
+
+INSTANTIATE_TEST_SUITE_P(Clusters, ForkedEtcdWithFiveWitnesses, testing::Values(Sites{9}, Sites{4, 2, 2}));
+
+}  // namespace
+}  // namespace weir::sim
