@@ -64,6 +64,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.session_log.FilterCost", SessionTable::FilterCost{});
   visit("weir.session_log.LoadAttempts", SessionTable::LoadAttempts{});
   visit("weir.session_log.CrashReported", SessionTable::CrashReported{});
+  visit("weir.session_log.StoppedAtGap", SessionTable::StoppedAtGap{});
   visit("weir.stream_log.PublisherOpened", PublisherTable::PublisherOpened{});
   visit("weir.stream_log.RequestsTaken", PublisherTable::RequestsTaken{});
   visit("weir.stream_log.Refused", PublisherTable::Refused{});

@@ -130,7 +130,9 @@ Result<json::object> explain_at_edge(Roles& roles, const ExplainQuery& query, st
   const auto [record, attached] = find_session(roles, session);
   if (!record) return Error{Code::unavailable, "the session has just moved"};
   json::object hop{{"role", "edge"},
-                   {"state", record->ended == Code::ok ? state_of(attached) : name_of(record->ended)},
+                   {"state", record->ended != Code::ok   ? name_of(record->ended)
+                             : record->is_stopped_at_gap ? "stopped at a gap"
+                                                         : state_of(attached)},
                    {"subscriptions", record->selectors.size()}};
   const Account* account = roles.services.context.tenants.accounts.owner_of(session);
   std::vector<wire::SubscriptionId> accepting = read_selectors(hop, *record, account, query);

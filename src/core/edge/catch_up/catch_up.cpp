@@ -74,6 +74,7 @@ void CatchUp::expect(Session& session, bool is_resuming) {
   Session::Progress& progress = session.progress.edit();
   progress.sent = session.logged();
   progress.has_gap = has_gap(progress.sent);
+  if (progress.has_gap) progress.beyond_gaps = progress.sent;
   progress.is_ahead_of_sent = is_resuming;
   if (!has_failed_over(session)) return;
   // Its replay may come from the primaries. An edge usually has no links to those, and a link to a far site takes two
@@ -104,11 +105,17 @@ void CatchUp::make_live(Session& session) {
   on_progress_(session);
 }
 
-void CatchUp::stop_at_gap(Session& session, flow::Stream stream) {
+/// Lost ranges that adjoin are one gap. A later gap is left for the process that accepts this one.
+void CatchUp::stop_at_gap(Session& session, const flow::Batch& lost) {
   Session::Progress& progress = session.progress.edit();
-  Offsets sent = *progress.sent;
-  sent[stream] = kStoppedAtGap;
+  Offsets sent = *progress.sent, beyond = progress.has_gap ? *progress.beyond_gaps : sent;
+  const bool has_stopped = sent[lost.stream] == kStoppedAtGap;
+  const Offset reached = has_stopped ? beyond[lost.stream] : sent[lost.stream];
+  if (reached >= lost.to || (has_stopped && reached < lost.from)) return;
+  sent[lost.stream] = kStoppedAtGap;
+  beyond[lost.stream] = lost.to;
   progress.sent = offset_vector_at(std::move(sent));
+  progress.beyond_gaps = offset_vector_at(std::move(beyond));
   progress.has_gap = true;
 }
 
@@ -450,8 +457,7 @@ void CatchUp::deliver(ReplayGroup& replay_group, const flow::Batch& batch) {
   WEIR_CHECK(batch.from <= replay_group.cursor[batch.stream] && replay_group.cursor[batch.stream] < batch.to);
   if (batch.lost)
     for (const SessionRef& member : replay_group.members)
-      if (replay_group.has(member) && (*member->progress().sent)[batch.stream] < batch.to)
-        stop_at_gap(*member, batch.stream);
+      if (replay_group.has(member)) stop_at_gap(*member, batch);
   if (replay_group.next_review == kNever) schedule_review(replay_group);
   replay_group.batch.stream = batch.stream;
   replay_group.batch.to = batch.to;

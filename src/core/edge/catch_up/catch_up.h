@@ -119,7 +119,7 @@ class CatchUp {
     bool has(const SessionRef& session) const { return session->progress().replayed == &cursor; }
   };
 
-  void stop_at_gap(Session& session, flow::Stream stream);
+  void stop_at_gap(Session& session, const flow::Batch& lost);
   /// The session has been sent everything up to `sent`, and some of what came after.
   void fall_behind_partly_sent(Session& session, OffsetVector sent);
   void fall_behind_live(Session& session);

@@ -97,8 +97,10 @@ void Checkpoints::add_routine_items(ClientConnection& connection) {
     if (session->group->log().is_congested()) continue;  // While a disk hangs, the offsets would pile up in memory.
     if (session->was_refused() && session->changes().pending.empty()) ask_if_refusals_were_heard(*session);
     if (!session->logged()) continue;
-    if (OffsetVector reached = offsets_.reached(*session); is_short_of(*session->logged(), *reached))
-      add(*session, Kind::routine, std::move(reached));
+    OffsetVector reached = offsets_.reached(*session);
+    // Until the session has stopped, its record stays before the gap, so that another edge would find that too.
+    if (session->is_behind() && session->progress().has_gap) reached = without_gaps(*reached, *session->logged());
+    if (is_short_of(*session->logged(), *reached)) add(*session, Kind::routine, std::move(reached));
   }
 }
 
@@ -183,7 +185,8 @@ void Checkpoints::act_on(const CheckpointItem& item, Listener& listener) {
   if (!session.number()) return;  // It has ended meanwhile.
   if (item.kind == Kind::change_batch) return listener.on_batch_confirmed(session, item.offsets);
   WEIR_CHECK(item.kind == Kind::routine || session.state == Session::State::ending);
-  if (item.kind == Kind::gap) return sessions_.end_permanently(*session.group, session.record(), Code::data_lost);
+  if (item.kind == Kind::gap)
+    return sessions_.stop_at_gap(session, without_gaps(*item.offsets, *session.progress().beyond_gaps));
   const bool is_closing = item.kind == Kind::close;
   if (item.offsets && session.logged() &&
       (is_closing || session.group->reserve_allowance().admit_progress(session.number())))

@@ -18,7 +18,7 @@ struct CheckpointItem {
     routine,       ///< The session's offsets can be stored.
     change_batch,  ///< Its open change batch can be logged.
     close,         ///< Its offsets can be stored, and then it can be closed.
-    gap,           ///< It has all that it is owed from the streams that lost nothing, and can be ended.
+    gap,           ///< It has all that it is owed from the streams that lost nothing, and can be stopped.
   };
   Kind kind;
   SessionRef session;

@@ -19,10 +19,17 @@ using OffsetVector = boost::local_shared_ptr<const Offsets>;
 inline OffsetVector offset_vector_at(Offsets offsets) { return boost::make_local_shared<Offsets>(std::move(offsets)); }
 
 /// Stands in a session's offsets for a stream that has lost events which the session may have been owed. It is beyond
-/// every event, so the session is sent nothing from after the gap, and holds none of that stream back from trimming.
+/// every event, so the session is sent nothing from after the gap. It is never logged, but older records may have it.
 inline constexpr Offset kStoppedAtGap = std::numeric_limits<Offset>::max();
 
 inline bool has_gap(const OffsetVector& offsets) { return offsets && std::ranges::count(*offsets, kStoppedAtGap) > 0; }
+
+/// Replaces each kStoppedAtGap with that stream's offset in `substitutes`.
+inline OffsetVector without_gaps(Offsets offsets, const Offsets& substitutes) {
+  for (std::size_t stream = 0; stream < offsets.size(); ++stream)
+    if (offsets[stream] == kStoppedAtGap) offsets[stream] = substitutes[stream];
+  return offset_vector_at(std::move(offsets));
+}
 
 /// Lowers each offset that is above its bound.
 inline void lower(Offsets& offsets, const Offsets& bound) {

@@ -86,7 +86,7 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     std::uint64_t answered = 0;        ///< The number of the last change that has left `pending`.
     std::uint64_t client_has = 0;      ///< The number of the last change whose answer the client says it has.
     OffsetVector first_batch_at;       ///< Until `logged` is set, this is where its open change batch takes effect.
-    std::uint64_t last_fence = 0;      ///< Once it has a gap, it is served up to this fence and then ended.
+    std::uint64_t last_fence = 0;      ///< Once it has a gap, it is served up to this fence and then stopped.
     std::uint64_t record_growth = 0;   ///< The sum of that of the admitted changes.
     std::uint64_t admitted_bytes = 0;  ///< The sum of their bytes_to_log().
     /// How many more subscriptions it is charged for than `versions` has, because their removal is not yet saved.
@@ -111,7 +111,8 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     bool is_ahead_of_sent = false;  ///< The client may also have some events beyond `sent`, up to the barrier.
     /// Its replay has sent it part of a batch of events, which `replayed` does not show.
     bool is_within_batch = false;
-    bool has_gap = false;  ///< `sent` has kStoppedAtGap in it. The session will never be live again.
+    bool has_gap = false;      ///< `sent` has kStoppedAtGap in it. It will not be live until it is opened again.
+    OffsetVector beyond_gaps;  ///< For each stream at which it has stopped, where the lost events end.
   };
 
   // The first cache line holds all that a delivery or a routine checkpoint touches.

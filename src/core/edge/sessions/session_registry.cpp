@@ -27,6 +27,12 @@ Error end_reason(Code code) {
   }
 }
 
+Error gap_reason() {
+  return {Code::data_lost,
+          "both copies of some events that the session may have been owed were lost; to go on after them with the same "
+          "filters, open it again and accept the gap (weir sub --accept-gap)"};
+}
+
 SessionRegistry::SessionRegistry(Tenancy& tenants, Telemetry& telemetry, Network& network, OnStopping on_stopping,
                                  OnErased on_erased)
     : tenants_(tenants),
@@ -168,6 +174,16 @@ void SessionRegistry::end_permanently(SessionGroup& group, const SessionTable::S
   else
     group.write(SessionTable::Ended{record.number, code});
   if (Session* session = group.attached(record.number)) end(*session, end_reason(code));
+}
+
+void SessionRegistry::stop_at_gap(Session& session, const OffsetVector& beyond) {
+  SessionGroup& group = *session.group;
+  // Nobody resumes a temporary session, and an older record may not say where its gap ends.
+  if (is_temporary(session.name) || has_gap(beyond)) return end_permanently(group, session.record(), Code::data_lost);
+  telemetry_.notice(name_of(Code::data_lost), session.name);
+  group.write_offsets(session, beyond);
+  group.write(SessionTable::StoppedAtGap{session.number()});
+  end(session, gap_reason());
 }
 
 void SessionRegistry::give_up(SessionGroup& group, const SessionTable::Session& record) {

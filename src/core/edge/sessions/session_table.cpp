@@ -27,6 +27,7 @@ void SessionTable::apply(const SessionOpened& note) {
                                                                      .entitlement = note.entitlement});
   Session& session = found->second;
   if (is_new) by_name_.emplace(session.name, by_number_[note.session] = &session);
+  session.is_stopped_at_gap = false;
   session.claim = note.claim;
   session.rank = note.rank;
   session.log_start = note.log_start;
@@ -160,6 +161,7 @@ void SessionTable::restate(Buffer& out, const Session& session) {
   wire::write(out, FilterCost{number, session.cost});
   if (!session.unfinished_loads.empty()) wire::write(out, LoadAttempts{number, session.unfinished_loads});
   if (session.reported_by) wire::write(out, CrashReported{number, true, *session.reported_by});
+  if (session.is_stopped_at_gap) wire::write(out, StoppedAtGap{number});
   if (session.ended != Code::ok) wire::write(out, Ended{number, session.ended});
   if (!session.cursor) return;
   wire::write(out, CurrentOffsets{*session.cursor});

@@ -34,9 +34,10 @@ class SessionTable : public StateMachine {
     Number number = 0;
     std::string name;
     std::uint64_t instance = 0;
-    std::uint64_t binding = 0;      ///< The revision of the directory's binding from the name to this group.
-    std::uint64_t entitlement = 0;  ///< The version of its tenant's entitlement under which it was made.
-    Code ended = Code::ok;          ///< If not ok, this is a tombstone, kept so that its client is told of the loss.
+    std::uint64_t binding = 0;       ///< The revision of the directory's binding from the name to this group.
+    std::uint64_t entitlement = 0;   ///< The version of its tenant's entitlement under which it was made.
+    Code ended = Code::ok;           ///< If not ok, this is a tombstone, kept so that its client is told of the loss.
+    bool is_stopped_at_gap = false;  ///< `cursor` is beyond lost events, which its next process must accept.
     Cost cost;  ///< The cost of all its filters, so that its tenant can be charged without compiling them.
     /// The brokers that have begun to load it since that last succeeded, and are not known to have survived.
     std::vector<Incarnation> unfinished_loads;
@@ -65,7 +66,8 @@ class SessionTable : public StateMachine {
     erased,
     filter_cost = 32,
     load_attempts,
-    crash_reported
+    crash_reported,
+    stopped_at_gap
   };
 
   /// A process opened the session, which is made if it is new.
@@ -148,6 +150,12 @@ class SessionTable : public StateMachine {
     bool is_reported;
     Incarnation by;
   };
+  /// It holds until the session is next opened.
+  struct StoppedAtGap {
+    static constexpr auto kType = Note::stopped_at_gap;
+    static constexpr int kFieldNumbers[] = {1};
+    Number session;
+  };
 
   const std::map<Number, Session>& sessions() const { return current().sessions_; }
   const Session& at(Number number) const { return *current().by_number_.at(number); }
@@ -166,7 +174,7 @@ class SessionTable : public StateMachine {
 
  private:
   using Notes = wire::NoteReader<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost,
-                                 SessionOpened, Refused, Ended, Erased, LoadAttempts, CrashReported>;
+                                 SessionOpened, Refused, Ended, Erased, LoadAttempts, CrashReported, StoppedAtGap>;
 
   /// Writes the notes that rebuild all of a session except its filters.
   static void restate(Buffer& out, const Session& session);
@@ -190,6 +198,7 @@ class SessionTable : public StateMachine {
   void apply(Session& session, const CrashReported& note) {
     session.reported_by = note.is_reported ? std::optional(note.by) : std::nullopt;
   }
+  void apply(Session& session, const StoppedAtGap&) { session.is_stopped_at_gap = true; }
   void apply(Session& session, const Ended& note);
   void apply(Session& session, const Erased&);
 
