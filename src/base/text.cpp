@@ -12,14 +12,18 @@ std::size_t character_length(std::string_view text) {
   const std::size_t length = std::countl_one(byte(0));
   if (length == 0) return 1;
   if (length < 2 || length > 4 || length > text.size()) return 0;
-  std::uint32_t point = byte(0) & (0x7f >> length);
-  for (std::size_t index = 1; index < length; ++index) {
+  for (std::size_t index = 1; index < length; ++index)
     if (byte(index) >> 6 != 2) return 0;
-    point = point << 6 | (byte(index) & 0x3f);
-  }
+  const char32_t point = code_point(text.substr(0, length));
   constexpr std::uint32_t kLeast[] = {0, 0, 0x80, 0x800, 0x10000};
   const bool surrogate = point >= 0xd800 && point <= 0xdfff;
   return point >= kLeast[length] && point <= 0x10ffff && !surrogate ? length : 0;
+}
+
+char32_t code_point(std::string_view character) {
+  char32_t point = character.front() & (0x7f >> character.size());
+  for (const char byte : character.substr(1)) point = point << 6 | (byte & 0x3f);
+  return point;
 }
 
 std::string as_utf8(std::string_view text) {

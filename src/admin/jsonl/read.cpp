@@ -4,6 +4,8 @@
 #include <boost/json/parse.hpp>
 #include <charconv>
 
+#include "matching/filter/misleading.h"
+
 namespace weir::jsonl {
 namespace {
 
@@ -84,6 +86,9 @@ class EventBuilder {
   bool set_number(Status& status, const char* if_out_of_range) {
     Number number{};
     const bool fits = std::from_chars(text_.data(), text_.data() + text_.size(), number).ec == std::errc{};
+    if constexpr (std::is_same_v<Number, double>)
+      if (fits && loses_whole_digits(text_, number))
+        return reject(status, "has more digits before its point than a double keeps");
     return fits ? set(number, status) : reject(status, if_out_of_range);
   }
 

@@ -83,7 +83,8 @@ std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const Sessio
     if (bytes > kMostSelectorBytesRead) break;
     if (examined++ < query.first_selector) continue;
     bytes += selector.size();
-    const auto filter = account ? account->entitlement.confine(selector) : Filter::parse(selector);
+    const auto filter = account ? account->entitlement.confine(selector, SelectorOrigin::stored)
+                                : Filter::parse(selector, SelectorOrigin::stored);
     if (!filter) continue;
     if (filter->accepts(event)) accepting.push_back(id);
     for (const Term& term : filter->terms())

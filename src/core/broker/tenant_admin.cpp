@@ -45,6 +45,8 @@ json::object describe(const Account& account) {
     if (tenant.rights.*right) rights.emplace_back(name);
   for (const std::string& hash : tenant.hashes) credentials.emplace_back(hash.substr(0, kIdLetters));
   json::object fields{{"name", account.name}, {"entitlement", tenant.entitlement}};
+  if (const auto offered = Restriction::parse(tenant.entitlement); !offered)
+    fields["entitlement_problem"] = offered.error().message;
   fields["credentials"] = std::move(credentials);
   fields["rights"] = std::move(rights);
   for (const auto& [name, quota] : quota_fields(tenant.quotas)) fields[name] = *quota;

@@ -89,7 +89,7 @@ void TenantRegistry::set_record(const std::string& name, const Directory::Value&
   Tenant tenant = value.revision
                       ? read_directory_value<Tenant>(directory_, kPrefix + name, value.bytes).value_or(Tenant{})
                       : Tenant{{operator_hash_}, operator_hash_, {true, true, true, true}};
-  auto entitlement = Restriction::parse(tenant.entitlement);
+  auto entitlement = Restriction::parse(tenant.entitlement, SelectorOrigin::stored);
   if (!entitlement) tenant.hashes.clear();
 
   Account& account = accounts_[name];
@@ -148,7 +148,9 @@ void TenantRegistry::update(const std::string& name, Edit edit, std::function<vo
       return done({Code::unavailable, "this broker cannot read the tenant's record, so it will not replace it"});
     Tenant tenant = account ? account->tenant : Tenant{};
     if (Error error = edit(tenant); error.code != Code::ok) return done(error);
-    if (const auto parsed = Restriction::parse(tenant.entitlement); !parsed) return done(parsed.error());
+    const SelectorOrigin origin =
+        account && tenant.entitlement == account->tenant.entitlement ? SelectorOrigin::stored : SelectorOrigin::offered;
+    if (const auto parsed = Restriction::parse(tenant.entitlement, origin); !parsed) return done(parsed.error());
     tenant.entitlement_version += account && tenant.entitlement != account->tenant.entitlement;
     const auto write = writes_.insert(writes_.end(), {encode_directory_value(tenant, record), done});
     const auto on_answer = [=, this](const Directory::Answer& answer) {

@@ -48,13 +48,13 @@ Filter::Filter(Bytes encoded_terms, Bytes remainder, std::size_t handled) {
   code_ = std::move(code);
 }
 
-Result<Filter> Filter::parse(Bytes selector) {
+Result<Filter> Filter::parse(Bytes selector, SelectorOrigin origin) {
   thread_local Buffer term, remainder;  // These stay small, because plain selectors are limited in size.
   term.clear();
   remainder.clear();
   if (encode_if_plain(selector, term, remainder)) return Filter(term.view(), remainder.view());
   Buffer program;
-  if (Error error = parse_selector(selector, program); error.code != Code::ok) return error;
+  if (Error error = parse_selector(selector, program, origin); error.code != Code::ok) return error;
   return compile(program.view());
 }
 

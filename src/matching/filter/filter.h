@@ -6,6 +6,7 @@
 #include "base/buffer.h"
 #include "base/prefetch.h"
 #include "matching/filter/cost.h"
+#include "matching/filter/misleading.h"
 #include "matching/filter/term.h"
 #include "weir/error.h"
 #include "weir/event.h"
@@ -28,7 +29,7 @@ class Filter {
   Filter() = default;
 
   /// Fails with Code::invalid_filter, whose message has a caret under the place, or with Code::filter_too_large.
-  static Result<Filter> parse(Bytes selector);
+  static Result<Filter> parse(Bytes selector, SelectorOrigin origin = SelectorOrigin::offered);
   static Filter of(const Term& term);
   static Filter everything() { return of(Term{}); }
 

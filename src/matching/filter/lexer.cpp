@@ -6,6 +6,8 @@
 #include <array>
 #include <charconv>
 
+#include "base/text.h"
+
 namespace weir {
 namespace {
 
@@ -42,7 +44,7 @@ std::string excerpt(Bytes text, std::size_t place) {
     line += static_cast<std::uint8_t>(text[at]) < ' ' ? ' ' : text[at];
     column += at < place && !continues(at);
   }
-  return fmt::format("  {}{}\n  {}^", line, to < text.size() ? "..." : "", std::string(column, ' '));
+  return fmt::format("  {}{}\n  {}^", as_utf8(line), to < text.size() ? "..." : "", std::string(column, ' '));
 }
 
 }  // namespace
@@ -92,6 +94,20 @@ void Lexer::read_word() {
         // clang-format on
     }
   }();
+  check_characters(start_, at_, /*is_quoted=*/false);
+}
+
+void Lexer::check_characters(std::size_t from, std::size_t to, bool is_quoted) {
+  if (origin_ == SelectorOrigin::stored) return;
+  if (const auto found = find_misleading_character(text_.substr(from, to - from), is_quoted))
+    fail(from + found->place, found->problem);
+}
+
+/// A misleading character in the number is the better explanation.
+void Lexer::fail_as_number(std::string_view problem) {
+  const auto end = std::find_if_not(text_.begin() + start_ + 1, text_.end(), continues_name);
+  check_characters(start_, end - text_.begin(), /*is_quoted=*/false);
+  fail(start_, problem);
 }
 
 /// Up to 15 digits are a whole number that a double holds exactly, as it does the power of ten. One division then
@@ -117,21 +133,27 @@ void Lexer::read_number() {
   if (peek() == '+' && peek(1) != '-') ++at_;
   const std::size_t sign = peek() == '-';
   if (!is_digit(peek(sign)) && !(peek(sign) == '.' && is_digit(peek(sign + 1))))
-    return fail(start_, "expected a number");
+    return fail_as_number("expected a number");
   const char *first = text_.data() + at_, *last = text_.data() + text_.size();
   token_ = Token::literal;
 
   std::int64_t integer;
   std::from_chars_result read = std::from_chars(first, last, integer);
-  if (read.ec == std::errc{} && (read.ptr == last || (*read.ptr != '.' && (*read.ptr | 0x20) != 'e'))) {
+  const bool is_whole = read.ptr != first && (read.ptr == last || (*read.ptr != '.' && (*read.ptr | 0x20) != 'e'));
+  if (is_whole && read.ec == std::errc{}) {
     value_ = Literal::of(integer);
+  } else if (is_whole && origin_ == SelectorOrigin::offered) {
+    return fail(start_, "this number does not fit a 64-bit integer: write an identifier in single quotes, as a string");
   } else {
     value_ = {Facet::number};
     read = std::from_chars(first, last, value_.nearest);
     if (read.ec != std::errc{}) return fail(start_, "this number is out of range");
+    if (origin_ == SelectorOrigin::offered && loses_digits({first, read.ptr}, value_.nearest))
+      return fail(start_,
+                  fmt::format("this number has more digits than a double keeps: the nearest is {}", value_.nearest));
   }
   at_ = read.ptr - text_.data();
-  if (continues_name(peek())) fail(start_, "this is not a number");
+  if (continues_name(peek())) fail_as_number("this is not a number");
 }
 
 // Single quotes make a string and double quotes a name. Inside either, the quote is written twice.
@@ -152,6 +174,7 @@ void Lexer::read_quoted(char quote) {
   }
   token_ = quote == '\'' ? Token::literal : Token::name;
   value_ = {.text = inside};
+  check_characters(start_ + 1, at_ - 1, /*is_quoted=*/true);
 }
 
 void Lexer::read_symbol() {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/buffer.h"
+#include "matching/filter/misleading.h"
 #include "matching/filter/program.h"
 #include "weir/error.h"
 
@@ -37,8 +38,11 @@ enum class Token : std::uint8_t {
 /// unwinds by itself and needs to check for errors only once, at the end. The text must outlive the lexer.
 class Lexer {
  public:
-  explicit Lexer(Bytes text) : text_(text) { advance(); }
+  explicit Lexer(Bytes text, SelectorOrigin origin = SelectorOrigin::offered) : text_(text), origin_(origin) {
+    advance();
+  }
 
+  SelectorOrigin origin() const { return origin_; }
   Token token() const { return token_; }
   std::size_t place() const { return start_; }
   /// The value of a literal token. For a name token, its `text` is the name. Strings last as long as the lexer.
@@ -60,9 +64,12 @@ class Lexer {
   bool read_short_number();
   void read_quoted(char quote);
   void read_symbol();
+  void check_characters(std::size_t from, std::size_t to, bool is_quoted);
+  void fail_as_number(std::string_view problem);
   char peek(std::size_t ahead = 0) const { return at_ + ahead < text_.size() ? text_[at_ + ahead] : '\0'; }
 
   Bytes text_;
+  SelectorOrigin origin_;
   std::size_t start_ = 0, at_ = 0;
   Token token_ = Token::end;
   Literal value_;

@@ -25,7 +25,7 @@ Token mirrored(Token comparison) {
 /// Recursive descent, one function for each rule in docs/selectors.md. `negated` carries NOT down to the tests.
 class Parser {
  public:
-  Parser(Bytes selector, Buffer& out) : lexer_(selector), out_(out) {}
+  Parser(Bytes selector, Buffer& out, SelectorOrigin origin) : lexer_(selector, origin), out_(out) {}
 
   Error parse() {
     disjunction(false);
@@ -181,6 +181,11 @@ class Parser {
   }
 
   void members(Bytes attribute, std::span<Literal> list, bool negated) {
+    if (lexer_.origin() == SelectorOrigin::offered &&
+        std::ranges::any_of(list, stands_for_many_identifiers, &Literal::nearest))
+      lexer_.fail(literal_place_,
+                  "a number beyond a 64-bit integer would equal its neighbours too: write an identifier in single "
+                  "quotes, as a string");
     emit({Op::member, negated, list.front().type, attribute}, [&] { Members::write(out_, list); });
   }
 
@@ -214,11 +219,11 @@ class Parser {
 
 }  // namespace
 
-Error parse_selector(Bytes selector, Buffer& program) {
+Error parse_selector(Bytes selector, Buffer& program, SelectorOrigin origin) {
   if (selector.size() > kMaxSelectorBytes)
     return {Code::filter_too_large,
             fmt::format("the selector has {} bytes; the limit is {}", selector.size(), kMaxSelectorBytes)};
-  return Parser(selector, program).parse();
+  return Parser(selector, program, origin).parse();
 }
 
 }  // namespace weir

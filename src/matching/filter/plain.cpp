@@ -78,6 +78,7 @@ class PlainReader {
 
   bool read_member() {
     if (keys_.size() + members_.size() == kMaxKeys) return false;
+    if (stands_for_many_identifiers(lexer_.value().nearest)) return false;
     members_.push_back(lexer_.value());
     return members_.back().type == members_.front().type && lexer_.take(Token::literal);
   }

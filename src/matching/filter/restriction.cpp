@@ -4,20 +4,36 @@
 #include "matching/filter/program.h"
 
 namespace weir {
+namespace {
 
-Result<Restriction> Restriction::parse(Bytes selector) {
+Error parse_both_readings(Bytes selector, Buffer& program) {
+  program.clear();
+  const std::size_t opened = Step{Op::all}.open(program);
+  Error error = parse_selector(selector, program, SelectorOrigin::stored);
+  if (Buffer seen; parse_selector(as_it_looks(selector), seen, SelectorOrigin::stored).code == Code::ok)
+    program.append(seen.view());
+  Step::close(program, opened);
+  return error;
+}
+
+}  // namespace
+
+Result<Restriction> Restriction::parse(Bytes selector, SelectorOrigin origin) {
   Restriction restriction;
   if (selector.empty()) return restriction;
   Buffer program;
-  if (Error error = parse_selector(selector, program); error.code != Code::ok) return error;
+  if (Error error = parse_selector(selector, program); error.code != Code::ok) {
+    if (origin == SelectorOrigin::stored) error = parse_both_readings(selector, program);
+    if (error.code != Code::ok) return error;
+  }
   restriction.program_ = program.view();
   restriction.filter_ = Filter::compile(program.view());
   if (restriction.filter_.terms_are_exact()) restriction.exact_terms_ = restriction.filter_.terms();
   return restriction;
 }
 
-Result<Filter> Restriction::confine(Bytes selector) const {
-  auto alone = Filter::parse(selector);
+Result<Filter> Restriction::confine(Bytes selector, SelectorOrigin origin) const {
+  auto alone = Filter::parse(selector, origin);
   if (!alone || program_.empty()) return alone;
   // Most filters already lie within the restriction, and then need not carry a copy of it.
   const auto is_within = [&](const Term& term) {
@@ -27,7 +43,7 @@ Result<Filter> Restriction::confine(Bytes selector) const {
 
   Buffer both;
   const std::size_t opened = Step{Op::all}.open(both);
-  if (Error error = parse_selector(selector, both); error.code != Code::ok) return error;
+  if (Error error = parse_selector(selector, both, origin); error.code != Code::ok) return error;
   both.append(program_);
   Step::close(both, opened);
   return Filter::compile(both.view());

@@ -10,14 +10,15 @@ namespace weir {
 /// change once parsed, and a default one limits nothing.
 class Restriction {
  public:
-  /// An empty selector gives the default, which limits nothing.
-  static Result<Restriction> parse(Bytes selector);
+  /// An empty selector gives the default, which limits nothing. A stored one that has invisible characters accepts only
+  /// what it would accept both with them and without.
+  static Result<Restriction> parse(Bytes selector, SelectorOrigin origin = SelectorOrigin::offered);
 
   bool accepts(EventView event) const { return program_.empty() || filter_.accepts(event); }
 
   /// Compiles a filter that accepts only what both `selector` and this restriction do. The two are joined as programs
   /// and not as text, so that no selector can escape the restriction, and errors point into the caller's own text.
-  Result<Filter> confine(Bytes selector) const;
+  Result<Filter> confine(Bytes selector, SelectorOrigin origin = SelectorOrigin::offered) const;
 
  private:
   Filter filter_;

@@ -223,6 +223,8 @@ void print(const json::object& tenant) {
              list("credentials", "revoked"), list("rights", "none"));
   if (const json::string& selector = tenant.at("entitlement").as_string(); !selector.empty())
     fmt::print("  entitlement: {}\n", selector.c_str());
+  if (const json::value* problem = tenant.if_contains("entitlement_problem"))
+    fmt::print("  replace this entitlement, because {}\n", problem->as_string().c_str());
   for (const QuotaFlag& quota : kQuotaFlags) {
     if (tenant.at(quota.field) == 0) continue;
     const json::value* used = tenant.at("used").as_object().if_contains(quota.field);

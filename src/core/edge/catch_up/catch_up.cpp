@@ -432,7 +432,7 @@ std::unique_ptr<Summary> CatchUp::ReplayGroup::summarise(const Settings& setting
     for (const auto& [id, selector] : member->record().selectors) {
       made->prepare_to_add();
       const LoadMarker::Step step(marker, member.get());
-      if (const auto filter = Filter::parse(selector)) made->add(*filter);
+      if (const auto filter = Filter::parse(selector, SelectorOrigin::stored)) made->add(*filter);
     }
   }
   return made;

@@ -62,7 +62,7 @@ FilterLoader::Outcome FilterLoader::load(Session& session, int& budget) {
     dispatcher_.prepare_to_add();
     Stopwatch stopwatch(context_.work_clock);
     const LoadMarker::Step step(dispatcher_.load_marker(), &session);
-    const auto filter = session.compile(next->selector);
+    const auto filter = session.compile(next->selector, SelectorOrigin::stored);
     if (!filter) {
       context_.telemetry.notice("stored_filter_invalid", session.record().name);
       sessions_.end(session, reason_for_bad_filter(next->id, filter.error()));

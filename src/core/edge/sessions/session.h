@@ -154,8 +154,8 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     weir::prefetch(changes().pending.data(), std::min<std::size_t>(changes().pending.size(), 2) * sizeof(Change));
   }
   /// Compiles a selector, and restricts it to what the session's tenant is entitled to.
-  Result<Filter> compile(Bytes selector) const {
-    return account ? account->entitlement.confine(selector) : Filter::parse(selector);
+  Result<Filter> compile(Bytes selector, SelectorOrigin origin = SelectorOrigin::offered) const {
+    return account ? account->entitlement.confine(selector, origin) : Filter::parse(selector, origin);
   }
 };
 

@@ -1,0 +1,34 @@
+#pragma once
+
+// Characters and numbers that would give a selector another meaning than its reader sees.
+
+#include <optional>
+#include <string>
+
+#include "base/buffer.h"
+
+namespace weir {
+
+/// An offered selector is refused if it misleads. A stored one was accepted once, and keeps the meaning that it had.
+enum class SelectorOrigin { offered, stored };
+
+struct MisleadingCharacter {
+  std::size_t place;
+  std::string problem;
+};
+
+/// Finds the first in a name, or in the text between quotes. Whatever can be seen may be written between quotes.
+std::optional<MisleadingCharacter> find_misleading_character(Bytes text, bool is_quoted);
+
+/// The text without its invisible characters, and with a plain space for every other kind.
+std::string as_it_looks(Bytes text);
+
+/// Whether the decimal number `written` says more than `nearest`, the double that it is read as, can keep.
+bool loses_digits(Bytes written, double nearest);
+/// The same, but only if digits before the point may be among them.
+bool loses_whole_digits(Bytes written, double nearest);
+
+/// Whether identifiers of 64 to 128 bits are rounded to this double, when untyped text is read as a number.
+bool stands_for_many_identifiers(double number);
+
+}  // namespace weir
