@@ -11,6 +11,7 @@
 
 #include "admin/status/observer.h"
 #include "bench/generator/measure/plain_json.h"
+#include "runtime/os/files.h"
 
 namespace weir::bench {
 namespace {
@@ -45,7 +46,8 @@ std::string contents_of(const std::string& path) { return (std::ostringstream() 
 }  // namespace
 
 Result<std::vector<BrokerAddress>> brokers_in_file(const std::string& path) {
-  const json::value cluster = parse(contents_of(path));
+  const auto contents = os::read_text_file(path);
+  const json::value cluster = parse(contents ? *contents : "");
   std::vector<BrokerAddress> brokers;
   for (const json::value& broker : elements(member(cluster, "brokers")))
     brokers.push_back({text(member(broker, "name")), text(member(broker, "client")),

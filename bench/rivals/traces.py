@@ -11,7 +11,7 @@ RETIME = r'BEGIN {FS = OFS = "\t"} NR > 1 && $1 >= 0 {$1 = int($1 * factor); if 
 def rows(file):
     with open(file) as lines:
         next(lines)
-        yield from (line.rstrip("\n").split("\t") for line in lines)
+        yield from (line.rstrip("\n").split("\t") for line in lines if line.strip())
 
 
 class Trace:

@@ -4,6 +4,7 @@
 #include <charconv>
 #include <fstream>
 
+#include "base/text.h"
 #include "workload.h"
 
 namespace weir::summary_bench {
@@ -30,14 +31,15 @@ void read_rows(const std::string& path, int stride, Visit visit) {
   if (!file) give_up("cannot read " + path);
   Row row;
   long count = 0;
-  for (std::string line; std::getline(file, line); ++count) {
-    if (count % stride != 0) continue;
+  for (std::string line; std::getline(file, line);) {
+    if (is_blank_line(line) || count++ % stride != 0) continue;
+    line = std::string(plain_line(line));
     row.clear();
     for (std::size_t from = 0, tab = 0; tab != line.npos; from = tab + 1) {
       tab = line.find('\t', from);
       row.push_back(std::string_view(line).substr(from, tab - from));
     }
-    visit(row, count == 0);
+    visit(row, count == 1);
   }
 }
 

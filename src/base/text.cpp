@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <sstream>
 
 namespace weir {
 
@@ -51,6 +52,31 @@ std::string printable(std::string_view text) {
     for (const std::uint8_t byte : character) result += {'\\', 'x', kDigits[byte >> 4], kDigits[byte & 15]};
   }
   return result;
+}
+
+std::string_view plain_line(std::string_view line) {
+  constexpr std::string_view kByteOrderMark = "\ufeff";
+  while (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+  while (line.ends_with('\r')) line.remove_suffix(1);
+  return line;
+}
+
+std::string plain_text(std::string_view text) {
+  std::string result;
+  while (!text.empty()) {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    result.append(plain_line(line)).push_back('\n');
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+  }
+  return result;
+}
+
+bool is_blank_line(std::string_view line) { return plain_line(line).find_first_not_of(" \t") == line.npos; }
+
+std::string first_word(std::string_view text) {
+  std::string word;
+  std::istringstream(plain_text(text)) >> word;
+  return word;
 }
 
 }  // namespace weir

@@ -1,6 +1,6 @@
 #pragma once
 
-// Makes bytes that a client chose safe to show.
+// Reads text as editors save it, and makes bytes that a client chose safe to show.
 
 #include <string>
 #include <string_view>
@@ -18,5 +18,18 @@ std::string as_utf8(std::string_view text);
 
 /// Writes each byte of a control character, and each that is not UTF-8, as \xNN, so that a terminal obeys none of them.
 std::string printable(std::string_view text);
+
+/// A line without what editors add unseen: a carriage return at its end, and a byte order mark at its start. Any line
+/// may have the mark, since files are joined. `line` has no line feed.
+std::string_view plain_line(std::string_view line);
+
+/// The text with each line made plain, and ended by a line feed.
+std::string plain_text(std::string_view text);
+
+/// Whether a line has only white space, once it is made plain.
+bool is_blank_line(std::string_view line);
+
+/// The first run of characters other than white space, once the text is made plain.
+std::string first_word(std::string_view text);
 
 }  // namespace weir

@@ -3,6 +3,9 @@
 #include <fstream>
 #include <map>
 #include <mutex>
+#include <sstream>
+
+#include "base/text.h"
 
 namespace weir::client {
 namespace {
@@ -17,8 +20,11 @@ Result<std::string> credential_in_environment() {
   std::string credential = environment_variable("WEIR_CREDENTIAL");
   if (!credential.starts_with('@')) return credential;
   const std::string file = credential.substr(1);
-  if (std::ifstream(file) >> credential) return credential;
-  return Error{Code::invalid_config, "cannot read a credential from " + file};
+  credential = first_word((std::ostringstream() << std::ifstream(file).rdbuf()).str());
+  if (credential.empty()) return Error{Code::invalid_config, "cannot read a credential from " + file};
+  if (printable(credential) != credential)
+    return Error{Code::invalid_config, file + " is not UTF-8 text: save it as that"};
+  return credential;
 }
 
 Result<tls::Context> context_for(const std::string& authority) {

@@ -20,7 +20,30 @@ Result<TableFile> TableFile::open(const std::filesystem::path& path) {
   file.path_ = path;
   file.mapping_ = {memory, [size](void* start) { ::munmap(start, size); }};
   file.text_ = {static_cast<const char*>(memory), size};
+  file.header_ = file.skip_blank_lines(0);
+  // In each of these cases, rows would pass for the header.
+  if (file.header().empty()) return file.error_at(0, "there is no header line");
+  for (Fields fields = file.header(); !fields.empty();) {
+    const std::string_view name = fields.text();
+    if (printable(name) != name)
+      return file.error_at(file.header_, "expected UTF-8 text whose lines end in LF or CRLF");
+    if (!name.empty() && name.find_first_not_of("-0123456789") == name.npos)
+      return file.error_at(file.header_, "there is no header line");
+  }
   return file;
+}
+
+std::size_t TableFile::next_line(std::size_t offset) const {
+  return skip_blank_lines(std::min(text_.find('\n', std::max(offset, header_)), size() - 1) + 1);
+}
+
+std::size_t TableFile::skip_blank_lines(std::size_t offset) const {
+  while (offset < size()) {
+    const std::size_t end = std::min(text_.find('\n', offset), size());
+    if (!is_blank_line(text_.substr(offset, end - offset))) return offset;
+    offset = end + 1;
+  }
+  return size();
 }
 
 Error TableFile::error_at(std::size_t offset, std::string_view what) const {

@@ -152,6 +152,7 @@ Result<std::shared_ptr<const Script>> index(const TableFile& file, std::size_t c
 }
 
 std::optional<Error> read_clients(const TableFile& file, Workload& workload) {
+  std::set<std::pair<std::string_view, std::size_t>> listed;
   for (std::size_t at = file.next_line(0); at < file.size(); at = file.next_line(at)) {
     Fields fields = file.line_at(at);
     const std::string_view role = fields.text();
@@ -163,6 +164,7 @@ std::optional<Error> read_clients(const TableFile& file, Workload& workload) {
     };
     if (!fields.ok() || id > file.size() || site >= kSites)
       return file.error_at(at, "expected a role, an id, a firm and a site from 0 to 2");
+    if (!listed.emplace(role, id).second) return file.error_at(at, "this client is listed twice");
     if (role == "publisher") {
       place(workload.publishers) = {site};
     } else if (role == "subscriber") {
@@ -184,6 +186,7 @@ Result<EventFormat> read_header(const TableFile& file, ColumnNames& columns) {
   while (!fields.empty()) {
     const std::string_view column = fields.text();
     format.has_payload = column == "payload:bytes";
+    if (format.has_payload && !fields.empty()) return file.error_at(0, "payload:bytes must be the last column");
     if (format.has_payload) break;
     const std::size_t colon = column.rfind(':');
     const auto kind = kinds.find(column.substr(colon + 1));

@@ -157,6 +157,25 @@ TEST_F(Trace, IsPlayedAsWritten) {
               testing::ElementsAre(std::tuple(kStanding, Op::subscribe, "c > 1"), std::tuple(90, Op::unsubscribe, "")));
 }
 
+TEST_F(Trace, IsTheSameAsAnEditorSavesIt) {
+  ASSERT_TRUE(read(""));
+  std::ofstream(folder_ / "events.tsv")
+      << "\ufeff\r\nt_us\tpublisher\ta:string\r\n12\t0\tx\r\n\t\t\r\n13\t0\ty\r\n\r\n";
+  const auto workload = make_workload({.trace = folder_});
+  ASSERT_TRUE(workload) << workload.error().message;
+  EXPECT_EQ(workload->publishers[0].advertisement(), "a IN ('x','y')");
+}
+
+TEST_F(Trace, NoRowPassesForTheHeader) {
+  ASSERT_TRUE(read(""));
+  for (const char* header : {"", "t_us\tsubscriber\tsubscription\top\tselector\r"}) {
+    std::ofstream(folder_ / "changes.tsv") << header << "-1\t0\t4\tsubscribe\tc > 1\n";
+    const auto workload = make_workload({.trace = folder_});
+    ASSERT_FALSE(workload);
+    EXPECT_THAT(workload.error().message, testing::HasSubstr("changes.tsv:1"));
+  }
+}
+
 TEST_F(Trace, ABadLineIsNamed) {
   for (const std::string line : {"13\t0\tx\tone\t3\t4\n", "13\t1\tx\t1\t3\t4\n", "13\t0\tx\t1\t3\t4\t5\n"}) {
     const auto workload = read("12\t0\tx\t1\t3\t4\n" + line);

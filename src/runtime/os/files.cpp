@@ -5,6 +5,8 @@
 
 #include "runtime/os/process.h"
 
+#include "base/text.h"
+
 namespace weir::os {
 
 bool is_absent(const std::filesystem::path& path) {
@@ -21,6 +23,12 @@ Result<std::string> read_file(const std::filesystem::path& path) {
     if (count == 0) return contents;
     contents.append(piece, count);
   }
+}
+
+Result<std::string> read_text_file(const std::filesystem::path& path) {
+  const auto contents = read_file(path);
+  if (!contents) return contents.error();
+  return plain_text(*contents);
 }
 
 std::optional<Error> replace_file(const std::filesystem::path& path, std::string_view contents, mode_t mode) {

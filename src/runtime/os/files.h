@@ -14,6 +14,8 @@ namespace weir::os {
 bool is_absent(const std::filesystem::path& path);
 
 Result<std::string> read_file(const std::filesystem::path& path);
+/// Reads a file that an editor may have saved, as plain_text() in base/text.h.
+Result<std::string> read_text_file(const std::filesystem::path& path);
 
 /// Readers see the old contents or the new, never a part.
 [[nodiscard]] std::optional<Error> replace_file(const std::filesystem::path& path, std::string_view contents,

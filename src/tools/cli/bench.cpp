@@ -7,13 +7,13 @@
 #include <cstdio>
 #include <fstream>
 #include <random>
-#include <sstream>
 
 #include "base/check.h"
 #include "bench/generator/broker_watch.h"
 #include "bench/generator/measure/report.h"
 #include "bench/generator/shards/shard_group.h"
 #include "bench/generator/workload/shape.h"
+#include "runtime/os/files.h"
 #include "tools/cli/security_flags.h"
 
 namespace weir::cli {
@@ -90,7 +90,9 @@ int run_bench(Arguments& arguments) {
 int run_merge(const Arguments& arguments) {
   std::vector<bench::Outcome> parts;
   for (const std::string& file : arguments.files) {
-    auto part = bench::from_file((std::ostringstream() << std::ifstream(file).rdbuf()).str());
+    const auto text = os::read_text_file(file);
+    if (!text) return fail(text.error());
+    auto part = bench::from_file(*text);
     if (!part) return fail({part.error().code, file + ": " + part.error().message});
     parts.push_back(std::move(*part));
   }

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "admin/jsonl/write.h"
+#include "base/text.h"
 #include "tools/cli/client_flags.h"
 #include "tools/cli/terminal.h"
 
@@ -39,7 +40,7 @@ class Pub {
 
  private:
   std::optional<Terminal::Line> next_line() {
-    if (lines_ < flags_.events.size()) return Terminal::Line{flags_.events[lines_]};
+    if (lines_ < flags_.events.size()) return Terminal::Line{plain_line(flags_.events[lines_])};
     return terminal_.next_line();
   }
 
@@ -52,7 +53,7 @@ class Pub {
       }
       const auto event =
           line->too_long ? Error{Code::event_too_large, "the line is too long"} : reader_.read(line->text);
-      ++lines_;
+      lines_ = std::max<std::uint64_t>(lines_ + 1, terminal_.line_number());
       if (event)
         publisher_.publish(*event, lines_);
       else

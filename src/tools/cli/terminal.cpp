@@ -9,6 +9,8 @@
 #include <csignal>
 #include <system_error>
 
+#include "base/text.h"
+
 namespace weir::cli {
 namespace {
 
@@ -38,6 +40,12 @@ void on_alarm(int) {
 }  // namespace
 
 std::optional<Terminal::Line> Terminal::next_line() {
+  std::optional<Line> line = take_line();
+  while (line && !line->too_long && is_blank_line(line->text)) line = take_line();
+  return line;
+}
+
+std::optional<Terminal::Line> Terminal::take_line() {
   const Bytes input = input_.view();
   const std::size_t newline = input.find('\n', searched_);
   if (newline == Bytes::npos && (!at_end_ || input_finished())) {
@@ -50,7 +58,8 @@ std::optional<Terminal::Line> Terminal::next_line() {
   }
   input_.consume(newline == Bytes::npos ? input.size() : newline + 1);
   searched_ = 0;
-  return std::exchange(too_long_, false) ? Line{.too_long = true} : Line{input.substr(0, newline)};
+  ++line_number_;
+  return std::exchange(too_long_, false) ? Line{.too_long = true} : Line{plain_line(input.substr(0, newline))};
 }
 
 void Terminal::read_input() {

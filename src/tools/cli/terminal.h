@@ -17,8 +17,10 @@ class Terminal {
     bool too_long = false;  ///< Its text was thrown away.
   };
 
-  /// A line that has already been read, if there is one.
+  /// A line that has already been read, if there is one. It is made plain (base/text.h), and is not blank.
   std::optional<Line> next_line();
+  /// The number of the line that was returned last, counting blank ones.
+  std::uint64_t line_number() const { return line_number_; }
   bool input_finished() const { return at_end_ && input_.empty() && !too_long_; }
 
   /// Why the input ended, unless it simply came to its end. A line that the failure cut short is dropped.
@@ -38,10 +40,12 @@ class Terminal {
   void wait(const Loop& loop, bool for_input, Timeout timeout = kForever);
 
  private:
+  std::optional<Line> take_line();
   void read_input();
 
   Buffer input_;
   std::size_t searched_ = 0;  ///< So many bytes of input are known to hold no newline.
+  std::uint64_t line_number_ = 0;
   bool at_end_ = false, too_long_ = false;
   Error input_error_;
   std::string output_;

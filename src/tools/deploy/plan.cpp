@@ -117,7 +117,8 @@ std::optional<Error> Plan::write() const {
                              (folder_ / kInventoryFile).string())};
   }
   const bool has_founders = earlier || !os::is_absent(folder_ / kFoundersFile);
-  const Result<std::string> earlier_founders = has_founders ? os::read_file(folder_ / kFoundersFile) : std::string();
+  const Result<std::string> earlier_founders =
+      has_founders ? os::read_text_file(folder_ / kFoundersFile) : std::string();
   if (!earlier_founders) return earlier_founders.error();
   const std::string founders = with_shape_of(*earlier_founders, founders_file());
   const Result<Secrets::Keys> keys =

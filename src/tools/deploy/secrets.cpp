@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include "base/text.h"
 #include "core/tenant/credential.h"
 #include "core/tenant/tenant.h"
 #include "runtime/os/files.h"
@@ -20,7 +21,7 @@ std::optional<Error> save(const tls::Identity& identity, const fs::path& certifi
 }
 
 Result<tls::Identity> read_identity(const fs::path& certificate_file, const fs::path& key_file) {
-  const auto certificate = os::read_file(certificate_file), key = os::read_file(key_file);
+  const auto certificate = os::read_text_file(certificate_file), key = os::read_text_file(key_file);
   if (!certificate || !key) return certificate ? key.error() : certificate.error();
   return tls::Identity{*certificate, *key};
 }
@@ -68,9 +69,9 @@ Result<Secrets::Keys> Secrets::read_or_make(const std::string& cluster, bool is_
   };
   const auto issuer = read_identity(os::is_absent(kept_authority()) ? authority() : kept_authority(), authority_key());
   if (!issuer) return refuse(issuer.error());
-  const auto credential = os::read_file(operator_credential());
+  const auto credential = os::read_text_file(operator_credential());
   if (!credential) return refuse(credential.error());
-  return Keys{*issuer, hash_of(credential->substr(0, credential->find('\n')))};
+  return Keys{*issuer, hash_of(first_word(*credential))};
 }
 
 std::optional<Error> Secrets::issue_all(const Keys& keys, const Inventory& inventory, const FilesOf& files_of) const {

@@ -28,7 +28,7 @@ Table::Table(std::shared_ptr<Document> document, Node node)
       node_(std::make_shared<Node>(node.is_table() ? node.node() : &document_->empty)) {}
 
 Table Table::load(const std::filesystem::path& file) {
-  const auto text = os::read_file(file);
+  const auto text = os::read_text_file(file);
   Table table = parse(text ? *text : "", file);
   if (!text) table.document_->error = Error{Code::invalid_config, text.error().message};
   return table;

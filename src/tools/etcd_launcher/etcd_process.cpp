@@ -1,6 +1,7 @@
 #include "tools/etcd_launcher/etcd_process.h"
 
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -8,11 +9,25 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <map>
 
+#include "runtime/os/files.h"
 #include "runtime/os/process.h"
 
 namespace weir::launcher {
 namespace {
+
+/// etcd cannot read a PEM file that begins with a byte order mark. So it is given the plain text, in a file in memory
+/// that it inherits. A file that cannot be copied is left for etcd to report.
+std::string plain_copy_of(const std::filesystem::path& file) {
+  static std::map<std::filesystem::path, os::Descriptor> copies;
+  const auto text = os::read_text_file(file);
+  os::Descriptor& copy = copies[file];
+  if (!copy) copy = os::Descriptor(memfd_create(file.filename().c_str(), 0));
+  if (!text || ftruncate(*copy, 0) != 0 || pwrite(*copy, text->data(), text->size(), 0) != std::ssize(*text))
+    return file;
+  return fmt::format("/proc/self/fd/{}", *copy);
+}
 
 std::vector<std::string> command_for(const Config& config, const Bootstrap& bootstrap, const os::Address& for_clients) {
   const os::Address peer = config.self.peer();
@@ -28,10 +43,11 @@ std::vector<std::string> command_for(const Config& config, const Bootstrap& boot
                                    fmt::format("--initial-cluster-state={}", bootstrap.is_new ? "new" : "existing")};
   if (const auto& files = config.security) {
     // Members and brokers alike must show a certificate from the cluster's authority.
+    const std::string certificate = plain_copy_of(files->certificate), key = plain_copy_of(files->key),
+                      authority = plain_copy_of(files->authority);
     for (const std::string side : {"--", "--peer-"}) {
-      command.insert(command.end(),
-                     {side + "cert-file=" + files->certificate.string(), side + "key-file=" + files->key.string(),
-                      side + "trusted-ca-file=" + files->authority.string(), side + "client-cert-auth=true"});
+      command.insert(command.end(), {side + "cert-file=" + certificate, side + "key-file=" + key,
+                                     side + "trusted-ca-file=" + authority, side + "client-cert-auth=true"});
     }
   } else {
     // By default etcd shows its answers to any web page, and answers under any name that a page's owner points at it.
