@@ -127,7 +127,7 @@ require its own write. Others read of that write and kept it in place of all ear
 passed the lost revision, and nobody noticed anything. Both stories `EtcdLossAfterAnUncertainWrite` lost an acknowledged event that way.
 
 Now a write requires its writer's key to be just as the writer left it. If it is not, or if no answer comes, the client goes on under a new ID. A new ID for every
-write would have been simpler, but each leaves a key in etcd. One case remains, because a late transaction is sent again as it is: etcd could carry out one
+write would have been simpler, but each leaves a key in etcd. One case remained [until later](forked-etcd.md), because a late transaction was sent again as it was: etcd could carry out one
 copy before it goes back and another afterwards, within the 5 s for which the client tries.
 
 ## Repairing

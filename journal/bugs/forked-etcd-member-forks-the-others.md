@@ -44,5 +44,6 @@ other make no majority until the third answers, if only with an empty folder.
 A forked member still votes in that case, which `LogComparison.DoesNotYetSeeAForkThatOnlyOneOfFiveHasCommitted` shows as an expected failure. The fourth gap's fix has been tested only on made-up logs. A forked member also votes once its minute is over, beside
 an etcd that is replaying its log and so looks empty, and [for ten seconds](running-etcd-member-stays-forked.md) if it forked while it ran. Each needs a majority of the members to
 have gone back in time. Only a change to etcd's Raft, which takes the forked member's answer for an acknowledgement, would close them all.
+The brokers therefore [act on only one branch](../forked-etcd.md) of an etcd that has forked.
 
 **Found by** the end-to-end tests on a starved machine. A reviewer of the fix found the wait for a member that can make no calls, and the three gaps.

@@ -19,7 +19,7 @@ A session that has met a gap cannot close cleanly either: it gets the rest of wh
 **Cost.** `--empty` takes as long as fetching what is left, and a stream that has lost its
 state advertises any event from then on. `CopyState` has one more field.
 
-**What failed.** Three things remain. Each needs one entry to be lost on every copy, and each client that is affected is told.
+**What failed.** Two things remain. Each needs one entry to be lost on every copy, and each client that is affected is told.
 
 *A session group that has lost an entry loses all its sessions* (`NewerThanTheSnapshot.ASessionGroupCannotYet...`). No fix is possible from what is left.
 Take two runs with sessions A and B, whose processes have ended. In one the lost entry added a filter to A, and in the other it added one to B. No other entry need
@@ -31,11 +31,8 @@ entry belonged to another name. In the other it says that a second process took 
 must not in the other (`.APublisherThatTheLostEntryFenced...`). The entry may also have held the publisher's own acknowledged events, which only this ending tells it.
 A new process can open the name at once.
 
-*A session that was owed the lost entry does not get the stream's later events* (`DamagedDisk.ASessionIsNotSentTheEventsAfter...`). They could come before it is
-told of the gap, or after. The first was built, and then undone: the subscriber could act on them in the belief that it had missed nothing, and the promise check
-rightly called that a `hole`. The second is ruled out by the only way in which a client can be told, which is the end of its session. `weir sub` prints `fatal` as its last line,
-and every later process must be told the same until the session is deleted. So no fix keeps both promises for a publisher that may have had events in the entry.
-A session that could accept a gap and go on would be a new feature of the protocol and of every client. One part is possible and has not been built: a publisher's IDs
-can show that it had nothing in the lost entry, but the stream would have to keep each publisher's last ID before every gap, and replays would have to go by it.
+A third has been mended. A session that was owed the lost entry did not get the stream's later events. They could come before it is told of the gap, or after. The first was built,
+and then undone: the subscriber could act on them in the belief that it had missed nothing, and the promise check rightly called that a `hole`. They now come after, to a process that
+[accepts the gap](../accepting-a-gap.md).
 
 **Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

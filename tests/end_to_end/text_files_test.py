@@ -31,18 +31,18 @@ class TextFiles(SecureTest):
         self.assertIn("line 3", weir("pub", "--server", self.server, stdin="\n\nnonsense\n").stderr)
 
     def test_a_cluster_starts_after_an_editor_has_saved_all_its_files(self):
-        description = json.loads((self.folder / "cluster.json").read_text())
-        stop(self.supervisor)
-        files = [file for file in self.folder.rglob("*") if file.suffix in (".toml", ".pem", ".key", ".credential")]
+        description = json.loads((self.plan / "cluster.json").read_text())
+        stop(self.process)
+        files = [file for file in self.plan.rglob("*") if file.suffix in (".toml", ".pem", ".key", ".credential")]
         self.assertGreater(len(files), 10)
         for file in files:
             file.write_bytes(as_an_editor_saves(file.read_text()).encode())
         processes = [self.spawn(*process["command"]) for process in description["etcd"] + description["brokers"]]
-        os.environ["WEIR_CREDENTIAL"] = f"@{self.folder}/private/operator.credential"
+        os.environ["WEIR_CREDENTIAL"] = f"@{self.plan}/private/operator.credential"
         self.await_health()
         for process in reversed(processes):
             stop(process)
-        self.up("--secure")
+        self.up("--secure", "--brokers", 3, "--sites", 1)
         self.await_health()
 
     def test_a_credential_in_another_encoding_is_named(self):

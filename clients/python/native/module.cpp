@@ -156,7 +156,8 @@ class PublisherChannel : public Channel {
 class SessionChannel : public Channel {
  public:
   /// Nobody can resume a session without a name, so its changes need not wait for the application.
-  SessionChannel(Servers servers, std::string credential, std::string ca, std::string name, std::uint8_t mode)
+  SessionChannel(Servers servers, std::string credential, std::string ca, std::string name, std::uint8_t mode,
+                 bool accept_gap)
       : Channel({servers, credential, ca}, /*holds_checkpoints=*/!name.empty()) {
     const auto on_event = [this](const Delivery& delivery) {
       const auto& [publisher, number, event, ids] = delivery;
@@ -172,7 +173,8 @@ class SessionChannel : public Channel {
                                                                               .window_bytes = SIZE_MAX,
                                                                               .on_event = on_event,
                                                                               .on_answer = on_answer,
-                                                                              .mode = OpenMode{mode}}));
+                                                                              .mode = OpenMode{mode},
+                                                                              .accept_gap = accept_gap}));
   }
 
   const std::string& name() const { return session_.name(); }
@@ -218,7 +220,7 @@ PYBIND11_MODULE(_native, module) {
       .def("try_publish", &PublisherChannel::try_publish)
       .def("receipt", &PublisherChannel::receipt);
   py::class_<SessionChannel, Channel>(module, "Session")
-      .def(py::init<Servers, string, string, string, std::uint8_t>())
+      .def(py::init<Servers, string, string, string, std::uint8_t, bool>())
       .def("name", &SessionChannel::name)
       .def("try_change", &SessionChannel::try_change)
       .def("confirm", &SessionChannel::confirm)

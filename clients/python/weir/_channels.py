@@ -169,15 +169,17 @@ class PublisherChannel(Channel[_native.Publisher]):
 
 
 class SessionChannel(Channel[_native.Session]):
-    def __init__(self, cluster: Cluster | str = "", name: str = "", *, mode: OpenMode = "either") -> None:
+    def __init__(self, cluster: Cluster | str = "", name: str = "", *, mode: OpenMode = "either",
+                 accept_gap: bool = False) -> None:
         """A session with a name outlives the process, with its subscriptions and the events it has yet to receive.
 
         One without is deleted when it is closed. With the `mode` "create" it ends with `session_exists` if it exists, and
-        with "resume" it ends with `no_such_session` unless it does.
+        with "resume" it ends with `no_such_session` unless it does. `accept_gap` lets one that ended with `data_lost`
+        go on after the lost events.
         """
         if mode not in OPEN_MODES:
             raise ValueError(f"mode must be one of {', '.join(OPEN_MODES)}")
-        super().__init__(_native.Session(*connection_args(cluster), name, OPEN_MODES.index(mode)))
+        super().__init__(_native.Session(*connection_args(cluster), name, OPEN_MODES.index(mode), accept_gap))
         self._is_durable = bool(name)
         self._has_dropped_a_change = False
         self._refusal_while_closing: Refused | None = None

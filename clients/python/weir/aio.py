@@ -124,8 +124,9 @@ class Publisher(PublisherChannel):
 class Session(SessionChannel):
     """See `weir.Session`. One task reads or closes it, and any may make changes. A `handle` may be a coroutine."""
 
-    def __init__(self, cluster: Cluster | str = "", name: str = "", *, mode: OpenMode = "either") -> None:
-        super().__init__(cluster, name, mode=mode)
+    def __init__(self, cluster: Cluster | str = "", name: str = "", *, mode: OpenMode = "either",
+                 accept_gap: bool = False) -> None:
+        super().__init__(cluster, name, mode=mode, accept_gap=accept_gap)
         self._waiters = _Waiters()
 
     async def receive(self) -> Event | Answer:

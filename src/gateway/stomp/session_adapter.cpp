@@ -14,7 +14,7 @@ constexpr Duration kConfirmationGrace = 20ms;
 }  // namespace
 
 Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client, std::string name, AckMode ack,
-                                                             OpenMode mode) {
+                                                             Opening opening) {
   std::unique_ptr<SessionAdapter> adapter(new SessionAdapter(client, std::move(name), ack));
   SessionAdapter* const self = adapter.get();
   const auto on_checkpoint = [self](Checkpoint checkpoint) { self->defer([=] { self->on_checkpoint(checkpoint); }); };
@@ -44,7 +44,8 @@ Result<std::unique_ptr<SessionAdapter>> SessionAdapter::open(StompClient& client
                                                      .on_answer = on_answer,
                                                      .on_status = on_status,
                                                      .on_ended = on_ended,
-                                                     .mode = mode});
+                                                     .mode = opening.mode,
+                                                     .accept_gap = opening.accept_gap});
   return adapter;
 }
 

@@ -32,9 +32,15 @@ struct Subscription {
 /// keep the rest.
 class SessionAdapter {
  public:
+  /// As in SessionOptions.
+  struct Opening {
+    OpenMode mode = OpenMode::either;
+    bool accept_gap = false;
+  };
+
   /// With an empty name the session is temporary. Fails if there is no room for another native client.
   static Result<std::unique_ptr<SessionAdapter>> open(StompClient& client, std::string name, AckMode ack,
-                                                      OpenMode mode);
+                                                      Opening opening);
 
   // ---- Changes. Each needs has_room(). ----
 

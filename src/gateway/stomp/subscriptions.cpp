@@ -65,6 +65,8 @@ Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt
   if (!ack) return ack.error();
   const auto mode = open_mode(frame, !name->empty());
   if (!mode) return mode.error();
+  const Bytes accept_gap = frame.find("accept-gap").value_or("false");
+  if (accept_gap != "true" && accept_gap != "false") return refusal("accept-gap must be true or false");
   const Bytes destination = frame.find(kDestination).value_or("");
   const auto filter = filter_for(destination, frame.find("selector").value_or(""));
   if (!filter) return filter.error();
@@ -72,7 +74,7 @@ Result<Step> Subscriptions::subscribe(const Frame& frame, const Receipt& receipt
   if (*ack != AckMode::automatic) mark_acks(subscription, !name->empty());
   if (Error error = client_.environment.check_room_to_keep(subscription.bytes()); error.code != Code::ok) return error;
   if (!adapter) {
-    const auto opened = open(*name, name->empty() ? AckMode::automatic : *ack, *mode);
+    const auto opened = open(*name, name->empty() ? AckMode::automatic : *ack, {*mode, accept_gap == "true"});
     if (!opened) return opened.error();
     adapter = *opened;
   }
@@ -249,10 +251,10 @@ bool Subscriptions::awaits_room_for_durable() const {
   return has_most_durables() && std::ranges::any_of(adapters_, &SessionAdapter::is_detaching);
 }
 
-Result<SessionAdapter*> Subscriptions::open(const std::string& name, AckMode ack, OpenMode mode) {
+Result<SessionAdapter*> Subscriptions::open(const std::string& name, AckMode ack, SessionAdapter::Opening opening) {
   if (!name.empty() && has_most_durables())
     return Error{Code::quota_exceeded, fmt::format("a connection may have {} durable subscriptions", kMostDurables)};
-  auto adapter = SessionAdapter::open(client_, name, ack, mode);
+  auto adapter = SessionAdapter::open(client_, name, ack, opening);
   if (!adapter) return adapter.error();
   return adapters_.emplace_back(std::move(*adapter)).get();
 }

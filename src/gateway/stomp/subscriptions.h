@@ -50,7 +50,7 @@ class Subscriptions {
   Result<std::string> durable_name(const Frame& frame) const;
   bool has_most_durables() const;
   bool awaits_room_for_durable() const;
-  Result<SessionAdapter*> open(const std::string& name, AckMode ack, OpenMode mode = OpenMode::either);
+  Result<SessionAdapter*> open(const std::string& name, AckMode ack, SessionAdapter::Opening opening = {});
   SessionAdapter* find(const std::string& name) const;
   SessionAdapter* adapter_for(const Frame& frame) const;
   void mark_acks(Subscription& subscription, bool is_durable);

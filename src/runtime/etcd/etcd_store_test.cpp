@@ -322,6 +322,40 @@ TEST_F(EtcdStoreTest, AWriterNeverMakesALostWriteOfItsOwnSeemPresent) {
   EXPECT_TRUE(get("k").lacks_required);
 }
 
+TEST_F(EtcdStoreTest, TheCopiesOfATransactionExcludeEachOtherAndAreDifferentWrites) {
+  start(1);
+  const std::vector<Operation> operations{{.key = "/test/k", .is_swap = true, .bytes = "x"}};
+  http::Client client;
+  const auto send = [&](const Writer& writer) {
+    std::promise<std::string> response;
+    client.run([&] {
+      client.send({members[0], "/v3/kv/txn", transaction_request(writer, operations)},
+                  [&](int, auto body) { response.set_value(std::string(body)); });
+    });
+    return read_transaction(response.get_future().get(), writer, operations).value();
+  };
+  EXPECT_EQ(send({"/test/", 100}).answers[0].newest.writer, 100);
+  EXPECT_TRUE(send({.prefix = "/test/", .id = 100, .successor = 101}).is_writer_stale);
+
+  const Store::WriteId resent = send({.prefix = "/test/", .id = 200, .successor = 201}).answers[0].newest;
+  EXPECT_TRUE(send({"/test/", 200}).is_writer_stale);
+  required = {resent};
+  EXPECT_FALSE(get("k").lacks_required);
+  required = {{resent.revision, 200}};  // The first copy, as another branch may have carried it out.
+  EXPECT_TRUE(get("k").lacks_required);
+}
+
+TEST_F(EtcdStoreTest, OperationsThatRequireManyWritersDoNotOverfillATransaction) {
+  start(1);
+  int refused = 0;
+  for (std::uint64_t n = 0; n < 20; ++n) {
+    Store::Writes writes;
+    while (writes.size() < Store::kMostRequired) writes.push_back({5, 1000 * n + writes.size()});
+    store->get(std::to_string(n), writes, [&](const Answer& answer) { refused += answer.lacks_required; });
+  }
+  EXPECT_TRUE(run_until([&] { return refused == 20; }));
+}
+
 TEST(Interruptions, AreElectionsFailuresAndChangesOfMember) {
   Interruptions interruptions;
   const std::uint64_t first = interruptions.note_answer(0, 2);

@@ -16,7 +16,7 @@ struct SubFlags : ClientFlags {
   bool from_stdin = false;
   std::uint64_t count = 0;
   std::vector<std::string> filters;
-  bool create = false, resume = false;
+  bool create = false, resume = false, accept_gap = false;
 
   OpenMode mode() const { return create ? OpenMode::create : resume ? OpenMode::resume : OpenMode::either; }
 };
@@ -63,6 +63,7 @@ class Sub {
         .on_status = [this](const ConnectionStatus& status) { on_status(status); },
         .on_ended = [this](const Ending& ending) { on_ended(ending); },
         .mode = flags.mode(),
+        .accept_gap = flags.accept_gap,
     });
   }
 
@@ -224,6 +225,7 @@ const Registration sub("sub", "Subscribe, and print the events that match", [](C
       .value_name("NAME");
   command.flag("--create", flags.create, "Fail if the session exists already");
   command.flag("--resume", flags.resume, "Fail unless the session exists already");
+  command.flag("--accept-gap", flags.accept_gap, "Let a session that was told data_lost go on after the lost events");
   command.flag("--stdin", flags.from_stdin, "Read changes from standard input, one JSON object to a line");
   command.option("-c,--count", flags.count,
                  "Exit after this many events; if more were due, some may come again next time");

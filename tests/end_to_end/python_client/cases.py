@@ -14,6 +14,7 @@ from pathlib import Path
 
 import weir
 import weir.aio
+from gap_harness import GapTest
 from harness import PATIENCE, WeirTest, wait_until
 from secure_harness import SecureTest
 
@@ -696,6 +697,20 @@ class Secure(SecureTest):
         for impostor in weir.Cluster(self.server, "acme.guess", self.ca), weir.Cluster(self.server):
             self.assertRaisesRegex(weir.Ended, "^unauthenticated", weir.Session(impostor).receive, timeout=PATIENCE)
         self.assertNotIn(acme.credential, repr(acme))
+
+
+class AcceptingAGap(GapTest):
+    def test_the_session_goes_on_with_its_filters(self):
+        server = self.brokers["b1"]["client"]
+        with weir.Session(server, "desk") as session:
+            session.subscribe(1, "n > 0")
+            session.receive(timeout=PATIENCE)
+        self.lose_event_1_and_publish_2()
+        with self.assertRaises(weir.Ended) as ended, weir.Session(server, "desk") as session:
+            numbers(session, 1)
+        self.assertEqual(ended.exception.code, "data_lost")
+        with weir.Session(server, "desk", accept_gap=True) as session:
+            self.assertEqual(numbers(session, 1), [2])
 
 
 if __name__ == "__main__":

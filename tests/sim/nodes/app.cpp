@@ -161,9 +161,9 @@ void Publisher::on_answer(const PublishAnswer& answer) {
 
 // ---- Subscriber ----
 
-Subscriber::Subscriber(App& app, SessionLife& life, OpenMode mode)
+Subscriber::Subscriber(App& app, SessionLife& life, OpenMode mode, bool accept_gap)
     : Actor(app, life.name, life.incarnations.emplace_back()), life_(life), record_(life.incarnations.back()) {
-  SessionOptions options{.mode = mode};
+  SessionOptions options{.mode = mode, .accept_gap = accept_gap};
   listen(options);
   if (name_.starts_with(wire::kTemporaryMark)) options.name.clear();
   options.on_event = [this](const Delivery& delivery) { on_event(delivery); };

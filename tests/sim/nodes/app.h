@@ -84,7 +84,7 @@ class Publisher final : public Actor {
 /// One incarnation of a session's subscriber.
 class Subscriber final : public Actor {
  public:
-  Subscriber(App& app, SessionLife& life, OpenMode mode);
+  Subscriber(App& app, SessionLife& life, OpenMode mode, bool accept_gap);
 
   SessionLife& life() { return life_; }
   /// The serials of the events that this process has had, in order.
@@ -115,8 +115,8 @@ class App final : public Process {
 
   /// These open a publisher or a session. The object that is returned lasts until the run ends.
   Publisher& publisher(std::string name, std::optional<Predicate> advertisement = {});
-  Subscriber& subscriber(SessionLife& life, OpenMode mode = OpenMode::either) {
-    return subscribers_.emplace_back(*this, life, mode);
+  Subscriber& subscriber(SessionLife& life, OpenMode mode = OpenMode::either, bool accept_gap = false) {
+    return subscribers_.emplace_back(*this, life, mode, accept_gap);
   }
 
   /// Makes the application take up to this long to process what it was given, and so to confirm a checkpoint.

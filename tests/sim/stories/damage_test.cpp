@@ -34,6 +34,20 @@ class DamagedDisk : public Story {
     EXPECT_EQ(ending_of(back), Code::data_lost);
     EXPECT_EQ(back.received(), first_events(count));
   }
+  void give_up_events(std::vector<std::size_t> events) {
+    store_events();
+    absent->life().may_end_with = Code::data_lost;
+    for (; !events.empty(); events.pop_back()) spoil_event(backup(), events.back());
+    kill_for_good(primary());
+    pass(20s);
+    command(backup(), R"({"op":"recover","log":"stream-0"})");
+  }
+  Subscriber& accept_gap() { return app_near("b2").subscriber(absent->life(), OpenMode::either, /*accept_gap=*/true); }
+  void expect_after_accepting(std::size_t first) {
+    Subscriber& back = accept_gap();
+    acknowledged(back.subscribe(2, topic_is("green")));
+    EXPECT_EQ(back.received(), std::vector(serials.begin() + first, serials.end()));
+  }
   std::vector<std::uint64_t> first_events(std::size_t count) const {
     return {serials.begin(), serials.begin() + count};
   }
@@ -359,7 +373,7 @@ TEST_P(OnTheOnlyCopy, AnOperatorCanGiveUpTheBadRecordsAndKeepTheRest) {
 }
 
 /// This shows a known issue too. The later events are intact, but a client cannot be told of a gap except by an ending.
-TEST_F(DamagedDisk, ASessionIsNotSentTheEventsAfterAnEntryThatWasGivenUp) {
+TEST_F(DamagedDisk, ASessionGetsTheEventsAfterAnEntryThatWasGivenUpOnceItAcceptsTheGap) {
   store_events();
   absent->life().may_end_with = Code::data_lost;
   spoil_event(backup(), 10);
@@ -369,10 +383,54 @@ TEST_F(DamagedDisk, ASessionIsNotSentTheEventsAfterAnEntryThatWasGivenUp) {
   Subscriber& back = successor(*absent);
   EXPECT_EQ(ending_of(back), Code::data_lost);
   EXPECT_EQ(back.received(), first_events(10));
-  EXPECTED_TO_FAIL(EXPECT_EQ(back.received().size(), serials.size() - 1));
+  expect_after_accepting(11);
 }
 
-/// No fence passes, so the session has stored offsets that stop at the gap, and is not yet ended, when its edge fails.
+TEST_F(DamagedDisk, ASessionStaysStoppedAtAGapAndKeepsItsEventsThroughAFailoverAndAPowerCut) {
+  give_up_events({10});
+  expect_a_loss_after(10);
+  pass(20s);
+  edge().crash();
+  expect_a_loss_after(0);
+  edge().start();
+  until_replicated();
+  for (Machine* machine : cluster->machines()) machine->crash(Crash::power_cut);
+  for (Machine* machine : cluster->machines()) machine->start();
+  expect_a_loss_after(0);
+  expect_after_accepting(11);
+  Subscriber& later = successor(*absent);
+  until_received(later, acknowledged(publisher("other").publish({"red"})));
+}
+
+TEST_F(DamagedDisk, AcceptingAGapCoversAdjoiningEntriesButNotALaterGap) {
+  give_up_events({10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 25, 28});
+  expect_a_loss_after(10);
+  Subscriber& next = accept_gap();
+  EXPECT_EQ(ending_of(next), Code::data_lost);
+  EXPECT_THAT(next.received(), testing::ElementsAre(serials[26], serials[27]));
+  expect_after_accepting(29);
+}
+
+TEST_F(DamagedDisk, ASessionKeepsItsFiltersWhenAStreamThatItNeverReadIsLost) {
+  begin();
+  absent = &subscriber();
+  acknowledged(absent->subscribe(1, topic_is("red")));
+  absent->life().may_end_with = Code::data_lost;
+  for (Machine* holder : {&primary(), &backup()}) holder->crash();
+  for (Machine* holder : {&primary(), &backup()}) {
+    holder->drive().damage(Damage::emptied);
+    holder->start();
+  }
+  pass(10s);
+  recover_stuck_logs(/*empty=*/true);
+  EXPECT_EQ(ending_of(*absent), Code::data_lost);
+  feed = &publisher();
+  publish_bulk(*feed, "blue", 3);
+  serials = publish_bulk(*feed, "red", 3);
+  expect_after_accepting(0);
+}
+
+/// No fence passes, so the session has met the gap, and has not yet been told, when its edge fails.
 TEST_F(DamagedDisk, ASessionThatHasMetAGapIsStillToldOfItByItsNextEdge) {
   store_events();
   absent->life().may_end_with = Code::data_lost;

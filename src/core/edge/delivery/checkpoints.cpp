@@ -97,10 +97,8 @@ void Checkpoints::add_routine_items(ClientConnection& connection) {
     if (session->group->log().is_congested()) continue;  // While a disk hangs, the offsets would pile up in memory.
     if (session->was_refused() && session->changes().pending.empty()) ask_if_refusals_were_heard(*session);
     if (!session->logged()) continue;
-    OffsetVector reached = offsets_.reached(*session);
-    // Until the session has stopped, its record stays before the gap, so that another edge would find that too.
-    if (session->is_behind() && session->progress().has_gap) reached = without_gaps(*reached, *session->logged());
-    if (is_short_of(*session->logged(), *reached)) add(*session, Kind::routine, std::move(reached));
+    if (OffsetVector reached = offsets_.reached(*session); is_short_of(*session->logged(), *reached))
+      add(*session, Kind::routine, std::move(reached));
   }
 }
 
@@ -188,9 +186,11 @@ void Checkpoints::act_on(const CheckpointItem& item, Listener& listener) {
   if (item.kind == Kind::gap)
     return sessions_.stop_at_gap(session, without_gaps(*item.offsets, *session.progress().beyond_gaps));
   const bool is_closing = item.kind == Kind::close;
+  // Until a session has stopped, its record stays before any gap, so that another edge would find that too.
   if (item.offsets && session.logged() &&
       (is_closing || session.group->reserve_allowance().admit_progress(session.number())))
-    session.group->write_offsets(session, item.offsets);
+    session.group->write_offsets(session,
+                                 has_gap(item.offsets) ? without_gaps(*item.offsets, *session.logged()) : item.offsets);
   if (item.answered) forget_refusals(session, item.answered);
   if (is_closing) sessions_.end(session, {Code::closed, "closed"});
 }

@@ -57,6 +57,44 @@ TEST_F(OpeningTest, ANewSessionIsOpenedOnceTheLogIsSavedAndIsLiveAfterAFence) {
   EXPECT_EQ(session->state, State::live);
 }
 
+TEST_F(OpeningTest, StoredFiltersAreLoadedThoughTheyWouldBeRefusedIfOffered) {
+  store({"card = 89990000000000000001", "floor\u00a0= 3"});
+  const SessionRef session = open(kClient, {.instance = 1, .resuming = true, .answered = 2});
+  save();
+  load();
+  EXPECT_EQ(dispatcher.size(), 2u);
+}
+
+TEST_F(OpeningTest, TheProcessThatMetAGapDoesNotAcceptItByRepeatingItsOpen) {
+  store({"x = 1"});
+  group->write(SessionTable::StoppedAtGap{1});
+  open(kClient, {.instance = 1, .accept_gap = true});
+  save();
+  EXPECT_THAT(clients.read(kClient), ElementsAre(testing::HasSubstr("data_lost")));
+  EXPECT_TRUE(group->session_table().at(1).is_stopped_at_gap);
+}
+
+TEST_F(OpeningTest, AnOlderRecordThatDoesNotSayWhereItsGapEndsIsEndedForGood) {
+  store({"x = 1"});
+  group->write(SessionTable::CurrentOffsets{{kStoppedAtGap}});
+  group->write(SessionTable::OffsetsReached{1});
+  const SessionRef session = open(kClient, {.instance = 1, .resuming = true, .answered = 1});
+  for (int turn = 0; turn < 5 && session->is_active(); ++turn) {
+    save();
+    pass_fences();
+    load();
+    int budget = 100;
+    changes.wake(*session);
+    changes.open_batches(budget);
+    checkpoints.send(changes);
+  }
+  save();
+  EXPECT_EQ(group->session_table().at(1).ended, Code::data_lost);
+  open(kOtherClient, {.instance = 2, .accept_gap = true});
+  save();
+  EXPECT_THAT(clients.read(kOtherClient), ElementsAre(testing::HasSubstr("data_lost")));
+}
+
 TEST_F(OpeningTest, AResumedSessionIsSentTheAnswersItMissedAndIsLoadedInSlices) {
   store({"x = 1", "x = 2", "x = 3"});
   const SessionRef session = open(kClient, {.instance = 1, .resuming = true, .answered = 2});

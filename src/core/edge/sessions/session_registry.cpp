@@ -32,7 +32,7 @@ Error end_reason(Code code) {
 Error gap_reason() {
   return {Code::data_lost,
           "both copies of some events that the session may have been owed were lost; to go on after them with the same "
-          "filters, open it again and accept the gap (weir sub --accept-gap)"};
+          "filters, open it with accept_gap (weir sub --accept-gap, or accept-gap:true in STOMP)"};
 }
 
 SessionRegistry::SessionRegistry(Tenancy& tenants, Telemetry& telemetry, Network& network, OnStopping on_stopping,
