@@ -251,7 +251,7 @@ void Guard::catch_up_after(const std::string& key, const std::string& prefix, co
 void Guard::fetch_watched_keys() {
   std::erase_if(unfetched_, [this](const auto& entry) {
     const auto& [key, unfetched] = entry;
-    if (unfetched.revision > confirmed_ && context_.clock.now < unfetched.deadline) return false;
+    if (unfetched.revision > confirmed() && context_.clock.now < unfetched.deadline) return false;
     fetch_watched(key);
     return true;
   });

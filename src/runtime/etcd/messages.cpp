@@ -105,8 +105,8 @@ std::string is_at_revision(std::string_view key, Store::Revision revision) {
 std::vector<std::string> requirements(const std::string& prefix, const std::vector<Operation>& operations) {
   std::map<std::uint64_t, Store::Revision> by_writer;
   for (const Operation& operation : operations) {
-    const auto [revision, writer] = operation.required;
-    if (revision != 0) by_writer[writer] = std::max(by_writer[writer], revision);
+    for (const auto& [revision, writer] : operation.required)
+      if (revision != 0) by_writer[writer] = std::max(by_writer[writer], revision);
   }
   std::vector<std::string> comparisons;
   for (const auto& [writer, revision] : by_writer) {
