@@ -28,7 +28,7 @@ class TextFiles(SecureTest):
         self.assertEqual([json.loads(line)["type"] for line in published.stdout.splitlines()], ["ack"] * 3)
         self.assertEqual(published.returncode, 0)
         self.assertEqual([subscriber.next()["attributes"] for _ in range(3)], [{"n": 1}, {"n": 2}, {"n": 3}])
-        self.assertIn("line 3", weir("pub", "--server", self.server, stdin="\n\nnonsense\n").stderr)
+        self.assertIn("line 3", weir("pub", "--server", self.server, stdin="\n\nnonsense\n").stdout)
 
     def test_a_cluster_starts_after_an_editor_has_saved_all_its_files(self):
         description = json.loads((self.plan / "cluster.json").read_text())

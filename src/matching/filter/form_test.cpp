@@ -12,8 +12,8 @@ namespace {
 TEST(Form, DiffersForNamesThatAPublicHashCannotTellApart) {
   std::set<std::uint64_t> hashes;
   for (int number = 0; number < 100; ++number) {
-    const auto filter =
-        Filter::parse(fmt::format("\"\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe{:08}0123456789abcdef\" = 1", number));
+    const auto filter = Filter::parse(
+        fmt::format("\"\xb8\xfe\x6c\x39\x23\xa4\x4b\xbe{:08}0123456789abcdef\" = 1", number), SelectorOrigin::stored);
     ASSERT_TRUE(filter);
     hashes.insert(form_of(filter->encoded_terms()).hash);
   }

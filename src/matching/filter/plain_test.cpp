@@ -52,7 +52,8 @@ TEST(Lexer, RoundsShortDecimalsAsTheLibraryDoes) {
     if (round % 2) number.insert(0, "-");
     double expected = 0;
     std::from_chars(number.data(), number.data() + number.size(), expected);
-    ASSERT_EQ(Filter::parse("a >= " + number)->terms()[0].constraints[0].interval.low, expected) << number;
+    ASSERT_EQ(Filter::parse("a >= " + number, SelectorOrigin::stored)->terms()[0].constraints[0].interval.low, expected)
+        << number;
   }
 }
 

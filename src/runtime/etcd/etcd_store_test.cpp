@@ -274,14 +274,15 @@ TEST_F(EtcdStoreTest, EveryOperationIsAnsweredOnceWhenThereIsNoEtcd) {
 
 TEST_F(EtcdStoreTest, AnswersNameTheNewestWriteAndAMissingOneStopsTheOperation) {
   start(1);
+  const std::uint64_t writer = get("started").newest.writer;
   const Answer written = swap("k", 0, "first");
-  EXPECT_EQ(written.newest, (Store::WriteId{written.value.revision, 1}));
-  connect(2);
+  EXPECT_EQ(written.newest, (Store::WriteId{written.value.revision, writer}));
+  connect(1000);
   required = {written.newest};
   EXPECT_EQ(get("other").newest, written.newest);
 
-  // Writer 2 takes etcd past this revision, as writers do that have not noticed a loss. Writer 1 never wrote at it.
-  const Store::WriteId lost{swap("other", 0, "x").value.revision, 1};
+  // Another writer takes etcd past this revision, as one does that has not noticed a loss. The first never wrote at it.
+  const Store::WriteId lost{swap("other", 0, "x").value.revision, writer};
   write("other", "y");
   required = {get("other").newest, lost};
   EXPECT_TRUE(get("k").lacks_required);

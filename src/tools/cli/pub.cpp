@@ -13,7 +13,7 @@ struct PubFlags : ClientFlags {
   std::vector<std::string> events;
 };
 
-/// Runs `weir pub`. Every line of input gets exactly one answer, in order, so a malformed line is refused through the
+/// Runs `weir pub`. Every line that is not blank gets one answer, in order, so a malformed line is refused through the
 /// publisher too.
 class Pub {
  public:
