@@ -87,8 +87,8 @@ Result<std::string> condition_on(Bytes destination) {
                  "the wildcards >, # and ** are supported only at the end, and not together with *"};
 
   const std::string like = fmt::format("{} LIKE {} ESCAPE '!'", kDestination, in_quotes(pattern.text));
-  if (check_syntax(like).code != Code::ok)
-    return Error{Code::invalid_request, "a destination with wildcards must be UTF-8 text"};
+  if (const Error error = check_syntax(like); error.code != Code::ok)
+    return Error{Code::invalid_request, "in the destination, " + error.message};
   if (pattern.has_tail)
     return fmt::format("({} OR {} = {})", like, kDestination, in_quotes(destination.substr(0, destination.rfind('.'))));
   // A % could match a dot, so destinations with more segments than the pattern are excluded.

@@ -95,7 +95,10 @@ TEST_F(BothDisksAreOld, ASessionIsToldThoughItsOwnRelayKnowsOfNoLoss) {
   back_up(kStream);
   hold(primary().host(), relay().host());
   until_received(ahead, publish_once());
-  reset_link(primary(), relay());  // What was held back must not arrive later.
+  // What was held back must not arrive later, and a reset loses only some of it.
+  for (Socket* socket : cluster->network().open_sockets())
+    if (socket->host == &relay().host() && socket->peer->host == &primary().host()) socket->inbound.clear();
+  reset_link(primary(), relay());
   for (Machine* machine : holders) machine->crash();
   pass(100ms);
   release_all();
