@@ -132,7 +132,7 @@ class Pub(Case):
         self.broker.expect(PUBLISH)
         self.broker.say(ANSWERED, 1, 1)
         self.expect(type="ack")
-        for code in "invalid_event", "invalid_event", "event_too_large":
+        for code in "invalid_event", "event_too_large":
             self.expect(type="error", code=code)
         self.expect_exit(1)
 

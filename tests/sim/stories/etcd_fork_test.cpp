@@ -15,8 +15,14 @@ class ForkedEtcd : public Story, public testing::WithParamInterface<std::vector<
     plan.brokers_in_site = GetParam();
     plan.shape = {.sites = std::uint32_t(GetParam().size()), .streams = 1, .lanes = 1, .groups_per_broker = 1};
     begin();
-    life = &cluster->new_session("desk");
     pass(2s);
+  }
+
+  /// The two Opens overlap, so either process may lose the name.
+  Subscriber& open(App& app) {
+    SessionLife& life = cluster->new_session("desk");
+    life.may_end_with = Code::fenced;
+    return app.subscriber(life);
   }
 
   /// Nobody hears from the first broker until release_all(), so its write is not confirmed.
@@ -26,7 +32,7 @@ class ForkedEtcd : public Story, public testing::WithParamInterface<std::vector<
     etcd().fork(/*both_take_writes=*/false);
     for (Machine* other : cluster->machines())
       if (&other->host() != &first_broker()) hold(first_broker(), other->host());
-    app.subscriber(*life);
+    first = &open(app);
     until([&] { return cluster->has_in_directory("sessions/desk"); });
     while (later_writes-- > 0) {
       const std::string name = fmt::format("other{}", later_writes);
@@ -34,29 +40,27 @@ class ForkedEtcd : public Story, public testing::WithParamInterface<std::vector<
       until([&] { return cluster->has_in_directory("sessions/" + name); });
     }
     pass(5ms);
-    app.kill();
   }
 
   void open_on_the_second_branch() {
     etcd().switch_branches();
     etcd().set_on_other_branch(first_broker(), true);
-    second = &app_near("a4").subscriber(*life);
+    second = &open(app_near("a4"));
     until([&] { return second->opened(); });
   }
 
-  /// A later process, which asks the first broker, takes the session from the one that asked the second.
   void expect_one_session() {
-    world.after(3s, [this] { etcd().end_fork(); });
-    until([&] { return second->opened(); });
-    Subscriber& last = app_near("a3").subscriber(*life);
-    acknowledged(last.subscribe(1, everything()));
+    pass(3s);
+    etcd().end_fork();
     pass(10s);
-    EXPECT_EQ(name_of(second->ending().value_or(Code::ok)), "fenced");
-    until_received(last, acknowledged(publisher().publish({"red"})));
+    const auto ending = [](Subscriber* process) { return name_of(process->ending().value_or(Code::ok)); };
+    ASSERT_THAT((std::array{ending(first), ending(second)}), testing::UnorderedElementsAre("ok", "fenced"));
+    Subscriber& holder = first->ending() ? *second : *first;
+    acknowledged(holder.subscribe(1, everything()));
+    until_received(holder, acknowledged(publisher().publish({"red"})));
   }
 
-  SessionLife* life = nullptr;
-  Subscriber* second = nullptr;
+  Subscriber *first = nullptr, *second = nullptr;
 };
 
 TEST_P(ForkedEtcd, AWriteIsNotConfirmedByAnotherOfTheSameRevision) {
@@ -83,7 +87,7 @@ TEST_P(ForkedEtcd, AWriteThatIsReadFromOneBranchIsNotConfirmedBesideANewOneOfThe
   etcd().switch_branches();
   etcd().set_on_other_branch(first_broker(), true);
   release_all();
-  second = &app_near("a4").subscriber(*life);
+  second = &open(app_near("a4"));
   expect_one_session();
 }
 
@@ -98,12 +102,8 @@ TEST_P(ForkedEtcdWithFiveWitnesses, OnlyOneOfTwoBranchesThatTakeWritesAtOnceIsAc
   pass(100ms);
   etcd().fork(/*both_take_writes=*/true);
   etcd().set_on_other_branch(first_broker(), true);
-  one.subscriber(*life);
-  other.subscriber(*life);
-  until([&] { return cluster->has_in_directory("sessions/desk"); });
-  one.kill();
-  other.kill();
-  second = &app_near("a4").subscriber(*life);
+  first = &open(one);
+  second = &open(other);
   expect_one_session();
 }
 
