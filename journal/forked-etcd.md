@@ -7,8 +7,9 @@ lead in turn, and a member on the branch that does not lead still answers reads.
 just the write with the highest revision as evidence, and brokers told each other how far writes were confirmed by a bare revision.
 
 *Wrong guess:* that a fork reaches the brokers as a lost write, and so costs only time. One broker binds a new name on the first branch, and its poll is held up. The second branch
-leads, and another broker binds the same name to another log, at the same revision, and confirms that. The first broker takes this for a confirmation of its own write. If its
-branch is longer, its evidence also displaces the other's at every broker. The name then has two live sessions, and both have changes acknowledged.
+leads, and another broker binds the same name to another log, and confirms that. If the first branch is the longer, its evidence then displaces the other's at every broker. When it
+leads again, nobody misses a write. The name has two live sessions, and the earlier process has its changes acknowledged. `ALongerBranchDoesNotHide...` showed that in each of four clusters.
+The stories with branches of about equal length pass without the fix too.
 
 *Wrong guess:* that random seeds would show it. `weir_sim --forks` alternates two branches under splits, bursts of faults and new names, and the old code passed seeds 1 to 3,000.
 A write must be unconfirmed at the moment of the switch, and the same key written on the other branch. Only the scripted stories arrange that.
