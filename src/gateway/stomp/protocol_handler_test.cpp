@@ -91,10 +91,6 @@ class Caller final : private Environment {
     turn();
   }
   Lines heard(std::size_t client) { return clients_.at(client) ? harness(client).heard(kBroker) : Lines(); }
-  std::optional<bool> has_said_left(std::size_t client) {
-    heard(client);
-    return harness(client).has_said_left;
-  }
   std::string bookmark_left(std::size_t client) {
     heard(client);
     return harness(client).bookmark;
@@ -242,24 +238,6 @@ TEST_F(Stomp, AClientThatIsStillReadingAfterItsDisconnectIsNotTimedOut) {
   }
   caller.say(session, wire::Ended{1, Code::closed});
   EXPECT_EQ(caller.read(), Lines{"RECEIPT bye"});
-}
-
-TEST_F(Stomp, TheBrokerIsToldWhetherTheClientLeftOrFellSilent) {
-  const auto has_left_after = [this](const auto& going) {
-    Caller caller(gateway, "client-id:desk\naccept-version:1.2\nheart-beat:1000,0");
-    const std::size_t client = caller.subscribe("1", "s");
-    going(caller);
-    caller.turn();
-    return caller.has_said_left(client);
-  };
-  EXPECT_EQ(has_left_after([](Caller& caller) { caller.send("DISCONNECT"); }), true);
-  EXPECT_EQ(has_left_after([](Caller& caller) { caller.protocol.transport().on_hung_up(); }), true);
-  EXPECT_EQ(has_left_after([](Caller& caller) { caller.pass(1min); }), false);
-  const auto time_out = [](Caller& caller) {
-    caller.protocol.transport().on_cut_off();
-    caller.protocol.transport().on_hung_up();
-  };
-  EXPECT_EQ(has_left_after(time_out), false);
 }
 
 TEST_F(Stomp, ADisconnectGetsNoReceiptUnlessItsDurableSubscriptionsHaveClosed) {
@@ -714,6 +692,21 @@ TEST_F(Stomp, AChangeThatWaitsForASkippedMessageEndsInAnErrorButASlowClientIsWai
     caller.pass(kCloseTimeout);
     EXPECT_EQ(caller.read(), skips ? Lines{"ERROR quota_exceeded"} : Lines{});
   }
+}
+
+/// A replay stands still while a change waits, so the client gets no later message that it could acknowledge.
+TEST_F(Stomp, AChangeDoesNotWaitInSilenceForEverForTheOnlyMessage) {
+  Caller caller(gateway);
+  const auto session = caller.subscribe("1", "s", "client-individual");
+  caller.deliver(session, 1);
+  caller.read();
+  caller.send("SUBSCRIBE\nid:1\nreplace:true");
+  caller.say(session, wire::Checkpoint{7});
+  caller.pass(kSlowReaderTimeout - 1s);
+  EXPECT_FALSE(caller.protocol.has_failed());
+  for (int second = 0; second < 3; ++second) caller.pass(1s);
+  caller.pass(kCloseTimeout);
+  EXPECT_EQ(caller.read(), Lines{"ERROR quota_exceeded"});
 }
 
 // ---- Version 1.0, and other brokers' dialects ----

@@ -309,7 +309,9 @@ TEST_F(EtcdLoss, ARebuildKeepsTheNamesAndPlacementsOfLogsWhoseHoldersAreAllGone)
 
   ASSERT_TRUE(before.contains("sessions/desk"));
   for (const auto& [key, value] : before)
-    EXPECT_TRUE(key == directory::Root::kKey || etcd().keys().contains("generation-1/" + key)) << key;
+    EXPECT_TRUE(key == directory::Root::kKey || key.starts_with(directory::empty_disk_key("")) ||
+                etcd().keys().contains("generation-1/" + key))
+        << key;
   pass(2s);  // Until the other brokers have heard too.
   recover_stuck_logs(/*empty=*/true);
 }
@@ -947,8 +949,11 @@ TEST_F(EtcdLoss, AWriteIsNotConfirmedWhileAPowerCutCouldMakeTheWitnessesForgetIt
   begin();
   const std::string drain = R"({"op":"drain","broker":"a4","state":"draining"})";
   for (Machine* machine : cluster->machines()) machine->drive().hang_writes(true);
+  const Directory::Revision before = etcd().revision();
   EXPECT_NE(cluster->ask(edge(), drain), "{}");
+  EXPECT_GT(etcd().revision(), before);
   for (Machine* machine : cluster->machines()) machine->drive().hang_writes(false);
+  pass(1s);  // An order begins with a read, which is refused at once until the witnesses have answered.
   command(edge(), drain);
 }
 

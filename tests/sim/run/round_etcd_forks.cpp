@@ -1,7 +1,6 @@
-#include "tests/sim/run/fork_round.h"
-
 #include "core/directory/keys.h"
 #include "protocol/directory_value.h"
+#include "tests/sim/run/rounds.h"
 
 namespace weir::sim {
 namespace {
@@ -15,7 +14,12 @@ bool confirmations_share_a_witness(const Etcd& etcd) {
 
 }  // namespace
 
-void play_fork_round(Cluster& cluster, Workload& workload, Nemesis& nemesis, Random& random) {
+/// Forks etcd, and lets its two branches lead in turn while logs fail over and clients use new names. Some brokers talk
+/// to a member on the branch that does not lead. At the end one branch is left, and no fault.
+void fork_etcd(Run& run) {
+  run.begin("etcd_forks");
+  Random& random = run.world.random("round.etcd_forks");
+  Cluster& cluster = run.cluster;
   World& world = cluster.world();
   Etcd& etcd = cluster.etcd();
   const Duration timeout = cluster.plan().settings.heartbeat_timeout;
@@ -48,17 +52,18 @@ void play_fork_round(Cluster& cluster, Workload& workload, Nemesis& nemesis, Ran
   // Half of the rounds begin to alternate at about the time when the two sides take each other's logs over.
   world.after(random.percent(50) ? Duration{} : random.between(timeout / 2, timeout),
               [&] { take_turns(random.between(1, 12)); });
-  workload.add_names();
-  if (random.percent(50)) nemesis.fault_burst(true);
+  run.workload.add_names();
+  if (random.percent(50)) run.nemesis.fault_burst(true);
   while (!is_over) {
-    if (random.percent(20)) workload.usurp_one();
+    if (random.percent(20)) run.workload.usurp_one();
     world.run_for(longest_turn);
   }
 
   etcd.end_fork();
   if (random.percent(50)) world.run_for(random.scaled(1ms, 4 * timeout));
   cluster.heal(first, second);
-  nemesis.heal();
+  run.nemesis.heal();
+  run.await_use_of_etcd();
 }
 
 }  // namespace weir::sim
