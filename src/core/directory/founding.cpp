@@ -62,12 +62,12 @@ class Attempt : public std::enable_shared_from_this<Attempt> {
     }
     has_sent_root_ = true;
     const Root root{membership_.identity, 0, true, {.current = choose_witnesses(membership_, present())}};
-    store_.swap(Root::kKey, 0, encode_directory_value(root), newest_, checked([this](const Store::Answer& answer) {
+    store_.swap(Root::kKey, 0, encode_directory_value(root), {newest_}, checked([this](const Store::Answer& answer) {
                   finish(answer.swapped ? State::founded : State::exists);
                 }));
   }
 
-  void get(std::string key, Store::Done then) { store_.get(std::move(key), newest_, checked(std::move(then))); }
+  void get(std::string key, Store::Done then) { store_.get(std::move(key), {newest_}, checked(std::move(then))); }
 
   Store::Done checked(Store::Done then) {
     return [self = shared_from_this(), then = std::move(then)](const Store::Answer& answer) {

@@ -19,7 +19,7 @@ void Guard::record_empty_disk() {
                const auto membership = decode_directory_value<Membership>(value_from(0, answer.value).bytes);
                if (!membership || membership->identity != context_.cluster.membership.identity)
                  return restart_broker("etcd lost its data before the cluster was founded");
-               store_.swap(empty_disk_key(name_), 0, "empty", answer.newest, validated(finish));
+               store_.swap(empty_disk_key(name_), 0, "empty", {answer.newest}, validated(finish));
              }));
 }
 
