@@ -70,7 +70,7 @@ TEST_F(OpeningTest, StoredFiltersAreLoadedThoughTheyWouldBeRefusedIfOffered) {
   const SessionRef session = open(kClient, {.instance = 1, .resuming = true, .answered = 2});
   save();
   load();
-  EXPECT_EQ(filters.size(), 2u);
+  EXPECT_EQ(dispatcher.filters().size(), 2u);
 }
 
 TEST_F(OpeningTest, TheProcessThatMetAGapDoesNotAcceptItByRepeatingItsOpen) {
