@@ -71,7 +71,7 @@ void play_round(Run& run) {
   run.nemesis.fault_burst(true);
 }
 
-Violations play(Run& run) {
+Violations play(Run& run, bool forks_etcd) {
   run.cluster.history().disk_was_full = has_little_room(run.cluster.plan());
   run.workload.set_running(true);
   // Some clusters get faults while they are still forming.
@@ -89,7 +89,10 @@ Violations play(Run& run) {
             .percent(run.cluster.plan().settings.session_limit != kNoTimeLimit ? 25 : 1) &&
         !play_silent_client(run))
       break;
-    play_round(run);
+    if (forks_etcd)
+      fork_etcd(run);
+    else
+      play_round(run);
     // Half of the runs end with no traffic, so that no later event can reveal a gap that a broker has missed.
     if (rounds == 1 && run.world.random("run.ends_quietly").percent(50)) run.workload.set_running(false);
     run.nemesis.heal();
@@ -120,7 +123,7 @@ Outcome run(const RunOptions& options) {
   for (const auto& sizes : plan.brokers_on_host)
     world.note("plan", "a site's hosts have {} brokers in turn", fmt::join(sizes, ", "));
   Run state(world, std::move(plan));
-  Violations violations = play(state);
+  Violations violations = play(state, options.forks_etcd);
   return {std::move(violations), world.counts(), world.digest()};
 }
 
