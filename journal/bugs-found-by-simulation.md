@@ -72,7 +72,7 @@ Each cause was confirmed by replaying its seed with that one fix switched on, an
   now also tries the broker that it lost, as soon as it turns to a third other one with no word from any
   (`Retention.SparesAClientWhosePath...`). That is after 300 ms, so a limit below that plus two round trips can still be missed.
 - **2071334: the check was wrong.** Stored filters took 58 kB of a broker's 60 kB. Events that were sent again after a restart waited for
-  room, [as promised](../docs/promises.md#the-limits), but the run removed the filters only once every event had its answer. In that one
+  room, [as promised](../docs/promises.md), but the run removed the filters only once every event had its answer. In that one
   case (a full broker, and no more publishers waiting than were told to) it now removes them first, and then insists on every answer.
 - **2129189 was mended later,** by [witnesses](etcd-going-back.md#witnesses). Two of four brokers were cut off, and the other two moved logs to themselves. etcd was then restored to
   before those moves, and the sides changed places. The first two knew of no lost write, made do with exactly half of the replies
@@ -171,7 +171,7 @@ These stopped a log or a client, kept disk space, or repeated events after a cle
 Both are at `9b37bfd`. Both checkers have [since been mended](status.md#the-two-checkers).
 
 - **124733** repeats an event after a clean close. Both holders had crashed and the one disk with the event was damaged, which is
-  [a limit that the promises own up to](../docs/promises.md#the-limits). The checker excuses that only if the event is acknowledged after
+  [a limit that the promises own up to](../docs/promises.md). The checker excuses that only if the event is acknowledged after
   the close has ended, and here it was 6 ms before. No broker could meet that, since a close is logged some time after its cut is chosen.
 - **158478** runs out of processor time in the checker of debts. A subscriber died with hundreds of changes unanswered, and so did
   several successors with a few. While a delivery is still on its way, every combination is tried in vain. Given two more

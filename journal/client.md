@@ -156,3 +156,29 @@ With changes waiting up to 8 ms instead of 1.5, the whole machine sent 13% fewer
 fifth fewer in bursts. Changes were answered 4 ms later. Waiting longer only on a link with over 500 changes a second kept the
 gain in bursts (one run each, in `bench/results/last-hop-exploring.txt`). The client now waits up to 6 ms on any busy link:
 with [the rest of that round](hops.md), changes were answered sooner than before, not later.
+
+## The rules as built
+
+These are the exact rules and thresholds at version 0.1.0.
+
+On a quiet connection a request is written at once. On a busy one it may linger so that others can share its packet: an event
+at most 0.2 ms, once there are over 5,000 writes a second, and a change at most 6 ms, once there are over 125. A
+program that waits for each answer before its next request is never kept waiting.
+
+To drop repeats, the library keeps 8 bytes for each pair of a session and a publisher's name that it has seen, until its last session is gone.
+
+| When | The library |
+|---|---|
+| A connection closes, or is silent for as long as the broker said (700 ms; on a long path, half of that and two round trips) | Asks another broker at once: those given, then those learned of. Time for which the process was itself paused does not count. |
+| TCP has resent the client's own bytes in vain for a second (longer on a long path) | Treats the connection as closed. After any failure it pads its Hello and asks for a padded Welcome, also through a proxy, so a path that loses only large packets does not answer, and is avoided. |
+| No broker knows yet where the publisher or session belongs, or the broker named is dead | Asks again every 15-25 ms for a second, then less often, down to about every 250 ms. It turns to another broker after 200 ms, and then every second. |
+| Every known broker has failed | Tries them in turn, pausing for a third of the time for which it has been trying, up to a second. After 6 s it calls `on_unreachable`, and goes on trying. |
+| A broker says nothing to a new connection | Asks another as well after 100 ms (500 ms for a new name), and takes whichever opens the channel first. It gives up on the connection after 8 s. |
+| An Open, or an open channel's requests, get no answer for 2 s | Asks another broker as well, and moves only if one opens the channel. |
+| Brokers still name one that does not answer, a second later (4 s if its host has accepted the connection) | Asks one broker after another, at least 500 ms apart, to [proxy](../docs/internals/wire.md#forwarding) a connection to it, up to three at a time, and uses the first that works. After 6 s without one it calls `on_unreachable`, and goes on trying. |
+| A connection is proxied | Tries the direct path every few seconds, and moves back once that has lasted for 3 s. |
+| Redirects go on for more than three hops | Backs off, and starts again. |
+
+Host names are looked up on threads of their own, so a slow name server delays only the first connection that a process makes to that
+name. Later ones use the last address found, while it is looked up again. A broker may be given under any of its addresses: the library
+knows it by the name in its Welcome.

@@ -107,3 +107,56 @@ context makes that take 55-105 ms instead of 1. The longest delay after a SIGKIL
 500. io_uring has no such wait, but costs more on every flush. So an idle process shares the broker's memory and outlives it, and the wait
 falls to that one (`src/runtime/os/exit_helper.h`): 347 and 286 ms, beside 258 and 286 without AIO. It holds the folder's lock meanwhile, so that no
 successor reads a segment while a write is still under way.
+
+## The rules as built
+
+These are the exact rules and thresholds at version 0.1.0.
+
+The `data` folder holds numbered segment files, `0000000000000007.segment`, and `.spare` files that wait a minute to be
+reused (at most 64, never more than a quarter as much as is left for events, and none that a large record has made over twice a segment's size). Together they are the **journal**, one write-ahead log for all of the broker's logs.
+
+History that a new holder fetches lies in the journal newest first, among the entries that arrive meanwhile. Trimming its oldest part
+therefore leaves gaps in segments that are still needed. Once a broker has used half of its [room for events](../docs/deploying.md#retention),
+it empties each segment of which a quarter or more is such gaps, by writing the remaining entries again at the end of the journal. It does that for two
+segments at a time, and removes each when the copies are on disk. A restart that finds an entry twice keeps one.
+The copies take at most half of what is free, so keep `disk_reserve_bytes` above three times `segment_bytes`, or more sessions may be ended than is necessary.
+`weir_journal_rewritten_bytes_total` counts the copies.
+
+Segments are written past the kernel's cache (`O_DIRECT` and `O_DSYNC`, through Linux AIO), or by a thread where the file system
+or a container does not allow that. A busy broker's segment is given its whole size at once; a quiet one's grows by at most 1 MiB
+at a time. With less than four segments of room for events, a file grows only by what is written. The last 32 MiB written are kept in memory for replays, and a thread prefetches older bytes for them. Beside each broker
+runs an idle `weir-exit` process, which [shortens failover](disk.md#what-aio-did-to-failover). It shares the
+broker's memory, so `ps` shows that memory twice.
+
+**What is assumed of the device.** What it reports as flushed is durable, and a write that a power cut interrupts leaves each sector
+either old or new. That matters because a flush writes the last, partly filled 4 KiB block again, and the block may hold records
+that were acknowledged. Those bytes are the same in the old block and the new, so they survive any mixture of the two. A device that can instead ruin the sector
+being written may lose them: the checksums show it, and that copy is repaired from the other like any damaged disk. The tests
+imitate power cuts with copies of loop devices; no real device's power has been cut.
+
+### Damage and read errors
+
+**An I/O error says nothing about what the disk holds.** A broker that cannot list its folder, or read its label or a segment, as it
+starts changes nothing. It tries ten times in five seconds, and then exits and names the error. If the error never passes, as with a bad
+sector, copy what can be read of that file over it (`dd conv=noerror,sync`), and the rest is repaired as damage.
+
+**A bad record costs only itself.** At start the broker searches on for the next intact record. Entries that follow a hole cannot be
+applied, but they are kept, and other brokers may fetch them. When both holders have restarted, each fills its holes from the other
+before they compare their copies, so damage in different places loses nothing. A hole that nobody can fill is a torn write if no record
+says that its entry was saved, and the log goes on from before it. Otherwise the log waits. Normally later entries say what was saved. When a log falls
+idle, each holder writes a record of kind 6 for that purpose, within three heartbeats, unless its disk is exhausted.
+
+**Until then, the bad record itself is the evidence.** An interrupted write leaves each sector old or new. So a bad entry was written whole, and damaged
+later, if flipping one bit makes it pass its checksum (any bit is tried in a record of up to 4 KiB). The same holds if its first and last bytes are in place and
+none of its sectors is blank, in a file that had no old contents. That shows only while the segment is well short of full, since
+later the new records may have covered the last of the old. If both holders find such an entry beyond the head, or one does and the other's
+disk is lost, the entry may have been acknowledged, and the log waits. Any other bad entry passes for a torn write. The log then goes on, and
+its new primary logs `unfinished_entry_dropped` if enough is left to tell which log the entry belonged to.
+
+**A running broker checks its own files.** It lists its folder once a second, and reads the whole journal back from the device at up
+to 8 MiB a second, with ten seconds between passes. So a missing file is found in a second or two, and a flipped bit within two minutes for
+each GiB that the broker keeps. A segment is *damaged* if it is missing or cut short, has a record that fails its checksum, or fails to be
+read (five times by this check, or once for a reader). The broker then logs `journal_damaged`, and writes all that it still needs of that
+segment again: snapshots from memory, entries from the segment where they can be read, and the others from another copy. The
+segment is removed when that is on disk. Until then `weir status` exits 1 and calls those copies incomplete, and a reader of an unreadable entry waits.
+If no copy has the entry, [an operator can give it up](../docs/promises.md). An entry whose only note is `EventsLost` then takes its place.

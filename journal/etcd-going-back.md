@@ -174,3 +174,22 @@ etcd was wiped again. A broker now flushes that record before it says that it is
 - A swap that fails still writes its writer's key, because etcd does not let several nested transactions write one key.
 - Watches carry no evidence, so each change that they report is read again. That adds one read of etcd to the time in which a
   broker hears of a stream's new primary.
+
+## The rules as built
+
+These are the exact rules and thresholds at version 0.1.0.
+
+The witnesses are a few brokers that remember the latest writes to etcd. A broker that was away asks them, and so notices if etcd
+has lost writes meanwhile. There are up to five, spread over sites and hosts, or three in each site if there are two sites. At
+first they are the first brokers of each site, on different hosts. A witness that is down, draining or has a hung disk is replaced
+without an operator. That takes a moment, or `failback_delay` (3 s) if the new set would tolerate fewer failures. If a drain
+leaves only two brokers or two hosts in service, a drained broker stays a witness for as long as it runs, and may still be stopped.
+One also stands in as the third witness while just two of the brokers in service are up.
+
+Restored values keep their revisions, so no log moves because of a rebuild. A log's next change of holders skips some
+   epochs, because a power cut may have left entries of one that nobody remembers. A broker that has done its part takes no new
+   name into its logs until the rebuild has ended, since that name would be on no list.
+
+Any one broker of three or more, any one host of three or more, and any one site of three or more may be lost at any moment. If one
+of just two brokers, hosts or sites is lost, and contact with etcd breaks before its witnesses have been replaced, the rest wait for it, or
+for an operator's word that it is gone. They cannot tell whether it went on without them and etcd has forgotten that.

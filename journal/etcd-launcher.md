@@ -86,3 +86,35 @@ Members that start together compare their logs before they vote, because a forke
 With no majority to ask, an old disk cannot be told from one that is behind, and refusing to vote would keep etcd from starting after
 a power cut. Such a member votes, and it is for the brokers to notice if etcd has gone back. At first it also served clients unchecked,
 which [let the members differ](half-failures-check.md#violations).
+
+## The rules as built
+
+These are the exact rules and thresholds at version 0.1.0.
+
+Start the member as usual. etcd is always started through `weir etcd`, which asks the other members first, and ends by replacing
+itself with etcd, under the same process ID. It needs three members or more, and etcd 3.4.
+
+| It finds | It does |
+|---|---|
+| Data, and a working majority of the others | Runs etcd on a port that clients do not know until it has caught up and its keys have the same checksum as another member's. Then starts it for good |
+| Data that is older than the leader knows it was, that etcd exits on, or whose history is not the majority's | Moves it to `set-aside` in the member's data folder, in place of any earlier one, and goes on as with no data. Logs `etcd_data_unfit` and the reason |
+| No data, and a working majority | Removes the member, adds it again as a learner, and promotes it once it has caught up. Logs `etcd_rejoining` and `etcd_rejoined` |
+| No data, or data that etcd exits on, and no majority | Waits, without a vote. Logs `etcd_waiting` |
+| No data at a majority of the members, and none at any that it can reach | Founds a new etcd with them: at once if all have answered, otherwise after 5 s. It has new IDs, so it refuses any member of the earlier etcd |
+| Data, and no leader | First compares its log with those of the other members, whether they are starting or running. It waits without a vote until a majority has started whose logs have not forked from its own. It goes on without one after a minute, or after up to eight while a member is frozen or cut off. If it knows of a fork, it waits for as long as any member is out of reach. Logs `etcd_waiting` meanwhile |
+| Data, and no majority without it | Runs etcd on a port that clients do not know, where it votes, until it is part of a majority and its keys have the same checksum as another member's. Logs `etcd_waiting` meanwhile. If the others get a majority without it first, it is checked as above. If it gets no majority for ten seconds while another member waits because of a fork and none is out of reach, it compares logs again |
+
+`weir etcd` may be killed or paused at any point, and started again at once. It waits up to 10 s for its predecessor to let go of
+the ports and the folder. It moves files that have no Raft log with them, or that are a learner's, to `left-over`. Both folders
+may be deleted once the member is back. A member with an old disk that votes while it is being checked may help to elect one that
+was behind. etcd has then [gone back in time](../docs/runbooks.md#etcd-has-lost-its-data).
+
+A member may be frozen or cut off while the others found a new etcd. A small process that `weir etcd` leaves beside each member then
+logs `etcd_shut_out` and makes the member's process run `weir etcd` again, under the same process ID, so that it rejoins. That
+takes `ptrace` and an x86-64 processor. Without them it logs `etcd_not_relaunched` and ends the member, which rejoins when it is
+started again, as `weir node` does. It does the same, and logs `etcd_stalled`, if the member hears the leader but commits none of its
+entries for ten seconds. That happens when the other two go back to old disks while it runs.
+
+Like a broker, a member refuses to listen beyond loopback without `security`, unless it has `insecure = true` or `--insecure`.
+
+A member that you remove by hand adds itself again the next time that it is started.

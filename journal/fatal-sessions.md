@@ -75,3 +75,25 @@ differences of that size from none.
 
 - If memory runs out below every limit that brokers can see, a kill looks like any other, and a heavy session can still cost three brokers.
 - The mark says where a broker failed, and not why. If something else has damaged the index, the session that was being indexed is blamed.
+
+## The rules as built
+
+These are the exact rules and thresholds at version 0.1.0.
+
+| If the broker | Then |
+|---|---|
+| Is killed for memory | The next one reads its memory as it loads filters, and [unloads the heaviest tenant](../docs/security.md#when-a-broker-is-overloaded) before it runs out |
+| Crashes while it compiles, indexes or runs one filter, even of a session that is away | Before it dies, it names that filter's session to the broker that will take it over, which puts it in quarantine |
+| Hangs in one filter | The same, once that filter has taken `heartbeat_timeout` of processor time, and at least 500 ms. Until then the session alone waits. If the filter finishes after all, the quarantine is lifted |
+| Is killed while it loads a session of more than `heavy_session_bytes` (64MiB), and so is the next | The third puts that session in quarantine. This is for memory that runs out below any limit that a broker can see |
+
+A session in quarantine is refused with `quota_exceeded` and the reason. It keeps its filters and its offsets, and can be deleted
+at any time. The broker logs `session_quarantined`, and `weir status` names the session and exits 1. After a crash or a hang it
+stays out for `crash_quarantine`, which by default has no end, since another try would cost another broker. That is a bug in Weir:
+once it is fixed, restart the brokers with `crash_quarantine = "0s"` to let the session back in. In the last case in the table,
+the session may try again after `quarantine` (1min). If one more broker is then killed while it loads the session, it is kept out again.
+
+No session is named in a crash report for a signal from another process, or for a crash outside its own filters. For the last case
+in the table, a broker counts as killed only if its port refuses calls or a new process answers them. One that hands the session over,
+is paused or cut off, or is stopped with `SIGTERM` does not count. While that is still undecided for two of them, the session waits, for up to
+ten times `heartbeat_timeout` after a failover.

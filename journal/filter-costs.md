@@ -218,3 +218,140 @@ honest session waited 5 s, and under a steady feed it need never have caught up.
 
 The failure was reproduced only once on real processes, in 20 tries with the burst divided, so the link between it and this cause rests on that one run's log. A
 simulator story and four unit tests cover the fix. Events that a turn left unmatched are now charged twice, once as an estimate and once in the replay.
+
+## The rules as built
+
+These are the exact rules and thresholds at version 0.1.0.
+
+### A tenant's share of a broker's time
+
+These limits apply at each broker, to every tenant that has a `--max-filter-work`. The first two apply only while some other
+tenant with sessions or publishers is connected. A tenant without quotas counts for this only at the brokers that it is connected
+to.
+
+- **Compiling and indexing** may take a quarter of the time, and a quarter of a second at once. A filter counts as its estimate, or as
+  the processor time that it really took if that is more. Beyond that the tenant's changes,
+  and its sessions that are reconnecting, wait while other tenants' go first. Nothing is refused. It comes to about 120,000
+  ordinary filters a second. After each filter with a set of over about 1,500 values, the tenant also waits for up to 20 ms, so
+  that others' changes get through in between. All tenants together may take half of the time for this and for advertisements, and
+  two seconds at once. Beyond that the busy ones divide one share between them, and the extra wait does not count towards a session's
+  [time limit](../docs/promises.md).
+- **Matching** may take another quarter. A filter can look selective and yet be reached by every event, so the broker samples whose
+  filters it is running, and whose it passes in the index without a match. If passing them is estimated at over 10,000 ns for each
+  event, it counts as the time that it really took, up to six times the estimate. A tenant may go beyond its share for as long as the broker keeps up. It is [unloaded](../docs/security.md#when-a-broker-is-overloaded)
+  only if it also used up a turn, so that every session there fell behind, and its filters there take over 10,000 ns for each
+  event, which is over 300 matches. Such a tenant is also charged for the replay in which those sessions then catch up. Several such
+  tenants that use up a turn together have half of the time between them, but each may still have a quarter of a second at once.
+- **Searching a string of over 256 bytes** is charged to no tenant, since the publisher chose its length. Each tenant may spend a
+  quarter of `matching_per_turn` on that in a turn, with or without a quota. Beyond that, its sessions that search such strings
+  fall behind, with the notice `output_overflowed`, and catch up in a replay of the tenant's own. They lose nothing, and other
+  sessions go on. The time is measured, and a filter can stop between any two of its searches and go on in the next turn. A turn has room for four such shares, after which any session that needs a long string searched falls behind.
+- **Replays.** As a rule a broker runs two replays of long ranges at once, and two of short ones. A tenant that is in none of them
+  gets a replay of its own after waiting 250 ms, and replays share each turn equally. There is one more place of each kind for a replay that
+  is under an eighth as long as what the two have left. Tenants share a replay of a long range only
+  if they are about as far behind. A tenant leaves a shared replay if its filters take over 10,000 ns for each event, and four times as
+  long as another's there.
+- A tenant whose filters at one broker take twice `matching_per_turn`, and at least 160 ms, for **a single event** is unloaded
+  too.
+- An **advertisement** is checked against every event, so a publisher whose advertisement could take more than 2,000 ns for one is
+  ended with `quota_exceeded`. A list of thousands of values is well within that. While another tenant is connected, compiling
+  advertisements may take a quarter of the time. Beyond that, an Open that has one gets a Redirect, and tries again.
+- **Reading** from clients and handling their frames is shared equally among the tenants that have sent something, by measured time,
+  however many connections each has. This holds with or without a quota. A session is not blamed for a confirmation that waits to be read.
+- Its filters may have **8,192 forms**, and one more is refused with `quota_exceeded`. Filters have the same form if they differ
+  only in their values, and a form counts once for each of its alternatives.
+
+### Shedding a tenant
+
+A broker keeps within `memory_limit`. By default that is two thirds of what it may really have, divided by `brokers_on_host`,
+which `weir plan` and `weir up` fill in, but not into shares of less than 512 MiB. What it may have is the least of the machine's
+memory, its control group's limit and its resource limits (`ulimit -v`, `-d` and `-m`) when it starts. A setting above two thirds
+of that is lowered, with the notice `memory_limit_lowered`. Let a broker have at least 768 MiB: with less, the summaries of one
+tenant's largest filters can outgrow the spare third. The broker looks at what it has allocated once in each `heartbeat`, and
+whenever it has loaded filters that count for a 128th of the limit.
+
+What the STOMP gateway holds is left out, since it [keeps a limit of its own](../docs/stomp.md#what-tenants-share), of at most a quarter of
+`memory_limit`. So is the [index of the logs](../docs/deploying.md#retention), which by default may take a sixth of it besides. The events
+that an absent session is owed therefore never cause a tenant to be shed. Nor do its stored filters.
+
+A session's record, with the text of its selectors, stays in memory at both holders of its group until the session is deleted. The records
+that a broker leads have a pool of a quarter of `memory_limit`. A tenant may add to its records only while they take less than is left of
+that pool, or less than a 256th of it. So a tenant that is alone can store selectors for an eighth of `memory_limit` at each broker.
+Beyond its share, a change that would store more is refused with `quota_exceeded`, and it has room again within a `heartbeat` of deleting
+a session, or of removing about half of a large session's selectors. When a failover brings a tenant's records from another broker, it
+still counts for at most half of the pool against the others. Records whose sessions are not open at a broker, such as those that it holds
+as a backup, are left out of the memory in use, up to half of `memory_limit`. None of this applies without security, or to a tenant with
+`--max-filter-bytes 0`.
+
+Handshakes and the bodies of HTTP requests are left out too, since they belong to no tenant and have limits of their own. So are the
+places that former filters have left in the broker's tables, where those cannot be freed.
+
+Memory that has been freed may stay resident, up to a quarter of `memory_limit` and at least 128 MiB. Beyond that it is given back
+at once, and what cannot be given back counts as in use.
+
+What a tenant holds is its filters, its open sessions' records, its waiting requests and events, its unconfirmed checkpoints, and the
+whole allocation of its connections' buffers.
+
+| Memory in use | The tenant that holds the most at that broker |
+|---|---|
+| Above 85%, until it is below 80% | Is **refused** new or larger filters and new sessions, with `quota_exceeded`. It can still connect, publish, resume its sessions and delete them |
+| Above the limit | Is **unloaded**: the connections that have its sessions are closed with `unavailable` and the reason, and its filters leave the index. So are those that a broker short of memory proxies for it, and the largest of its other connections, until the rest hold 1 MiB together. New ones are told the same, unless it has the right to administer |
+
+With security, nobody is shed unless the tenants that the broker still serves count for a quarter of the limit between them. The
+rest may be held for tenants at other brokers, or for one that has just left, and shedding light tenants would not free it. For the same
+reason, a tenant that was unloaded for memory stays the suspect until a minute after its pause. Meanwhile no tenant that holds less than
+it did is refused, and none is unloaded while the suspect is being served.
+
+If unloading one tenant is not enough, the next heaviest tenant follows. An unloaded tenant is kept out for `failback_delay`, and
+for twice as long each time that it happens again, up to a minute. Its clients come back by themselves, and get every event that
+they are owed, as after any other absence. That absence counts towards a session's [time limit](../docs/promises.md) only after ten
+minutes, or if the tenant was unloaded for using up its share of the time for matching. Quarantine never counts. Without security all clients count as one tenant, and are shed together, which does not count towards any
+session's time limit.
+
+The broker logs `tenant_refused` or `tenant_unloaded`, `weir_tenants_shed` rises, and `weir status` names the tenant. It exits 1
+while one is unloaded. A tenant that is unloaded again and again must delete some sessions, or be given more: another broker, or
+`--max-filter-work 0`.
+
+### What is not accounted for
+
+- **A tenant that means to can still delay the others at its broker**, by some tenths of a second at a time, and more on an
+  overloaded machine: it may have a quarter of a second at once, and its share of matching is
+  [estimated](../bench/results/dear_filters.txt). Matching time that the estimates miss ends the turn, but is charged only if it went on a long walk through the index. All tenants share one index, so a replay also finds the filters of tenants that are not in it, though it does not run
+  them. Each of several tenants that act together has its own quarter of a second for matching.
+- A publisher that sends very long strings in an attribute that many of another tenant's patterns search can make that tenant's
+  deliveries late. The index also reads such a string once for the event, and twice more in its replay. That work cannot be
+  divided, and is charged to nobody.
+- The filters of a session that has left are walked until they have left the index. Unloading a million that every event reaches
+  delays the others by about a second.
+- A table of millions of filters grows in one step, which can take about a tenth of a second.
+- A broker that holds more than two pools of records, as it may after several failovers, counts the rest as memory in use.
+- Filters that take less than 10,000 ns for each event can still overload a broker, if events come faster than 100,000 a second, or
+  proportionally slower with several tenants. That cannot be told from an honest load that needs more brokers.
+- Without security there are no shares of time.
+- What a tenant's filters count against its quotas bounds what they take at any one broker that leads at most one stream. It is
+  not the sum over all the brokers.
+- A session that is away counts for what its filters added when they came. That can be less than they take when it returns.
+  `memory_limit` still holds.
+- Summaries give back a tenant's memory as they are narrowed, which takes about 20 s for the largest.
+- A broker that is over its limit for what it holds as a backup or a relay can only shed the tenants that are connected to it, and
+  spares them if they are light.
+- If memory runs out below any limit that brokers can see, as when other programs take it, a heavy session can bring down three
+  before it is in quarantine.
+- A crash between filters, as in the walk through the index or at a relay, is blamed on no session. Nor is a crash in a cluster of
+  one broker. If a bug has damaged what filters share, and the broker crashes on that while it adds a sound filter, that filter's
+  session is blamed.
+
+### What a filter is charged
+
+**Bytes** are the sum of 192, four times the length of the text, and the size of the compiled filter. Each alternative adds 32 for each
+test and 160 for each member of its largest list. A filter that is slow to compile, such as one with hundreds of pairs of alternatives,
+counts as larger.
+
+A tenant is also charged for the summary entries that its filters can cause, at each broker where it has sessions. A value that is named by
+*n* alternatives that differ only in their values counts for the least of *n*, 2√*n* and 64 entries, at 1,536 bytes each. An
+alternative with no `=` or `IN` counts as naming one value. So values that many of a tenant's filters share add little, and a list of
+10,000 that no other names adds 15 MB. The table leaves this out.
+
+**Work** is the nanoseconds that it takes when an event reaches it: 30 for each alternative, and if it must be checked about 100 more, 20
+for each test, and 256 or more for each pattern that has to be searched for. If every alternative names a value or a bound, few events
+reach it, so its first 1,024 ns are charged at 1/64.

@@ -34,7 +34,7 @@ Only the last option was built.
 ## What else a stranger could do
 
 `/readyz` made a whole report on the event loop for each request, and a request's body of up to 1 MiB was copied there. A wrong STOMP
-passcode made the gateway do a TLS handshake of its own, to ask the broker. [The security page](../docs/security.md#before-a-caller-has-authenticated)
+passcode made the gateway do a TLS handshake of its own, to ask the broker. [The security page](../docs/security.md#limits-at-each-broker)
 has what holds now.
 
 Sixteen wrong credentials at once keep out one that is new, until the broker's watch on etcd brings it. We tried sharing one read
@@ -63,3 +63,34 @@ callers tried the client, STOMP and HTTP ports, and others paused for 2 s after 
 | 1,000 native, nine runs | 4.6 to 6.7 s | 4.1 to 5.7 s |
 | 400 STOMP, six runs | 2.7 to 4.4 s | 2.8 to 4.2 s |
 | 2,400 native, four runs | Over by 10.5 s, and in one pair of runs some were dropped | All got in, in 11.1 to 15.6 s |
+
+## The rules as built
+
+These are the exact rules and thresholds at version 0.1.0.
+
+One thread accepts the connections to all four of a broker's ports and does their TLS handshakes. It passes a connection on only
+when its first message has come. So a flood of handshakes or idle sockets takes at most one processor, and none of the time of the
+threads that serve clients, peers and monitors that are already connected.
+
+That thread's time and room are shared evenly: between the ports, then between the callers' networks (a /24, or an IPv6 /48), then
+between the hosts of a network. When room is short, it closes the oldest connection of whichever has the most. So an attacker
+displaces only its own connections, and a caller from elsewhere is served next, however long its round trip.
+
+| Until its first message, a connection has | Limit |
+|---|---|
+| Time | 10 s to say something, and 10 s from its first turn to finish |
+| Bytes | 48 KiB with the handshake, no message of which may announce more than 16 KiB, and 4 KiB in a client's or peer's first frame |
+| A place among those that wait | As many as the broker has open files to spare, up to 32,768. They never use those of established connections |
+| A place among the handshakes under way | One for each MiB of `memory_limit`, from 128 to 4,096. Each takes at most 128 KiB, for which no tenant is shed. One that is under 3 s old gives way only to a source that has fewer, so a burst of honest callers waits and is not refused |
+
+On the client and peer ports the first message identifies the caller. STOMP and HTTP may take longer, so each keeps a limited
+number of connections that have not authenticated, and makes room by the same rule: up to 2,048 for STOMP, with 48 KiB each, and
+128 for HTTP, with a head of 8 KiB and a body of 1 MiB each. A body must state its length, so a chunked one is refused. HTTP also keeps up to 128 connections that have authenticated. `/readyz` is worked out at
+most five times a second, however often it is asked.
+
+A credential that the broker knows is accepted at once, whatever else is being offered. Any other is checked with etcd, in case it
+is new, and those checks are limited in number and rate. Beyond that the answer is `unavailable`, and a native client tries again.
+
+For each of `tls_failed`, `stomp_client_refused`, `stomp_connection_dropped` and `stomp_sends_given_up`, a broker logs a burst of ten lines and then one a
+second. That line says how many were left out. In the [metrics](../docs/monitoring.md), `weir_pending_connections` and
+`weir_pending_connections_evicted_total` show a flood.

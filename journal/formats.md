@@ -2,7 +2,7 @@
 
 **Status: stands.** Messages between brokers and stored records are in Protobuf's wire format, which a small codec of our own
 (`src/base/protobuf.h`) writes straight from the structs. The client protocol and batches of events stay positional.
-[docs/wire.md](../docs/wire.md#versions) has the rules.
+[docs/wire.md](../docs/internals/wire.md#versions) has the rules.
 
 ## The problem
 

@@ -56,5 +56,33 @@ late ones do. `weir up` keeps one flat folder, since all of it stays on one mach
 
 To see what one host's key is worth, we used a broker's key from one folder to overwrite the credential hash of a firm in etcd. The
 matching credential, refused before, could then administer the cluster. The folders therefore limit whom a thief can pose as to
-clients, and little else, and [security.md](../docs/security.md#if-a-hosts-key-is-stolen) says so. etcd's own roles would not close
+clients, and little else, and [security.md](../docs/security.md#certificates) says so. etcd's own roles would not close
 this, since every broker must write placements and may change firms.
+
+## The rules as built
+
+These are the exact rules and thresholds at version 0.1.0.
+
+| If | Then | Who says so |
+|---|---|---|
+| A site has one host, or only one that is up, and there are other sites | The second copy is in another site, and acknowledgements wait for that round trip | `weir plan` warns of a site with one host |
+| No broker on any other host is up | The log goes on with both copies on one host, and separates them when another host is back | `weir status` exits 1, and names the host and the logs |
+| The copies are on one host after such a failure, and no other host has room | They stay together until one has | `weir status` exits 1, and names the host and the logs |
+| Every broker is on one host, or all the others are drained | Both copies are there. Losing that host's disks loses them | `weir plan` and `weir status` warn, and exit 0 |
+| The only room is on the other copy's host | The log stays on its full disk, and refuses publishes | `weir status` warns of the disk |
+
+### Replaced brokers
+
+The protocols above assume that a broker's id stands for one process at a time. A process that enrols at a new address therefore raises
+its name's **tenure** in the membership, and saves the number on its disk. Every greeting between brokers carries it. A peer that knows
+of a later tenure closes its links to the old process and tells it why, so each peer sees only a broker that came back with an empty
+disk. A disk of an earlier tenure cannot take the name back ([`core/cluster/membership_watcher.h`](../src/core/cluster/membership_watcher.h)).
+
+Two machines may also have one address, so a greeting carries the process's **start** too: the revision that etcd had reached when it
+started, and a rank to break ties. A peer deals only with the latest process that has greeted it, and tells any other so. That one marks
+its disk as displaced and starts again. Every new process polls most of the [witnesses](../docs/architecture.md#when-etcd-loses-writes), so an earlier one soon
+meets a peer that knows of it.
+
+A displaced disk, or an empty one at a former address of the name, must **challenge** the holder. It calls the holder's address, and sets a
+flag in the membership, which the holder or any peer that is linked to it clears. It gets the name only if the call goes unanswered and
+the flag stands for ten times `heartbeat_timeout`. An empty disk also needs an operator to have retired the holder, which may only be paused.

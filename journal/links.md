@@ -125,3 +125,51 @@ After it, seeds 1 to 10,000 passed with 30 s for all.
   session group, which has no relays. A former holder has to ask the primary before it deletes its copy.
 - That a test at 250 ms would fail on the old code. With six brokers it passed, probably because time-outs are checked only once in a
   heartbeat. The test uses 300 ms.
+
+## The rules as built
+
+These are the exact rules and thresholds at version 0.1.0.
+
+If two healthy brokers cannot reach each other, what passes between them waits for about a second. Logs that the two held together
+each get a new second copy. Events, and all else that must pass between them, are proxied by a third broker until the link has
+been back for `failback_delay`. `weir status` names a broken link that either broker has a use for. That is a warning, unless
+something is waiting for the link, or a failover would need it, as it would in a cluster of three. Then it exits 1.
+
+Clients are proxied too. A client that cannot reach the broker that has its session or stream waits for about two seconds, and
+then connects through another broker. It goes back once the direct path has lasted for three seconds. That serves native clients,
+a broker's [STOMP](../docs/stomp.md) gateway and its console alike, so let brokers connect to each other's client ports. `weir status`
+warns of each broker that is [proxying for clients](../docs/security.md#limits-at-each-broker). If a gateway has needed a broker for six
+seconds and reached it by no path, status exits 1 and says which. `weir status` and `weir top` connect to each broker directly, so
+they show one that they cannot reach as down.
+
+Between two brokers of a site, a path that loses large packets is found within about ten seconds, and then counts as a broken link. A broker
+whose links are all like that loses its logs.
+
+A path that passes small packets but loses large ones, as a wrong MTU does, counts as broken for a client too. Finding that out takes
+it five to seven seconds.
+
+Round trips of up to a second need no settings, whether between brokers, from a client, or from a broker to etcd. Expect these
+costs:
+
+- Every change of filter, in every site, takes at least the round trip to the furthest stream.
+- With three sites or more, a failover or a new name takes a round trip to the nearest other site, for the
+  [witnesses](../docs/runbooks.md#too-few-witnesses-answer).
+- If the round trip is over 175 ms, a peer may be silent for half of `heartbeat_timeout` and two round trips before it is taken
+  for dead. Near peers are judged as quickly as ever.
+- A path that suddenly becomes much longer may lose its connection once.
+- In one round trip to its backup a log saves at most `unsaved_bytes`, or eight entries if that is more.
+- In one round trip a replay moves at most `link_backlog_bytes` of each stream, or 64 times `chunk_bytes` if that is more, and a
+  new second copy gets `chunk_bytes`, or up to 128 KiB if chunks are small. So give each site at least three brokers, which keeps
+  both copies of its logs near each other through a failure.
+- etcd's own elections time out after 400 ms, as `weir plan` sets it up. A majority of its members must be nearer to each other
+  than that, also after one has failed. If a site is further away, put all of etcd's members in the others.
+
+A relay is judged by what it passes on, and not by its heartbeats. A child sends a fence when a stream has been quiet for a while. If that
+fence does not pass although the stream's primary answers one directly, the child passes the relay over, for twice as long each time
+([`core/flow/relay_watch.h`](../src/core/flow/relay_watch.h)).
+
+The broker in the middle may itself send Ended with channel 0: `protocol_error` if it has no version in common with the client, `unauthenticated` for a bad credential, and `unavailable` if the address
+is not that of another broker, if it cannot reach that broker either, or if the tenant is at [a limit](../docs/security.md#limits-at-each-broker).
+It closes a connection on which it has copied nothing for 12 s more than `heartbeat_timeout`, as happens if the client stops reading,
+and one on which TCP has resent its bytes to the far broker in vain for 4 s more than `heartbeat_timeout`.
+A client need not use Forward.

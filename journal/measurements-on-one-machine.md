@@ -107,3 +107,60 @@ cores instead of 5.9, and clients 25% more. p99 goes from 16 to 30, so **with TL
 
 Commit `f2fc6e7` has some raw results that no document cited, and that were then removed: the scenarios at `179a9a1`
 (`bench/results/load/`), the cost of TLS from `3496e0d` to `9f0c165`, and two series of disk use during 30-minute runs.
+
+## The results as published with version 0.1.0
+
+Only the first two rows include the wait for the lease. The others are from earlier builds. Times are in milliseconds, and TLS is off unless a row says otherwise.
+
+| Load | Brokers | Runs | p50 | p99 | Worst second | Longest | Change p99 | Cores |
+|---|--:|---|--:|--:|--:|--:|--:|--:|
+| **On one machine** | | | | | | | | |
+| [Tidewater](bugs/README.md#what-the-fixes-cost-together) | 9 | 6 of 15 s | 13-19 | 65-111 | | | 123-201 | 6.5-7.5 |
+| [Tidewater with TLS](bugs/README.md#what-the-fixes-cost-together) | 9 | 6 of 15 s | 17-44 | 109-217 | | | 188-377 | 8.5-8.9 |
+| [Tidewater, before that wait](bugs/README.md#what-the-fixes-cost-together) | 9 | 3 of 15 s | 10 | 19-20 | | | 129-135 | 6.4-6.5 |
+| [Tidewater with TLS, before that wait](bugs/README.md#what-the-fixes-cost-together) | 9 | 3 of 15 s | 12-13 | 52-72 | | | 160-164 | 8.7-9.2 |
+| [Tidewater, before the later fixes](bugs/README.md#what-the-fixes-cost-together) | 9 | 3 of 20 s | 10-11 | 19-20 | 24-27 | 42-51 | 143-152 | 6.8-7.0 |
+| [Tidewater, before delivery waited for both disks](../bench/results/half-failures-cost.tsv) | 9 | 5 of 30 s | 8.5-12 | 15-31 | 20-47 | 38-84 | 109-172 | 5.9-6.7 |
+| [Tidewater with TLS, on an earlier build and another machine](../bench/results/tls_cost.txt) | 9 | 3 of 8 s | 9.2-9.7 | 30 | | | 152-164 | 7.7-8.0 |
+| [Tidewater](../bench/results/full-load.tsv) | 80 | 3 of 60 s | 10-16 | 21-39 | 27-72 | 60-122 | 70-111 | 12.9-13.5 |
+| [Tidewater, with the busiest broker killed][targets] | 80 | 60 s | 10 | 21 | 34 | 234 | 72 | 13.6 |
+| [Tidewater, with a connection for each subscriber][targets] | 80 | 10 s | 143 | 557 | 688 | 1,522 | 1,180 | 18.3 |
+| [Tidewater, with 100 deliveries for each event][targets] | 80 | 15 s | 24 | 270 | 451 | 1,340 | 655 | 15.6 |
+| [A tenth of Tidewater][targets] | 300 | 10 s | 12 | 22 | 23 | 39 | 63 | 20.0 |
+| [`gauges`][targets] | 9 | 10 s | 10 | 88 | 119 | 208 | 262 | 7.8 |
+| [`payments`][targets] | 9 | 10 s | 11 | 121 | 180 | 262 | 287 | 8.8 |
+| [`telemetry`][targets] | 9 | 10 s | 229 | 4,719 | 6,160 | 6,356 | 9,175 | 10.2 |
+| [`rides`][targets] | 9 | 10 s | 1,573 | 8,389 | 9,175 | 9,660 | 12,845 | 9.5 |
+| [`logs`][targets] | 9 | 10 s | 1,081 | 9,699 | 11,272 | 11,575 | 14,680 | 9.8 |
+| [`listings`][targets] | 9 | 10 s | 1,933 | 11,272 | 13,876 | 13,876 | 17,826 | 10.0 |
+| [`adverts`][targets] | 9 | Stopped 64 s behind | | | | | | |
+| **On 80 machines in three sites** | | | | | | | | |
+| [Nearly idle](../bench/results/field/floor-2.json) | 80 | 30 s | 6 | 15 | 25 | 79 | 41 | 1.7 |
+| [Tidewater][field] | 80 | 3 of 180 s | 15 | 32-35 | 72-102 | 147-234 | 96-100 | 10.5-10.7 |
+| **On a slower set of 80 machines** | | | | | | | | |
+| [Nearly idle](../bench/results/field/floor.json) | 80 | 60 s | 9 | 22 | 32 | 87 | 49 | 2.0 |
+| [Tidewater](../bench/results/field/growth-80.json) | 80 | 60 s | 18 | 43 | 111 | 200 | 119 | 11.3 |
+| [Tidewater, with a connection for each subscriber](../bench/results/field/connections.json) | 80 | 60 s | 37 | 104 | 172 | 652 | 242 | 19.9 |
+| [Tidewater, with four times the events and changes](../bench/results/field/headroom-4x.json) | 80 | 60 s | 29 | 279 | 573 | 1,145 | 655 | 18.7 |
+| [Tidewater, with one broker losing power][field] | 80 | 4 of 60 s | 18-20 | 42-49 | 606-901 | 1,274-1,418 | 119-541 | 10.6-11.2 |
+| [Tidewater, with all brokers losing power for 5 s](../bench/results/field/power-everywhere.json) | 80 | 80 s | 21 | 15,466 | 17,826 | 18,964 | 19,923 | 10.9 |
+
+[targets]: ../bench/results/every-target.tsv
+[field]: ../bench/results/field/README.md
+
+The failover targets are that no delivery takes over 500 ms after a broker's process is killed, or over 1,500 ms after its machine falls
+silent. Both were met, the second narrowly. Two further targets, a p99 under 10 ms and
+changes acknowledged within 25 ms, are missed at full load. Changes are slow because a broker lets them wait during a burst, so that
+events need not.
+
+**Correctness** is checked in every run. Each delivery is checked for duplicates, order and a matching filter. The search for missing
+events covers a sample of the sessions: usually 2%, and only 15 sessions for the loads other than Tidewater. It covered all 30,000 in
+one Tidewater run of 80 brokers on one machine, and in one of the three on 80 machines. No run that finished found an error.
+
+**One machine** is a virtual machine with 32 hardware threads, which the brokers share with the load generator. Its host runs other
+virtual machines too, and the runs of 80 brokers were slower when they took more of its time.
+
+**80 machines** are virtual machines of 2 cores, with 3 more for etcd and 24 for the load generator. The round trips between the sites
+are 2, 16 and 18 ms, and the MTU is 60,000. Every packet passes through a tunnel in user space on the broker's own cores, so these machines
+are slower than a data centre's. The "nearly idle" rows, at a five-hundredth of the load, show how much. The load machines' clocks
+were known to agree only to within 9 to 12 ms.

@@ -104,3 +104,29 @@ Three ways for a restarted backup to rejoin without etcd were weighed, and none 
 | It writes to disk before it proposes a takeover, and rejoins if it finds no such note | An old or emptied disk has no note either, and that is one failure, which must be survived |
 | The primary reasons that it died too soon to have proposed anything | That is a promise resting on a clock |
 | The primary asks every other broker whether the dead process recruited it | Sound, if all answer and none has restarted. It is a second agreement protocol, unanimous among up to 1,000 brokers, and the backup would also need a roster and the firms' credentials without etcd |
+
+## The rules as built
+
+These are the exact rules and thresholds at version 0.1.0.
+
+When one holder fails, the other first sends a snapshot and the unsaved entries to a third broker, the **learner**. Only when the
+learner has flushed those does it name the new pair in etcd, with a compare-and-swap. A broker that is cut off from the others can
+therefore not depose anybody, and both named disks always reach as far as the last acknowledgement. The new backup fetches the older
+entries in the background, and may itself take over only once it has them all. It asks its partner and the former holder for them, and
+failing those every other broker ([`core/log/backfill.h`](../src/core/log/backfill.h)). Fetching gives way to new entries, but never stops for them.
+A backup that has no room for the older entries, and loses its primary, finds an *heir* instead. That is a learner which fetches them all, and which
+the backup then names as the primary.
+
+A learner that keeps declining, or makes no progress, is passed over for another
+([`core/log/learner_watch.h`](../src/core/log/learner_watch.h)). One whose link cannot carry the log's traffic holds the writers back if the
+log has to move. If it need not, the move is tried again later. A backup that is linked but keeps declining is replaced like one that is out of reach.
+
+**A broker that dies or restarts while etcd is down stalls its logs**, even those of which it was only the backup, until etcd is
+back (`Move.WaitsForEtcd...`). An edge's other session groups pause for up to four seconds (`EdgeWithTwoGroups.*`).
+If one of the logs is a stream, changes of filter and sessions that open then wait in the whole
+cluster, as they do while a site is down (see below). The primary cannot safely take the restarted broker back. The dead process may
+have taken over just before it died, or have left a compare-and-swap of the placement on its way to etcd that will land later, and in
+both cases what the pair went on to acknowledge would be missing from the log's true holders. The primary sees the same either way: a
+closed link, then a new process. The new process cannot say, since its disk may be an old one. Only a compare-and-swap by the primary
+itself rules both out (`Trap.ARestartedBackup...`, `Trap.ATakeoverMayTakeEffect...`). The same goes for a broker to which a log is just
+moving. A broken link or a pause needs no etcd, unless etcd went just as the backup had proposed to take over.

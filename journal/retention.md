@@ -196,3 +196,45 @@ brokers were right. The test went on publishing until it saw the first session e
 fast growth had narrowed to half of the 4 MiB. It now stops publishing once the room is used up, with the same assertions, and passed 48 runs of 48.
 On `0ac4f2a`, which lacks the fix, it failed 6 runs of 6, while waiting for the warning. With that wait relaxed, the old and the new
 version each found the younger session ended in 9 runs of 10.
+
+## The rules as built
+
+These are the exact rules and thresholds at version 0.1.0.
+
+Trimming a log takes a few writes: sessions save their progress, and a snapshot replaces what is trimmed. So a broker keeps
+`disk_reserve_bytes` free for those, and everything that could grow without end stops short of the last bytes.
+
+| What is written | Where it stops | What happens then |
+|---|---|---|
+| Events | At the reserve | They are refused with `disk_full`. Before that, publishers are held back while a stream has more unsaved than both an eighth of the reserve and a 64th of what its holders have to spare |
+| History that a new holder fetches | It is fetched only if all of it fits above the reserve. If less than half the reserve is missing, it may use the reserve | The backup still saves new entries, but cannot take over. The primary moves the copy as soon as any broker has room, counting what a former holder still has. Trimming also completes it. If the primary is lost meanwhile, the backup passes the log to the former holder, or to any broker that has room |
+| Refusals, publishers that open, and larger filters | When the journal has grown by a third of what was free when it became full, or by a third of the reserve | Publishers get no answer until there is room. Nor does a subscribe, or a modify to a larger filter |
+| Any change of filters, and STOMP bookmarks | From the reserve on, each session group takes a 64th of the reserve in each `heartbeat`, and a quarter of that once refusals have stopped. When there is room again it takes a 16th, until no change has had to wait for eight heartbeats | Sessions take turns, and are answered later |
+| New sessions | From the reserve on, each session group takes a 32nd of the reserve in each `heartbeat`. Once refusals have stopped, it takes that much in all | The client is told to try again. |
+| Sessions that are opened again | From the reserve on, they have a 32nd of their own in each `heartbeat`, and no total | The client is told to try again |
+
+A burst could also take a disk from not yet full to its last byte. So before the reserve is reached, each of the last three rows is limited to a 16th of what the two holders
+have to spare in each `heartbeat`, or to its pace at the reserve if that is more. One session may have no more than that of changes that are admitted and not yet saved.
+
+A change that waits for room goes on by itself once the reserve is whole again, or its session group has moved. The session's later changes, and a
+graceful close, wait behind it. Meanwhile the session gets and confirms events as usual, and it can be deleted.
+
+None of them may use the last quarter of the reserve, or the last four segments of it if that is less. A broker that was full
+when it started stops refusals at twice that. Room to write every snapshot again
+is kept besides the reserve, and a full broker empties segments that hold little but replaced records. Keep the reserve well above `unsaved_bytes`, and above the largest event times the number of streams on the file system.
+
+The room for snapshots is held as an unlinked file, so that no other broker or program can take it. `df` shows it as used, and `du` does not. The broker counts it as free, and writes into it once
+the file system is down to half of the reserve. That needs `fallocate`; without it, give each broker a file system of its own. Brokers on one file system share one reserve.
+
+A session group's snapshot holds all its stored filters, so a disk needs room for them twice. A snapshot that is being written does not make the broker full, as far as it only replaces the
+last one. The less there is to spare, the sooner the next is written, both to free the segments that the group's entries keep in use and so that it cannot outgrow the room that is kept for it.
+It is begun only if it fits on the disk, and waits meanwhile for segments to be cleaned or trimmed. On a full broker, a group with few new entries rests for up to eight `watermark_interval`s between snapshots.
+
+If other files do take every byte, writes wait, and the disk counts as one that hangs. Its logs move, and its copies are then discarded. Nothing
+replaces their segments, so they are removed without a flush, ahead of the writes that wait.
+
+**A full disk** is left for a broker that has room for the log and for what the log grew by in the last minute, in another
+site if need be. Brokers with room for twice the log's size come first, and only to such a one does a log move of its own accord. A broker
+that was full must first have had room for `failback_delay`, and that doubles each time that it soon fills again, up to 64 times. Thirty round trips, to that broker, the other holder or etcd, whichever is furthest, are added to that.
+A log of up to a 64th of `disk_reserve_bytes` goes even to a full broker, if that puts its copies on separate hosts. If a copy
+ought to leave a full disk or its partner's host, and fits nowhere, `weir status` says how much room it needs.

@@ -62,7 +62,7 @@ At first quotas held at each broker, which gave a firm 80 times its quota on 80 
 
 Each node tells each neighbour the sum of all the *others*. Sending the total instead would make a broker subtract its own
 share, without knowing which of its reports the total includes. Rates travel as time spent, not as counts, so that lowering a
-quota does not turn the last second's changes into hours of debt. The price is [slack](../docs/security.md#how-far-a-tenant-can-exceed-a-quota), always in
+quota does not turn the last second's changes into hours of debt. The price is [slack](../docs/security.md#quotas), always in
 the firm's favour when a broker fails.
 
 Too many unanswered changes cannot be met by pausing the connection, as too many events are: the confirmation that would

@@ -1,7 +1,7 @@
 # Loads of other shapes
 
 **Status: stands.** Six loads unlike Tidewater were written, and the index and the summaries gained special cases for them.
-[Those loads still miss the latency target](../docs/performance.md#loads-that-miss-the-target).
+[Those loads still miss the latency target](../docs/performance.md#what-limits-it).
 
 **The problem.** Everything had been tuned on Tidewater, and the one other load, telemetry, fell 10 s behind at full size. So
 six more were written to be [hard in other ways](../docs/benchmarking.md#loads). Three of them cost the index 40 to 250 times what

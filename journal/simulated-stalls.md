@@ -35,7 +35,7 @@ congestion, which is reached only beyond `unsaved_bytes`. A change tests one mor
   client does that: on a slow link bytes keep arriving, and a stuck process is not charged to its broker. Bytes now arrive during the
   pause (`Links.ASlowOneKeepsItsClient...`).
 - **2039299.** A subscriber had closed, the seed preferred refusing publishes to ending sessions, and its events filled the disks. Events
-  that were sent again then waited for room, [as promised](../docs/promises.md#the-limits), and nothing restarted the subscriber
+  that were sent again then waited for room, [as promised](../docs/promises.md), and nothing restarted the subscriber
   until they had been answered. The round now restarts it, and still insists on every answer.
 - **The same wait, where no room can be made**: stored filters take over half of a full broker, or a subscriber is away while etcd is
   down. After the whole 30 s, and only if no more publishers are waiting than the brokers are then keeping waiting for room, the round goes on without those events, and

@@ -23,7 +23,7 @@ Only the last was built. The others fell to the cases named.
 | A limit on one flush | Low enough for a disk that takes 400 ms each time, it fails over on every hiccup |
 | Each broker judges its own disk, and a log moves only to a much faster one | Chosen |
 
-[disk.md](../docs/disk.md#a-disk-that-hangs-or-crawls) has the rules. They add no way to change a placement: a slow backup is
+[disk.md](../docs/runbooks.md#a-disk-is-slow-or-damaged) has the rules. They add no way to change a placement: a slow backup is
 replaced by a recruit, and a slow primary hands over first. Three details keep a stall of all disks from becoming a storm of moves.
 
 - An idle disk looks well until its next probe, so the successor must first flush a test entry.
@@ -87,3 +87,33 @@ whose positions cannot be true now costs its link.
 
 The broker's fuzzer was fed 60,000 random corruptions of replication frames. At first some tripped the assertion that a position does not
 wrap, so an epoch or a count near its end is now refused where it arrives. After that none did.
+
+## The rules as built
+
+These are the exact rules and thresholds at version 0.1.0.
+
+A broker times every flush and every read, and flushes a few bytes every two seconds if it has nothing else to write. Time that a
+request waits beyond `slow_disk` (200 ms) adds up, and the sum falls at a quarter of that rate while no request is late. The sum decides
+the disk's state, which heartbeats pass on to the other brokers.
+
+| The disk is | When | What follows |
+|---|---|---|
+| Slow | A second of lateness has added up: after 1.2 s if it hangs, or about 3 s if each flush takes 400 ms | Its logs move. `weir status` exits 1 and says why, and `weir_disk_slow` is 1 |
+| Recovering | The sum has fallen to zero | It keeps any logs that it still has, but gets more only as a last resort. `weir status` warns |
+| Healthy | It has been recovering for `failback_delay` (3 s). That doubles with each relapse, up to 128 times | Its logs return |
+
+A slow backup is replaced as a dead one is. A slow primary hands the log to its backup, and is then replaced. Its clients are
+redirected, and lose nothing. It goes on relaying events, which needs no disk. Like any failover, this needs etcd and a third broker.
+A disk that hangs counts as the one failure that a log tolerates: if the other holder dies before the log has moved, the log waits for one of them.
+
+A log moves only to a broker whose disk is at least four times as fast, and has just flushed an entry of that log. If that
+disk is nearly full, or has lately been slow too, the log moves only once the present disk has kept a request waiting for 4 s. So when all disks are slow together, the logs
+stay where they are. A session group, which refuses nothing on a full disk, goes to one without that wait. When a broker dies and only slow disks are left, the fastest of them is used. Both copies go on one machine only
+if every broker on the others is down or slow.
+
+While a log waits for a disk, its publishers are held back at `unsaved_bytes`, or at eight entries if those are larger, so memory does not grow.
+`weir_disk_unflushed_bytes` shows what is waiting.
+
+The event loop leaves writes, reads and diagnostic logging to the kernel or to other threads. A disk can still block it in three cases: at
+start, when it reads the journal and writes the label; when the file system is frozen; and when the kernel drops from its cache what was
+just prefetched. The broker then falls silent, and is taken for dead after `heartbeat_timeout`.

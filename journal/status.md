@@ -122,3 +122,49 @@ bugs are still caught. A secure audit (seed 366402) passed with its four new for
 Two of 3,000 seeds ended with status saying that an idle cluster refused publishes, and it was right. A log wrote a new snapshot only to
 free 64 times its size, so the entries that an old snapshot kept alive could fill a small `retention_bytes`. Publishes and changes were then
 refused, nothing more was written, and the snapshot never became due. A log now also writes one if that frees segments beyond the budget.
+
+## The rules as built
+
+These are the exact rules and thresholds at version 0.1.0.
+
+| Each broker proves that | Or status says, for example |
+|---|---|
+| its disk flushes a new record | `a2: its disk does not finish a write` |
+| every log that it leads has all its entries on both disks, and the backup answers | `a1: writes to stream-0 are waiting for the disk of the backup a2` |
+| a new fence passes, which comes behind every committed event of every stream | `b2: deliveries and changes are waiting for stream-0: nothing new arrives from the relay b1`, and `b1: it cannot relay stream-0: it has no link to the primary a1` |
+| changes of filter get through its queues | `b2: changes of filter are waiting in its queues` |
+| sessions that are catching up are being sent their replays | `b2: sessions that are catching up are waiting for stream-0: nothing arrives from a1` |
+| etcd answers it | `c3: it gets no answer from this cluster's etcd, so failover and new names wait` |
+| it is linked to two other brokers | `a1: it has no third broker to fail over to: it cannot reach b1` |
+
+A broker also reports it if its STOMP gateway has needed another broker for six seconds and reached it by
+[no path](../docs/deploying.md#broken-links-and-long-paths):
+`a2: its STOMP clients are waiting for the broker at 10.0.1.1:7400, which it cannot reach directly or through another`, followed
+by the last reason. If no broker at all answers the gateway, the address is that of its own broker.
+
+The first broker of each site (the first three, if there is one site) also reads the membership afresh and tests every etcd member
+that it is configured with, so the operator's machine needs no access to etcd. A member must answer, have a leader, raise no
+alarm, and commit a transaction, which changes nothing. A member that lags cannot commit it.
+
+A healthy cluster answers as soon as its slowest fence has passed. A check that is late is given six seconds before it counts as a
+stall, which is enough for sites that are a second apart. If a broker refuses the connection, the answer is certain, and the
+others are given only one second. A broker that is frozen, or whose machine is off, counts as down after seven seconds.
+`--timeout` sets those seven seconds, and scales the others. Beyond 512 brokers, they are asked 512 at a time, and each round may
+take that long.
+
+Polling is safe. A broker runs one check at a time for all who ask, and spaces its checks by a millisecond for each broker in the
+cluster.
+
+`weir top`, the console, `/status` and `/metrics` begin the same checks but do not wait for them. They report a check that is six
+seconds overdue, and etcd's members as last tested, so they may be one poll behind. `weir_problems` counts the problems at a
+broker, and `weir_risks` counts the reasons that it has found why the next failure is not safe. `/readyz`, and so `weir up`, asks
+only whether a broker takes traffic.
+
+| Kind | Exit | What it finds |
+|---|---|---|
+| **Problem**: something is down or held up | 1 | A broker is down or not ready. A log lacks two complete copies. A disk hangs or is very slow. Writes, deliveries, changes or replays are waiting, and for what. A stream refuses publishes. A [broken link](../docs/deploying.md#broken-links-and-long-paths) has no way round it, for a broker or for its STOMP clients. etcd does not answer a broker |
+| **Risk**: work goes on, but one more failure is not safe | 1 | An etcd member is dead, lags, has no leader or raises an alarm. A broker reaches too few others to replace a partner, or too few have room, or a log would fit nowhere. The [witnesses](../docs/runbooks.md#too-few-witnesses-answer) are fewer, or less well spread, than they could be. Both copies of a log are on one host, although there are others |
+| **Warning**: nothing is wrong yet, or you chose it | 0 | There are only two brokers, fewer than three etcd members, or one host. A disk is nearly full, or was very slow a moment ago. No broker has room for a copy that ought to move. Absent sessions are using up the [room for events](../docs/deploying.md#retention). A broken link has a way round it, or is not needed |
+
+With `--json`, problems and risks are both under `problems`. `weir drain` waits for problems at other brokers, but not for risks,
+so that a machine that died with its etcd member can be retired. A slow or absent client makes status exit 1 only once its events have used up the room for a failover.

@@ -118,3 +118,124 @@ costs to install, which grows with its filters. And a publisher's second gracefu
 
 The lower limit on refusals would have caught honest firms. A publisher that closed after a refusal never said that it had heard it, so
 each run of `weir pub` without a name left its last refusals in the stream for ever. The client now says so as it closes.
+
+## The rules as built
+
+These are the exact rules and thresholds at version 0.1.0.
+
+### Quotas
+
+| Option | Default for a new tenant | What happens beyond it |
+|---|---|---|
+| `--max-connections` | 1,000 | The new connection is ended with `quota_exceeded`, or made to wait if some of the others are at other brokers. A publisher or session that has been open keeps trying. Leave room: a client that is looking for its broker briefly has several, a STOMP client has two or more, and a dead machine's connections count until TCP gives up on them. The tenant `operator` cannot be given this limit |
+| `--max-sessions` | 1,000 | A new session is ended with `quota_exceeded`. A session counts until it is deleted, even after it has expired, unless it was opened without a name |
+| `--max-subscriptions` | | The subscribe is refused with `quota_exceeded`. Those of absent and closing sessions count. One that is being removed counts until that is answered, though its own session may replace it at once |
+| `--max-filter-bytes` | 1 GB | A subscribe, or a modify to a larger filter, is refused in the same way. Each subscription counts as [what it takes once compiled and stored](../docs/selectors.md#what-a-filter-costs), which is about 1 KiB for an ordinary one, and more if it names values that few of the tenant's others do. While it is being modified both versions count |
+| `--max-filter-work` | 2,000,000 | A subscribe, or a modify to a more costly filter, is refused in the same way. It counts [the estimated nanoseconds that its filters take for one event](../docs/selectors.md#what-a-filter-costs), which is 1 to 5 for an ordinary selective one. Setting it to 0 also lifts the tenant's [share of each broker's time](../docs/security.md#limits-at-each-broker) |
+| `--max-publishers` | 10,000 | A new name is ended with `quota_exceeded`. Names are kept for ever, and a publisher that is given none makes one up, so name them |
+| `--max-changes` a second | | The subscribe or modify is refused with `quota_exceeded`. A second's worth may come at once, and unsubscribing is free |
+| `--max-events` and `--max-event-bytes` a second | | The publisher gets back-pressure, and nothing is refused. Its events wait, unanswered, until the tenant is within its rate again. A second's worth may come at once, and one more frame on each stream (64 KiB or one event from Weir's clients, and never over 4 MiB). Events that are refused or sent again count too. Other publishers and sessions on its connection [carry on](../docs/internals/wire.md#flow-control) |
+| `--max-lookups` a second | 200 | Opening or deleting a name is [delayed, and in the end refused](../docs/security.md#quotas) with `quota_exceeded` |
+| `--max-lag` in seconds | | A session that far behind, or away that long, [by its own fault](../docs/promises.md), ends with `session_expired`. If `session_limit` is shorter, that applies |
+
+A refused change leaves the subscription as it was, and is remembered through failover like any other answer. Quotas apply only to
+changes: a filter that has been acknowledged is never dropped, even if a quota is lowered. Each session's total is kept in its
+log, so usage is right after a failover or a restart, whether or not the session has come back.
+
+The defaults admit about 490,000 filters of the benchmark's default load, and from 190,000 to 810,000 of its
+[other loads](../docs/benchmarking.md#loads).
+
+### How far a tenant can exceed a quota
+
+No request waits for other brokers. Each broker decides from its own exact count and from the last counts that it heard from the
+others. Those are at most a `heartbeat` and 150 ms old (250 ms with two tiers of relays), besides the time on the network.
+
+- **At one broker a tenant never exceeds a quota.** Within that delay it can take whatever room it had left once at each broker,
+  and nothing is taken away afterwards. Other brokers learn of room that it frees with the same delay.
+- If a tenant exceeds its rate of changes in that way, every broker refuses its changes until it has made up the excess. So in *t*
+  seconds at *n* brokers it makes at most *t* + *n* seconds' worth. An excess of publishing or lookups must be made up in the same
+  way, unless that quota is changed.
+- Other brokers hear of bytes of filters in whole 4 KiB for each broker, and of their work in whole 64 ns.
+- When a log moves, its new broker goes by its own count alone for twice `heartbeat_timeout`, and the others leave that log out
+  for as long, so that nothing is counted twice. Sites that cannot reach the first stream's primary keep separate counts.
+
+#### etcd
+
+etcd records which log holds each name, and failover needs it too. So whatever a client can make a broker ask of etcd is limited:
+
+| A client | Makes the broker | Limit |
+|---|---|---|
+| Opens a name that the broker does not hold | Read the name's key, and write it if it is new | One lookup |
+| Deletes a session that the broker does not hold | Read the key. If there is none, nothing is written | One lookup |
+| Deletes a session, or lets a temporary one expire | Delete the key | It is not counted, and goes ahead of the tenant's other lookups. Each key was counted when it was made |
+| Connects over STOMP with a `client-id` | Write the broker's one key for [ranks](../docs/internals/wire.md#ranks) | One write at a time and 50 a second at each broker, shared by all the connections that are waiting |
+| Is redirected | Read again who holds that log | A second allowance as large as `--max-lookups`. Beyond it the broker answers from what it knows |
+| Offers a credential that the broker does not know | Read that tenant's record | 200 at once and then 10 a second at each broker, for all callers together. Beyond it the client is told to try again. Known credentials are not affected |
+
+A tenant may use 20 seconds' worth of lookups at once, which is 4,000 by default. Further ones wait their turn. Once a minute's
+worth is waiting at one broker, more are refused. Coming back after a failover takes no lookups.
+
+A broker serves tenants in rotation, and has at most 32 of one tenant's lookups in flight, or 480 in all. It sends its own
+operations, such as a takeover, in separate transactions that do not wait for any of them. Without security there is no quota, and
+the rest still holds. `weir plan` and `weir up` start etcd with a minute of history and a limit of 4 GiB. If you run your own
+etcd, turn on auto-compaction.
+
+### Limits at each broker
+
+These [settings](../docs/settings.md) hold with or without security. Without it, all clients count as one tenant, which has
+eight times `pending_bytes`.
+
+| Setting | Default | Beyond it, with `quota_exceeded` |
+|---|---|---|
+| `pending_bytes` | 256MiB | It limits one tenant's unanswered changes and its compiled advertisements. Further ones are refused, though a session may always unsubscribe, or have one change of 4 KiB unanswered. At twice as much, a session that goes on asking is ended, and can be resumed. A publisher is ended at its next refusal if its tenant has left an eighth as many bytes of refusals uncollected on that stream |
+| `max_sessions` | 200,000 | The broker takes no new session |
+| `max_publishers` | 1,000,000 | The stream takes no new name |
+
+If what one tenant's connections have left unread, or have half sent, comes to twice `edge_backlog_bytes`, the largest of those
+connections are closed. A tenant may also have half of `pending_bytes` in [events that wait](../docs/internals/wire.md#flow-control) for a stream to
+take them. A tenant may open names that a broker already holds as many times a second as its `--max-sessions` or
+`--max-publishers`, and at least 1,000 times, with five seconds' worth at once. Each 256 bytes of an advertisement count as one
+more. Beyond that it gets a Redirect, and tries again. A broker logs a burst of up to 10,000 notices of each kind, and then 10 a
+second. Its counters count them all.
+
+A session's record keeps the refusals of its changes until the client has heard them. After 16 KiB of those, its further changes
+wait until the client has confirmed a checkpoint. If that takes 5 s although it has no events to confirm, the client is redirected
+to the same broker, since opening the session again also says what it has heard.
+
+`stomp_bytes` bounds the STOMP gateway, which [tenants share](../docs/stomp.md#what-tenants-share).
+
+However many subscriptions an event matches, the work in one turn of a broker is bounded. No session loses an event because of
+these limits:
+
+| Setting | Default | Beyond it |
+|---|---|---|
+| An eighth of `edge_backlog_bytes` | 64MiB | It limits the deliveries written in one turn. Sessions on the connections that were written the most fall behind, with the notice `output_overflowed`, and [catch up](../docs/architecture.md#catching-up) a slice at a time |
+| `matching_per_turn` | 80ms | It limits the time spent matching in one turn: the estimate, or half of the measured processor time if that is more. All the broker's sessions catch up on the events that were left, with the notice `matching_budget_exceeded` |
+
+### Proxied connections
+
+A broker [proxies a client's connection](../docs/deploying.md#broken-links-and-long-paths) only once it has checked the credential, and
+only to the client port of another broker in the membership. That broker checks the credential again, and applies the tenant's
+rights and quotas as on any connection. Each of the two legs has its own TLS, so the broker in the middle sees the traffic, as any
+broker may.
+
+A broker proxies at most 4,096 connections. A tenant may have no more of them than its `--max-connections`, nor more than it
+leaves free, and may open 200 a second. The broker stops reading one side while 256 KiB wait for the other. What it buffers counts
+as the tenant's, both toward twice `edge_backlog_bytes` and when a tenant is [shed](../docs/security.md#when-a-broker-is-overloaded). Beyond these limits a
+client tries another broker. Each proxied connection takes two of the middle broker's open files. Since any broker can proxy, a
+firewall that keeps a tenant from some brokers' client ports does not keep it from those brokers.
+
+A proxied connection counts once against `--max-connections`, at its far end. When a tenant uses more than half of that quota,
+brokers close those of its connections that have acknowledged no packet for 4 s, so that they do not keep out their replacements.
+
+### What a frame depends on
+
+| Sent to a client | Depends only on |
+|---|---|
+| A checkpoint, and its number | What this connection has been sent. Each connection counts from 1 |
+| The log in Opened and Redirect | The tenant's name, and how many names the tenant has made at that broker |
+| Whether a delivery repeats the publisher's name or the event's shape | The previous event in that frame |
+| The order of an event's sessions and subscriptions | Their channels and ids |
+| Request numbers, and the `taken` and `id_base` of [Opened](../docs/internals/wire.md#from-the-broker) | That publisher or session, and its log's failovers |
+| Errors, and STOMP's headers and receipts | The tenant's own requests, rights, quotas and events. A wrong credential does not tell whether the tenant exists |
+| Welcome, `/healthz` and `/readyz` | Which brokers there are, and whether this one is well. All else on the HTTP port takes the right to administer |

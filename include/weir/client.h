@@ -133,7 +133,7 @@ class Client {
   /// The same, except that it fails with `no_such_session` if there was nothing to delete.
   Error delete_existing_session(std::string name, Timeout timeout = kForever);
 
-  /// Sends an admin request (docs/wire.md) to the first of the given servers that can be reached.
+  /// Sends an admin request (docs/internals/wire.md) to the first of the given servers that can be reached.
   void ask(std::string json, Timeout timeout, std::function<void(Result<std::string>)> on_reply);
   Result<std::string> ask(std::string json, Timeout timeout);
 

@@ -20,7 +20,7 @@ holders, clients wait for them. A session that is deleted just then may leave a 
 build takes a publisher that has moved away for one that is still there.
 
 **What remains.** A name that is opened while etcd and both copies of its log are all missing starts afresh, since nothing in
-reach says that it existed. [The promises](../../docs/promises.md#the-limits) state that limit, and
+reach says that it existed. [The promises](../../docs/promises.md) state that limit, and
 `EtcdLossWithoutALog.ItsAbsentSessionStill...` is expected to fail. If two logs with the same name are
 both left out and both return, the one that returns first may keep its record for up to ten minutes more.
 

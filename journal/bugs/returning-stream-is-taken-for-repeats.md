@@ -13,7 +13,7 @@ the series that it names.
 **Test.** `EtcdLossWithAnEarlierBacklog.DeliversItThoughNotYetInOrder`, `Subscribing.TakesNoEventForADuplicateOfOneInAnotherSeries` and
 `Bookmark.DoesNotCoverAnEarlierSeries`.
 
-**Cost.** One more comparison for each event that a client reads, which was not measured. The rule for clients in [wire.md](../../docs/wire.md#what-a-client-must-do) has
+**Cost.** One more comparison for each event that a client reads, which was not measured. The rule for clients in [wire.md](../../docs/internals/wire.md#what-a-client-must-do) has
 changed, and a client that keeps the old rule still drops those events. A bookmark now has
 [a line for each series](stomp-bookmark-forgets-a-series.md).
 

@@ -25,7 +25,7 @@ The five seeds are not kept as tests, because every change to the protocol chang
 `FullDisk.GetsBackTheRoom...` depends on the simulated drive, which follows the same rule for reuse as the real one, so only the `SegmentWriter` test checks the real code.
 
 About one small-disk seed in ten thousand ended with a subscribe that got no answer (61013539 and 63001463 did). In those the workload has stored more filters than a
-disk can hold twice, which a new snapshot needs. The subscribe then waits for room, [as it should](../../docs/disk.md#a-full-disk), and the simulator did not allow for that.
+disk can hold twice, which a new snapshot needs. The subscribe then waits for room, [as it should](../retention.md#the-rules-as-built), and the simulator did not allow for that.
 It now lends the disks room in just that case, as an operator would. Every request must then be answered, and the rest of the run has the small disks again.
 
 **Cost.** A small stream that moves to a full broker in order to part its copies refuses publishes there, where before it took them with both copies on one host.

@@ -2,7 +2,7 @@
 
 **How it showed.** `EtcdLoss.AnyOneBrokerOfAFewMayDie...` kills three of five brokers in turn, each during a break in etcd. It had been
 given a wait until the dead broker was no longer a witness. Without that wait it stalls at 32 of 200 starting moments, because two of the
-three witnesses are then dead. That limit is [documented](../../docs/promises.md#the-limits), but status did not show it. If each dead
+three witnesses are then dead. That limit is [documented](../../docs/promises.md), but status did not show it. If each dead
 broker was retired at once, then at 23 of those moments status was healthy, for about 300 ms, before that broker had been replaced as a
 witness. A third death then stalled the cluster.
 

@@ -2,7 +2,7 @@
 
 // Writes plain structs in the wire format of Protocol Buffers (proto3), and reads them back. It is for messages between
 // brokers and for stored records, which other versions of Weir must be able to read. The schemas are in
-// protocol/schema, docs/wire.md has the rules for changing them, and journal/formats.md says why no library is used.
+// protocol/schema, whose README has the rules for changing them, and journal/formats.md says why no library is used.
 //
 // A struct gives one field number for each of its members, in the order in which they are declared:
 //

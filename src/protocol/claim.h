@@ -1,7 +1,7 @@
 #pragma once
 
 // Opening or deleting a name is a compare-and-swap, so that a request which was held up in the network cannot undo
-// what has happened since it was sent. docs/wire.md describes the exchange.
+// what has happened since it was sent. docs/internals/wire.md describes the exchange.
 
 #include <cstdint>
 

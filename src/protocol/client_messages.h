@@ -1,7 +1,8 @@
 #pragma once
 
 // The messages between clients and brokers. They are positional (base/codec.h), so that a client is easy to write by
-// hand. A member may be added only at the end of a struct, and its `kRequiredFields` never changes. See docs/wire.md.
+// hand. A member may be added only at the end of a struct, and its `kRequiredFields` never changes. See
+// docs/internals/wire.md.
 //
 // A connection carries any number of channels, each one publisher or one session. Both kinds work alike: the client
 // numbers its requests (events, or changes) 1, 2, 3... for the life of its process, keeps each until it is answered,

@@ -1,6 +1,6 @@
 #pragma once
 
-// The versions of the two protocols that this build speaks. docs/wire.md says which changes need a new version.
+// The versions of the two protocols that this build speaks. schema/README.md says which changes need a new version.
 
 #include <algorithm>
 #include <cstdint>

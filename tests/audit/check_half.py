@@ -12,9 +12,9 @@ import headers
 from history import Line
 
 RESUMING = 5  # Seconds for which a client may still be finding its broker, once the cluster is well.
-NOTICING = 6  # Seconds in which a disk that crawls must be noticed. docs/disk.md says about 3.
+NOTICING = 6  # Seconds in which a disk that crawls must be noticed. journal/slow-disks.md says about 3.
 MOVING = 10  # "Within seconds", for logs to leave a disk that hangs or crawls.
-# Resident memory, as a multiple of `memory_limit`. docs/security.md puts the gateway's quarter and the index's sixth on
+# Resident memory, as a multiple of `memory_limit`. journal/filter-costs.md puts the gateway's quarter and the index's sixth on
 # top of the limit. The rest is for the program itself, and for what is taken between two looks at the limit.
 MEMORY_SLACK = 2
 # The share of a disk that is used before anything gives way: half of what the reserve leaves, less a segment or two.

@@ -1,4 +1,4 @@
-"""Looks into a data folder, by docs/disk.md, to see that a scenario has reached what it is for."""
+"""Looks into a data folder, by docs/internals/disk.md, to see that a scenario has reached what it is for."""
 
 import struct
 

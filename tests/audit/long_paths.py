@@ -11,7 +11,7 @@ from half_failures import take_status_at_its_word
 from record import Stuck
 from scenarios import all_but, linger
 
-FAR_SITE, FAR_BROKERS = 1, "127.2.0.0/25"  # That site's etcd member is outside it, as docs/operations.md advises.
+FAR_SITE, FAR_BROKERS = 1, "127.2.0.0/25"  # That site's etcd member is outside it, as docs/deploying.md advises.
 LONGEST_MS = 1000
 
 

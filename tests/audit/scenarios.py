@@ -302,7 +302,7 @@ def publishing_quota_through_faults(cluster, workload, rng):
     publishers = [workload.add(Publisher, Name("trickle", f"feed{site}", credential), rng.choice(cluster.brokers(site)))
              for site in rng.sample(range(3), 2)]
     workload.await_progress(publishers)
-    # By docs/security.md: a second's worth at each broker, and a frame on each connection. Each publisher has three of both.
+    # By journal/tenants.md: a second's worth at each broker, and a frame on each connection. Each publisher has three of both.
     workload.record.note("publishing_quota", tenant="trickle", per_second=rate, slack=2 * 3 * (rate + events_in_a_frame))
     for publisher in publishers:
         publisher.busy, publisher.extra = False, 3000
@@ -409,7 +409,7 @@ def quota_through_a_failover(cluster, workload, rng):
     workload.await_progress(allowed)
     cluster.kill(edge := allowed[0].broker)
     cluster.await_two_copies()
-    time.sleep(3)  # The slack that docs/security.md allows after a move, and some.
+    time.sleep(3)  # The slack that journal/tenants.md allows after a move, and some.
     workload.record.note("may_end", tenant="minnow", name="desk2", code="quota_exceeded")
     workload.add(Subscriber, names[2], homes[2], standing=filters.draw(rng)).await_end()
     cluster.start(edge)

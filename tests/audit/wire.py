@@ -1,4 +1,4 @@
-"""Just enough of docs/wire.md to speak to a secure broker without a client library."""
+"""Just enough of docs/internals/wire.md to speak to a secure broker without a client library."""
 
 import functools
 import socket

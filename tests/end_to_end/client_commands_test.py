@@ -1,4 +1,4 @@
-"""Runs the real `weir` program against a broker that each test plays by hand, frame by frame (docs/wire.md)."""
+"""Runs the real `weir` program against a broker that each test plays by hand, frame by frame (docs/internals/wire.md)."""
 import json
 import os
 import signal

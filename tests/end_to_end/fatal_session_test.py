@@ -154,7 +154,7 @@ class Bugs(Cluster):
 @unittest.skipIf(b"san.so" in subprocess.run(["ldd", WEIR], capture_output=True).stdout,
                  "under a sanitizer, resident memory is mostly the sanitizer's own")
 class Memory(Cluster):
-    LIMIT = 768 << 20  # The least that docs/security.md asks for.
+    LIMIT = 768 << 20  # The least that docs/deploying.md asks for.
 
     def kill_beyond_limit(self, is_over):
         """Does as the kernel would for a control group, which a test has no right to make."""

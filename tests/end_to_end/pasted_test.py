@@ -19,7 +19,8 @@ import network_faults
 from harness import PATIENCE, WEIR, WeirTest, connect, http_get, wait_until, weir
 
 ROOT = Path(__file__).resolve().parents[2]
-DOCUMENTS = [path.read_text() for path in (ROOT / "README.md", ROOT / "clients/python/README.md", *ROOT.glob("docs/*.md"))]
+READMES = [ROOT / folder / "README.md" for folder in (".", "clients/python", "bench/generator")]
+DOCUMENTS = [path.read_text() for path in (*READMES, *ROOT.glob("docs/**/*.md"))]
 FENCED_OR_INDENTED = re.compile(r"^```(?!mermaid)\w+\n([\s\S]*?)^```|^```mermaid[\s\S]*?^```|(?<=\n\n)((?: {4}.*\n)+)", re.MULTILINE)
 BLOCKS = [textwrap.dedent(fenced or indented) for text in DOCUMENTS for fenced, indented in FENCED_OR_INDENTED.findall(text)
           if fenced or indented]
@@ -168,7 +169,7 @@ class Pasted(WeirTest):
 
     def test_a_plan_and_its_files(self):
         (self.folder / "sites.toml").write_text(f'data = "{self.folder}/data"\n{block("inventory")}')
-        plan, node = block("plan").splitlines()
+        plan, node, init = block("plan").splitlines()
         self.paste(f"{plan}\ncp -r plan/hosts/10.1.0.4 etc")
         self.paste("for host in 10.1.0.1 10.1.0.4; do PATH=$PATH:/usr/sbin ip address add $host/32 dev lo; done")
         self.await_listener(self.start(node.replace("/etc/weir", "etc")), "10.1.0.4:7402")

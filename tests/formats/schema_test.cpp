@@ -1,5 +1,5 @@
 // Checks the structs that Weir sends and stores against the .proto files, with protoc as the judge, and against the
-// bytes in golden.txt. docs/wire.md says what to do when one of these tests fails.
+// bytes in golden.txt. src/protocol/schema/README.md says what to do when one of these tests fails.
 
 #include <fmt/format.h>
 #include <gtest/gtest.h>

@@ -22,5 +22,5 @@ void run_expecting_failure(const Checks& checks) {
 
 }  // namespace weir
 
-/// Marks a check that shows one of the README's known issues.
+/// Marks a check that shows an issue in docs/known-issues.md.
 #define EXPECTED_TO_FAIL(check) ::weir::run_expecting_failure([&] { check; })

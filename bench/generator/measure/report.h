@@ -4,7 +4,7 @@
 
 namespace weir::bench {
 
-/// One line, as docs/benchmarking.md describes it.
+/// One line, as bench/generator/README.md describes it.
 std::string report_as_json(const Outcome& outcome);
 std::string report_for_people(const Outcome& outcome);
 

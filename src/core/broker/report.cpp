@@ -264,7 +264,7 @@ void note_shared_machines(Roles& roles, Findings& findings) {
     findings.risks.push_back("losing the host " + machine + " would be unsafe, since it has both copies of " + logs);
 }
 
-/// See docs/promises.md for why two hosts cannot do better.
+/// See journal/etcd-going-back.md for why two hosts cannot do better.
 void note_two_hosts(const ClusterView& cluster, Findings& findings) {
   const std::vector<Member>& members = cluster.membership.members;
   if (std::ranges::find(members, false, &Member::draining) - members.begin() != raw(cluster.self)) return;

@@ -7,8 +7,8 @@
 
 namespace weir {
 
-/// Answers {"op": "tenant", "action": ...}, which docs/security.md describes. Requests carry hashes and never secrets.
-/// `now` reads this broker's clock.
+/// Answers {"op": "tenant", "action": ...}, which protocol/schema/README.md describes. Requests carry hashes and never
+/// secrets. `now` reads this broker's clock.
 void administer_tenants(const boost::json::object& request, TenantRegistry& tenants, const Accounts& accounts,
                         const std::function<Moment()>& now, std::function<void(Result<boost::json::object>)> reply);
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// How the directory is laid out in etcd. docs/disk.md describes the same for operators.
+// How the directory is laid out in etcd. docs/internals/disk.md describes the same for operators.
 
 #include <optional>
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// The records of the journal, and how they lie in a segment. docs/disk.md describes the format.
+// The records of the journal, and how they lie in a segment. docs/internals/disk.md describes the format.
 
 #include <limits>
 #include <optional>

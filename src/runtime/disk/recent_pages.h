@@ -35,7 +35,7 @@ class RecentPages {
   void append(std::uint64_t segment, Bytes bytes);
   /// Returns writes for everything appended since the last call. A partly filled block is padded with zeros and is
   /// written again next time. Its earlier contents are then overwritten with the same bytes, so a torn write cannot
-  /// damage them (docs/disk.md).
+  /// damage them (journal/disk.md).
   std::vector<Write> take_writes();
 
   bool holds(std::uint64_t segment, std::uint64_t byte_offset) const {

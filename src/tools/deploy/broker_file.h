@@ -1,6 +1,6 @@
 #pragma once
 
-// One broker's configuration file, and the founders' file that several may share. docs/operations.md describes both.
+// One broker's configuration file, and the founders' file that several may share. docs/deploying.md describes both.
 
 #include "tools/deploy/tuning.h"
 

@@ -4,7 +4,7 @@
 
 namespace weir::deploy {
 
-/// A whole cluster as an operator describes it. docs/operations.md describes the file.
+/// A whole cluster as an operator describes it. docs/deploying.md describes the file.
 struct Inventory {
   struct EtcdMember {
     std::uint32_t site = 0;

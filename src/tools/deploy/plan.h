@@ -37,7 +37,7 @@ class Plan {
   /// Lists the etcd members first, and then the brokers.
   std::vector<Job> jobs() const;
 
-  /// Writes cluster.json (docs/operations.md). `pids` are by name, for those that have one.
+  /// Writes cluster.json (docs/deploying.md). `pids` are by name, for those that have one.
   [[nodiscard]] std::optional<Error> write_cluster_json(const std::map<std::string, int>& pids = {}) const;
 
  private:

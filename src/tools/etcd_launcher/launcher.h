@@ -16,7 +16,7 @@
 // - The names of sessions outlast the emptying of a member's folder, and are given to an etcd that has lost them.
 // - Each step is chosen from what the disk and the others say now, so the launcher may be killed at any point.
 //
-// docs/operations.md has the operator's view, and journal/etcd-launcher.md the reasons.
+// docs/runbooks.md has the operator's view, and journal/etcd-launcher.md the reasons.
 
 #include "tools/etcd_launcher/config.h"
 

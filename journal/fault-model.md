@@ -1,0 +1,71 @@
+# Three limits that no fix can remove
+
+**Status: stands.** [The promises](../docs/promises.md#the-fault-model) state three rules in place of ten known issues. This entry argues that each is a limit of two copies in one
+site, or of STOMP, and not a bug.
+
+## The problem
+
+Version 0.1.0 listed dozens of ways to lose an event or get a wrong answer, and did not say which could be mended. Several had been narrowed two or three times, each time with
+a new mechanism and a smaller remainder. So each was put to one test: **are there two runs that need different outcomes, and that look the same to everything that survives?** If
+so, no program can get both right, and all that is left is to choose which run to serve and to say so. Ten issues met that test. The arguments are by hand, and not checked by a model.
+
+## 1. What is lost from both copies is gone, and everybody who may have needed it is told
+
+That the bytes are gone needs no argument. The harder half is why clients that lost nothing are told too.
+
+Take a lost entry of a stream. In one run it held an event that session A's filter accepts, and in another one that it rejects. All that survives is the same in both. A must be told
+in the first, so it is told in the second. The same goes for publishers, if the entry is newer than the snapshot: it may have recorded any open publisher's progress, refusal or
+displacement. In a session group it may have been any session's acknowledged change, and going on would deliver under the wrong filter.
+
+A flipped bit is a lost copy from the moment that it flips. A disk with a bad sector that nobody has read behaves just like a good one, so status must say the same of both. Reading
+faster shortens that time and cannot end it, since the bit may flip just after the read.
+
+| Option | Why it is no fix |
+|---|---|
+| Keep a list of whom each entry concerned | On the same disks it is lost with the entry. Elsewhere it is a third copy, on the path of every event |
+| Tell only those who are proved to have lost something | That is a silent gap for the others |
+| A third copy, or copies in two sites | It makes the loss rarer, and two sites would be worth having. The rule then holds for the loss of all those copies |
+
+What could be mended was the cost of being told: a session now [keeps its filters and the later events](accepting-a-gap.md).
+
+## 2. If every record of a write is destroyed, its loss cannot be reported
+
+In one run a write is acknowledged, and then every disk goes back to a backup from before it, and every process that knew of it stops. In another, the power fails just when that
+backup was taken, and the write is never made. Both leave the same bytes. The second is an ordinary power cut, after which Weir must go on unaided. So it goes on after the first too.
+
+The last entry of a log is the same case in small. If it is erased on both disks before any later record has said that it was saved, it looks like a write that the power cut tore.
+
+| Option | Why it is no fix |
+|---|---|
+| Wait for an operator whenever both holders restart | Every power cut becomes an outage, and the operator knows no more than the disks do |
+| Record each acknowledgement in etcd first | That is a third copy on the path of every event, and etcd can be restored too |
+| Compare the time of day with the disk's last write | A long outage looks the same as an old backup |
+
+What could be mended was the number of records that must be destroyed. [Saved marks](saved-marks.md) put one outside the log every five seconds, IDs no longer depend on what a
+restore rewinds, and a client can say that it [expects its session to exist](names-and-listing.md).
+
+## 3. STOMP promises only what it acknowledges
+
+With `ack:auto`, a client that has read a message and one whose machine took it and then discarded it send the same bytes. Sending it again repeats it for the first, and not doing so
+loses it for the second.
+
+A SEND without a RECEIPT is known only to the gateway that read it. Suppose that the client connects to another broker and sends again. If the first gateway is paused, order needs a
+wait for it. If it is dead, that wait never ends. The two look the same for any length of time, so keeping such a SEND would let one crash stop that client for good.
+
+When a connection breaks, the last ACKs may or may not have arrived, and STOMP has no frame with which the next connection could say how far the client got. A plain subscription
+has no name under which to be resumed. Headers of our own could carry all that, but a client that sends them is no longer a stock client, and Weir has native ones.
+
+## Where each issue went
+
+| Issue | Rule | Shown by |
+|---|---|---|
+| A lost site takes both copies | 1 | `SharedHosts.ALogStillHasNoCopyOutsideItsSite` |
+| [A flipped bit is found only when it is read](bugs/status-trusts-a-ruined-copy.md) | 1 | `DamagedDisk.StatusLearnsOfAFlippedBitOnlyWhenItIsNextRead` |
+| [A lost entry ends a stream's open publishers](bugs/recover-gives-up-intact-events.md) | 1 | `NewerThanTheSnapshot.AnOpenPublisher...` |
+| A lost entry ends all of a group's sessions | 1 | `NewerThanTheSnapshot.ASessionGroup...` |
+| [Events are given up if every record of an epoch's end is lost](bugs/recover-takes-an-abandoned-branch.md), since nothing tells them from an abandoned branch | 1 | |
+| [Damage on both copies passes for a torn write](bugs/last-entry-taken-for-a-torn-write.md) | 2 | `TheLastEntry.PassesForATornWrite...` |
+| A restore leaves no evidence anywhere | 2 | |
+| [A SEND without a receipt is overtaken](bugs/stomp-earlier-sends-are-overtaken.md) | 3 | `StreamWriterTest.ALowerRankWhoseOpenIsHeldUp...` |
+| `ack:auto` loses what is never read | 3 | `Stomp.WithoutAcksAMessageIs...` |
+| A broken STOMP connection ends plain subscriptions, and may repeat messages | 3 | |
