@@ -130,6 +130,8 @@ class Pasted(WeirTest):
         self.adopt(self.folder / "weir/cluster.json")
         self.await_output(self.start(block("sub")), "price=101.25", meanwhile=lambda: self.paste(block("pub")))
 
+        self.paste(block("plan").splitlines()[-1].replace("--plan plan", "--plan weir"))
+
         (self.folder / "snippet.py").write_text(block("stomp"))
         self.await_output(self.start(f"{sys.executable} -u snippet.py"), "any body")
 
@@ -169,7 +171,7 @@ class Pasted(WeirTest):
 
     def test_a_plan_and_its_files(self):
         (self.folder / "sites.toml").write_text(f'data = "{self.folder}/data"\n{block("inventory")}')
-        plan, node, init = block("plan").splitlines()
+        plan, node, _ = block("plan").splitlines()  # `weir init` is pasted beside the README's cluster.
         self.paste(f"{plan}\ncp -r plan/hosts/10.1.0.4 etc")
         self.paste("for host in 10.1.0.1 10.1.0.4; do PATH=$PATH:/usr/sbin ip address add $host/32 dev lo; done")
         self.await_listener(self.start(node.replace("/etc/weir", "etc")), "10.1.0.4:7402")
