@@ -100,3 +100,22 @@ Random runs had opened a window for a session that was behind in none of 1,200 s
 - A second-tier relay fetches from the primaries itself, and cannot pause its parent.
 - A primary's convoys form only while its processor is what holds replays up. In a story, four that waited for a distant link,
   and three that waited for the disk, each made a reading of their own.
+
+## The rules as built
+
+These are the exact rules and thresholds at version 0.1.0.
+
+1. **The edge** keeps the events that arrive while any of its sessions is behind. Sessions read this buffer together, as a replay
+   group, until they are level with the live events. A slow reader needs nothing more.
+2. **The relay** serves anything older. It fetches a range of the log once, keeps it in its replay cache, and matches it for all
+   the children that ask.
+3. **The stream's primary** serves a long range directly, if the summary is small enough to be sent with the request. It also serves a
+   range that the relay has long failed to send.
+
+A session does not wait while its replay group reads the long backlog of another connection: it leaves, and starts a group of its own. Only
+a few groups run at once, but those that wait for a client, or for a stream that is out of reach, are not counted.
+
+**A session that has fallen behind** need not catch up before a change is answered (`CatchingUp.AReaderThat...`). It must first
+read what was published before that change, since the old filter owes it that. A change that is queued behind another waits
+also for what was published until that one was answered. Nor need it catch up to close cleanly, but one that has failed over must
+first read as far as the failover, since its new broker cannot tell how much it already had (`CatchingUp.AResumedReader...`).

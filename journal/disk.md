@@ -160,3 +160,21 @@ read (five times by this check, or once for a reader). The broker then logs `jou
 segment again: snapshots from memory, entries from the segment where they can be read, and the others from another copy. The
 segment is removed when that is on disk. Until then `weir status` exits 1 and calls those copies incomplete, and a reader of an unreadable entry waits.
 If no copy has the entry, [an operator can give it up](../docs/promises.md). An entry whose only note is `EventsLost` then takes its place.
+
+### Snapshots and the ends of epochs
+
+**A session group's entry** is a run of notes that take effect together: a session claimed, an offset vector reached, a filter put or
+removed, a change refused, a session ended or erased ([`session_log.proto`](../src/protocol/schema/session_log.proto)). Filters are stored as their selectors' text.
+A snapshot is the notes that would rebuild the state. It is written a few sessions at a time, with the entries that arrive
+meanwhile in between. Each such part is a record, and they count only once an end follows. Its body is three varints: the first
+part's segment and byte offset, and the number of parts. The end waits while the log has unflushed entries in an earlier segment, which a
+power cut could lose while keeping the snapshot.
+
+A broker that is short of disk space also replaces a snapshot that has become more than twice the size of its state.
+
+A new backup is sent a snapshot in the same form, in slices of `chunk_bytes`, and no faster than its disk takes them.
+
+A record of kind 6 normally says how far a log is trimmed.
+
+**With a body, it lists where a stream's epochs ended**, as varints, and `offset` is the saved entry to which they lead. Only an epoch's first entry says where the one before
+ended, and the placement repeats that for the latest 64. So a copy with 32 untrimmed epochs or more writes this list every 16 epochs, and after each snapshot.

@@ -86,3 +86,30 @@ meets a peer that knows of it.
 A displaced disk, or an empty one at a former address of the name, must **challenge** the holder. It calls the holder's address, and sets a
 flag in the membership, which the holder or any peer that is linked to it clears. It gets the name only if the call goes unanswered and
 the flag stands for ten times `heartbeat_timeout`. An empty disk also needs an operator to have retired the holder, which may only be paused.
+
+### Draining, replacing and moving
+
+- **Remove a broker.** `weir drain BROKER` moves its roles away, and waits until every broker knows, no log is on its way
+  there, and it is no longer needed as a [witness](../docs/runbooks.md#too-few-witnesses-answer). It then waits up to a minute for the brokers that use it as their relay to
+  move. With `--retire` it is gone for good.
+  Several dead brokers may be retired in any order. Leave their hosts in the inventory, since names follow the order of the list.
+- **Replace a broker.** Start it with an empty data folder, at the same address or a new one. It catches up from its peers. So
+  does an [etcd member](../docs/deploying.md#an-etcd-member-with-a-lost-or-old-disk) at the same address. Give a new machine its folder from the
+  newest plan, so that it knows of every broker that may have data.
+  - A broker at a new address takes the name for good. If the old machine boots or wakes, its peers refuse it, and it exits with
+    `broker_replaced`. Its folder is left alone, and can still be used at the new address, like any old disk.
+  - A replaced machine that boots with an empty folder exits too, if it or any broker can reach the present holder. Otherwise it logs
+    `name_withheld` and waits, because a holder that is frozen or cut off looks like a dead one, and may have data. To move the broker back
+    there, stop the holder and retire it with `weir drain --retire`. The old address gets the name ten times `heartbeat_timeout` later. Wait for that, and
+    then give it work again with `weir drain --undo`. If status shows it as down, that came too soon, so retire it again. A broker whose logs have nowhere else to go, as in a
+    cluster of two, cannot be retired. Give it a `port` that it has never had instead, and undo any drain that you began.
+  - If a host name or a floating address passes to the new machine, the process that started last has the name. The other exits with
+    `broker_replaced` once it meets a peer that knows of both, and does so at every later start while its rival is running. If
+    the old machine merely boots, it is the one that started last, which counts as a restart with an old disk.
+- **Move an etcd member.** Stop it, change its host in the site's `etcd` list and nothing else, run `weir plan` with the same `--out`, and start it on the new
+  host. It takes its former entry's place, which needs the other members to be working. Then give every other machine its new
+  folder and restart it, one at a time, so that all know the new address. If the former machine starts again, its member exits and says
+  why, even if it has been wiped. For that, `weir plan` counts the moves, as `etcd_moves` in its copy of the inventory and as `moves` in each member's file. A member takes
+  another address's place only with a higher count, so raise it yourself if you write those files by hand, plan into a new folder, or had
+  an earlier build plan the move. A member that is refused says which count it needs. If etcd loses its data, the members write their counts into
+  the new one. A move waits five seconds for that if it finds no count.
