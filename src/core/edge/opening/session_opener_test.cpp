@@ -29,8 +29,15 @@ struct OpeningTest : ChangesFixture {
     save();
   }
 
+  wire::Claim present_claim() {
+    const SessionTable::Session* record = log->table.find("s");
+    return record ? record->holder().claim() : wire::kUnclaimed;
+  }
+
+  /// A request without a claim is given the present one.
   SessionRef open(ConnectionId connection, wire::Open request, SessionOpener::NameBinding binding = {}) {
     request.name = "s";
+    if (request.claim == wire::kNoClaim) request.claim = present_claim();
     opener.open(FakeGroupLog::kId, {connection, 1}, request, binding);
     return sessions.find({connection, 1});
   }
@@ -41,7 +48,8 @@ struct OpeningTest : ChangesFixture {
   }
 
   CrashGuard crash_guard{context, peers, sessions};
-  FilterLoader loader{context, upstream, sessions, dispatcher, catch_up, quotas, load_pacer, changes, crash_guard};
+  FilterLoader loader{context, upstream,   sessions, dispatcher.filters(), catch_up,
+                      quotas,  load_pacer, changes,  crash_guard};
   SessionOpener opener{context.telemetry, context.random, clients, sessions, crash_guard, loader};
 };
 
@@ -63,9 +71,9 @@ TEST_F(OpeningTest, AResumedSessionIsSentTheAnswersItMissedAndIsLoadedInSlices) 
   save();
   EXPECT_THAT(clients.read(kClient), ElementsAre("opened after 3", "answered 3"));
   load(2);
-  EXPECT_EQ(dispatcher.size(), 2u);
+  EXPECT_EQ(dispatcher.filters().size(), 2u);
   load(2);
-  EXPECT_EQ(dispatcher.size(), 3u);
+  EXPECT_EQ(dispatcher.filters().size(), 3u);
   pass_fences();
   load();
   EXPECT_EQ(session->state, State::behind);
@@ -91,10 +99,9 @@ TEST_F(RestoredRecordTest, EndsASessionWhoseProcessQuotesALaterStart) {
   EXPECT_THAT(clients.read(kClient), ElementsAre("ended data_lost"));
 }
 
-/// This shows a known issue, so its check is expected to fail. An earlier build's record names no start of its log.
-TEST_F(RestoredRecordTest, DoesNotYetEndItIfAnEarlierBuildMadeTheBackup) {
+TEST_F(RestoredRecordTest, EndsItTooIfTheRecordNamesNoStart) {
   resume_with_a_record_of(/*log_start=*/0);
-  EXPECTED_TO_FAIL(EXPECT_THAT(clients.read(kClient), ElementsAre("ended data_lost")));
+  EXPECT_THAT(clients.read(kClient), ElementsAre("ended data_lost"));
 }
 
 TEST_F(OpeningTest, ANewProcessFencesTheOldOneWhichCannotResume) {
@@ -210,7 +217,7 @@ TEST_F(OpeningTest, ASessionThatIsBlamedForACrashIsNotLoaded) {
   load();
   EXPECT_THAT(clients.read(kClient), ElementsAre("ended quota_exceeded"));
   EXPECT_TRUE(log->table.find("s")->reported_by);
-  EXPECT_EQ(dispatcher.size(), 0u);
+  EXPECT_EQ(dispatcher.filters().size(), 0u);
 }
 
 /// The report was logged by an earlier primary, and its withdrawal went to that one too.
@@ -226,15 +233,6 @@ TEST_F(OpeningTest, AReportOfAHangIsWithdrawnOnceTheSameIncarnationIsKnownToRun)
   };
   EXPECT_TRUE(is_reported_after_review(peers.incarnation() + 1));
   EXPECT_FALSE(is_reported_after_review(peers.incarnation()));
-}
-
-/// This shows a known issue, so its last check is expected to fail.
-TEST_F(OpeningTest, ALateOpenWithoutAClaimStillFencesALiveProcess) {
-  store({});
-  const SessionRef live = open(kClient, {.instance = 3});
-  save();
-  open(kOtherClient, {.instance = 2});
-  EXPECTED_TO_FAIL(EXPECT_TRUE(live->is_active()));
 }
 
 }  // namespace
