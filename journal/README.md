@@ -7,6 +7,8 @@ guesses. [The documents](../docs) say what is true now, and the journal says how
 An entry opens with its status: it *stands*, it is *partly replaced* or *replaced* by a later entry, or it is a *record* of what was
 measured or found at some commit. When a decision changes, update that status and leave the text below it as it was.
 
+Some entries end with *The rules as built*, which has the exact thresholds that the documents leave out.
+
 Entries keep the words of their time. In them a *position* is a log offset, and a *firm* is a tenant, except for the trading firms of the
 Tidewater load. A log's *floor* is its low watermark, and a latency's *floor* is the least that the machines allow. A *beat* is one round
 of batched sends, and a *rest* is the linger time after it. A *half failure* is a partial failure, such as a hung disk or one broken link.
@@ -25,6 +27,10 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [client-detours.md](client-detours.md) | Clients behind a broken link | Stands |
 | [slow-disks.md](slow-disks.md) | Slow disks and large snapshots | Stands |
 | [disk.md](disk.md) | How log segments are written | Stands |
+| [fault-model.md](fault-model.md) | Three limits that no fix can remove | Stands |
+| [saved-marks.md](saved-marks.md) | Noticing that both disks are old, and IDs that never repeat | Stands |
+| [orders.md](orders.md) | Recording an operator's order before it acts | Stands |
+| [no-unsafe-modes.md](no-unsafe-modes.md) | Removing the settings that could lose events | Stands |
 
 ## etcd
 
@@ -33,6 +39,9 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [etcd.md](etcd.md) | How brokers send requests to etcd | Stands |
 | [etcd-launcher.md](etcd-launcher.md) | Starting a member whose disk is empty, old or damaged | Stands |
 | [etcd-going-back.md](etcd-going-back.md) | Recovering when etcd loses confirmed writes | Stands |
+| [forked-etcd.md](forked-etcd.md) | When etcd forks | Stands |
+| [names-and-listing.md](names-and-listing.md) | Telling a new name from a lost one | Stands |
+| [founding.md](founding.md) | Founding a cluster, and credentials without etcd | Stands |
 
 ## Sessions and clients
 
@@ -40,10 +49,13 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 |---|---|---|
 | [sessions.md](sessions.md) | When a filter change takes effect | Partly replaced |
 | [catching-up.md](catching-up.md) | How a subscriber that is behind gets its events | Stands |
-| [retention.md](retention.md) | When a session is ended | Stands |
+| [retention.md](retention.md) | When a session is ended | Partly replaced |
 | [client.md](client.md) | The client library | Partly replaced |
 | [gateways.md](gateways.md) | The STOMP gateway and the Python client | Partly replaced |
 | [stomp.md](stomp.md) | STOMP headers, and the gateway's memory | Stands |
+| [stomp-clients-and-dialects.md](stomp-clients-and-dialects.md) | Common STOMP clients, and other brokers' dialects | Stands |
+| [success-is-never-inferred.md](success-is-never-inferred.md) | Reporting success only on proof | Stands |
+| [accepting-a-gap.md](accepting-a-gap.md) | Going on after lost events | Stands |
 
 ## Matching and routing
 
@@ -51,6 +63,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 |---|---|---|
 | [event-encoding.md](event-encoding.md) | How an event is encoded | Stands |
 | [selector-parser.md](selector-parser.md) | How a selector is parsed and stored | Partly replaced |
+| [misleading-input.md](misleading-input.md) | Selectors and text files that are not what they seem | Stands |
 | [index.md](index.md) | The filter index | Stands |
 | [summary-policy.md](summary-policy.md) | How filters are summarised for upstream brokers | Partly replaced |
 | [shapes.md](shapes.md) | Loads other than Tidewater | Stands |
@@ -84,6 +97,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [settings.md](settings.md) | The ranges of settings | Stands |
 | [names.md](names.md) | Plain names, with the old and new words | Stands |
 | [edge-parts.md](edge-parts.md) | The parts of the edge, and who owns which state | Stands |
+| [dispatcher-parts.md](dispatcher-parts.md) | The parts of the Dispatcher | Stands |
 | [formats.md](formats.md) | Messages and stored records that can gain fields | Stands |
 
 ## Measurements

@@ -2,6 +2,7 @@
 
 **Status: partly replaced.** An event is now delivered only after both copies have been flushed, because waiting for one
 [could lose acknowledged events](bugs/catching-up-subscriber-misses-resent-events.md). What follows is the earlier decision.
+The setting has [since been removed](no-unsafe-modes.md).
 
 **Decision.** On one of its two, whichever is first (`flushes_before_delivery=1`). The starting design did not wait for the
 disk at all.

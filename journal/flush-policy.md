@@ -2,6 +2,7 @@
 
 **Status: partly replaced.** A publish is acknowledged only after both copies are flushed, with at most one flush every 2 ms.
 That stands, but deliveries no longer ignore the disk: they [wait for one flush](delivery-and-the-disk.md).
+The setting has [since been removed](no-unsafe-modes.md).
 
 **Decision.** Acknowledge only what both copies have flushed, and flush at most every 2 ms. The other side is
 `acknowledge_before_flush=true`.

@@ -1,7 +1,8 @@
 # When a session is ended
 
-**Status: stands.** A named session is ended only for a delay that is its own fault, and by default only when a disk would
+**Status: partly replaced.** A named session is ended only for a delay that is its own fault, and by default only when a disk would
 otherwise fill.
+[No session is ended for room](no-unsafe-modes.md) any more.
 
 ## The problem
 
