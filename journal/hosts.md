@@ -94,7 +94,7 @@ the flag stands for ten times `heartbeat_timeout`. An empty disk also needs an o
   move. With `--retire` it is gone for good.
   Several dead brokers may be retired in any order. Leave their hosts in the inventory, since names follow the order of the list.
 - **Replace a broker.** Start it with an empty data folder, at the same address or a new one. It catches up from its peers. So
-  does an [etcd member](../docs/deploying.md#an-etcd-member-with-a-lost-or-old-disk) at the same address. Give a new machine its folder from the
+  does an [etcd member](../docs/runbooks.md#an-etcd-member-will-not-serve) at the same address. Give a new machine its folder from the
   newest plan, so that it knows of every broker that may have data.
   - A broker at a new address takes the name for good. If the old machine boots or wakes, its peers refuse it, and it exits with
     `broker_replaced`. Its folder is left alone, and can still be used at the new address, like any old disk.
