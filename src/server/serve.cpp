@@ -130,22 +130,13 @@ std::uint64_t random_number() {
   return std::uint64_t{random()} << 32 | random();
 }
 
-/// With these, `weir tenant revoke` tells a broker that has moved within its machine from a machine that it has left.
-void add_peer_addresses(const os::Address& bound, boost::json::object& report) {
-  boost::json::array addresses;
-  for (const os::Address& address : os::addresses_behind_wildcard(bound)) addresses.emplace_back(address.text());
-  if (!addresses.empty()) report["peer_addresses"] = std::move(addresses);
-}
-
 BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, const accept::Metrics& acceptor,
                              const gateway::Metrics& stomp, directory::Runtime runtime, etcd::EtcdStore& store,
                              const tls::Context& tls, CheckGateway check_gateway,
                              std::function<std::uint64_t()> read_memory) {
-  const os::Address for_peers = address_of(Service::peer, {config.listen_host, config.broker.address.port});
-  const auto add_to_report = [&loop, &acceptor, &stomp, tls, for_peers](boost::json::object& report) {
+  const auto add_to_report = [&loop, &acceptor, &stomp, tls](boost::json::object& report) {
     add_runtime_metrics(loop, acceptor, stomp, report);
     if (tls) add_certificate_expiry(tls.validity_left(), report);
-    if (tls) add_peer_addresses(for_peers, report);
   };
   return {.self = config.broker.member(),
           .founders = config.founders,
@@ -211,16 +202,17 @@ CrashReporter::Options reporter_options(const Config& config, const net::TcpNetw
 class BrokerProcess final : public loop::Protocol {
  public:
   BrokerProcess(const Config& config, Resources resources, const net::TcpNetwork::Options& network,
-                std::optional<std::uint64_t> cluster)
+                const tls::Context& etcd_tls, std::optional<std::uint64_t> cluster)
       : loop_(network, 1us * config.tuning.turn_pace_us, config.tuning.strain_percent / 100.0),
         disk_(std::move(resources.folder), {.event_fd = loop_.event_fd(),
                                             .segment_bytes = config.tuning.segment_bytes,
                                             .always_on_thread = config.tuning.flush_on_thread,
                                             .reserve_bytes = config.tuning.disk_reserve_bytes}),
-        store_({config.etcd, "/weir/" + config.cluster + "/", network.source,
-                std::bind_front(&loop::EventLoop::post, &loop_), os::log, network.tls.as_client, random_number()}),
+        store_({config.etcd, config.etcd_prefix(), network.source, std::bind_front(&loop::EventLoop::post, &loop_),
+                os::log, etcd_tls, random_number()}),
         broker_(broker_options(config, loop_, acceptor_metrics_, stomp_metrics_, runtime_for_directory(config, cluster),
-                               store_, network.tls.as_client, std::bind_front(&BrokerProcess::check_gateway, this),
+                               store_, config.security ? network.tls.as_client : etcd_tls,
+                               std::bind_front(&BrokerProcess::check_gateway, this),
                                [this] { return memory_for_shedding(stomp_metrics_, acceptor_metrics_, http_); }),
                 loop_.network(), disk_, store_, Instant::clock::now()),
         crash_reporter_(reporter_options(config, network, broker_)),
@@ -350,15 +342,15 @@ void on_stop_signal(int) {
 
 enum class ExitReason { stopped, restart };
 
-Result<ExitReason> run_broker(const Config& config, const net::TlsContexts& tls) {
+Result<ExitReason> run_broker(const Config& config, const Tls& tls) {
   auto resources = acquire_resources_with_retries(config);
   if (!resources) return resources.error();
   const auto cluster = disk::check_label(config.data, config.broker.name);
   if (!cluster) return cluster.error();
-  const net::TcpNetwork::Options network = network_options(config.tuning, resources->peer, tls);
+  const net::TcpNetwork::Options network = network_options(config.tuning, resources->peer, tls.network);
   // It keeps the folder locked until any write in progress has ended.
   const os::ExitHelper exit_helper(*resources->folder);
-  BrokerProcess process(config, std::move(*resources), network, *cluster);
+  BrokerProcess process(config, std::move(*resources), network, tls.etcd, *cluster);
   os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.broker.name,
                                  config.broker.site, network.most_connections, config.broker.address.text()));
   if (const std::uint64_t limit = with_memory_limit(config.tuning).memory_limit; limit < config.tuning.memory_limit)
@@ -373,7 +365,7 @@ Result<ExitReason> run_broker(const Config& config, const net::TlsContexts& tls)
   return process.must_restart() && !was_signalled ? ExitReason::restart : ExitReason::stopped;
 }
 
-Result<ExitReason> run_broker_if_readable(const Config& config, const net::TlsContexts& tls) {
+Result<ExitReason> run_broker_if_readable(const Config& config, const Tls& tls) {
   try {
     return run_broker(config, tls);
   } catch (const ForeignJournal& error) {
@@ -389,7 +381,7 @@ Result<ExitReason> run_broker_if_readable(const Config& config, const net::TlsCo
 }
 
 /// An I/O error may pass, and nothing has been changed because of it, so the broker starts afresh a few times.
-Result<ExitReason> run_broker_with_retries(const Config& config, const net::TlsContexts& tls) {
+Result<ExitReason> run_broker_with_retries(const Config& config, const Tls& tls) {
   constexpr int kAttempts = 10;
   for (int attempt = 1;; ++attempt) {
     Result<ExitReason> reason = run_broker_if_readable(config, tls);
