@@ -123,3 +123,4 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [audit.md](audit.md) | The black-box test of the promises | Stands |
 | [final-check.md](final-check.md) | Five rounds of checks under crashes | Record |
 | [half-failures-check.md](half-failures-check.md) | Checks under partial failures | Record |
+| [checking-the-rules-clients.md](checking-the-rules-clients.md) | An independent check of the rules for clients | Record |
