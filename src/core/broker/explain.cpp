@@ -83,7 +83,8 @@ std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const Sessio
     if (bytes > kMostSelectorBytesRead) break;
     if (examined++ < query.first_selector) continue;
     bytes += selector.size();
-    const auto filter = account ? account->entitlement.confine(selector) : Filter::parse(selector);
+    const auto filter = account ? account->entitlement.confine(selector, SelectorOrigin::stored)
+                                : Filter::parse(selector, SelectorOrigin::stored);
     if (!filter) continue;
     if (filter->accepts(event)) accepting.push_back(id);
     for (const Term& term : filter->terms())
@@ -130,7 +131,9 @@ Result<json::object> explain_at_edge(Roles& roles, const ExplainQuery& query, st
   const auto [record, attached] = find_session(roles, session);
   if (!record) return Error{Code::unavailable, "the session has just moved"};
   json::object hop{{"role", "edge"},
-                   {"state", record->ended == Code::ok ? state_of(attached) : name_of(record->ended)},
+                   {"state", record->ended != Code::ok   ? name_of(record->ended)
+                             : record->is_stopped_at_gap ? "stopped at a gap"
+                                                         : state_of(attached)},
                    {"subscriptions", record->selectors.size()}};
   const Account* account = roles.services.context.tenants.accounts.owner_of(session);
   std::vector<wire::SubscriptionId> accepting = read_selectors(hop, *record, account, query);

@@ -184,11 +184,14 @@ void Checkpoints::act_on(const CheckpointItem& item, Listener& listener) {
   if (!session.number()) return;  // It has ended meanwhile.
   if (item.kind == Kind::change_batch) return listener.on_batch_confirmed(session, item.offsets);
   WEIR_CHECK(item.kind == Kind::routine || session.state == Session::State::ending);
-  if (item.kind == Kind::gap) return sessions_.end_permanently(*session.group, session.record(), Code::data_lost);
+  if (item.kind == Kind::gap)
+    return sessions_.stop_at_gap(session, without_gaps(*item.offsets, *session.progress().beyond_gaps));
   const bool is_closing = item.kind == Kind::close;
+  // Until a session has stopped, its record stays before any gap, so that another edge would find that too.
   if (item.offsets && session.logged() &&
       (is_closing || session.group->reserve_allowance().admit_progress(session.number())))
-    session.group->write_offsets(session, item.offsets);
+    session.group->write_offsets(session,
+                                 has_gap(item.offsets) ? without_gaps(*item.offsets, *session.logged()) : item.offsets);
   if (item.answered) forget_refusals(session, item.answered);
   if (is_closing) sessions_.end(session, {Code::closed, "closed"});
 }
