@@ -76,10 +76,10 @@ class Case(unittest.TestCase):
         signal.alarm(PATIENCE)
         self.broker = Broker(self)
 
-    def start(self, *arguments, stdin=subprocess.PIPE):
+    def start(self, *arguments, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL):
         self.weir = self.enterContext(subprocess.Popen(
             [WEIR, *arguments], env=os.environ | {"WEIR_SERVER": self.broker.address},
-            stdin=stdin, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
+            stdin=stdin, stdout=subprocess.PIPE, stderr=stderr))
         self.addCleanup(self.weir.kill)
 
     def write(self, text):
@@ -430,11 +430,29 @@ class Operating(Case):
         self.expect(type="ack")
         self.expect_exit(0)
 
-    def test_an_order_that_fails_after_it_was_sent_says_that_it_may_still_act(self):
-        self.start("drain", "b", "--undo", "--json")
+    def leave_a_drain_in_doubt(self):
+        self.start("drain", "b", "--undo", "--json", stderr=subprocess.PIPE)
         self.broker.reply(self.membership | {"revision": 7})
-        self.broker.reply({"error": {"code": "conflict", "message": "changed"}})
-        self.broker.reply({"error": {"code": "conflict", "message": "no answer"}})
+        self.broker.accept()
+        self.broker.expect(ASK)
+        self.assertIn(b"waiting for the outcome", self.weir.stderr.readline())
+
+    def test_an_order_that_has_no_answer_is_given_until_it_succeeds(self):
+        self.leave_a_drain_in_doubt()
+        self.broker.reply(self.membership | {"revision": 7})
+        self.assertEqual(self.broker.reply({}, number=2)["revision"], 7)
+        self.expect(type="ack")
+        self.expect_exit(0)
+
+    def test_an_interrupted_command_says_that_the_outcome_is_unknown(self):
+        self.leave_a_drain_in_doubt()
+        self.weir.terminate()
+        self.assertIn(b"the outcome is unknown", self.weir.stderr.read())
+        self.expect_exit(-signal.SIGTERM)
+
+    def test_a_caller_that_is_locked_out_after_its_order_is_told_that_the_outcome_is_unknown(self):
+        self.leave_a_drain_in_doubt()
+        self.broker.reply({"error": {"code": "forbidden", "message": "no"}})
         self.assertIn("The outcome is unknown", json.loads(self.weir.stdout.readline())["message"])
         self.expect_exit(1)
 
@@ -456,14 +474,32 @@ class Operating(Case):
         self.expect(type="error", code="invalid_request")
         self.expect_exit(1)
 
-    def test_recover_goes_to_the_broker_that_is_to_lead(self):
+    def refuse_a_recovery(self, code):
+        """Returns the order's id."""
         self.start("recover", "x", "--on", "c", "--empty", "--json")
-        self.assertEqual(self.broker.reply({"revision": 7}), {"op": "placement", "log": "x"})
+        self.assertEqual(self.broker.reply({"revision": 7, "order": 3}), {"op": "placement", "log": "x"})
         self.answer_survey(None, None)
         self.assertEqual(self.members["c"].reply({"revision": 8, "moment": 5}), {"op": "placement", "log": "x"})
-        question = self.members["c"].reply({"error": {"code": "invalid_request", "message": "x is well"}})
+        question = self.members["c"].reply({"error": {"code": code, "message": "x is well"}})
+        order = question.pop("order")
         self.assertEqual(question, {"op": "recover", "log": "x", "empty": True, "revision": 7, "moment": 5})
+        return order
+
+    def test_recover_goes_to_the_broker_that_is_to_lead_and_fails_only_once_its_order_is_void(self):
+        self.refuse_a_recovery("invalid_request")
+        for answer in {"error": {"code": "unavailable", "message": "etcd did not answer"}}, {"order": 3}:
+            self.assertEqual(self.broker.reply(answer), {"op": "settle", "log": "x", "revision": 7})
         self.expect(type="error", code="invalid_request", message="x is well")
+        self.expect_exit(1)
+
+    def test_recover_succeeds_if_another_copy_of_its_order_was_recorded(self):
+        self.broker.reply({"order": self.refuse_a_recovery("conflict")})
+        self.expect(type="ack")
+        self.expect_exit(0)
+
+    def test_recover_says_if_another_order_has_taken_its_place(self):
+        self.broker.reply({"order": self.refuse_a_recovery("invalid_request") + 4})
+        self.expect(type="error", code="conflict")
         self.expect_exit(1)
 
 

@@ -5,7 +5,8 @@
  * The named holder whose disk goes
  * furthest then leads, and fetches what it lacks. The claim is that it gets every entry that was acknowledged.
  *
- * Each `#ifdef` is a shortcut that tests/model/check expects to break the claim. Rival primaries are left to backup.pml. */
+ * Each `#ifdef` is a shortcut that tests/model/check expects to break the claim. Rival primaries are left to backup.pml,
+ * and the recoveries that an operator orders to orders.pml. */
 
 #ifndef ENTRIES
 #define ENTRIES 3

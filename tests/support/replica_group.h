@@ -225,6 +225,14 @@ class ReplicaGroup {
     for (const Instant end = now_ + 60s; now_ < end && !condition();) step();
     return condition();
   }
+  /// Gives that broker an operator's order, and returns its answer.
+  Code recover(BrokerId broker, bool empty) {
+    Replica& replica = *(*this)[broker].replica;
+    const auto answer = std::make_shared<std::optional<Code>>();
+    replica.recover({(*this)[broker].context().random() | 1, replica.placement().revision, empty,
+                     [] { return Error{}; }, [answer](const Error& error) { *answer = error.code; }});
+    return run_until([&] { return answer->has_value(); }) ? **answer : Code::unavailable;
+  }
 
   bool is_directory_up = true;
 

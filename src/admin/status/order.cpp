@@ -1,49 +1,101 @@
 #include "admin/status/order.h"
 
 #include <algorithm>
+#include <random>
 #include <thread>
+#include <utility>
 
-#include "protocol/order_lifetime.h"
+#include "admin/status/fields.h"
+#include "base/time.h"
 
 namespace weir::admin {
+namespace {
 
-Reply give_order(ClientOptions cluster, const boost::json::value& question, const MakeOrder& make_order,
-                 Timeout timeout) {
-  Instant expiry;  // Until then, a copy of an order that has been given may still be obeyed.
-  bool was_sent = false;
-  const auto fail = [&](Error error) {
-    if (!was_sent || (error.code != Code::unavailable && error.code != Code::conflict)) return error;
-    std::this_thread::sleep_until(expiry);
-    error.message +=
-        ". The outcome is unknown: the change may have been made, or may still be. Give this order or the opposite one "
-        "until it succeeds";
-    return error;
-  };
-  for (Instant deadline = kNever;;) {
+namespace json = boost::json;
+
+constexpr Duration kRetryInterval = 100ms;
+
+Error unknown_outcome(Error error) {
+  error.message +=
+      ". The outcome is unknown: the change may have been made, or may still be. Have an administrator give the order "
+      "again until it succeeds";
+  return error;
+}
+
+void try_next_server(ClientOptions& cluster) {
+  std::this_thread::sleep_for(kRetryInterval);
+  std::rotate(cluster.servers.begin(), cluster.servers.begin() + 1, cluster.servers.end());
+}
+
+/// Returns the id of the order that the log's placement records, once that no longer has `revision`.
+Result<std::uint64_t> settle(ClientOptions cluster, std::string_view log, std::uint64_t revision, Timeout timeout,
+                             const OnDoubt& on_doubt) {
+  for (std::string told;; try_next_server(cluster)) {
+    const Reply reply = ask(cluster, {{"op", "settle"}, {"log", log}, {"revision", revision}}, timeout);
+    if (reply) return number(*reply, "order");
+    if (reply.error().code != Code::unavailable) return unknown_outcome(reply.error());
+    if (std::exchange(told, reply.error().message) != reply.error().message) on_doubt(reply.error());
+  }
+}
+
+}  // namespace
+
+Reply give_order(ClientOptions cluster, const json::value& question, const MakeOrder& make_order, Timeout timeout,
+                 const OnDoubt& on_doubt) {
+  std::string told;
+  for (bool was_sent = false;; was_sent = true) {
     // Only the broker that gave the moment accepts it. A conflict may mean that two connections reached two brokers, so
     // from then on both steps share one.
     std::optional<Conversation> shared;
-    if (deadline != kNever) shared.emplace(cluster);
-    const auto send = [&](const boost::json::value& request) {
+    if (was_sent) shared.emplace(cluster);
+    const auto send = [&](const json::value& request) {
       return shared ? shared->ask(request, timeout) : ask(cluster, request, timeout);
     };
     const Reply state = send(question);
-    if (!state) return fail(state.error());
-    Result<boost::json::object> order = make_order(*state);
-    if (!order) return fail(order.error());
-    if (const auto* revision = state->as_object().if_contains("revision")) (*order)["revision"] = *revision;
-    if (const auto* moment = state->as_object().if_contains("moment")) {
-      (*order)["moment"] = *moment;
-      expiry = Instant::clock::now() + kOrderLifetime;
+    if (!state && !was_sent) return state.error();
+    Reply reply = state;
+    if (state) {
+      Result<json::object> order = make_order(*state);
+      if (!order) return order.error();
+      for (const char* field : {"revision", "moment"})
+        if (const json::value* seen = state->as_object().if_contains(field)) (*order)[field] = *seen;
+      reply = send(*order);
+      if (reply) return reply;
     }
-    was_sent = true;
-    Reply reply = send(*order);
-    if (reply) return reply;
-    if (reply.error().code != Code::conflict || Instant::clock::now() > deadline) return fail(reply.error());
-    // If the first broker is not fit for both steps, another may be.
-    if (deadline != kNever) std::rotate(cluster.servers.begin(), cluster.servers.begin() + 1, cluster.servers.end());
-    deadline = std::min(deadline, Instant::clock::now() + timeout);
+    const Error& error = reply.error();
+    if (error.code != Code::unavailable && error.code != Code::conflict) {
+      // Every copy of an order is refused alike, unless an earlier one has locked the caller out.
+      const bool was_judged = state && error.code != Code::unauthenticated && error.code != Code::forbidden;
+      return was_judged ? error : unknown_outcome(error);
+    }
+    if (!was_sent && error.code == Code::conflict) continue;
+    if (std::exchange(told, error.message) != error.message) on_doubt(error);
+    try_next_server(cluster);
   }
+}
+
+Error order_recovery(const ClientOptions& cluster, const std::string& address, std::string_view log, bool empty,
+                     const json::value& placement, Timeout timeout, const OnDoubt& on_doubt) {
+  ClientOptions chosen = cluster;
+  chosen.servers = {address};
+  const Reply fresh = ask(chosen, {{"op", "placement"}, {"log", log}}, timeout);
+  if (!fresh) return fresh.error();
+  std::random_device random;
+  // Any reader of JSON can hold such a number.
+  const std::uint64_t id = std::uniform_int_distribution<std::uint64_t>(1, std::uint64_t{1} << 53)(random);
+  const std::uint64_t revision = number(placement, "revision");
+  const json::object order{{"op", "recover"}, {"log", log},           {"empty", empty},
+                           {"order", id},     {"revision", revision}, {"moment", field(*fresh, "moment")}};
+  const Reply reply = ask(chosen, order, timeout);
+  if (reply) return {};
+
+  // Even a refusal speaks only for one copy of the order.
+  const Result<std::uint64_t> recorded = settle(cluster, log, revision, timeout, on_doubt);
+  if (!recorded) return recorded.error();
+  if (*recorded == id) return {};
+  if (*recorded != 0 && *recorded != number(placement, "order"))
+    return {Code::conflict, "another order to recover this log has taken the place of this one"};
+  return reply.error();
 }
 
 }  // namespace weir::admin

@@ -9,6 +9,7 @@
 #include "core/broker/report.h"
 #include "core/broker/tenant_admin.h"
 #include "matching/filter/event.h"
+#include "protocol/directory_value.h"
 
 namespace weir {
 namespace {
@@ -25,6 +26,12 @@ std::string outcome(const Error& error) {
 std::string text(const json::object& request, std::string_view field) {
   const json::value* value = request.if_contains(field);
   return value && value->is_string() ? std::string(value->get_string()) : "";
+}
+
+std::uint64_t number(const json::object& request, std::string_view field) {
+  json::error_code ignored;
+  const json::value* value = request.if_contains(field);
+  return value ? value->to_number<std::uint64_t>(ignored) : 0;
 }
 
 json::object describe(const ClusterView& cluster) {
@@ -87,7 +94,8 @@ void with_placement(const json::object& request, Roles& roles, Reply reply,
 
 void placement(const json::object& request, Roles& roles, Reply reply) {
   with_placement(request, roles, reply, [reply, &roles](LogId, const Placement& present) {
-    reply(json::serialize(json::object{{"revision", present.revision}, {"moment", moment_of(roles).to_json()}}));
+    reply(json::serialize(json::object{
+        {"revision", present.revision}, {"order", present.recovery.order}, {"moment", moment_of(roles).to_json()}}));
   });
 }
 
@@ -97,14 +105,33 @@ void recover(const json::object& request, Roles& roles, Reply reply) {
     Error outdated = check_revision(request, present.revision, "the log's placement");
     if (outdated.code == Code::ok) outdated = check_moment(request, moment_of(roles));
     if (outdated.code != Code::ok) return reply(outcome(outdated));
-    Replica* const replica = roles.logs.replica(log);
-    replica->compare_copies(empty, [=, &roles, compared_at = present.revision](const Error& objection) {
-      if (objection.code != Code::ok) return reply(outcome(objection));
-      if (roles.services.placements.of(log).revision != compared_at)
-        return reply(outcome({Code::conflict, "the log has just moved, so nothing was done"}));
-      const Error expired = check_moment(request, moment_of(roles));
-      reply(outcome(expired.code == Code::ok ? replica->force(empty) : expired));
-    });
+    const std::uint64_t id = number(request, "order");
+    roles.logs.replica(log)->recover(
+        {.id = id != 0 ? id : roles.services.context.random() | 1,
+         .revision = present.revision,
+         .empty = empty,
+         .check_expiry = [request, &roles] { return check_moment(request, moment_of(roles)); },
+         .done = [reply](const Error& error) { reply(outcome(error)); }});
+  });
+}
+
+/// Makes sure that the placement no longer has the "revision" for which an order to recover the log was given, so that
+/// no copy of that order can be recorded from now on. The reply says which order has been.
+void settle(const json::object& request, Roles& roles, Reply reply) {
+  with_placement(request, roles, reply, [=, &roles](LogId log, const Placement& present) {
+    const Error changed = check_revision(request, present.revision, "the log's placement");
+    if (changed.code == Code::conflict) return reply(json::serialize(json::object{{"order", present.recovery.order}}));
+    if (changed.code != Code::ok) return reply(outcome(changed));
+    const Placement same = with_recovery(present, present.recovery, roles.services.peers.known_write());
+    roles.directory.swap(Placements::key_of(roles.services.context.cluster.membership, log), present.revision,
+                         encode_directory_value(same), [=, &roles](const Directory::Answer& answer) {
+                           if (!answer.reached) return reply(outcome({Code::unavailable, "etcd did not answer"}));
+                           json::object again = request;
+                           again["revision"] = same.revision;
+                           if (decode_directory_value<Placement>(answer.value.bytes))
+                             return settle(again, roles, reply);
+                           reply(outcome({Code::unavailable, "this broker cannot read the placement that etcd holds"}));
+                         });
   });
 }
 
@@ -123,12 +150,6 @@ void tenants(const json::object& request, Roles& roles, Reply reply) {
   administer_tenants(
       request, *roles.front_end.tenants(), roles.services.context.tenants.accounts,
       [&roles] { return moment_of(roles); }, finish);
-}
-
-std::uint64_t number(const json::object& request, std::string_view field) {
-  json::error_code ignored;
-  const json::value* value = request.if_contains(field);
-  return value ? value->to_number<std::uint64_t>(ignored) : 0;
 }
 
 /// Reports on the rebuilding of etcd. If "replace" names the current generation of etcd's contents, it also starts to
@@ -211,6 +232,7 @@ void answer_operator(std::string_view question, directory::Guard& directory, Mem
   if (op == "drain") return drain(request, *roles, membership_watcher, std::move(reply));
   if (op == "placement") return placement(request, *roles, std::move(reply));
   if (op == "recover") return recover(request, *roles, std::move(reply));
+  if (op == "settle") return settle(request, *roles, std::move(reply));
   if (op != "membership") return reply(outcome({Code::invalid_request, "unknown op: " + op}));
   if (request.contains("cached") && request.at("cached") == true)
     return reply(json::serialize(describe(roles->services.context.cluster)));

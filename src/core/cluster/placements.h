@@ -6,6 +6,7 @@
 
 #include "base/offset.h"
 #include "core/cluster/cluster_view.h"
+#include "core/cluster/recovery_record.h"
 #include "core/cluster/turn_clock.h"
 #include "ports/directory.h"
 
@@ -13,8 +14,8 @@ namespace weir {
 
 /// The directory's record of which brokers hold a log.
 struct Placement {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13};
-  Directory::Revision revision = 0;  ///< Zero: the log has never been placed, as far as we know.
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 16};
+  Directory::Revision revision = 0;  ///< Zero: the directory has no record of the log, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;
   BrokerId former = kNoBroker;       ///< Held the log before, and keeps its copy until the backup's is complete.
@@ -32,7 +33,11 @@ struct Placement {
   /// them gave to a reader was acknowledged. Zero if that is not known even of the latest.
   Epoch commits_saved_since = 0;
   std::uint32_t recovery_count = 0;  ///< How many epochs have begun as `recovered_in` did.
+  /// A write that changes only this keeps the epoch, and leaves the holders paired unless it begins or ends an order.
+  RecoveryRecord recovery = {};
 
+  /// False if the log has never been placed, as far as we know. An order to recover it may be recorded all the same.
+  bool has_holders() const { return primary != kNoBroker; }
   bool names(BrokerId broker) const { return broker == primary || broker == backup; }
   BrokerId partner_of(BrokerId broker) const { return broker == primary ? backup : primary; }
 };

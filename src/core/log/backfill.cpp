@@ -103,7 +103,7 @@ bool Backfill::was_refused_by(BrokerId holder) const {
   return refusal != refusals_.end() && hole && refusal->offset == hole->newest;
 }
 
-void Backfill::on(Link from, const Fetch& fetch, bool withholds_placeholders) {
+void Backfill::on(Link from, const Fetch& fetch) {
   LocalLog& local_log = storage_.local_log();
   // A recovery from nothing trims all the old log, but it may have been abandoned if no entry has followed.
   Fetched reply{storage_.id(), local_log.is_bare_restart() ? 0 : local_log.trimmed()};
@@ -121,7 +121,7 @@ void Backfill::on(Link from, const Fetch& fetch, bool withholds_placeholders) {
       }
       WEIR_CHECK(entry->offset == next);  // The run has no hole.
       const std::optional<Bytes> body = local_log.try_body(*entry);
-      if (!body || (withholds_placeholders && !body->empty() && *body == storage_.state_machine().placeholder())) break;
+      if (!body) break;
       reply.entries.push_back({entry->previous, entry->offset, std::string(*body)});
       bytes += entry->location.length;
       next = entry->previous;

@@ -23,7 +23,7 @@ class Backfill {
   /// Asks the first of `holders` that is up and has not said that it lacks the entries, and failing those every other
   /// broker. A slow disk is asked last.
   void work(std::array<BrokerId, 2> holders);
-  void on(Link from, const replication::Fetch& fetch, bool withholds_placeholders);
+  void on(Link from, const replication::Fetch& fetch);
   void on(Link from, const replication::Fetched& fetched);
 
   /// Whether that broker has said that it lacks what we need next.

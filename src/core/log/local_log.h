@@ -57,7 +57,7 @@ class LocalLog {
   bool is_complete() const { return start() <= trimmed_; }
   /// Whether a recovery has started this copy from nothing, and no entry has followed.
   bool is_bare_restart() const { return head_ != 0 && count_of(head_) == 0 && trimmed_ == furthest(); }
-  /// Whether the head is the mark with which a recovery began, whatever that has kept.
+  /// Whether the head may be the mark with which a recovery began. The next epoch's first entry looks the same.
   bool ends_with_recovery() const;
   /// Whether `offset` is that of an entry in the run, or is start().
   bool passes_through(Offset offset) const;
@@ -187,19 +187,15 @@ class LocalLog {
   void evict(std::size_t keep_bytes, std::size_t keep_unsaved_bytes = 0);
   /// Gives up the whole copy.
   void discard();
-  /// Undoes a recovery that the directory never recorded: its snapshot, its mark of what is saved, and its
+  /// Undoes a recovery that will never be finished: its snapshot, its mark of what is saved, and its
   /// placeholders. The real entries may be the last, so they are set aside. They are not the whole log, so the copy has
-  /// no head until it is given a snapshot.
-  void withdraw_recovery();
-  /// Until then, that recovery's mark. Otherwise zero.
+  /// no head until it is given a snapshot. `end` is not zero, and says how far the log is known to have reached.
+  void withdraw_recovery(Offset end);
+  /// Until then, that end. Otherwise zero.
   Offset withdrawn() const { return withdrawn_; }
   /// Whether a restart has found placeholders, but not the head that they led to. Damage can leave that, and so can the
   /// discard of an abandoned recovery.
   bool has_stray_placeholders() const { return head_ < saved_ && !placeholders_.empty(); }
-  /// Withdraws them, and the head. Call it just before a snapshot is installed, whose source has saved `saved`.
-  void withdraw_stray_placeholders(Offset saved);
-  /// Turns each placeholder below the head into a hole again.
-  void reopen_gaps();
 
  private:
   using Run = EntryIndex;

@@ -1,5 +1,5 @@
 // The part of a LocalLog that serves an operator's recovery. It keeps the ends of old epochs for one, and undoes one
-// that was abandoned before the directory recorded it.
+// that was cancelled, or that another has replaced.
 
 #include <algorithm>
 
@@ -50,18 +50,17 @@ std::vector<Offset> LocalLog::kept_epoch_ends(Epoch placed) const {
 }
 
 bool LocalLog::ends_with_recovery() const {
-  if (count_of(head_) == 0) return head_ != 0;
-  // The first entry that a primary appends after a recorded recovery skips more epochs than this, and is no mark.
-  return !run_.empty() && epoch_of(head_) == epoch_of(run_.back().previous) + kEpochsSkippedByForce;
+  if (head_ == 0 || head_ != saved_ || head_ != furthest()) return false;
+  return count_of(head_) == 0 || (!run_.empty() && begins_recovery(run_.back()));
 }
 
-void LocalLog::withdraw_recovery() {
-  const Offset mark = head_, trimmed = is_far_beyond(saved_, trimmed_) ? trimmed_ : 0;
+void LocalLog::withdraw_recovery(Offset end) {
+  const Offset trimmed = is_far_beyond(saved_, trimmed_) ? trimmed_ : 0;
   // This tells a restart to do the same. It is written first, so that it is on disk before anything is removed.
-  const Location record = journal_.write({Record::Kind::trimmed, log_, trimmed, mark, trimmed});
+  const Location record = journal_.write({Record::Kind::trimmed, log_, trimmed, end, trimmed});
   abandon_draft();
   keep_only_real_entries();
-  withdrawn_ = mark;
+  withdrawn_ = end;
   adopt_withdrawal_record(trimmed, record);
   saved_in_journal_ = saved_;
 }
@@ -80,24 +79,12 @@ void LocalLog::disown_earlier_placeholders() {
     withdrawal_record_ = journal_.write({Record::Kind::trimmed, log_, 0, offset_at(0, 1), 0});
 }
 
-void LocalLog::withdraw_stray_placeholders(Offset saved) {
-  const Location record = journal_.write({Record::Kind::trimmed, log_, 0, offset_at(0, 1), saved});
-  keep_only_real_entries();
-  adopt_withdrawal_record(0, record);
-  note_saved(saved);
-}
-
-void LocalLog::reopen_gaps() {
-  for (const auto& [offset, placeholder] : placeholders_)
-    if (offset < head_) cut_out(placeholder);
-}
-
 /// The records of an abandoned recovery may be read again after it has been withdrawn or discarded. They would say that
 /// all of the copy which replaced it is trimmed, or that it lacks saved entries. But within one copy neither mark ever
 /// goes back, so a later record with a lower one shows what has happened.
 void LocalLog::forget_abandoned_recovery(const Record& next) {
-  // Every new copy's draft has no mark yet, also after an ordinary discard, and an earlier build may have gone on from
-  // the discarded records. So such a draft counts only after a recovery's mark, whose count is zero, and only if it
+  // Every new copy's draft has no mark yet, also after an ordinary discard, and the log may have gone on from the
+  // discarded records after a restart. So such a draft counts only after a mark whose count is zero, and only if it
   // ends.
   const bool is_part = next.kind == Record::Kind::draft_part;
   const bool has_fallen = is_far_beyond(saved_, next.saved);

@@ -64,9 +64,8 @@ TEST_F(LocalLogTest, TakesTheEndsOfTheEpochsThatItLacksFromThePlacement) {
   EXPECT_THAT(epoch_ends_of(local_log, listed), ElementsAre(offset_at(2, 20), offset_at(3, 32), offset_at(4, 33)));
 }
 
-/// A copy is discarded, and a snapshot for the next is begun. Builds that forgot nothing at a restart then took the
-/// first copy up again, and went on from it.
-TEST_F(LocalLogTest, KeepsADiscardedCopyThatAnEarlierBuildTookUpAgain) {
+/// A copy is discarded, and a snapshot for the next is begun. A restart takes the first copy up again, and it goes on.
+TEST_F(LocalLogTest, KeepsADiscardedCopyThatARestartTookUpAgain) {
   const Offset first = offset_at(kEpochsSkippedByForce, 1);
   {
     Process process(disk);
@@ -80,7 +79,7 @@ TEST_F(LocalLogTest, KeepsADiscardedCopyThatAnEarlierBuildTookUpAgain) {
 }
 
 /// The same, when no record of the first copy says that more than a recovery's first entry was saved.
-TEST_F(LocalLogTest, KeepsARecoveredCopyThatAnEarlierBuildTookUpAgain) {
+TEST_F(LocalLogTest, KeepsARecoveredCopyThatARestartTookUpAgain) {
   const Offset mark = offset_at(kEpochsSkippedByForce, 0), first = offset_at(2 * kEpochsSkippedByForce, 1);
   {
     Process process(disk);
@@ -122,7 +121,7 @@ class ARecoveredCopy : public testing::Test {
 TEST_F(ARecoveredCopy, KeepsOnlyItsRealEntriesOnceItIsWithdrawn) {
   for (const bool is_restart : {false, true, true}) {
     Process process(disk);
-    if (!is_restart) process.local_log.withdraw_recovery();
+    if (!is_restart) process.local_log.withdraw_recovery(kFirst + 2);
     EXPECT_EQ(process.local_log.saved(), 0);
     EXPECT_EQ(process.local_log.furthest(), kFirst + 2);
     EXPECT_TRUE(process.local_log.run_with(kFirst) && process.local_log.run_with(kFirst + 2));
@@ -135,8 +134,7 @@ TEST_F(ARecoveredCopy, KeepsTheEntryThatReplacedItsPlaceholderAcrossARestart) {
   {
     Process process(disk);
     begin_recovery(process.local_log, kLaterMark);
-    process.local_log.reopen_gaps();
-    process.local_log.prepend(kFirst, "two");
+    process.local_log.write_aside(kFirst, kFirst + 1, "two");
     process.flush();
   }
   EXPECT_THAT(Process(disk).bodies(), ElementsAre("one", "two", "three", "lost"));
@@ -155,7 +153,7 @@ TEST_F(ARecoveredCopy, DoesNotLendItsPlaceholderToTheCopyThatReplacesIt) {
 TEST_F(ARecoveredCopy, DoesNotGetItsPlaceholderBackWhileTheNextCopyIsFetched) {
   {
     Process process(disk);
-    process.local_log.withdraw_recovery();
+    process.local_log.withdraw_recovery(kFirst + 2);
     process.local_log.note_saved(kLaterMark);
     for (int snapshot = 0; snapshot < 3; ++snapshot) process.local_log.write_snapshot(kLaterMark, std::string(90, 's'));
     process.flush();
@@ -227,8 +225,9 @@ TEST_F(ARecoveredCopy, IsForgottenIfARestartFollowsItsDiscard) {
     Process process(disk);
     ASSERT_EQ(process.local_log.has_stray_placeholders(), !is_restart);
     if (!is_restart) {
+      process.local_log.withdraw_recovery(kFirst);
       process.local_log.add_to_draft("state");
-      process.local_log.withdraw_stray_placeholders(kLaterMark);
+      process.local_log.note_saved(kLaterMark);
       process.local_log.end_draft(kLaterMark);
     }
     EXPECT_FALSE(process.local_log.run_with(kFirst + 1));

@@ -11,17 +11,6 @@ namespace weir {
 
 using namespace replication;
 
-namespace {
-/// A power cut may keep an epoch's first entries and lose its placement. If etcd loses that too, nobody knows of the
-/// epoch, and its entries would pass for those of the next one. So each rebuild of etcd since `present` was written
-/// skips some epochs, though never so many that it could be taken for a forced recovery.
-Epoch first_unused_epoch(const Placement& present, const KnownWrite& known) {
-  constexpr Epoch kSkippedByRebuild = 10;
-  const std::uint64_t rebuilds = known.generation - std::min(known.generation, present.revision >> kStoreRevisionBits);
-  return present.epoch + std::min(1 + kSkippedByRebuild * rebuilds, kEpochsSkippedByForce / 2);
-}
-}  // namespace
-
 Replica::Replica(LogServices& services, LogId id, std::unique_ptr<LocalLog> found,
                  std::unique_ptr<StateMachine> state_machine, std::function<void(bool)> on_leading)
     : context_(services.context),
@@ -37,7 +26,7 @@ Replica::Replica(LogServices& services, LogId id, std::unique_ptr<LocalLog> foun
 
 void Replica::work() {
   if (latest_known_.revision > placement_.revision) adopt_placement(latest_known_);
-  advance_inquiries();
+  orders_.remove_if([this](UnrecordedOrder& waiting) { return advance(waiting); });
   note_inherited_history();
   storage_.work();
   if (context_.cluster.membership.is_stream(id())) local_log().keep_epoch_ends(placement_.epoch);
@@ -85,8 +74,8 @@ void Replica::check_invariants() const {
   const LocalLog& local_log = storage_.local_log();
   WEIR_CHECK(local_log.trimmed() <= local_log.saved());
   WEIR_CHECK(local_log.start() <= local_log.head());
-  WEIR_CHECK(!is<Founding>() || placement_.revision == 0);
-  WEIR_CHECK(!is<Waiting>() || placement_.revision != 0);
+  WEIR_CHECK(!is<Founding>() || !placement_.has_holders());
+  WEIR_CHECK(!is<Waiting>() || placement_.has_holders());
   if (is<Following>() || is<Waiting>()) WEIR_CHECK(!learner_ && !proposal_);
   WEIR_CHECK(!learner_ || learner_->replicator);
   WEIR_CHECK(!proposal_ || proposal_->placement.revision == placement_.revision);
@@ -108,7 +97,16 @@ void Replica::learn_placement(const Placement& placement) {
 void Replica::adopt_placement(const Placement& next) {
   WEIR_CHECK(next.revision > placement_.revision);
   const BrokerId self = context_.cluster.self;
-  const bool is_our_proposal = proposal_ && proposal_->placement.replication_id == next.replication_id &&
+  const bool has_same_holders = next.epoch == placement_.epoch && next.replication_id == placement_.replication_id;
+  const RecoveryRecord &before = placement_.recovery, &after = next.recovery;
+  if (has_same_holders && before.is_pending == after.is_pending && (!after.is_pending || before.order == after.order)) {
+    placement_ = next;
+    proposal_.reset();  // It has failed, and is made again.
+    return;
+  }
+  // An order ends all trust, since it may replace the copy on any broker.
+  const bool may_trust = !has_same_holders && !after.is_pending;
+  const bool is_our_proposal = may_trust && proposal_ && proposal_->placement.replication_id == next.replication_id &&
                                proposal_->first_epoch <= next.epoch && next.epoch <= proposal_->placement.epoch &&
                                proposal_->placement.primary == next.primary &&
                                proposal_->placement.backup == next.backup;
@@ -118,7 +116,7 @@ void Replica::adopt_placement(const Placement& next) {
   const bool we_were_its_learner = proposal_token != proposal_tokens_.end() &&
                                    proposal_token->second == next.replication_id && next.primary != next.backup &&
                                    (next.backup == self || (next.primary == self && can_lead));
-  const bool trusted = is_our_proposal || we_were_its_learner;
+  const bool trusted = is_our_proposal || (may_trust && we_were_its_learner);
   const bool is_handover = !is_our_proposal && next.backup == placement_.primary;
   placement_ = next;
   proposal_.reset();
@@ -156,8 +154,12 @@ void Replica::step_back(bool trusted) {
   const bool was_leading = is_leading();
   if (trusted)
     enter<TakingOver>(Cause::new_placement);
-  else
+  else if (placement_.has_holders())
     enter<Waiting>(Cause::new_placement);
+  else
+    enter<Founding>(Cause::new_placement);
+  may_skip_lost_entries_ = false;
+  salvage_.reset();
   if (!was_leading) return;
   notice(trusted ? "handed_over" : "deposed");
   on_leading_(false);
@@ -282,7 +284,7 @@ void Replica::advance_learner() {
   if (is_heir) return propose(learner(), *learner_->replicator);
   if (!is_leading() && !storage_.is_complete_on_disk()) return;
   // The first placement records that a first entry is saved, so that two erased disks are never mistaken for a new log.
-  if (placement_.revision == 0) local_log().note_saved(local_log().head());
+  if (!placement_.has_holders()) local_log().note_saved(local_log().head());
   propose(context_.cluster.self, *learner_->replicator);
 }
 
@@ -290,12 +292,14 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
   const BrokerId self = context_.cluster.self, other = partner.link().peer;
   WEIR_CHECK(is<Leading>() || is<TakingOver>() || is<Founding>());
   WEIR_CHECK(!proposal_);
+  WEIR_CHECK(placement_.recovery.is_pending == forced_reset_count().has_value());
   WEIR_CHECK(primary == self ? local_log().is_complete() : primary == other && partner.progress().complete);
   // The partner has all that has been committed, and from now on nothing commits without it.
   WEIR_CHECK(partner.is_in_sync() && (!is_leading() || partner.progress().head >= committed()));
   WEIR_CHECK(&partner == backup() || (learner_ && learner_->counts));
   Placement next = placement_;
-  next.epoch = std::max(placement_.epoch, epoch_of(local_log().furthest())) + 1;
+  next.recovery = {.order = placement_.recovery.order, .epoch = placement_.recovery.epoch};
+  next.epoch = std::max({placement_.epoch, placement_.recovery.epoch, epoch_of(local_log().furthest())}) + 1;
   if (forced_reset_count()) next.epoch += kEpochsSkippedByForce;
   next.primary = primary;
   next.backup = primary == self ? other : self;
@@ -304,11 +308,11 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
   WEIR_CHECK(!learner_ || partner.progress().flushed >= next.saved);
   if (context_.cluster.membership.is_stream(id())) next.epoch_ends = epoch_ends_of(local_log(), placement_.epoch_ends);
   next.proposed_by_primary = is_leading() ? self : kNoBroker;
-  // An earlier process may have started the state afresh on an operator's order, and died before it could say so.
+  // The state may have been started afresh by an order that the directory has lost, or never recorded.
   const bool was_reset = epoch_of(local_log().head()) >= placement_.epoch + kEpochsSkippedByForce;
   next.reset_count = std::max(forced_reset_count().value_or(0), placement_.reset_count + was_reset);
   if (may_refound_a_lost_group()) next.reset_count = std::max(next.reset_count, 1u);
-  if (forced_reset_count() || (placement_.revision != 0 && !is_same_process_)) {
+  if (forced_reset_count() || (placement_.has_holders() && !is_same_process_)) {
     next.recovered_in = next.epoch;
     ++next.recovery_count;
   }
@@ -327,7 +331,7 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
 /// has lost that along with both copies, and the group's sessions must hear of a loss.
 bool Replica::may_refound_a_lost_group() const {
   const ClusterView& cluster = context_.cluster;
-  return placement_.revision == 0 && !cluster.membership.is_stream(id()) &&
+  return !placement_.has_holders() && !cluster.membership.is_stream(id()) &&
          peers_.known_write().generation > cluster.membership[cluster.layout.home_of(id())].joined_in_generation;
 }
 
@@ -353,7 +357,7 @@ void Replica::on(Link from, const Accept& accept) {
   // The answer is about the placement that the invitation named. If that is an earlier one, the backup was invited as a
   // proposed learner, and so is known to be the same process.
   if (backup() && backup()->is(from, accept.replication_id) && !accept.is_same_process &&
-      backup()->invited_under() == placement_.revision) {
+      backup()->invited_under() == placement_.epoch) {
     if (proposal_) return backup()->unpair(placement_);
     drop_learner();
     learner_ = Learner{std::move(leading().backup)};
@@ -382,7 +386,7 @@ void Replica::on(Link from, const Unpair& unpair) {
 }
 
 void Replica::on(Link from, const PlacementUpdate& update) {
-  for (Inquiry& inquiry : inquiries_) inquiry.copies.on(from, update);
+  for (UnrecordedOrder& waiting : orders_) waiting.copies.on(from, update);
   if (update.question != 0)
     return peers_.send(from, PlacementUpdate{id(), placement_, 0, update.question, copy_state()});
   if (update.placement.revision < placement_.revision) peers_.send(from, PlacementUpdate{id(), placement_});

@@ -8,6 +8,7 @@
 #include "core/log/copy_inquiry.h"
 #include "core/log/learner_watch.h"
 #include "core/log/move_planner.h"
+#include "core/log/recovery_order.h"
 #include "core/log/replica_state.h"
 #include "core/log/salvage.h"
 #include "core/log/source_lock.h"
@@ -86,14 +87,11 @@ class Replica {
     on(from, message);
   }
   void work();
-  /// Starts a takeover on an operator's assurance that the other copy is gone for good. The log goes on from this
-  /// broker's copy, or from nothing if `empty` is set. Entries of a stream's history that are damaged here, and that
-  /// nobody else has, are given up. That is all that happens if we lead already. If a stream's state is lost, the
-  /// events that are left here, or on the copies that were last compared, are kept all the same (salvage.h).
-  Error force(bool empty);
-  /// Compares the copies on all brokers in reach. In a later turn it calls `done`, with an error if force() would give
-  /// up a better copy than it keeps.
-  void compare_copies(bool empty, std::function<void(const Error&)> done);
+  /// Compares the copies on all brokers in reach, refuses the order if it would give up a better copy than it keeps,
+  /// records it in the placement, and only then starts a takeover. Entries of a stream's history that are damaged here,
+  /// and that nobody else has, are given up. That is all that happens if we lead already. If a stream's state is lost,
+  /// the events that are left on any broker in reach are kept all the same (salvage.h).
+  void recover(RecoveryOrder order);
   /// Says why the log cannot be forced to go on from this broker's copy. It is empty if it can.
   std::string flaw_in_copy() const;
   /// What this copy has of the log, for those who compare copies.
@@ -155,11 +153,14 @@ class Replica {
     std::uint64_t partners_incarnation;  ///< Identifies the process that was in sync when we proposed it.
     Epoch first_epoch;                   ///< A rebuild of etcd raises the epoch, but an earlier attempt may have won.
   };
-  struct Inquiry {
+  struct UnrecordedOrder {
+    RecoveryOrder order;
     CopyInquiry copies;
-    bool empty;
-    std::function<void(const Error&)> done;
+    Instant give_up_at;
+    std::optional<RecoveryRecord> record = {};  ///< Set once that may have been sent to the directory.
+    Error objection = {};                       ///< One that arose meanwhile, so that the record must be cancelled.
   };
+  static constexpr Offset kFirstEntry = offset_at(0, 1);
 
   template <class State>
   bool is() const {
@@ -187,14 +188,10 @@ class Replica {
   const Follower* follower() const { return is<Following>() ? &std::get<Following>(state_).follower : nullptr; }
   bool is_evacuating() const { return is_leading() && leading().evacuation; }
   std::optional<std::uint32_t> forced_reset_count() const;
-  void skip_lost_entries();
   bool has_history() const;
   /// The newest entry that is known, or must be feared, to have been acknowledged.
   Offset last_needed() const;
   bool is_last_entry_spoiled_on_both(const replication::CopyReport& theirs) const;
-  void advance_inquiries();
-  bool has_unrecorded_restart() const;
-  bool has_stray_placeholders() const;
   void check_invariants() const;
 
   // Changes of placement (replica.cpp).
@@ -240,7 +237,6 @@ class Replica {
   void take_over(const TakingOver& taking_over);
   bool is_passing_log_on() const;
   void watch_heir();
-  bool is_stranded_learner() const;
   void found_log();
   void report_copy(Waiting& waiting);
   void send_copy_report(Link link);
@@ -251,6 +247,22 @@ class Replica {
   bool follows_another_than(BrokerId source) const;
   bool may_accept(Link from, const replication::Invite& invite) const;
 
+  // Operators' orders (replica_recovery.cpp).
+  bool advance(UnrecordedOrder& waiting);
+  std::map<BrokerId, replication::CopyState> all_copies(const CopyInquiry& inquiry) const;
+  Error objection_to(UnrecordedOrder& waiting);
+  bool is_stranded_learner() const;
+  bool has_only_holes(const Salvage& salvage) const;
+  RecoveryRecord record_of(const UnrecordedOrder& waiting) const;
+  void record(const RecoveryRecord& recovery);
+  Error carry_out(UnrecordedOrder& waiting);
+  void skip_lost_entries();
+  bool has_better_copy() const;
+  bool has_unfinished_recovery() const;
+  bool has_abandoned_recovery() const;
+  void withdraw_abandoned_recovery();
+  Offset end_before_recovery() const;
+
   void on(Link from, const replication::Invite& invite);
   void on(Link from, const replication::Accept& accept);
   void on(Link from, const replication::Begin& begin);
@@ -260,11 +272,7 @@ class Replica {
   void on(Link from, const replication::CopyReport& report);
   void on(Link from, const replication::DiscardCopy& discard);
   void on(Link from, const replication::PlacementUpdate& update);
-  void on(Link from, const replication::Fetch& fetch) {
-    // What a recovery has given up is not lost for anybody else until the directory has recorded that recovery.
-    const bool may_be_unrecorded = has_unrecorded_restart() || has_stray_placeholders();
-    backfill_.on(from, fetch, /*withholds_placeholders=*/may_be_unrecorded && from.peer != learner());
-  }
+  void on(Link from, const replication::Fetch& fetch) { backfill_.on(from, fetch); }
   void on(Link from, const replication::Fetched& fetched) { backfill_.on(from, fetched); }
   /// Handles the messages that a source sends to its follower: SnapshotPart, Append and Probe.
   template <class Message>
@@ -291,8 +299,7 @@ class Replica {
   replica_state::Any state_;
   bool may_skip_lost_entries_ = false;  ///< An operator has said that the copies which are out of reach are gone.
   bool are_names_in_doubt_ = false;
-  std::list<Inquiry> inquiries_;
-  std::map<BrokerId, replication::CopyState> copies_elsewhere_;  ///< What the latest inquiry found.
+  std::list<UnrecordedOrder> orders_;
   std::optional<Salvage> salvage_;
 
   // A change of placement that we are making. Only Founding, TakingOver and Leading make one.

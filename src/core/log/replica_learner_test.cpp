@@ -199,8 +199,8 @@ TEST_F(ForcedRecovery, IsRefusedOnAFormerHolder) {
   for (const BrokerId broker : {first, third}) start(broker);
   group.run_for(1s);
 
-  EXPECT_EQ(replica(first).force(/*empty=*/false).code, Code::data_lost);
-  EXPECT_EQ(replica(third).force(/*empty=*/false).code, Code::ok);
+  EXPECT_EQ(group.recover(first, /*empty=*/false), Code::data_lost);
+  EXPECT_EQ(group.recover(third, /*empty=*/false), Code::ok);
   ASSERT_TRUE(settles_on(third, first));
   EXPECT_THAT(group[first].text(), testing::EndsWith("b"));
   EXPECT_GT(replica(third).placement().epoch, epoch + kEpochsSkippedByForce);

@@ -10,10 +10,6 @@ namespace weir {
 
 using namespace replication;
 
-namespace {
-constexpr Offset kFirstEntry = offset_at(0, 1);
-}
-
 void Replica::stand_by() {
   const BrokerId self = context_.cluster.self;
   if (follower() && follower()->is_gone()) on_source_lost();
@@ -28,15 +24,21 @@ void Replica::stand_by() {
     placements_.refresh(id());
   if (proposal_) return;
   if (const auto* taking_over = std::get_if<TakingOver>(&state_)) return take_over(*taking_over);
+  if (has_better_copy()) record(placement_.recovery.cancelled());
+  // A holder's restart from nothing that no placement recorded has erased what it knew to be saved. So it stays, and
+  // keeps the other copy from going on unasked, since that may be an old one.
+  const bool has_erased_evidence = placement_.names(self) && local_log().is_bare_restart() &&
+                                   epoch_of(local_log().head()) > placement_.recovery.epoch;
+  if (placements_.read_at(id()) != Instant{} && !has_erased_evidence) withdraw_abandoned_recovery();
   if (auto* waiting = std::get_if<Waiting>(&state_)) return report_copy(*waiting);
-  found_log();
+  if (!placement_.recovery.is_pending) found_log();
 }
 
 void Replica::on_source_lost() {
   changed_at_ = context_.clock.now;
   if (is_trusted())
     enter<TakingOver>(Cause::source_lost);
-  else if (placement_.revision == 0)
+  else if (!placement_.has_holders())
     enter<Founding>(Cause::source_lost);
   else
     enter<Waiting>(Cause::source_lost);
@@ -59,16 +61,16 @@ void Replica::follow(Following& following) {
   follower.work();
   if (!follower.is_in_sync()) return;
   proposal_tokens_[follower.link().peer] = follower.proposal_token();
-  // A holder that is in sync with its source holds every committed entry, because that source is its partner or was
-  // chosen by an operator.
-  if (placement_.names(context_.cluster.self)) following.is_trusted = true;
+  // A holder that is in sync with its partner holds every committed entry. An order may yet be cancelled.
+  if (placement_.names(context_.cluster.self) && !placement_.recovery.is_pending) following.is_trusted = true;
 }
 
 void Replica::take_over(const TakingOver& taking_over) {
   WEIR_CHECK(!proposal_);
   // With no room for the history we can never take over, but a partner that has restarted can. Its disk has all that
   // was committed, because the disk of a backup without the history does not count for that.
-  if (backfill_.lacks_room() && taking_over.partner_restarted && context_.clock.housekeeping)
+  if (backfill_.lacks_room() && taking_over.partner_restarted && !taking_over.forced_reset_count &&
+      context_.clock.housekeeping)
     if (const Link link = peers_.reach_by_any_path(placement_.partner_of(context_.cluster.self)))
       send_copy_report(link);
   if (is_passing_log_on() && backfill_.lacks_room() && !learner_ && context_.clock.housekeeping &&
@@ -139,7 +141,7 @@ void Replica::report_copy(Waiting& waiting) {
   if (!link || context_.clock.now < waiting.next_report) return;
   waiting.next_report = context_.clock.now + context_.settings.heartbeat;
   // The mark of an interrupted recovery would make our partner's copy seem out of date, though it may be the whole log.
-  if (is_member && has_unrecorded_restart()) return peers_.send(link, PlacementUpdate{id(), placement_});
+  if (is_member && has_unfinished_recovery()) return peers_.send(link, PlacementUpdate{id(), placement_});
   // This copy might be the better one once its holes are filled, so we do not report it until we have tried to fill
   // them.
   if (is_member && may_fill_a_hole_from(recipient)) return peers_.send(link, PlacementUpdate{id(), placement_});
@@ -148,10 +150,10 @@ void Replica::report_copy(Waiting& waiting) {
 
 void Replica::send_copy_report(Link link) {
   const LocalLog& ours = local_log();
-  // A recovery was ordered because entries were lost, so a partner must not go on from those that it kept.
+  // A recovery was ordered because entries were lost, so a partner must not go on unless it has them.
   if (ours.withdrawn())
-    return peers_.send(
-        link, CopyReport{id(), placement_, 0, ours.withdrawn(), false, 0, ours.history_bytes(), 0, report_question()});
+    return peers_.send(link, CopyReport{id(), placement_, 0, ours.withdrawn(), false, ours.furthest(),
+                                        ours.history_bytes(), 0, report_question()});
   peers_.send(link, CopyReport{id(), placement_, ours.head(), ours.saved(), ours.is_complete(), ours.furthest(),
                                ours.history_bytes(), ours.spoiled(), report_question()});
 }
@@ -175,7 +177,7 @@ void Replica::on(Link from, const CopyReport& theirs) {
   if (auto* taking_over = std::get_if<TakingOver>(&state_)) taking_over->partner_restarted = true;
   if (is_trusted() || !local_log().is_complete()) return;
   // The recovery was ordered in the belief that the partner's copy was gone. To go on with it would destroy that copy.
-  if (has_unrecorded_restart()) return;
+  if (has_unfinished_recovery()) return;
 
   // Damage may have cut later entries off from either head. We compare only once we have tried to reach them.
   storage_.advance();
@@ -191,6 +193,8 @@ void Replica::on(Link from, const CopyReport& theirs) {
                             (local_log().head() == theirs.head && placement_.primary == self);
   const bool has_all_saved = local_log().head() >= std::max({placement_.saved, theirs.saved, local_log().saved()});
   if (!goes_further || !has_all_saved || is_last_entry_spoiled_on_both(theirs)) return;
+  if (local_log().head() < placement_.recovery.saved || placement_.recovery.is_final()) return;
+  if (placement_.recovery.is_pending) return record(placement_.recovery.cancelled());
   if (std::max(local_log().last_remains(), theirs.spoiled) > local_log().head())
     notice("unfinished_entry_dropped", "neither holder has it intact, and its write was probably interrupted");
   enter<TakingOver>(Cause::best_copy).partner_restarted = true;
@@ -209,9 +213,8 @@ bool Replica::is_last_entry_spoiled_on_both(const CopyReport& theirs) const {
 void Replica::on(Link, const DiscardCopy& discard) {
   const bool is_spare = !placement_.names(context_.cluster.self) && !follower() && !is_trusted();
   // A copy with entries of a later epoch is kept: the sender may have been deposed, with us as the new backup, although
-  // neither of us knows it yet. Of a recovery, the directory can tell us that it never took effect.
-  const bool is_abandoned = has_unrecorded_restart() && placements_.read_at(id()) > changed_at_;
-  const bool may_be_newer = epoch_of(local_log().head()) > placement_.epoch && !is_abandoned;
+  // neither of us knows it yet.
+  const bool may_be_newer = epoch_of(local_log().head()) > placement_.epoch;
   // A source that we have followed since our report may have proposed us. An earlier build does not say which report it
   // answers, nor has it asked its backup.
   const bool may_be_proposed = discard.answer == 0 ? !proposal_tokens_.empty() : discard.answer != report_question();
@@ -228,9 +231,9 @@ bool Replica::may_accept(Link from, const Invite& invite) const {
   if (invite.placement.revision < placement_.revision || is_leading() || proposal_) return false;
   // It would only send the same again.
   if (refused_generation_ == invite.next_generation) return false;
-  // If two forced recoveries invite each other and both give way, both discard the entries that they have salvaged.
-  if (invite.forced)
-    return !(forced_reset_count() && learner_ && learner() == from.peer && context_.cluster.self < from.peer);
+  const bool has_read_directory = placements_.read_at(id()) != Instant{};
+  if (has_abandoned_recovery() && !has_read_directory) return false;
+  if (invite.forced) return !has_better_copy();
   // While our disk hangs, whatever we are sent stays in memory. So we take on no further logs, and accept only for
   // those that we already hold.
   const Journal& journal = storage_.services().journal;
@@ -240,15 +243,14 @@ bool Replica::may_accept(Link from, const Invite& invite) const {
   // After a restart our disk may know of a later epoch than we do, and a deposed primary must not overwrite it.
   // If the directory does not know that epoch either, it was lost in a rebuild, and no invitation will ever name it.
   // Its entries may then go, unless some were saved.
-  const bool has_read_directory = placements_.read_at(id()) != Instant{};
   if (epoch_of(has_read_directory ? local_log().saved() : local_log().head()) > invite.placement.epoch) return false;
   if (follows_another_than(from.peer) && source_lock_.is_held(context_.clock.now)) return false;
   // When two brokers invite each other at once, only one may accept. Otherwise both would give way, and would do so
   // again at each retry.
   const bool we_go_first =
-      placement_.revision ? placement_.primary == context_.cluster.self : context_.cluster.self < from.peer;
+      placement_.has_holders() ? placement_.primary == context_.cluster.self : context_.cluster.self < from.peer;
   if (learner_ && learner() == from.peer && we_go_first) return false;
-  if (placement_.revision == 0) return local_log().head() <= kFirstEntry;
+  if (!placement_.has_holders()) return local_log().head() <= kFirstEntry;
   return placement_.names(from.peer);
 }
 
@@ -258,19 +260,12 @@ void Replica::on(Link from, const Invite& invite) {
   if (follows_another_than(from.peer)) source_lock_.on_source_changed(context_.clock.now, context_.settings.heartbeat);
   if (follower()) peers_.send(follower()->link(), Unpair{id(), follower()->replication_id(), placement_});
   if (invite.forced) proposal_tokens_.clear();
-  // An abandoned recovery's marks of what is saved and trimmed may lie beyond all of a forced source's entries.
-  // Its placeholders must not join any source's copy, which may have the entries that they stand for.
-  // A restart from nothing has no entry to lose, and its mark would trim a log that has since passed that epoch.
-  const bool is_holder = placement_.names(context_.cluster.self);
-  if ((!is_holder && local_log().is_bare_restart()) || ((invite.forced || !is_holder) && has_unrecorded_restart())) {
-    storage_.abandon_incoming_snapshot();
-    storage_.withdraw_recovery();
-    proposal_tokens_.clear();
-  }
+  // Its marks of what is saved and trimmed may lie beyond all of the source's entries.
+  withdraw_abandoned_recovery();
   // Trust that rests only on an operator's order ends when we give way to another source.
   const bool trusted = is_trusted() && !forced_reset_count();
   // A source drops a learner that lacks room at once, before it could find out that room has been made.
-  if (!is_holder) backfill_.forget_old_lack_of_room();
+  if (!placement_.names(context_.cluster.self)) backfill_.forget_old_lack_of_room();
   enter<Following>(Cause::invited, storage_, from, invite, is_same_process_, trusted);
 }
 
@@ -279,12 +274,6 @@ void Replica::on(Link from, const Begin& begin) {
   if (!follower()->expects(begin)) return peers_.disconnect(from, "it began a pairing out of turn");
   if (!follower()->may_take(begin)) return refuse_unlisted_names();
   if (begin.from_snapshot && begin.head > kFirstEntry) notice("snapshot_installed");
-  // A holder has every saved entry, unless its disk has gone back. If that disk ends with a recovery's mark, the
-  // recovery may be an abandoned one, whose placeholders stand for entries that the source has.
-  const bool has_gone_back_to_a_mark =
-      placement_.names(context_.cluster.self) && local_log().ends_with_recovery() && local_log().head() < begin.saved;
-  if (begin.from_snapshot && (has_stray_placeholders() || has_gone_back_to_a_mark))
-    local_log().withdraw_stray_placeholders(begin.saved);
   follower()->on(begin);
   if (!begin.from_snapshot || follower()->is_in_sync()) return;
   // The source did not send the whole tail with its snapshot, so we may lack committed entries until we fetch it.
@@ -294,10 +283,10 @@ void Replica::on(Link from, const Begin& begin) {
 
 std::string Replica::flaw_in_copy() const {
   // A former holder's copy looks whole, but ends where the log went on without it.
-  if (placement_.revision != 0 && !placement_.names(context_.cluster.self))
+  if (placement_.has_holders() && !placement_.names(context_.cluster.self))
     return "this broker does not hold the log, which is on " + context_.cluster.name_of(placement_.primary) + " and " +
            context_.cluster.name_of(placement_.backup);
-  if (has_unrecorded_restart()) return "this broker's copy is what an interrupted recovery has left";
+  if (has_unfinished_recovery()) return "this broker's copy is what an interrupted recovery has left";
   if (!has_history() || local_log().head() < last_needed()) return "this broker's copy is missing saved entries";
   return {};
 }
@@ -315,7 +304,8 @@ bool Replica::has_history() const {
 }
 
 Offset Replica::last_needed() const {
-  return std::max({placement_.saved, local_log().saved(), saved_by_partner_, local_log().spoiled(), kFirstEntry});
+  return std::max({placement_.saved, placement_.recovery.saved, local_log().saved(), saved_by_partner_,
+                   local_log().spoiled(), kFirstEntry});
 }
 
 bool Replica::is_fetching_history() const {
@@ -324,45 +314,20 @@ bool Replica::is_fetching_history() const {
   return placement_.names(context_.cluster.self) && lacks_entries && !backfill_.has_asked_everyone();
 }
 
-/// Whether our head only marks where a recovery would start the log afresh, and no placement has come of that. The
-/// holders may have returned and gone on in their own, far lower epochs, so that head says nothing of the log.
-bool Replica::has_unrecorded_restart() const {
-  const Offset head = local_log().head();
-  // A holder may be carrying the recovery out. If that has kept the end of the log, it can also be taken up again.
-  const bool is_holder = placement_.names(context_.cluster.self);
-  if (is_holder && (is_trusted() || count_of(head) != 0)) return false;
-  if (placement_.revision == 0 || local_log().furthest() != head) return false;
-  // Another recovery may have been recorded since, and then the placement's epoch does not tell ours from that one.
-  if (!is_holder && local_log().ends_with_recovery()) return true;
-  // Earlier builds began a recovery from nothing in the very next epoch.
-  if (local_log().is_bare_restart() && epoch_of(head) > placement_.epoch) return true;
-  return epoch_of(head) > placement_.epoch + kEpochsSkippedByForce / 2 &&
-         epoch_of(local_log().newest_below(head)) < epoch_of(head);
-}
-
-/// Nothing says whether their recovery was recorded. A holder's were, since its copy came after any that it discarded.
-bool Replica::has_stray_placeholders() const {
-  return !placement_.names(context_.cluster.self) && local_log().has_stray_placeholders();
-}
-
 CopyState Replica::copy_state() const {
   const LocalLog& ours = local_log();
-  if (has_unrecorded_restart()) {
+  if (has_unfinished_recovery()) {
     // A restart may have brought back the marks of earlier attempts, whose counts are zero.
     Offset newest = ours.newest_below(ours.head());
     while (count_of(newest) == 0 && epoch_of(newest) > placement_.epoch) newest = ours.newest_below(newest);
-    // A holder's mark follows the last entry that it knew of. The other holder's copy must reach that to be the log.
-    const auto mark = ours.after(ours.head() - 1);
-    const bool knows_end =
-        placement_.names(context_.cluster.self) && mark != ours.end() && epoch_of(mark->previous) <= placement_.epoch;
     return {.head = ours.head(),
-            .saved = knows_end ? mark->previous : 0,
+            .saved = end_before_recovery(),
             .newest = newest,
             .history_bytes = ours.history_bytes(),
             .epoch_ends = ours.kept_epoch_ends(placement_.epoch)};
   }
   return {.head = ours.head(),
-          .saved = ours.saved(),
+          .saved = std::max(ours.saved(), end_before_recovery()),
           .is_working = placement_.names(context_.cluster.self) && status().complete,
           .is_fetching = is_fetching_history(),
           .is_recoverable = flaw_in_copy().empty(),
@@ -371,110 +336,9 @@ CopyState Replica::copy_state() const {
           .epoch_ends = ours.kept_epoch_ends(placement_.epoch)};
 }
 
-void Replica::compare_copies(bool empty, std::function<void(const Error&)> done) {
-  inquiries_.push_back({CopyInquiry(storage_), empty, std::move(done)});
-  context_.clock.wake_at(context_.clock.now);
-}
-
-void Replica::advance_inquiries() {
-  std::erase_if(inquiries_, [this](Inquiry& inquiry) {
-    if (!inquiry.copies.work(placement_)) return false;
-    copies_elsewhere_ = inquiry.copies.copies_elsewhere();
-    if (is_stranded_learner()) inquiry.copies.note_fetching_in_vain(follower()->link().peer);
-    Error objection = inquiry.copies.judge(copy_state(), inquiry.empty);
-    if (objection.code == Code::unavailable && is_passing_log_on() && learner_) {
-      const std::string heir = context_.cluster.name_of(learner());
-      objection.message = "this broker has no room for the history, and is passing the log to " + heir +
-                          "; if that does not end, make room here, or recover the log on " + heir;
-    }
-    inquiry.done(objection);
-    return true;
-  });
-}
-
-/// Whether we follow a source, and need an entry that neither it nor any other broker in reach has. An heir would wait
-/// for that for ever, and may be the only broker with room for what is left.
-bool Replica::is_stranded_learner() const {
-  return follower() && !placement_.names(context_.cluster.self) && !local_log().is_complete() &&
-         backfill_.has_asked_everyone();
-}
-
-Error Replica::force(bool empty) {
-  learn_placement(placements_.of(id()));
-  if (is_leading() && !empty && storage_.is_repair_stuck()) {
-    may_skip_lost_entries_ = true;
-    return {};
-  }
-  if (is_leading() || (follower() && !is_stranded_learner()) || proposal_ ||
-      (is_trusted() && local_log().is_complete()))
-    return {Code::invalid_request, "this log is working, or is recovering by itself"};
-  std::map<BrokerId, CopyState> copies = std::exchange(copies_elsewhere_, {});
-  const CopyState& ours = copies[context_.cluster.self] = copy_state();
-  Salvage salvage(storage_, placement_, copies);
-  // Without `empty`, the copy must reach as far as the log did, even if damage has left holes in it.
-  const std::string flaw = flaw_in_copy();
-  const bool has_only_holes = salvage.is_possible() && placement_.names(context_.cluster.self) && has_history() &&
-                              ours.newest >= std::max(last_needed(), salvage.newest());
-  if (!empty && !flaw.empty() && !has_only_holes)
-    return {Code::data_lost, flaw + "; recover the log on one of its holders, or start it empty if neither is left"};
-  if (const BrokerId fuller = salvage.holder_of_more_than_fits(); empty && fuller != kNoBroker) {
-    const std::string name = context_.cluster.name_of(fuller);
-    return {Code::disk_full, "this broker has no room for the events that are left on " + name +
-                                 ", so nothing was done; make room here, or recover the log on " + name};
-  }
-  const bool is_state_lost = empty || !flaw.empty();
-  if (is_passing_log_on()) drop_learner();
-  if (follower()) {
-    peers_.send(follower()->link(), Unpair{id(), follower()->replication_id(), placement_});
-    on_source_lost();
-  }
-  const bool follows_abandoned_recovery = has_unrecorded_restart();
-  const bool reopens_gaps = follows_abandoned_recovery || has_stray_placeholders();
-  enter<TakingOver>(Cause::forced).forced_reset_count = placement_.reset_count + is_state_lost;
-  are_names_in_doubt_ = context_.names_listed_in > 0;
-  proposal_tokens_.clear();
-  may_skip_lost_entries_ = !is_state_lost || salvage.is_possible();
-  salvage_.reset();
-  // The new log begins above every offset of the old one, so a reader of the old log finds a gap before it.
-  Offset newest = std::max(ours.newest, salvage.newest());
-  for (const auto& [broker, copy] : copies)
-    if (is_plausible(copy.head)) newest = std::max(newest, copy.head);
-  // An earlier recovery from nothing has left no entry, but would make all that we fetch seem trimmed.
-  if (follows_abandoned_recovery && local_log().trimmed() == local_log().head()) storage_.discard();
-  const Epoch fresh_epoch = std::max(placement_.epoch, epoch_of(newest)) + kEpochsSkippedByForce;
-  if (salvage.is_possible()) {
-    salvage_.emplace(std::move(salvage));
-    // No placeholder will mark the end, so no entry of ours that may have been acknowledged may be left out.
-    if (is_state_lost && !empty) salvage_->set_end(ours.newest);
-    if (is_state_lost) salvage_->begin(fresh_epoch, /*is_end_lost=*/empty);
-    if (reopens_gaps) local_log().reopen_gaps();  // What was given up before may be within reach now.
-  } else if (is_state_lost) {
-    local_log().trim(offset_at(fresh_epoch, 0));
-    storage_.install_snapshot(offset_at(fresh_epoch, 0));
-  }
-  notice("recovery_forced", !is_state_lost ? "from this copy"
-                            : salvage_     ? "from the events that are left"
-                                           : "from nothing");
-  return {};
-}
-
-/// Gives up one entry or range at a time, and each only after every broker in reach has been asked for it.
-void Replica::skip_lost_entries() {
-  const Bytes placeholder = state_machine().placeholder();
-  const bool has_holes = !local_log().is_complete() || storage_.is_repair_stuck();
-  may_skip_lost_entries_ = has_holes && !placeholder.empty() && (is_leading() || is<TakingOver>());
-  if (!may_skip_lost_entries_ || local_log().is_complete()) salvage_.reset();
-  if (!may_skip_lost_entries_) return;
-  if (salvage_ ? !salvage_->skip_gap(backfill_)
-               : !backfill_.has_asked_everyone() || !local_log().skip_wanted(placeholder))
-    return;
-  notice("entry_given_up");
-  context_.clock.wake_at(context_.clock.now);
-}
-
 bool Replica::is_finished() const {
   // Damage may leave a copy with no head, and yet with entries that the holders lack.
-  return is<Waiting>() && !placement_.names(context_.cluster.self) && local_log().furthest() == 0 && inquiries_.empty();
+  return is<Waiting>() && !placement_.names(context_.cluster.self) && local_log().furthest() == 0 && orders_.empty();
 }
 
 }  // namespace weir

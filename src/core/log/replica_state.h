@@ -9,13 +9,14 @@
 //   Cause            From                           To
 //   new_placement    any                            Leading, if we are trusted in it and it makes us the primary
 //                                                   TakingOver, if we are trusted in it and it makes us the backup
-//                                                   Waiting, if we are not trusted in it
+//                                                   Waiting, if we are not trusted in it, as under a new order
+//                                                   Founding, if it records an order and has no holders
 //                    (Following goes on unchanged if we are trusted in it and its primary is our source.)
 //   invited          any but Leading                Following
 //   source_lost      Following                      TakingOver, if we are trusted
 //                                                   Waiting, if not, or Founding if we know of no placement
 //   best_copy        Waiting                        TakingOver, when both holders restarted and our copy is the better
-//   forced           Founding, Waiting, TakingOver  TakingOver, on an operator's order
+//   forced           Founding, Waiting              TakingOver, once the placement records an operator's order to us
 
 #include <map>
 #include <memory>
@@ -103,7 +104,7 @@ bool may_enter(const Any& from, Cause cause) {
   constexpr bool to_taking_over = std::is_same_v<To, TakingOver>, to_waiting = std::is_same_v<To, Waiting>;
   switch (cause) {
     case Cause::new_placement:
-      return std::is_same_v<To, Leading> || to_taking_over || to_waiting;
+      return !std::is_same_v<To, Following>;
     case Cause::invited:
       return !is_one_of<Leading>(from) && std::is_same_v<To, Following>;
     case Cause::source_lost:
@@ -111,7 +112,7 @@ bool may_enter(const Any& from, Cause cause) {
     case Cause::best_copy:
       return is_one_of<Waiting>(from) && to_taking_over;
     case Cause::forced:
-      return is_one_of<Founding, Waiting, TakingOver>(from) && to_taking_over;
+      return is_one_of<Founding, Waiting>(from) && to_taking_over;
   }
   return false;
 }

@@ -92,10 +92,10 @@ void ReplicaStorage::discard() {
   clear_state();
 }
 
-void ReplicaStorage::withdraw_recovery() {
+void ReplicaStorage::withdraw_recovery(Offset end) {
   // A restart from nothing has no entry to keep, and has marked all the old log as trimmed.
-  if (local_log_->trimmed() == local_log_->head()) return discard();
-  local_log_->withdraw_recovery();
+  if (local_log_->is_bare_restart()) return discard();
+  local_log_->withdraw_recovery(end);
   clear_state();
 }
 

@@ -46,8 +46,8 @@ class ReplicaStorage {
   void install_snapshot(Offset offset);
   void abandon_incoming_snapshot();
   void discard();
-  /// Undoes a recovery that the directory never recorded, and keeps its real entries.
-  void withdraw_recovery();
+  /// Undoes a recovery that will never be finished, and keeps its real entries. See LocalLog.
+  void withdraw_recovery(Offset end);
   /// Applies the entries that damage had cut off from the head, once the hole before them has been filled.
   void advance();
   /// Whether damage has been found in this copy since the broker started, and is not yet repaired on disk.

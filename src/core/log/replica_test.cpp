@@ -57,7 +57,7 @@ TEST_F(ReplicaTest, TheLogDoesNotGoOnFromWhatAWithdrawnRecoveryHasKept) {
     local_log.note_saved(mark);
     local_log.write_aside(local_log.head(), mark, {});
     local_log.write_snapshot(mark, {});
-    local_log.withdraw_recovery();
+    local_log.withdraw_recovery(mark);
     journal.work();
   }
   for (const BrokerId holder : {first, second}) group.start(holder);
@@ -67,25 +67,6 @@ TEST_F(ReplicaTest, TheLogDoesNotGoOnFromWhatAWithdrawnRecoveryHasKept) {
     EXPECT_EQ(replica(holder).local_log().head(), 0);
   }
   EXPECT_NE(replica(first).local_log().furthest(), 0);
-}
-
-/// Earlier builds began a recovery from nothing in the very next epoch.
-TEST_F(ReplicaTest, AnEarlierBuildsInterruptedRecoveryDoesNotPassForTheLog) {
-  const Offset mark = offset_at(replica(first).placement().epoch + 1, 0);
-  MemoryDisk& disk = group[first].disk();
-  for (const BrokerId holder : {first, second}) group.kill(holder);
-  {
-    Context context;
-    context.settings.flush_tick = {};
-    Journal journal(context, disk);
-    journal.load([](const Record&, Location) {});
-    journal.write({Record::Kind::snapshot, ReplicaGroup::kLog, mark, mark, mark});
-    journal.work();
-  }
-  group.start(first);
-  group.run_for(5s);
-  ASSERT_EQ(replica(first).local_log().head(), mark);
-  EXPECT_EQ(replica(first).force(/*empty=*/false).code, Code::data_lost);
 }
 
 /// The new backup restarts with only the first entry of its epoch, and hears only of the placement before.
@@ -290,14 +271,14 @@ TEST_F(ReplicaTest, AfterBothRestartTheLongerCopyLeadsEvenIfItWasTheBackups) {
 }
 
 TEST_F(ReplicaTest, AnOperatorCanForceALoneCopyButNotAWorkingLog) {
-  EXPECT_EQ(replica(first).force(/*empty=*/false).code, Code::invalid_request);
-  EXPECT_EQ(replica(second).force(/*empty=*/false).code, Code::invalid_request);
+  EXPECT_EQ(group.recover(first, /*empty=*/false), Code::invalid_request);
+  EXPECT_EQ(group.recover(second, /*empty=*/false), Code::invalid_request);
 
   group.kill(first);
   group.kill(second);
   group.start(second);
   group.run_for(1s);
-  EXPECT_EQ(replica(second).force(/*empty=*/false).code, Code::ok);
+  EXPECT_EQ(group.recover(second, /*empty=*/false), Code::ok);
   ASSERT_TRUE(settles_on(second, third));
   EXPECT_THAT(group[second].states, ElementsAre("Founding", "Waiting", "TakingOver", "Leading"));
   EXPECT_EQ(group[third].text(), "a");
@@ -313,9 +294,9 @@ TEST_F(ReplicaTest, ALogWhoseCopiesAreBothLostStartsAgainOnlyIfAnOperatorSaysEmp
   group.run_for(10s);
   EXPECT_THAT(group[first].states, ElementsAre("Founding", "Waiting"));
   EXPECT_THAT(group[second].states, ElementsAre("Founding", "Waiting"));
-  EXPECT_EQ(replica(first).force(/*empty=*/false).code, Code::data_lost);
+  EXPECT_EQ(group.recover(first, /*empty=*/false), Code::data_lost);
 
-  EXPECT_EQ(replica(first).force(/*empty=*/true).code, Code::ok);
+  EXPECT_EQ(group.recover(first, /*empty=*/true), Code::ok);
   ASSERT_TRUE(settles_on(first, second));
   EXPECT_EQ(replica(first).placement().reset_count, 1);
   EXPECT_EQ(group[first].text(), "");

@@ -12,7 +12,7 @@ Replicator::Replicator(ReplicaStorage& storage, Link link, const Placement& plac
       link_(link),
       replication_id_(storage.services().context.random() | 1),
       proposal_token_(proposal_token ? proposal_token : replication_id_),
-      invited_under_(placement.revision),
+      invited_under_(placement.epoch),
       generation_sent_(storage.services().peers.known_write().generation) {
   WEIR_CHECK(link && link.peer != storage.services().context.cluster.self);  // Two copies must be on two brokers.
   storage_.services().peers.send(

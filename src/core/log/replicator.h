@@ -18,8 +18,8 @@ class Replicator {
   Link link() const { return link_; }
   replication::ReplicationId replication_id() const { return replication_id_; }
   replication::ReplicationId proposal_token() const { return proposal_token_; }
-  /// The revision of the placement that the invitation named.
-  Directory::Revision invited_under() const { return invited_under_; }
+  /// The epoch of the placement that the invitation named.
+  Epoch invited_under() const { return invited_under_; }
   bool is(Link link, replication::ReplicationId replication_id) const {
     return link == link_ && replication_id == replication_id_;
   }
@@ -53,7 +53,7 @@ class Replicator {
   ReplicaStorage& storage_;
   const Link link_;
   const replication::ReplicationId replication_id_, proposal_token_;
-  const Directory::Revision invited_under_;
+  const Epoch invited_under_;
   std::uint64_t generation_sent_;
   std::optional<OutgoingSnapshot> snapshot_;  ///< Between Accept and Begin.
   bool begun_ = false, unpaired_ = false;

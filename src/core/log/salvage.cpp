@@ -36,7 +36,7 @@ Salvage::Salvage(ReplicaStorage& storage, Placement placement, const std::map<Br
     known_.insert(applied);
   for (const auto& [holder, copy] : copies)
     if (is_plausible(copy.saved) && is_plausible(copy.newest)) known_.insert(copy.saved);
-  is_placement_last_ = placement_.revision != 0 && epoch_of(newest()) <= placement_.epoch;
+  is_placement_last_ = placement_.has_holders() && epoch_of(newest()) <= placement_.epoch;
   bool has_entries = false;
   for (const auto& [holder, copy] : copies) {
     if (!is_plausible(copy.saved) || !is_plausible(copy.newest)) continue;
@@ -85,9 +85,9 @@ void Salvage::begin(Epoch epoch, bool is_end_lost) {
   storage_.install_snapshot(head);
 }
 
-bool Salvage::skip_gap(const Backfill& backfill) {
-  LocalLog& local_log = storage_.local_log();
-  if (local_log.is_complete() || !backfill.has_asked_everyone()) return false;
+LocalLog::Hole Salvage::next_gap(const Backfill& backfill) const {
+  const LocalLog& local_log = storage_.local_log();
+  WEIR_CHECK(!local_log.is_complete() && backfill.has_asked_everyone());
   const Offset missing = local_log.start();
   std::map<BrokerId, Offset> nearest = backfill.newest_below_elsewhere();
   nearest[storage_.services().context.cluster.self] = local_log.newest_below(missing);
@@ -95,8 +95,7 @@ bool Salvage::skip_gap(const Backfill& backfill) {
   // An epoch has one primary, so all its entries lie on one branch.
   for (const auto& [holder, entry] : nearest)
     previous = std::max(previous, epoch_of(entry) == epoch_of(missing) ? entry : without_abandoned(entry, holder));
-  local_log.prepend(previous, storage_.state_machine().placeholder());
-  return true;
+  return {previous, missing};
 }
 
 }  // namespace weir

@@ -33,8 +33,8 @@ class Salvage {
   void set_end(Offset entry) { known_.insert(entry); }
   /// Moves the head to a new entry of that epoch. If `is_end_lost`, that entry tells every reader that events are gone.
   void begin(Epoch epoch, bool is_end_lost);
-  /// Returns true if it has given up the range that the copy lacks next.
-  bool skip_gap(const Backfill& backfill);
+  /// The range that must be given up, once everyone has been asked for the entry that the copy lacks next.
+  LocalLog::Hole next_gap(const Backfill& backfill) const;
   /// The newest entry that is known to belong to the history.
   Offset newest() const { return *known_.rbegin(); }
 

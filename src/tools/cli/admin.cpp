@@ -8,8 +8,8 @@
 #include "admin/status/order.h"
 #include "admin/status/recovery_check.h"
 #include "base/time.h"
-#include "protocol/order_lifetime.h"
 #include "tools/cli/client_flags.h"
+#include "tools/cli/doubt.h"
 #include "tools/cli/outcome.h"
 #include "tools/cli/terminal.h"
 
@@ -48,8 +48,9 @@ Result<bool> set_state(const DrainFlags& flags, std::string_view state) {
     const bool stays_retired = was_retired && state == "draining";
     return json::object{{"op", "drain"}, {"broker", flags.broker}, {"state", stays_retired ? "retired" : state}};
   };
+  explain_interruption();
   const auto reply =
-      admin::give_order(flags.options(), json::object{{"op", "membership"}}, make_order, kCommandTimeout);
+      admin::give_order(flags.options(), json::object{{"op", "membership"}}, make_order, kCommandTimeout, print_doubt);
   if (!reply) return reply.error();
   return was_retired;
 }
@@ -117,7 +118,7 @@ struct RecoverFlags : ClientFlags {
 };
 
 Result<std::string> recover(const RecoverFlags& flags) {
-  ClientOptions options = flags.options();
+  const ClientOptions options = flags.options();
   // This is read first, so that the order holds only if the log's holders have not changed since they were examined.
   const auto placement = admin::ask(options, {{"op", "placement"}, {"log", flags.log}}, kCommandTimeout);
   if (!placement) return placement.error();
@@ -127,18 +128,10 @@ Result<std::string> recover(const RecoverFlags& flags) {
   // The broker compares the copies too, but cannot say which command to run instead.
   if (Error error = admin::check_recovery(health, flags.log, flags.broker, flags.empty); error.code != Code::ok)
     return error;
-  options.servers = {broker->client};
-  json::object order{{"op", "recover"}, {"log", flags.log}, {"empty", flags.empty}};
-  order["revision"] = admin::number(*placement, "revision");
-  // A copy may return, or another recovery begin, while the placement stays the same. So the order must also expire.
-  const auto fresh = admin::ask(options, {{"op", "placement"}, {"log", flags.log}}, kCommandTimeout);
-  if (!fresh) return fresh.error();
-  const Instant expiry = std::chrono::steady_clock::now() + kOrderLifetime;
-  if (const json::value* moment = fresh->as_object().if_contains("moment")) order["moment"] = *moment;
-  const auto reply = admin::ask(options, order, kCommandTimeout);
-  // An order that had no answer may still be on its way, and must not outlive this command.
-  if (!reply && reply.error().code == Code::unavailable) std::this_thread::sleep_until(expiry);
-  if (!reply) return reply.error();
+  explain_interruption();
+  const Error error =
+      admin::order_recovery(options, broker->client, flags.log, flags.empty, *placement, kCommandTimeout, print_doubt);
+  if (error.code != Code::ok) return error;
   return fmt::format("{} is taking over {}. weir status will tell when it has two copies.", flags.broker, flags.log);
 }
 

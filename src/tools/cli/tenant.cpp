@@ -13,6 +13,7 @@
 #include "client/tls_config.h"
 #include "core/tenant/credential.h"
 #include "tools/cli/client_flags.h"
+#include "tools/cli/doubt.h"
 
 namespace weir::cli {
 namespace {
@@ -88,7 +89,9 @@ void declare_terms(Command& command, TenantFlags& flags) {
 /// Makes the change, on condition that the tenant's record is as it was just read.
 admin::Reply submit(const ClientOptions& caller, const json::object& request) {
   const auto make_order = [&](const json::value&) { return request; };
-  return admin::give_order(caller, request_for("refresh", request.at("name").as_string()), make_order, kTimeout);
+  explain_interruption();
+  return admin::give_order(caller, request_for("refresh", request.at("name").as_string()), make_order, kTimeout,
+                           print_doubt);
 }
 
 /// The credential is made here and printed once. The cluster gets only its hash.
@@ -153,23 +156,10 @@ std::vector<std::string> refresh_at_every_broker(std::string_view tenant, admin:
   return unconfirmed;
 }
 
-/// If the reply to an order is lost, the order is sent again. A caller that the first copy has locked out is then
-/// refused, so the refusal does not show that nothing was changed. give_order() has explained the other two codes.
-Error doubt_refusal(Error error) {
-  if (error.code == Code::unavailable || error.code == Code::conflict) return error;
-  error.message +=
-      ". The outcome is unknown: the change may have been made, and have locked this credential out. Have another "
-      "administrator give the order again until it succeeds";
-  return error;
-}
-
 /// The caller gives the order itself, so that it is refused once the caller has been revoked. `confirmer` must be one
 /// that the change leaves able to administer.
 int change_and_confirm(const TenantFlags& flags, const ClientOptions& confirmer, const json::object& request) {
-  const ClientOptions caller = flags.options();
-  const bool may_be_locked_out = caller.credential != confirmer.credential;
-  if (const auto reply = submit(caller, request); !reply)
-    return fail(may_be_locked_out ? doubt_refusal(reply.error()) : reply.error());
+  if (const auto reply = submit(flags.options(), request); !reply) return fail(reply.error());
   // A broker that joins after this reading can only read the tenant's new record.
   admin::Observer cluster(confirmer, kRefreshTimeout);
   if (const Error error = cluster.read_membership_from_etcd(kTimeout); error.code != Code::ok)
