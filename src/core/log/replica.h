@@ -257,6 +257,7 @@ class Replica {
   void record(const RecoveryRecord& recovery);
   Error carry_out(UnrecordedOrder& waiting);
   void skip_lost_entries();
+  void attend_to_recorded_order();
   bool has_better_copy() const;
   bool has_unfinished_recovery() const;
   bool has_abandoned_recovery() const;
@@ -300,6 +301,7 @@ class Replica {
   bool may_skip_lost_entries_ = false;  ///< An operator has said that the copies which are out of reach are gone.
   bool are_names_in_doubt_ = false;
   std::list<UnrecordedOrder> orders_;
+  Instant next_resumption_;  ///< Of an order that an earlier process here did not finish.
   std::optional<Salvage> salvage_;
 
   // A change of placement that we are making. Only Founding, TakingOver and Leading make one.

@@ -199,7 +199,8 @@ TEST_F(ForcedRecovery, IsRefusedOnAFormerHolder) {
   for (const BrokerId broker : {first, third}) start(broker);
   group.run_for(1s);
 
-  EXPECT_EQ(group.recover(first, /*empty=*/false), Code::data_lost);
+  EXPECT_THAT(replica(first).flaw_in_copy(), testing::HasSubstr("does not hold the log"));
+  EXPECT_EQ(group.recover(first, /*empty=*/false), Code::invalid_request);
   EXPECT_EQ(group.recover(third, /*empty=*/false), Code::ok);
   ASSERT_TRUE(settles_on(third, first));
   EXPECT_THAT(group[first].text(), testing::EndsWith("b"));

@@ -105,6 +105,7 @@ RecoveryRecord Replica::record_of(const UnrecordedOrder& waiting) const {
   if (is_leading()) return next;
   if (!next.is_final()) next.lost_after = next.lost_through = 0;
   next.is_pending = true;
+  next.from = waiting.order.empty ? kNoBroker : context_.cluster.self;
   next.compared = 0;
   next.epoch = std::max(next.epoch, placement_.epoch);
   for (const auto& [broker, copy] : all_copies(waiting.copies)) {
@@ -186,6 +187,23 @@ void Replica::skip_lost_entries() {
 
 // ---- On the other brokers, and after a restart ----
 
+/// Call it while we neither are trusted nor follow anybody.
+void Replica::attend_to_recorded_order() {
+  const BrokerId self = context_.cluster.self;
+  const RecoveryRecord& recovery = placement_.recovery;
+  if (has_better_copy()) return record(recovery.cancelled());
+  // An order to go on from our copy outlasts a restart. It is given anew, so that the copies are compared again.
+  if (recovery.is_pending && recovery.from == self && orders_.empty() && context_.clock.due(next_resumption_)) {
+    next_resumption_ = context_.clock.now + context_.settings.heartbeat_timeout;
+    recover({context_.random() | 1, placement_.revision, /*empty=*/false, [] { return Error{}; }, nullptr});
+  }
+  // A holder's restart from nothing that no placement recorded has erased what it knew to be saved. So it stays, and
+  // keeps the other copy from going on unasked, since that may be an old one.
+  const bool has_erased_evidence =
+      placement_.names(self) && local_log().is_bare_restart() && epoch_of(local_log().head()) > recovery.epoch;
+  if (!has_erased_evidence) withdraw_abandoned_recovery();
+}
+
 /// Whether a pending order was given in the belief that this copy was gone, and can still be cancelled.
 bool Replica::has_better_copy() const {
   const RecoveryRecord& recovery = placement_.recovery;
@@ -210,11 +228,17 @@ bool Replica::has_unfinished_recovery() const {
   return !is_in_history || count_of(head) == 0;
 }
 
-/// Whether the log never will go on from that mark. A placement that is out of date may make it seem so.
+/// Whether the log never will go on from that mark, or a discard has left placeholders without theirs.
 bool Replica::has_abandoned_recovery() const {
   const RecoveryRecord& recovery = placement_.recovery;
-  if (has_unfinished_recovery()) return !recovery.is_pending || epoch_of(local_log().head()) != recovery.epoch;
-  return is<Waiting>() && !placement_.names(context_.cluster.self) && local_log().has_stray_placeholders();
+  const bool has_read_directory = placements_.read_at(id()) != Instant{};
+  if (!has_unfinished_recovery())
+    return has_read_directory && is<Waiting>() && !placement_.names(context_.cluster.self) &&
+           local_log().has_stray_placeholders();
+  const Epoch epoch = epoch_of(local_log().head());
+  // A placement that knows nothing of that epoch may just be out of date.
+  if (epoch > std::max(placement_.epoch, recovery.epoch)) return has_read_directory;
+  return !recovery.is_pending || epoch != recovery.epoch;
 }
 
 void Replica::withdraw_abandoned_recovery() {

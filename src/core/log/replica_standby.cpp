@@ -24,14 +24,9 @@ void Replica::stand_by() {
     placements_.refresh(id());
   if (proposal_) return;
   if (const auto* taking_over = std::get_if<TakingOver>(&state_)) return take_over(*taking_over);
-  if (has_better_copy()) record(placement_.recovery.cancelled());
-  // A holder's restart from nothing that no placement recorded has erased what it knew to be saved. So it stays, and
-  // keeps the other copy from going on unasked, since that may be an old one.
-  const bool has_erased_evidence = placement_.names(self) && local_log().is_bare_restart() &&
-                                   epoch_of(local_log().head()) > placement_.recovery.epoch;
-  if (placements_.read_at(id()) != Instant{} && !has_erased_evidence) withdraw_abandoned_recovery();
+  attend_to_recorded_order();
   if (auto* waiting = std::get_if<Waiting>(&state_)) return report_copy(*waiting);
-  if (!placement_.recovery.is_pending) found_log();
+  if (!placement_.recovery.is_pending && orders_.empty()) found_log();
 }
 
 void Replica::on_source_lost() {
@@ -150,10 +145,10 @@ void Replica::report_copy(Waiting& waiting) {
 
 void Replica::send_copy_report(Link link) {
   const LocalLog& ours = local_log();
-  // A recovery was ordered because entries were lost, so a partner must not go on unless it has them.
+  // A recovery was ordered because entries were lost, so a partner must not go on from those that it kept.
   if (ours.withdrawn())
-    return peers_.send(link, CopyReport{id(), placement_, 0, ours.withdrawn(), false, ours.furthest(),
-                                        ours.history_bytes(), 0, report_question()});
+    return peers_.send(
+        link, CopyReport{id(), placement_, 0, ours.withdrawn(), false, 0, ours.history_bytes(), 0, report_question()});
   peers_.send(link, CopyReport{id(), placement_, ours.head(), ours.saved(), ours.is_complete(), ours.furthest(),
                                ours.history_bytes(), ours.spoiled(), report_question()});
 }
@@ -232,8 +227,8 @@ bool Replica::may_accept(Link from, const Invite& invite) const {
   // It would only send the same again.
   if (refused_generation_ == invite.next_generation) return false;
   const bool has_read_directory = placements_.read_at(id()) != Instant{};
-  if (has_abandoned_recovery() && !has_read_directory) return false;
-  if (invite.forced) return !has_better_copy();
+  if (invite.forced)
+    return !has_better_copy() && (has_read_directory || epoch_of(local_log().head()) <= placement_.recovery.epoch);
   // While our disk hangs, whatever we are sent stays in memory. So we take on no further logs, and accept only for
   // those that we already hold.
   const Journal& journal = storage_.services().journal;

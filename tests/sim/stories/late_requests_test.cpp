@@ -233,16 +233,17 @@ TEST_F(LateOrder, ToDrainExpiresEvenIfTheMembershipStaysTheSame) {
   command(edge(), conditional(*cluster, edge(), kMembership, kDrain, /*is_timed=*/true));
 }
 
-/// This shows a known issue, so its last check is expected to fail.
-TEST_F(LateOrder, WhoseWriteIsHeldUpOnItsWayToEtcdStillActs) {
+/// The command gives its order again until it succeeds. The operator then changes their mind.
+TEST_F(LateOrder, WhoseWriteIsHeldUpOnItsWayToEtcdDoesNotActAfterItsCommandHasEnded) {
   begin();
   const std::string order = conditional(*cluster, edge(), kMembership, kDrain, /*is_timed=*/true);
   cluster->etcd().hold_swaps(edge().host());
   EXPECT_THAT(cluster->ask(edge(), order), HasSubstr("unavailable"));
   pass(kOrderLifetime);
-  cluster->etcd().stop_holding_swaps();
+  command(relay(), kDrain);
+  command(relay(), R"({"op":"drain","broker":"a4","state":"active"})");
   cluster->etcd().let_swaps_through();
-  EXPECTED_TO_FAIL(EXPECT_THAT(cluster->ask(relay(), kMembership), kShowsNoDrain));
+  EXPECT_THAT(cluster->ask(relay(), kMembership), kShowsNoDrain);
 }
 
 /// This shows a known issue, so its last check is expected to fail.
@@ -301,8 +302,43 @@ TEST_F(LateOrder, ToStartALogAfreshExpiresEvenIfThePlacementStaysTheSame) {
   until_received(successor(absent), event);
 }
 
-/// This shows a known issue, so its check is expected to fail. The order expires by the broker's own clock.
-TEST_F(LateOrder, ToStartALogAfreshIsStillObeyedByABrokerWhoseClockIsSlow) {
+/// What `weir recover` sends before it reports that this order has failed.
+std::string settlement_of(const std::string& order) {
+  boost::json::object request = boost::json::parse(order).as_object();
+  request["op"] = "settle";
+  return boost::json::serialize(request);
+}
+
+TEST_F(LateOrder, ThatWasRecordedIsNotTakenForAFailureByItsCommand) {
+  begin();
+  for (Machine* holder : {&primary(), &backup()}) kill_for_good(*holder);
+  pass(3s);
+  const std::string order =
+      conditional(*cluster, relay(), R"({"op":"placement","log":"stream-0"})",
+                  R"({"op":"recover","log":"stream-0","empty":true,"order":77})", /*is_timed=*/true);
+  command(relay(), order);
+  for (const Duration delay : {0s, 5s}) {
+    pass(delay);
+    EXPECT_EQ(cluster->ask(edge(), settlement_of(order)), R"({"order":77})");
+  }
+}
+
+TEST_F(LateOrder, ToRecoverAWorkingLogIsVoidedWithoutDisturbingIt) {
+  begin();
+  Publisher& pub = publisher();
+  const std::string order = conditional(*cluster, relay(), R"({"op":"placement","log":"stream-0"})",
+                                        R"({"op":"recover","log":"stream-0"})", /*is_timed=*/true);
+  cluster->on_notice = [](Machine&, std::string_view what) { ADD_FAILURE() << what; };
+  EXPECT_EQ(cluster->ask(edge(), settlement_of(order)), R"({"order":0})");
+  EXPECT_THAT(cluster->ask(relay(), order), HasSubstr("conflict"));
+  pass(2s);
+  acknowledged(pub.publish({"red"}));
+  cluster->on_notice = {};
+  kill_for_good(primary());
+  acknowledged(pub.publish({"red"}));
+}
+
+TEST_F(LateOrder, ToStartALogAfreshIsVoidedByItsCommandThoughTheBrokersClockIsSlow) {
   begin();
   primary().crash();
   backup().crash();
@@ -311,9 +347,10 @@ TEST_F(LateOrder, ToStartALogAfreshIsStillObeyedByABrokerWhoseClockIsSlow) {
                                        R"({"op":"recover","log":"stream-0","empty":true})", /*is_timed=*/true);
   relay().process().set_clock_rate(35);
   pass(10s);
-  cluster->ask(relay(), late);
+  EXPECT_EQ(cluster->ask(edge(), settlement_of(late)), R"({"order":0})");
+  EXPECT_THAT(cluster->ask(relay(), late), HasSubstr("has changed"));
   pass(10s);
-  EXPECTED_TO_FAIL(EXPECT_FALSE(cluster->report().find(kStream, "primary")));
+  EXPECT_FALSE(cluster->report().find(kStream, "primary"));
 }
 
 TEST_F(LateOrder, ToStartALogAfreshExpiresWhileTheBrokersMachineIsSuspended) {

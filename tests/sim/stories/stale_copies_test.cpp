@@ -2,11 +2,12 @@
 // misled by them.
 
 #include "admin/status/recovery_check.h"
+#include "core/cluster/placements.h"
 #include "core/log/local_log.h"
+#include "protocol/directory_value.h"
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
-#include "tests/support/known_issue.h"
 
 namespace weir::sim {
 namespace {
@@ -41,6 +42,33 @@ class StaleCopy : public Story {
     Subscriber& back = successor(*absent);
     EXPECT_EQ(ending_of(back), Code::data_lost);
     EXPECT_EQ(back.received(), owed);
+  }
+  void until_notice_from(Machine& from, std::string_view notice) {
+    bool has_come = false;
+    cluster->on_notice = [&](Machine& machine, std::string_view what) {
+      has_come |= &machine == &from && what == notice;
+    };
+    until([&] { return has_come; }, notice);
+    cluster->on_notice = {};
+  }
+  /// The broker gives up whatever it lacks, and is cut off before it can propose a backup.
+  void order_and_isolate_before_the_takeover(Machine& chosen, const std::string& order) {
+    bool is_isolated = false;
+    cluster->on_notice = [&](Machine&, std::string_view what) {
+      if (what == "snapshot_installed" && !std::exchange(is_isolated, true)) isolate(chosen);
+    };
+    command(chosen, order);
+    until([&] { return is_isolated; }, "a learner");
+    cluster->on_notice = {};
+  }
+  /// Leaves etcd as a build did that recorded no orders.
+  void erase_the_records_of_orders() {
+    for (const auto keys = cluster->etcd().keys(); const auto& [key, value] : keys) {
+      if (!key.starts_with("streams/") && !key.starts_with("groups/")) continue;
+      Placement placement = decode_directory_value<Placement>(value.bytes).value();
+      if (std::exchange(placement.recovery, {}).is_pending)
+        cluster->etcd().plant(key, encode_directory_value(placement));
+    }
   }
 
   Subscriber* absent = nullptr;
@@ -94,7 +122,7 @@ TEST_P(ALostSessionGroup, IsStillReportedAfterARebuildOfEtcd) {
   EXPECT_EQ(ending_of(successor(*absent)), Code::data_lost);
 }
 
-/// A broker that is no holder is told to start the log afresh, but stops before it has told etcd. The holders return.
+/// A broker that is no holder is told to start the log afresh, but stops before its takeover. The holders return.
 /// The parameter says whether that broker once held the log, and so had events to keep.
 class AnAbandonedRecovery : public StaleCopy, public testing::WithParamInterface<bool> {
  protected:
@@ -242,17 +270,18 @@ TEST_P(AnAbandonedRecovery, DoesNotCostALaterOneOnTheSameBrokerItsEvents) {
   expect_every_event_and_then_a_loss();
 }
 
-/// One holder has lost its disk, and is told to start a log afresh while the other is down. It stops before it has told
-/// etcd, and then both return.
-class AHoldersInterruptedRecovery : public StaleCopy {
+/// One holder has lost its disk, and is told to start a log afresh while the other is down. It stops before its
+/// takeover, and then both return.
+/// The parameter says whether etcd has a record of the order.
+class AHoldersInterruptedRecovery : public StaleCopy, public testing::WithParamInterface<bool> {
  protected:
   void interrupt_on(Machine& chosen, const std::string& log) {
     chosen.start();
     pass(3s);
-    command(chosen, fmt::format(R"({{"op":"recover","log":"{}","empty":true}})", log));
-    isolate(chosen);
+    order_and_isolate_before_the_takeover(chosen, fmt::format(R"({{"op":"recover","log":"{}","empty":true}})", log));
     pass(1s);
     chosen.crash();
+    if (!GetParam()) erase_the_records_of_orders();
     release_all();
     chosen.start();
   }
@@ -263,24 +292,27 @@ class AHoldersInterruptedRecovery : public StaleCopy {
     interrupt_on(*wiped, log);
     intact->start();
     pass(10s);
-    const admin::Health health = status_of(*cluster, 1s);
-    EXPECT_EQ(admin::check_recovery(health, log, intact->name(), /*empty=*/false).message, "");
-    command(*intact, fmt::format(R"({{"op":"recover","log":"{}"}})", log));
-    pass(10s);
+    if (!GetParam()) {
+      const admin::Health health = status_of(*cluster, 1s);
+      EXPECT_EQ(admin::check_recovery(health, log, intact->name(), /*empty=*/false).message, "");
+      command(*intact, fmt::format(R"({{"op":"recover","log":"{}"}})", log));
+      pass(10s);
+    }
     Subscriber& back = successor(*absent);
     until([&] { return back.received().size() >= owed.size() || back.ending(); }, "every event");
     EXPECT_EQ(back.received(), owed);
   }
 };
+INSTANTIATE_TEST_SUITE_P(, AHoldersInterruptedRecovery, testing::Bool());
 
-TEST_F(AHoldersInterruptedRecovery, DoesNotReplaceTheOtherCopyOfAStream) { recover_from_the_intact_copy(kStream); }
+TEST_P(AHoldersInterruptedRecovery, DoesNotReplaceTheOtherCopyOfAStream) { recover_from_the_intact_copy(kStream); }
 
-TEST_F(AHoldersInterruptedRecovery, DoesNotReplaceTheOtherCopyOfASessionGroup) {
+TEST_P(AHoldersInterruptedRecovery, DoesNotReplaceTheOtherCopyOfASessionGroup) {
   recover_from_the_intact_copy("sessions-b5-0");
 }
 
 /// Each holder has events that the other lacks, and only the one that was given the order knows of the last ten.
-TEST_F(AHoldersInterruptedRecovery, DoesNotLetAnOldCopyPassForTheLog) {
+TEST_P(AHoldersInterruptedRecovery, DoesNotLetAnOldCopyPassForTheLog) {
   pass(1s);
   backup().drive().back_up();
   publish(10);
@@ -294,13 +326,13 @@ TEST_F(AHoldersInterruptedRecovery, DoesNotLetAnOldCopyPassForTheLog) {
   interrupt_on(primary(), kStream);
   backup().start();
   pass(10s);
-  EXPECT_THAT(cluster->ask(backup(), R"({"op":"recover","log":"stream-0"})"), testing::HasSubstr("all that was saved"));
+  EXPECT_THAT(cluster->ask(backup(), R"({"op":"recover","log":"stream-0"})"), testing::HasSubstr("data_lost"));
   command(primary(), kStartAfresh);
   expect_every_event_and_then_a_loss();
 }
 
-/// These show a known issue, so their checks are expected to fail. One holder is told to recover a log while the other
-/// is down. The other returns with an intact copy before etcd has been told.
+/// One holder is told to recover a log while the other is down. The other returns with an intact copy before anything
+/// has been given up.
 class AHolderThatReturnsDuringARecovery : public StaleCopy {
  protected:
   void order_and_isolate(Machine& chosen, const std::string& order) {
@@ -314,11 +346,18 @@ class AHolderThatReturnsDuringARecovery : public StaleCopy {
     pass(10s);
     Subscriber& back = successor(*absent);
     pass(10s);
-    EXPECTED_TO_FAIL(EXPECT_EQ(back.received(), owed));
+    EXPECT_EQ(back.received(), owed);
+  }
+  void stop_both_and_damage_the_primary() {
+    pass(1s);
+    for (Machine* holder : {&primary(), &backup()}) holder->crash();
+    for (const StoredRecord& record : records_on(primary().drive()))
+      if (record.log == LogId{0} && record.is_entry() && count_of(record.offset) == 6)
+        spoil(primary().drive(), record, world.random());
   }
 };
 
-TEST_F(AHolderThatReturnsDuringARecovery, DoesNotYetStopAFreshStart) {
+TEST_F(AHolderThatReturnsDuringARecovery, StopsAFreshStart) {
   const auto [wiped, intact] = holders_of("sessions-b5-0");
   for (Machine* holder : {wiped, intact}) holder->crash();
   wiped->drive().damage(Damage::emptied);
@@ -329,17 +368,46 @@ TEST_F(AHolderThatReturnsDuringARecovery, DoesNotYetStopAFreshStart) {
   expect_nothing_to_be_lost();
 }
 
-TEST_F(AHolderThatReturnsDuringARecovery, DoesNotYetSaveADamagedEntryThoughTheRecoveryWasInterrupted) {
-  pass(1s);
-  for (Machine* holder : {&primary(), &backup()}) holder->crash();
-  for (const StoredRecord& record : records_on(primary().drive()))
-    if (record.log == LogId{0} && record.is_entry() && count_of(record.offset) == 6)
-      spoil(primary().drive(), record, world.random());
+TEST_F(AHolderThatReturnsDuringARecovery, SavesADamagedEntryIfTheRecoveryWasInterrupted) {
+  stop_both_and_damage_the_primary();
   order_and_isolate(primary(), R"({"op":"recover","log":"stream-0"})");
   pass(1s);
   primary().crash();
   release_all();
   for (Machine* holder : {&primary(), &backup()}) holder->start();
+  expect_nothing_to_be_lost();
+}
+
+TEST_F(AHolderThatReturnsDuringARecovery, StopsAFreshStartWhoseRecordIsOnItsWayToEtcd) {
+  const auto [gone, intact] = holders_of(kStream);
+  kill_for_good(*gone);
+  intact->crash();
+  pass(3s);
+  cluster->etcd().hold_swaps(relay().host());
+  cluster->ask(relay(), kStartAfresh);
+  ASSERT_GT(cluster->etcd().held_swaps(), 0u);
+  intact->start();
+  pass(2s);
+  cluster->etcd().let_swaps_through();
+  pass(5s);
+  command(*intact, R"({"op":"recover","log":"stream-0"})");
+  expect_nothing_to_be_lost();
+}
+
+TEST_F(AHolderThatReturnsDuringARecovery, SavesADamagedEntryWhoseLossIsOnItsWayToEtcd) {
+  stop_both_and_damage_the_primary();
+  primary().start();
+  pass(3s);
+  cluster->on_notice = [this](Machine&, std::string_view what) {
+    if (what == "recovery_forced") cluster->etcd().hold_swaps(primary().host());
+    EXPECT_NE(what, "entry_given_up");
+  };
+  command(primary(), R"({"op":"recover","log":"stream-0"})");
+  pass(2s);
+  ASSERT_GT(cluster->etcd().held_swaps(), 0u);
+  backup().start();
+  pass(2s);
+  cluster->etcd().let_swaps_through();
   expect_nothing_to_be_lost();
 }
 
@@ -359,13 +427,13 @@ class OnlyFormerHolders : public StaleCopy {
   }
   virtual void before_the_holders_are_lost() {}
   /// Only that broker is up, so it gives up whatever events it lacks. Afterwards both former holders are up.
-  void abandon_a_recovery_on(Machine& machine) {
+  void abandon_a_recovery_on(Machine& machine, bool is_recorded = true) {
     machine.start();
     pass(3s);
-    command(machine, kStartAfresh);
-    isolate(machine);
+    order_and_isolate_before_the_takeover(machine, kStartAfresh);
     pass(10s);
     machine.crash();
+    if (!is_recorded) erase_the_records_of_orders();
     release_all();
     for (Machine* former : {&backup(), &replacement()}) former->start();
     pass(5s);
@@ -423,6 +491,44 @@ TEST_F(OnlyLongFormerHolders, DoNotPassOnAPlaceholderThatAnAbandonedRecoveryLeft
   abandon_a_recovery_on(backup());
   command(edge(), kStartAfresh);
   EXPECT_EQ(received_before_the_loss(), owed);
+}
+
+TEST_F(OnlyLongFormerHolders, DoNotPassOnAPlaceholderThatEtcdNeverRecorded) {
+  abandon_a_recovery_on(backup(), /*is_recorded=*/false);
+  command(edge(), kStartAfresh);
+  EXPECT_EQ(received_before_the_loss(), owed);
+}
+
+TEST_F(OnlyFormerHolders, KeepTheEventsOfARecoveryThatEtcdNeverRecorded) {
+  abandon_a_recovery_on(replacement(), /*is_recorded=*/false);
+  command(replacement(), kStartAfresh);
+  EXPECT_EQ(received_before_the_loss(), owed);
+}
+
+/// The placeholder is on a disk that may return at any time.
+TEST_F(StaleCopy, ThatHasGivenUpEventsKeepsTheHoldersFromGoingOnUnasked) {
+  backup().crash();
+  pass(5s);
+  publish(10);
+  kill_for_good(replacement());
+  pass(5s);
+  const auto holders = holders_of(kStream);
+  for (Machine* holder : holders) holder->crash();
+  backup().start();
+  pass(3s);
+  order_and_isolate_before_the_takeover(backup(), kStartAfresh);
+  backup().crash();
+  release_all();
+  for (Machine* machine : {holders[0], holders[1], &backup()}) machine->start();
+  pass(10s);
+  EXPECT_FALSE(cluster->report().find(kStream, "primary")->in_sync);
+
+  command(*holders[0], R"({"op":"recover","log":"stream-0"})");
+  pass(15s);
+  ASSERT_THAT(holders_of(kStream), testing::Contains(&backup()));
+  kill_for_good(*holders[0]);
+  Subscriber& back = successor(*absent);
+  until([&] { return back.received() == owed; }, "every event");
 }
 
 TEST_F(OnlyFormerHolders, KeepTheEventsOfAnAbandonedRecoveryUntilTheyAreFetchedAgain) {
@@ -555,8 +661,8 @@ TEST_F(OnlyFormerHolders, DoNotBringAnAbandonedPlaceholderIntoARecordedRecovery)
   expect_the_first_backup_to_get_every_event();
 }
 
-/// The first backup's disk is backed up after a recovery was abandoned on it. Another recovery is recorded, with the
-/// same mark. The first backup becomes a holder, and then goes back to that disk before it can be replaced.
+/// The first backup's disk is backed up after a recovery was abandoned on it. Another recovery is finished.
+/// The first backup becomes a holder, and then goes back to that disk before it can be replaced.
 class AHoldersOldDisk : public OnlyFormerHolders {
  protected:
   void SetUp() override {
@@ -616,9 +722,8 @@ TEST_P(AHoldersOldDiskThatIsCatchingUp, DoesNotGetThePlaceholderBackAtARestart) 
   EXPECT_EQ(received_before_the_loss(), owed);
 }
 
-/// This shows a known issue, so its check is expected to fail. The holder goes back to its old disk before any entry
-/// after the recorded mark has been saved, so it seems to lack nothing and is sent no snapshot.
-TEST_F(OnlyFormerHolders, StillTakeAnOldDisksMarkForOneThatHasJustBeenRecorded) {
+/// The holder goes back to its old disk before any entry after the recorded mark has been saved.
+TEST_F(OnlyFormerHolders, TellAnOldDisksMarkFromOneThatHasJustBeenRecorded) {
   abandon_a_recovery_on(backup());
   backup().crash();
   backup().drive().back_up();
@@ -626,9 +731,9 @@ TEST_F(OnlyFormerHolders, StillTakeAnOldDisksMarkForOneThatHasJustBeenRecorded) 
   std::vector<Host*> others;
   for (Machine* machine : cluster->machines())
     if (machine != &replacement() && machine != &backup()) others.push_back(&machine->host());
+  command(replacement(), kStartAfresh);
   cluster->cut({&replacement().host()}, others);
   pass(4s);
-  command(replacement(), kStartAfresh);
   bool is_recorded = false;
   cluster->on_notice = [&](Machine& machine, std::string_view what) {
     is_recorded |= &machine == &replacement() && what == "took_over";
@@ -645,8 +750,7 @@ TEST_F(OnlyFormerHolders, StillTakeAnOldDisksMarkForOneThatHasJustBeenRecorded) 
   ASSERT_THAT(holders_of(kStream), testing::UnorderedElementsAre(&replacement(), &backup()));
   kill_for_good(replacement());
   pass(5s);
-  const std::vector<std::uint64_t> received = received_before_the_loss();
-  EXPECTED_TO_FAIL(EXPECT_EQ(received, owed));
+  EXPECT_EQ(received_before_the_loss(), owed);
 }
 
 /// A restart finds an abandoned recovery's placeholder, but not its mark or its snapshot. That is what a discard leaves
@@ -677,8 +781,8 @@ TEST_F(AStrayPlaceholder, DoesNotJoinARecoveryOnItsOwnBroker) { recover_on(backu
 /// lost before the new backup has the history, which is then only on the former backup.
 class ARecordedRecovery : public OnlyFormerHolders {
  protected:
-  /// Returns the new backup. The first one stops `delay` after the recovery has been recorded.
-  Machine& leave_the_history_on_a_former_backup(Duration delay) {
+  /// The first backup stops `delay` after the recovery has been recorded.
+  void leave_the_history_on_a_former_backup(Duration delay) {
     Machine& leader = replacement();
     for (const StoredRecord& record : records_on(leader.drive()))
       if (record.log == LogId{0} && record.is_entry() && count_of(record.offset) == 6)
@@ -687,7 +791,9 @@ class ARecordedRecovery : public OnlyFormerHolders {
     pass(3s);
     leader.process().ask(kStartAfresh, [](const std::string&) {});
     // The backup has the whole history before the recovery is recorded.
-    until_notice_from(leader, "recovery_forced");
+    bool has_learner = false;
+    cluster->on_notice = [&](Machine&, std::string_view what) { has_learner |= what == "snapshot_installed"; };
+    until([&] { return has_learner; }, "a learner");
     cluster->etcd().set_down(true);
     pass(1s);
     cluster->etcd().set_down(false);
@@ -706,15 +812,6 @@ class ARecordedRecovery : public OnlyFormerHolders {
     pass(3s);
     release_all();
     pass(5s);
-    return next;
-  }
-  void until_notice_from(Machine& from, std::string_view notice) {
-    bool has_come = false;
-    cluster->on_notice = [&](Machine& machine, std::string_view what) {
-      has_come |= &machine == &from && what == notice;
-    };
-    until([&] { return has_come; }, notice);
-    cluster->on_notice = {};
   }
   void expect_the_events_before_the_damage() {
     EXPECT_THAT(received_before_the_loss(), testing::ElementsAre(owed[0], owed[1]));
@@ -728,11 +825,9 @@ TEST_F(ARecordedRecovery, IsSuppliedByItsFormerBackup) {
   expect_the_events_before_the_damage();
 }
 
-/// This shows a known issue. A second recovery ends the wait.
-TEST_F(ARecordedRecovery, IsNotYetSuppliedByABackupThatGotNothingAfterIt) {
-  Machine& next = leave_the_history_on_a_former_backup({});
-  EXPECTED_TO_FAIL(EXPECT_TRUE(has_primary()));
-  if (!has_primary()) command(next, kStartAfresh);
+TEST_F(ARecordedRecovery, IsSuppliedByABackupThatGotNothingAfterIt) {
+  leave_the_history_on_a_former_backup({});
+  ASSERT_TRUE(has_primary());
   expect_the_events_before_the_damage();
 }
 
