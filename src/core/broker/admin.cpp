@@ -123,15 +123,13 @@ void settle(const json::object& request, Roles& roles, Reply reply) {
     if (changed.code == Code::conflict) return reply(json::serialize(json::object{{"order", present.recovery.order}}));
     if (changed.code != Code::ok) return reply(outcome(changed));
     const Placement same = with_recovery(present, present.recovery, roles.services.peers.known_write());
-    roles.directory.swap(Placements::key_of(roles.services.context.cluster.membership, log), present.revision,
-                         encode_directory_value(same), [=, &roles](const Directory::Answer& answer) {
-                           if (!answer.reached) return reply(outcome({Code::unavailable, "etcd did not answer"}));
-                           json::object again = request;
-                           again["revision"] = same.revision;
-                           if (decode_directory_value<Placement>(answer.value.bytes))
-                             return settle(again, roles, reply);
-                           reply(outcome({Code::unavailable, "this broker cannot read the placement that etcd holds"}));
-                         });
+    const auto on_answer = [=, &roles](const Directory::Answer& answer) {
+      if (!answer.reached) return reply(outcome({Code::unavailable, "etcd did not answer"}));
+      if (decode_directory_value<Placement>(answer.value.bytes)) return settle(request, roles, reply);
+      reply(outcome({Code::unavailable, "this broker cannot read the placement that etcd holds"}));
+    };
+    const std::string key = Placements::key_of(roles.services.context.cluster.membership, log);
+    roles.directory.swap(key, present.revision, encode_directory_value(same), on_answer);
   });
 }
 

@@ -413,6 +413,8 @@ Replica::Status Replica::status() const {
     if (!is_trusted() && local_log().spoiled() > local_log().head())
       status.state = "waiting for the other copy of a damaged entry";
   }
+  if (is<Waiting>() && placement_.recovery.is_pending)
+    status.state = "waiting for a recovery; if that was interrupted, run weir recover again";
   if (backfill_.lacks_room()) status.state = "no room for the history";
   if (storage_.is_repairing()) {
     status.complete = status.settled = false;

@@ -27,7 +27,7 @@ bool Replica::advance(UnrecordedOrder& waiting) {
     return true;
   };
   // It goes on asking the brokers that have not answered, since one may return while the directory decides.
-  if (!waiting.copies.work(placement_)) return false;
+  if (!waiting.copies.work(placement_) && !waiting.record) return false;
 
   if (waiting.record && placement_.recovery.order == order.id) {
     if (waiting.objection.code == Code::ok) waiting.objection = carry_out(waiting);
@@ -191,9 +191,12 @@ void Replica::skip_lost_entries() {
 void Replica::attend_to_recorded_order() {
   const BrokerId self = context_.cluster.self;
   const RecoveryRecord& recovery = placement_.recovery;
-  if (has_better_copy()) return record(recovery.cancelled());
-  // An order to go on from our copy outlasts a restart. It is given anew, so that the copies are compared again.
-  if (recovery.is_pending && recovery.from == self && orders_.empty() && context_.clock.due(next_resumption_)) {
+  if (has_better_copy() && !recovery.is_final()) return record(recovery.cancelled());
+  // An order to go on from a copy outlasts a restart, and passes to a better copy if it is too late to cancel it. It is
+  // given anew, so that the copies are compared again.
+  const bool is_ours =
+      recovery.is_pending && recovery.from != kNoBroker && (recovery.from == self || has_better_copy());
+  if (is_ours && orders_.empty() && context_.clock.due(next_resumption_)) {
     next_resumption_ = context_.clock.now + context_.settings.heartbeat_timeout;
     recover({context_.random() | 1, placement_.revision, /*empty=*/false, [] { return Error{}; }, nullptr});
   }
@@ -204,12 +207,11 @@ void Replica::attend_to_recorded_order() {
   if (!has_erased_evidence) withdraw_abandoned_recovery();
 }
 
-/// Whether a pending order was given in the belief that this copy was gone, and can still be cancelled.
+/// Whether a pending order was given in the belief that this copy was gone.
 bool Replica::has_better_copy() const {
   const RecoveryRecord& recovery = placement_.recovery;
-  const Offset least = std::max(recovery.compared, placement_.has_holders() ? 0 : kFirstEntry);
-  return recovery.is_pending && !recovery.is_final() && !is_trusted() && proposal_tokens_.empty() &&
-         local_log().head() > least && flaw_in_copy().empty();
+  return recovery.is_pending && recovery.from != context_.cluster.self && !is_trusted() && proposal_tokens_.empty() &&
+         local_log().head() > recovery.compared && flaw_in_copy().empty();
 }
 
 /// Whether our head is a recovery's mark from which the log has not gone on, so that it says nothing of the log.

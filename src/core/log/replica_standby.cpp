@@ -227,8 +227,8 @@ bool Replica::may_accept(Link from, const Invite& invite) const {
   // It would only send the same again.
   if (refused_generation_ == invite.next_generation) return false;
   const bool has_read_directory = placements_.read_at(id()) != Instant{};
-  if (invite.forced)
-    return !has_better_copy() && (has_read_directory || epoch_of(local_log().head()) <= placement_.recovery.epoch);
+  if (has_better_copy() && !placement_.recovery.is_final()) return false;  // We are about to cancel the order.
+  if (invite.forced) return has_read_directory || epoch_of(local_log().head()) <= placement_.recovery.epoch;
   // While our disk hangs, whatever we are sent stays in memory. So we take on no further logs, and accept only for
   // those that we already hold.
   const Journal& journal = storage_.services().journal;
@@ -281,6 +281,7 @@ std::string Replica::flaw_in_copy() const {
   if (placement_.has_holders() && !placement_.names(context_.cluster.self))
     return "this broker does not hold the log, which is on " + context_.cluster.name_of(placement_.primary) + " and " +
            context_.cluster.name_of(placement_.backup);
+  if (!placement_.has_holders() && local_log().head() <= kFirstEntry) return "this broker has no copy of the log";
   if (has_unfinished_recovery()) return "this broker's copy is what an interrupted recovery has left";
   if (!has_history() || local_log().head() < last_needed()) return "this broker's copy is missing saved entries";
   return {};

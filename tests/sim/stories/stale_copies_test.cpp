@@ -3,6 +3,7 @@
 
 #include "admin/status/recovery_check.h"
 #include "core/cluster/placements.h"
+#include "core/directory/keys.h"
 #include "core/log/local_log.h"
 #include "protocol/directory_value.h"
 #include "tests/sim/nodes/journal_contents.h"
@@ -53,9 +54,10 @@ class StaleCopy : public Story {
   }
   /// The broker gives up whatever it lacks, and is cut off before it can propose a backup.
   void order_and_isolate_before_the_takeover(Machine& chosen, const std::string& order) {
-    bool is_isolated = false;
+    bool has_begun = false, is_isolated = false;
     cluster->on_notice = [&](Machine&, std::string_view what) {
-      if (what == "snapshot_installed" && !std::exchange(is_isolated, true)) isolate(chosen);
+      has_begun |= what == "recovery_forced";
+      if (has_begun && what == "snapshot_installed" && !std::exchange(is_isolated, true)) isolate(chosen);
     };
     command(chosen, order);
     until([&] { return is_isolated; }, "a learner");
@@ -65,9 +67,9 @@ class StaleCopy : public Story {
   void erase_the_records_of_orders() {
     for (const auto keys = cluster->etcd().keys(); const auto& [key, value] : keys) {
       if (!key.starts_with("streams/") && !key.starts_with("groups/")) continue;
-      Placement placement = decode_directory_value<Placement>(value.bytes).value();
+      Placement placement = decode_directory_value<Placement>(directory::value_from(0, value).bytes).value();
       if (std::exchange(placement.recovery, {}).is_pending)
-        cluster->etcd().plant(key, encode_directory_value(placement));
+        cluster->etcd().plant(key, directory::stored_as_new(encode_directory_value(placement)));
     }
   }
 
