@@ -9,12 +9,10 @@ backup could not get past the first.
 
 **Fix.** That rule now holds only for an entry whose count is zero, or which skips exactly 1,000 epochs (`LocalLog::ends_with_recovery`).
 
-**Still open.** A backup that stops after a recovery is recorded, and before the primary's first entry reaches it, ends with the mark itself. It withholds its placeholders
-in the same way, until the primary returns or an operator orders `--empty` again. It cannot go by the mark's offset, since an abandoned recovery's mark may have the
-same one. To serve the placeholders in both cases would bring back the earlier bug, which lost events. A fix needs an identity for each recovery, in the mark and in
-the placement.
+**Fixed later.** A backup that stopped after a recovery was recorded, and before the primary's first entry reached it, ended with the mark itself, and still withheld
+its placeholders. That needed an identity for each recovery, which came with [recording each order before it acts](../orders.md).
 
-**Test.** `ARecordedRecovery.IsSuppliedByItsFormerBackup`. `ARecordedRecovery.IsNotYetSuppliedByABackupThatGotNothingAfterIt` is expected to fail.
+**Test.** `ARecordedRecovery.IsSuppliedByItsFormerBackup` and `.IsSuppliedByABackupThatGotNothingAfterIt`.
 
 **Cost.** The mark of a recovery without `--empty` may skip more than 1,000 epochs, for example if it follows another attempt. If it is abandoned too, its broker knows
 that only until another recovery is recorded. No test has shown this case.

@@ -17,7 +17,8 @@ recover it from the other copy, or order `--empty` again, which looks for every 
 **What was rejected.** The other holder could go on by itself. But its disk may be an old one, and the recovery may have erased the only evidence of that: a mark in a
 session group says nothing of what had been saved.
 
-**What is left.** An order that is not interrupted is still carried out if the other holder returns meanwhile. So is an interrupted one without `--empty`, which
-gives up only entries that were damaged. The two stories of `AHolderThatReturnsDuringARecovery` show this, and are expected to fail.
+**Fixed later.** An order that was not interrupted was still carried out if the other holder returned meanwhile, and so was an interrupted one without `--empty`.
+Both were ended by [recording each order before it acts](../orders.md) (`AHolderThatReturnsDuringARecovery.*`). The record keeps the evidence, so the other
+holder now does go on by itself.
 
 **Found by** reading the promises, which described this as a limit. The simulator then showed what it cost.

@@ -15,9 +15,7 @@ no answer does not exit before then. The clock is `CLOCK_BOOTTIME`, since the st
 **Cost.** `weir recover` asks one more question, and must be run again if its order takes 8 s to arrive. The reply to `placement`
 and the order have a new optional field, `moment`.
 
-**What is left.** A broker whose clock runs slowly, or whose hypervisor hides a pause from it, obeys the order later than that
-(`LateOrder.ToStartALogAfreshIsStillObeyed...`, which is expected to fail). No check at the broker can prevent that: a machine may be
-suspended just after its last check. The command could only void its order with a later write to etcd, and a
-command that is cut off or killed cannot make one.
+**Fixed later.** A broker whose clock ran slowly obeyed the order later than that, which no check at the broker can prevent. The command now
+[voids its order with a write to etcd](../orders.md) before it reports a failure. The expiry remains for a command that is interrupted.
 
 **Found by** the developers, while they fixed or reviewed other bugs. Who first saw it was not recorded.

@@ -11,11 +11,11 @@ snapshot, placeholder and all, and never fetched the ten events.
 **Fix.** A holder whose copy ends with a recovery's mark, short of what its source has saved, withdraws its placeholders just before it installs the source's snapshot. It then
 fetches whatever the source has in their place. It keeps every real entry, so this cannot cost an event. A holder with a sound disk and a whole copy has all that is saved, and is not affected.
 
-**Still open.** If the old disk returns before any entry after the recorded mark has been saved, the holder seems to lack nothing. It is sent no snapshot, and keeps its gaps.
-A fix needs [an identity for each recovery](former-holder-withholds-a-completed-recovery.md).
+**Fixed later.** If the old disk returned before any entry after the recorded mark had been saved, the holder seemed to lack nothing, and kept its gaps. The fix above
+was replaced by [recording each order before it acts](../orders.md), after which no two recoveries have the same mark.
 
 **Test.** `AHoldersOldDisk.DoesNotBringBackAnAbandonedPlaceholder`, and `AHoldersOldDiskThatIsCatchingUp.*`, which restarts the holder meanwhile.
-`OnlyFormerHolders.StillTakeAnOldDisksMarkForOneThatHasJustBeenRecorded` is expected to fail.
+`OnlyFormerHolders.TellAnOldDisksMarkFromOneThatHasJustBeenRecorded` has the later case.
 
 **Cost.** Such a holder also fetches a recorded recovery's placeholders again. If its source is lost first, the stream waits for a `weir recover`, where an earlier build went on. That takes two failures, and a tester of the fix saw it lose nothing more. No format changes.
 

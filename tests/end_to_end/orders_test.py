@@ -57,6 +57,19 @@ class Orders(SecureTest):
 
         self.give_orders_during(lambda: self.signal_etcd(signal.SIGSTOP, 3), resume)
 
+    def test_a_recovery_is_refused_once_its_command_has_voided_it(self):
+        self.await_health()
+        with wire.Connection(self.server, os.environ["WEIR_CA"], self.operator, PATIENCE) as connection:
+            def ask(**request):
+                connection.send(wire.frame(wire.ASK, 1, json.dumps(request | {"log": "stream-0"}).encode()))
+                reply = connection.next(wire.REPLY)[1]
+                return json.loads(reply[reply.index(b'{"'):])
+
+            seen = ask(op="placement")
+            self.assertEqual(ask(op="settle", revision=seen["revision"]), {"order": 0})
+            self.assertEqual(ask(op="recover", empty=True, **seen)["error"]["code"], "conflict")
+        self.await_health()
+
     def test_a_revocation_may_be_repeated_but_a_mistyped_id_is_refused(self):
         self.tenant("add", "acme")
         self.assert_refused(weir("tenant", "revoke", "acme", "00000000", "--server", self.server), "no credential 00000000")

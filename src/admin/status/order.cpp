@@ -13,7 +13,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kBetweenAttempts = 100ms;
 
 Error unknown_outcome(Error error) {
   error.message +=
@@ -23,7 +23,7 @@ Error unknown_outcome(Error error) {
 }
 
 void try_next_server(ClientOptions& cluster) {
-  std::this_thread::sleep_for(kRetryInterval);
+  std::this_thread::sleep_for(kBetweenAttempts);
   std::rotate(cluster.servers.begin(), cluster.servers.begin() + 1, cluster.servers.end());
 }
 

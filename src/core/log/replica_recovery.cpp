@@ -233,14 +233,11 @@ bool Replica::has_unfinished_recovery() const {
 /// Whether the log never will go on from that mark, or a discard has left placeholders without theirs.
 bool Replica::has_abandoned_recovery() const {
   const RecoveryRecord& recovery = placement_.recovery;
-  const bool has_read_directory = placements_.read_at(id()) != Instant{};
-  if (!has_unfinished_recovery())
-    return has_read_directory && is<Waiting>() && !placement_.names(context_.cluster.self) &&
-           local_log().has_stray_placeholders();
-  const Epoch epoch = epoch_of(local_log().head());
+  const Epoch epoch = epoch_of(local_log().saved());
   // A placement that knows nothing of that epoch may just be out of date.
-  if (epoch > std::max(placement_.epoch, recovery.epoch)) return has_read_directory;
-  return !recovery.is_pending || epoch != recovery.epoch;
+  if (epoch > std::max(placement_.epoch, recovery.epoch) && placements_.read_at(id()) == Instant{}) return false;
+  if (has_unfinished_recovery()) return !recovery.is_pending || epoch != recovery.epoch;
+  return is<Waiting>() && !placement_.names(context_.cluster.self) && local_log().has_stray_placeholders();
 }
 
 void Replica::withdraw_abandoned_recovery() {

@@ -10,7 +10,7 @@
 namespace weir::cli {
 namespace {
 
-void on_signal(int number) {
+void say_unknown_and_end(int number) {
   constexpr std::string_view kMessage =
       "weir: interrupted, so the outcome is unknown: the order may have been carried out, or may still be\n";
   std::ignore = ::write(STDERR_FILENO, kMessage.data(), kMessage.size());
@@ -21,7 +21,7 @@ void on_signal(int number) {
 
 void explain_interruption() {
   struct sigaction action {};
-  action.sa_handler = on_signal;
+  action.sa_handler = say_unknown_and_end;
   action.sa_flags = SA_RESETHAND;
   for (const int number : {SIGINT, SIGTERM}) ::sigaction(number, &action, nullptr);
 }
