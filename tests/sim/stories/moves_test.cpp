@@ -1,5 +1,6 @@
 // A log moves to another broker, and something else goes wrong just then.
 
+#include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -203,6 +204,10 @@ TEST_F(Move, IsNotMadeByABackupWhoseOlderEntriesAreOnlyInMemory) {
   plan.network.in_site = 10ms;
   owe(25);
   backup().crash();
+  // However soon the replacement asks, the primary cannot give it the oldest entries.
+  for (const StoredRecord& record : records_on(primary().drive()))
+    if (record.log == LogId{0} && record.is_entry() && count_of(record.offset) <= 6)
+      spoil(primary().drive(), record, world.random());
   until_backup(replacement(), /*complete=*/false);
   pass(20ms);
   primary().crash();

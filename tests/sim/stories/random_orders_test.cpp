@@ -33,11 +33,11 @@ class RandomOrders : public Story, public testing::WithParamInterface<int> {
     const std::uint64_t choice = random.below(12);
     if (!machine.up()) machine.start();
     if (choice < 5) {
-      pass(1s);
+      pass(3s);
       has_begun = false;
       order(machine, "recover", random.percent(60));
       world.run_until([this] { return has_begun; }, random.between(1900ms, 4s));
-      pass(random.scaled(100us, 60ms));
+      pass(random.between(0ms, 100ms));
       if (random.percent(40)) return isolate(machine);
       if (random.percent(70)) machine.crash(Crash::power_cut);
     }
@@ -73,9 +73,10 @@ TEST_P(RandomOrders, LoseOnlyWhatEtcdHasRecordedAndNothingInSilence) {
   pass(5s);
   publish(10);
   pass(1s);
-  const std::array involved{&holder(log, "primary"), &holder(log, "backup"), &former, &broker("b4")};
+  std::array involved{&holder(log, "primary"), &holder(log, "backup"), &former, &broker("b4")};
   for (Machine* machine : {involved[0], involved[1]}) machine->crash();
-  Drive& failing = involved[random.below(2)]->drive();
+  if (random.percent(50)) std::swap(involved[0], involved[1]);
+  Drive& failing = involved[1]->drive();
   const std::uint64_t spoiled = random.below(70);
   for (const StoredRecord& record : records_on(failing))
     if (record.log == LogId{0} && record.is_entry() && count_of(record.offset) == spoiled)
@@ -86,7 +87,9 @@ TEST_P(RandomOrders, LoseOnlyWhatEtcdHasRecordedAndNothingInSilence) {
     has_begun |= what == "recovery_forced";
     has_given_up |= what == "entry_given_up";
   };
-  for (auto steps = random.between(2, 12); steps > 0; --steps) take_a_step(*random.pick(involved));
+  // The intact holder is the slowest to return.
+  for (auto steps = random.between(2, 12); steps > 0; --steps)
+    take_a_step(*involved[random.percent(6) ? 0 : 1 + random.below(3)]);
 
   release_all();
   cluster->etcd().let_swaps_through();

@@ -803,6 +803,10 @@ class ARecordedRecovery : public OnlyFormerHolders {
     pass(delay);
     Machine& former = broker(cluster->report().find(kStream, "primary")->partner);
     former.crash();
+    // However long its replacement takes, the primary cannot pass the placeholder on.
+    for (const StoredRecord& record : records_on(leader.drive()))
+      if (record.log == LogId{0} && record.is_entry() && count_of(record.offset) == 7)
+        spoil(leader.drive(), record, world.random());
     until_notice_from(leader, "backup_replaced");
     kill_for_good(leader);
     pass(1s);
