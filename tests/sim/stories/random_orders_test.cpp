@@ -30,14 +30,14 @@ class RandomOrders : public Story, public testing::WithParamInterface<int> {
     machine.process().ask(boost::json::serialize(request), [](const std::string&) {});
   }
   void take_a_step(Machine& machine) {
-    const std::uint64_t choice = random.below(12);
+    const std::uint64_t choice = random.percent(40) ? 0 : random.below(12);
     if (!machine.up()) machine.start();
     if (choice < 5) {
       pass(3s);
       has_begun = false;
       order(machine, "recover", random.percent(60));
       world.run_until([this] { return has_begun; }, random.between(1900ms, 4s));
-      pass(random.between(0ms, 100ms));
+      pass(random.between(0ms, 50ms));
       if (random.percent(40)) return isolate(machine);
       if (random.percent(70)) machine.crash(Crash::power_cut);
     }
@@ -76,12 +76,13 @@ TEST_P(RandomOrders, LoseOnlyWhatEtcdHasRecordedAndNothingInSilence) {
   std::array involved{&holder(log, "primary"), &holder(log, "backup"), &former, &broker("b4")};
   for (Machine* machine : {involved[0], involved[1]}) machine->crash();
   if (random.percent(50)) std::swap(involved[0], involved[1]);
-  Drive& failing = involved[1]->drive();
-  const std::uint64_t spoiled = random.below(70);
-  for (const StoredRecord& record : records_on(failing))
-    if (record.log == LogId{0} && record.is_entry() && count_of(record.offset) == spoiled)
-      spoil(failing, record, random);
-  if (random.percent(25)) failing.damage(Damage::emptied);
+  const std::uint64_t spoiled = random.below(50);
+  for (Drive* failing : {&involved[1]->drive(), &former.drive()}) {
+    for (const StoredRecord& record : records_on(*failing))
+      if (record.log == LogId{0} && record.is_entry() && count_of(record.offset) == spoiled)
+        spoil(*failing, record, random);
+    if (random.percent(15)) failing->damage(Damage::emptied);
+  }
 
   cluster->on_notice = [this](Machine&, std::string_view what) {
     has_begun |= what == "recovery_forced";
