@@ -34,10 +34,10 @@ class RandomOrders : public Story, public testing::WithParamInterface<int> {
     if (!machine.up()) machine.start();
     if (choice < 5) {
       pass(3s);
-      has_begun = false;
+      awaited = random.one_of({"recovery_forced", "entry_given_up", "entry_given_up", "snapshot_installed"});
       order(machine, "recover", random.percent(60));
-      world.run_until([this] { return has_begun; }, random.between(1900ms, 4s));
-      pass(random.between(0ms, 50ms));
+      world.run_until([this] { return awaited.empty(); }, 3s);
+      pass(random.scaled(100us, 50ms));
       if (random.percent(40)) return isolate(machine);
       if (random.percent(70)) machine.crash(Crash::power_cut);
     }
@@ -58,7 +58,8 @@ class RandomOrders : public Story, public testing::WithParamInterface<int> {
   Random random{static_cast<std::uint64_t>(GetParam())};
   const std::string log = random.percent(75) ? kStream : "sessions-b5-0";
   std::vector<std::uint64_t> owed;
-  bool has_begun = false, has_given_up = false;
+  std::string_view awaited;  ///< The notice after which the next fault strikes.
+  bool has_given_up = false;
 };
 INSTANTIATE_TEST_SUITE_P(, RandomOrders, testing::Range(1, 1001));
 
@@ -85,9 +86,10 @@ TEST_P(RandomOrders, LoseOnlyWhatEtcdHasRecordedAndNothingInSilence) {
   }
 
   cluster->on_notice = [this](Machine&, std::string_view what) {
-    has_begun |= what == "recovery_forced";
+    if (what == awaited) awaited = {};
     has_given_up |= what == "entry_given_up";
   };
+  if (random.percent(70)) former.start();
   // The intact holder is the slowest to return.
   for (auto steps = random.between(2, 12); steps > 0; --steps)
     take_a_step(*involved[random.percent(6) ? 0 : 1 + random.below(3)]);
