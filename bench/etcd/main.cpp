@@ -53,7 +53,8 @@ void run(int client_count) {
   inventory.data = folder.path();
   const auto jobs = deploy::Plan(inventory, folder.path()).jobs();
   deploy::Children children;
-  for (int n = 0; n < 3; ++n) WEIR_CHECK(!children.start(jobs[n].name, jobs[n].command, "/dev/null"));
+  for (int n = 0; n < 3; ++n)
+    WEIR_CHECK(!children.start(jobs[n].name, jobs[n].command, deploy::Children::Stopped::last, "/dev/null"));
 
   std::vector<std::unique_ptr<Store>> clients;
   for (int n = 0; n < 3; ++n) {

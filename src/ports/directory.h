@@ -43,6 +43,12 @@ class Directory {
   /// Writes `bytes` if the key's revision is `expected`. Empty bytes delete the key.
   virtual void swap(std::string key, Revision expected, std::string bytes, Done done) = 0;
 
+  /// Like swap(), but cheaper, since the answer does not wait until the write can no longer be lost unnoticed. The
+  /// caller may use that answer only for its next swap of the key.
+  virtual void swap_unconfirmed(std::string key, Revision expected, std::string bytes, Done done) {
+    swap(std::move(key), expected, std::move(bytes), std::move(done));
+  }
+
   /// Reports every key under `prefix`, now and after each write, for ever. It may lag, repeat itself and skip values
   /// that were overwritten. Deletions are not reported.
   virtual void watch(std::string prefix, Changed changed) = 0;

@@ -18,6 +18,9 @@ inline constexpr std::string_view kDeletedSessionKeys = "sessions-deleted/";
 /// The prefixes of the keys for the placements of streams and of session groups.
 inline constexpr std::string_view kStreamKeys = "streams/", kGroupKeys = "groups/";
 
+/// Each broker has one key with this prefix, which says how far the logs that it leads are saved.
+inline constexpr std::string_view kSavedMarkKeys = "saved/";
+
 /// The prefix of the keys for tenants' records.
 inline constexpr std::string_view kTenantKeys = "tenants/";
 

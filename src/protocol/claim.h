@@ -37,8 +37,8 @@ constexpr bool is_counted(Claim claim) { return is_held(claim) && (claim & kIsUn
 
 /// Whether the one claim is known to have been given after the other, in the same life.
 constexpr bool is_later(Claim one, Claim other) {
-  return is_counted(one) && is_counted(other) && !are_of_different_lives(one, other) &&
-         (one & kCountBits) > (other & kCountBits);
+  return is_held(one) && is_counted(other) && !are_of_different_lives(one, other) &&
+         (!is_counted(one) || (one & kCountBits) > (other & kCountBits));
 }
 
 /// Returns the claim of the next process to hold a name.

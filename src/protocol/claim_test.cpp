@@ -4,8 +4,6 @@
 
 #include <random>
 
-#include "tests/support/known_issue.h"
-
 namespace weir::wire {
 namespace {
 
@@ -18,26 +16,24 @@ TEST(Claim, IsNeverTakenForLaterThanOneThatFollowedIt) {
   for (int holder = 2; holder < 3 * kMostCounted; ++holder) {
     const Claim next = next_claim(present, random);
     ASSERT_TRUE(is_held(next) && !are_of_different_lives(first, next));
-    ASSERT_EQ(is_later(next, present), holder <= kMostCounted);
+    ASSERT_EQ(is_later(next, present), holder <= kMostCounted + 1);
     ASSERT_FALSE(is_later(present, next) || is_later(last_counted, next) || is_later(next, next));
     present = next;
     if (is_counted(next)) last_counted = next;
   }
 }
 
-TEST(Claim, HasNoOrderAcrossLivesOrWithThatOfAnEarlierBuild) {
+TEST(Claim, HasNoOrderAcrossLivesAndIsNeverCountedAgain) {
   std::mt19937_64 random(1);
   const Claim second = next_claim(next_claim(kUnclaimed, random), random);
   EXPECT_FALSE(is_later(second, next_claim(kUnclaimed, random)));
-  const Claim of_earlier_build = second | kCountBits | kIsUncounted;
-  EXPECT_FALSE(is_later(of_earlier_build, second));
   EXPECT_FALSE(is_counted(next_claim((second & kLifeBits) | kIsUncounted, random)));
 }
 
-TEST(Claim, DoesNotYetShowAForgottenProcessOnceTheCountHasRunOut) {
+TEST(Claim, ShowsAForgottenProcessWithWhichTheCountRanOut) {
   std::mt19937_64 random(1);
   const Claim last_counted = next_claim(kUnclaimed, random) | kCountBits;
-  EXPECTED_TO_FAIL(EXPECT_TRUE(is_later(next_claim(last_counted, random), last_counted)));
+  EXPECT_TRUE(is_later(next_claim(last_counted, random), last_counted));
 }
 
 }  // namespace

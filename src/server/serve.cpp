@@ -157,7 +157,8 @@ BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, const 
           .inspect_directory = std::bind_front(&etcd::EtcdStore::inspect, &store),
           .read_memory = std::move(read_memory),
           .work_clock = &loop.work_clock(),
-          .read_boot_clock = [] { return Instant(os::time_since_boot()); }};
+          .read_boot_clock = [] { return Instant(os::time_since_boot()); },
+          .read_time_of_day = [] { return std::chrono::system_clock::now().time_since_epoch(); }};
 }
 
 /// Options for a native client inside this process. It uses the broker's source address, so that a firewall treats the
@@ -235,6 +236,13 @@ class BrokerProcess final : public loop::Protocol {
   loop::EventLoop& loop() { return loop_; }
   /// Why the loop stopped, unless it was asked to.
   const std::optional<Error>& failure() const { return failure_; }
+  /// Gives the broker a few more turns, in which it records how far its logs are saved.
+  void write_last_marks() {
+    const Instant deadline = Instant::clock::now() + 500ms;
+    broker_.begin_stopping();
+    for (Instant due; !broker_.is_ready_to_stop() && Instant::clock::now() < deadline;)
+      due = std::min(loop_.turn(*this, due), deadline);
+  }
   void announce_stop() { broker_.announce_stop(); }
   bool must_restart() const { return must_restart_; }
 
@@ -359,6 +367,7 @@ Result<ExitReason> run_broker(const Config& config, const net::TlsContexts& tls)
   process.loop().run(process);
   const bool was_signalled = running_loop.exchange(nullptr) == nullptr;
   while (was_signalled && !has_stopped_the_loop) std::this_thread::yield();
+  if (was_signalled && !process.failure() && !process.must_restart()) process.write_last_marks();
   process.announce_stop();
   os::log("stopped", config.broker.name);
   if (process.failure()) return *process.failure();

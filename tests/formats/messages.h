@@ -10,6 +10,7 @@
 #include "core/edge/sessions/session_table.h"
 #include "core/flow/messages.h"
 #include "core/log/messages.h"
+#include "core/log/saved_marks.h"
 #include "core/transit/stream/publisher_table.h"
 
 namespace weir {
@@ -76,6 +77,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.directory.Root", directory::Root{});
   visit("weir.directory.Membership", Membership{});
   visit("weir.directory.Placement", Placement{});
+  visit("weir.directory.SavedMarks", SavedMarks{});
   visit("weir.directory.NameBinding", NameBinding{});
   visit("weir.directory.RankedDeletion", DeletedRanks::Deletion{});
   visit("weir.directory.DeletedRanks", DeletedRanks{});

@@ -43,6 +43,7 @@ class ReplicaGroup {
       ConfiguredContext(ReplicaGroup& group, BrokerId self) {
         random.seed(++group.starts_);
         clock.now = group.now_;
+        read_time_of_day = [&group] { return group.time_of_day; };
         cluster.self = self;
         group.describe(cluster);
       }
@@ -177,7 +178,7 @@ class ReplicaGroup {
     Journal journal_;
     Peers peers_{context_, *this};
     Placements placements_{context_.clock, context_.cluster, *this};
-    LogServices services_{context_, peers_, placements_, journal_};
+    LogServices services_{context_, peers_, placements_, journal_, *this};
 
    public:
     std::optional<Replica> replica;  ///< It is last because it refers to the members above.
@@ -227,6 +228,7 @@ class ReplicaGroup {
   }
 
   bool is_directory_up = true;
+  Duration time_of_day{};  ///< It stands still unless a test moves it.
 
  private:
   static constexpr std::uint32_t kRelayFanout = 40;

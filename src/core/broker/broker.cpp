@@ -26,7 +26,8 @@ struct Broker::Parts {
                 .telemetry = {.clock = context.clock, .listener = std::move(options.notice)},
                 .random = std::mt19937_64(options.seed),
                 .work_clock = options.work_clock,
-                .read_boot_clock = std::move(options.read_boot_clock)},
+                .read_boot_clock = std::move(options.read_boot_clock),
+                .read_time_of_day = std::move(options.read_time_of_day)},
         network(network),
         peers(context, network),
         journal(context, disk, /*secret=*/options.seed),
@@ -88,7 +89,9 @@ struct Broker::Parts {
   directory::Guard directory;
   MembershipWatcher membership_watcher;
   Placements placements;
-  LogServices services{context, peers, placements, journal};
+  LogServices services{context, peers, placements, journal, directory};
+  MarkWriter mark_writer{context, directory, placements, [this] { return roles->logs.saved_offsets_of_led(); }};
+  bool is_stopping = false;
   AddToReport add_to_report;
   InspectDirectory inspect_directory;
 
@@ -132,6 +135,10 @@ Instant Broker::end_turn() {
   Parts& parts = *parts_;
   Context& context = parts.context;
   if (parts.directory.must_restart()) return kNever;
+  if (parts.is_stopping) {
+    if (parts.roles) parts.mark_writer.work(parts.directory.generation());
+    return context.clock.now + context.settings.heartbeat;
+  }
   if (!parts.roles && parts.membership_watcher.enrolled()) {
     parts.roles.emplace(
         parts.services, parts.network, parts.directory, parts.membership_watcher, std::move(parts.found),
@@ -146,6 +153,7 @@ Instant Broker::end_turn() {
   if (parts.former_peers_call && parts.former_peers_call->is_over()) parts.refuse_etcd();
   parts.membership_watcher.work();
   parts.peers.work();
+  if (parts.roles && context.clock.housekeeping) parts.mark_writer.work(parts.directory.generation());
 
   // Messages between this broker's own roles are delivered within the turn, for up to four passes.
   for (int pass = 0; parts.roles; ++pass) {
@@ -182,6 +190,13 @@ bool Broker::awaits_the_disk() const { return parts_->journal.is_urgent_flush_pe
 std::optional<Suspect> Broker::suspect() const { return parts_->roles ? parts_->roles->edge.suspect() : std::nullopt; }
 
 std::uint64_t Broker::filter_progress() const { return parts_->roles ? parts_->roles->edge.filter_progress() : 0; }
+
+void Broker::begin_stopping() {
+  parts_->is_stopping = true;
+  parts_->mark_writer.hurry();
+}
+
+bool Broker::is_ready_to_stop() const { return !parts_->roles || parts_->mark_writer.is_up_to_date(); }
 
 void Broker::announce_stop() { parts_->peers.announce_stop(); }
 

@@ -39,6 +39,8 @@ struct BrokerOptions {
   WorkClock* work_clock = nullptr;
   /// A clock that also runs while the machine is suspended, by which orders expire. It may be null.
   std::function<Instant()> read_boot_clock;
+  /// The time since 1970. It may be wrong, and may jump either way.
+  std::function<Duration()> read_time_of_day = [] { return Duration{}; };
   double least_share_to_shed = LoadShedder::kLeastShare;  ///< Only the simulator changes it.
 };
 
@@ -60,6 +62,10 @@ class Broker {
   /// Whether events are waiting for a flush, whose end should then cut any rest short.
   bool awaits_the_disk() const;
 
+  /// From now on it acknowledges nothing more, and its turns only write the saved marks (core/log/saved_marks.h).
+  void begin_stopping();
+  /// Whether those marks are written. That never comes true without etcd, so the runtime must not wait long.
+  bool is_ready_to_stop() const;
   /// Call it after the last turn if the broker is stopping on request, so that no session is blamed for that.
   void announce_stop();
   /// Different for every start of a broker.

@@ -69,6 +69,13 @@ void Logs::on_leading(LogId log, bool leading) {
     streams_.erase(log);
 }
 
+MarkWriter::Offsets Logs::saved_offsets_of_led() const {
+  MarkWriter::Offsets offsets;
+  for (const auto& [log, replica] : replicas_)
+    if (replica->is_leading()) offsets[log] = std::max(replica->local_log().saved(), replica->placement().saved);
+  return offsets;
+}
+
 void Logs::work() {
   create_own_replicas();
   for (auto& [log, stream] : streams_) stream.stream_writer.work();

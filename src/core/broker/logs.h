@@ -29,6 +29,7 @@ class Logs {
   bool has_replicas_for_all_found() const { return found_.empty(); }
   /// The streams that this broker leads.
   std::map<LogId, Stream>& streams() { return streams_; }
+  MarkWriter::Offsets saved_offsets_of_led() const;
   void work();
 
  private:

@@ -21,8 +21,9 @@ struct Context {
   Tenancy tenants{.failback_delay = settings.failback_delay};
   Telemetry telemetry{.clock = clock};
   std::mt19937_64 random;
-  WorkClock* work_clock = nullptr;                ///< See BrokerOptions.
-  std::function<Instant()> read_boot_clock = {};  ///< See BrokerOptions.
+  WorkClock* work_clock = nullptr;                                         ///< See BrokerOptions.
+  std::function<Instant()> read_boot_clock = {};                           ///< See BrokerOptions.
+  std::function<Duration()> read_time_of_day = [] { return Duration{}; };  ///< See BrokerOptions.
   /// The newest generation of the directory that is complete, or into which this broker has written all the names in
   /// its logs. It is zero until etcd is first rebuilt. Only the Guard and its Rebuild set it.
   std::uint64_t names_listed_in = 0;

@@ -44,6 +44,13 @@ std::uint64_t Placements::stream_resets() const {
   return resets;
 }
 
+std::uint64_t Placements::highest_id_floor() const {
+  std::uint64_t highest = 0;
+  for (auto log = known_.begin(); log != known_.end() && cluster_.membership.is_stream(log->first); ++log)
+    highest = std::max(highest, log->second.placement.id_floor);
+  return highest;
+}
+
 void Placements::refresh(LogId log) {
   Known& known = known_[log];
   if (known.reading || !clock_.due(known.next_read)) return;

@@ -13,7 +13,7 @@ namespace weir {
 
 /// The directory's record of which brokers hold a log.
 struct Placement {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14};
   Directory::Revision revision = 0;  ///< Zero: the log has never been placed, as far as we know.
   Epoch epoch = 0;
   BrokerId primary = kNoBroker, backup = kNoBroker;
@@ -32,6 +32,8 @@ struct Placement {
   /// them gave to a reader was acknowledged. Zero if that is not known even of the latest.
   Epoch commits_saved_since = 0;
   std::uint32_t recovery_count = 0;  ///< How many epochs have begun as `recovered_in` did.
+  /// For a stream, each process that opens a publisher's name gets IDs above this (core/log/id_floor.h).
+  std::uint64_t id_floor = 0;
 
   bool names(BrokerId broker) const { return broker == primary || broker == backup; }
   BrokerId partner_of(BrokerId broker) const { return broker == primary ? backup : primary; }
@@ -54,6 +56,8 @@ class Placements {
   void learn(LogId log, const Placement& placement);
   /// The sum of all streams' `reset_count`.
   std::uint64_t stream_resets() const;
+  /// The highest of all streams' `id_floor`.
+  std::uint64_t highest_id_floor() const;
 
   /// Reads the placement again soon. Call it as often as you like: reads are spaced out while nothing changes.
   void refresh(LogId log);

@@ -73,12 +73,20 @@ void Guard::swap(std::string key, Revision expected, std::string bytes, Done don
   if (is_just_rebuilt()) return send_later([=, this] { swap(key, expected, bytes, done); }, done);
   if (fail_if_unusable(done)) return;
   expect_change();
+  send_swap(key, expected, bytes, when_usable(key, std::move(done)));
+}
+
+void Guard::swap_unconfirmed(std::string key, Revision expected, std::string bytes, Done done) {
+  if (fail_if_unusable(done)) return;
+  send_swap(key, expected, bytes, when_usable(key, std::move(done), /*needs_confirming=*/false));
+}
+
+void Guard::send_swap(const std::string& key, Revision expected, const std::string& bytes, const Store::Done& finish) {
   const std::string stored_key = prefix_of(generation()) + key;
   if (const auto revision = store_revision_of(generation(), expected))
-    return store_.swap(stored_key, *revision, stored_as_new(bytes), required(), when_usable(key, std::move(done)));
+    return store_.swap(stored_key, *revision, stored_as_new(bytes), required(), finish);
 
   // The caller expects a value that a rebuild put back, and etcd compares only its own revisions.
-  const Store::Done finish = when_usable(key, std::move(done));
   store_.get(stored_key, required(), validated([=, this](const Store::Answer& answer) {
                if (!answer.reached || value_from(generation(), answer.value).revision != expected)
                  return finish(answer);
@@ -117,7 +125,7 @@ Store::Done Guard::validated(Then then) {
 }
 
 /// Turns the store's answer into the directory's, and gives that to `done` as soon as it may be acted on.
-Store::Done Guard::when_usable(const std::string& key, Done done) {
+Store::Done Guard::when_usable(const std::string& key, Done done, bool needs_confirming) {
   return validated([=, this, known = local_.revision_of(key), confirmed = confirmed_](const Store::Answer& stored) {
     if (!stored.reached) return done({});
     const Answer answer{true, stored.swapped, value_from(generation(), stored.value)};
@@ -139,6 +147,7 @@ Store::Done Guard::when_usable(const std::string& key, Done done) {
     const auto on_checked = [=, this, newest = stored.newest](bool is_valid) {
       if (!is_valid || state_ != State::in_use) return done({});
       note_write(newest);
+      if (!needs_confirming) return deliver(true);
       // A value that a rebuild put back was confirmed in an earlier generation, and a deletion leaves no value.
       const Store::Revision written = store_revision_of(generation(), answer.value.revision).value_or(0);
       deliver_when_confirmed(answer.swapped ? newest.revision : std::min(written, newest.revision), confirmed, deliver);

@@ -50,6 +50,7 @@ class Guard final : public Directory, private Rebuild::Owner {
   void get(std::string key, Done done) override;
   void get_or_provisional(std::string key, Done done) override;
   void swap(std::string key, Revision expected, std::string bytes, Done done) override;
+  void swap_unconfirmed(std::string key, Revision expected, std::string bytes, Done done) override;
   void watch(std::string prefix, Changed changed) override;
   void catch_up(const std::string& prefix, std::function<void(bool reached)> done) override;
   void remember(const std::string& key, const Value& value) override;
@@ -126,7 +127,8 @@ class Guard final : public Directory, private Rebuild::Owner {
   bool fail_if_unusable(Done& done);
   const Store::WriteId& required() const { return local_.header().newest.write; }
   Store::Done validated(Then then);
-  Store::Done when_usable(const std::string& key, Done done);
+  void send_swap(const std::string& key, Revision expected, const std::string& bytes, const Store::Done& finish);
+  Store::Done when_usable(const std::string& key, Done done, bool needs_confirming = true);
   void deliver_when_confirmed(Store::Revision revision, Store::Revision confirmed, HeldAnswers::Deliver deliver);
   void start_watch(const Watch& watch);
   void catch_up_after(const std::string& key, const std::string& prefix, const std::function<void(bool)>& done);

@@ -1,6 +1,7 @@
 // The last step of a rebuild. If both holders of a log are gone, no broker knows its names, and perhaps none knows its
 // placement. What etcd still has of those is the only evidence that they existed, so it is copied to the new
-// generation. So are tenants, since the brokers that are left may all have disks from before a revocation.
+// generation. So are tenants, since the brokers that are left may all have disks from before a revocation,
+// and so are the saved marks, which no broker keeps.
 //
 // One broker does that a page at a time, and records in etcd how far it has got. The others stand by in the order of
 // their ids. It does no harm if several work at once.
@@ -11,7 +12,7 @@
 namespace weir::directory {
 namespace {
 
-constexpr std::string_view kCarriedKeys[] = {kGroupKeys,   kPublisherKeys, kDeletedSessionKeys,
+constexpr std::string_view kCarriedKeys[] = {kGroupKeys,   kPublisherKeys, kSavedMarkKeys, kDeletedSessionKeys,
                                              kSessionKeys, kStreamKeys,    kTenantKeys};
 static_assert(std::ranges::is_sorted(kCarriedKeys));
 /// All those keys sort between these two.

@@ -6,6 +6,8 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "core/log/id_floor.h"
+#include "protocol/publication.h"
 
 namespace weir {
 
@@ -74,6 +76,13 @@ void Replica::note_inherited_history() {
 bool Replica::is_trusted() const {
   if (const auto* following = std::get_if<Following>(&state_)) return following->is_trusted;
   return is<TakingOver>() || is<Leading>();
+}
+
+/// After a rebuild of etcd the name may have had IDs from any stream, and those events may yet be delivered. So each
+/// upset begins a later series. It skips two, because the earlier IDs may have run on into the next.
+std::uint64_t Replica::least_unused_id(std::uint64_t upsets) const {
+  if (context_.names_listed_in == 0) return placement_.id_floor;
+  return placements_.highest_id_floor() + (2 * upsets << wire::kBitsWithinSeries);
 }
 
 std::optional<std::uint32_t> Replica::forced_reset_count() const {
@@ -311,6 +320,8 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
   if (forced_reset_count() || (placement_.revision != 0 && !is_same_process_)) {
     next.recovered_in = next.epoch;
     ++next.recovery_count;
+    if (context_.cluster.membership.is_stream(id()))
+      next.id_floor = next_id_floor(next, placements_.highest_id_floor(), context_.read_time_of_day());
   }
   if (!(primary == self ? context_.settings.commits_only_saved() : partner.progress().commits_only_saved))
     next.commits_saved_since = 0;
@@ -408,6 +419,8 @@ Replica::Status Replica::status() const {
     status.state = status.complete ? "taking over" : "waiting for the other copy";
     if (!is_trusted() && local_log().spoiled() > local_log().head())
       status.state = "waiting for the other copy of a damaged entry";
+    else if (!is_trusted() && local_log().furthest() < saved_mark())
+      status.state = "missing saved entries; if the other copy is too, see weir recover";
   }
   if (backfill_.lacks_room()) status.state = "no room for the history";
   if (storage_.is_repairing()) {

@@ -10,6 +10,7 @@
 #include "core/log/move_planner.h"
 #include "core/log/replica_state.h"
 #include "core/log/salvage.h"
+#include "core/log/saved_marks.h"
 #include "core/log/source_lock.h"
 #include "weir/error.h"
 
@@ -68,6 +69,8 @@ class Replica {
     return context_.names_listed_in == 0 ? placement_.reset_count
                                          : context_.names_listed_in + placements_.stream_resets();
   }
+  /// For a stream, what the IDs of a publisher's next process must exceed, if its record was made after so many upsets.
+  std::uint64_t least_unused_id(std::uint64_t upsets) const;
   /// Calls `saved` once the entry may be acknowledged, unless we stop leading first.
   void append(Bytes body, std::function<void()> saved = {});
   /// Only the primary may call this or confirmed().
@@ -191,6 +194,7 @@ class Replica {
   bool has_history() const;
   /// The newest entry that is known, or must be feared, to have been acknowledged.
   Offset last_needed() const;
+  Offset saved_mark() const { return mark_reader_.under(placement_).value_or(0); }
   bool is_last_entry_spoiled_on_both(const replication::CopyReport& theirs) const;
   void advance_inquiries();
   bool has_unrecorded_restart() const;
@@ -281,6 +285,7 @@ class Replica {
   const Placement& latest_known_;  ///< What `placements_` knows of this log. It is adopted in the next turn.
   ReplicaStorage storage_;
   Backfill backfill_{storage_};
+  MarkReader mark_reader_{context_, storage_.services().directory, id()};
   const std::function<void(bool)> on_leading_;
 
   Placement placement_;

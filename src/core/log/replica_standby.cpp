@@ -136,6 +136,7 @@ void Replica::report_copy(Waiting& waiting) {
   const BrokerId recipient = is_member ? placement_.partner_of(context_.cluster.self) : placement_.primary;
   if (!is_member && local_log().furthest() == 0) return;
   const Link link = peers_.reach_by_any_path(recipient);
+  if (is_member) mark_reader_.refresh(placement_, peers_.incarnation_on(link));
   if (!link || context_.clock.now < waiting.next_report) return;
   waiting.next_report = context_.clock.now + context_.settings.heartbeat;
   // The mark of an interrupted recovery would make our partner's copy seem out of date, though it may be the whole log.
@@ -185,11 +186,13 @@ void Replica::on(Link from, const CopyReport& theirs) {
   if (!theirs.complete && is_plausible(theirs.head)) local_log().aim_for(theirs.head);
   if (may_fill_a_hole_from(from.peer)) return;
 
-  // Both holders have restarted. Every acknowledged entry reached both disks, and at most one disk may have failed, so
-  // the longer copy has them all. Each side makes this comparison for itself.
+  // Both holders have restarted. Every acknowledged entry reached both disks, so the longer copy has them all, unless
+  // both disks have gone back. Only the saved mark can show that. Each side makes this comparison for itself.
+  if (!mark_reader_.refresh(placement_, peers_.incarnation_on(peers_.reach_by_any_path(from.peer)))) return;
   const bool goes_further = !theirs.complete || local_log().head() > theirs.head ||
                             (local_log().head() == theirs.head && placement_.primary == self);
-  const bool has_all_saved = local_log().head() >= std::max({placement_.saved, theirs.saved, local_log().saved()});
+  const bool has_all_saved =
+      local_log().head() >= std::max({placement_.saved, saved_mark(), theirs.saved, local_log().saved()});
   if (!goes_further || !has_all_saved || is_last_entry_spoiled_on_both(theirs)) return;
   if (std::max(local_log().last_remains(), theirs.spoiled) > local_log().head())
     notice("unfinished_entry_dropped", "neither holder has it intact, and its write was probably interrupted");
@@ -315,7 +318,8 @@ bool Replica::has_history() const {
 }
 
 Offset Replica::last_needed() const {
-  return std::max({placement_.saved, local_log().saved(), saved_by_partner_, local_log().spoiled(), kFirstEntry});
+  return std::max(
+      {placement_.saved, saved_mark(), local_log().saved(), saved_by_partner_, local_log().spoiled(), kFirstEntry});
 }
 
 bool Replica::is_fetching_history() const {
@@ -408,6 +412,8 @@ Error Replica::force(bool empty) {
   if (is_leading() || (follower() && !is_stranded_learner()) || proposal_ ||
       (is_trusted() && local_log().is_complete()))
     return {Code::invalid_request, "this log is working, or is recovering by itself"};
+  if (!empty && is<Waiting>() && placement_.names(context_.cluster.self) && !mark_reader_.under(placement_))
+    return {Code::unavailable, "etcd has yet to say how far this log was saved; try again later"};
   std::map<BrokerId, CopyState> copies = std::exchange(copies_elsewhere_, {});
   const CopyState& ours = copies[context_.cluster.self] = copy_state();
   Salvage salvage(storage_, placement_, copies);

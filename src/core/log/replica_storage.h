@@ -21,6 +21,7 @@ struct LogServices {
   Peers& peers;
   Placements& placements;
   Journal& journal;
+  Directory& directory;
 };
 
 /// This broker's copy of one log: the entries, and the state machine to which they have been applied. A Replica owns

@@ -5,6 +5,8 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <algorithm>
+
 #include "runtime/os/descriptor.h"
 #include "runtime/os/process.h"
 
@@ -16,9 +18,11 @@ namespace {
 constexpr Duration kGrace = 1s;
 
 /// Runs between fork and exec, where only system calls are safe.
-[[noreturn]] void become(char* const* arguments, pid_t parent, int log) {
+[[noreturn]] void become(char* const* arguments, pid_t parent, int log, Children::Stopped stopped) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != parent) _exit(1);
+  // Ctrl-C goes to a whole process group, and would stop it too early.
+  if (stopped == Children::Stopped::last) setpgid(0, 0);
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
@@ -46,18 +50,22 @@ Children::Children() {
 }
 
 Children::~Children() {
-  signal_all(SIGTERM);
-  signal_all(SIGCONT);
-  for (const Instant end = Instant::clock::now() + kGrace; !pids_.empty() && Instant::clock::now() < end;) wait(50ms);
-  signal_all(SIGKILL);
+  stop(Stopped::first);
+  stop(Stopped::last);
+  for (const auto& [name, pid] : pids_) kill(pid, SIGKILL);
   while (!pids_.empty()) wait(50ms);
 }
 
-void Children::signal_all(int number) const {
-  for (const auto& [name, pid] : pids_) kill(pid, number);
+void Children::stop(Stopped kind) {
+  const auto is_of_kind = [&](const auto& child) { return kinds_.at(child.first) == kind; };
+  for (const int number : {SIGTERM, SIGCONT})
+    for (const auto& child : pids_)
+      if (is_of_kind(child)) kill(child.second, number);
+  const Instant end = Instant::clock::now() + kGrace;
+  while (std::ranges::any_of(pids_, is_of_kind) && Instant::clock::now() < end) wait(50ms);
 }
 
-std::optional<Error> Children::start(const std::string& name, const std::vector<std::string>& command,
+std::optional<Error> Children::start(const std::string& name, const std::vector<std::string>& command, Stopped stopped,
                                      const std::filesystem::path& log) {
   const auto program = os::find_program(command.front());
   if (!program) return Error{Code::invalid_config, fmt::format("cannot find the program '{}'", command.front())};
@@ -69,8 +77,9 @@ std::optional<Error> Children::start(const std::string& name, const std::vector<
   if (!log.empty() && !output) return os::last_error("cannot open " + log.string());
   const pid_t parent = getpid(), child = fork();
   if (child < 0) return os::last_error("cannot start " + name);
-  if (child == 0) become(const_cast<char* const*>(arguments.data()), parent, *output);
+  if (child == 0) become(const_cast<char* const*>(arguments.data()), parent, *output, stopped);
   pids_[name] = child;
+  kinds_[name] = stopped;
   return std::nullopt;
 }
 

@@ -20,13 +20,16 @@ class Children {
     std::string how;  ///< "exited with status 1", say.
   };
 
+  /// Brokers write to etcd as they stop, so its members are stopped last.
+  enum class Stopped { first, last };
+
   Children();
-  /// Asks the children to stop, and kills those that have not done so after a second.
+  /// Asks each of the two kinds of children in turn to stop, and gives it a second. Then it kills those that are left.
   ~Children();
 
   /// Output is appended to `log`, or goes where ours does if that is empty.
   [[nodiscard]] std::optional<Error> start(const std::string& name, const std::vector<std::string>& command,
-                                           const std::filesystem::path& log = {});
+                                           Stopped stopped, const std::filesystem::path& log = {});
 
   /// Waits up to `longest` for a signal, and returns the children that have ended.
   std::vector<Exit> wait(Duration longest);
@@ -36,10 +39,11 @@ class Children {
   const std::map<std::string, int>& pids() const { return pids_; }
 
  private:
-  void signal_all(int number) const;
+  void stop(Stopped kind);
 
   sigset_t signals_;
   std::map<std::string, int> pids_;
+  std::map<std::string, Stopped> kinds_;
   bool told_to_stop_ = false;
 };
 

@@ -92,6 +92,7 @@ Job HostFolder::etcd_job(const launcher::Member& member, const std::string& list
   if (options.security == Inventory::Security::none) job.command.push_back("--insecure");
   job.command.push_back("--data-dir=" + (options.data / member.name).string());
   job.command.push_back("--etcd=" + options.etcd_program);
+  job.is_etcd = true;
   return job;
 }
 

@@ -11,6 +11,7 @@ struct Job {
   std::string host;  ///< Where others reach it.
   std::vector<std::string> command;
   std::vector<os::Address> listens_on;
+  bool is_etcd = false;
 };
 
 /// Where processes keep their data and find etcd, and whether they may go without security.

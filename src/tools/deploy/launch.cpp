@@ -36,6 +36,10 @@ std::optional<Error> check_exposure(Inventory::Security security, const std::vec
   return std::nullopt;
 }
 
+Children::Stopped when_stopped(const Job& job) {
+  return job.is_etcd ? Children::Stopped::last : Children::Stopped::first;
+}
+
 fs::path log_of(const fs::path& folder, const std::string& name) { return folder / "logs" / (name + ".log"); }
 
 Error died_early(const Children::Exit& exit, const fs::path& folder) {
@@ -78,7 +82,7 @@ std::vector<Children::Exit> report_exits(Children& children, Duration longest) {
 std::optional<Error> supervise_cluster(const Plan& plan, const Inventory& inventory, const fs::path& folder) {
   Children children;
   for (const Job& job : plan.jobs()) {
-    if (auto error = children.start(job.name, job.command, log_of(folder, job.name))) return error;
+    if (auto error = children.start(job.name, job.command, when_stopped(job), log_of(folder, job.name))) return error;
   }
   if (auto error = await_readiness(children, inventory, folder)) return error;
   if (children.told_to_stop()) return std::nullopt;
@@ -125,7 +129,7 @@ std::optional<Error> run_node(const HostFolder& folder, const HostFolder::Conten
     for (const Job& job : jobs) {
       if (start_at[job.name] > Instant::clock::now()) continue;
       start_at[job.name] = kNever;
-      if (auto error = children.start(job.name, job.command)) return error;
+      if (auto error = children.start(job.name, job.command, when_stopped(job))) return error;
       os::log("running", fmt::format("{} as process {}", job.name, children.pids().at(job.name)));
     }
     if (!restart && children.pids().empty()) return Error{Code::unavailable, "every process has ended"};

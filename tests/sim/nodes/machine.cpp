@@ -57,6 +57,7 @@ Machine::Machine(SimNetwork& network, Etcd& etcd, BrokerOptions options, Duratio
       host_(network.add_host(options_.self.name, options_.self.site)),
       drive_(network.world(), flush_time, options_.settings.disk_reserve_bytes, options_.settings.segment_bytes) {
   options_.least_share_to_shed = 0;  // The readings are made up, and far above what tenants really hold.
+  options_.read_time_of_day = [this] { return 1'800'000'000s + network_.world().now() + time_of_day_error; };
   options_.read_memory = [this] {
     for (const auto& notify : std::exchange(on_next_memory_reading, {})) notify();
     return memory_in_use;
@@ -97,6 +98,13 @@ void Machine::start() {
   process().on_client_frame = [this](Bytes frame) {
     if (on_client_frame) on_client_frame(frame);
   };
+}
+
+void Machine::stop() {
+  process().begin_stopping();
+  network_.world().after(500ms, [this, life = processes_.size()] {
+    if (life == processes_.size()) crash();
+  });
 }
 
 void Machine::crash(Crash how) {

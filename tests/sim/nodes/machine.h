@@ -21,6 +21,9 @@ class BrokerProcess final : public Process {
 
   bool is_always_strained = false;
 
+  void begin_stopping() {
+    turn([this] { broker_->begin_stopping(); });
+  }
   void announce_stop() {
     turn([this] { broker_->announce_stop(); });
   }
@@ -74,11 +77,14 @@ class Machine {
   /// start() does nothing if the machine is up, and crash() does nothing if it is down.
   void start();
   void crash(Crash how = Crash::killed);
+  /// Stops it as SIGTERM does, which takes half a second.
+  void stop();
 
   std::function<void()> on_crash;
   std::function<void(Bytes frame)> on_client_frame;
   std::vector<std::function<void()>> on_next_memory_reading;
   std::uint64_t memory_in_use = 0;  ///< The memory use that its processes are told of.
+  Duration time_of_day_error{};     ///< How far its time of day is ahead.
   bool gone = false;                ///< Dead for good, or retired: nobody should wait for it.
   bool is_replaced = false;         ///< It is gone, and another machine has its name.
   bool has_address = true;          ///< Otherwise calls to its address reach another machine, though it can still dial.

@@ -226,6 +226,9 @@ Nemesis::Undo Nemesis::restart_broker() {
 Nemesis::Undo Nemesis::power_cut() {
   for (Machine* machine : cluster_.machines()) {
     machine->crash(Crash::power_cut);
+    // It may come back with any time of day. The clock decides that, which takes no random draw.
+    constexpr Duration kErrors[] = {0s, 0s, 0s, 20s, -20s, 24h, -1'800'000'000s};
+    machine->time_of_day_error = kErrors[(world_.now() / 1us + undos_.size()) % std::size(kErrors)];
     undo_later([machine] { machine->start(); });
   }
   return {};

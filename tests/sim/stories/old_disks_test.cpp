@@ -3,6 +3,8 @@
 
 #include "core/cluster/placements.h"
 #include "core/directory/keys.h"
+#include "core/log/saved_marks.h"
+#include "ports/name_keys.h"
 #include "protocol/directory_value.h"
 #include "tests/sim/stories/story.h"
 #include "tests/support/known_issue.h"
@@ -18,11 +20,41 @@ class BothDisksAreOld : public Story {
     pass(1s);
     holders = {&holder(log, "primary"), &holder(log, "backup")};
     for (Machine* machine : holders) machine->drive().back_up();
+    keys_at_backup = cluster->etcd().keys();
   }
+  /// What is lost is so recent that no saved mark shows it. Only readers and running clients have evidence.
   void restore() {
+    for (Machine* machine : holders) machine->crash();
+    for (const auto& [key, value] : std::map(cluster->etcd().keys()))
+      if (key.starts_with(kSavedMarkKeys)) cluster->etcd().plant(key, keys_at_backup[key].bytes);
+    start_with_old_disks();
+  }
+  void start_with_old_disks() {
     for (Machine* machine : holders) machine->crash();
     for (Machine* machine : holders) machine->drive().damage(Damage::rolled_back);
     for (Machine* machine : holders) machine->start();
+  }
+  void let_marks_be_written() { pass(6s); }
+  void expect_it_to_wait(const std::string& log) {
+    pass(10s);
+    EXPECT_TRUE(std::ranges::none_of(cluster->report().logs.at(log), &ClusterReport::Copy::in_sync));
+  }
+  /// Neither copy may pass for the whole log, even on an operator's order.
+  void recover_the_waiting(const std::string& log) {
+    expect_it_to_wait(log);
+    for (Machine* machine : holders)
+      EXPECT_THAT(cluster->ask(*machine, fmt::format(R"({{"op":"recover","log":"{}"}})", log)),
+                  testing::HasSubstr("missing saved entries"));
+    command(*holders[0], fmt::format(R"({{"op":"recover","log":"{}","empty":true}})", log));
+  }
+  /// The session is away, and has changed its filter since the backup.
+  Subscriber& absent_since_a_change() {
+    begin();
+    Subscriber& sub = reader("desk");
+    back_up(kGroup);
+    acknowledged(sub.modify(1, topic_is("red")));
+    sub.app().kill();
+    return sub;
   }
   /// The session is owed every event, and may be told of a loss.
   Subscriber& reader(std::string name, std::string_view near = "b5") {
@@ -37,10 +69,11 @@ class BothDisksAreOld : public Story {
     pub.app().kill();
     return event;
   }
-  /// Has the checkers take the event for one that was never acknowledged, or they would fail a known issue's story.
+  /// Has the checkers take the event for one that was never acknowledged, since every record of it is destroyed.
   void excuse(const Publication& lost) { cluster->history().events[lost.serial].answered = kNotYet; }
 
   std::array<Machine*, 2> holders{};
+  std::map<std::string, Store::Value> keys_at_backup;
 };
 
 TEST_F(BothDisksAreOld, ANameThatTheyLackGetsNoIdAgain) {
@@ -128,26 +161,86 @@ TEST_F(BothDisksAreOld, ARunningSessionWhoseChangeTheyLackIsTold) {
   EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
 }
 
-TEST_F(BothDisksAreOld, AnAbsentSessionThatTheyLackIsNotYetTold) {
+TEST_F(BothDisksAreOld, AnAbsentSessionThatTheyLackIsTold) {
   begin();
   back_up(kGroup);
   Subscriber& sub = reader("desk");
   sub.app().kill();
-  restore();
-  Subscriber& back = successor(sub);
-  pass(3s);
-  EXPECTED_TO_FAIL(EXPECT_EQ(back.ending(), Code::data_lost));
+  let_marks_be_written();
+  start_with_old_disks();
+  recover_the_waiting(kGroup);
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
 }
 
-TEST_F(BothDisksAreOld, ARunningSessionThatTheyLackIsNotYetToldTheTrueReason) {
+TEST_F(BothDisksAreOld, AnAbsentSessionDoesNotGoBackToItsOldFilters) {
+  Subscriber& sub = absent_since_a_change();
+  let_marks_be_written();
+  start_with_old_disks();
+  recover_the_waiting(kGroup);
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
+}
+
+TEST_F(BothDisksAreOld, ACleanStopLeavesNothingThatTheMarkDoesNotShow) {
+  begin();
+  Subscriber& sub = reader("desk");
+  let_marks_be_written();
+  back_up(kGroup);
+  acknowledged(sub.modify(1, topic_is("red")));
+  pass(500ms);  // A mark has just been written, so the next is not due.
+  for (Machine* machine : holders) machine->drive().back_up();
+  acknowledged(sub.modify(1, topic_is("blue")));
+  sub.app().kill();
+  for (Machine* machine : holders) machine->stop();
+  pass(500ms);
+  start_with_old_disks();
+  recover_the_waiting(kGroup);
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
+}
+
+TEST_F(BothDisksAreOld, TheLogStillWaitsAfterARebuildOfEtcdAndAnotherRestart) {
+  Subscriber& sub = absent_since_a_change();
+  let_marks_be_written();
+  start_with_old_disks();
+  expect_it_to_wait(kGroup);
+  command(broker("a3"), R"({"op":"rebuild","replace":0})");
+  pass(10s);
+  for (Machine* machine : holders) machine->crash();
+  for (Machine* machine : holders) machine->start();
+  recover_the_waiting(kGroup);
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
+}
+
+TEST_F(BothDisksAreOld, AMarkThatEtcdHadLostHasBeenWrittenAgain) {
+  Subscriber& sub = absent_since_a_change();
+  let_marks_be_written();
+  cluster->etcd().lose_data();
+  pass(15s);
+  start_with_old_disks();
+  recover_the_waiting(kGroup);
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
+}
+
+TEST_F(BothDisksAreOld, ARunningSessionThatTheyLackIsToldOfALoss) {
   begin();
   back_up(kGroup);
   Subscriber& sub = reader("desk");
-  restore();
-  const Code ending = ending_of(sub);
-  EXPECTED_TO_FAIL(EXPECT_EQ(ending, Code::data_lost));
-  EXPECT_THAT(ending, testing::AnyOf(Code::data_lost, Code::session_deleted));
-  sub.life().may_end_with = ending;
+  let_marks_be_written();
+  start_with_old_disks();
+  recover_the_waiting(kGroup);
+  EXPECT_EQ(ending_of(sub), Code::data_lost);
+}
+
+/// This needs no order among claims, which a name has only for its first 16,384 holders.
+TEST_F(BothDisksAreOld, TheMarkAloneShowsThatAProcessWasForgotten) {
+  begin();
+  Subscriber& earlier = reader("desk");
+  back_up(kGroup);
+  earlier.app().kill();
+  Subscriber& sub = successor(earlier);
+  let_marks_be_written();
+  start_with_old_disks();
+  recover_the_waiting(kGroup);
+  EXPECT_EQ(ending_of(sub), Code::data_lost);
 }
 
 /// The log still names the earlier process.
@@ -174,48 +267,27 @@ TEST_F(BothDisksAreOld, APublishersProcessThatTheyLackIsToldOfALossAndNotOfARiva
   cluster->history().publishers.at("feed").back().ending.reset();  // The checkers allow no publisher that ending.
 }
 
-/// The stream's disks go back to before an acknowledged event, and a session that is owed it is away.
-class NoProofOfALossIsInTime : public BothDisksAreOld {
- protected:
-  void expect_it_to_be_told(Subscriber& absent) {
-    Subscriber& back = successor(absent);
-    pass(10s);
-    EXPECTED_TO_FAIL(EXPECT_EQ(back.ending(), Code::data_lost));
-  }
-};
-
 /// The only brokers that have read the event are a3 and a4, which are down when the session returns.
-TEST_F(NoProofOfALossIsInTime, IfThoseWhoReadTheEventAreDown) {
+TEST_F(BothDisksAreOld, ASessionIsToldThoughAllWhoReadTheLostEventAreDown) {
   begin();
   Subscriber& absent = reader("absent");
   absent.app().kill();
   back_up(kStream);
   hold(primary().host(), relay().host());
-  const Publication& lost = publish_once();
+  publish_once();
   reset_link(primary(), relay());  // What was held back must not arrive later.
   for (const char* name : {"a3", "a4"}) broker(name).crash();
-  restore();
+  for (Machine* machine : holders) machine->stop();
+  pass(500ms);
+  reset_link(primary(), relay());
+  start_with_old_disks();
   release_all();
-  excuse(lost);
-  expect_it_to_be_told(absent);
+  recover_the_waiting(kStream);
+  EXPECT_EQ(ending_of(successor(absent)), Code::data_lost);
   for (const char* name : {"a3", "a4"}) broker(name).start();
 }
 
-TEST_F(NoProofOfALossIsInTime, IfEventsMayBeDeliveredUnsaved) {
-  plan.settings.flushes_before_delivery = 1;
-  begin();
-  Subscriber& absent = reader("absent");
-  absent.app().kill();
-  back_up(kStream);
-  const Publication& lost = publish_once();
-  pass(1s);
-  restore();
-  excuse(lost);
-  expect_it_to_be_told(absent);
-}
-
-/// The count of recoveries has only so many bits of an ID.
-TEST_F(BothDisksAreOld, IdsMayYetRepeatAfterAThousandRecoveries) {
+TEST_F(BothDisksAreOld, NoIdIsUsedAgainAfterAThousandRecoveries) {
   begin();
   const Directory::Value stored = directory::value_from(0, cluster->etcd().keys().at("streams/0"));
   Placement placement = decode_directory_value<Placement>(stored.bytes).value();
@@ -228,8 +300,7 @@ TEST_F(BothDisksAreOld, IdsMayYetRepeatAfterAThousandRecoveries) {
   const Publication& lost = publish_once();
   restore();
   const Publication& later = publish_once();
-  EXPECTED_TO_FAIL(EXPECT_GT(later.number, lost.number));
-  excuse(lost);
+  EXPECT_GT(later.number, lost.number);
 }
 
 /// Earlier builds delivered an event that was on one disk. Its publisher sends it again, so nothing is missing.
@@ -309,18 +380,39 @@ TEST_F(AColdBackup, SparesASessionIfOnlyEtcdIsRestored) {
   until_received(sub, publish_once());
 }
 
-TEST_F(AColdBackup, StillHasIdsUsedAgain) {
+TEST_F(AColdBackup, HasNoIdUsedAgain) {
   begin();
   take();
   const Publication& lost = publish_once();
   put_back([this] { cluster->etcd().restore(); });
   const Publication& later = publish_once();
-  EXPECTED_TO_FAIL(EXPECT_GT(later.number, lost.number));
-  excuse(lost);
+  EXPECT_GT(later.number, lost.number);
+}
+
+TEST_F(AColdBackup, NorDoIdsFallIfTheClusterHadRestartedSeveralTimesSince) {
+  begin();
+  publish_once();
+  take();
+  for (int start = 0; start < 3; ++start) restart_all([] {});
+  const Publication& lost = publish_once();
+  put_back([this] { cluster->etcd().restore(); });
+  EXPECT_GT(publish_once().number, lost.number);
+}
+
+TEST_F(AColdBackup, OfAStreamAloneHasNoIdUsedAgainWhateverTheClocksSay) {
+  begin();
+  for (const Duration error : std::initializer_list<Duration>{24h, 0s, -1'800'000'000s, 0s}) {
+    back_up(kStream);
+    const Publication& lost = publish_once();
+    for (Machine* machine : holders) machine->time_of_day_error = error;
+    restore();
+    EXPECT_GT(publish_once().number, lost.number);
+    until_replicated();
+  }
 }
 
 /// The backup is a snapshot of running machines, so the session's own group does not restart after it.
-TEST_F(AColdBackup, DoesNotYetEndASessionIfOnlyItsStreamHasRestartedSince) {
+TEST_F(AColdBackup, DropsNoNewEventOfASessionIfOnlyItsStreamHasRestartedSince) {
   begin();
   Subscriber& sub = reader("desk");
   pass(1s);
@@ -335,8 +427,20 @@ TEST_F(AColdBackup, DoesNotYetEndASessionIfOnlyItsStreamHasRestartedSince) {
   put_back([this] { cluster->etcd().restore(); });
   const Publication& later = publish_once();
   pass(10s);
-  EXPECTED_TO_FAIL(EXPECT_TRUE(sub.ending() == Code::data_lost || sub.received().back() == later.serial));
-  excuse(later);
+  EXPECT_TRUE(sub.ending() == Code::data_lost || sub.received().back() == later.serial);
+}
+
+TEST_F(Story, ABusyBrokerWritesItsMarksOnceInFiveSecondsAndNobodyReadsThem) {
+  begin();
+  Publisher& pub = publisher();
+  keep_busy(pub, subscriber());
+  pass(10s);
+  const std::uint64_t requests = cluster->etcd().requests(), revision = cluster->etcd().revision();
+  pass(20s);
+  const std::uint64_t writes = cluster->etcd().revision() - revision;
+  EXPECT_GE(writes, 2 * 3u);
+  EXPECT_LE(writes, 4 * cluster->machines().size());
+  EXPECT_LE(cluster->etcd().requests() - requests, writes + 1);
 }
 
 /// Site a is lost for good, and etcd's contents with it.

@@ -91,10 +91,9 @@ TEST_F(RestoredRecordTest, EndsASessionWhoseProcessQuotesALaterStart) {
   EXPECT_THAT(clients.read(kClient), ElementsAre("ended data_lost"));
 }
 
-/// This shows a known issue, so its check is expected to fail. An earlier build's record names no start of its log.
-TEST_F(RestoredRecordTest, DoesNotYetEndItIfAnEarlierBuildMadeTheBackup) {
+TEST_F(RestoredRecordTest, EndsItTooIfTheRecordNamesNoStart) {
   resume_with_a_record_of(/*log_start=*/0);
-  EXPECTED_TO_FAIL(EXPECT_THAT(clients.read(kClient), ElementsAre("ended data_lost")));
+  EXPECT_THAT(clients.read(kClient), ElementsAre("ended data_lost"));
 }
 
 TEST_F(OpeningTest, ANewProcessFencesTheOldOneWhichCannotResume) {

@@ -26,15 +26,6 @@ bool is_too_costly_to_check(const Filter& advertisement) {
   return advertisement.footprint().work_to_check(kAssumedStringBytes) > kMostWorkForAnEvent;
 }
 
-/// A stream that has gone on from disks alone may have forgotten IDs that it gave out, so each such recovery skips more
-/// than a publisher is likely to have used. The count fills the bits below those of the upsets.
-std::uint64_t least_unused_id(std::uint64_t upsets, const Placement& placement) {
-  constexpr int kIdBitsBetweenRecoveries = 38;
-  constexpr std::uint64_t kMostRecoveries = (1 << (wire::kBitsWithinSeries - kIdBitsBetweenRecoveries)) - 2;
-  return upsets << wire::kBitsWithinSeries | std::min<std::uint64_t>(placement.recovery_count, kMostRecoveries)
-                                                 << kIdBitsBetweenRecoveries;
-}
-
 }  // namespace
 
 StreamWriter::StreamWriter(Context& context, Network& network, Replica& replica)
@@ -135,17 +126,17 @@ void StreamWriter::charge_for_advertising(Account* account, Work work) const {
 }
 
 void StreamWriter::note_holder(Bytes name, const NameHolder& holder, const Account* account) {
-  const std::uint64_t least_id = least_unused_id(replica_.upsets(), replica_.placement());
+  const std::uint64_t least_id = replica_.least_unused_id(replica_.upsets());
   const PublisherTable::Publisher* known = knows(name) ? publisher_table_.find(name) : nullptr;
   if (known && known->instance != holder.instance) {
     // A new process goes on from its predecessor's last request, so IDs are skipped by counting them as that one's.
-    const std::uint64_t last_id = least_unused_id(known->upsets_before(), replica_.placement());
+    const std::uint64_t last_id = replica_.least_unused_id(known->upsets_before());
     if (known->id_base + known->outcomes.taken < last_id)
       wire::write(notes_, PublisherTable::RequestsTaken{name, last_id - known->id_base, last_id - known->id_base});
   }
   wire::write(notes_,
               PublisherTable::PublisherOpened{name, holder.instance, least_id, account ? Bytes(account->name) : Bytes(),
-                                              holder.stored_claim, holder.rank});
+                                              holder.stored_claim, holder.rank, /*edition=*/1 + replica_.upsets()});
 }
 
 /// Until when the process that has the name open counts as still publishing.

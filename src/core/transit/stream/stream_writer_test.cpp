@@ -147,7 +147,7 @@ TEST_F(StreamWriterTest, ALowerRankWhoseOpenIsHeldUpIsNotYetWaitedFor) {
 
 /// Both disks go back to before a publisher's last events. Returns the last ID that those used, and the first that the
 /// next process uses.
-std::pair<std::uint64_t, std::uint64_t> ids_around_a_restore(std::uint64_t lost_events) {
+std::pair<std::uint64_t, std::uint64_t> ids_around_a_restore(std::uint64_t lost_events, Duration taking = {}) {
   ReplicaGroup group([] { return std::make_unique<PublisherTable>(); });
   const std::array holders{group.holders()[0], group.holders()[1]};
   const auto open_as = [&](std::uint64_t instance) -> const PublisherTable::Publisher& {
@@ -171,6 +171,7 @@ std::pair<std::uint64_t, std::uint64_t> ids_around_a_restore(std::uint64_t lost_
   group[holders[0]].replica->append(entry.view());
   group.run_for(1s);
   const std::uint64_t last_used = earlier.id_base + earlier.outcomes.taken;
+  group.time_of_day += taking;
 
   for (const std::size_t index : {0, 1}) {
     MemoryDisk& disk = group[holders[index]].disk();
@@ -182,16 +183,16 @@ std::pair<std::uint64_t, std::uint64_t> ids_around_a_restore(std::uint64_t lost_
 
 constexpr std::uint64_t kIdsSkippedByARecovery = std::uint64_t{1} << 38;
 
-TEST(RestoredStream, GivesNoIdAgainUpToTheNumberThatARecoverySkips) {
+TEST(RestoredStream, GivesNoIdAgainUpToTheNumberThatARecoverySkipsThoughTheClockHasStopped) {
   const auto [last_used, next] = ids_around_a_restore(kIdsSkippedByARecovery);
   EXPECT_EQ(last_used, kIdsSkippedByARecovery);
   EXPECT_GT(next, last_used);
 }
 
-/// This shows a known issue, so its check is expected to fail.
-TEST(RestoredStream, MayYetGiveAnIdAgainIfOnePublisherHasUsedMore) {
-  const auto [last_used, next] = ids_around_a_restore(2 * kIdsSkippedByARecovery);
-  EXPECTED_TO_FAIL(EXPECT_GT(next, last_used));
+TEST(RestoredStream, GivesNoIdAgainThoughAPublisherHasUsedOneEveryNanosecond) {
+  constexpr std::int64_t kUsed = 2 * kIdsSkippedByARecovery;
+  const auto [last_used, next] = ids_around_a_restore(kUsed, /*taking=*/kUsed * 1ns);
+  EXPECT_GT(next, last_used);
 }
 
 TEST_F(StreamWriterTest, ALowerRankWithALongBacklogIsLeftToFinishAndIsToldThatItIsAwaited) {

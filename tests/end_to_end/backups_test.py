@@ -1,0 +1,79 @@
+"""Data folders that are restored from backups: of all brokers, and of etcd too."""
+
+import json
+import shutil
+import unittest
+
+from harness import WeirTest, stop, wait_until, weir
+
+
+class Backups(WeirTest):
+    def start(self):
+        self.up("--brokers", 3, "--sites", 1)
+
+    def back_up(self):
+        self.assertEqual(stop(self.process), 0)
+        shutil.copytree(self.folder / "cluster", self.folder / "backup")
+        self.start()
+
+    def status(self):
+        return json.loads(weir("status", "--server", self.brokers["a1"]["client"], "--json").stdout or "{}")
+
+    def logs_that_lack_entries(self):
+        """Returns a holder of each log whose two copies both say so."""
+        holders = {}
+        for broker in self.status().get("brokers", []):
+            for copy in (broker.get("report") or {}).get("logs", []):
+                if "missing saved entries" in copy["state"]:
+                    holders.setdefault(copy["log"], []).append(broker["name"])
+        return {log: names[0] for log, names in holders.items() if len(names) == 2}
+
+    def publish_one(self, name):
+        result = weir("pub", "--server", self.brokers["a1"]["client"], "--name", name, "--json", stdin='{"n": 1}\n')
+        return int(json.loads(result.stdout)["id"].removeprefix(name + ":"))
+
+    def test_an_absent_session_does_not_go_back_to_its_old_filter(self):
+        self.start()
+        stop(self.subscribe("a1", "desk", "colour = 'red'").process)
+        self.back_up()
+        desk = self.resume("a1", "desk")
+        self.assertEqual(desk.change("modify", 1, "colour = 'blue'")["type"], "ack")
+        stop(desk.process)
+        self.assertEqual(stop(self.process), 0)
+
+        for name, broker in self.brokers.items():
+            shutil.rmtree(broker["data"])
+            shutil.copytree(self.folder / "backup" / name, broker["data"])
+        for job in [*self.etcd, *self.brokers.values()]:
+            self.spawn(*job["command"])
+        desk = self.resume("a1", "desk")
+        wait_until(lambda: any(log.startswith("sessions") for log in self.logs_that_lack_entries()), "the group to wait")
+        self.assertIn("weir recover", str(self.status()["problems"]))
+
+        def recover_all():
+            for log, holder in self.logs_that_lack_entries().items():
+                weir("recover", log, "--on", holder, "--empty", "--server", self.brokers["a1"]["client"])
+            return self.status().get("healthy")
+        wait_until(recover_all, "health")
+        last = desk.next()
+        self.assertEqual((last["type"], last.get("code")), ("fatal", "data_lost"))
+
+    def test_ids_rise_though_the_whole_cluster_is_restored(self):
+        self.start()
+        self.assertEqual(self.publish_one("known"), 1)
+        self.back_up()
+        forgotten = {name: self.publish_one(name) for name in ("known", "new")}
+        self.assertEqual(stop(self.process), 0)
+
+        shutil.rmtree(self.folder / "cluster")
+        shutil.copytree(self.folder / "backup", self.folder / "cluster")
+        self.start()
+        desk = self.subscribe("a1", "desk", "n = 1")
+        for name, earlier in forgotten.items():
+            number = self.publish_one(name)
+            self.assertTrue(earlier < number < 2**63, (earlier, number))
+            self.assertEqual(desk.next()["id"], f"{name}:{number}")
+
+
+if __name__ == "__main__":
+    unittest.main()
