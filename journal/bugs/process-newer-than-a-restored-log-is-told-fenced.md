@@ -13,8 +13,8 @@ log has, the log has lost something. The process then ends with `data_lost`, and
 
 **Cost.** Two claims with the same count now differ by 17 random bits, not 31. Only a deposed primary or a restored log gives out a count again. No format has changed.
 
-**What is left.** The count stops for the rest of a name's life after 16,383 holders, or once an earlier build has given the name a claim (`Claim.DoesNotYetShow...`). The
-process is then told `fenced`, as before. So it is if as many new processes have opened the name since the restore as the log had forgotten.
+**What was left.** The count stops for the rest of a name's life after 16,383 holders, and the process was then told `fenced`, as before. Such a log now waits at its
+[saved mark](../saved-marks.md), whatever the count. Only a process that opened the name after the last mark still depends on the count.
 
 **What was rejected.** If the count began again, a fenced process that had been paused for long enough could end a sound session.
 

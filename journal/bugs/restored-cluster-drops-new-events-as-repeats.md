@@ -18,10 +18,7 @@ start that neither disk has. That follows from reading the code, and has not bee
 
 **What failed.** The first fix missed [a restored cluster that had restarted once more](restored-cluster-that-restarts-again-still-drops-events.md).
 
-**Still open.** The IDs themselves are used again (`AColdBackup.StillHasIdsUsedAgain`, which is expected to fail). Nothing on any disk tells the two starts apart, and a
-random jump would be too low half of the time. Only the time of day could order them. That was not tried, since an ID has no bits left for it.
-A running session is also not told if only its stream, and not its own group, had gone on from its disks between the backup and the restore
-(`AColdBackup.DoesNotYetEndASession...`, which is also expected to fail).
-Nor is it [if an earlier build made the backup](restored-cluster-that-restarts-again-still-drops-events.md).
+**Fixed later.** The IDs themselves were still used again, and a running session was not told if only its stream had restarted since the backup. IDs now begin at
+[the time of day](../saved-marks.md) (`AColdBackup.HasNoIdUsedAgain`, `.DropsNoNewEvent...`).
 
 **Found by** an independent tester of the operator's tools.

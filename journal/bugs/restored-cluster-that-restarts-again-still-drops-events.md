@@ -11,7 +11,7 @@ its client quoted, which seemed to show that etcd had not gone back. The second 
 
 **Cost.** Running sessions end even if only their two holders were restored, and etcd was not.
 
-**Still open.** The subscriber is not told if an earlier build made the backup (`RestoredRecordTest.DoesNotYetEndItIfAnEarlierBuildMadeTheBackup`, which is expected to fail).
-A record without the field proves nothing, since an earlier build's snapshot drops it during an upgrade too.
+**Fixed later.** A record that named no start proved nothing while builds that dropped the field could share a cluster. It now counts like any other
+(`RestoredRecordTest.EndsItTooIfTheRecordNamesNoStart`).
 
 **Found by** an independent tester of the fixes.

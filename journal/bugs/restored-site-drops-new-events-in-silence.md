@@ -22,14 +22,8 @@ had, and only by a million. The primary also took a reader's offset from beyond 
 gap can say so first. IDs then have twelve digits or more, which take up to five more bytes in each event. The placement has three new fields,
 and `Progress` and `EventsLost` one each. An earlier build cannot read the snapshot of a stream that has recorded a gap.
 
-**What is left.** These need both disks to be old.
-
-- If no broker or running client has seen anything later than the backups, there is no evidence. With `flushes_before_delivery` below 2, what a broker has seen is none either.
-- A session that passes the place before the evidence reaches the primary is not told (`NoProofOfALossIsInTime.*`).
-- An absent session whose own group went back resumes with its older filters, or starts afresh if it is newer than the backups. Its binding in etcd
-  is no proof, because an Open that was interrupted leaves just the same (`BothDisksAreOld.AnAbsentSessionThatTheyLackIsNotYetTold`). If it is newer and is running, it is told `session_deleted`
-  (`.ARunningSessionThatTheyLack...`).
-- IDs can still repeat if one publisher has used more than 2<sup>38</sup> since the last recovery (`RestoredStream.*`), or after a stream's first 1,022 recoveries (`.IdsMayYetRepeat...`).
+**Fixed later.** A session was not told if the evidence came too late or not at all. An absent session whose own group went back resumed with its older filters, and a
+running one that it lacked was told `session_deleted`. IDs could repeat after 2<sup>38</sup> events or 1,022 recoveries. [The saved mark and the ID floor](../saved-marks.md) closed those.
 
 **What failed.** To tell a running session `data_lost` in the place of `session_deleted`, Opened gave it a saved offset of its group, which its next Open quoted, and the
 placement said from which entry the recovery had gone on. That gave the right answer for both a lost and a deleted session. But a group's offsets count every tenant's

@@ -193,6 +193,8 @@ void Replica::on(Link from, const CopyReport& theirs) {
                             (local_log().head() == theirs.head && placement_.primary == self);
   const bool has_all_saved =
       local_log().head() >= std::max({placement_.saved, saved_mark(), theirs.saved, local_log().saved()});
+  if (std::max(local_log().furthest(), theirs.furthest) < saved_mark() && mark_reader_.take_first_report())
+    notice("saved_entries_missing", "both copies end before what was saved, so the log waits; see weir recover");
   if (!goes_further || !has_all_saved || is_last_entry_spoiled_on_both(theirs)) return;
   if (std::max(local_log().last_remains(), theirs.spoiled) > local_log().head())
     notice("unfinished_entry_dropped", "neither holder has it intact, and its write was probably interrupted");

@@ -74,13 +74,15 @@ class MarkReader {
   bool refresh(const Placement& placement, std::uint64_t partners_incarnation);
   /// Nothing until it has been read under that placement. A log without a mark has zero.
   std::optional<Offset> under(const Placement& placement) const;
+  /// True only once for each time that the mark is read, so that a loss is not logged again and again.
+  bool take_first_report() { return !std::exchange(last_->is_reported, true); }
 
  private:
   struct Reading {
     Directory::Revision placement = 0;
     std::uint64_t partners_incarnation = 0;
     std::optional<Offset> mark = {};
-    bool is_asking = false;
+    bool is_asking = false, is_reported = false;
     Instant next_try = {};
   };
 

@@ -25,9 +25,12 @@ class BothDisksAreOld : public Story {
   /// What is lost is so recent that no saved mark shows it. Only readers and running clients have evidence.
   void restore() {
     for (Machine* machine : holders) machine->crash();
+    forget_later_marks();
+    start_with_old_disks();
+  }
+  void forget_later_marks() {
     for (const auto& [key, value] : std::map(cluster->etcd().keys()))
       if (key.starts_with(kSavedMarkKeys)) cluster->etcd().plant(key, keys_at_backup[key].bytes);
-    start_with_old_disks();
   }
   void start_with_old_disks() {
     for (Machine* machine : holders) machine->crash();
@@ -337,6 +340,7 @@ class AColdBackup : public BothDisksAreOld {
     restart_all([this] {
       for (Machine* machine : cluster->machines()) machine->drive().back_up();
       cluster->etcd().back_up();
+      keys_at_backup = cluster->etcd().keys();
     });
   }
   void put_back(const std::function<void()>& with_etcd) {
@@ -370,7 +374,7 @@ TEST_F(AColdBackup, DoesSoTooIfEtcdIsEmptied) {
 
 TEST_F(AColdBackup, DoesSoTooIfThePlacementHasCountedFurther) {
   Subscriber& sub = reader_of_a_later_event();
-  put_back([] {});
+  put_back([this] { forget_later_marks(); });
   EXPECT_EQ(ending_of(sub), Code::data_lost);
 }
 
@@ -435,12 +439,12 @@ TEST_F(Story, ABusyBrokerWritesItsMarksOnceInFiveSecondsAndNobodyReadsThem) {
   Publisher& pub = publisher();
   keep_busy(pub, subscriber());
   pass(10s);
-  const std::uint64_t requests = cluster->etcd().requests(), revision = cluster->etcd().revision();
+  const std::uint64_t requests = cluster->etcd().requests(), swaps = cluster->etcd().mark_swaps();
   pass(20s);
-  const std::uint64_t writes = cluster->etcd().revision() - revision;
+  const std::uint64_t writes = cluster->etcd().mark_swaps() - swaps;
   EXPECT_GE(writes, 2 * 3u);
   EXPECT_LE(writes, 4 * cluster->machines().size());
-  EXPECT_LE(cluster->etcd().requests() - requests, writes + 1);
+  EXPECT_EQ(cluster->etcd().requests(), requests);
 }
 
 /// Site a is lost for good, and etcd's contents with it.

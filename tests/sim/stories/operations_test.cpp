@@ -1,5 +1,6 @@
 // What an operator lives through: crashes, partitions, lost disks, full disks, and planned work.
 
+#include "ports/name_keys.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -162,7 +163,8 @@ TEST_F(Operation, ABrokerCutOffFromItsPeersCannotDeposeThemInALoop) {
   pass(5s);
   const auto revisions = [&] {
     std::uint64_t sum = 0;
-    for (const auto& [key, value] : cluster->etcd().keys()) sum += value.revision;
+    for (const auto& [key, value] : cluster->etcd().keys())
+      if (!key.starts_with(kSavedMarkKeys)) sum += value.revision;
     return sum;
   };
   const std::uint64_t before = revisions();

@@ -765,7 +765,7 @@ TEST_F(StaleCopy, SuppliesARecoveryThatIsInterruptedTwice) {
     chosen.crash();
     chosen.start();
   };
-  interrupt_once_it_has_written(12);
+  interrupt_once_it_has_written(1 + 12);  // Its own first entry, and all of those that only the primary has.
   kill_for_good(primary());
   backup().start();
   pass(5s);

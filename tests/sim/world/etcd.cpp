@@ -1,6 +1,7 @@
 #include "tests/sim/world/etcd.h"
 
 #include "core/directory/keys.h"
+#include "ports/name_keys.h"
 
 namespace weir::sim {
 
@@ -17,7 +18,8 @@ void Etcd::Client::get(std::string key, WriteId required, Done done) {
 }
 
 void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, WriteId required, Done done) {
-  ++etcd_.requests_;
+  const bool is_mark = key.find(kSavedMarkKeys) != std::string::npos && !is_name_key(key);
+  ++(is_mark ? etcd_.mark_swaps_ : etcd_.requests_);
   if (idle_writers_.empty()) idle_writers_.push_back({.writer = ++etcd_.writers_made_});
   const WriteId last = idle_writers_.back();
   idle_writers_.pop_back();
@@ -38,6 +40,7 @@ void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, W
   };
   if (&process_.host() != etcd_.held_host_) return etcd_.request(process_, operation, finish);
   etcd_.held_swaps_.push_back(operation);
+  etcd_.held_marks_ += is_mark;
   process_.world().after(500ms, [this, done] { process_.post([done] { done({}); }); });
 }
 
@@ -84,6 +87,7 @@ bool Etcd::has(Store::WriteId write) const {
 }
 
 void Etcd::let_swaps_through() {
+  held_marks_ = 0;
   stop_holding_swaps();
   for (const Operation& operation : std::exchange(held_swaps_, {})) operation();
 }

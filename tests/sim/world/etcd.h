@@ -15,9 +15,11 @@ class Etcd {
   const std::map<std::string, Store::Value>& keys() const { return contents_.keys; }
   /// Rises by one with each write.
   Store::Revision revision() const { return contents_.revision; }
-  /// How many reads and swaps it has been sent, apart from reads of the root, which even an idle broker makes.
+  /// How many reads and swaps it has been sent, apart from those that brokers make at fixed intervals: reads of the
+  /// root, and swaps of saved marks.
   std::uint64_t requests() const { return requests_; }
   std::uint64_t root_reads() const { return root_reads_; }
+  std::uint64_t mark_swaps() const { return mark_swaps_; }
 
   // ---- Faults ----
 
@@ -30,7 +32,8 @@ class Etcd {
   /// Makes swaps from that host time out, and holds them in the network until let_swaps_through().
   void hold_swaps(const Host& from) { held_host_ = &from; }
   void stop_holding_swaps() { held_host_ = nullptr; }
-  std::size_t held_swaps() const { return held_swaps_.size(); }
+  /// Swaps of saved marks are held too, but are not counted.
+  std::size_t held_swaps() const { return held_swaps_.size() - held_marks_; }
   void let_swaps_through();
   void back_up() { backup_ = contents_; }
   /// Goes back to the last backup, or to nothing if there is none. Revisions go back too, and are handed out again.
@@ -101,7 +104,8 @@ class Etcd {
   std::deque<Watch> watches_;
   const Host* held_host_ = nullptr;
   std::vector<Operation> held_swaps_;
-  std::uint64_t requests_ = 0, root_reads_ = 0;
+  std::uint64_t requests_ = 0, root_reads_ = 0, mark_swaps_ = 0;
+  std::size_t held_marks_ = 0;
   bool down_ = false;
   unsigned flaky_percent_ = 0;
   Duration watch_lag_{};
