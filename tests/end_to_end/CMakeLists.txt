@@ -11,6 +11,7 @@ foreach(script ${scripts})
   # They take longest, and mostly wait, so COST has them started first.
   set_tests_properties(${name} PROPERTIES ENVIRONMENT WEIR=$<TARGET_FILE:weir_program> PROCESSORS 2 TIMEOUT 900 COST 100)
 endforeach()
+set_tests_properties(end_to_end_upgrade PROPERTIES SKIP_RETURN_CODE 77)
 
 # The C++ snippet of a document, pasted into main(). snippets_test.py runs it, and gives it the address of a broker.
 function(weir_snippet name document)

@@ -1,0 +1,231 @@
+"""This build opens what the first release stored, and serves its clients. scripts/build-released builds that release."""
+
+import json
+import os
+import signal
+import sys
+import unittest
+from pathlib import Path
+from unittest import mock
+
+import harness
+from harness import stop, wait_until, weir
+from secure_harness import SecureTest, acting_as
+
+RELEASED = Path(__file__).resolve().parents[2] / "build-released" / "weir"
+SKIPPED = 77
+HOSTS = ["127.9.0.1", "127.9.0.2", "127.9.0.3"]
+FEEDS = ["feed-1", "feed-2", "feed-3"]
+
+
+def released():
+    """Every `weir` started within this is the first release."""
+    return mock.patch.object(harness, "WEIR", str(RELEASED))
+
+
+class UpgradeTest(SecureTest):
+    credential = ""
+
+    def add_tenant(self):
+        self.server = self.brokers["a1"]["client"]
+        self.credential = self.tenant("add", "acme", "--rights", "publish,subscribe")
+
+    def send(self, feed, *values):
+        """Returns the events' IDs."""
+        with acting_as(self.credential):
+            result = weir("pub", "--server", self.brokers["a1"]["client"], "--name", feed, "--json",
+                          stdin="".join(json.dumps({"n": value}) + "\n" for value in values))
+        self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
+        return [json.loads(line)["id"] for line in result.stdout.splitlines()]
+
+    def leave_sessions_that_are_owed_events(self):
+        """Each broker gets one, whose filter has been changed."""
+        with acting_as(self.credential):
+            for name in self.brokers:
+                desk = self.subscribe(name, f"desk-{name}", "n < 0")
+                self.assertEqual(desk.change("modify", 1, "n > 0")["type"], "ack")
+                stop(desk.process)
+        self.owed = {feed: self.send(feed, -1, *range(1, 21))[1:] for feed in FEEDS}
+
+    def check_sessions(self):
+        """Each gets just what it was owed, and then a new event from each publisher, under rising IDs."""
+        for feed, ids in self.owed.items():
+            ids += self.send(feed, -1, 21)[1:]
+            numbers = [int(event_id.rpartition(":")[2]) for event_id in ids]
+            self.assertEqual(numbers, sorted(set(numbers)))
+        expected = {ids[0].rpartition(":")[0]: list(enumerate(ids, 1)) for ids in self.owed.values()}
+        for name in self.brokers:
+            with acting_as(self.credential):
+                desk = self.resume("a1", f"desk-{name}")
+            got = {publisher: [] for publisher in expected}
+            for _ in range(sum(map(len, expected.values()))):
+                line = desk.next()
+                self.assertEqual((line["type"], line.get("subscriptions")), ("event", [1]), line)
+                got[line["id"].rpartition(":")[0]].append((line["attributes"]["n"], line["id"]))
+            self.assertEqual(got, expected)
+            self.assertEqual(desk.change("unsubscribe", 1)["type"], "ack")
+
+    def store(self, is_secure):
+        self.await_health()
+        if is_secure:
+            self.add_tenant()
+            self.revoked = self.tenant("add", "gone")
+            self.tenant("revoke", "gone")
+        self.leave_sessions_that_are_owed_events()
+
+    def check(self, is_secure):
+        self.await_health()
+        self.check_sessions()
+        if is_secure:
+            self.assert_fatal(self.session(self.revoked, "desk"), "unauthenticated")
+        # The brokers could have made up for an etcd whose data did not open.
+        self.assertNotIn("etcd_rebuilding", self.logs())
+
+    def logs(self):
+        return "".join(log.read_text(errors="replace") for log in self.folder.rglob("*.log"))
+
+    def start(self, is_secure=False, sites=1):
+        self.up("--brokers", 3 if sites == 1 else 2 * sites, "--sites", sites, *["--secure"] * is_secure)
+        if is_secure:
+            self.trust(self.folder / "cluster")
+
+
+class FolderOfWeirUp(UpgradeTest):
+    def upgrade(self, is_secure):
+        with released():
+            self.start(is_secure, sites=3)
+            self.store(is_secure)
+            stop(self.process)
+        self.start(is_secure, sites=3)
+        self.check(is_secure)
+
+    def test_without_security(self):
+        self.upgrade(is_secure=False)
+
+    def test_with_security(self):
+        self.upgrade(is_secure=True)
+
+    def test_after_a_restart_a_rebuild_of_etcd_and_a_crash(self):
+        with released():
+            self.start()
+            stop(self.process)
+            self.start()
+            result = weir("rebuild-etcd", "--server", self.brokers["a1"]["client"])
+            self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
+            self.store(is_secure=False)
+            for name in self.brokers:
+                self.kill(name)
+            stop(self.process)
+        self.start()
+        self.await_health()
+        self.check_sessions()
+
+
+class PlannedCluster(UpgradeTest):
+    def make_plan(self, is_secure):
+        sites, self.plan = self.folder / "sites.toml", self.folder / "plan"
+        sites.write_text(f'site = [{{name = "a", brokers = {json.dumps(HOSTS)}}}]\n')
+        result = weir("plan", sites, "--out", self.plan, "--base-port", self.port, *["--insecure"] * (not is_secure))
+        self.assertEqual(result.returncode, 0, result.stderr)
+        if is_secure:
+            self.trust(self.plan)
+        self.adopt(self.plan / "cluster.json")
+
+    def start_nodes(self):
+        return [self.spawn(harness.WEIR, "node", "--plan", self.plan, "--host", host, "--data", self.folder / "data" / host)
+                for host in HOSTS]
+
+    def upgrade(self, is_secure, plans_again):
+        with released():
+            self.make_plan(is_secure)
+            nodes = self.start_nodes()
+            self.store(is_secure)
+            for node in nodes:
+                node.terminate()
+            for node in nodes:
+                node.wait(harness.PATIENCE)
+        if plans_again:
+            self.make_plan(is_secure)
+        self.start_nodes()
+        self.check(is_secure)
+
+    def test_with_security_and_the_old_plan(self):
+        self.upgrade(is_secure=True, plans_again=False)
+
+    def test_with_security_and_a_new_plan(self):
+        self.upgrade(is_secure=True, plans_again=True)
+
+    def test_without_security_and_with_a_new_plan(self):
+        self.upgrade(is_secure=False, plans_again=True)
+
+
+class InterruptedRecovery(UpgradeTest):
+    """Two brokers die together. The third begins to recover their streams from nothing, but can find no backup."""
+
+    def setUp(self):
+        super().setUp()
+        with released():
+            self.start()
+            self.store(is_secure=False)
+            status = json.loads(weir("status", "--server", self.brokers["a1"]["client"], "--json").stdout)
+            copies = [(copy["history_bytes"], copy["log"], broker["name"], copy["partner"])
+                      for broker in status["brokers"] for copy in broker["report"]["logs"]
+                      if copy["log"].startswith("stream") and copy["role"] == "primary"]
+            _, self.stream, *self.holders = max(copies)
+            [self.third] = set(self.brokers) - set(self.holders)
+            for name in self.holders:
+                os.kill(self.brokers[name]["pid"], signal.SIGSTOP)
+            for name in self.holders:
+                self.kill(name)
+            order = self.spawn(harness.WEIR, *self.recovery())
+            wait_until(lambda: "recovery_forced" in self.logs(), "the recovery to begin")
+            wait_until(self.has_begun_afresh, "the recovery's first record")
+            stop(order)
+            stop(self.process)
+
+    def recovery(self):
+        return "recover", self.stream, "--on", self.third, "--empty", "--server", self.brokers[self.third]["client"]
+
+    def has_begun_afresh(self):
+        status = json.loads(weir("status", "--server", self.brokers[self.third]["client"], "--json").stdout)
+        return any(copy["log"] == self.stream and copy["head"] > 0
+                   for broker in status["brokers"] for copy in (broker["report"] or {}).get("logs", []))
+
+    def test_it_costs_nothing_if_the_holders_return(self):
+        self.start()
+        self.check(is_secure=False)
+
+
+class ReleasedClient(UpgradeTest):
+    def use(self, is_secure):
+        self.start(is_secure)
+        stop(self.process)
+        self.start(is_secure)  # IDs now have nineteen digits.
+        with released():
+            self.store(is_secure)
+            self.check(is_secure)
+            server = ["--server", self.brokers["a1"]["client"]]
+            for command in (["drain", "a3"], ["drain", "a3", "--undo"]):
+                self.assertEqual(weir(*command, *server).returncode, 0)
+            self.await_health()
+            with acting_as(self.credential):
+                self.assertEqual(weir("session", "delete", "desk-a1", *server).returncode, 0)
+                desk = self.subscribe("a2", "running", "n > 0")
+            ids = self.send("feed-1", 1)
+            self.kill("a2")
+            ids += self.send("feed-1", 2)
+            self.assertEqual([desk.next().get("id") for _ in ids], ids)
+            self.assertEqual(desk.change("modify", 1, "n > 5")["type"], "ack")
+
+    def test_without_security(self):
+        self.use(is_secure=False)
+
+    def test_with_security(self):
+        self.use(is_secure=True)
+
+
+if __name__ == "__main__":
+    if not RELEASED.exists():
+        print(f"Skipped, because there is no {RELEASED}. Run scripts/build-released in a git clone.")
+        sys.exit(SKIPPED)
+    unittest.main()
