@@ -24,6 +24,7 @@ enum class ClientType : std::uint8_t {
   close,
   admin_request,
   forward,
+  ping,
   welcome = 32,
   opened,
   redirect,
@@ -35,6 +36,7 @@ enum class ClientType : std::uint8_t {
   reply,
   heartbeat,
   part,
+  pong,
 };
 
 /// Chosen by the client, and not reused on a connection, not even when a channel is opened again after a Redirect.
@@ -46,7 +48,12 @@ inline constexpr std::size_t kMaxNameBytes = 128;
 /// An administrator deletes another tenant's session as TENANT/NAME, and a tenant's name has up to 32 bytes.
 inline constexpr std::size_t kMaxQualifiedNameBytes = 32 + 1 + kMaxNameBytes;
 /// A session whose name starts with this is temporary. It is deleted when it expires, since no client will delete it.
+/// Clients generate such names, so for them OpenMode::either counts as `create`.
 inline constexpr char kTemporaryMark = '~';
+/// For the name under which the brokers keep a session, which in a secure cluster begins with "TENANT/".
+constexpr bool is_temporary(Bytes name, bool is_secure) {
+  return name.substr(is_secure ? name.find('/') + 1 : 0).starts_with(kTemporaryMark);
+}
 /// A client never has more requests than this unanswered on a channel.
 inline constexpr std::uint64_t kMaxUnansweredEvents = 1'000'000;
 inline constexpr std::uint64_t kMaxUnansweredChanges = 4096;
@@ -134,7 +141,16 @@ struct Open {
   /// the session, and `resume` with `no_such_session` if none has.
   OpenMode mode = OpenMode::either;
   bool accept_gap = false;  ///< A session that has stopped at lost events goes on beyond them, with the same filters.
+
+  bool is_first_of_a_session() const { return role == Role::subscriber && !resuming && !erase; }
+  bool must_be_new() const { return is_first_of_a_session() && mode == OpenMode::create; }
+  bool must_exist() const { return is_first_of_a_session() && mode == OpenMode::resume; }
 };
+
+/// Goes with `data_lost`, for OpenMode::either.
+inline constexpr Bytes kNameMayBeLost =
+    "the cluster has lost some sessions along with their names, and this may be one of them; to start afresh, open it "
+    "with `create` or delete it first";
 
 struct Publish {
   static constexpr auto kType = ClientType::publish;
@@ -174,7 +190,7 @@ struct Confirm {
   std::uint64_t checkpoint = 0;
 };
 
-inline constexpr std::size_t kMaxBookmarkBytes = 16 << 10;
+inline constexpr std::size_t kMaxBookmarkBytes = 1 << 20;
 
 struct Close {
   static constexpr auto kType = ClientType::close;
@@ -186,7 +202,8 @@ struct Close {
   bool has_left = false;  ///< The subscriber has given the session up or has died, and is not trying to get back.
   /// For a graceful Close of a session with a rank, whose client cannot confirm all that it was sent. It says which
   /// unconfirmed events the client has consumed, in a form that only gateways read. The broker saves it for the next
-  /// process, and then closes the session without waiting for confirmations or changes.
+  /// process, and then closes the session without waiting for confirmations or changes. Only if it was saved is
+  /// the code of the Ended `closed`.
   Bytes bookmark;
 };
 
@@ -196,6 +213,13 @@ struct AdminRequest {
   static constexpr std::size_t kRequiredFields = 2;
   std::uint64_t id = 0;
   Bytes json;
+};
+
+/// Tests the connection in both directions. Answered at once by Pong.
+struct Ping {
+  static constexpr auto kType = ClientType::ping;
+  static constexpr std::size_t kRequiredFields = 1;
+  std::uint64_t number = 0;
 };
 
 // ---- From the broker ----
@@ -290,6 +314,13 @@ struct Reply {
   static constexpr std::size_t kRequiredFields = 2;
   std::uint64_t id = 0;
   Bytes json;
+};
+
+/// Answers the Ping that has the same number.
+struct Pong {
+  static constexpr auto kType = ClientType::pong;
+  static constexpr std::size_t kRequiredFields = 1;
+  std::uint64_t number = 0;
 };
 
 /// The broker sends this when it has sent nothing else for a while.

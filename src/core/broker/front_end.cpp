@@ -19,13 +19,7 @@ FrontEnd::FrontEnd(LogServices& services, Network& network, Directory& directory
       connection_limits_(services.context.settings, clock_, network, connections_),
       name_limits_(services.context, led_logs_),
       resolver_(services.context, network, services.placements, limiter_, connections_, name_limits_, led_logs_),
-      tombstones_(services.context, limiter_),
       load_monitor_(services.context, connections_, led_logs_) {}
-
-void FrontEnd::unbind(const std::string& name, std::uint64_t revision, bool needs_tombstone) {
-  if (needs_tombstone && context_.names_listed_in > 0) return tombstones_.replace_binding(name, revision);
-  resolver_.unbind(name, revision);
-}
 
 void FrontEnd::on_frame(ConnectionId connection, Bytes frame) {
   if (connections_.proxy().owns(connection)) return connections_.proxy().on_frame(connection, frame);
@@ -34,9 +28,10 @@ void FrontEnd::on_frame(ConnectionId connection, Bytes frame) {
   const auto handle = [&](const auto& message) { on(connection, message); };
   const auto authenticate = [&](const auto& message) { authenticator_.on(connection, message); };
   using namespace wire;
-  const bool understood = client->is_admitted
-                              ? dispatch<wire::Change, Publish, Confirm, Open, Close, wire::AdminRequest>(frame, handle)
-                              : dispatch<Hello, Forward>(frame, authenticate);
+  const bool understood =
+      client->is_admitted
+          ? dispatch<wire::Change, Publish, Confirm, Open, Close, wire::AdminRequest, wire::Ping>(frame, handle)
+          : dispatch<Hello, Forward>(frame, authenticate);
   if (!understood) connections_.close_for_protocol_error(connection, "that was not a frame of Weir's client protocol");
 }
 
@@ -84,6 +79,10 @@ void FrontEnd::on(ConnectionId connection, const wire::AdminRequest& ask) {
     --unanswered->second;
     wire::write(network_.output(connection), wire::Reply{id, json});
   });
+}
+
+void FrontEnd::on(ConnectionId connection, const wire::Ping& ping) {
+  wire::write(network_.output(connection), wire::Pong{ping.number});
 }
 
 void FrontEnd::close_channels(ConnectionId connection) {

@@ -5,6 +5,8 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <random>
+
 #include "client/driver.h"
 #include "core/tenant/credential.h"
 #include "runtime/os/process.h"
@@ -25,17 +27,23 @@ constexpr std::size_t kIdleBytes = 32 << 10;
 constexpr Duration kLinger = 10s;
 /// No event tells of a TCP acknowledgement, so the socket is polled, and less often the longer that takes.
 constexpr Duration kShortestPoll = 1ms, kLongestPoll = 500ms;
-/// The client can read none of a TLS record until it has all of it.
-constexpr std::size_t kTlsRecordBytes = 16 << 10;
+/// Perl's client takes 8 KiB from its TLS library, and PHP's 4 KiB, and then each waits for the socket. The rest of a
+/// longer record would lie unread until the next came.
+constexpr std::size_t kTlsRecordBytes = 4 << 10;
 
 bool should_retry() { return errno == EAGAIN || errno == EINTR; }
 
 class DriverClient final : public stomp::NativeClient {
  public:
-  /// It is counted in `count` for as long as it lives.
-  DriverClient(std::shared_ptr<client::Driver> driver, TimeShare& time, std::uint64_t& count)
-      : driver_(std::move(driver)), time_(time), reservation_(count, 1) {}
-  ~DriverClient() override { time_.forget(*driver_); }
+  /// It is counted in `count`, and takes part in `check`, for as long as it lives.
+  DriverClient(std::shared_ptr<client::Driver> driver, TimeShare& time, ConnectionCheck& check, std::uint64_t& count)
+      : driver_(std::move(driver)), time_(time), check_(check), reservation_(count, 1) {
+    check_.add(*driver_);
+  }
+  ~DriverClient() override {
+    check_.remove(*driver_);
+    time_.forget(*driver_);
+  }
 
   void wake() override { driver_->wake(); }
   client::Core& core() override { return driver_->core(); }
@@ -47,6 +55,7 @@ class DriverClient final : public stomp::NativeClient {
  private:
   std::shared_ptr<client::Driver> driver_;
   TimeShare& time_;
+  ConnectionCheck& check_;
   MemoryReservation reservation_;
 };
 
@@ -64,6 +73,7 @@ Connection::Connection(SharedState& shared, accept::BySource::Id id, accept::Acc
   ++shared_.metrics.connections;
   shared_.unauthenticated.add(source_, id_);
   set_supervisor(*this);
+  if (tls_) tls_->limit_records(kTlsRecordBytes);
   if (shared_.options.web_policy) protocol_.transport().restrict_pages(*shared_.options.web_policy);
   protocol_.on_received(accepted.bytes, now);
   wake();
@@ -178,6 +188,7 @@ Instant Connection::track_delivery(Instant now) {
   acknowledged_bytes_ = std::max(acknowledged_bytes_, acknowledged);
 
   std::size_t in_flight = queued + (tls_ ? tls_->outgoing().size() : 0);
+  // The client can read none of a TLS record until it has all of it.
   if (tls_ && in_flight > 0) in_flight += kTlsRecordBytes;
   if (protocol_.transport().on_in_flight(in_flight)) wake();
   if (in_flight == 0) return kNever;
@@ -197,6 +208,10 @@ Instant Connection::track_delivery(Instant now) {
 }
 
 void Connection::end_output_once_sent() {
+  if (tls_ && !has_to_write() && !is_output_ended_) {
+    tls_->close();
+    write();
+  }
   if (has_to_write() || is_output_ended_) return;
   is_output_ended_ = true;
   ::shutdown(*socket_, SHUT_WR);
@@ -291,15 +306,17 @@ Result<std::unique_ptr<stomp::NativeClient>> Connection::dial(ClientOptions want
   ClientOptions options = shared_.options.cluster;
   if (shared_.options.tls) options.credential = std::move(wanted.credential);
   options.on_checkpoint = std::move(wanted.on_checkpoint);
-  options.on_unreachable = [&unreachable_brokers = shared_.metrics.unreachable_brokers](std::string_view address,
-                                                                                        std::string_view reason) {
-    unreachable_brokers.note(address, reason, Instant::clock::now());
-  };
   std::shared_ptr<client::Driver> driver = client::Driver::make(shared_.reactor, std::move(options));
   driver->set_idle_buffer_limit(stomp::kSpareBytes);
   driver->set_supervisor(*this);
   return std::unique_ptr<stomp::NativeClient>(
-      std::make_unique<DriverClient>(std::move(driver), tenant_->time, native_clients_));
+      std::make_unique<DriverClient>(std::move(driver), tenant_->time, shared_.connection_check, native_clients_));
+}
+
+/// It is random, since a count would repeat after a restart, and would tell a tenant of the others' connections.
+std::string Connection::make_connection_id() {
+  std::random_device random;
+  return fmt::format("{}-{:08x}{:08x}", shared_.options.broker, random(), random());
 }
 
 std::string Connection::borrow_name() {

@@ -33,7 +33,8 @@ struct Subscription {
 class SessionAdapter {
  public:
   /// With an empty name the session is temporary. Fails if there is no room for another native client.
-  static Result<std::unique_ptr<SessionAdapter>> open(StompClient& client, std::string name, AckMode ack);
+  static Result<std::unique_ptr<SessionAdapter>> open(StompClient& client, std::string name, AckMode ack,
+                                                      OpenMode mode);
 
   // ---- Changes. Each needs has_room(). ----
 
@@ -100,6 +101,7 @@ class SessionAdapter {
   /// Whether it is to leave a bookmark, once the messages that need no ACK have reached the client's machine.
   bool awaits_reader_for_bookmark() const;
   void close_unconfirmed();
+  Instant check_skipped_ack(Instant now);
   bool is_large_frame_arriving() const;
   void update_pause();
   void pause(bool is_paused);
@@ -124,13 +126,17 @@ class SessionAdapter {
   DeliveryQueue queue_;
   std::deque<Deferred> deferred_;
   std::string message_id_, attributes_;  ///< Of the event whose copies are being forwarded.
+  bool has_destination_ = false;         ///< Among those attributes.
   AckTracker acks_;
+  std::uint64_t ack_progress_ = 0;
+  Instant skipped_ack_deadline_ = kNever;
   Bookmark consumed_earlier_;  ///< By earlier connections. It matters until the session's first change has been made.
   Receipt last_receipt_;
   std::size_t receipts_due_ = 0;  ///< For changes.
   bool has_dropped_ = false;      ///< A message was thrown away, so no receipt may vouch for the messages before it.
   bool is_forwarding_ = true, is_paused_ = false, is_detaching_ = false, is_erasing_ = false, is_over_ = false;
-  bool has_left_bookmark_ = false;
+  bool has_left_bookmark_ = false, is_bookmark_partial_ = false;
+  bool is_resumed_ = false;
   Instant abandon_at_ = kNever;
 };
 

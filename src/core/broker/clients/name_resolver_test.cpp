@@ -62,6 +62,42 @@ TEST_F(NameResolverTest, BindsANewNameUnderItsTenantBeforeOpeningIt) {
   EXPECT_EQ(acme.pending_bytes, 0u);
 }
 
+TEST_F(NameResolverTest, NoNameThatALogLacksIsOpenedOrDeletedUntilAllGroupsAreListed) {
+  context.listing.generation = 1;
+  bind("acme/stale", kOwnGroup);
+  for (const char* name : {"s", "stale"}) {
+    for (const wire::Open& request : {wire::Open{.name = name}, wire::Open{.name = name, .erase = true},
+                                      wire::Open{.name = name, .mode = wire::OpenMode::create},
+                                      wire::Open{.name = name, .mode = wire::OpenMode::resume}}) {
+      open(client, request);
+      directory.answer();
+      EXPECT_EQ(sent(client), "retry");
+    }
+  }
+  EXPECT_EQ(directory.revision, 1u);
+  EXPECT_TRUE(logs.opened.empty());
+}
+
+TEST_F(NameResolverTest, ASessionThatWasBoundToAGroupsNumberBeforeItsBrokerJoinedIsLost) {
+  bind("acme/s", kOwnGroup);
+  context.cluster.membership.members[0].joined_in_generation = 1;
+  open(client, {.name = "s", .claim = wire::kUnclaimed});
+  directory.answer();
+  EXPECT_TRUE(logs.opened.at(0).binding.may_be_lost);
+  EXPECT_EQ(binding_of("acme/s").revision, 1u);
+}
+
+TEST_F(NameResolverTest, WhileNamesAreLostATenantFreesNoMoreOfThemThanItMayHaveSessions) {
+  context.cluster.membership.names_lost_in = 1;
+  acme.tenant.quotas.most.sessions = 2;
+  for (const char* name : {"a", "b", "c"}) {
+    open(client, {.name = name, .erase = true, .claim = wire::kUnclaimed});
+    directory.answer();
+  }
+  EXPECT_EQ(sent(client), "refused: quota_exceeded");
+  EXPECT_EQ(directory.revision, 2u);
+}
+
 TEST_F(NameResolverTest, KeepsAConnectionsSessionsTogetherAndSpreadsConnectionsOverItsOwnGroups) {
   logs.names[kOthersGroup] = {};
   open(client, {.name = "a"});
@@ -198,6 +234,48 @@ TEST_F(NameResolverTest, ALowerRankCannotCreateWhatAHigherOneHasDeleted) {
   directory.answer();
   EXPECT_EQ(logs.opened.size(), 3u);
   EXPECT_EQ(acme.pending_bytes, 0u);
+}
+
+/// The rank 20 has deleted the session "s".
+class ForgottenDeletion : public NameResolverTest {
+ protected:
+  void expect_only_rank_20_to_create() {
+    const auto create = [this](wire::Rank rank) {
+      open(client, {.name = "s", .claim = wire::kUnclaimed, .rank = rank});
+      wire::Open accepting = invited_open();
+      accepting.rank = rank;
+      open(client, accepting);
+      directory.answer();
+    };
+    create(19);
+    EXPECT_EQ(sent(client), "refused: fenced");
+    ASSERT_TRUE(logs.opened.empty());
+    create(20);
+    EXPECT_EQ(logs.opened.size(), 1u);
+  }
+};
+
+TEST_F(ForgottenDeletion, ThatItsListHasDroppedStillStopsALowerRank) {
+  DeletedRanks listed;
+  listed.note("acme/s", 20);
+  for (std::size_t other = 0; other <= DeletedRanks::kMostInAKey; ++other) listed.note(std::to_string(other), 5);
+  ASSERT_EQ(listed.rank_of("acme/s"), wire::kNoRank);
+  directory.put(DeletedRanks::key_of("acme", "acme/s"), encode_directory_value(listed));
+  expect_only_rank_20_to_create();
+}
+
+TEST_F(ForgottenDeletion, FromBeforeARebuildStillStopsALowerRank) {
+  directory.rebuilt = 20;
+  expect_only_rank_20_to_create();
+}
+
+TEST_F(ForgottenDeletion, LetsALowerRankFindASessionThatExists) {
+  directory.rebuilt = 20;
+  bind("acme/other", kOthersGroup);
+  placements.learn(kOthersGroup, {.revision = 1, .primary = BrokerId{1}});
+  open(client, {.name = "other", .claim = wire::kUnclaimed, .rank = 10});
+  directory.answer();
+  EXPECT_EQ(sent(client), "redirect to one:1");
 }
 
 TEST_F(NameResolverTest, WithoutTheDirectoryARankOpensAKnownSessionButDoesNotDeleteIt) {
