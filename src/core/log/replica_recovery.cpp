@@ -74,6 +74,9 @@ Error Replica::objection_to(UnrecordedOrder& waiting) {
   if (is_leading() || (follower() && !is_stranded_learner()) || proposal_ ||
       (is_trusted() && local_log().is_complete()))
     return {Code::invalid_request, "this log is working, or is recovering by itself"};
+  if (!empty && is<Waiting>() && placement_.names(context_.cluster.self) && !waiting.record &&
+      !mark_reader_.under(placement_))
+    return {Code::unavailable, "etcd has yet to say how far this log was saved; try again later"};
   const Salvage salvage(storage_, placement_, all_copies(waiting.copies));
   if (const std::string flaw = flaw_in_copy(); !empty && !flaw.empty() && !has_only_holes(salvage))
     return {Code::data_lost, flaw + "; recover the log on one of its holders, or start it empty if neither is left"};
@@ -191,7 +194,8 @@ void Replica::skip_lost_entries() {
 void Replica::attend_to_recorded_order() {
   const BrokerId self = context_.cluster.self;
   const RecoveryRecord& recovery = placement_.recovery;
-  if (has_better_copy() && !recovery.is_final()) return record(recovery.cancelled());
+  const bool may_be_old = placement_.names(self) && !mark_reader_.under(placement_);
+  if (has_better_copy() && !may_be_old && !recovery.is_final()) return record(recovery.cancelled());
   // An order to go on from a copy outlasts a restart, and passes to a better copy if it is too late to cancel it. It is
   // given anew, so that the copies are compared again.
   const bool is_ours =
