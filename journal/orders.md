@@ -54,3 +54,5 @@ A recovery costs one more write to etcd, and one for each range. In the simulato
 - A withdrawn copy was made to tell its partner how far its entries go. An erased partner then fetched them, and could have passed for the whole log
   (`ReplicaTest.TheLogDoesNotGoOnFromWhatAWithdrawnRecoveryHasKept`).
 - Cutting a broker off just after its order no longer leaves a placeholder, so many stories passed without testing anything. They now cut it off after the ranges.
+- `RandomOrders.*` gives orders among crashes, partitions and held swaps. A thousand seeds found nothing, and a hundred are kept. Only about one run in ninety gives up
+  a range, so that step rests on the stories and the model.

@@ -61,7 +61,7 @@ class RandomOrders : public Story, public testing::WithParamInterface<int> {
   std::string_view awaited;  ///< The notice after which the next fault strikes.
   bool has_given_up = false;
 };
-INSTANTIATE_TEST_SUITE_P(, RandomOrders, testing::Range(1, 1001));
+INSTANTIATE_TEST_SUITE_P(, RandomOrders, testing::Range(1, 101));
 
 TEST_P(RandomOrders, LoseOnlyWhatEtcdHasRecordedAndNothingInSilence) {
   begin();
