@@ -77,7 +77,7 @@ struct Hello {
   /// These two test whether the path carries full packets. The first asks for that much padding in the Welcome.
   std::uint32_t wanted_padding = 0;
   Bytes padding;
-  bool is_from_proxy = false;  ///< A broker says it for a client, so a hang-up may be that broker's doing.
+  bool unused = false;
 
   static Hello offering(VersionRange versions, Bytes credential) {
     return {kClientMagic, versions.oldest, credential, versions.newest - versions.oldest};
@@ -158,7 +158,7 @@ struct Publish {
   Channel channel = 0;
   std::uint64_t first = 0;  ///< The first event's request number. Frames leave no gaps and never overlap.
   std::uint64_t answered = 0;
-  bool resent = false;  ///< These were sent before, on an earlier channel.
+  bool unused = false;
   Bytes events;  ///< Each a varint length and an encoded event (matching/filter/event.h). Keep it near 64 KiB or less.
 
   std::size_t count() const {
@@ -199,7 +199,7 @@ struct Close {
   /// True: the client goes on delivering and confirming until Ended{closed}, and the next process gets no repeats.
   /// False: the channel is gone at once with no answer, and later confirmations do not apply to it.
   bool graceful = false;
-  bool has_left = false;  ///< The subscriber has given the session up or has died, and is not trying to get back.
+  bool unused = false;
   /// For a graceful Close of a session with a rank, whose client cannot confirm all that it was sent. It says which
   /// unconfirmed events the client has consumed, in a form that only gateways read. The broker saves it for the next
   /// process, and then closes the session without waiting for confirmations or changes. Only if it was saved is
@@ -244,7 +244,7 @@ struct Opened {
   std::uint64_t taken = 0;    ///< The broker has all requests up to this one. The client sends the rest.
   std::uint64_t id_base = 0;  ///< A publisher's request n is the event NAME:(id_base + n).
   Bytes id_name;  ///< That NAME, which in a secure cluster may be a pseudonym. If empty, it is the opened name.
-  Claim claim = kNoClaim;       ///< This process's claim, for its later Opens. It is given only if the Open quoted one.
+  Claim claim = kNoClaim;       ///< This process's claim, for its later Opens.
   bool takes_bookmark = false;  ///< The Close of this session may have a bookmark.
   Bytes bookmark;               ///< The last that a Close has left, unless the session has been changed since.
   /// How often a session's log has started, when it was founded or from its disks alone. Zero means that it is not

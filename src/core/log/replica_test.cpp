@@ -128,19 +128,6 @@ TEST_F(ReplicaTest, AnEntryCommitsOnlyWhenItIsOnBothDisks) {
   }
 }
 
-TEST_F(ReplicaTest, AnEntryMayBeSetToCommitOnOneDiskButIsAcknowledgedOnTwo) {
-  group[first].context().settings.flushes_before_delivery = 1;
-  group[second].does_disk_hang = true;
-  append(first, "b");
-  group.run_for(100ms);
-  EXPECT_EQ(replica(first).committed(), replica(first).local_log().head());
-  EXPECT_EQ(acknowledged, "a");
-
-  group[second].does_disk_hang = false;
-  group.run_for(100ms);
-  EXPECT_EQ(acknowledged, "ab");
-}
-
 TEST_F(ReplicaTest, NothingCommitsOrIsConfirmedWhileTheBackupIsSilent) {
   const Offset committed = replica(first).committed();
   group[second].is_paused = true;
@@ -238,10 +225,9 @@ TEST_F(AnUnannouncedTakeover, IsNotUndoneByTheFormerPrimary) {
   expect_that_the_log_goes_on();
 }
 
-TEST_F(AnUnannouncedTakeover, IsNotUndoneByALateAnswerOrByAnEarlierBuilds) {
-  for (const std::uint64_t question : {1, 0})
-    replica(third).receive(group[third].peers().reach(first),
-                           replication::DiscardCopy{ReplicaGroup::kLog, replica(first).placement(), question});
+TEST_F(AnUnannouncedTakeover, IsNotUndoneByALateAnswer) {
+  replica(third).receive(group[third].peers().reach(first),
+                         replication::DiscardCopy{ReplicaGroup::kLog, replica(first).placement(), /*answer=*/1});
   EXPECT_EQ(group[third].text(), "a");
   expect_that_the_log_goes_on();
 }

@@ -306,26 +306,6 @@ TEST_F(BothDisksAreOld, NoIdIsUsedAgainAfterAThousandRecoveries) {
   EXPECT_GT(later.number, lost.number);
 }
 
-/// Earlier builds delivered an event that was on one disk. Its publisher sends it again, so nothing is missing.
-TEST_F(BothDisksAreOld, NobodyIsToldOfWhatWasDeliveredUnsavedBeforeAnUpgrade) {
-  plan.settings.flushes_before_delivery = 1;
-  begin();
-  Publisher& pub = publisher();
-  Subscriber& sub = subscriber();
-  acknowledged(sub.subscribe(1, everything()));
-  pass(1s);
-  primary().drive().set_slow(1h);
-  until_received(sub, pub.publish({"red"}));
-  backup().crash(Crash::power_cut);
-  backup().drive().damage(Damage::emptied);
-  lose_unflushed(primary());
-  for (Machine* machine : {&primary(), &backup()}) {
-    machine->settings().flushes_before_delivery = 2;
-    machine->start();
-  }
-  until_received(sub, acknowledged(pub.publish({"blue"})));
-}
-
 /// Every machine is stopped for a backup, runs for a while, and is then restored from that backup.
 class AColdBackup : public BothDisksAreOld {
  protected:
