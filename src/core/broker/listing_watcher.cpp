@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/directory/listed.h"
 #include "core/directory/routine_interval.h"
 #include "ports/name_keys.h"
 
@@ -60,7 +61,7 @@ void ListingWatcher::add_to(Findings& findings) const {
         logs.empty() ? fmt::format("new {} wait until it has read the rebuilt etcd", what)
                      : fmt::format("new {} wait for the names in {}, since etcd has been rebuilt; if those logs do not "
                                    "go on by themselves, see weir recover --all",
-                                   what, directory::Guard::listed(logs)));
+                                   what, directory::listed(logs)));
   };
   if (!context_.listing.has_all_sessions()) add("sessions", awaited(/*streams=*/false));
   if (!context_.listing.has_all_publishers()) add("publishers", awaited(/*streams=*/true));

@@ -39,10 +39,13 @@ int run(const Arguments& arguments) {
     processes.insert(processes.end(), contents.etcd.begin(), contents.etcd.end());
     fmt::print("{:<24} {}\n", machine, fmt::join(processes, " "));
   }
+  if (!inventory->etcd_tls) fmt::print(stderr, "warning: {}\n", deploy::kEtcdWithoutTls);
   for (const std::string& warning : deploy::warnings_about(*inventory)) fmt::print(stderr, "warning: {}\n", warning);
   fmt::print(
-      "\nCopy {}/hosts/HOST to /etc/weir on each host, and there run, in any order:\n"
-      "  weir node --plan /etc/weir --host HOST\n",
+      "\nCopy {0}/hosts/HOST to /etc/weir on each host, and there run, in any order:\n"
+      "  weir node --plan /etc/weir --host HOST\n"
+      "If the cluster is new, then found it, once. Until then its brokers wait:\n"
+      "  weir init --plan {0}\n",
       arguments.folder);
   if (!plan.is_secure()) return 0;
   fmt::print(
