@@ -105,8 +105,9 @@ Result<std::string> record_as_stopped(const DrainFlags& flags) {
       return Error{Code::conflict, flags.broker + " has just been retired or replaced"};
     return json::object{{"op", "drain"}, {"broker", flags.broker}, {"state", "stopped"}};
   };
+  explain_interruption();
   const auto reply =
-      admin::give_order(flags.options(), json::object{{"op", "membership"}}, make_order, kCommandTimeout);
+      admin::give_order(flags.options(), json::object{{"op", "membership"}}, make_order, kCommandTimeout, print_doubt);
   if (!reply) return reply.error();
   if (machines->empty()) return flags.broker + " is in service, and no former machine of it was left to record.";
   return fmt::format("Recorded as stopped: {}.", fmt::join(*machines, ", "));
