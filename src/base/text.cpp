@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <sstream>
 
 namespace weir {
 
@@ -12,14 +13,18 @@ std::size_t character_length(std::string_view text) {
   const std::size_t length = std::countl_one(byte(0));
   if (length == 0) return 1;
   if (length < 2 || length > 4 || length > text.size()) return 0;
-  std::uint32_t point = byte(0) & (0x7f >> length);
-  for (std::size_t index = 1; index < length; ++index) {
+  for (std::size_t index = 1; index < length; ++index)
     if (byte(index) >> 6 != 2) return 0;
-    point = point << 6 | (byte(index) & 0x3f);
-  }
+  const char32_t point = code_point(text.substr(0, length));
   constexpr std::uint32_t kLeast[] = {0, 0, 0x80, 0x800, 0x10000};
   const bool surrogate = point >= 0xd800 && point <= 0xdfff;
   return point >= kLeast[length] && point <= 0x10ffff && !surrogate ? length : 0;
+}
+
+char32_t code_point(std::string_view character) {
+  char32_t point = character.front() & (0x7f >> character.size());
+  for (const char byte : character.substr(1)) point = point << 6 | (byte & 0x3f);
+  return point;
 }
 
 std::string as_utf8(std::string_view text) {
@@ -47,6 +52,31 @@ std::string printable(std::string_view text) {
     for (const std::uint8_t byte : character) result += {'\\', 'x', kDigits[byte >> 4], kDigits[byte & 15]};
   }
   return result;
+}
+
+std::string_view plain_line(std::string_view line) {
+  constexpr std::string_view kByteOrderMark = "\ufeff";
+  while (line.starts_with(kByteOrderMark)) line.remove_prefix(kByteOrderMark.size());
+  while (line.ends_with('\r')) line.remove_suffix(1);
+  return line;
+}
+
+std::string plain_text(std::string_view text) {
+  std::string result;
+  while (!text.empty()) {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    result.append(plain_line(line)).push_back('\n');
+    text.remove_prefix(std::min(line.size() + 1, text.size()));
+  }
+  return result;
+}
+
+bool is_blank_line(std::string_view line) { return plain_line(line).find_first_not_of(" \t") == line.npos; }
+
+std::string first_word(std::string_view text) {
+  std::string word;
+  std::istringstream(plain_text(text)) >> word;
+  return word;
 }
 
 }  // namespace weir

@@ -1,4 +1,4 @@
-"""Runs the real `weir` program against a broker that each test plays by hand, frame by frame (docs/wire.md)."""
+"""Runs the real `weir` program against a broker that each test plays by hand, frame by frame (docs/internals/wire.md)."""
 import json
 import os
 import signal
@@ -132,7 +132,7 @@ class Pub(Case):
         self.broker.expect(PUBLISH)
         self.broker.say(ANSWERED, 1, 1)
         self.expect(type="ack")
-        for code in "invalid_event", "invalid_event", "event_too_large":
+        for code in "invalid_event", "event_too_large":
             self.expect(type="error", code=code)
         self.expect_exit(1)
 

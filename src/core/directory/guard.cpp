@@ -18,7 +18,7 @@ Guard::Guard(Context& context, Store& store, Peers& peers, Journal& journal, std
       local_(journal),
       poll_(context.settings, context.clock, peers, local_),
       keeper_(context, peers) {
-  peers_.on_known_write = [this](const KnownWrite& theirs, Store::Revision confirmed) {
+  peers_.on_known_write = [this](const KnownWrite& theirs, const Store::WriteId& confirmed) {
     on_peers_known_write(theirs, confirmed);
   };
 }
@@ -106,6 +106,10 @@ void Guard::put_back(std::string key, Value value, Done done) {
              }));
 }
 
+Store::Writes Guard::required() const {
+  return {local_.header().newest.write, local_.header().confirmed, state_ == State::in_use ? seen_ : Store::WriteId{}};
+}
+
 void Guard::list_unchecked(const std::string& prefix, const std::function<void(const Revisions&)>& done,
                            Revisions found) {
   const std::string stored_prefix = prefix_of(generation());
@@ -130,6 +134,7 @@ Store::Done Guard::validated(Then then) {
       begin_rebuilding();
       return then({});
     }
+    if (answer.interruptions > interruptions_ || answer.newest.revision > seen_.revision) seen_ = answer.newest;
     if (answer.interruptions > interruptions_) {
       interruptions_ = answer.interruptions;
       if (state_ != State::starting) begin_checking();
@@ -140,7 +145,7 @@ Store::Done Guard::validated(Then then) {
 
 /// Turns the store's answer into the directory's, and gives that to `done` as soon as it may be acted on.
 Store::Done Guard::when_usable(const std::string& key, Done done, bool needs_confirming) {
-  return validated([=, this, known = local_.revision_of(key), confirmed = confirmed_](const Store::Answer& stored) {
+  return validated([=, this, known = local_.revision_of(key), confirmed = confirmed()](const Store::Answer& stored) {
     if (!stored.reached) return done({});
     const Answer answer{true, stored.swapped, value_from(generation(), stored.value)};
     // etcd can lose one value and keep later writes, for example if somebody deletes a key by hand.
@@ -174,7 +179,7 @@ Store::Done Guard::when_usable(const std::string& key, Done done, bool needs_con
 /// `confirmed` must be from before the request was sent. A later confirmation may refer to an etcd that has since lost
 /// this write and used its revision again, and only a further answer without an interruption rules that out.
 void Guard::deliver_when_confirmed(Store::Revision revision, Store::Revision confirmed, HeldAnswers::Deliver deliver) {
-  WEIR_CHECK(state_ == State::in_use && revision <= required().revision);
+  WEIR_CHECK(state_ == State::in_use && revision <= seen_.revision);
   if (revision <= std::max(confirmed, confirmed_at_root_)) return deliver(true);
   unconfirmed_.add(context_.clock.now, revision, std::move(deliver));
   want_confirmed(revision);
@@ -254,7 +259,7 @@ void Guard::catch_up_after(const std::string& key, const std::string& prefix, co
 void Guard::fetch_watched_keys() {
   std::erase_if(unfetched_, [this](const auto& entry) {
     const auto& [key, unfetched] = entry;
-    if (unfetched.revision > confirmed_ && context_.clock.now < unfetched.deadline) return false;
+    if (unfetched.revision > confirmed() && context_.clock.now < unfetched.deadline) return false;
     fetch_watched(key);
     return true;
   });

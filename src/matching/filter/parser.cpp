@@ -35,7 +35,8 @@ Limits limits_for(Bytes selector) {
 /// Recursive descent, one function for each rule in docs/selectors.md. `negated` carries NOT down to the tests.
 class Parser {
  public:
-  Parser(Bytes selector, Buffer& out) : lexer_(selector), out_(out), limits_(limits_for(selector)) {}
+  Parser(Bytes selector, Buffer& out, SelectorOrigin origin)
+      : lexer_(selector, origin), out_(out), limits_(limits_for(selector)) {}
 
   Error parse() {
     disjunction(false);
@@ -191,6 +192,11 @@ class Parser {
   }
 
   void members(Bytes attribute, std::span<Literal> list, bool negated) {
+    if (lexer_.origin() == SelectorOrigin::offered &&
+        std::ranges::any_of(list, stands_for_many_identifiers, &Literal::nearest))
+      lexer_.fail(literal_place_,
+                  "a number beyond a 64-bit integer would equal its neighbours too: write an identifier in single "
+                  "quotes, as a string");
     emit({Op::member, negated, list.front().type, attribute}, [&] { Members::write(out_, list); });
   }
 
@@ -225,10 +231,10 @@ class Parser {
 
 }  // namespace
 
-Error parse_selector(Bytes selector, Buffer& program) {
+Error parse_selector(Bytes selector, Buffer& program, SelectorOrigin origin) {
   if (const std::size_t limit = limits_for(selector).bytes; selector.size() > limit)
     return {Code::filter_too_large, fmt::format("the selector has {} bytes; the limit is {}", selector.size(), limit)};
-  return Parser(selector, program).parse();
+  return Parser(selector, program, origin).parse();
 }
 
 }  // namespace weir

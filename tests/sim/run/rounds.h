@@ -22,6 +22,7 @@ void broken_link(Run& run);
 void long_path(Run& run);
 void etcd_outage(Run& run);
 void etcd_goes_back(Run& run);
+void fork_etcd(Run& run);
 void lose_takeovers(Run& run);
 void stalled_move(Run& run);
 void retire(Run& run);
