@@ -21,6 +21,9 @@ inline constexpr std::string_view kStreamKeys = "streams/", kGroupKeys = "groups
 /// Once etcd has been rebuilt, each log has a key with this prefix, which says that its names have been put back.
 inline constexpr std::string_view kListedKeys = "listed/";
 
+/// Each broker has one key with this prefix, which says how far the logs that it leads are saved.
+inline constexpr std::string_view kSavedMarkKeys = "saved/";
+
 /// The prefix of the keys for tenants' records.
 inline constexpr std::string_view kTenantKeys = "tenants/";
 
