@@ -217,7 +217,8 @@ class Guard final : public Directory, private Rebuild::Owner {
   bool is_reading_root_ = false;  ///< Or swapping it. There is one such request at a time.
   RootCheck last_root_check_;
   Instant next_root_check_, next_root_swap_;
-  Witnesses witnesses_;                ///< As the root last named them.
+  Root root_;                          ///< As it was last read.
+  Witnesses witnesses_;                ///< As that root names them.
   Store::Revision root_revision_ = 0;  ///< Of that root.
   bool is_keeper_ = false;             ///< This broker is in charge of replacing witnesses.
   bool is_review_due_ = false;         ///< It has not looked for a replacement since it last found itself in charge.

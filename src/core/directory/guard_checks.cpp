@@ -99,6 +99,7 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
     const bool is_expected = root && root->cluster == header.identity && root->generation == generation() &&
                              root->is_complete && header.contributed_to <= generation();
     if (!is_expected) return begin_rebuilding();
+    root_ = *root;
     root_revision_ = answer.value.revision;
     context_.listing.intact_since = root->generation - root->intact_rebuilds;
     context_.listing.lost_writes_in = root->lost_writes_in;

@@ -107,7 +107,8 @@ void Guard::keep_witnesses() {
 
 void Guard::swap_witnesses(const Witnesses& next) {
   if (context_.clock.now < next_root_swap_) return;
-  const Root root{local_.header().identity, generation(), true, next};
+  Root root = root_;
+  root.witnesses = next;
   const Store::Done finish = expect_root({.knew_cluster = true, .confirmed = confirmed()});
   store_.swap(Root::kKey, root_revision_, encode_directory_value(root), required(),
               [=, this](const Store::Answer& answer) {

@@ -454,6 +454,21 @@ TEST_F(ASiteIsLostWithEtcd, AnUnknownNameIsNewOnlyIfItsClientOrTheOperatorSaysSo
   EXPECT_EQ(try_to_open("two"), Code::ok);
 }
 
+TEST_F(ASiteIsLostWithEtcd, ItsAbsentSessionsAreToldThoughTheWitnessesHaveChangedSince) {
+  begin();
+  Subscriber& sub = reader("desk", "a3");
+  sub.app().kill();
+  lose_them(/*keeps_names=*/false, /*gives_groups_up=*/false);
+  const std::string root = cluster->etcd().keys().at(directory::Root::kKey).bytes;
+  drain(broker("b3"));
+  pass(20s);
+  ASSERT_NE(cluster->etcd().keys().at(directory::Root::kKey).bytes, root);
+  start_its_groups_afresh();
+  pass(10s);
+  EXPECT_TRUE(are_names_lost());
+  EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
+}
+
 TEST_F(ASiteIsLostWithEtcd, DeletingANameFreesIt) {
   begin();
   ASSERT_EQ(try_to_open("survivor"), Code::ok);
