@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "core/directory/keys.h"
+#include "ports/name_keys.h"
 
 namespace weir::sim {
 
@@ -18,7 +19,8 @@ void Etcd::Client::get(std::string key, Writes required, Done done) {
 }
 
 void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, Writes required, Done done) {
-  ++etcd_.requests_;
+  const bool is_mark = key.find(kSavedMarkKeys) != std::string::npos && !is_name_key(key);
+  ++(is_mark ? etcd_.mark_swaps_ : etcd_.requests_);
   if (idle_writers_.empty()) idle_writers_.push_back({.writer = ++etcd_.writers_made_});
   const WriteId last = idle_writers_.back();
   idle_writers_.pop_back();
@@ -39,6 +41,7 @@ void Etcd::Client::swap(std::string key, Revision expected, std::string bytes, W
   };
   if (&process_.host() != etcd_.held_host_) return etcd_.request(process_, operation, finish);
   etcd_.held_swaps_.push_back(operation);
+  etcd_.held_marks_ += is_mark;
   process_.world().after(500ms, [this, done] { process_.post([done] { done({}); }); });
 }
 
@@ -128,6 +131,7 @@ bool Etcd::has_all(const Store::Writes& writes) const {
 }
 
 void Etcd::let_swaps_through() {
+  held_marks_ = 0;
   stop_holding_swaps();
   for (const Operation& operation : std::exchange(held_swaps_, {})) operation();
 }
