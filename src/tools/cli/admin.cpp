@@ -12,8 +12,8 @@
 #include "admin/status/recovery_check.h"
 #include "admin/status/recovery_plan.h"
 #include "base/time.h"
-#include "protocol/order_lifetime.h"
 #include "tools/cli/client_flags.h"
+#include "tools/cli/doubt.h"
 #include "tools/cli/outcome.h"
 #include "tools/cli/terminal.h"
 
@@ -50,8 +50,9 @@ Result<bool> set_state(const DrainFlags& flags, std::string_view state) {
     }
     return json::object{{"op", "drain"}, {"broker", flags.broker}, {"state", state}};
   };
+  explain_interruption();
   const auto reply =
-      admin::give_order(flags.options(), json::object{{"op", "membership"}}, make_order, kCommandTimeout);
+      admin::give_order(flags.options(), json::object{{"op", "membership"}}, make_order, kCommandTimeout, print_doubt);
   if (!reply) return reply.error();
   return was_retired;
 }
@@ -104,8 +105,9 @@ Result<std::string> record_as_stopped(const DrainFlags& flags) {
       return Error{Code::conflict, flags.broker + " has just been retired or replaced"};
     return json::object{{"op", "drain"}, {"broker", flags.broker}, {"state", "stopped"}};
   };
+  explain_interruption();
   const auto reply =
-      admin::give_order(flags.options(), json::object{{"op", "membership"}}, make_order, kCommandTimeout);
+      admin::give_order(flags.options(), json::object{{"op", "membership"}}, make_order, kCommandTimeout, print_doubt);
   if (!reply) return reply.error();
   if (machines->empty()) return flags.broker + " is in service, and no former machine of it was left to record.";
   return fmt::format("Recorded as stopped: {}.", fmt::join(*machines, ", "));
@@ -147,7 +149,7 @@ struct RecoverFlags : ClientFlags {
 };
 
 Result<std::string> recover(const RecoverFlags& flags) {
-  ClientOptions options = flags.options();
+  const ClientOptions options = flags.options();
   // This is read first, so that the order holds only if the log's holders have not changed since they were examined.
   const auto placement = admin::ask(options, {{"op", "placement"}, {"log", flags.log}}, kCommandTimeout);
   if (!placement) return placement.error();
@@ -157,18 +159,10 @@ Result<std::string> recover(const RecoverFlags& flags) {
   // The broker compares the copies too, but cannot say which command to run instead.
   if (Error error = admin::check_recovery(health, flags.log, flags.broker, flags.empty); error.code != Code::ok)
     return error;
-  options.servers = {broker->client};
-  json::object order{{"op", "recover"}, {"log", flags.log}, {"empty", flags.empty}};
-  order["revision"] = admin::number(*placement, "revision");
-  // A copy may return, or another recovery begin, while the placement stays the same. So the order must also expire.
-  const auto fresh = admin::ask(options, {{"op", "placement"}, {"log", flags.log}}, kCommandTimeout);
-  if (!fresh) return fresh.error();
-  const Instant expiry = std::chrono::steady_clock::now() + kOrderLifetime;
-  if (const json::value* moment = fresh->as_object().if_contains("moment")) order["moment"] = *moment;
-  const auto reply = admin::ask(options, order, kCommandTimeout);
-  // An order that had no answer may still be on its way, and must not outlive this command.
-  if (!reply && reply.error().code == Code::unavailable) std::this_thread::sleep_until(expiry);
-  if (!reply) return reply.error();
+  explain_interruption();
+  const Error error =
+      admin::order_recovery(options, broker->client, flags.log, flags.empty, *placement, kCommandTimeout, print_doubt);
+  if (error.code != Code::ok) return error;
   return fmt::format("{} is taking over {}. weir status will tell when it has two copies.", flags.broker, flags.log);
 }
 
@@ -248,8 +242,9 @@ Result<std::string> clear_names_lost(const ClientFlags& flags) {
   const auto make_order = [](const json::value&) -> Result<json::object> {
     return json::object{{"op", "clear_names_lost"}};
   };
+  explain_interruption();
   const auto reply =
-      admin::give_order(flags.options(), json::object{{"op", "membership"}}, make_order, kCommandTimeout);
+      admin::give_order(flags.options(), json::object{{"op", "membership"}}, make_order, kCommandTimeout, print_doubt);
   if (!reply) return reply.error();
   for (const Instant deadline = Instant::clock::now() + kCommandTimeout; Instant::clock::now() < deadline;) {
     const admin::Health health = admin::check_cluster(flags.options(), kRecoveryCheckTimeout);
