@@ -1,5 +1,7 @@
 #include "core/log/copy_inquiry.h"
 
+#include <algorithm>
+
 namespace weir {
 
 using namespace replication;
@@ -34,6 +36,13 @@ void CopyInquiry::on(Link from, const PlacementUpdate& update) {
 
 void CopyInquiry::note_fetching_in_vain(BrokerId broker) {
   if (const auto answer = answers_.find(broker); answer != answers_.end()) answer->second.is_fetching = false;
+}
+
+bool CopyInquiry::confirms(const CopyState& ours) const {
+  const auto is_partner = [&](const auto& answer) {
+    return answer.second.is_recoverable && epoch_of(answer.second.head) == epoch_of(ours.head);
+  };
+  return answers_.size() + 1 == context_.cluster.membership.members.size() && std::ranges::any_of(answers_, is_partner);
 }
 
 Error CopyInquiry::judge(const CopyState& ours, bool empty) const {

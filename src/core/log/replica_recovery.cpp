@@ -109,6 +109,11 @@ RecoveryRecord Replica::record_of(const UnrecordedOrder& waiting) const {
   if (!next.is_final()) next.lost_after = next.lost_through = 0;
   next.is_pending = true;
   next.from = waiting.order.empty ? kNoBroker : context_.cluster.self;
+  // A later order inherits the doubt, since this record makes the placement look recent.
+  const bool is_placement_in_doubt = !context_.cluster.membership.is_stream(id()) &&
+                                     !context_.listing.has_all_sessions() &&
+                                     generation_of(placement_.revision) < context_.listing.intact_since;
+  next.may_be_stale = (next.may_be_stale || is_placement_in_doubt) && !waiting.copies.confirms(copy_state());
   next.compared = 0;
   next.epoch = std::max(next.epoch, placement_.epoch);
   for (const auto& [broker, copy] : all_copies(waiting.copies)) {
@@ -147,7 +152,8 @@ Error Replica::carry_out(UnrecordedOrder& waiting) {
     return {Code::conflict, "a newer copy has just appeared, so nothing was done"};
 
   withdraw_abandoned_recovery();
-  enter<TakingOver>(Cause::forced).forced_reset_count = placement_.reset_count + is_state_lost;
+  enter<TakingOver>(Cause::forced).forced_reset_count =
+      placement_.reset_count + (is_state_lost || placement_.recovery.may_be_stale);
   are_names_in_doubt_ = context_.names_listed_in > 0;
   may_skip_lost_entries_ = !is_state_lost || salvage.is_possible();
   if (salvage.is_possible()) {

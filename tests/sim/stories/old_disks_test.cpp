@@ -650,5 +650,42 @@ TEST_F(ASiteIsLostWithEtcd, ItsAbsentSessionsAreToldThoughEtcdIsLostOnlyAfterwar
   EXPECT_EQ(ending_of(successor(sub)), Code::data_lost);
 }
 
+/// The group goes on without its first backup, and then gains a session. Its holders are lost with etcd, and that
+/// backup returns. The parameter says whether it does so in time to give the rebuild its old placement.
+class OnlyAStaleCopyOutlivesEtcd : public ASiteIsLostWithEtcd, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, OnlyAStaleCopyOutlivesEtcd, testing::Bool());
+
+TEST_P(OnlyAStaleCopyOutlivesEtcd, AndTheSessionsThatItLacksAreTold) {
+  begin();
+  reader("older").app().kill();
+  cluster->history().sessions.back().over = true;
+  Machine& stale = holder(kGroup, "backup");
+  stale.crash();
+  pass(10s);
+  Subscriber &absent = reader("absent"), &running = reader("running");
+  absent.app().kill();
+  pass(1s);
+  holders = {&holder(kGroup, "primary"), &holder(kGroup, "backup")};
+  for (Machine* machine : holders) kill_for_good(*machine);
+  cluster->etcd().lose_data();
+  if (GetParam()) stale.start();
+  pass(5s);
+  command(broker("a2"), fmt::format(R"({{"op":"rebuild","replace":0,"without":["{}","{}"{}]}})", holders[0]->name(),
+                                    holders[1]->name(), GetParam() ? "" : ",\"" + stale.name() + '"'));
+  pass(15s);
+  if (!GetParam()) {
+    stale.start();
+    pass(5s);
+    command(broker("a2"), fmt::format(R"({{"op":"drain","broker":"{}","state":"active"}})", stale.name()));
+    pass(5s);
+  }
+  command(stale, fmt::format(R"({{"op":"recover","log":"{}"}})", kGroup));
+  pass(10s);
+  EXPECT_EQ(try_to_open("older", OpenMode::resume), Code::ok);
+  EXPECT_EQ(try_to_open("absent"), Code::data_lost);
+  EXPECT_EQ(ending_of(running), Code::data_lost);
+  absent.life().over = true;
+}
+
 }  // namespace
 }  // namespace weir::sim
