@@ -12,6 +12,7 @@
 #include "base/time.h"
 #include "client/tls_config.h"
 #include "core/tenant/credential.h"
+#include "matching/filter/restriction.h"
 #include "tools/cli/client_flags.h"
 
 namespace weir::cli {
@@ -257,6 +258,7 @@ void declare_add(Command command) {
 weir tenant add acme --rights publish,subscribe --entitlement "venue = 'north'" --max-subscriptions 5000)");
   command.run([&] {
     if (flags.rights.empty()) flags.rights = {"subscribe"};
+    if (const auto parsed = Restriction::parse(flags.entitlement); !parsed) return fail(parsed.error());
     const int status = issue(flags, "add");
     if (status == 0 && !flags.json && flags.quotas.at("lag_seconds") <= 0 &&
         std::ranges::count(flags.rights, "subscribe"))
@@ -276,6 +278,7 @@ void declare_set(Command command) {
   command.run([&] {
     if (flags.unrestricted && !flags.entitlement.empty())
       return fail({Code::invalid_request, "--entitlement and --no-entitlement exclude each other"});
+    if (const auto parsed = Restriction::parse(flags.entitlement); !parsed) return fail(parsed.error());
     return change(flags, "set");
   });
 }
