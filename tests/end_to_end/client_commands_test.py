@@ -202,7 +202,7 @@ class Sub(Case):
         self.assertEqual(self.broker.expect(CONFIRM), encode(7))
         self.expect(type="event")
         self.weir.terminate()
-        self.assertEqual(self.broker.expect(CLOSE), b"\x01\x01\x01")
+        self.assertEqual(self.broker.expect(CLOSE), b"\x01\x01")
         self.broker.say(ENDED, 1, CLOSED, "")
         self.expect_exit(0)
 

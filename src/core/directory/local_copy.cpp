@@ -18,6 +18,7 @@ void LocalCopy::restore(const Record& record, Location location) {
   if (!update) throw UnreadableRecord("the journal's copy of the directory");
   if (update->is_snapshot) values_.clear();
   header_ = update->header;
+  add_unconfirmed(header_.newest.generation, {header_.newest.write});
   for (Update::Entry& entry : update->entries) values_[entry.key] = std::move(entry.value);
   note_record(*update, location);
 }
@@ -68,13 +69,16 @@ void LocalCopy::set_confirmed(const Store::WriteId& write) {
 void LocalCopy::add_unconfirmed(std::uint64_t generation, const Store::Writes& writes) {
   if (!header_.has_cluster || generation != header_.newest.generation) return;
   Store::Writes& kept = header_.unconfirmed;
-  const std::size_t before = kept.size();
-  for (const Store::WriteId& added : writes)
-    if (added.revision > header_.confirmed.revision && !std::ranges::count(kept, added))
-      kept.insert(std::ranges::upper_bound(kept, added.revision, {}, &Store::WriteId::revision), added);
-  if (kept.size() == before) return;
-  write({.header = header_});
-  newest_write_mark_ = journal_.written();
+  for (const Store::WriteId& added : writes) {
+    if (added.revision <= header_.confirmed.revision || std::ranges::count(kept, added)) continue;
+    kept.insert(std::ranges::upper_bound(kept, added.revision, {}, &Store::WriteId::revision), added);
+    // A restart takes the newest write for an unconfirmed one, so most polls need no record of their own.
+    has_unwritten_evidence_ |= added != header_.newest.write;
+  }
+}
+
+void LocalCopy::write_unconfirmed() {
+  if (has_unwritten_evidence_) write({.header = header_});
 }
 
 void LocalCopy::merge_unconfirmed(const Store::Writes& shown) {
@@ -128,6 +132,7 @@ void LocalCopy::write_snapshot() {
 void LocalCopy::write(const Update& update) {
   const std::string body = proto::encoded(update);
   note_record(update, journal_.write({.log = kLog, .body = body}));
+  if (std::exchange(has_unwritten_evidence_, false)) newest_write_mark_ = journal_.written();
 }
 
 void LocalCopy::note_record(const Update& update, Location location) {

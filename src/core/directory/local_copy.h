@@ -12,7 +12,7 @@ namespace weir::directory {
 /// What this broker knows of the directory, kept in its journal so that a restart does not lose it. The Guard owns it,
 /// and uses it only to notice that etcd has lost writes, and then to rebuild etcd.
 ///
-/// All that it learns is written to the journal at once. So whatever a log writes afterwards is never flushed without
+/// A new write or value goes to the journal at once. So whatever a log writes afterwards is never flushed without
 /// it, though a power cut may keep unflushed entries and lose the change.
 class LocalCopy {
  public:
@@ -63,7 +63,9 @@ class LocalCopy {
   void set_newest(const KnownWrite& newest);
   /// Forgets the unconfirmed writes up to its revision. Each is in its past, or else can never be confirmed.
   void set_confirmed(const Store::WriteId& write);
+  /// They reach the journal with the next record, or by write_unconfirmed().
   void add_unconfirmed(std::uint64_t generation, const Store::Writes& writes);
+  void write_unconfirmed();
   /// One answer of etcd has shown all of these, so the last is evidence of the others.
   void merge_unconfirmed(const Store::Writes& shown);
   /// Once the journal is on disk up to this mark, a restart would find the present evidence of writes, or better.
@@ -96,6 +98,7 @@ class LocalCopy {
   std::size_t snapshot_bytes_ = 0;
   Journal::Mark contribution_mark_ = 0, newest_write_mark_ = 0, first_membership_mark_ = 0, enrolment_mark_ = 0;
   Journal::Mark newest_value_mark_ = 0;
+  bool has_unwritten_evidence_ = false;
 };
 
 }  // namespace weir::directory

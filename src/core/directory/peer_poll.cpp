@@ -28,6 +28,7 @@ void PeerPoll::ask(const std::vector<BrokerId>& brokers) {
 bool PeerPoll::on_frame(Link from, Bytes frame) {
   const auto on_query = [&](const Query& query) {
     local_.add_unconfirmed(query.seen.generation, {query.seen.write});
+    local_.write_unconfirmed();
     owed_[from.peer] = {from, query.number, query.purpose == Purpose::check ? 0 : local_.newest_write_mark()};
     was_asked_ = true;
     send_replies();
