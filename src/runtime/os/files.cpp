@@ -3,11 +3,24 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <vector>
+
 #include "runtime/os/process.h"
 
 #include "base/text.h"
 
 namespace weir::os {
+namespace {
+
+/// A new name survives a power cut only once the folder that holds it has been flushed.
+std::optional<Error> flush_folder_of(const std::filesystem::path& path) {
+  const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
+  const Descriptor folder(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!folder || fsync(*folder) != 0) return last_error("cannot flush the folder " + parent.string());
+  return std::nullopt;
+}
+
+}  // namespace
 
 bool is_absent(const std::filesystem::path& path) {
   return access(path.c_str(), F_OK) != 0 && (errno == ENOENT || errno == ENOTDIR);
@@ -40,14 +53,19 @@ std::optional<Error> replace_file(const std::filesystem::path& path, std::string
     if (count < 0) return last_error("cannot write " + draft);
     contents.remove_prefix(count);
   }
+  if (fsync(*file) != 0) return last_error("cannot flush " + draft);
   if (rename(draft.c_str(), path.c_str()) != 0) return last_error("cannot replace " + path.string());
-  return std::nullopt;
+  return flush_folder_of(path);
 }
 
 std::optional<Error> make_folder(const std::filesystem::path& path) {
+  std::vector<std::filesystem::path> made;
+  for (auto folder = path; !folder.empty() && is_absent(folder); folder = folder.parent_path()) made.push_back(folder);
   std::error_code failure;
   std::filesystem::create_directories(path, failure);
   if (failure) return Error{Code::io_error, "cannot make the folder " + path.string() + ": " + failure.message()};
+  for (const auto& folder : made)
+    if (auto error = flush_folder_of(folder)) return error;
   return std::nullopt;
 }
 

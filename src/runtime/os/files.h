@@ -17,10 +17,11 @@ Result<std::string> read_file(const std::filesystem::path& path);
 /// Reads a file that an editor may have saved, as plain_text() in base/text.h.
 Result<std::string> read_text_file(const std::filesystem::path& path);
 
-/// Readers see the old contents or the new, never a part.
+/// Readers see the old contents or the new, never a part. Once it has returned, the new survive a power cut.
 [[nodiscard]] std::optional<Error> replace_file(const std::filesystem::path& path, std::string_view contents,
                                                 mode_t mode = 0644);
 
+/// Makes its parents too. Once it has returned, they all survive a power cut.
 [[nodiscard]] std::optional<Error> make_folder(const std::filesystem::path& path);
 
 /// Makes the folder if need be, and keeps other processes out while the descriptor is open.
