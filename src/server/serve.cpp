@@ -302,8 +302,8 @@ class BrokerProcess final : public loop::Protocol {
           Code::invalid_config,
           "the data folder " + config.data.string() +
               " belongs to a cluster that this etcd does not hold, and may have the last copy of its data, so do "
-              "not empty it yet; start this broker on its own folder, or see 'If a new cluster was founded by "
-              "mistake' in the operations guide"};
+              "not empty it yet; start this broker on its own folder, or see 'A cluster was founded by "
+              "mistake' in the runbooks"};
       loop_.stop();
     };
     const auto restart = [this] {

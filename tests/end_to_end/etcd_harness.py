@@ -35,7 +35,8 @@ class EtcdTest(WeirTest):
         self.members = {member["name"]: member for member in self.etcd}
         # A peer port takes only a certificate that names the caller's address, as a member's does.
         files = self.folder / "plan" / "hosts" / self.etcd[0]["host"] / "tls"
-        self.etcd_tls.load_cert_chain(files / "etcd-1.pem", files / "etcd-1.key")
+        if self.etcd_tls:
+            self.etcd_tls.load_cert_chain(files / "etcd-1.pem", files / "etcd-1.key")
 
     # ---- Processes and disks ----
 
@@ -87,7 +88,10 @@ class EtcdTest(WeirTest):
     def ask(self, name, call, **request):
         """None if the member does not answer, or refuses."""
         host, port = self.members[name]["client"].split(":")
-        connection = http.client.HTTPSConnection(host, port, timeout=2, context=self.etcd_tls)
+        if self.etcd_tls:
+            connection = http.client.HTTPSConnection(host, port, timeout=2, context=self.etcd_tls)
+        else:
+            connection = http.client.HTTPConnection(host, port, timeout=2)
         try:
             connection.request("POST", f"/v3/{call}", json.dumps(request))
             response = connection.getresponse()

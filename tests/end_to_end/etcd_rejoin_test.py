@@ -131,6 +131,17 @@ class LoneMember(EtcdTest):
         self.assertEqual(self.ids(), ids)
 
 
+class LoneMemberWithoutCertificates(LoneMember):
+    """A cluster that 0.1.0 planned without security still runs its etcd so."""
+
+    def setUp(self):
+        super().setUp()
+        inventory = self.folder / "plan" / "inventory.toml"
+        inventory.write_text(inventory.read_text().replace("etcd_tls = true", "etcd_tls = false"))
+        self.plan()
+        self.assertIsNone(self.etcd_tls)
+
+
 class OnlyMember(EtcdTest):
     hosts = ["127.8.0.1", "127.8.0.1"]
 

@@ -62,6 +62,9 @@ class WebPages(WeirTest):
         self.up()
         self.assertIsNone(self.etcd_tls)
         self.assertIn("set `etcd_tls = true`", (self.folder / "processes.log").read_text())
+        etcd, keys = self.etcd[0]["client"], '{"key": "AA==", "range_end": "AA=="}'
+        self.assertIsNone(self.ask(etcd, "/v3/kv/range", EVIL, keys).getheader("Access-Control-Allow-Origin"))
+        self.assertNotEqual(self.ask(etcd, "/v3/kv/range", {"Host": "evil.example"}, keys).status, 200)
         self.publish("b1", [{"n": 1}])
 
         self.await_health()

@@ -297,7 +297,7 @@ Findings findings_of(Roles& roles) {
     findings.warnings.emplace_back(
         "within the last hour it has met a broker of another cluster, which may have the data of an earlier one at "
         "these "
-        "addresses: see 'If a new cluster was founded by mistake' in the operations guide");
+        "addresses: see 'A cluster was founded by mistake' in the runbooks");
   if (roles.services.journal.is_nearly_full()) findings.warnings.push_back("its disk is nearly full");
   if (roles.services.journal.is_exhausted())
     findings.warnings.push_back("it has no room even to log refusals, so its streams' publishers wait for an answer");

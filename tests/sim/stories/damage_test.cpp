@@ -372,7 +372,6 @@ TEST_P(OnTheOnlyCopy, AnOperatorCanGiveUpTheBadRecordsAndKeepTheRest) {
   acknowledged(publisher("later", "a4").publish({"red"}));
 }
 
-/// This shows a known issue too. The later events are intact, but a client cannot be told of a gap except by an ending.
 TEST_F(DamagedDisk, ASessionGetsTheEventsAfterAnEntryThatWasGivenUpOnceItAcceptsTheGap) {
   store_events();
   absent->life().may_end_with = Code::data_lost;
