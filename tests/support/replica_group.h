@@ -52,7 +52,7 @@ class ReplicaGroup {
    public:
     Process(ReplicaGroup& group, BrokerId self, MemoryDisk& disk)
         : group_(group), disk_(disk), context_(group, self), journal_(context_, disk) {
-      peers_.raise_start(group.starts_);  // As if the directory had been written since the last start.
+      peers_.identities().raise_start(group.starts_);  // As if the directory had been written since the last start.
       auto found = std::make_unique<LocalLog>(journal_, kLog);
       journal_.load([&](const Record& record, Location location) { found->restore(record, location); });
       found->end_restoring();
@@ -135,8 +135,8 @@ class ReplicaGroup {
       context_.clock.housekeeping = group_.now_ >= next_housekeeping_;
       if (context_.clock.housekeeping) next_housekeeping_ = group_.now_ + context_.settings.heartbeat;
       group_.describe(context_.cluster);
-      peers_.set_spare_bytes(journal_.spare_bytes());
-      peers_.set_disk_health(journal_.disk_health());
+      peers_.gossip().set_spare_bytes(journal_.spare_bytes());
+      peers_.gossip().set_disk_health(journal_.disk_health());
 
       std::vector<ConnectionId> connections;
       for (const auto& [connection, end] : ends_) connections.push_back(connection);

@@ -144,7 +144,7 @@ void settle(const json::object& request, Roles& roles, Reply reply) {
     const Error changed = check_revision(request, present.revision, "the log's placement");
     if (changed.code == Code::conflict) return reply(json::serialize(json::object{{"order", present.recovery.order}}));
     if (changed.code != Code::ok) return reply(outcome(changed));
-    const Placement same = with_recovery(present, present.recovery, roles.services.peers.known_write());
+    const Placement same = with_recovery(present, present.recovery, roles.services.peers.gossip().known_write());
     const auto on_answer = [=, &roles](const Directory::Answer& answer) {
       if (!answer.reached) return reply(outcome({Code::unavailable, "etcd did not answer"}));
       if (decode_directory_value<Placement>(answer.value.bytes)) return settle(request, roles, reply);

@@ -54,8 +54,8 @@ struct Broker::Parts {
         .on_enrolment_lost = [this](std::string_view why) { directory.restart_broker(why); },
         .is_directory_being_rebuilt = [this] { return directory.rebuild() != nullptr; },
         .is_linked = [this](BrokerId broker) { return static_cast<bool>(peers.reach_by_any_path(broker)); }};
-    peers.on_displaced = [this](BrokerId) { directory.step_aside(); };
-    peers.on_replaced = [this](BrokerId told_by) {
+    peers.identities().on_displaced = [this](BrokerId) { directory.step_aside(); };
+    peers.identities().on_replaced = [this](BrokerId told_by) {
       directory.stop_as_replaced("one that " + context.cluster.name_of(told_by) + " knows of");
     };
   }
@@ -136,7 +136,7 @@ void Broker::begin_turn(Instant now, Pressure pressure) {
     context.telemetry.counters.events_first_us += (now - context.clock.now) / 1us;
   context.clock.priority.on_turn(now, pressure, context.settings.events_first);
   context.clock.now = now;
-  if (now > parts_->next_housekeeping) parts_->peers.discount_own_delay(now - parts_->next_housekeeping);
+  if (now > parts_->next_housekeeping) parts_->peers.detector().discount_own_delay(now - parts_->next_housekeeping);
   context.clock.next_turn = kNever;
   if (parts_->roles) parts_->roles->flows.replay_allowance.begin_turn();
 }
@@ -158,8 +158,8 @@ Instant Broker::end_turn() {
   context.clock.housekeeping = context.clock.now >= parts.next_housekeeping;
   if (context.clock.housekeeping) parts.next_housekeeping = context.clock.now + context.settings.heartbeat;
   // This comes before anything that may dial, or the first greeting would say that the disk is full.
-  if (parts.roles) parts.peers.set_spare_bytes(parts.journal.spare_bytes());
-  if (parts.roles) parts.peers.set_disk_health(parts.journal.disk_health());
+  if (parts.roles) parts.peers.gossip().set_spare_bytes(parts.journal.spare_bytes());
+  if (parts.roles) parts.peers.gossip().set_disk_health(parts.journal.disk_health());
   parts.directory.work();
   if (parts.former_peers_call && parts.former_peers_call->is_over()) parts.refuse_etcd();
   parts.membership_watcher.work();

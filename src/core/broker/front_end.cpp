@@ -15,7 +15,7 @@ FrontEnd::FrontEnd(LogServices& services, Network& network, Directory& directory
       led_logs_(services.context, services.journal, logs, edge),
       connections_(services.context, network, std::bind_front(&FrontEnd::close_channels, this)),
       authenticator_(services.context, network, directory, limiter_, connections_,
-                     std::bind_front(&Peers::is_down, &services.peers)),
+                     std::bind_front(&FailureDetector::is_down, &services.peers.detector())),
       connection_limits_(services.context.settings, clock_, network, connections_),
       name_limits_(services.context, led_logs_),
       resolver_(services.context, network, services.placements, limiter_, connections_, name_limits_, led_logs_),

@@ -208,7 +208,7 @@ void HealthCheck::probe_links() {
     if (linked + dialling == kLinksNeeded) break;
     if (services_.peers.reach(candidate)) {
       ++linked;
-    } else if (services_.peers.is_down(candidate)) {
+    } else if (services_.peers.detector().is_down(candidate)) {
       down.push_back(candidate);
     } else {
       ++dialling;

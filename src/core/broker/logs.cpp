@@ -49,7 +49,7 @@ void Logs::ask_holders(LogId log) {
     if (holder == services_.context.cluster.self) continue;
     if (const Link link = services_.peers.reach(holder))
       services_.peers.send(link, replication::PlacementUpdate{log, services_.placements.of(log)});
-    if (!services_.peers.is_down(holder) && ++asked == kAsked) return;
+    if (!services_.peers.detector().is_down(holder) && ++asked == kAsked) return;
   }
 }
 

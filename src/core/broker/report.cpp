@@ -129,7 +129,7 @@ json::object gauges_of(Roles& roles) {
           {"etcd_rebuilding", roles.directory.rebuild() ? 1 : 0},
           {"directory_copy_bytes", roles.directory.local_copy().snapshot_bytes()},
           {"peer_links", roles.services.peers.count()},
-          {"proxied_links", roles.services.peers.proxied_links()},
+          {"proxied_links", roles.services.peers.links().proxied_links()},
           {"journal_segments", roles.services.journal.segment_count()},
           {"disk_slow", roles.services.journal.disk_health().is_slow() ? 1 : 0},
           {"disk_recovering", roles.services.journal.disk_health().state == DiskHealth::State::recovering ? 1 : 0},
@@ -214,12 +214,12 @@ json::array unreachable_of(Roles& roles) {
   const bool holds_a_log = std::ranges::any_of(
       roles.logs.replicas(), [&](const auto& held) { return held.second->placement().names(context.cluster.self); });
   json::array list;
-  for (const auto& [peer, is_needed, via] : peers.unreachable()) {
+  for (const auto& [peer, is_needed, via] : peers.detector().unreachable()) {
     std::string harm;
     const bool holds_up_work = is_needed && via == kNoBroker;
     if (holds_up_work)
       harm = "no other broker proxies for it, so what needs that broker waits";
-    else if (holds_a_log && peers.linked_peers() < 2)
+    else if (holds_a_log && peers.links().linked_peers() < 2)
       harm = "it reaches too few other brokers to replace a log's partner";
     list.push_back({{"peer", context.cluster.name_of(peer)},
                     {"via", context.cluster.name_of(via)},
@@ -291,9 +291,9 @@ Findings findings_of(Roles& roles) {
   note_shared_machines(roles, findings);
   note_two_hosts(roles.services.context.cluster, findings);
   note_logs_without_room(roles, findings);
-  for (std::string& refusal : roles.services.peers.incompatible_peers())
+  for (std::string& refusal : roles.services.peers.handshakes().incompatible_peers())
     findings.problems.push_back(std::move(refusal));
-  if (roles.services.peers.has_met_another_cluster())
+  if (roles.services.peers.handshakes().has_met_another_cluster())
     findings.warnings.emplace_back(
         "within the last hour it has met a broker of another cluster, which may have the data of an earlier one at "
         "these "

@@ -127,7 +127,7 @@ UsageAggregator::Attachment UsageAggregator::choose_parent(std::uint32_t tier) {
   const std::uint32_t above = tier == kLeaf ? context_.cluster.layout.relay_tiers(context_.cluster.self) : tier - 1;
   if (above == 0) return {peers_.reach_by_any_path(placements_.of(kFirstStream).primary), above};
   for (const BrokerId relay : context_.cluster.layout.relays(context_.cluster.self, /*lane=*/0, above))
-    if (const Link link = peers_.reach(relay); link || !peers_.is_down(relay)) return {link, above};
+    if (const Link link = peers_.reach(relay); link || !peers_.detector().is_down(relay)) return {link, above};
   return {};
 }
 

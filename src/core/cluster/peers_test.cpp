@@ -80,11 +80,11 @@ TEST(PeerVersions, ACallerWithNoneInCommonIsReportedUntilItHasOne) {
   const wire::Version newest = wire::kPeerVersions.newest;
   OneBroker broker{0};
   call_speaking(broker, {newest + 1, newest + 2});
-  EXPECT_EQ(broker.peers.linked_peers(), 0u);
-  EXPECT_THAT(broker.peers.incompatible_peers(), ElementsAre(testing::HasSubstr("cannot work together")));
+  EXPECT_EQ(broker.peers.links().linked_peers(), 0u);
+  EXPECT_THAT(broker.peers.handshakes().incompatible_peers(), ElementsAre(testing::HasSubstr("cannot work together")));
   call_speaking(broker, {newest, newest + 2});
   EXPECT_EQ(broker.peers.version_of(broker.peers.reach(BrokerId{2})), newest);
-  EXPECT_THAT(broker.peers.incompatible_peers(), ElementsAre());
+  EXPECT_THAT(broker.peers.handshakes().incompatible_peers(), ElementsAre());
 }
 
 /// Broker 0 asks about a process of broker 2, which it has just learned of.
@@ -140,16 +140,16 @@ TEST(IdleLink, IsNotClosedBeforeThePeerHasSaidThatItIsNotWanted) {
     Buffer frame;
     wire::write(frame, message);
     broker.context.clock.housekeeping = true;
-    for (int step = 0; step < 100 && broker.peers.linked_peers() > 0; ++step) {
+    for (int step = 0; step < 100 && broker.peers.links().linked_peers() > 0; ++step) {
       broker.context.clock.now += 100ms;
       broker.peers.on_frame(ConnectionId{broker.connections}, frame.view().substr(wire::kLengthBytes));
       broker.peers.work();
     }
   };
   hear_for_ten_seconds(link_messages::NewKnownWrite{});
-  EXPECT_EQ(broker.peers.linked_peers(), 1u);
+  EXPECT_EQ(broker.peers.links().linked_peers(), 1u);
   hear_for_ten_seconds(link_messages::Heartbeat{.wanted = false});
-  EXPECT_EQ(broker.peers.linked_peers(), 0u);
+  EXPECT_EQ(broker.peers.links().linked_peers(), 0u);
 }
 
 /// Links broker 0 to a broker 2 of another site, and returns how many padded heartbeats it sends there in nine seconds.
@@ -181,9 +181,9 @@ TEST(LinkBetweenSites, IsPaddedOnlyIfAnEndHasNoLinkInItsOwnSite) {
 bool gives_way_to(ProcessStart rival, bool has_used_etcd, bool was_accepted = true, Duration later = {}) {
   OneBroker broker{0};
   bool is_displaced = false;
-  broker.peers.on_displaced = [&](BrokerId) { is_displaced = true; };
-  broker.peers.raise_start(10);
-  if (has_used_etcd) broker.peers.settle_start();
+  broker.peers.identities().on_displaced = [&](BrokerId) { is_displaced = true; };
+  broker.peers.identities().raise_start(10);
+  if (has_used_etcd) broker.peers.identities().settle_start();
   call_speaking(broker, wire::kPeerVersions);
   const auto receive = [&](const auto& message) {
     Buffer frame;
@@ -192,7 +192,7 @@ bool gives_way_to(ProcessStart rival, bool has_used_etcd, bool was_accepted = tr
   };
   if (was_accepted) receive(link_messages::Heartbeat{});
   broker.context.clock.now += later;
-  if (later > Duration{}) broker.peers.raise_start(20);  // etcd answers just as it wakes.
+  if (later > Duration{}) broker.peers.identities().raise_start(20);  // etcd answers just as it wakes.
   link_messages::Greeting refusal;
   refusal.rivals_start = rival;
   receive(refusal);
@@ -224,8 +224,8 @@ TEST_F(ProxiedLink, NeverMakesItsPeerCountAsUp) {
   caller.peers.on_frame(caller.last_dialled, answer);
   ASSERT_TRUE(caller.peers.reach_by_any_path(kTarget));
   EXPECT_FALSE(caller.peers.reach(kTarget));
-  EXPECT_TRUE(caller.peers.is_down(kTarget));
-  EXPECT_TRUE(caller.peers.is_silent(kTarget));
+  EXPECT_TRUE(caller.peers.detector().is_down(kTarget));
+  EXPECT_TRUE(caller.peers.detector().is_silent(kTarget));
 }
 
 }  // namespace

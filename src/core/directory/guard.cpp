@@ -18,7 +18,7 @@ Guard::Guard(Context& context, Store& store, Peers& peers, Journal& journal, std
       local_(journal),
       poll_(context.settings, context.clock, peers, local_),
       keeper_(context, peers) {
-  peers_.on_known_write = [this](const KnownWrite& theirs, const Store::WriteId& confirmed) {
+  peers_.gossip().on_known_write = [this](const KnownWrite& theirs, const Store::WriteId& confirmed) {
     on_peers_known_write(theirs, confirmed);
   };
 }

@@ -29,7 +29,7 @@ void Guard::tell_peers() {
   // Until the root has been read, nothing is known to be intact.
   if (std::exchange(context_.listing.generation, generation()) != generation())
     context_.listing.intact_since = generation();
-  peers_.set_known_write(local_.header().newest, local_.header().confirmed);
+  peers_.gossip().set_known_write(local_.header().newest, local_.header().confirmed);
 }
 
 void Guard::note_write(const Store::WriteId& write) {
@@ -112,7 +112,7 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
     }
   }
 
-  peers_.raise_start(revision_of(generation(), answer.newest.revision));
+  peers_.identities().raise_start(revision_of(generation(), answer.newest.revision));
   if (state_ == State::starting) {
     if (watched_generation_ != generation()) {
       watched_generation_ = generation();
@@ -135,7 +135,7 @@ void Guard::on_root(const Store::Answer& answer, const RootCheck& check) {
 
 void Guard::begin_using() {
   has_been_in_use_ = true;
-  peers_.settle_start();
+  peers_.identities().settle_start();
   // The membership with which this broker enrolled was read before any check, and so was not remembered then.
   local_.remember(Membership::kKey, {context_.cluster.membership_bytes, context_.cluster.membership_revision});
   enter(State::in_use);
@@ -169,7 +169,7 @@ std::string Guard::rebuild_command() const {
 
 bool Guard::is_out_of_reach(const std::string& broker) {
   const BrokerId id = is_enrolled() ? context_.cluster.membership.find(broker) : kNoBroker;
-  return id == kNoBroker || (!peers_.reach(id) && peers_.is_down(id));
+  return id == kNoBroker || (!peers_.reach(id) && peers_.detector().is_down(id));
 }
 
 void Guard::on_foreign_root() {
@@ -180,7 +180,7 @@ void Guard::on_foreign_root() {
 
 void Guard::on_rebuild_joined() {
   is_etcd_foreign_ = false;
-  peers_.raise_start(revision_of(generation() + 1, 0));
+  peers_.identities().raise_start(revision_of(generation() + 1, 0));
   context_.telemetry.notice("etcd_rebuilding",
                             "failover and new names wait until every broker has written what it knows");
   if (!has_been_in_use_ && context_.cluster.membership_revision > local_.revision_of(Membership::kKey))

@@ -160,7 +160,7 @@ std::vector<std::string> Guard::draining_witnesses() const {
   std::erase_if(draining, stays);
   const bool is_kept = draining.size() == 1 && std::ranges::count(possible_witnesses(membership), draining[0]) > 0;
   if ((are_few || is_kept) && witnesses_.can_check(stays)) return {};
-  const auto stays_and_is_up = [&](BrokerId broker) { return stays(broker) && !peers_.is_down(broker); };
+  const auto stays_and_is_up = [&](BrokerId broker) { return stays(broker) && !peers_.detector().is_down(broker); };
   if (draining == std::vector{keeper_.stand_in()} && witnesses_.can_check(stays_and_is_up)) return {};
   return names_of(draining);
 }

@@ -10,7 +10,7 @@ constexpr Duration kTriedFor = 6 * kLongestRoundTrip;
 bool WitnessKeeper::is_review_due(const Witnesses& witnesses) {
   const Duration heartbeat = context_.settings.heartbeat;
   const auto has_one_down = [this](const std::vector<BrokerId>& group) {
-    return std::ranges::any_of(group, [this](BrokerId broker) { return peers_.is_down(broker); });
+    return std::ranges::any_of(group, [this](BrokerId broker) { return peers_.detector().is_down(broker); });
   };
   // It is urgent only at first, since a witness that cannot be replaced may stay down for ever.
   const bool is_fresh = lost_since_ == kNever || context_.clock.now - lost_since_ < heartbeat;
@@ -22,7 +22,7 @@ bool WitnessKeeper::is_review_due(const Witnesses& witnesses) {
 
 /// A witness confirms only what it has flushed. A disk is still called slow for a while after it has become quick.
 bool WitnessKeeper::has_slow_disk(BrokerId broker) const {
-  const DiskHealth disk = peers_.disk_of(broker);
+  const DiskHealth disk = peers_.gossip().disk_of(broker);
   return disk.is_slow() && disk.latency() >= context_.settings.slow_disk;
 }
 
@@ -37,7 +37,7 @@ bool WitnessKeeper::is_fit(BrokerId broker) {
   return context_.clock.now - since >= context_.settings.heartbeat && peers_.reach_by_any_path(broker);
 }
 
-bool WitnessKeeper::is_out_of_reach(BrokerId broker) { return !is_fit(broker) && peers_.is_down(broker); }
+bool WitnessKeeper::is_out_of_reach(BrokerId broker) { return !is_fit(broker) && peers_.detector().is_down(broker); }
 
 /// Only the witnesses look, and any draining broker that must say whether a draining witness may be stopped. They ask
 /// the other witnesses first, so that a healthy cluster needs no more links.
@@ -82,7 +82,7 @@ bool WitnessKeeper::is_lost(BrokerId broker) {
   if (membership[broker].draining && broker != stand_in_ &&
       std::ranges::count(possible_witnesses(membership), broker) == 0)
     return true;
-  return !is_fit(broker) && (peers_.is_down(broker) || has_slow_disk(broker));
+  return !is_fit(broker) && (peers_.detector().is_down(broker) || has_slow_disk(broker));
 }
 
 bool WitnessKeeper::is_in_charge(const Witnesses& witnesses) {
@@ -133,7 +133,7 @@ std::optional<WitnessSet> WitnessKeeper::find_replacement(const WitnessSet& curr
 bool WitnessKeeper::have_newcomers_shown_life(const WitnessSet& current, const WitnessSet& choice) {
   const std::vector<BrokerId> before = current.members(), after = choice.members();
   const auto stays_or_is_down = [&](BrokerId broker) {
-    return std::ranges::count(after, broker) > 0 || peers_.is_down(broker);
+    return std::ranges::count(after, broker) > 0 || peers_.detector().is_down(broker);
   };
   const auto is_old_or_alive = [&](BrokerId broker) {
     return std::ranges::count(before, broker) > 0 || peers_.has_heard_from(broker, chosen_at_);
@@ -153,7 +153,7 @@ bool WitnessKeeper::is_worth_it(const WitnessSet& current, const WitnessSet& cho
   if (tolerance >= tolerance_of(membership, current)) return true;
   // One that was drained and has stopped is not expected back soon.
   const auto has_left = [&](BrokerId one) {
-    return membership[one].retired || (membership[one].draining && peers_.is_down(one));
+    return membership[one].retired || (membership[one].draining && peers_.detector().is_down(one));
   };
   if (tolerance.checks_without_any_broker && std::ranges::any_of(current.members(), has_left)) return true;
   if (context_.clock.now - lost_since_ < context_.settings.failback_delay) return false;

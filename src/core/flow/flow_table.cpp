@@ -23,7 +23,7 @@ Link ChildEnd::find_primary(flow::Stream stream) {
   const Link link = flows_.peers.reach_by_any_path(flows_.placements.of(log).primary);
   // Read the placement again, because the directory's watch may be cut off by the same fault as the primary.
   if (!link || std::exchange(was_dismissed_, false)) flows_.placements.refresh(log);
-  if (!link && flows_.peers.is_down(flows_.placements.of(log).primary)) flows_.placements.expect_change();
+  if (!link && flows_.peers.detector().is_down(flows_.placements.of(log).primary)) flows_.placements.expect_change();
   return link && may_retry() ? link : Link{};
 }
 

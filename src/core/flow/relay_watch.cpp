@@ -53,7 +53,7 @@ bool RelayWatch::observe(flow::Stream stream, const StreamReceiver& receiver, co
 Duration RelayWatch::patience() const {
   const int failed =
       std::ranges::count_if(failures_, [this](const auto& entry) { return is_passed_over(entry.first); });
-  return 2 * flows_.context.settings.heartbeat_timeout * (1 << std::min(failed, kMostDoublings));
+  return Backoff<kMostDoublings>::after(failed).wait(2 * flows_.context.settings.heartbeat_timeout);
 }
 
 void RelayWatch::pass_over(BrokerId relay, flow::Stream stream) {
@@ -62,11 +62,9 @@ void RelayWatch::pass_over(BrokerId relay, flow::Stream stream) {
   const Duration first_pause = kFirstPause * context.settings.failback_delay;
   const auto [entry, is_new] = failures_.try_emplace(relay);
   Failure& failure = entry->second;
-  if (!is_new && now >= failure.until)
-    failure.doublings =
-        now - failure.until < first_pause * (1 << kMostDoublings) ? std::min(failure.doublings + 1, kMostDoublings) : 0;
+  if (!is_new && now >= failure.until) failure.pause.on_relapse(now - failure.until, first_pause);
   failure.at = now;
-  failure.until = now + first_pause * (1 << failure.doublings);
+  failure.until = now + failure.pause.wait(first_pause);
   context.telemetry.notice("relay_passed_over", context.cluster.name_of(relay) + " passes on nothing of " +
                                                     context.cluster.membership.name_of(LogId{stream}));
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/backoff.h"
 #include "core/flow/stream_receiver.h"
 
 namespace weir {
@@ -57,7 +58,7 @@ class RelayWatch {
   };
   struct Failure {
     Instant at, until;
-    int doublings = 0;
+    Backoff<5> pause;
   };
 
   void pass_over(BrokerId relay, flow::Stream stream);

@@ -55,7 +55,7 @@ bool Replay::should_leave_relay() {
   const Instant long_ago = context.clock.now - kTimeoutsToWaitForRelay * context.settings.heartbeat_timeout;
   if (!context.clock.housekeeping || asked_relay_at_ > long_ago || !has_waited_since(long_ago)) return false;
   const BrokerId primary = flows_.placements.of(LogId{stream_}).primary;
-  return flows_.peers.reach(primary) && flows_.peers.is_steady(primary);
+  return flows_.peers.reach(primary) && flows_.peers.detector().is_steady(primary);
 }
 
 void Replay::start(bool may_ask_relay) {

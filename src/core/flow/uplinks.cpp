@@ -136,9 +136,9 @@ Link Uplinks::best_relay(std::uint32_t sublane, const RelayUplink* current) {
   for (const BrokerId relay :
        watch_.in_order_of_trust(context.cluster.layout.relays(context.cluster.self, lane, tier_))) {
     const Link link = flows_.peers.reach(relay);
-    if (link && (!current || summary_.members() == 0 || flows_.peers.is_steady(relay))) return link;
+    if (link && (!current || summary_.members() == 0 || flows_.peers.detector().is_steady(relay))) return link;
     if (link && std::ranges::count(relays_, link, [](const auto& uplink) { return uplink->link(); })) return link;
-    if (!flows_.peers.is_down(relay)) break;
+    if (!flows_.peers.detector().is_down(relay)) break;
   }
   return {};
 }

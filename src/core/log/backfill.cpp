@@ -66,11 +66,12 @@ Link Backfill::choose_whom_to_ask(std::array<BrokerId, 2> holders) {
   bool is_dialling = false;
   const auto first_that_may_have_it = [&](std::vector<BrokerId> brokers, bool awaits_retired) {
     std::stable_partition(brokers.begin(), brokers.end(),
-                          [&](BrokerId broker) { return !peers.disk_of(broker).is_slow(); });
+                          [&](BrokerId broker) { return !peers.gossip().disk_of(broker).is_slow(); });
     for (const BrokerId broker : brokers) {
       if (broker == context.cluster.self || !context.cluster.membership.has(broker) || was_refused_by(broker)) continue;
       if (const Link link = peers.reach_by_any_path(broker)) return link;
-      is_dialling |= (awaits_retired || !context.cluster.membership[broker].retired) && !peers.is_down(broker);
+      is_dialling |=
+          (awaits_retired || !context.cluster.membership[broker].retired) && !peers.detector().is_down(broker);
     }
     return Link{};
   };

@@ -23,7 +23,7 @@ bool CopyInquiry::work(const Placement& placement) {
     if (link && std::exchange(asked_[broker], link) != link)
       peers_.send(link, PlacementUpdate{log_, placement, question_});
     // A holder whose last link failed may be back, so it gets the whole time.
-    is_waiting |= link || placement.names(broker) || !peers_.is_down(broker);
+    is_waiting |= link || placement.names(broker) || !peers_.detector().is_down(broker);
   }
   return !is_waiting || context_.clock.due(deadline_);
 }

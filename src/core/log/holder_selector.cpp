@@ -32,7 +32,7 @@ void HolderSelector::keep_links_open() {
   for (const BrokerId holder : holders()) {
     if (shares_our_machine(holder) && on_our_machine == kMostLinksOnOurMachine) continue;
     peers_.reach(holder);
-    if (peers_.is_down(holder)) continue;
+    if (peers_.detector().is_down(holder)) continue;
     if (shares_our_machine(holder)) {  // The log may move there, but only as a last resort after a failure.
       ++on_our_machine;
       continue;
@@ -56,7 +56,9 @@ Link HolderSelector::choose_replacement(Instant missing_since) {
                 context_.clock.due(missing_since + 2 * context_.settings.heartbeat_timeout)))
     link = first_replacement(on_our_machine, missing_since);
   // holders() leaves out draining brokers, but one of those is better than no partner at all.
-  const auto is_down = [this](BrokerId holder) { return holder == context_.cluster.self || peers_.is_down(holder); };
+  const auto is_down = [this](BrokerId holder) {
+    return holder == context_.cluster.self || peers_.detector().is_down(holder);
+  };
   if (!std::ranges::all_of(holders(), is_down) && !context_.clock.due(missing_since + context_.settings.heartbeat))
     return link;
   for (std::uint32_t id = 0; id < context_.cluster.membership.members.size() && !link; ++id)
@@ -78,14 +80,13 @@ Link HolderSelector::longest_passed_over(Instant missing_since) {
 }
 
 void HolderSelector::pass_over(BrokerId broker) {
-  constexpr int kMostDoublings = 5;
   const Instant now = context_.clock.now;
   const Duration delay = context_.settings.failback_delay;
   Failures& failures = failures_[broker];
-  if (now > failures.left_out_until + delay * (1 << kMostDoublings)) failures.count = 0;
-  failures.count = std::min(failures.count + 1, kMostDoublings);
+  if (now > failures.left_out_until + failures.backoff.longest_wait(delay)) failures.backoff.reset();
+  failures.backoff.lengthen();
   failures.latest = now;
-  failures.left_out_until = now + delay * (1 << failures.count);
+  failures.left_out_until = now + failures.backoff.wait(delay);
 }
 
 bool HolderSelector::was_passed_over(BrokerId broker, Instant since) const {
@@ -94,7 +95,7 @@ bool HolderSelector::was_passed_over(BrokerId broker, Instant since) const {
 
 Duration HolderSelector::patience_with(Link learner) const {
   const Duration once = context_.settings.heartbeat_timeout + 2 * peers_.round_trip(learner);
-  return once * (1 << failures_of(learner.peer).count);
+  return failures_of(learner.peer).backoff.wait(once);
 }
 
 /// Returns no link if none is up, or if it is better to wait a moment for one that is being dialled.
@@ -109,20 +110,21 @@ Link HolderSelector::first_replacement(const std::vector<BrokerId>& candidates, 
     }
     if (const Link link = peers_.reach(holder)) return link;
     // Wait up to a heartbeat for a better broker that is still being dialled. After that, take the first that is up.
-    if (!peers_.is_down(holder) && !context_.clock.due(missing_since + context_.settings.heartbeat)) return {};
+    if (!peers_.detector().is_down(holder) && !context_.clock.due(missing_since + context_.settings.heartbeat))
+      return {};
   }
   // Prefer a disk that has recovered from being slow, then a full one, and then the fastest of those that are slow.
   // One that is too small for the history can still save new entries, so the log goes on.
   const auto drawback = [this](BrokerId broker) {
-    const DiskHealth disk = peers_.disk_of(broker);
+    const DiskHealth disk = peers_.gossip().disk_of(broker);
     return std::tuple(disk.is_slow() ? 1 + std::uint64_t{disk.latency_ms} : 0, is_too_small(broker),
-                      peers_.is_full(broker));
+                      peers_.gossip().is_full(broker));
   };
   return passed_over.empty() ? Link{} : peers_.reach(std::ranges::min(passed_over, {}, drawback));
 }
 
 BrokerId HolderSelector::find_faster_than(BrokerId slow, BrokerId except) {
-  if (!peers_.disk_of(slow).is_slow()) return kNoBroker;
+  if (!peers_.gossip().disk_of(slow).is_slow()) return kNoBroker;
   std::vector<BrokerId> candidates = holders();
   // holders() leaves out draining brokers, but one of those is better than a disk that hangs.
   for (std::uint32_t id = 0; id < context_.cluster.membership.members.size(); ++id)
@@ -139,7 +141,7 @@ BrokerId HolderSelector::find_faster_than(BrokerId slow, BrokerId except) {
 
   // As after a crash, both copies go on one machine only when no other machine will do, now or in a moment.
   const auto may_yet_do = [this](BrokerId candidate) {
-    return !peers_.is_down(candidate) && !peers_.disk_of(candidate).is_slow();
+    return !peers_.detector().is_down(candidate) && !peers_.gossip().disk_of(candidate).is_slow();
   };
   return std::ranges::any_of(elsewhere, may_yet_do) ? kNoBroker : first_faster_than(slow, on_our_machine);
 }
@@ -151,18 +153,18 @@ BrokerId HolderSelector::first_faster_than(BrokerId slow, const std::vector<Brok
   // group refuses nothing there. It must not wait for room, since the other disks may be full for the very reason that
   // it saves its low watermark so slowly, and so holds back the trimming of every stream.
   const bool has_all_but_stopped = weir::is_worth_leaving(
-      peers_.disk_of(slow), {.state = DiskHealth::State::recovering}, context_.settings.slow_disk);
+      peers_.gossip().disk_of(slow), {.state = DiskHealth::State::recovering}, context_.settings.slow_disk);
   const bool would_a_full_one_do = has_all_but_stopped || !context_.cluster.membership.is_stream(log_);
   BrokerId lately_slow = kNoBroker, full = kNoBroker;
   std::size_t tried = 0;
   for (const BrokerId candidate : candidates) {
     if (peers_.reach(candidate) && is_worth_leaving(slow, candidate)) {
-      const bool lacks_room = peers_.is_full(candidate) || is_too_small(candidate);
+      const bool lacks_room = peers_.gossip().is_full(candidate) || is_too_small(candidate);
       if (!lacks_room && !is_last_resort(candidate)) return candidate;
       BrokerId& first_of_its_kind = lacks_room ? full : lately_slow;
       if (first_of_its_kind == kNoBroker) first_of_its_kind = candidate;
     }
-    if (!peers_.is_down(candidate) && ++tried == kMostCandidates) break;
+    if (!peers_.detector().is_down(candidate) && ++tried == kMostCandidates) break;
   }
   return lately_slow == kNoBroker && would_a_full_one_do ? full : lately_slow;
 }
@@ -179,8 +181,8 @@ std::uint64_t HolderSelector::bytes_kept_by(BrokerId broker) const {
 }
 
 bool HolderSelector::is_too_small(BrokerId broker) const {
-  if (placement_.names(broker) || !peers_.has_told_its_room(broker)) return false;
-  return storage_.local_log().bytes() > peers_.spare_bytes(broker) + bytes_kept_by(broker);
+  if (placement_.names(broker) || !peers_.gossip().has_told_its_room(broker)) return false;
+  return storage_.local_log().bytes() > peers_.gossip().spare_bytes(broker) + bytes_kept_by(broker);
 }
 
 BrokerId HolderSelector::find_roomier() {
@@ -190,7 +192,8 @@ BrokerId HolderSelector::find_roomier() {
   for (const BrokerId holder : holders()) {
     if (placement_.names(holder) || (shares_our_machine(holder) && !may_share)) continue;
     if (was_passed_over(holder, context_.clock.now)) continue;
-    if (!peers_.reach(holder) || !peers_.is_steady(holder) || !peers_.disk_of(holder).is_healthy()) continue;
+    if (!peers_.reach(holder) || !peers_.detector().is_steady(holder) || !peers_.gossip().disk_of(holder).is_healthy())
+      continue;
     if (!is_too_small(holder)) return holder;
     // A former holder that lacks only a little may use its reserve for that.
     if (const std::uint64_t kept = bytes_kept_by(holder);
@@ -207,13 +210,13 @@ Link HolderSelector::choose_heir() {
   const auto reach_if_fit = [this](BrokerId broker) {
     const Membership& membership = context_.cluster.membership;
     const bool is_fit = membership.has(broker) && !membership[broker].retired && !placement_.names(broker) &&
-                        !was_passed_over(broker, context_.clock.now) && !peers_.disk_of(broker).is_slow();
+                        !was_passed_over(broker, context_.clock.now) && !peers_.gossip().disk_of(broker).is_slow();
     return is_fit ? peers_.reach(broker) : Link{};
   };
   if (const Link link = reach_if_fit(placement_.former)) return link;
   for (const bool may_share : {false, true})
     for (const BrokerId holder : holders()) {
-      if (shares_our_machine(holder) != may_share || peers_.is_full(holder) || is_too_small(holder)) continue;
+      if (shares_our_machine(holder) != may_share || peers_.gossip().is_full(holder) || is_too_small(holder)) continue;
       if (const Link link = reach_if_fit(holder)) return link;
     }
   return {};
@@ -222,16 +225,17 @@ Link HolderSelector::choose_heir() {
 bool HolderSelector::can_reach_a_machine_besides(BrokerId broker) {
   return std::ranges::any_of(holders(), [&](BrokerId holder) {
     if (holder == broker || context_.cluster.layout.share_a_machine(broker, holder)) return false;
-    return holder == context_.cluster.self || peers_.reach(holder) || !peers_.is_down(holder);
+    return holder == context_.cluster.self || peers_.reach(holder) || !peers_.detector().is_down(holder);
   });
 }
 
 bool HolderSelector::is_last_resort(BrokerId broker) const {
-  return peers_.is_full(broker) || !peers_.disk_of(broker).is_healthy();
+  return peers_.gossip().is_full(broker) || !peers_.gossip().disk_of(broker).is_healthy();
 }
 
 bool HolderSelector::is_worth_leaving(BrokerId holder, BrokerId candidate) const {
-  return weir::is_worth_leaving(peers_.disk_of(holder), peers_.disk_of(candidate), context_.settings.slow_disk);
+  return weir::is_worth_leaving(peers_.gossip().disk_of(holder), peers_.gossip().disk_of(candidate),
+                                context_.settings.slow_disk);
 }
 
 bool HolderSelector::is_draining_a_holder() const {

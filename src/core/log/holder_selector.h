@@ -3,6 +3,7 @@
 #include <map>
 #include <vector>
 
+#include "base/backoff.h"
 #include "core/log/replica_storage.h"
 
 namespace weir {
@@ -63,7 +64,7 @@ class HolderSelector {
 
  private:
   struct Failures {
-    int count = 0;  ///< It stops rising at a limit.
+    Backoff<5> backoff;
     Instant latest, left_out_until;
   };
   struct FormerCopy {

@@ -32,7 +32,7 @@ bool MovePlanner::must_rest(Instant changed_at) const {
   // A log that was founded elsewhere goes home at once, rather than disturb a new cluster that has just come into use.
   if (placement_.epoch == 1) return false;
   if (selector_.is_draining_a_holder() || selector_.shares_our_machine(placement_.backup) ||
-      peers_.is_full(context_.cluster.self) || peers_.is_full(placement_.backup))
+      peers_.gossip().is_full(context_.cluster.self) || peers_.gossip().is_full(placement_.backup))
     return false;
   const Duration round_trip = std::min(storage_.services().placements.read_took(storage_.id()), kLongestRoundTrip);
   return context_.clock.now < changed_at + kRoundTripsOfRest * round_trip;
@@ -54,7 +54,7 @@ Intent MovePlanner::intent_if_leading() {
 }
 
 bool MovePlanner::would_soon_be_handed_back() const {
-  return may_fill_again(placement_.backup) && !peers_.is_full(context_.cluster.self) &&
+  return may_fill_again(placement_.backup) && !peers_.gossip().is_full(context_.cluster.self) &&
          !selector_.is_draining_a_holder();
 }
 
@@ -62,8 +62,8 @@ bool MovePlanner::is_backup_ready_to_lead() const {
   // We do not hand over to a backup whose disk is full, except for a drain. It may know of room that we do not, and
   // would hand the log straight back.
   const BrokerId backup = placement_.backup;
-  const bool has_room = !peers_.is_full(backup) || selector_.is_draining_a_holder();
-  return has_room && is_fit_to_lead(backup) && peers_.is_steady(backup);
+  const bool has_room = !peers_.gossip().is_full(backup) || selector_.is_draining_a_holder();
+  return has_room && is_fit_to_lead(backup) && peers_.detector().is_steady(backup);
 }
 
 /// The best primary is on our machine, so it must not become our backup. We hand the log to the best backup instead,
@@ -80,9 +80,8 @@ MovePlanner::Step MovePlanner::make_way_for(const std::vector<BrokerId>& best, I
 
 void MovePlanner::on_making_way() {
   // Every handover interrupts the log's clients and adds entries to be trimmed, so each wait is twice the last.
-  constexpr int kMostDoublings = 5;
-  next_making_way_ = context_.clock.now + 10 * context_.settings.failback_delay * (1 << times_made_way_);
-  times_made_way_ = std::min(times_made_way_ + 1, kMostDoublings);
+  next_making_way_ = context_.clock.now + making_way_backoff_.wait(10 * context_.settings.failback_delay);
+  making_way_backoff_.lengthen();
 }
 
 MovePlanner::RoomNeeded MovePlanner::room_needed() const {
@@ -102,7 +101,7 @@ MovePlanner::RoomNeeded MovePlanner::room_needed() const {
 bool MovePlanner::fits_in_reserve_of(BrokerId broker) const {
   constexpr std::uint64_t kShareOfReserve = 64;
   if (context_.clock.now < next_try_of_reserve_) return false;
-  return !selector_.shares_our_machine(broker) && peers_.disk_of(broker).is_healthy() &&
+  return !selector_.shares_our_machine(broker) && peers_.gossip().disk_of(broker).is_healthy() &&
          storage_.local_log().bytes() <= context_.settings.disk_reserve_bytes / kShareOfReserve;
 }
 
@@ -112,23 +111,25 @@ bool MovePlanner::fits_in_reserve_of(BrokerId broker) const {
 bool MovePlanner::may_fill_again(BrokerId broker) const {
   constexpr int kRoundTripsOfRoom = 30;
   const auto round_trip_to = [this](BrokerId peer) {
-    return peers_.has_told_its_room(peer) ? peers_.round_trip(peers_.reach(peer)) : Duration{};
+    return peers_.gossip().has_told_its_room(peer) ? peers_.round_trip(peers_.reach(peer)) : Duration{};
   };
   const Duration round_trip =
       std::max({round_trip_to(broker), round_trip_to(placement_.partner_of(context_.cluster.self)),
                 storage_.services().placements.read_took(storage_.id())});
-  return peers_.may_fill_again(broker, kRoundTripsOfRoom * std::min(round_trip, kLongestRoundTrip));
+  return peers_.gossip().may_fill_again(broker, kRoundTripsOfRoom * std::min(round_trip, kLongestRoundTrip));
 }
 
 std::optional<std::uint64_t> MovePlanner::bytes_of_blocked_move() {
   const bool is_together = selector_.shares_our_machine(placement_.backup);
-  if (!is_together && !peers_.is_full(context_.cluster.self) && !peers_.is_full(placement_.backup)) return std::nullopt;
+  if (!is_together && !peers_.gossip().is_full(context_.cluster.self) && !peers_.gossip().is_full(placement_.backup))
+    return std::nullopt;
   const std::uint64_t needed = room_needed().least;
   bool has_a_candidate = false;
   for (const BrokerId holder : selector_.holders()) {
-    if (placement_.names(holder) || !peers_.is_steady(holder) || (is_together && selector_.shares_our_machine(holder)))
+    if (placement_.names(holder) || !peers_.detector().is_steady(holder) ||
+        (is_together && selector_.shares_our_machine(holder)))
       continue;
-    if (peers_.spare_bytes(holder) > needed) return std::nullopt;
+    if (peers_.gossip().spare_bytes(holder) > needed) return std::nullopt;
     has_a_candidate = true;
   }
   return has_a_candidate ? std::optional(needed) : std::nullopt;
@@ -142,18 +143,19 @@ std::vector<BrokerId> MovePlanner::best_holders() {
     for (const BrokerId holder : selector_.holders()) {
       if (best.size() == 2) break;
       if (!best.empty() && !may_share && context_.cluster.layout.share_a_machine(best[0], holder)) continue;
-      const bool may_join = peers_.is_steady(holder) && !selector_.was_passed_over(holder, context_.clock.now);
+      const bool may_join =
+          peers_.detector().is_steady(holder) && !selector_.was_passed_over(holder, context_.clock.now);
       if ((placement_.names(holder) || may_join) && is_fit(holder)) best.push_back(holder);
     }
     return best;
   };
-  const auto is_healthy = [this](BrokerId holder) { return peers_.disk_of(holder).is_healthy(); };
+  const auto is_healthy = [this](BrokerId holder) { return peers_.gossip().disk_of(holder).is_healthy(); };
   std::optional<RoomNeeded> needed;  // It is costly, and a log that is on its best holders never needs it.
   const auto has_room_for = [&](BrokerId holder, bool is_ample) {
-    if (placement_.names(holder)) return peers_.spare_bytes(holder) > 0;
+    if (placement_.names(holder)) return peers_.gossip().spare_bytes(holder) > 0;
     if (selector_.is_last_resort(holder) || (is_ample && may_fill_again(holder))) return false;
     if (!needed) needed = room_needed();
-    return peers_.spare_bytes(holder) > (is_ample ? needed->ample : needed->least);
+    return peers_.gossip().spare_bytes(holder) > (is_ample ? needed->ample : needed->least);
   };
   const auto has_ample_room = [&](BrokerId holder) { return has_room_for(holder, /*is_ample=*/true); };
   const auto has_room = [&](BrokerId holder) { return has_room_for(holder, /*is_ample=*/false); };
@@ -184,7 +186,7 @@ std::vector<BrokerId> MovePlanner::best_holders() {
 }
 
 bool MovePlanner::is_fit_to_lead(BrokerId backup) const {
-  return peers_.disk_of(backup).is_healthy() ||
+  return peers_.gossip().disk_of(backup).is_healthy() ||
          (selector_.is_draining_a_holder() && !selector_.is_worth_leaving(backup, context_.cluster.self));
 }
 

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/backoff.h"
 #include "core/log/holder_selector.h"
 #include "core/log/messages.h"
 
@@ -80,7 +81,7 @@ class MovePlanner {
   const Placement& placement_;
   HolderSelector& selector_;
   Instant next_making_way_;  ///< Until then we do not again hand over just to make way for a broker on our machine.
-  int times_made_way_ = 0;   ///< Each time doubles that wait, up to a limit.
+  Backoff<5> making_way_backoff_;
   /// Until then we do not again ask a full broker to take the log.
   Instant next_try_of_reserve_;
 };

@@ -209,7 +209,7 @@ bool Replica::is_learner_leaving() {
 /// Drops a learner whose disk has turned out to be slow, unless no better one is available.
 void Replica::replace_slow_learner() {
   const BrokerId broker = learner();
-  if (is_evacuating() || peers_.disk_of(broker).is_healthy()) return;
+  if (is_evacuating() || peers_.gossip().disk_of(broker).is_healthy()) return;
   if (backup()) {
     // This is a planned move, which can wait. Only a drain is worth going on with.
     if (!selector_.is_draining_a_holder() || selector_.is_worth_leaving(broker, context_.cluster.self)) drop_learner();
@@ -321,7 +321,7 @@ void Replica::propose(BrokerId primary, const Replicator& partner) {
 
 void Replica::send_proposal() {
   Placement& next = proposal_->placement;
-  const Epoch epoch = std::max(next.epoch, first_unused_epoch(placement_, peers_.known_write()));
+  const Epoch epoch = std::max(next.epoch, first_unused_epoch(placement_, peers_.gossip().known_write()));
   for (Epoch* same : {&next.recovered_in, &next.commits_saved_since})
     if (*same == next.epoch) *same = epoch;
   next.epoch = epoch;

@@ -69,7 +69,7 @@ TEST_F(Learner, ThatHasListedItsNamesTakesNoSnapshotUntilTheSourceHasSeenTheRebu
   group.kill(second);
   group.run_for(2s);
   EXPECT_EQ(group[third].text() + group[fourth].text(), "");
-  group[first].peers().set_known_write({.generation = 1}, {});
+  group[first].peers().gossip().set_known_write({.generation = 1}, {});
   EXPECT_TRUE(group.run_until([&] { return replica(first).placement().backup != second; }));
 }
 

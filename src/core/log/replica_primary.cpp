@@ -51,7 +51,9 @@ bool Replica::is_stuck_without_backup() const {
 std::uint64_t Replica::spare_bytes() const {
   const std::uint64_t ours = storage_.services().journal.spare_bytes();
   const Peers& peers = storage_.services().peers;
-  return peers.has_told_its_room(placement().backup) ? std::min(ours, peers.spare_bytes(placement().backup)) : ours;
+  return peers.gossip().has_told_its_room(placement().backup)
+             ? std::min(ours, peers.gossip().spare_bytes(placement().backup))
+             : ours;
 }
 
 bool Replica::could_overrun_reserve(std::uint64_t waiting_bytes) const {
@@ -114,7 +116,7 @@ void Replica::keep_backup() {
     // A restarted backup is only a learner, so if it is slow or has stalled it must not displace the learner that we
     // chose instead.
     if (learner_ && leading().backup_restarted &&
-        (peers_.disk_of(link.peer).is_slow() || selector_.was_passed_over(link.peer, changed_at_)))
+        (peers_.gossip().disk_of(link.peer).is_slow() || selector_.was_passed_over(link.peer, changed_at_)))
       return;
     if (is_replacing_declining_backup(link)) return;
     // While we were apart, the backup may have invited our learner and replaced that learner's copy. So the progress
@@ -126,7 +128,7 @@ void Replica::keep_backup() {
     const ReplicationId proposal_token =
         proposal_ && proposal_->placement.names(link.peer) ? proposal_->placement.replication_id : 0;
     leading().backup = std::make_unique<Replicator>(storage_, link, placement_, false, proposal_token);
-  } else if (!learner_ && !proposal_ && !peers_.is_being_redialled(placement_.backup)) {
+  } else if (!learner_ && !proposal_ && !peers_.detector().is_being_redialled(placement_.backup)) {
     placements_.refresh(id());  // The backup may have taken over from us.
     add_replacement_as_learner();
   }
@@ -278,7 +280,7 @@ void Replica::begin_evacuation() {
 bool Replica::may_evacuate_to(const Replicator& successor) {
   // When a stall of all disks ends, one broker's heartbeat says so before another's does. So between two disks that
   // have both been slow, the difference must outlast a round of heartbeats.
-  const bool is_confirmed = peers_.disk_of(leading().evacuation->to).is_healthy() ||
+  const bool is_confirmed = peers_.gossip().disk_of(leading().evacuation->to).is_healthy() ||
                             context_.clock.due(leading().evacuation->began + 3 * context_.settings.heartbeat);
   return directory_is_answering() && is_confirmed && successor.progress().flushed >= leading().evacuation->test_entry;
 }

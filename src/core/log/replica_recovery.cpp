@@ -128,7 +128,7 @@ RecoveryRecord Replica::record_of(const UnrecordedOrder& waiting) const {
 
 /// Call it until the placement has changed.
 void Replica::record(const RecoveryRecord& recovery) {
-  placements_.propose(id(), with_recovery(placement_, recovery, peers_.known_write()));
+  placements_.propose(id(), with_recovery(placement_, recovery, peers_.gossip().known_write()));
 }
 
 // ---- Once it is recorded ----

@@ -80,7 +80,7 @@ void Replica::take_over(const TakingOver& taking_over) {
   const BrokerId partner = placement_.partner_of(context_.cluster.self);
   const bool partner_may_lead = placement_.names(context_.cluster.self) && !taking_over.partner_restarted &&
                                 !taking_over.forced_reset_count &&
-                                (peers_.reach(partner) || peers_.is_being_redialled(partner));
+                                (peers_.reach(partner) || peers_.detector().is_being_redialled(partner));
   if (!partner_may_lead || context_.clock.due(changed_at_ + context_.settings.heartbeat_timeout))
     add_replacement_as_learner();
 }
@@ -95,7 +95,7 @@ bool Replica::is_passing_log_on() const {
 /// Gives up an heir that has no room either, or that makes no progress. take_over() then chooses the next.
 void Replica::watch_heir() {
   const Replicator& heir = *learner_->replicator;
-  if (!heir.is_gone() && !heir.progress().lacks_room && !peers_.disk_of(learner()).is_slow() &&
+  if (!heir.is_gone() && !heir.progress().lacks_room && !peers_.gossip().disk_of(learner()).is_slow() &&
       !learner_watch_.has_stalled(heir, context_.clock.now, selector_.patience_with(heir.link())))
     return;
   selector_.pass_over(learner());
@@ -117,7 +117,7 @@ void Replica::found_log() {
   // learner could not found the log.
   const auto founders = std::span(choices).first(std::min<std::size_t>(choices.size(), kPossibleFounders));
   const auto is_faster = [this](BrokerId founder) {
-    return peers_.disk_of(context_.cluster.self).is_slow() && peers_.reach(founder) &&
+    return peers_.gossip().disk_of(context_.cluster.self).is_slow() && peers_.reach(founder) &&
            selector_.is_worth_leaving(context_.cluster.self, founder);
   };
   if (std::ranges::any_of(founders, is_faster)) return drop_learner();

@@ -72,7 +72,7 @@ TEST_F(ReplicaTest, TheLogDoesNotGoOnFromWhatAWithdrawnRecoveryHasKept) {
 /// The new backup restarts with only the first entry of its epoch, and hears only of the placement before.
 TEST_F(ReplicaTest, AnEpochAfterManyRebuildsOfEtcdDoesNotPassForARecovery) {
   const Placement before = replica(first).placement();
-  group[first].peers().set_known_write({.generation = 50}, {});
+  group[first].peers().gossip().set_known_write({.generation = 50}, {});
   group.kill(second);
   ASSERT_TRUE(settles_on(first, third));
   group.run_for(1s);

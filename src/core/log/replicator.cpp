@@ -13,7 +13,7 @@ Replicator::Replicator(ReplicaStorage& storage, Link link, const Placement& plac
       replication_id_(storage.services().context.random() | 1),
       proposal_token_(proposal_token ? proposal_token : replication_id_),
       invited_under_(placement.epoch),
-      generation_sent_(storage.services().peers.known_write().generation) {
+      generation_sent_(storage.services().peers.gossip().known_write().generation) {
   WEIR_CHECK(link && link.peer != storage.services().context.cluster.self);  // Two copies must be on two brokers.
   storage_.services().peers.send(
       link_, Invite{storage_.id(), replication_id_, proposal_token_, placement, forced, generation_sent_ + 1});
@@ -79,7 +79,7 @@ void Replicator::send(Offset previous, Offset offset, Bytes body) {
 void Replicator::probe(std::uint64_t round) {
   const LocalLog& local_log = storage_.local_log();
   const bool has_news = local_log.trimmed() > trimmed_sent_ || local_log.saved() > saved_sent_;
-  const std::uint64_t generation = storage_.services().peers.known_write().generation;
+  const std::uint64_t generation = storage_.services().peers.gossip().known_write().generation;
   const bool has_been_rebuilt = generation > generation_sent_;
   const bool has_changed =
       round > round_sent_ || has_been_rebuilt || (storage_.services().context.clock.housekeeping && has_news);

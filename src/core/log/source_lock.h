@@ -1,7 +1,6 @@
 #pragma once
 
-#include <algorithm>
-
+#include "base/backoff.h"
 #include "base/time.h"
 
 namespace weir {
@@ -19,15 +18,13 @@ class SourceLock {
 
   /// Call when one source is left for another. `first` is how long the lock is held the first time.
   void on_source_changed(Instant now, Duration first) {
-    held_until_ = now + first * (1 << doublings_);
-    doublings_ = std::min(doublings_ + 1, kMostDoublings);
+    held_until_ = now + backoff_.wait(first);
+    backoff_.lengthen();
   }
 
  private:
-  static constexpr int kMostDoublings = 7;
-
   Instant held_until_;
-  int doublings_ = 0;
+  Backoff<7> backoff_;
 };
 
 }  // namespace weir

@@ -387,7 +387,7 @@ bool CatchUp::resume(ReplayGroup& replay_group) {
 }
 
 bool CatchUp::has_failed_over(const Session& session) const {
-  return flows_.peers.is_silent(flows_.context.cluster.layout.home_of(session.group->id()));
+  return flows_.peers.detector().is_silent(flows_.context.cluster.layout.home_of(session.group->id()));
 }
 
 /// This is true for sessions that have failed over from a silent broker to one that stayed up. They need a long range,

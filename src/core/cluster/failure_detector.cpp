@@ -1,0 +1,199 @@
+#include "core/cluster/failure_detector.h"
+
+#include <algorithm>
+#include "base/check.h"
+#include "protocol/frame.h"
+
+namespace weir {
+namespace {
+
+constexpr Duration kFirstRedial = 10ms;
+/// A handshake takes a round trip each for TCP, TLS and the greetings. This leaves room for a lost packet.
+constexpr Duration kHandshakeTimeout = 5 * kLongestRoundTrip;
+constexpr Duration kBetweenPaddedHeartbeats = 5s;
+
+}  // namespace
+
+std::vector<FailureDetector::Unreachable> FailureDetector::unreachable() const {
+  std::vector<Unreachable> list;
+  for (std::uint32_t id = 0; id < links_.direct.size(); ++id) {
+    const PathState &direct = links_.direct[id], &proxied = links_.proxied[id];
+    if (!direct.down || context_.clock.now - direct.failing_since < context_.settings.heartbeat_timeout) continue;
+    if (context_.clock.now - direct.wanted_at > LinkTable::kIdleTimeout / 2) continue;
+    const bool is_needed = context_.clock.now - proxied.wanted_at < context_.settings.heartbeat_timeout;
+    list.push_back({BrokerId{id}, is_needed, raw(proxied.established) ? proxied.via : kNoBroker});
+  }
+  return list;
+}
+
+bool FailureDetector::is_down(BrokerId peer) const {
+  return raw(peer) < links_.direct.size() && links_.direct[raw(peer)].down;
+}
+
+bool FailureDetector::is_silent(BrokerId peer) const {
+  return peer != context_.cluster.self && raw(peer) < links_.direct.size() &&
+         context_.clock.now - links_.direct[raw(peer)].heard_at >= context_.settings.heartbeat_timeout;
+}
+
+bool FailureDetector::is_steady(BrokerId peer) const {
+  if (peer == context_.cluster.self) return true;
+  if (raw(peer) >= links_.direct.size()) return false;
+  const PathState& state = links_.direct[raw(peer)];
+  return raw(state.established) && context_.clock.now - state.since >= context_.settings.failback_delay;
+}
+
+/// Whether its last link could have lasted until now without carrying anything.
+bool FailureDetector::is_young(const PathState& state) const {
+  return context_.clock.now - state.since < context_.settings.heartbeat_timeout + 4 * kLongestRoundTrip;
+}
+
+void FailureDetector::fail(ConnectionId connection, std::string_view why) {
+  const PeerPath path = links_.connections.at(connection);
+  if (path.peer == kNoBroker) return links_.close(connection);
+  PathState& state = links_.state_of(path);
+  const bool was_established = connection == state.established, was_dialling = connection == state.dialling;
+  links_.close(connection);
+  if (was_established) state.was_short_lived = is_young(state);
+  if (was_established && !path.is_proxied && context_.clock.now - state.wanted_at <= LinkTable::kIdleTimeout / 2)
+    context_.telemetry.notice("peer_down", context_.cluster.name_of(path.peer) + ": " + std::string(why));
+  // When two brokers dial each other at once, one connection is closed. That is no failure while the other is open.
+  const bool may_have_crossed =
+      !state.down && !state.handshakes.empty() &&
+      context_.clock.now - state.handshakes.back().began < context_.settings.heartbeat_timeout;
+  if (was_established || (!may_have_crossed && !raw(state.established) && (was_dialling || state.is_redialling)))
+    note_failure(state);
+}
+
+void FailureDetector::note_failure(PathState& state) {
+  WEIR_CHECK(!raw(state.established));
+  state.is_redialling = false;
+  if (context_.clock.now - state.wanted_at > LinkTable::kIdleTimeout / 2) return;  // Nobody here was relying on it.
+  state.down = true;
+  // The loss of a link says nothing of the peer. The next dial will.
+  // Nor does silence undo a refusal: it may only be that the next process is slow to start.
+  if (state.dialled_at > state.since && state.last_call != Fate::died) state.last_call = Fate::out_of_reach;
+  state.failing_since = std::min(state.failing_since, context_.clock.now);
+  state.redial_at = context_.clock.now + Backoff<5>::after(state.failures).wait(kFirstRedial);
+  ++state.failures;
+}
+
+void FailureDetector::note_heard(PathState& state) {
+  state.heard_at = context_.clock.now;
+  state.own_delay = {};
+  state.timeout_was_restarted = false;
+}
+
+void FailureDetector::discount_own_delay(Duration lateness) {
+  const bool was_stall = lateness > context_.settings.heartbeat;
+  if (was_stall) redial_on_close_until_ = context_.clock.now + context_.settings.heartbeat_timeout;
+  const auto discount = [&](PathState& state) {
+    state.dialled_at = std::min(state.dialled_at + lateness, context_.clock.now);
+    state.own_delay += lateness;
+    // Whatever stalled us may have stalled the peer too, so its time-out starts again. That happens only once, or a
+    // broker that is always late would never detect a failure.
+    if (was_stall && !state.timeout_was_restarted) {
+      state.timeout_was_restarted = true;
+      state.own_delay = context_.clock.now - state.heard_at;
+    }
+  };
+  std::ranges::for_each(links_.direct, discount);
+  std::ranges::for_each(links_.proxied, discount);
+}
+
+void FailureDetector::work(const PathCheck& check_identity) {
+  if (!context_.clock.housekeeping && !context_.clock.due(next_timeout_)) return;
+  if (context_.clock.housekeeping) {
+    is_busy_ = frames_since_housekeeping_ > links_.connections.size();
+    frames_since_housekeeping_ = 0;
+  }
+  next_timeout_ = kNever;
+  bool has_link_in_site = false;
+  for (std::uint32_t id = 0; id < links_.direct.size(); ++id) {
+    if (BrokerId{id} == context_.cluster.self) continue;
+    check_path(PeerPath{BrokerId{id}}, links_.direct[id], check_identity);
+    check_path(PeerPath{BrokerId{id}, true}, links_.proxied[id], check_identity);
+    has_link_in_site |= raw(links_.direct[id].established) && links_.is_in_our_site(BrokerId{id});
+  }
+  is_alone_in_site_ = !has_link_in_site && links_.linked_peers() > 0;
+  context_.clock.wake_at(next_timeout_);
+}
+
+void FailureDetector::expire_handshakes(PeerPath path, PathState& state) {
+  const Instant now = context_.clock.now;
+  WEIR_CHECK(!raw(state.dialling) ||
+             std::ranges::count(state.handshakes, state.dialling, &OpenHandshake::connection) == 1);
+  if (raw(state.dialling) && now - state.dialled_at > context_.settings.heartbeat_timeout) {
+    state.dialling = {};
+    note_failure(state);
+  }
+  const Duration timeout = std::max(kHandshakeTimeout * (path.is_proxied ? 2 : 1), context_.settings.heartbeat_timeout);
+  while (!state.handshakes.empty() && state.handshakes[0].connection != state.dialling &&
+         now - state.handshakes[0].began > timeout)
+    fail(state.handshakes[0].connection, "no answer");
+}
+
+void FailureDetector::check_path(PeerPath path, PathState& state, const PathCheck& check_identity) {
+  const Instant now = context_.clock.now;
+  expire_handshakes(path, state);
+  check_identity(path);
+  if (!raw(state.established)) {
+    if (now - state.wanted_at <= LinkTable::kIdleTimeout) return;
+    // What we knew is too old to act on.
+    state.down = false;
+    state.last_call = Fate::pending;
+    state.failing_since = kNever;
+    state.failures = 0;
+    return;
+  }
+  WEIR_CHECK(!state.down && !state.is_redialling && !raw(state.dialling));
+  if (now - state.since >= context_.settings.failback_delay) state.failing_since = kNever;
+  const std::size_t partial_bytes = network_.partial_bytes(state.established);
+  if (partial_bytes > state.partial_bytes) note_heard(state);
+  state.partial_bytes = partial_bytes;
+  const Instant times_out_at =
+      state.heard_at + state.own_delay + allowed_silence(context_.settings.heartbeat_timeout, state.round_trip.least());
+  if (now >= times_out_at) return fail(state.established, "silent");
+  next_timeout_ = std::min(next_timeout_, times_out_at);
+  if (!state.is_wanted_by_peer && now - std::max(state.wanted_at, state.wanted_by_peer_at) > LinkTable::kIdleTimeout)
+    return links_.close(state.established);
+  send_heartbeat(path, /*is_answer=*/false);
+}
+
+/// Heartbeats are the only work of an idle broker. It has no long turns that could delay them, so it sends half as
+/// many. A broker answers a heartbeat at once, in place of its own next one, because it is awake anyway. The sender
+/// then gets all its answers together, and wakes less often too.
+void FailureDetector::send_heartbeat(PeerPath path, bool is_answer) {
+  PathState& state = links_.state_of(path);
+  const Duration period =
+      context_.settings.heartbeat * (!is_busy_ && context_.settings.has_heartbeats_to_spare() ? 2 : 1);
+  if (context_.clock.now - state.heartbeat_sent_at < (is_answer ? period / 2 : period)) return;
+  state.heartbeat_sent_at = context_.clock.now;
+  // A heartbeat that has to queue measures nothing. Otherwise a replay on a narrow link would take its own queue for a
+  // longer path, widen its window, and so lengthen the queue.
+  const bool must_queue = network_.backlog(state.established) > context_.settings.chunk_bytes;
+  const RoundTrip::Stamps stamps =
+      must_queue ? RoundTrip::Stamps{} : state.round_trip.stamps_to_send(context_.clock.now);
+  // A primary that gets no large packets from publishers sends none to its backup either, so only this shows the fault.
+  // Bandwidth between sites is dear, and a log is held across them only by a broker that is alone in its own.
+  const bool is_tested = links_.is_in_our_site(path.peer) || is_alone_in_site_ || state.is_alone_in_site;
+  const bool is_padded = is_tested && context_.clock.now >= state.next_padding_at;
+  if (is_padded) state.next_padding_at = context_.clock.now + kBetweenPaddedHeartbeats;
+  wire::write(gossip_.output(state),
+              Heartbeat{stamps, context_.clock.now - state.wanted_at < LinkTable::kIdleTimeout / 2, is_answer,
+                        gossip_.spare_bytes(context_.cluster.self), gossip_.disk_of(context_.cluster.self),
+                        is_padded ? kPadding : Bytes{}, is_alone_in_site_});
+}
+
+void FailureDetector::on_heartbeat(PeerPath path, const Heartbeat& heartbeat) {
+  PathState& state = links_.state_of(path);
+  state.round_trip.on_received(heartbeat.stamps, context_.clock.now);
+  gossip_.note_spare_bytes(state, heartbeat.spare_bytes);
+  state.disk = heartbeat.disk;
+  state.accepted_us_at = std::min(state.accepted_us_at, context_.clock.now);
+  state.is_alone_in_site = heartbeat.is_alone_in_site;
+  state.is_wanted_by_peer = heartbeat.wanted;
+  if (heartbeat.wanted) state.wanted_by_peer_at = context_.clock.now;
+  if (!heartbeat.is_answer) send_heartbeat(path, /*is_answer=*/true);
+}
+
+}  // namespace weir

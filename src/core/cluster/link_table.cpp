@@ -1,0 +1,48 @@
+#include "core/cluster/link_table.h"
+
+#include "base/check.h"
+
+namespace weir {
+
+PathState& LinkTable::state_of(BrokerId peer) {
+  if (direct.size() < context_.cluster.membership.members.size()) {
+    direct.resize(context_.cluster.membership.members.size());
+    proxied.resize(direct.size());
+    direct[raw(context_.cluster.self)].established = kLoopback;
+  }
+  return direct[raw(peer)];
+}
+
+PathState& LinkTable::state_of(PeerPath path) {
+  PathState& direct_path = state_of(path.peer);
+  return path.is_proxied ? proxied[raw(path.peer)] : direct_path;
+}
+
+std::size_t LinkTable::linked_peers() const {
+  return std::ranges::count_if(
+      direct, [](const PathState& state) { return raw(state.established) && state.established != kLoopback; });
+}
+
+std::size_t LinkTable::proxied_links() const {
+  return std::ranges::count_if(proxied, [](const PathState& state) { return raw(state.established) != 0; });
+}
+
+bool LinkTable::is_in_our_site(BrokerId peer) const {
+  return context_.cluster.membership[peer].site == context_.cluster.membership[context_.cluster.self].site;
+}
+
+void LinkTable::close(ConnectionId connection) {
+  if (!raw(connection)) return;
+  const auto found = connections.find(connection);
+  WEIR_CHECK(found != connections.end());
+  const PeerPath path = found->second;
+  connections.erase(found);
+  network_.close(connection);
+  if (path.peer == kNoBroker) return;
+  PathState& state = state_of(path);
+  std::erase_if(state.handshakes, [&](const OpenHandshake& handshake) { return handshake.connection == connection; });
+  if (state.established == connection) state.established = {};
+  if (state.dialling == connection) state.dialling = {};
+}
+
+}  // namespace weir

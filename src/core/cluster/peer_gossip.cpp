@@ -1,0 +1,47 @@
+#include "core/cluster/peer_gossip.h"
+
+#include "protocol/frame.h"
+
+namespace weir {
+
+bool PeerGossip::is_full(BrokerId peer) const {
+  if (raw(peer) >= links_.direct.size()) return false;
+  const PathState& state = links_.direct[raw(peer)];
+  return raw(state.established) && (state.spare_bytes == 0 || context_.clock.now < state.full_until);
+}
+
+bool PeerGossip::may_fill_again(BrokerId peer, Duration more) const {
+  if (raw(peer) >= links_.direct.size()) return false;
+  const Instant until = links_.direct[raw(peer)].may_fill_until;
+  return until != Instant{} && context_.clock.now < until + more;
+}
+
+void PeerGossip::note_spare_bytes(PathState& state, std::uint64_t bytes) {
+  state.spare_bytes = bytes;
+  if (bytes > 0) return;
+  const Instant now = context_.clock.now;
+  const Duration delay = context_.settings.failback_delay;
+  if (state.may_fill_until != Instant{} && now >= state.may_fill_until)
+    state.filling_backoff.on_relapse(now - state.may_fill_until, delay);
+  state.full_until = now + delay;
+  state.may_fill_until = now + state.filling_backoff.wait(delay);
+}
+
+Buffer& PeerGossip::output(PathState& state) {
+  Buffer& out = network_.output(state.established);
+  if (state.known_write_told != known_write_changes_) {
+    state.known_write_told = known_write_changes_;
+    wire::write(out, news_of_etcd());
+  }
+  return out;
+}
+
+void PeerGossip::set_known_write(const KnownWrite& write, const Store::WriteId& confirmed) {
+  // A tenure that a rebuild did not put back was lost with etcd's writes, and its holder must enrol again.
+  if (write.generation != known_write_.generation) identities_.forget_greeted_tenures();
+  known_write_ = write;
+  confirmed_ = confirmed;
+  ++known_write_changes_;
+}
+
+}  // namespace weir

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include "core/cluster/known_write.h"
+#include "core/cluster/peer_identities.h"
+
+namespace weir {
+
+/// What linked brokers tell each other of their disks and of etcd. Peers owns it.
+class PeerGossip {
+ public:
+  PeerGossip(Context& context, Network& network, LinkTable& links, PeerIdentities& identities)
+      : context_(context), network_(network), links_(links), identities_(identities) {}
+
+  /// Says how much our disk has free beyond its reserve. Heartbeats pass that on.
+  void set_spare_bytes(std::uint64_t bytes) { note_spare_bytes(links_.state_of(context_.cluster.self), bytes); }
+  /// As it last told us. Only for a broker that is linked.
+  std::uint64_t spare_bytes(BrokerId peer) const { return links_.direct[raw(peer)].spare_bytes; }
+  /// Whether it is linked, and has lately had nothing to spare.
+  bool is_full(BrokerId peer) const;
+  /// Whether spare_bytes() is recent, as it is while we are linked to that peer.
+  bool has_told_its_room(BrokerId peer) const {
+    return raw(peer) < links_.direct.size() && raw(links_.direct[raw(peer)].established);
+  }
+  /// Whether it has had room for too short a time to be sent logs that need not move. That time is `failback_delay` at
+  /// first, and doubles whenever it is full again soon afterwards. The caller may add `more` to it.
+  bool may_fill_again(BrokerId peer, Duration more) const;
+  /// Says how our disk is doing. Heartbeats pass that on.
+  void set_disk_health(DiskHealth health) { links_.state_of(context_.cluster.self).disk = health; }
+  /// As it last told us. The disk of a broker that is not linked counts as healthy.
+  DiskHealth disk_of(BrokerId peer) const {
+    return raw(peer) < links_.direct.size() && raw(links_.direct[raw(peer)].established) ? links_.direct[raw(peer)].disk
+                                                                                         : DiskHealth{};
+  }
+
+  /// Sets the newest write to etcd that this broker knows of. A peer is told of it before it is sent anything else, so
+  /// no broker hears of what a write led to without hearing of the write.
+  /// With it goes the newest write that is known to be confirmed (see directory::Guard).
+  void set_known_write(const KnownWrite& write, const Store::WriteId& confirmed);
+  const KnownWrite& known_write() const { return known_write_; }
+  link_messages::NewKnownWrite news_of_etcd() const { return {known_write_, confirmed_}; }
+  std::function<void(const KnownWrite& theirs, const Store::WriteId& confirmed)> on_known_write = [](auto&&...) {};
+
+  /// The output of a path that is established. If the peer has not been told of the newest write, that is in it.
+  Buffer& output(PathState& state);
+  void note_spare_bytes(PathState& state, std::uint64_t bytes);
+
+ private:
+  Context& context_;
+  Network& network_;
+  LinkTable& links_;
+  PeerIdentities& identities_;
+  KnownWrite known_write_;
+  Store::WriteId confirmed_;
+  std::uint64_t known_write_changes_ = 0;
+};
+
+}  // namespace weir
