@@ -14,32 +14,30 @@ from pathlib import Path
 
 from record import PATIENCE, Stuck, wait_until
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from real_cluster import CRASH_SIGNS, Launcher, network, primaries  # noqa: E402
+
 # Small, so that a short run fills buffers, reads its replays from disk, and trims.
 SETTINGS = {"client_backlog_bytes": "256KiB", "hold_bytes": "64KiB", "cache_bytes": "64KiB", "segment_bytes": "1MiB"}
-CRASH_SIGNS = ("Sanitizer", "runtime error", "invariant broken", "terminate called")
 
 
 def prepare_network(has_small_buffers):
-    subprocess.run("ip link set lo mtu 9000 up".split(), check=True)
+    network.bring_up_loopback("mtu", "9000")
     for buffer in ("tcp_rmem", "tcp_wmem") if has_small_buffers else ():
         Path("/proc/sys/net/ipv4", buffer).write_text("4096 65536 131072")
-
-
-def nft(script):
-    return subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True, capture_output=True).stdout
 
 
 class Cluster:
     def __init__(self, weir, folder, record, secure, settings, machines=None):
         self.program, self.folder, self.record, self.secure = weir, folder, record, secure
         self.sites = {site: [f"127.{number}.0.{host}" for host in (1, 2, 3)] for number, site in enumerate("abc", 1)}
-        self.running, self.retired, self.options = {}, set(), []
+        self.launcher = Launcher(weir, folder / "plan", folder / "logs")
+        self.running, self.retired, self.options = self.launcher.children, set(), []
         self.settings = [f"--set={setting}" for setting in settings]
         self.machines, self.environment, self.mounts = machines or {}, {}, []
         self.failing_disks, self.revocations, self.helpers, self.long_path = set(), [], [], None
-        self.plan_folder = folder / "plan"
-        self.ca = self.plan_folder / "tls" / "ca.pem"
-        (folder / "logs").mkdir()
+        self.plan_folder, self.ca = self.launcher.folder, self.launcher.ca
+        self.launcher.logs.mkdir()
         self.plan()
         if secure:
             os.environ.update(WEIR_CA=str(self.ca), WEIR_CREDENTIAL=f"@{self.plan_folder}/private/operator.credential")
@@ -53,11 +51,8 @@ class Cluster:
             lines += ["[[machine]]", f'name = "{machine}"', f"addresses = {json.dumps(addresses)}"]
         lines += ["[settings]", *(f'{name} = "{value}"' for name, value in SETTINGS.items())]
         (self.folder / "sites.toml").write_text("\n".join(lines))
-        subprocess.run([self.program, "plan", self.folder / "sites.toml", "--out", self.plan_folder,
-                        *([] if self.secure else ["--insecure"])], check=True, capture_output=True)
-        described = json.loads((self.plan_folder / "cluster.json").read_text())
-        self.nodes = {node["name"]: node for node in described["brokers"] + described["etcd"]}
-        self.etcd = [node["name"] for node in described["etcd"]]
+        self.launcher.plan(self.folder / "sites.toml", *([] if self.secure else ["--insecure"]))
+        self.nodes, self.etcd = self.launcher.nodes, list(self.launcher.etcd)
 
     def brokers(self, site=None):
         return [name for name, node in self.nodes.items()
@@ -80,14 +75,11 @@ class Cluster:
         for name in names:
             self.record.note("start", node=name)
             command = self.nodes[name]["command"] + ([] if name in self.etcd else [*self.settings, *self.options])
-            with open(self.folder / "logs" / f"{name}.log", "a") as log:
-                self.running[name] = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log,
-                                                      env=os.environ | ({} if name in self.etcd else self.environment),
-                                                      start_new_session=True)
+            self.launcher.start(name, command, env=os.environ | ({} if name in self.etcd else self.environment), start_new_session=True)
 
     def found(self):
         self.start(*self.nodes)
-        subprocess.run([self.program, "init", "--plan", self.plan_folder, "--timeout", str(PATIENCE)], check=True, capture_output=True)
+        self.launcher.init("--timeout", PATIENCE)
 
     def send(self, how, *names):
         self.record.note("signal", signal=how.name, nodes=names)
@@ -112,9 +104,7 @@ class Cluster:
         for process in self.helpers:
             os.killpg(process.pid, signal.SIGKILL)
             process.wait()
-        for process in self.running.values():
-            process.kill()
-            process.wait()
+        self.launcher.stop(signal.SIGKILL)
         for mount in self.mounts:
             subprocess.run(["umount", "--lazy", mount], check=True)
 
@@ -228,18 +218,18 @@ class Cluster:
 
     def cut(self, these, those, one_way=False):
         self.record.note("cut", these=these, those=those, one_way=one_way)
-        hosts = lambda side: ", ".join(self.nodes[name]["host"] for name in side)
-        rules = ""
+        hosts = lambda side: [self.nodes[name]["host"] for name in side]
+        rules = []
         for source, target in [(these, those), (those, these)][:1 if one_way else 2]:
             # etcd may have nothing to send to a broker whose requests are dropped. Every other rule must drop something.
             may_be_silent = not one_way and set(source) <= set(self.etcd) and not set(target) & set(self.etcd)
-            rules += f"ip saddr {{ {hosts(source)} }} ip daddr {{ {hosts(target)} }} {'' if may_be_silent else 'counter'} drop\n"
-        nft(f"table ip audit {{\nchain cuts {{\ntype filter hook input priority 0\n{rules}}}\n}}\n")
+            rules.append(f"{network.between(hosts(source), hosts(target))} {'' if may_be_silent else 'counter'} drop")
+        network.add_rules("audit", *rules)
 
     def heal(self):
-        if "counter packets 0 " in nft("list table ip audit\n"):
+        if "counter packets 0 " in network.configure("nft", "list table ip audit"):
             raise Stuck("a cut dropped no packet")
-        nft("delete table ip audit\n")
+        network.delete_rules("audit")
         self.record.note("healed")
 
     # ---- The operator's view ----
@@ -299,6 +289,9 @@ class Cluster:
             time.sleep(0.2)
         self.record.note("etcd_members_compared", contents=contents)
 
+    def crashes(self):
+        return [f"a log says {sign}" for sign in CRASH_SIGNS if self.logged(sign)]
+
     def logged(self, *words):
         """How many lines of the brokers' logs have all those words."""
         lines = "\n".join(log.read_text(errors="replace") for log in (self.folder / "logs").glob("*.log")).splitlines()
@@ -308,6 +301,5 @@ class Cluster:
 
 
 def holders(status):
-    """Each log's primary and backup."""
-    return {log["log"]: (broker["name"], log["partner"]) for broker in status["brokers"] if broker["up"]
-            for log in broker["report"]["logs"] if log["role"] == "primary"}
+    """Each log's primary and backup, in the order in which status lists the brokers."""
+    return {log: (primary, backup) for _, log, primary, backup in primaries(status)}

@@ -1,8 +1,13 @@
 """The record of a run: every line that a client sent or got, and all that was done to it and to the cluster."""
 
 import json
+import sys
 import threading
 import time
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from real_cluster import poll  # noqa: E402
 
 PATIENCE = 60  # Seconds. Only a failing run waits this long.
 
@@ -12,11 +17,8 @@ class Stuck(Exception):
 
 
 def wait_until(condition, what, patience=PATIENCE):
-    deadline = time.monotonic() + patience
-    while not (result := condition()):
-        if time.monotonic() > deadline:
-            raise Stuck(f"gave up waiting for {what}")
-        time.sleep(0.05)
+    if not (result := poll(condition, patience, 0.05)):
+        raise Stuck(f"gave up waiting for {what}")
     return result
 
 

@@ -29,8 +29,7 @@ class Cluster(LoadTest):
     def restart(self, name, *wrapper):
         if is_running(self.brokers[name]["pid"]):
             self.kill(name)
-        with open(self.plan / "logs" / f"{name}.log", "a") as log:
-            self.brokers[name]["pid"] = self.spawn(*wrapper, *self.brokers[name]["command"], stdout=log, stderr=log).pid
+        self.launcher.start(name, [*wrapper, *self.brokers[name]["command"]])
 
     def dead(self):
         return {name for name, broker in self.brokers.items() if not is_running(broker["pid"])}

@@ -4,28 +4,26 @@ import json
 import os
 import queue
 import random
-import signal
 import socket
-import ssl
 import subprocess
+import sys
 import tempfile
 import threading
-import time
 import unittest
 import urllib.error
 import urllib.request
 from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from real_cluster import CRASH_SIGNS, Launcher, is_healthy, is_running, poll  # noqa: E402
 
 WEIR = os.environ.get("WEIR", str(Path(__file__).resolve().parents[2] / "build" / "weir"))
 PATIENCE = 90  # Seconds. Only a failing test waits this long.
 
 
 def wait_until(condition, what):
-    deadline = time.monotonic() + PATIENCE
-    while not condition():
-        if time.monotonic() > deadline:
-            raise AssertionError(f"gave up waiting for {what}")
-        time.sleep(0.05)
+    if not poll(condition, PATIENCE, 0.05):
+        raise AssertionError(f"gave up waiting for {what}")
 
 
 def weir(*arguments, stdin=""):
@@ -53,13 +51,6 @@ def http_get(address, path, tls=None, body=None):
             return response.status, response.read().decode()
     except urllib.error.HTTPError as refusal:
         return refusal.code, refusal.read().decode()
-
-
-def is_running(pid):
-    try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
-    except (FileNotFoundError, ProcessLookupError):
-        return False
 
 
 def stop(process):
@@ -123,7 +114,7 @@ class WeirTest(unittest.TestCase):
     def check_logs(self):
         for log in self.folder.rglob("*.log"):
             text = log.read_text(errors="replace")
-            for sign in ("Sanitizer", "runtime error", "invariant broken", "terminate called"):
+            for sign in CRASH_SIGNS:
                 self.assertFalse(sign in text, f"{log.name}: {text[max(0, text.find(sign) - 500):][:5000]}")
 
     def spawn(self, *command, **streams):
@@ -134,21 +125,24 @@ class WeirTest(unittest.TestCase):
         return process
 
     def up(self, *options):
-        """Starts a cluster in this test's folder, or resumes it. Sets `process`, `brokers` and `etcd`."""
-        description = self.folder / "cluster" / "cluster.json"
-        description.unlink(missing_ok=True)
-        self.process = self.spawn(WEIR, "up", "--dir", description.parent, "--base-port", self.port, *options)
-        wait_until(lambda: description.exists() or self.process.poll() is not None, "cluster.json")
-        self.assertIsNone(self.process.poll(), (self.folder / "processes.log").read_text())
-        self.adopt(description)
+        """Starts a cluster in this test's folder, or resumes it. Sets `launcher`, `process`, `brokers` and `etcd`."""
+        launcher = Launcher(WEIR, self.folder / "cluster", spawn=self.spawn)
+        try:
+            launcher.up("--base-port", self.port, *options, limit=PATIENCE)
+        except RuntimeError as failure:
+            self.fail(f"{failure}: {(self.folder / 'processes.log').read_text()}")
+        self.process = launcher.supervisor
+        self._use(launcher)
 
     def adopt(self, description):
-        cluster = json.loads(description.read_text())
-        self.brokers = {broker["name"]: broker for broker in cluster["brokers"]}
-        self.etcd, self.etcd_tls = cluster["etcd"], None
-        if files := cluster.get("etcd_tls"):
-            self.etcd_tls = ssl.create_default_context(cafile=files["ca"])
-            self.etcd_tls.load_cert_chain(files["certificate"], files["key"])
+        """Makes the cluster of that cluster.json this test's own."""
+        launcher = Launcher(WEIR, description.parent, spawn=self.spawn)
+        launcher.describe()
+        self._use(launcher)
+
+    def _use(self, launcher):
+        self.launcher, self.brokers = launcher, launcher.brokers
+        self.etcd, self.etcd_tls = list(launcher.etcd.values()), launcher.etcd_tls()
 
     def ask_etcd(self, member, path, question):
         status, answer = http_get(member["client"], path, self.etcd_tls, json.dumps(question).encode())
@@ -157,17 +151,15 @@ class WeirTest(unittest.TestCase):
 
     def init(self, plan):
         """Founds a planned cluster, whose machines have been started."""
-        result = weir("init", "--plan", plan)
-        self.assertEqual(result.returncode, 0, result.stderr)
-        self.assertIn("is founded", result.stdout)
+        self.assertIn("is founded", Launcher(WEIR, plan).init(limit=PATIENCE))
 
     def await_health(self):
         for name, broker in self.brokers.items():
-            wait_until(lambda: weir("status", "--server", broker["client"]).returncode == 0, f"health at {name}")
+            wait_until(lambda: is_healthy(WEIR, broker["client"], PATIENCE), f"health at {name}")
 
     def kill(self, name):
-        os.kill(self.brokers[name]["pid"], signal.SIGKILL)
-        wait_until(lambda: not is_running(self.brokers[name]["pid"]), f"{name} to die")
+        os.kill(self.brokers[name]["pid"], 0)  # Fails the test if it has gone by itself.
+        self.assertTrue(self.launcher.kill(name, limit=PATIENCE, step=0.05), f"gave up waiting for {name} to die")
 
     def resume(self, via, session, *options):
         process = self.spawn(WEIR, "sub", "--server", self.brokers[via]["client"], "--session", session, "--json",

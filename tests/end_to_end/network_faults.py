@@ -1,32 +1,23 @@
 """Breaks and delays traffic between loopback addresses. A test that uses this runs in a network namespace of its own."""
 
 import collections
-import os
 import select
 import socket
 import struct
-import subprocess
 import sys
 import threading
 import time
 import unittest
+from pathlib import Path
 
-_MARK = "WEIR_TEST_NAMESPACE"
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from real_cluster import network  # noqa: E402
 
 
 def main():
     """As unittest.main(), but in a new network namespace, so that no rule can touch anything but the test's cluster."""
-    if _MARK not in os.environ:
-        as_root = [] if os.geteuid() == 0 else ["--map-root-user"]
-        os.execvpe("unshare", ["unshare", "--net", *as_root, sys.executable, "-B", *sys.argv], os.environ | {_MARK: "1"})
-    _run("ip", "link", "set", "lo", "up")
+    network.isolate()
     unittest.main()
-
-
-def _run(*command, stdin=None):
-    assert _MARK in os.environ, "this test must be started through network_faults.main()"
-    tools = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
-    subprocess.run(command, input=stdin, text=True, check=True, env=tools)
 
 
 class BrokenLink:
@@ -45,11 +36,10 @@ class BrokenLink:
             self.rules.append(f"ip saddr {source} ip daddr {host} tcp dport {port} {action}")
 
     def __enter__(self):
-        chain = "\n".join(["type filter hook input priority 0", *self.rules])
-        _run("nft", "-f", "-", stdin=f"table ip broken_link {{\nchain input {{\n{chain}\n}}\n}}\n")
+        network.add_rules("broken_link", *self.rules)
 
     def __exit__(self, *_):
-        _run("nft", "delete", "table", "ip", "broken_link")
+        network.delete_rules("broken_link")
 
 
 class LongPath:
@@ -88,7 +78,7 @@ class LongPath:
 
     def _change_rules(self, operation):
         for match in self.matches:
-            _run("iptables", operation, "INPUT", *match, "-j", "NFQUEUE", "--queue-num", "0")
+            network.configure("iptables", operation, "INPUT", *match, "-j", "NFQUEUE", "--queue-num", "0")
 
     def _send(self, message, attribute, value):
         body = struct.pack("!BBH", socket.AF_UNSPEC, 0, 0) + struct.pack("=HH", 4 + len(value), attribute) + value

@@ -8,7 +8,7 @@ import urllib.error
 import urllib.request
 from unittest import mock
 
-from harness import PATIENCE, WEIR, Subscriber, WeirTest, weir
+from harness import PATIENCE, WEIR, Launcher, Subscriber, WeirTest, weir
 
 
 def acting_as(credential):
@@ -19,9 +19,9 @@ def acting_as(credential):
 class SecureTest(WeirTest):
     def trust(self, plan):
         """Makes this test the operator of the cluster that was planned in that folder."""
-        self.plan, self.ca = plan, str(plan / "tls" / "ca.pem")
-        self.operator = (plan / "private" / "operator.credential").read_text().strip()
-        self.enterContext(mock.patch.dict(os.environ, WEIR_CA=self.ca, WEIR_CREDENTIAL=self.operator))
+        operator = Launcher(WEIR, plan).operator()
+        self.plan, self.ca, self.operator = plan, operator["WEIR_CA"], operator["WEIR_CREDENTIAL"]
+        self.enterContext(mock.patch.dict(os.environ, operator))
 
     def up_secure(self, brokers=2, sites=1, *options):
         self.up("--secure", "--brokers", brokers, "--sites", sites, *options)

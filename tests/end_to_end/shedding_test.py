@@ -125,8 +125,7 @@ class Quarantine(LoadTest):
 
     def crash(self, name):
         self.kill(name)
-        with open(self.plan / "logs" / f"{name}.log", "a") as log:
-            self.brokers[name]["pid"] = self.spawn(*self.brokers[name]["command"], stdout=log, stderr=log).pid
+        self.launcher.start(name)
 
     def test_a_heavy_session_whose_loading_is_fatal_twice_is_kept_out_for_a_while(self):
         heavy = self.session(self.acme, "heavy")

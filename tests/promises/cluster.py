@@ -1,22 +1,22 @@
 """A secure cluster in which every node is a child process, the faults that can be done to it, and the record."""
-import itertools, json, os, re, shutil, signal, subprocess, threading, time, traceback
+import itertools
+import json
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import threading
+import time
+import traceback
 from pathlib import Path
 
-now, sleep = time.monotonic, time.sleep
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from real_cluster import Launcher, holders, network, poll, sh  # noqa: E402
+
+now, sleep, wait = time.monotonic, time.sleep, poll
 HERE = Path(__file__).resolve().parent
-
-
-def sh(*command, **options):
-    return subprocess.run(list(map(str, command)), capture_output=True, text=True, **options)
-
-
-def wait(condition, limit, step=0.02):
-    deadline = now() + limit
-    while not condition():
-        if now() > deadline:
-            return False
-        sleep(step)
-    return True
 
 
 class Record:
@@ -69,9 +69,8 @@ class OldMachine:
         self.cluster.warm(), self.cluster.fault("old_machine_returns", node=self.name, was_frozen=self.process.poll() is None)
         if self.process.poll() is None:
             return self.process.send_signal(signal.SIGCONT)
-        with open(self.cluster.logs / f"{self.name}.log", "ab") as log:
-            self.process = subprocess.Popen(self.command, stdin=-3, stdout=log, stderr=log)
-        self.process.is_ours = False
+        with open(self.cluster.launcher.log(self.name), "a") as log:
+            self.process = self.cluster.launcher.spawn(*self.command, stdout=log, stderr=log)
         self.cluster.record.spawn(self.cluster.watch, self.name, self.process)
 
     def switch_off(self):
@@ -90,12 +89,13 @@ class Cluster:
         self.preload = {"LD_PRELOAD": str(self.scratch / "shim.so"),
                         "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
         sh("cc", "-O1", "-shared", "-fPIC", "-o", self.scratch / "shim.so", HERE / "shim.c", check=True)
-        sh("ip", "link", "set", "lo", "up", check=True)
-        self.of, self.process, self.paused, self.retired, self.in_memory = {}, {}, set(), set(), set()
+        network.bring_up_loopback()
+        self.launcher = Launcher(weir, self.plan, self.logs)
+        self.of, self.process, self.paused, self.retired, self.in_memory = {}, self.launcher.children, set(), set(), set()
         self.snapshots, self.may_exit, self.heat, self.last_status = {}, set(), 0, {}
         self.make_plan()
-        self.ca, self.operator = str(self.plan / "tls/ca.pem"), (self.plan / "private/operator.credential").read_text().strip()
-        os.environ.update(WEIR_CA=self.ca, WEIR_CREDENTIAL=self.operator)
+        os.environ.update(self.launcher.operator())
+        self.ca, self.operator = os.environ["WEIR_CA"], os.environ["WEIR_CREDENTIAL"]
         # etcd does not choose its source address, so without this no cut would part its members. Each runs in a group of its own.
         self.groups = {name: 7000 + n for n, name in enumerate(self.etcd)}
         rules = "".join(f"meta skgid {group} snat to {self.of[name]['host']}; " for name, group in self.groups.items())
@@ -103,7 +103,7 @@ class Cluster:
             self.groups = {}
             print("*** CUTS WILL NOT PART ETCD'S MEMBERS: that takes root, and NAT in the kernel. ***")
         self.start(*self.of)
-        sh(self.weir, "init", "--plan", self.plan, check=True)
+        self.launcher.init()
 
     def make_plan(self, renew=None):
         """Site s has the addresses 127.s.0.* for its nodes and 127.s.1.* for its clients."""
@@ -115,12 +115,10 @@ class Cluster:
                 members = hosts[:3 if self.shape.hosts >= 3 else 1]
             text += f'[[site]]\nname = "{"abc"[site]}"\nbrokers = {json.dumps(hosts)}\netcd = {json.dumps(members)}\n'
         (self.scratch / "inventory.toml").write_text(text)
-        done = sh(self.weir, "plan", self.scratch / "inventory.toml", "--out", self.plan, "--data", self.scratch / "data",
-                  *[f"--set={name}={value}" for name, value in self.settings.items()])
-        assert done.returncode == 0, done.stderr
-        layout = json.loads((self.plan / "cluster.json").read_text())
-        self.etcd = [node["name"] for node in layout["etcd"]]
-        for node in layout["brokers"] + layout["etcd"]:
+        self.launcher.plan(self.scratch / "inventory.toml", "--data", self.scratch / "data",
+                           *[f"--set={name}={value}" for name, value in self.settings.items()])
+        self.etcd = list(self.launcher.etcd)
+        for node in self.launcher.nodes.values():
             if node["name"] not in self.of or node["name"] == renew:
                 if node["name"] in self.moved:  # The machine that it replaces still has the usual folder.
                     usual, node["data"] = node["data"], f"{node['data']}-at-{node['host']}"
@@ -163,18 +161,15 @@ class Cluster:
         for name in names:
             if not self.is_up(name):
                 self.fault("start", node=name)
-                with open(self.logs / f"{name}.log", "ab") as log:
-                    shim = {} if name in self.etcd else self.preload | {"FAULTS": str(self.faults), "NODE": name, "DATA": self.of[name]["data"]}
-                    shim |= {"DISK_MS": str(self.rng.choice([4, 30, 90]))} if self.settings.get("flush_on_thread") == "true" else {}
-                    process = subprocess.Popen(self.of[name]["command"], stdin=-3, stdout=log, stderr=log, env=os.environ | shim,
-                                               group=self.groups.get(name))
-                process.is_ours, self.process[name] = False, process
+                shim = {} if name in self.etcd else self.preload | {"FAULTS": str(self.faults), "NODE": name, "DATA": self.of[name]["data"]}
+                shim |= {"DISK_MS": str(self.rng.choice([4, 30, 90]))} if self.settings.get("flush_on_thread") == "true" else {}
+                process = self.launcher.start(name, self.of[name]["command"], env=os.environ | shim, group=self.groups.get(name))
                 self.record.spawn(self.watch, name, process)
 
     def watch(self, name, process):
         code = process.wait()
         name = getattr(process, "new_name", name)
-        if not process.is_ours or code not in (0, -signal.SIGKILL, -signal.SIGTERM):
+        if not getattr(process, "is_ours", False) or code not in (0, -signal.SIGKILL, -signal.SIGTERM):
             self.record.note("node_exit", node=name, code=code, expected=name in self.may_exit or code >= 0 and name in self.may_refuse,
                              log=(self.logs / f"{name}.log").read_text(errors="replace")[-500:])
 
@@ -227,10 +222,9 @@ class Cluster:
 
     def rule(self, these, those, action, both_ways):
         self.warm()
-        a, b = ("{" + ",".join(self.of[one]["host"] if one in self.of else one for one in side) + "}" for side in (these, those))
-        rules = f"ip saddr {a} ip daddr {b} {action}; " + f"ip saddr {b} ip daddr {a} {action}; " * both_ways
+        a, b = ([self.of[one]["host"] if one in self.of else one for one in side] for side in (these, those))
         if these and those:
-            sh("nft", f"table ip faults {{ chain cut {{ type filter hook input priority 0; {rules}}}; }}", check=True)
+            network.add_rules("faults", f"{network.between(a, b)} {action}", *[f"{network.between(b, a)} {action}"] * both_ways)
 
     def cut(self, these, those, way="both"):
         """`way` is what is lost: both, out (from these) or in. Names, addresses and networks are all allowed."""
@@ -374,9 +368,7 @@ class Cluster:
 
     def holders(self):
         """{log: (primary, backup)}, as last heard."""
-        logs = [(log["epoch"], log["log"], broker["name"], log["partner"]) for broker in self.last_status.get("brokers", [])
-                for log in (broker.get("report") or {}).get("logs", []) if log["role"] == "primary"]
-        return {log: (primary, backup) for _, log, primary, backup in sorted(logs)}
+        return holders(self.last_status)
 
     def witnesses(self):
         lines = [line for name in self.brokers if (self.logs / f"{name}.log").exists()
