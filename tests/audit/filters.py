@@ -22,7 +22,7 @@ def draw(rng):
         band = f"level >= {low} AND level < {low + rng.randrange(5, 40)}"
         first, second = rng.sample(HUES, 2)
         return rng.choice([f"hue = '{first}' AND {band}", f"hue IN ('{first}', '{second}') AND {band}",
-                            f"hue LIKE '{first[0]}%' AND {band}", band])
+                           f"hue LIKE '{first[0]}%' AND {band}", band])
 
     return " OR ".join(term() for _ in range(rng.choice([1, 1, 2])))
 

@@ -32,7 +32,7 @@ class NewClients:
         self.home = rng.choice([name for name in cluster.brokers() if name in cluster.running])
         self.clients = [workload.add(Publisher, Name(tenant, f"{prefix}feed", credential), self.home),
                         workload.add(Subscriber, Name(tenant, f"{prefix}desk", credential), self.home,
-                                  standing=filters.draw(rng))]
+                                     standing=filters.draw(rng))]
         wait_until(lambda: all(client.answered or client.fatal for client in self.clients), f"{tenant}'s first answers")
         for client in self.clients:
             client.stop()

@@ -113,7 +113,7 @@ def entitlement_changes_in_a_failover(cluster, workload, rng):
     cluster.kill(victim := orphaned.broker)
     result = cluster.run("tenant", "set", tenant, "--entitlement", "venue = 'north'", "--json")
     workload.record.note("revocation", tenant=tenant, exit=result.returncode, unconfirmed=json.loads(result.stdout)["unconfirmed"],
-                      unreachable=[victim], failed=[victim])
+                         unreachable=[victim], failed=[victim])
     connected.await_end()
     orphaned.await_end()
     cluster.start(victim)

@@ -284,7 +284,7 @@ def foreign_folders(cluster, workload, rng):
         before, complaints = contents(), cluster.logged("the data folder", words)
         status = cluster.start_on(primary, folder)
         workload.record.note("refused_folder", status=status, untouched=before.items() <= contents().items(),
-                          said_why=cluster.logged("the data folder", words) > complaints)
+                             said_why=cluster.logged("the data folder", words) > complaints)
 
     cluster.kill(primary)
     offer(cluster.folder / "earlier-life" / primary, "belongs to a cluster that this etcd does not hold")
@@ -301,7 +301,7 @@ def publishing_quota_through_faults(cluster, workload, rng):
     rate, events_in_a_frame = 300, (64 << 10) // 250
     credential = cluster.order("tenant", "add", "trickle", "--rights", "publish", "--max-events", str(rate))
     publishers = [workload.add(Publisher, Name("trickle", f"feed{site}", credential), rng.choice(cluster.brokers(site)))
-             for site in rng.sample(range(3), 2)]
+                  for site in rng.sample(range(3), 2)]
     workload.await_progress(publishers)
     # By journal/tenants.md: a second's worth at each broker, and a frame on each connection. Each publisher has three of both.
     workload.record.note("publishing_quota", tenant="trickle", per_second=rate, slack=2 * 3 * (rate + events_in_a_frame))

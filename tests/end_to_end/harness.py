@@ -15,7 +15,7 @@ import urllib.request
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
-from real_cluster import CRASH_SIGNS, Launcher, is_healthy, is_running, poll  # noqa: E402
+from real_cluster import CRASH_SIGNS, Launcher, is_healthy, is_running, poll  # noqa: E402, F401 (the tests import is_running from here)
 
 WEIR = os.environ.get("WEIR", str(Path(__file__).resolve().parents[2] / "build" / "weir"))
 PATIENCE = 90  # Seconds. Only a failing test waits this long.

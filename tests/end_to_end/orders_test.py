@@ -13,7 +13,7 @@ from harness import PATIENCE, WEIR, wait_until, weir
 from secure_harness import SecureTest
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "audit"))
-import wire
+import wire  # noqa: E402
 
 
 class Orders(SecureTest):

@@ -81,7 +81,7 @@ class VersionsTest(WeirTest):
 
     def store(self, key, value):
         self.ask_etcd(self.etcd[0], "/v3/kv/put",
-                 {"key": base64.b64encode(b"/weir/weir/" + key).decode(), "value": base64.b64encode(value).decode()})
+                      {"key": base64.b64encode(b"/weir/weir/" + key).decode(), "value": base64.b64encode(value).decode()})
 
     def test_a_peer_with_no_version_in_common_is_refused_and_named_until_it_is_replaced(self):
         # The last member in the stored membership is a3, and its third field is its address for peers.

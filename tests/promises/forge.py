@@ -1,5 +1,7 @@
 """Shows that the judge can fail: each forgery alters the record in memory, and must be caught by the rule that it names."""
-import copy, itertools, json
+import copy
+import itertools
+import json
 
 from judge import NEVER, Judge
 
@@ -20,10 +22,12 @@ def forgeries(judge):
         process.got[at] = process.got[at][0], process.got[at][1] | fields
 
     def is_surrounded(place):
-        sides = [itertools.takewhile(lambda near: sub.got[near][1]["type"] == "event", side) for side in (range(place - 1, 0, -1), range(place + 1, len(sub.got)))]
+        sides = [itertools.takewhile(lambda near: sub.got[near][1]["type"] == "event", side)
+                 for side in (range(place - 1, 0, -1), range(place + 1, len(sub.got)))]
         return event_at(sub, place).acked < NEVER and all(any(event_at(sub, near).source == event_at(sub, place).source for near in side) for side in sides)
 
-    sub, pub = pick("sub", lambda one: one.client == "cli" and one.tenant == "main" and not one.signals and one is judge.lives[one.life][0]), pick("pub", lambda one: one.client == "cli" and one.advertisement)
+    sub = pick("sub", lambda one: one.client == "cli" and one.tenant == "main" and not one.signals and one is judge.lives[one.life][0])
+    pub = pick("pub", lambda one: one.client == "cli" and one.advertisement)
     events, acks = places(sub, "event"), places(sub, "ack")
     life, at = sub.life, events[0]
     twin = next(other for other in events[1:] if event_at(sub, other).source == event_at(sub, at).source)
@@ -75,7 +79,8 @@ def forgeries(judge):
     yield "status lists a dead broker whose log says nothing, and exits 0", "status", life
     for orders in [[]], [["--retire"], ["--undo"]]:
         judge.notes["fault"] += [{"what": "kill", "node": "z1", "time": 0}]
-        judge.notes["order"] += [{"words": ["drain", "z1", *words], "code": 0, "began": time / 100, "time": (time + .5) / 100} for time, words in enumerate(orders)]
+        judge.notes["order"] += [{"words": ["drain", "z1", *words], "code": 0, "began": time / 100, "time": (time + .5) / 100}
+                                 for time, words in enumerate(orders)]
         yield f"status exits 0 while a broker is dead, after drains with {orders}", "status", life
     judge.notes["fault"] += [{"what": "kill", "node": "z1", "time": 0}]
     judge.notes["order"] += [{"words": ["drain", "z1", "--retire"], "code": 1, "began": -62, "time": -61}]

@@ -1,5 +1,8 @@
 """Judges a record. It sees only what clients sent and got, what commands said, and when faults were made."""
-import bisect, collections, json, math
+import bisect
+import collections
+import json
+import math
 
 from selector import accepts, number_of, view
 
@@ -367,7 +370,8 @@ class Life(Judge):
             revoked = judge.revoked.get(process.credential, NEVER)
             outdated = min((order["time"] for order in judge.notes["order"] if order.get("tenant") == first.tenant and order["code"] == 0
                             and order["began"] > opened and order["entitlement"] not in judge.entitlements(first.tenant, first.began, opened)), default=NEVER)
-            if ending and process.opened < NEVER and not any(order.get("deletes") == process.life and order["began"] < process.opened for order in judge.notes["order"]):
+            if ending and process.opened < NEVER and not any(order.get("deletes") == process.life and order["began"] < process.opened
+                                                             for order in judge.notes["order"]):
                 self.broke("end_forgotten", process.opened, f"was opened after an earlier process was told {ending}", process)
             for time, line in process.got:
                 place += 1
@@ -379,9 +383,11 @@ class Life(Judge):
                         continue
                     event.compared, name = event.compared if process.is_stomp else line["attributes"], (line["id"], event.u)
                     if event.refused:
-                        self.broke({"fenced": "fencing", "revoked": "revocation"}.get(event.refused, "refused_but_delivered"), time, f"got {name}: {event.refused}", process)
+                        self.broke({"fenced": "fencing", "revoked": "revocation"}.get(event.refused, "refused_but_delivered"), time,
+                                   f"got {name}: {event.refused}", process)
                     if event.sent > min(revoked, outdated):
-                        self.broke("revocation" if event.sent > revoked else "entitlement", time, f"got {name}, published after its tenant's change was confirmed", process)
+                        self.broke("revocation" if event.sent > revoked else "entitlement", time,
+                                   f"got {name}, published after its tenant's change was confirmed", process)
                     if self.ids.setdefault(event.u, line["id"]) != line["id"]:
                         self.broke("ids", time, f"got {name} also as {self.ids[event.u]}", process)
                     before, seen = latest.get(event.source), self.first_seen.get(event.u)
@@ -412,7 +418,8 @@ class Life(Judge):
                     if not fitting:
                         is_entitled = any(accepts(world.entitlement)(*event.view) for world in worlds)
                         self.broke("exact" if is_entitled else "entitlement", time, f"got {name} for {line['subscriptions']}, not {worlds[0].matches(event)}; "
-                                   f"{ {k: v for k, v in event.attributes.items() if k != '$payload'} } under {worlds[0].filters} ({len(worlds)} possible)", process)
+                                   f"{ {k: v for k, v in event.attributes.items() if k != '$payload'} } "
+                                   f"under {worlds[0].filters} ({len(worlds)} possible)", process)
                     worlds = fitting or worlds
                     if before and len(worlds) == 1:
                         self.find_hole(process, time, before, event, worlds[0])
@@ -428,11 +435,13 @@ class Life(Judge):
                         continue
                     fitting = [world for world in worlds if (line["code"] in world.refusals(change) if "code" in line else not world.refusals(change))]
                     if not fitting:
-                        return self.broke("state", time, f"{change} was answered {line}, with the subscriptions {sorted(worlds[0].filters)} ({len(worlds)} possible)", process)
+                        return self.broke("state", time,
+                                          f"{change} was answered {line}, with the subscriptions {sorted(worlds[0].filters)} ({len(worlds)} possible)", process)
                     worlds = fitting
                     if line["type"] == "ack":
                         if sent > min(replaced, revoked, outdated):
-                            self.broke("fencing" if sent > replaced else "revocation" if sent > revoked else "entitlement", time, f"{change} was acknowledged", process)
+                            self.broke("fencing" if sent > replaced else "revocation" if sent > revoked else "entitlement", time,
+                                       f"{change} was acknowledged", process)
                         worlds = merged(world.after(change) for world in worlds)
                         self.changes.append((change["id"], change.get("filter"), sent, time, place, None))
             may_have_opened = process.opened < NEVER or not process.fatal or process.is_stomp
@@ -442,7 +451,8 @@ class Life(Judge):
                     key = process.number, number
                     reached = merged([world if world.refusals(change) else world.after(change, key) for world in reached] + reached * (first.tenant == "tight"))
                     worlds = merged(worlds + reached)
-                    self.changes.append((change["id"], change.get("filter"), sent, min((later.opened for later in self.processes[index + 1:]), default=NEVER), None, key))
+                    self.changes.append((change["id"], change.get("filter"), sent,
+                                         min((later.opened for later in self.processes[index + 1:]), default=NEVER), None, key))
             if len(worlds) > 3000:
                 self.counts["sessions not followed to their end"] += 1
                 break

@@ -1,5 +1,15 @@
 """The recorded clients. Each is a real process. A thread feeds it, and now and then kills, pauses, replaces or deletes it."""
-import fcntl, hashlib, itertools, json, os, random, re, signal, subprocess, sys, threading
+import fcntl
+import hashlib
+import itertools
+import json
+import os
+import random
+import re
+import signal
+import subprocess
+import sys
+import threading
 
 from cluster import HERE, now, sleep, wait
 from selector import accepts, view
@@ -284,7 +294,8 @@ class Actor:
                 self.after_an_end(), self.begin()
             process = self.process
             if self.role == "sub":
-                process.send({"op": "ensure", "id": 1, "filter": "FALSE"} if self.is_stomp else {"op": "subscribe", "id": 1000 + process.number, "filter": "FALSE"})
+                process.send({"op": "ensure", "id": 1, "filter": "FALSE"} if self.is_stomp
+                             else {"op": "subscribe", "id": 1000 + process.number, "filter": "FALSE"})
             self.is_finished = wait(lambda: process.answered >= process.sent or not process.is_alive(), deadline - now()) and process.is_alive()
         sleep(1)
         self.load.cluster.record.note("finished", self.process.number, ok=self.is_finished)

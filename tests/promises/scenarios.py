@@ -1,5 +1,6 @@
 """The faults. Each scenario begins once `weir status` has exited 0, loses at most one broker's disk, and is mended afterwards."""
-import re, signal
+import re
+import signal
 
 from cluster import sleep, wait
 from load import Actor
@@ -70,7 +71,8 @@ class Scenarios:
 
     def mend_all(self):
         cluster = self.cluster
-        steps = [cluster.mend, cluster.heal_disks, lambda: cluster.resume(*cluster.of), lambda: cluster.start(*cluster.brokers), lambda: cluster.start(*cluster.etcd)]
+        steps = [cluster.mend, cluster.heal_disks, lambda: cluster.resume(*cluster.of),
+                 lambda: cluster.start(*cluster.brokers), lambda: cluster.start(*cluster.etcd)]
         for step in self.rng.sample(steps, len(steps)):
             step(), sleep(self.rng.choice([0, 0, 0, 0.05, 0.4]))
 
