@@ -59,18 +59,22 @@ class Quotas(LoadTest):
         self.assertEqual(subscriber.change("subscribe", 9000, "k = 0 AND a7 > 100")["type"], "ack")
 
     def test_a_refused_modify_costs_no_more_in_a_large_session_than_in_a_small_one(self):
+        def catch_ups():
+            """The counters are up to date, and the logs may not be."""
+            return sum(self.report(name)["counters"].get("catch_up_started", 0) for name in self.brokers)
+
         def processor_seconds(tenant, subscriptions):
             subscriber = self.session(self.tenant("add", tenant), "s")
             home = next_status(subscriber, "connected")["broker"]
             self.assert_all_acknowledged(subscribe_all(subscriber, [f"q = {n}" for n in range(subscriptions)]))
             self.tenant("set", tenant, "--max-filter-bytes", 1000)
             for _ in range(4):
-                loads, before = self.notices("catch_up_started"), self.report(home)["runtime"]["processor_us"]
+                loads, before = catch_ups(), self.report(home)["runtime"]["processor_us"]
                 answers = change_all(subscriber, [("modify", subscriptions, f"q = '{'x' * 150}'")] * 8000)
                 self.assertEqual({answer.get("code") for answer in answers}, {"quota_exceeded"})
                 seconds = (self.report(home)["runtime"]["processor_us"] - before) / 1e6
                 # After a reconnection or a failover every filter is loaded again, which is not what is to be measured.
-                if self.notices("catch_up_started") == loads:
+                if catch_ups() == loads:
                     break
             return seconds
 

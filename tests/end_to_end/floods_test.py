@@ -7,7 +7,7 @@ import ssl
 import unittest
 from pathlib import Path
 
-from harness import PATIENCE
+from harness import PATIENCE, wait_until
 from secure_harness import SecureTest
 from stomp_socket import StompSocket, frame
 
@@ -109,7 +109,9 @@ class Floods(SecureTest):
             stranger.socket.close()
         metrics = self.https(self.a1["http"], "/metrics", f"Bearer {self.operator}")[1]
         self.assertRegex(metrics, rf"(?m)^weir_stomp_errors_total\S* {count}$")
-        self.assertLess((self.plan / "logs" / "a1.log").read_text().count("client_refused"), count / 2)
+        log = self.plan / "logs" / "a1.log"
+        wait_until(lambda: "client_refused" in log.read_text(), "a refusal to be logged")
+        self.assertLess(log.read_text().count("client_refused"), count / 2)
 
 
 if __name__ == "__main__":

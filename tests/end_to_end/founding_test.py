@@ -25,7 +25,7 @@ class Founding(SecureTest):
         for host in HOSTS[:3]:
             self.spawn(WEIR, "node", "--plan", plan, "--host", host)
         self.await_the_advice()
-        self.assertIn("awaiting_init", (self.folder / "processes.log").read_text())
+        wait_until(lambda: "awaiting_init" in (self.folder / "processes.log").read_text(), "the wait to be logged")
         wait_until(lambda: "no cluster was founded: there is no reply from a4 (" in weir("init", "--plan", plan, "--timeout", 0).stderr,
                    "a4 alone to be missed")
         self.assert_refused(weir("init", "--plan", plan, "--without", "a5"), "no broker named a5")

@@ -26,17 +26,29 @@ def forgeries(judge):
                  for side in (range(place - 1, 0, -1), range(place + 1, len(sub.got)))]
         return event_at(sub, place).acked < NEVER and all(any(event_at(sub, near).source == event_at(sub, place).source for near in side) for side in sides)
 
+    def is_owed(place):
+        """The record is cut short, so a delivery is known to be due only if its event was sent and acknowledged between two changes
+        of one of its subscriptions, and the second was acknowledged too."""
+        event = event_at(sub, place)
+        for id in sub.got[place][1]["subscriptions"]:
+            own = [(sent, answered) for (sent, _), (answered, answer) in changes if answer["type"] == "ack" and answer["id"] == id]
+            if any(since < event.sent and event.acked < until for (_, since), (until, _) in zip(own, own[1:])):
+                return True
+        return False
+
     sub = pick("sub", lambda one: one.client == "cli" and one.tenant == "main" and not one.signals and one is judge.lives[one.life][0])
     pub = pick("pub", lambda one: one.client == "cli" and one.advertisement)
     events, acks = places(sub, "event"), places(sub, "ack")
+    changes = list(zip(sub.sent, sub.answers()))
+    owed = list(itertools.islice(filter(is_owed, events), 20))
     life, at = sub.life, events[0]
     twin = next(other for other in events[1:] if event_at(sub, other).source == event_at(sub, at).source)
 
-    sub.got[:] = [item for place, item in enumerate(sub.got) if place not in events[:20]]
+    sub.got[:] = [item for place, item in enumerate(sub.got) if place not in owed]
     yield "twenty deliveries are removed", "missing", life
     del sub.got[next(place for place in events if is_surrounded(place))]
     yield "one delivery is removed", "missing hole", life
-    sub.got.extend([sub.got.pop(place) for place in reversed(events[:20])][::-1])
+    sub.got.extend([sub.got.pop(place) for place in reversed(owed)][::-1])
     yield "deliveries come after the next change's answer", "late", life
     sub.got.insert(at + 1, sub.got[at])
     yield "a delivery is repeated", "repeat", life
