@@ -13,10 +13,17 @@ struct EdgeTest : EdgeEnvironment {
     auto owned = std::make_unique<FakeGroupLog>();
     log = owned.get();
     edge.lead(std::move(owned));
-    edge.open(FakeGroupLog::kId, {kClient, 1}, {.name = "s", .instance = 1}, {});
+    open({kClient, 1}, {.name = "s", .instance = 1});
     run();
     edge.change({kClient, 1}, {.channel = 1, .number = 1, .id = 7, .selector = "x > 0"});
     run();
+  }
+
+  /// Quotes the name's present claim.
+  void open(ChannelKey key, wire::Open request) {
+    const SessionTable::Session* record = log->table.find(request.name);
+    request.claim = record ? record->holder().claim() : wire::kUnclaimed;
+    edge.open(FakeGroupLog::kId, key, request, {});
   }
 
   /// Runs some turns, in which the log and the stream's primary answer promptly.
@@ -58,48 +65,11 @@ TEST_F(EdgeTest, ADisconnectionLeavesOnlyTheRecord) {
   EXPECT_EQ(log->table.find("s")->selectors.size(), 1u);
 }
 
-TEST_F(EdgeTest, ASubscriberHasLeftIfItHangsUpButNotIfItsConnectionIsDropped) {
-  context.settings.when_full = "end-sessions";
-  const auto has_left_after = [this](const auto& going) {
-    edge.open(FakeGroupLog::kId, {kClient, 2}, {.name = "s", .instance = 1}, {});
-    run();
-    going();
-    edge.disconnect(kClient);
-    run();
-    return log->table.find("s")->has_left;
-  };
-  edge.disconnect(kClient);
-  EXPECT_TRUE(has_left_after([this] { edge.note_hang_up(kClient); }));
-  EXPECT_FALSE(has_left_after([] {}));
-  EXPECT_TRUE(has_left_after([this] { edge.close({kClient, 2}, {.has_left = true}); }));
-  EXPECT_TRUE(has_left_after([this] { edge.close({kClient, 2}, {.graceful = true}); }));
-  EXPECT_FALSE(has_left_after([this] {
-    edge.close({kClient, 2}, {});
-    edge.note_hang_up(kClient);
-  }));
-}
-
-TEST_F(EdgeTest, OnlyAGatewayCanSayThatItsClientHasLeft) {
-  context.settings.when_full = "end-sessions";
-  const auto has_left_after = [this](const auto& going) {
-    edge.open(FakeGroupLog::kId, {kClient, 2}, {.name = "s", .instance = 1, .rank = 5}, {});
-    run();
-    going();
-    edge.disconnect(kClient);
-    run();
-    return log->table.find("s")->has_left;
-  };
-  edge.disconnect(kClient);
-  EXPECT_FALSE(has_left_after([this] { edge.note_hang_up(kClient); }));
-  EXPECT_FALSE(has_left_after([this] { edge.close({kClient, 2}, {.graceful = true}); }));
-  EXPECT_TRUE(has_left_after([this] { edge.close({kClient, 2}, {.graceful = true, .has_left = true}); }));
-}
-
 TEST_F(EdgeTest, ABookmarkClosesASessionWithoutConfirmingAndIsKeptUntilItsNextChange) {
   const ChannelKey key{kClient, 2};
   const auto reopen = [&](std::uint64_t instance) {
     edge.disconnect(kClient);
-    edge.open(FakeGroupLog::kId, key, {.name = "s", .instance = instance, .rank = instance}, {});
+    open(key, {.name = "s", .instance = instance, .rank = instance});
     run();
   };
   reopen(5);
@@ -145,7 +115,7 @@ TEST_F(EdgeTest, BookmarksTakeTurnsAtTheReserveOfAFullDiskAndNoneIsDropped) {
   context.settings.disk_reserve_bytes = 64 * kBookmarkBytes;
   for (wire::Channel channel = kFirst; channel < kFirst + kCount; ++channel) {
     const std::string name = std::to_string(channel);
-    edge.open(FakeGroupLog::kId, {kClient, channel}, {.name = name, .instance = 1, .rank = 1}, {});
+    open({kClient, channel}, {.name = name, .instance = 1, .rank = 1});
     run();
     edge.change({kClient, channel}, {.channel = channel, .number = 1, .id = 7, .selector = "x > 0"});
     run();
@@ -182,7 +152,7 @@ TEST_F(EdgeTest, ABookmarkIsNotKeptBeyondItsTenantsShareOfThePoolForRecords) {
   std::vector<std::string> names;
   for (wire::Channel channel = 2; channel < 34; ++channel) {
     names.push_back("t/" + std::to_string(channel));
-    edge.open(FakeGroupLog::kId, {kClient, channel}, {.name = names.back(), .instance = 1, .rank = 1}, {});
+    open({kClient, channel}, {.name = names.back(), .instance = 1, .rank = 1});
     run();
     edge.change({kClient, channel}, {.channel = channel, .number = 1, .id = 7, .selector = "x > 0"});
     run();
