@@ -35,25 +35,6 @@ struct BrokerSpec {
   }
 };
 
-/// The settings that the runtime uses and the core does not. Each needs a line in tools/deploy/tuning.cpp, which does
-/// not compile without it.
-struct RuntimeSettings {
-  std::uint32_t turn_pace_us = 1000;  ///< Least time between the turns of a busy event loop.
-  std::uint32_t socket_writer_writes =
-      12;                             ///< A turn with this many clients or peers to write to leaves that to a thread.
-  std::uint32_t strain_percent = 70;  ///< A loop that works for more of the time lets events go first.
-  std::uint32_t client_pace_us = 12'000;  ///< Least time between writes to clients, when there are many to write to.
-  std::uint64_t stomp_bytes = 1 << 30;    ///< The limit on the STOMP gateway's memory.
-  /// Every flush goes through the disk's thread, in place of the kernel's asynchronous writes. Beside programs that
-  /// kept busy the processor that takes the disk's interrupts, a lone writer's flush then took 0.4 ms against 4.0. It
-  /// is off because a direct write took 238 µs of processor time on a thread, against 30 to 53 without. Turn it
-  /// on if brokers share their machine with such programs (journal/disk.md).
-  bool flush_on_thread = false;
-  std::uint32_t brokers_on_host = 1;  ///< They share the machine's memory, unless `memory_limit` is set.
-};
-
-struct Tuning : Settings, RuntimeSettings {};
-
 struct Security {
   tls::Files files;
   std::string operator_hash;
@@ -67,7 +48,7 @@ struct Config {
   std::string cluster = "weir";   ///< Sets this cluster's keys apart from others' in the same etcd.
   std::vector<os::Address> etcd;  ///< Nearest first.
   Membership founders;            ///< Empty if the broker may only join a cluster that exists.
-  Tuning tuning;
+  Settings tuning;
   std::optional<Security> security;
   /// It may listen beyond loopback even without security. That spares certificates and the cost of TLS: at full load on
   /// 9 brokers, p99 was about 19 ms without security and 70 ms with it (journal/bugs/README.md). It is off because

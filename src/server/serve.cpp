@@ -8,6 +8,9 @@
 
 #include "core/broker/broker.h"
 #include "core/cluster/session_owner.h"
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
+#include "core/log/settings.h"
 #include "gateway/service/gateway.h"
 #include "protocol/stored_records.h"
 #include "runtime/disk/file_disk.h"
@@ -22,6 +25,7 @@
 #include "server/crash_reporter.h"
 #include "server/endpoints.h"
 #include "server/security.h"
+#include "server/settings.h"
 
 namespace weir::server {
 namespace {
@@ -64,16 +68,16 @@ std::size_t files_in_reserve() {
   return std::min<std::size_t>((os::raise_open_file_limit() - files_for_stomp()) / 2, 1024);
 }
 
-net::TcpNetwork::Options network_options(const Tuning& tuning, const os::Descriptor& listener, net::TlsContexts tls) {
+net::TcpNetwork::Options network_options(const Settings& tuning, const os::Descriptor& listener, net::TlsContexts tls) {
   const std::size_t files = os::raise_open_file_limit() - files_for_stomp();
   const std::size_t reserve = files_in_reserve();
   return {.source = os::Endpoint::numeric({os::local_address(listener).host, 0}),
           .most_connections = files - reserve,
           .more_for_peers = reserve * 5 / 16,
-          .client_pace = 1us * tuning.client_pace_us,
-          .most_extra_client_rest = tuning.heartbeat * 2 / 3,  // Clients might take a longer gap for silence.
-          .socket_writer_writes = tuning.socket_writer_writes,
-          .most_unread_bytes = 2 * tuning.client_backlog_bytes,
+          .client_pace = 1us * tuning[setting::client_pace_us],
+          .most_extra_client_rest = tuning[setting::heartbeat] * 2 / 3,  // Clients might take a longer gap for silence.
+          .socket_writer_writes = tuning[setting::socket_writer_writes],
+          .most_unread_bytes = 2 * tuning[setting::client_backlog_bytes],
           .tls = std::move(tls)};
 }
 
@@ -81,20 +85,21 @@ net::TcpNetwork::Options network_options(const Tuning& tuning, const os::Descrip
 /// allocator's spare memory, the kernel's buffers and etcd. When many brokers share a machine, a few need far more than
 /// the rest, so a share is never less than one busy broker needs. A configured limit above what the process can have
 /// would protect nothing, so it is lowered.
-Settings with_memory_limit(const Tuning& tuning) {
+Settings with_memory_limit(const Settings& tuning) {
   constexpr std::uint64_t kLeastShare = 512 << 20;
   const std::uint64_t usable = os::available_memory() / 3 * 2;
   Settings settings = tuning;
-  if (settings.memory_limit == 0)
-    settings.memory_limit = std::max(usable / tuning.brokers_on_host, std::min(usable, kLeastShare));
-  settings.memory_limit = std::min(settings.memory_limit, usable);
+  if (settings[setting::memory_limit] == 0)
+    settings[setting::memory_limit] =
+        std::max(usable / tuning[setting::brokers_on_host], std::min(usable, kLeastShare));
+  settings[setting::memory_limit] = std::min(settings[setting::memory_limit], usable);
   return settings;
 }
 
 /// Free memory may stay resident up to half of the third that the limit leaves.
-std::uint64_t memory_for_spare(const Tuning& tuning) {
+std::uint64_t memory_for_spare(const Settings& tuning) {
   constexpr std::uint64_t kLeast = 128 << 20;
-  return std::max(with_memory_limit(tuning).memory_limit / 4, kLeast);
+  return std::max(with_memory_limit(tuning)[setting::memory_limit] / 4, kLeast);
 }
 
 /// The memory of the gateway, of handshakes and of HTTP requests is excluded because each has its own limit, and
@@ -105,14 +110,14 @@ std::uint64_t memory_for_shedding(const gateway::Metrics& stomp, const accept::M
   return all - std::min(all, stomp.held_bytes + handshakes + http.body_bytes());
 }
 
-std::uint64_t memory_for_stomp(const Tuning& tuning) {
+std::uint64_t memory_for_stomp(const Settings& tuning) {
   constexpr std::uint64_t kLeast = 32 << 20;
-  return std::min(tuning.stomp_bytes, std::max(with_memory_limit(tuning).memory_limit / 4, kLeast));
+  return std::min(tuning[setting::stomp_bytes], std::max(with_memory_limit(tuning)[setting::memory_limit] / 4, kLeast));
 }
 
 /// Pending connections may use the descriptors that established ones are not using, and an eighth of the reserve. Their
 /// handshakes may take as much memory as an eighth of the limit.
-accept::Acceptor::Options acceptor_options(const Tuning& tuning, const net::TcpNetwork& network,
+accept::Acceptor::Options acceptor_options(const Settings& tuning, const net::TcpNetwork& network,
                                            const gateway::Metrics& stomp) {
   static constexpr std::size_t kMostPending = 32'768, kLeastHandshakes = 128;
   const std::size_t reserve = files_in_reserve(), shared = os::raise_open_file_limit() - reserve;
@@ -120,7 +125,8 @@ accept::Acceptor::Options acceptor_options(const Tuning& tuning, const net::TcpN
     const std::size_t in_use = network.connections() + stomp.descriptors;
     return std::min(shared - std::min(shared, in_use) + reserve / 8, kMostPending);
   }};
-  const std::size_t affordable = with_memory_limit(tuning).memory_limit / 8 / accept::Acceptor::kHandshakeBytes;
+  const std::size_t affordable =
+      with_memory_limit(tuning)[setting::memory_limit] / 8 / accept::Acceptor::kHandshakeBytes;
   options.most_handshakes = std::clamp(affordable, kLeastHandshakes, options.most_handshakes);
   return options;
 }
@@ -193,14 +199,14 @@ gateway::Options gateway_options(const Config& config, const net::TcpNetwork::Op
 /// that.
 CrashReporter::Options reporter_options(const Config& config, const net::TcpNetwork::Options& network,
                                         const Broker& broker) {
-  const Tuning& tuning = config.tuning;
+  const Settings& tuning = config.tuning;
   std::vector<std::string> in_our_site;
   for (const Member& member : config.founders.members)
     if (member.site == config.broker.member().site) in_our_site.push_back(member.peer_address);
   return {.suspect = [&broker] { return broker.suspect(); },
           .progress = [&broker] { return broker.filter_progress(); },
-          .hang = std::max<Duration>(tuning.heartbeat_timeout, 500ms),
-          .stall = tuning.heartbeat_timeout / 8,
+          .hang = std::max<Duration>(tuning[setting::heartbeat_timeout], 500ms),
+          .stall = tuning[setting::heartbeat_timeout] / 8,
           .source = network.source,
           .tls = network.tls.as_client,
           .likely_targets = std::move(in_our_site)};
@@ -212,11 +218,11 @@ class BrokerProcess final : public loop::Protocol {
  public:
   BrokerProcess(const Config& config, Resources resources, const net::TcpNetwork::Options& network,
                 std::optional<std::uint64_t> cluster)
-      : loop_(network, 1us * config.tuning.turn_pace_us, config.tuning.strain_percent / 100.0),
+      : loop_(network, 1us * config.tuning[setting::turn_pace_us], config.tuning[setting::strain_percent] / 100.0),
         disk_(std::move(resources.folder), {.event_fd = loop_.event_fd(),
-                                            .segment_bytes = config.tuning.segment_bytes,
-                                            .always_on_thread = config.tuning.flush_on_thread,
-                                            .reserve_bytes = config.tuning.disk_reserve_bytes}),
+                                            .segment_bytes = config.tuning[setting::segment_bytes],
+                                            .always_on_thread = config.tuning[setting::flush_on_thread],
+                                            .reserve_bytes = config.tuning[setting::disk_reserve_bytes]}),
         store_({config.etcd, "/weir/" + config.cluster + "/", network.source,
                 std::bind_front(&loop::EventLoop::post, &loop_), os::log, network.tls.as_client, random_number()}),
         broker_(broker_options(config, loop_, acceptor_metrics_, stomp_metrics_, runtime_for_directory(config, cluster),
@@ -361,7 +367,8 @@ Result<ExitReason> run_broker(const Config& config, const net::TlsContexts& tls)
   BrokerProcess process(config, std::move(*resources), network, *cluster);
   os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.broker.name,
                                  config.broker.site, network.most_connections, config.broker.address.text()));
-  if (const std::uint64_t limit = with_memory_limit(config.tuning).memory_limit; limit < config.tuning.memory_limit)
+  if (const std::uint64_t limit = with_memory_limit(config.tuning)[setting::memory_limit];
+      limit < config.tuning[setting::memory_limit])
     os::log("memory_limit_lowered", fmt::format("to {} MiB, two thirds of what this process may have", limit >> 20));
   running_loop = &process.loop();
   process.loop().run(process);

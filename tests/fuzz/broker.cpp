@@ -2,6 +2,8 @@
 // starts from real frames, because made-up ones would be rejected for their replication ids and flow numbers. A lying
 // peer can make a broker wrong, so only crashes count.
 
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
 #include "fuzz.h"
 #include "tests/sim/nodes/cluster.h"
 
@@ -56,9 +58,9 @@ void play(Cluster& cluster) {
 void fuzz(Bytes input) {
   World world(1);
   ClusterPlan plan{.brokers_in_site = {3}, .shape = {.groups_per_broker = 1}};
-  plan.settings.heartbeat = plan.settings.watermark_interval = 50ms;
-  plan.settings.failback_delay = 100ms;
-  plan.settings.chunk_bytes = 128;
+  plan.settings[setting::heartbeat] = plan.settings[setting::watermark_interval] = 50ms;
+  plan.settings[setting::failback_delay] = 100ms;
+  plan.settings[setting::chunk_bytes] = 128;
   Cluster cluster(world, plan);
 
   std::map<char, int> seen;

@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 
+#include "core/cluster/settings.h"
 #include "core/log/replica.h"
 #include "protocol/stored_records.h"
 #include "tests/support/memory_disk.h"
@@ -132,7 +133,7 @@ class ReplicaGroup {
     void take_turn() {
       context_.clock.now = group_.now_;
       context_.clock.housekeeping = group_.now_ >= next_housekeeping_;
-      if (context_.clock.housekeeping) next_housekeeping_ = group_.now_ + context_.settings.heartbeat;
+      if (context_.clock.housekeeping) next_housekeeping_ = group_.now_ + context_.settings[setting::heartbeat];
       group_.describe(context_.cluster);
       peers_.set_spare_bytes(journal_.spare_bytes());
       peers_.set_disk_health(journal_.disk_health());

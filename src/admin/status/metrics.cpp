@@ -5,6 +5,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "admin/status/fields.h"
+#include "base/metric.h"
 
 namespace weir::admin {
 namespace {
@@ -20,27 +21,6 @@ struct Scalar {
 
 // clang-format off
 constexpr Scalar kScalars[] = {
-    {"counters", "events_published", "events_published_total", "Events taken from publishers."},
-    {"counters", "events_refused", "events_refused_total", "Events refused, such as malformed ones."},
-    {"counters", "publishers_throttled", "publishers_throttled_total", "Times that a publisher waited for its tenant's rate."},
-    {"counters", "events_forwarded", "events_forwarded_total", "Events sent down a flow by a stream or relay here."},
-    {"counters", "events_withheld", "events_withheld_total", "Events that a summary kept off a flow."},
-    {"counters", "events_pulled", "events_pulled_total", "Events that arrived at this edge."},
-    {"counters", "events_wanted", "events_wanted_total", "Events that arrived at this edge and matched a filter."},
-    {"counters", "events_replayed", "events_replayed_total", "Events matched again for sessions that were behind."},
-    {"counters", "replay_events_scanned", "replay_events_scanned_total", "Events that a stream or relay here read again."},
-    {"counters", "replay_events_sent", "replay_events_sent_total", "Events that a stream or relay here sent in replays."},
-    {"counters", "replay_entries_sent", "replay_entries_sent_total", "Summary entries sent to narrow replays."},
-    {"counters", "replay_bytes_fetched", "replay_fetched_bytes_total", "Bytes of log that a relay here fetched for replays."},
-    {"counters", "deliveries", "deliveries_total", "Events handed to a session."},
-    {"counters", "deliveries_held", "deliveries_held_total", "Deliveries that waited for a change."},
-    {"counters", "changes", "changes_total", "Subscribes, modifies and unsubscribes."},
-    {"counters", "fences", "fences_total", "Fences sent by this edge."},
-    {"counters", "bytes_rewritten", "journal_rewritten_bytes_total", "Entries copied so that segments could be freed."},
-    {"counters", "events_first_us", "events_first_seconds_total", "Time that changes waited for CPU.", 1e6},
-    {"counters", "edge_summary_updates", "edge_entry_updates_total", "Summary entries changed by this edge."},
-    {"counters", "relay_summary_updates", "relay_entry_updates_total", "Summary entries changed by relays here."},
-    {"counters", "bytes_between_sites", "between_sites_bytes_total", "Bytes received from brokers in other sites."},
     {"gauges", "sessions", "sessions", "Sessions of the groups led here, attached or not."},
     {"gauges", "publishers", "publishers", "Publishers attached here."},
     {"gauges", "publishers_awaiting_room", "publishers_awaiting_room", "Publishers whose requests wait for room."},
@@ -91,13 +71,6 @@ constexpr Scalar kScalars[] = {
     {"stomp", "messages_sent", "stomp_messages_total", "MESSAGE frames written."},
     {"stomp", "errors_sent", "stomp_errors_total", "STOMP connections that ended with an ERROR frame."},
 };
-
-constexpr std::pair<std::string_view, std::string_view> kTimingMetrics[] = {
-    {"publish", "From an event being appended to its stream until both disks hold it."},
-    {"change", "From a change's arrival to its acknowledgement."},
-    {"fence", "From this edge to every stream's primary and backup, and back the way that events come."},
-    {"flush", "One flush of the journal to disk."},
-};
 // clang-format on
 
 /// These are written even at zero, because alerts depend on them and Prometheus sees no increase in a series' first
@@ -128,6 +101,10 @@ class Exposition {
 
 /// JSON's escapes are Prometheus's, for the printable text that names are made of.
 std::string in_quotes(std::string_view label) { return json::serialize(json::string(label)); }
+
+std::string exported_name(const metric::Description& described, std::string_view suffix) {
+  return described.exported_as.empty() ? std::string(described.key).append(suffix) : std::string(described.exported_as);
+}
 
 void write_histogram(Exposition& out, const DurationHistogram& durations) {
   std::uint64_t seen = 0;
@@ -187,13 +164,17 @@ std::string metrics_of(const json::value& report) {
   const json::array& slowest = list(report, "slowest");
   gauge("session_lag_seconds", "How far behind the slowest session here is.",
         slowest.empty() ? 0 : number(slowest.front(), "lag_ms") / 1e3);
+  for (const metric::Counter* counter : metric::Counter::all()) {
+    out.family(exported_name(*counter, "_total"), counter->help);
+    out.sample(number(field(report, "counters"), counter->key) / counter->scale);
+  }
   for (const auto& [part, key, name, help, scale] : kScalars) {
     out.family(name, help);
     out.sample(number(field(report, part), key) / scale);
   }
-  for (const auto& [timing, help] : kTimingMetrics) {
-    out.family(fmt::format("{}_seconds", timing), help, "histogram");
-    write_histogram(out, histogram(report, timing));
+  for (const metric::Timing* timing : metric::Timing::all()) {
+    out.family(exported_name(*timing, "_seconds"), timing->help, "histogram");
+    write_histogram(out, histogram(report, timing->key));
   }
   write_logs(out, list(report, "logs"));
   write_notices(out, table(report, "notices"));

@@ -6,6 +6,7 @@
 #include "core/broker/clients/name_binding.h"
 #include "core/broker/listing_watcher.h"
 #include "core/broker/name_bindings.h"
+#include "core/cluster/settings.h"
 #include "protocol/directory_value.h"
 
 namespace weir {
@@ -87,7 +88,7 @@ BindingAudit::Done BindingAudit::expect(const std::shared_ptr<Pass>& pass, Step 
     if (has_succeeded)
       pass->step = next;
     else
-      pass->resume_at = context_.clock.now + context_.settings.heartbeat;
+      pass->resume_at = context_.clock.now + context_.settings[setting::heartbeat];
   };
 }
 

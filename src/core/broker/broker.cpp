@@ -5,6 +5,8 @@
 #include "core/broker/admin.h"
 #include "core/broker/name_bindings.h"
 #include "core/cluster/former_peers_call.h"
+#include "core/cluster/metrics.h"
+#include "core/cluster/settings.h"
 #include "core/log/scrubber.h"
 #include "protocol/directory_value.h"
 
@@ -20,7 +22,7 @@ struct Broker::Parts {
       : context{.settings = options.settings,
                 .clock = {.started = now, .now = now},
                 .tenants = {.operator_hash = std::move(options.operator_hash),
-                            .failback_delay = options.settings.failback_delay,
+                            .failback_delay = options.settings[setting::failback_delay],
                             .least_share_to_shed = options.least_share_to_shed,
                             .read_memory = std::move(options.read_memory)},
                 .telemetry = {.clock = context.clock, .listener = std::move(options.notice)},
@@ -130,8 +132,8 @@ Broker::~Broker() = default;
 void Broker::begin_turn(Instant now, Pressure pressure) {
   Context& context = parts_->context;
   if (context.clock.priority.events_first())
-    context.telemetry.counters.events_first_us += (now - context.clock.now) / 1us;
-  context.clock.priority.on_turn(now, pressure, context.settings.events_first);
+    context.telemetry.counters[metric::events_first_us] += (now - context.clock.now) / 1us;
+  context.clock.priority.on_turn(now, pressure, context.settings[setting::events_first]);
   context.clock.now = now;
   if (now > parts_->next_housekeeping) parts_->peers.discount_own_delay(now - parts_->next_housekeeping);
   context.clock.next_turn = kNever;
@@ -149,7 +151,7 @@ Instant Broker::end_turn() {
         parts.check_gateway);
   }
   context.clock.housekeeping = context.clock.now >= parts.next_housekeeping;
-  if (context.clock.housekeeping) parts.next_housekeeping = context.clock.now + context.settings.heartbeat;
+  if (context.clock.housekeeping) parts.next_housekeeping = context.clock.now + context.settings[setting::heartbeat];
   // This comes before anything that may dial, or the first greeting would say that the disk is full.
   if (parts.roles) parts.peers.set_spare_bytes(parts.journal.spare_bytes());
   if (parts.roles) parts.peers.set_disk_health(parts.journal.disk_health());

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/cluster/settings.h"
+
 namespace weir {
 namespace {
 
@@ -153,8 +155,8 @@ void HealthCheck::probe_etcd() {
   is_reading_etcd_ = true;
   const auto on_answer = [this](bool reached) {
     is_reading_etcd_ = false;
-    next_etcd_read_ =
-        context_.clock.now + std::max(context_.settings.heartbeat, least_between_checks(context_.cluster.membership));
+    next_etcd_read_ = context_.clock.now + std::max(context_.settings[setting::heartbeat],
+                                                    least_between_checks(context_.cluster.membership));
     if (reached) etcd_.finish();
   };
   // The membership can be large, so only a few read it. That is enough to show if the asker's is out of date.

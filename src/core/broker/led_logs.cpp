@@ -1,5 +1,7 @@
 #include "core/broker/led_logs.h"
 
+#include "core/cluster/settings.h"
+
 namespace weir {
 
 bool LedLogs::leads(LogId log) const { return streams_.contains(log) || edge_.groups().contains(log); }
@@ -94,7 +96,7 @@ std::uint64_t LedLogs::unused_record_bytes() const {
   for (const auto& [log, replica] : replicas_)
     if (!context_.cluster.membership.is_stream(log))
       bytes += edge_.unused_record_bytes(log, static_cast<const SessionTable&>(replica->state_machine()));
-  return std::min(bytes, 2 * StoredBytes::pool(context_.settings.memory_limit));
+  return std::min(bytes, 2 * StoredBytes::pool(context_.settings[setting::memory_limit]));
 }
 
 void LedLogs::weigh_sessions(LoadShedder::Weights& weights) const { edge_.weigh_tenants(weights); }

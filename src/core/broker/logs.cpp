@@ -1,6 +1,7 @@
 #include "core/broker/logs.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 
 namespace weir {
 
@@ -58,7 +59,7 @@ void Logs::on_leading(LogId log, bool leading) {
   WEIR_CHECK(leading != (streams_.contains(log) || edge_.groups().contains(log)));
   if (leading)
     services_.context.tenants.accounts.double_counted_until =
-        services_.context.clock.now + 2 * services_.context.settings.heartbeat_timeout;
+        services_.context.clock.now + 2 * services_.context.settings[setting::heartbeat_timeout];
   if (!services_.context.cluster.membership.is_stream(log)) {
     if (leading) return edge_.lead(replica);
     return edge_.stop_leading(log);

@@ -5,6 +5,8 @@
 #include <boost/json.hpp>
 
 #include "core/cluster/findings.h"
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
 
 namespace weir {
 namespace {
@@ -64,28 +66,9 @@ json::array links_of(Roles& roles) {
 }
 
 json::object counters_of(const Context& context) {
-  const Counters& counters = context.telemetry.counters;
-  json::object all{{"events_published", counters.events_published},
-                   {"events_refused", counters.events_refused},
-                   {"publishers_throttled", counters.publishers_throttled},
-                   {"events_forwarded", counters.events_forwarded},
-                   {"events_withheld", counters.events_withheld},
-                   {"events_pulled", counters.events_pulled},
-                   {"events_wanted", counters.events_wanted},
-                   {"events_replayed", counters.events_replayed},
-                   {"replay_events_scanned", counters.replay_events_scanned},
-                   {"replay_events_sent", counters.replay_events_sent},
-                   {"replay_entries_sent", counters.replay_entries_sent},
-                   {"replay_bytes_fetched", counters.replay_bytes_fetched},
-                   {"deliveries", counters.deliveries},
-                   {"deliveries_held", counters.deliveries_held},
-                   {"changes", counters.changes},
-                   {"fences", counters.fences},
-                   {"bytes_rewritten", counters.bytes_rewritten},
-                   {"events_first_us", counters.events_first_us},
-                   {"edge_summary_updates", counters.edge_summary_updates},
-                   {"relay_summary_updates", counters.relay_summary_updates},
-                   {"bytes_between_sites", counters.bytes_between_sites}};
+  json::object all;
+  for (const metric::Counter* counter : metric::Counter::all())
+    all[counter->key] = context.telemetry.counters[*counter];
   for (const auto& [what, kind] : context.telemetry.notices.kinds()) all[what] = kind.count;
   return all;
 }
@@ -122,7 +105,7 @@ json::object gauges_of(Roles& roles) {
           {"client_backlog_bytes", roles.edge.backlog_bytes()},
           {"catch_up_buffer_bytes", roles.edge.catch_up_buffer_bytes()},
           {"memory_used_bytes", shedder.reading().used},
-          {"memory_limit_bytes", roles.services.context.settings.memory_limit},
+          {"memory_limit_bytes", roles.services.context.settings[setting::memory_limit]},
           {"tenants_shed", shedder.shed().size()},
           {"sessions_quarantined", quarantined_at(roles).size()},
           {"etcd_generation", roles.directory.generation()},
@@ -163,10 +146,9 @@ json::object histogram_of(const DurationHistogram& durations) {
 }
 
 json::object timings_of(const Timings& timings) {
-  return {{"publish", histogram_of(timings.publish)},
-          {"change", histogram_of(timings.change)},
-          {"fence", histogram_of(timings.fence)},
-          {"flush", histogram_of(timings.flush)}};
+  json::object all;
+  for (const metric::Timing* timing : metric::Timing::all()) all[timing->key] = histogram_of(timings[*timing]);
+  return all;
 }
 
 json::object notices_of(const Notices& notices) {
@@ -303,7 +285,7 @@ Findings findings_of(Roles& roles) {
     findings.warnings.push_back("it has no room even to log refusals, so its streams' publishers wait for an answer");
   // A disk counts as slow for some seconds after it has become quick again, and nothing waits for it then.
   const DiskHealth disk = roles.services.journal.disk_health();
-  if (disk.is_slow() && disk.latency() >= roles.services.context.settings.slow_disk)
+  if (disk.is_slow() && disk.latency() >= roles.services.context.settings[setting::slow_disk])
     findings.problems.push_back("its disk hangs or is very slow: the latest read or flush waited " +
                                 std::to_string(disk.latency_ms) + " ms");
   else if (!disk.is_healthy())

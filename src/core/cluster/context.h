@@ -19,7 +19,7 @@ struct Context {
   Settings settings;
   TurnClock clock;
   ClusterView cluster;
-  Tenancy tenants{.failback_delay = settings.failback_delay};
+  Tenancy tenants{.failback_delay = settings[setting::failback_delay]};
   Telemetry telemetry{.clock = clock};
   std::mt19937_64 random;
   WorkClock* work_clock = nullptr;                ///< See BrokerOptions.
@@ -31,12 +31,12 @@ struct Context {
 
   /// Returns whether work that can wait should do so. If it should, there will soon be another turn.
   bool puts_off() {
-    if (clock.priority.events_first()) clock.wake_at(clock.now + settings.edge_tick);
+    if (clock.priority.events_first()) clock.wake_at(clock.now + settings[setting::edge_tick]);
     return clock.priority.events_first();
   }
 
   /// Without security all clients count as one tenant, so that tenant is allowed more.
-  std::uint64_t most_pending_bytes() const { return settings.pending_bytes * (tenants.is_secure() ? 1 : 8); }
+  std::uint64_t most_pending_bytes() const { return settings[setting::pending_bytes] * (tenants.is_secure() ? 1 : 8); }
 };
 
 }  // namespace weir

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "core/cluster/link_messages.h"
+#include "core/cluster/settings.h"
 #include "protocol/client_messages.h"
 #include "protocol/frame.h"
 
@@ -29,7 +30,7 @@ void FrameProxy::open(ConnectionId caller, std::string_view address, Bytes first
 }
 
 bool FrameProxy::is_backed_up(ConnectionId connection) const {
-  const std::uint64_t most = settings_.link_backlog_bytes / 4;
+  const std::uint64_t most = settings_[setting::link_backlog_bytes] / 4;
   return network_.backlog(connection) > (callers_ == Callers::peers ? most : std::min(most, kMostClientBacklogBytes));
 }
 
@@ -67,7 +68,7 @@ void FrameProxy::work() {
     return true;
   });
   // No event tells us when a backlog has drained, so poll.
-  if (!paused_.empty()) clock_.wake_at(clock_.now + settings_.heartbeat / 32);
+  if (!paused_.empty()) clock_.wake_at(clock_.now + settings_[setting::heartbeat] / 32);
   if (clock_.now >= next_look_at_frames_) vouch_for_slow_frames();
   if (clock_.now >= next_idle_check_) close_idle_pairs();
 }
@@ -75,7 +76,7 @@ void FrameProxy::work() {
 /// On a direct connection the receiver would see the frame arrive. Here it sees nothing until the frame is whole, and
 /// would give up on the sender. So it is sent a frame that means nothing.
 void FrameProxy::vouch_for_slow_frames() {
-  next_look_at_frames_ = clock_.now + settings_.heartbeat;
+  next_look_at_frames_ = clock_.now + settings_[setting::heartbeat];
   for (auto& [connection, side] : sides_) {
     const std::size_t before = std::exchange(side.partial_bytes, network_.partial_bytes(connection));
     if (side.partial_bytes == before || side.partial_bytes < kLargeFrameBytes) continue;
@@ -95,14 +96,16 @@ void FrameProxy::close_idle_pairs() {
   std::vector<ConnectionId> idle;
   for (const auto& [connection, side] : sides_) {
     const Instant received_at = std::max(side.received_at, sides_.at(side.other).received_at);
-    const bool is_cut_off = callers_ == Callers::clients &&
-                            network_.unacknowledged_for(connection) > kMostUnacknowledged + settings_.heartbeat_timeout;
-    if (side.is_caller && (is_cut_off || clock_.now - received_at > kMostIdleTime + settings_.heartbeat_timeout))
+    const bool is_cut_off =
+        callers_ == Callers::clients &&
+        network_.unacknowledged_for(connection) > kMostUnacknowledged + settings_[setting::heartbeat_timeout];
+    if (side.is_caller &&
+        (is_cut_off || clock_.now - received_at > kMostIdleTime + settings_[setting::heartbeat_timeout]))
       idle.push_back(connection);
     // The client cannot tell that this leg has begun to lose its large packets, since heartbeats still come back.
     const bool is_leg_to_a_clients_broker = callers_ == Callers::clients && !side.is_caller;
     if (is_leg_to_a_clients_broker &&
-        network_.unacknowledged_for(connection) > settings_.heartbeat_timeout + 4 * kLongestRoundTrip)
+        network_.unacknowledged_for(connection) > settings_[setting::heartbeat_timeout] + 4 * kLongestRoundTrip)
       idle.push_back(connection);
   }
   for (const ConnectionId connection : idle)

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/cluster/link_messages.h"
+#include "core/cluster/settings.h"
 #include "protocol/client_messages.h"
 
 namespace weir {
@@ -17,7 +18,7 @@ constexpr ConnectionId kCaller{1}, kOnward{2};
 class FrameProxyTest : public testing::Test, protected Network {
  protected:
   FrameProxyTest() {
-    settings.link_backlog_bytes = 400;
+    settings[setting::link_backlog_bytes] = 400;
     proxy.open(kCaller, "far:1", "hi");
   }
 
@@ -33,7 +34,7 @@ class FrameProxyTest : public testing::Test, protected Network {
   std::string sent_while_arriving(FrameProxy& which, std::size_t bytes) {
     unsent[kCaller].clear();
     arrived += bytes;
-    clock.now += settings.heartbeat;
+    clock.now += settings[setting::heartbeat];
     which.work();
     return std::string(unsent[kCaller].view());
   }

@@ -1,5 +1,6 @@
 #include "core/cluster/membership_watcher.h"
 
+#include "core/cluster/settings.h"
 #include "protocol/directory_value.h"
 
 namespace weir {
@@ -79,7 +80,9 @@ bool MembershipWatcher::is_displaced_in(const Membership& membership) const {
   return last.cluster == membership.identity && last.is_displaced && !has_won_;
 }
 
-Duration MembershipWatcher::patience() const { return kChallengePatience * context_.settings.heartbeat_timeout; }
+Duration MembershipWatcher::patience() const {
+  return kChallengePatience * context_.settings[setting::heartbeat_timeout];
+}
 
 /// Takes the next step of the challenge.
 bool MembershipWatcher::has_won_challenge(Membership membership, BrokerId id, const Directory::Value& current) {
@@ -98,8 +101,8 @@ bool MembershipWatcher::has_won_challenge(Membership membership, BrokerId id, co
   }
   // Time in which etcd did not answer does not count, since nobody could have cleared the flag.
   const Instant now = context_.clock.now;
-  const bool was_interrupted =
-      now - std::exchange(challenge_seen_at_, now) > context_.settings.heartbeat_timeout + 2 * kLongestRoundTrip;
+  const bool was_interrupted = now - std::exchange(challenge_seen_at_, now) >
+                               context_.settings[setting::heartbeat_timeout] + 2 * kLongestRoundTrip;
   if (std::exchange(challenge_revision_, current.revision) != current.revision || was_interrupted)
     challenge_won_at_ = now + patience();
   if (now < challenge_won_at_) return false;
@@ -201,7 +204,7 @@ void MembershipWatcher::apply(const Directory::Value& value) {
   context_.cluster.membership = std::move(*membership);
   context_.cluster.membership_revision = value.revision;
   context_.cluster.membership_bytes = value.bytes;
-  context_.cluster.layout = Layout(context_.cluster.membership, context_.settings.relay_fanout);
+  context_.cluster.layout = Layout(context_.cluster.membership, context_.settings[setting::relay_fanout]);
 }
 
 void MembershipWatcher::set_names_lost_in(std::uint64_t generation, std::function<void(bool)> done) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "core/cluster/settings.h"
+
 namespace weir {
 namespace {
 
@@ -52,7 +54,7 @@ class ProxiedLink : public testing::Test {
   void SetUp() override {
     caller.peers.reach_by_any_path(kTarget);
     caller.peers.on_closed(caller.last_dialled);
-    caller.context.clock.now += caller.context.settings.heartbeat_timeout;
+    caller.context.clock.now += caller.context.settings[setting::heartbeat_timeout];
     caller.peers.reach_by_any_path(kTarget);
     ASSERT_EQ(caller.dialled.back(), "one");
     middle.accept_from(caller);

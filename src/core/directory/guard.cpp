@@ -3,6 +3,8 @@
 #include "core/directory/guard.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
 #include "ports/name_keys.h"
 
 namespace weir::directory {
@@ -35,7 +37,7 @@ void Guard::work() {
     unconfirmed_.expire(context_.clock.now);
     provisional_.expire(context_.clock.now);
     unflushed_.expire(context_.clock.now);
-    local_.compact(context_.settings.segment_bytes);
+    local_.compact(context_.settings[setting::segment_bytes]);
   }
   if (has_been_in_use_ && local_.is_any_membership_on_disk() && !std::exchange(has_reported_joining_, true))
     runtime_.on_joined(local_.header().identity);
@@ -202,7 +204,8 @@ void Guard::start_watch(const Watch& watch) {
     // Every broker hears of this change, and they must not all poll the witnesses. So the others wait to hear that the
     // writer or a witness has confirmed it. Whoever cannot wait reads the key itself.
     const bool can_wait = state_ == State::in_use && !witnesses_.includes(context_.cluster.self);
-    const Instant deadline = context_.clock.now + (can_wait ? context_.settings.heartbeat_timeout : Duration{});
+    const Instant deadline =
+        context_.clock.now + (can_wait ? context_.settings[setting::heartbeat_timeout] : Duration{});
     unfetched_.try_emplace(key, Unfetched{store_revision_of(watched, revision).value_or(0), deadline});
     context_.clock.wake_at(context_.clock.now);
   });
@@ -255,7 +258,8 @@ void Guard::fetch_watched_keys() {
 void Guard::fetch_watched(const std::string& key) {
   get(key, [this, key](const Answer& answer) {
     if (!answer.reached)
-      unfetched_[key] = {.revision = ~Store::Revision{0}, .deadline = context_.clock.now + context_.settings.heartbeat};
+      unfetched_[key] = {.revision = ~Store::Revision{0},
+                         .deadline = context_.clock.now + context_.settings[setting::heartbeat]};
     else if (answer.value.revision != 0)
       tell_watchers(key, answer.value);
   });

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "core/cluster/settings.h"
 #include "core/directory/guard.h"
 #include "core/directory/routine_interval.h"
 #include "protocol/directory_value.h"
@@ -36,7 +37,7 @@ void Guard::start_or_stop_confirming() {
   } else if (!announced_ || *announced_ <= confirmed_) {
     announced_ = required().revision;
     poll_.begin(PeerPoll::Purpose::confirm);
-    const Duration while_polling = routine_interval(context_.cluster.membership, context_.settings.heartbeat);
+    const Duration while_polling = routine_interval(context_.cluster.membership, context_.settings[setting::heartbeat]);
     next_root_check_ = std::min(next_root_check_, context_.clock.now + while_polling);
   }
 }
@@ -64,7 +65,7 @@ void Guard::read_root_if_due() {
   const bool has_changed = finished_poll > last_root_check_.finished_poll || confirmed_ > last_root_check_.confirmed;
   if (!(is_awaited && has_changed) && context_.clock.now < next_root_check_) return;
 
-  const Duration heartbeat = context_.settings.heartbeat;
+  const Duration heartbeat = context_.settings[setting::heartbeat];
   // If nothing waits but for this read, it is soon tried again.
   if (state_ == State::starting || is_awaited)
     next_root_check_ = context_.clock.now + heartbeat;
@@ -108,7 +109,7 @@ void Guard::swap_witnesses(const Witnesses& next) {
   const Store::Done finish = expect_root({.knew_cluster = true, .confirmed = confirmed_});
   store_.swap(Root::kKey, root_revision_, encode_directory_value(root), required(),
               [=, this](const Store::Answer& answer) {
-                if (!answer.reached) next_root_swap_ = context_.clock.now + context_.settings.heartbeat;
+                if (!answer.reached) next_root_swap_ = context_.clock.now + context_.settings[setting::heartbeat];
                 if (answer.swapped && next.former.empty())
                   context_.telemetry.notice("witnesses_replaced",
                                             fmt::format("they are now {}", fmt::join(names_of(next.all()), ", ")));

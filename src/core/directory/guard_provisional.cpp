@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include "core/cluster/settings.h"
 #include "core/directory/guard.h"
 
 namespace weir::directory {
@@ -25,7 +26,7 @@ void Guard::release_provisional_reads() {
   const std::vector<std::string> unheard = unheard_brokers();
   // This wait is for a broker that reaches etcd but not this one. It needs time to notice a loss and do its part.
   const Duration waited = context_.clock.now - waiting_since_;
-  if (waited < context_.settings.failback_delay) return;
+  if (waited < context_.settings[setting::failback_delay]) return;
   // A broker of another cluster shows that the empty disk and the empty etcd are a loss. It may know of revocations,
   // but cannot be asked.
   if (is_founding_ && peers_.has_met_another_cluster()) {
@@ -36,7 +37,8 @@ void Guard::release_provisional_reads() {
         "that broker reach etcd, or stop it and restart this one");
   }
   if (unheard.empty()) return provisional_.release_all(true);
-  if (rebuild_ && waited >= 2 * context_.settings.failback_delay && !std::exchange(has_reported_unheard_, true)) {
+  if (rebuild_ && waited >= 2 * context_.settings[setting::failback_delay] &&
+      !std::exchange(has_reported_unheard_, true)) {
     context_.telemetry.notice(
         "credentials_unchecked",
         fmt::format("the operator is admitted here once these brokers have done their part of the rebuild, or are "

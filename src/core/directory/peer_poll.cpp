@@ -1,5 +1,7 @@
 #include "core/directory/peer_poll.h"
 
+#include "core/cluster/settings.h"
+
 namespace weir::directory {
 
 void PeerPoll::begin(Purpose purpose) {
@@ -14,7 +16,7 @@ void PeerPoll::ask(const std::vector<BrokerId>& brokers) {
   for (const BrokerId broker : brokers) {
     if (has_replied(broker)) continue;
     // Usually enough reply without the few that cannot be reached, so proxied links are a last resort.
-    const bool is_late = clock_.due(began_ + settings_.heartbeat);
+    const bool is_late = clock_.due(began_ + settings_[setting::heartbeat]);
     const Link link = is_late ? peers_.reach_by_any_path(broker) : peers_.reach(broker);
     if (!link || asked_[broker].link == link) continue;
     asked_[broker].link = link;

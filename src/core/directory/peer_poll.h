@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/cluster/peers.h"
+#include "core/cluster/settings.h"
 #include "core/directory/local_copy.h"
 #include "core/directory/witnesses.h"
 #include "protocol/peer_type.h"
@@ -44,7 +45,7 @@ class PeerPoll {
   void ask(const std::vector<BrokerId>& brokers);
   bool has_enough_replies(const Witnesses& witnesses) const;
   /// Whether it has taken so long that an operator should be told.
-  bool is_overdue() const { return clock_.now - began_ >= settings_.failback_delay; }
+  bool is_overdue() const { return clock_.now - began_ >= settings_[setting::failback_delay]; }
   bool has_replied(BrokerId broker) const;
 
   /// Returns false if the frame is not part of a poll.

@@ -1,6 +1,7 @@
 #include "core/directory/rebuild.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 #include "core/directory/routine_interval.h"
 #include "protocol/directory_value.h"
 
@@ -28,7 +29,7 @@ void Rebuild::work() {
     write_entry(std::move(attempt.uncarried.front()), /*is_carried=*/true);
   // Each read of the root leads to one further step, so a step that fails is tried again after the next read.
   if (attempt.in_flight > 0) return;
-  const Duration heartbeat = context_.settings.heartbeat;
+  const Duration heartbeat = context_.settings[setting::heartbeat];
   next_root_read_ = context_.clock.now +
                     (!attempt.done_as.empty() ? routine_interval(context_.cluster.membership, heartbeat) : heartbeat);
   get(Root::kKey, [this](const Store::Answer& answer) { on_root(answer.value); });
@@ -45,7 +46,7 @@ Store::Done Rebuild::expect_answer(Then then, std::function<void()> if_unreached
     if (!attempt) return;
     --attempt->in_flight;
     if (!answer.reached) {
-      next_root_read_ = context_.clock.now + context_.settings.heartbeat;
+      next_root_read_ = context_.clock.now + context_.settings[setting::heartbeat];
       if (if_unreached) if_unreached();
       return;
     }
@@ -155,7 +156,8 @@ void Rebuild::finish_own_part(const std::string& key) {
   // hangs, that is still better than holding up every failover in the cluster.
   local_.set_contributed_to(attempt.generation);
   context_.names_listed_in = attempt.generation;
-  attempt.disk_deadline = std::min(attempt.disk_deadline, context_.clock.now + context_.settings.failback_delay);
+  attempt.disk_deadline =
+      std::min(attempt.disk_deadline, context_.clock.now + context_.settings[setting::failback_delay]);
   if (!local_.is_contribution_on_disk() && context_.clock.now < attempt.disk_deadline) return;
   next_root_read_ = {};
   write_done_key(key);

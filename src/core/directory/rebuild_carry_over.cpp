@@ -5,6 +5,7 @@
 // One broker does that a page at a time, and records in etcd how far it has got. The others stand by in the order of
 // their ids. It does no harm if several work at once.
 
+#include "core/cluster/settings.h"
 #include "core/directory/rebuild.h"
 #include "ports/name_keys.h"
 
@@ -40,7 +41,7 @@ void Rebuild::carry_over(const Membership& membership, std::function<void()> whe
       });
     }
     if (std::exchange(attempt.others_carried_to, carried_to) != carried_to)
-      attempt.carry_at = context_.clock.now + rank * context_.settings.heartbeat;
+      attempt.carry_at = context_.clock.now + rank * context_.settings[setting::heartbeat];
     if (context_.clock.now >= attempt.carry_at) carry_page_after(carried_to);
   });
 }

@@ -1,5 +1,8 @@
 #include "core/directory/witness_keeper.h"
 
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
+
 namespace weir::directory {
 namespace {
 /// A large cluster is searched a few brokers at a time, and each few get long enough to be linked across a long path.
@@ -8,7 +11,7 @@ constexpr Duration kTriedFor = 6 * kLongestRoundTrip;
 }  // namespace
 
 bool WitnessKeeper::is_review_due(const Witnesses& witnesses) {
-  const Duration heartbeat = context_.settings.heartbeat;
+  const Duration heartbeat = context_.settings[setting::heartbeat];
   const auto has_one_down = [this](const std::vector<BrokerId>& group) {
     return std::ranges::any_of(group, [this](BrokerId broker) { return peers_.is_down(broker); });
   };
@@ -23,7 +26,7 @@ bool WitnessKeeper::is_review_due(const Witnesses& witnesses) {
 /// A witness confirms only what it has flushed. A disk is still called slow for a while after it has become quick.
 bool WitnessKeeper::has_slow_disk(BrokerId broker) const {
   const DiskHealth disk = peers_.disk_of(broker);
-  return disk.is_slow() && disk.latency() >= context_.settings.slow_disk;
+  return disk.is_slow() && disk.latency() >= context_.settings[setting::slow_disk];
 }
 
 /// Whether that broker can be reached and its disk works. A proxied link counts, but one is tried only after a
@@ -34,7 +37,7 @@ bool WitnessKeeper::is_fit(BrokerId broker) {
     return !has_slow_disk(broker);
   }
   const Instant since = unlinked_since_.try_emplace(broker, context_.clock.now).first->second;
-  return context_.clock.now - since >= context_.settings.heartbeat && peers_.reach_by_any_path(broker);
+  return context_.clock.now - since >= context_.settings[setting::heartbeat] && peers_.reach_by_any_path(broker);
 }
 
 bool WitnessKeeper::is_out_of_reach(BrokerId broker) { return !is_fit(broker) && peers_.is_down(broker); }
@@ -64,7 +67,8 @@ bool WitnessKeeper::are_too_few_up(const Witnesses& witnesses) {
 void WitnessKeeper::review_stand_in(const Witnesses& witnesses) {
   stand_in_ = kNoBroker;
   too_few_since_ = are_too_few_up(witnesses) ? std::min(too_few_since_, context_.clock.now) : kNever;
-  if (too_few_since_ == kNever || context_.clock.now - too_few_since_ < context_.settings.failback_delay) return;
+  if (too_few_since_ == kNever || context_.clock.now - too_few_since_ < context_.settings[setting::failback_delay])
+    return;
   const Membership& membership = context_.cluster.membership;
   const std::vector<BrokerId> possible = possible_witnesses(membership);
   for (std::uint32_t id = 0; id < membership.members.size(); ++id) {
@@ -156,7 +160,7 @@ bool WitnessKeeper::is_worth_it(const WitnessSet& current, const WitnessSet& cho
     return membership[one].retired || (membership[one].draining && peers_.is_down(one));
   };
   if (tolerance.checks_without_any_broker && std::ranges::any_of(current.members(), has_left)) return true;
-  if (context_.clock.now - lost_since_ < context_.settings.failback_delay) return false;
+  if (context_.clock.now - lost_since_ < context_.settings[setting::failback_delay]) return false;
   // Two of three are no better off on their own than with a third that may yet return.
   const bool has_retired =
       std::ranges::any_of(current.members(), [&](BrokerId one) { return membership[one].retired; });

@@ -1,5 +1,7 @@
 #include "core/edge/edge.h"
 
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
 #include "tests/support/edge_fixtures.h"
 
 namespace weir {
@@ -112,7 +114,7 @@ constexpr std::size_t kBookmarkBytes = 16 << 10;
 
 TEST_F(EdgeTest, BookmarksTakeTurnsAtTheReserveOfAFullDiskAndNoneIsDropped) {
   constexpr int kFirst = 2, kCount = 8;
-  context.settings.disk_reserve_bytes = 64 * kBookmarkBytes;
+  context.settings[setting::disk_reserve_bytes] = 64 * kBookmarkBytes;
   for (wire::Channel channel = kFirst; channel < kFirst + kCount; ++channel) {
     const std::string name = std::to_string(channel);
     open({kClient, channel}, {.name = name, .instance = 1, .rank = 1});
@@ -147,7 +149,7 @@ TEST_F(EdgeTest, BookmarksTakeTurnsAtTheReserveOfAFullDiskAndNoneIsDropped) {
 }
 
 TEST_F(EdgeTest, ABookmarkIsNotKeptBeyondItsTenantsShareOfThePoolForRecords) {
-  context.settings.memory_limit = 1 << 20;
+  context.settings[setting::memory_limit] = 1 << 20;
   context.tenants.accounts["t"].tenant.quotas.most.filter_bytes = 1 << 20;
   std::vector<std::string> names;
   for (wire::Channel channel = 2; channel < 34; ++channel) {
@@ -164,7 +166,7 @@ TEST_F(EdgeTest, ABookmarkIsNotKeptBeyondItsTenantsShareOfThePoolForRecords) {
   std::size_t kept = 0;
   for (const std::string& name : names) kept += log->table.find(name)->bookmark.size();
   EXPECT_GT(kept, 0u);
-  EXPECT_LE(kept, StoredBytes::pool(context.settings.memory_limit) / 2 + bookmark.size());
+  EXPECT_LE(kept, StoredBytes::pool(context.settings[setting::memory_limit]) / 2 + bookmark.size());
   const auto answers = clients.read(kClient);
   const std::ptrdiff_t saved = kept / bookmark.size();
   EXPECT_EQ(std::ranges::count(answers, "ended closed"), saved);

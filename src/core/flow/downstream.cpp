@@ -1,6 +1,7 @@
 #include "core/flow/downstream.h"
 
 #include "base/check.h"
+#include "core/flow/metrics.h"
 
 namespace weir {
 
@@ -99,8 +100,8 @@ void Downstream::clear_recipients() {
     WEIR_CHECK(forwarded <= offered);  // No child gets an event twice.
     child->offered += offered;
     if (was_matched) child->match_bypass_.observe(offered, forwarded, context_.clock.now);
-    context_.telemetry.counters.events_forwarded += forwarded;
-    context_.telemetry.counters.events_withheld += offered - forwarded;
+    context_.telemetry.counters[metric::events_forwarded] += forwarded;
+    context_.telemetry.counters[metric::events_withheld] += offered - forwarded;
   }
   recipients_.clear();
   unfiltered_.clear();

@@ -1,6 +1,7 @@
 #include "core/flow/flow_table.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 #include "core/flow/events.h"
 
 namespace weir {
@@ -15,7 +16,7 @@ void ChildEnd::on(const flow::FlowEnded& ended) {
   if (flows_.context.cluster.membership.is_stream(ended.stream)) flows_.placements.learn(ended.stream, ended.placement);
   detach();
   was_dismissed_ = true;
-  retry_at_ = flows_.context.clock.now + flows_.context.settings.heartbeat / 16;
+  retry_at_ = flows_.context.clock.now + flows_.context.settings[setting::heartbeat] / 16;
 }
 
 Link ChildEnd::find_primary(flow::Stream stream) {

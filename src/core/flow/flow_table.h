@@ -4,6 +4,7 @@
 
 #include "core/cluster/peers.h"
 #include "core/cluster/placements.h"
+#include "core/cluster/settings.h"
 #include "core/flow/messages.h"
 #include "core/flow/replay_allowance.h"
 
@@ -20,7 +21,7 @@ struct FlowTable {
 
   boost::unordered_flat_map<flow::Id, ChildEnd*> ends;  ///< Each adds and removes itself.
   flow::Id last_flow = 0;
-  ReplayAllowance replay_allowance{context.settings.chunk_bytes};
+  ReplayAllowance replay_allowance{context.settings[setting::chunk_bytes]};
 
   /// A malformed batch closes its link. Every flow on that link then resumes from its cursor, so nothing is lost.
   void receive(Link from, const flow::Batch& batch);

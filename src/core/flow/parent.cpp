@@ -1,5 +1,7 @@
 #include "core/flow/parent.h"
 
+#include "core/cluster/settings.h"
+
 namespace weir {
 
 /// A fence may overtake deferred entries if the child gets every event anyway, since that is all that the fence has to
@@ -14,7 +16,7 @@ void Parent::handle_deferred() {
   using namespace flow;
   const Settings& settings = context_.settings;
   const auto& children = downstream().children();
-  const std::ptrdiff_t budget = settings.chunk_bytes / 4;
+  const std::ptrdiff_t budget = settings[setting::chunk_bytes] / 4;
   entry_budget_ = budget;
   for (std::size_t step = 0; step < children.size(); ++step) {
     Child* child = children[(next_deferred_ + step) % children.size()].get();
@@ -22,7 +24,7 @@ void Parent::handle_deferred() {
     Bytes frames = child->deferred.view();
     // A child that has too much deferred is handled beyond the budget, so that it cannot use up our memory by sending
     // faster than we index.
-    for (Bytes frame; (entry_budget_ > 0 || frames.size() > settings.link_backlog_bytes) &&
+    for (Bytes frame; (entry_budget_ > 0 || frames.size() > settings[setting::link_backlog_bytes]) &&
                       wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;)
       wire::dispatch<Entries, Fence, SummarySynced, ReplayCredit, LowWatermarks, Sublanes>(
           frame, [&](const auto& read) { handle(*child, read); });

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/cluster/settings.h"
+
 namespace weir {
 namespace {
 /// TCP, TLS, the greetings and the fence take a round trip each.
@@ -35,7 +37,7 @@ bool RelayWatch::observe(flow::Stream stream, const StreamReceiver& receiver, co
   if (progress.flow != relay.id() || progress.cursor != receiver.cursor() || progress.passed != receiver.passed() ||
       receiver.is_held_by_sink())
     progress = {relay.id(), receiver.cursor(), receiver.passed(), now};
-  if (now - progress.since < 2 * flows_.context.settings.heartbeat_timeout) return false;
+  if (now - progress.since < 2 * flows_.context.settings[setting::heartbeat_timeout]) return false;
   if (receiver.passed() >= fence) {
     progress.since = now;
     return true;
@@ -53,13 +55,13 @@ bool RelayWatch::observe(flow::Stream stream, const StreamReceiver& receiver, co
 Duration RelayWatch::patience() const {
   const int failed =
       std::ranges::count_if(failures_, [this](const auto& entry) { return is_passed_over(entry.first); });
-  return 2 * flows_.context.settings.heartbeat_timeout * (1 << std::min(failed, kMostDoublings));
+  return 2 * flows_.context.settings[setting::heartbeat_timeout] * (1 << std::min(failed, kMostDoublings));
 }
 
 void RelayWatch::pass_over(BrokerId relay, flow::Stream stream) {
   Context& context = flows_.context;
   const Instant now = context.clock.now;
-  const Duration first_pause = kFirstPause * context.settings.failback_delay;
+  const Duration first_pause = kFirstPause * context.settings[setting::failback_delay];
   const auto [entry, is_new] = failures_.try_emplace(relay);
   Failure& failure = entry->second;
   if (!is_new && now >= failure.until)

@@ -1,7 +1,9 @@
 #include "core/flow/replay.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 #include "core/flow/entries.h"
+#include "core/flow/metrics.h"
 
 namespace weir {
 namespace {
@@ -46,13 +48,13 @@ Replay::Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until,
 
 bool Replay::is_summary_worth_sending() const {
   return summary_ && count_of(until_) > count_of(received_) + kLogEntriesInShortRange &&
-         summary_().entries() * kTypicalEntryBytes <= flows_.context.settings.chunk_bytes;
+         summary_().entries() * kTypicalEntryBytes <= flows_.context.settings[setting::chunk_bytes];
 }
 
 /// The relay may be waiting for a stream that is out of reach, so it is left only for a primary that is well linked.
 bool Replay::should_leave_relay() {
   const Context& context = flows_.context;
-  const Instant long_ago = context.clock.now - kTimeoutsToWaitForRelay * context.settings.heartbeat_timeout;
+  const Instant long_ago = context.clock.now - kTimeoutsToWaitForRelay * context.settings[setting::heartbeat_timeout];
   if (!context.clock.housekeeping || asked_relay_at_ > long_ago || !has_waited_since(long_ago)) return false;
   const BrokerId primary = flows_.placements.of(LogId{stream_}).primary;
   return flows_.peers.reach(primary) && flows_.peers.is_steady(primary);
@@ -86,7 +88,8 @@ void Replay::start(bool may_ask_relay) {
 void Replay::widen_window() {
   const Settings& settings = flows_.context.settings;
   const std::uint64_t wanted = flow::kReplayWindow * (1 + flows_.peers.round_trip(link()) / kRoundTripForEachWindow);
-  const std::uint64_t allowed = std::max(kBatchesAlwaysAllowed, settings.link_backlog_bytes / settings.chunk_bytes);
+  const std::uint64_t allowed =
+      std::max(kBatchesAlwaysAllowed, settings[setting::link_backlog_bytes] / settings[setting::chunk_bytes]);
   for (; window_ < std::min(wanted, allowed); ++window_) send(flow::ReplayCredit{id()});
 }
 
@@ -103,7 +106,7 @@ void Replay::on(const flow::Batch& batch) {
 
 void Replay::send_summary(const EncodedSummary& encoded_summary) {
   flows_.context.telemetry.notice("replay_filtered");
-  flows_.context.telemetry.counters.replay_entries_sent += encoded_summary.entries;
+  flows_.context.telemetry.counters[metric::replay_entries_sent] += encoded_summary.entries;
   for (const std::string& frame : encoded_summary.frames) send(flow::Entries{id(), frame});
   send(flow::SummarySynced{id(), 0});
 }

@@ -1,6 +1,7 @@
 #include "core/flow/stream_receiver.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 
 namespace weir {
 
@@ -17,7 +18,7 @@ void StreamReceiver::on(flow::Batch batch, flow::FenceNumber covered) {
   const Instant now = flows_.context.clock.now;
   if (can_pass(batch, covered) && sink_takes(now)) return pass_on(batch);
   sink_.on_held_back();
-  if (waiting_bytes_ > flows_.context.settings.link_backlog_bytes) {
+  if (waiting_bytes_ > flows_.context.settings[setting::link_backlog_bytes]) {
     // The queue is full. We keep the oldest batches, so that every repair lets some markers through, however long it
     // takes. Of newer batches we keep only the end and the marker, which makes another gap. The first batch in the
     // queue is never moved forward in this way, or no repair would ever reach it.
@@ -80,7 +81,7 @@ void StreamReceiver::work() {
   Context& context = flows_.context;
   if (waiting_.front().covered < passed_) {
     // The parent that is ahead in fences will fill the gap in a moment, unless it has gone.
-    if (!context.clock.due(moved_at_ + context.settings.heartbeat / 8)) return;
+    if (!context.clock.due(moved_at_ + context.settings[setting::heartbeat] / 8)) return;
     context.telemetry.notice("parent_behind_in_fences");
   }
   context.telemetry.notice("gap_repaired", context.cluster.membership.name_of(LogId{stream_}));

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "core/cluster/settings.h"
 #include "tests/support/test_broker.h"
 
 namespace weir {
@@ -73,7 +74,7 @@ TEST_F(StreamReceiverTest, RepairsAllTheGapsThatItKnowsOfAtOnce) {
 
 /// Found by the simulator. On a long path the queue filled during every repair, and no fence ever passed again.
 TEST_F(StreamReceiverTest, LetsMarkersThroughAfterARepairThoughItsQueueFilledMeanwhile) {
-  context.settings.link_backlog_bytes = sizeof(flow::Batch);
+  context.settings[setting::link_backlog_bytes] = sizeof(flow::Batch);
   arrive({10, 20}, 1, 1);
   for (Offset from = 30; from < 90; from += 10) arrive({from, from + 10}, from, from);
   arrive({20, 30}, 1, 1);
@@ -86,7 +87,7 @@ TEST_F(StreamReceiverTest, LetsMarkersThroughAfterARepairThoughItsQueueFilledMea
 
 /// Found by the simulator. The one batch that was waiting was moved on by each later one, ahead of every repair.
 TEST_F(StreamReceiverTest, LetsAMarkerThroughAfterARepairThoughOneBatchFilledItsQueue) {
-  context.settings.link_backlog_bytes = 100;
+  context.settings[setting::link_backlog_bytes] = 100;
   const std::string events(200, 'x');
   arrive({10, 20}, 5, 4);
   receiver.on({.from = 20, .to = 30, .marker = 6, .events = events}, 4);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 #include "core/flow/entries.h"
 
 namespace weir {
@@ -94,8 +95,9 @@ void StreamUplink::send_summary_slice() {
   const Summary::EntryId first = sync_->next;
   // A new flow usually follows a failure, when both ends are busy with replays. The rest of a large summary waits for a
   // while, so that those go first.
-  if (first > 0 && flows_.context.clock.now - attached_at_ < flows_.context.settings.heartbeat_timeout) return;
-  sync_->next += flows_.context.settings.chunk_bytes / 128 + 1;
+  if (first > 0 && flows_.context.clock.now - attached_at_ < flows_.context.settings[setting::heartbeat_timeout])
+    return;
+  sync_->next += flows_.context.settings[setting::chunk_bytes] / 128 + 1;
   const bool has_more = summary_.inspect(first, sync_->next, std::bind_front(&StreamUplink::send_entry, this));
   flush();
   if (has_more) return;
@@ -154,7 +156,7 @@ void RelayUplink::do_housekeeping() {
   released_ = 0;
   if (has_expired) send_sublanes();
   // Send a fixed amount more than has been added, so that the queue empties however fast the summary changes.
-  send_unsent(newly_unsent_bytes_ + flows_.context.settings.chunk_bytes / 4);
+  send_unsent(newly_unsent_bytes_ + flows_.context.settings[setting::chunk_bytes] / 4);
 }
 
 void RelayUplink::send_unsent(std::ptrdiff_t quota) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 
 namespace weir {
 namespace {
@@ -56,7 +57,7 @@ bool Uplinks::watch_relays(flow::FenceNumber fence) {
       continue;
     }
     // A relay of the second tier is given the time to leave a relay of its own.
-    Duration allowance = 4 * context.settings.heartbeat_timeout * (tier_ - 1);
+    Duration allowance = 4 * context.settings[setting::heartbeat_timeout] * (tier_ - 1);
     if (!relay->has_delivered()) allowance += kTimeToIndexAnEntry * static_cast<std::int64_t>(summary_.entries());
     needs_fence |= watch_.observe(stream, *receivers_[stream], *relay, fence, allowance);
   }
@@ -103,7 +104,7 @@ bool Uplinks::assign_relays() {
 bool Uplinks::assign_sublane(std::uint32_t sublane, std::vector<const RelayUplink*>& awaited) {
   RelayUplink* const current = relay_serving(sublane);
   // A small summary can be sent to a new relay at once, so it needs no temporary relay.
-  const bool is_large = summary_.entries() * 128 > flows_.context.settings.chunk_bytes;
+  const bool is_large = summary_.entries() * 128 > flows_.context.settings[setting::chunk_bytes];
   RelayUplink* const working = is_trusted(current) ? current : nullptr;
   RelayUplink* next = working || !is_large ? working : temporary_relay(sublane);
 

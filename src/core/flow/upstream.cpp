@@ -4,7 +4,10 @@
 #include <bit>
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 #include "core/flow/entries.h"
+#include "core/flow/metrics.h"
+#include "core/flow/settings.h"
 
 namespace weir {
 namespace {
@@ -19,7 +22,7 @@ Upstream::Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier)
     : flows_(flows),
       sink_(sink),
       relay_tier_(tier),
-      summary_(make_summary(flows.context.settings.summary_policy, is_edge())),
+      summary_(make_summary(flows.context.settings[setting::summary_policy], is_edge())),
       receivers_(flows.context.cluster.membership.shape.streams) {}
 
 std::uint32_t Upstream::parent_tier() const {
@@ -84,9 +87,10 @@ void Upstream::work(std::uint64_t pulled, std::uint64_t wanted) {
     sent_ = requested_;
     // Each fence sets off one round of packets for every step of a change, so fencing on every other beat halves those
     // packets.
-    next_fence_ = context.clock.now + context.clock.priority.stretched(is_edge() ? context.settings.edge_tick * 3 / 2
-                                                                                 : context.settings.relay_tick);
-    context.telemetry.counters.fences += is_edge();
+    next_fence_ =
+        context.clock.now + context.clock.priority.stretched(is_edge() ? context.settings[setting::edge_tick] * 3 / 2
+                                                                       : context.settings[setting::relay_tick]);
+    context.telemetry.counters[metric::fences] += is_edge();
     if (is_edge() && fences_in_flight_.size() < kMostTimedFences)
       fences_in_flight_.emplace_back(sent_, context.clock.now);
   }
@@ -101,7 +105,7 @@ void Upstream::sync_summary() {
   if (!uplinks_.are_syncing_summary() || !context.clock.due(next_sync_slice_)) return;
   send_changes();
   uplinks_.send_summary_slices();
-  next_sync_slice_ = context.clock.now + context.settings.heartbeat / 32;
+  next_sync_slice_ = context.clock.now + context.settings[setting::heartbeat] / 32;
   if (uplinks_.are_syncing_summary()) context.clock.wake_at(next_sync_slice_);
 }
 
@@ -109,12 +113,12 @@ void Upstream::time_fences() {
   Context& context = flows_.context;
   const flow::FenceNumber done = fences_in_flight_.empty() ? 0 : passed();
   for (; !fences_in_flight_.empty() && fences_in_flight_.front().first <= done; fences_in_flight_.pop_front())
-    context.telemetry.timings.fence.record(context.clock.now - fences_in_flight_.front().second);
+    context.telemetry.timings[metric::fence].record(context.clock.now - fences_in_flight_.front().second);
 }
 
 void Upstream::send_changes() {
   Counters& counters = flows_.context.telemetry.counters;
-  auto& updates = is_edge() ? counters.edge_summary_updates : counters.relay_summary_updates;
+  auto& updates = is_edge() ? counters[metric::edge_summary_updates] : counters[metric::relay_summary_updates];
   const auto change = [&](Summary::EntryId entry, const Term* term) {
     encoded_.clear();
     if (term)

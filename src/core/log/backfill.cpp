@@ -4,6 +4,7 @@
 #include <boost/range/adaptor/reversed.hpp>
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 
 namespace weir {
 
@@ -43,7 +44,8 @@ void Backfill::lower_target(BrokerId partner) {
   if (!local_log.wants_to_advance() || !was_refused_by(partner) || !has_asked_everyone()) return;
   if (context.clock.now < lower_target_at_) return;
   local_log.lower_target(std::ranges::find(refusals_, partner, &Refusal::holder)->newest_below);
-  if (local_log.has_tried_every_target()) lower_target_at_ = context.clock.now + context.settings.heartbeat_timeout;
+  if (local_log.has_tried_every_target())
+    lower_target_at_ = context.clock.now + context.settings[setting::heartbeat_timeout];
   context.clock.wake_at(context.clock.now);
 }
 
@@ -92,7 +94,7 @@ Link Backfill::choose_whom_to_ask(std::array<BrokerId, 2> holders) {
 
   // They may be fetching too, so each is asked again from time to time, the one that refused longest ago first.
   for (const Refusal& refusal : refusals_)
-    if (context.clock.now - refusal.at >= context.settings.heartbeat_timeout)
+    if (context.clock.now - refusal.at >= context.settings[setting::heartbeat_timeout])
       if (const Link link = peers.reach_by_any_path(refusal.holder)) return link;
   return {};
 }
@@ -111,7 +113,7 @@ void Backfill::on(Link from, const Fetch& fetch, bool withholds_placeholders) {
   if (const EntryIndex* run = local_log.run_with(fetch.offset)) {
     const LogServices& services = storage_.services();
     const std::uint64_t most_bytes =
-        reply_bytes(services.context.settings.chunk_bytes, services.peers.round_trip(from));
+        reply_bytes(services.context.settings[setting::chunk_bytes], services.peers.round_trip(from));
     std::size_t bytes = 0;
     auto entry = run->after(fetch.offset);
     for (Offset next = fetch.offset; next > std::max(run->start(), fetch.trimmed) && bytes < most_bytes;) {
@@ -166,7 +168,7 @@ void Backfill::on(Link from, const Fetched& fetched) {
     if (!lacks_room())
       context.telemetry.notice("no_room_for_history", context.cluster.membership.name_of(storage_.id()));
     stopped_at_ = local_log.start();
-    ask_again_at_ = context.clock.now + context.settings.heartbeat_timeout;
+    ask_again_at_ = context.clock.now + context.settings[setting::heartbeat_timeout];
     return;
   }
   for (const auto& entry : fetched.entries) local_log.fill(entry.previous, entry.offset, entry.body);

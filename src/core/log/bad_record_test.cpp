@@ -5,6 +5,7 @@
 #include <random>
 
 #include "core/log/journal.h"
+#include "core/log/settings.h"
 #include "tests/support/memory_disk.h"
 
 namespace weir {
@@ -20,7 +21,7 @@ struct Segment {
   Segment(std::size_t first_bytes, const std::string& last_body, std::uint64_t secret = 42) {
     MemoryDisk disk;
     Context context;
-    context.settings.flush_tick = {};
+    context.settings[setting::flush_tick] = {};
     Journal journal(context, disk, secret);
     journal.load([](const Record&, Location) {});
     if (first_bytes) journal.write({Record::Kind::entry, LogId{3}, 0, 1, 0, std::string(first_bytes, 'a')});
@@ -38,7 +39,7 @@ bool is_found_spoiled(std::string bytes, std::uint64_t segment_bytes = 1 << 20) 
   MemoryDisk disk;
   disk.files[1] = std::move(bytes);
   Context context;
-  context.settings.segment_bytes = segment_bytes;
+  context.settings[setting::segment_bytes] = segment_bytes;
   Journal journal(context, disk);
   journal.load([](const Record&, Location) {});
   return std::ranges::any_of(journal.take_remains(), [](const Remains& remains) {

@@ -5,6 +5,7 @@
 
 #include "core/log/messages.h"
 #include "core/log/replica_storage.h"
+#include "core/log/settings.h"
 
 namespace weir {
 
@@ -32,7 +33,7 @@ class CommitTracker {
   std::size_t unsaved_bytes() const { return unsaved_bytes_; }
   /// Whether so much is unsaved that writers should be held back.
   bool is_congested() const {
-    return unsaved_bytes_ > settings_.unsaved_bytes && unsaved_.size() >= kEntriesAlwaysAllowed;
+    return unsaved_bytes_ > settings_[setting::unsaved_bytes] && unsaved_.size() >= kEntriesAlwaysAllowed;
   }
   void check_invariants() const;
 

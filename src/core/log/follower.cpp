@@ -1,6 +1,7 @@
 #include "core/log/follower.h"
 
 #include "base/check.h"
+#include "core/log/settings.h"
 
 namespace weir {
 
@@ -47,7 +48,8 @@ void Follower::add_to_tail(const SnapshotPart& part) {
 /// What has been read stays in memory until it is flushed, so the source must go no faster than our disk.
 void Follower::acknowledge_snapshot() {
   const LogServices& services = storage_.services();
-  if (slices_acknowledged_ == slices_read_ || !allowance_.may_write(services.context.settings.unsaved_bytes)) return;
+  if (slices_acknowledged_ == slices_read_ || !allowance_.may_write(services.context.settings[setting::unsaved_bytes]))
+    return;
   slices_acknowledged_ = slices_read_;
   services.peers.send(link_, SnapshotAck{storage_.id(), replication_id_, slices_read_});
 }

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
+
 namespace weir {
 namespace {
 /// This limits the search for a better disk, which would link every broker to every other if all were full or slow.
@@ -53,11 +56,12 @@ Link HolderSelector::choose_replacement(Instant missing_since) {
   // Fall back on our own machine, so that the log can go on. The MovePlanner separates the copies again as soon as it
   // can.
   if (!link && (!can_reach_a_machine_besides(context_.cluster.self) ||
-                context_.clock.due(missing_since + 2 * context_.settings.heartbeat_timeout)))
+                context_.clock.due(missing_since + 2 * context_.settings[setting::heartbeat_timeout])))
     link = first_replacement(on_our_machine, missing_since);
   // holders() leaves out draining brokers, but one of those is better than no partner at all.
   const auto is_down = [this](BrokerId holder) { return holder == context_.cluster.self || peers_.is_down(holder); };
-  if (!std::ranges::all_of(holders(), is_down) && !context_.clock.due(missing_since + context_.settings.heartbeat))
+  if (!std::ranges::all_of(holders(), is_down) &&
+      !context_.clock.due(missing_since + context_.settings[setting::heartbeat]))
     return link;
   for (std::uint32_t id = 0; id < context_.cluster.membership.members.size() && !link; ++id)
     if (const BrokerId broker{id}; broker != context_.cluster.self && context_.cluster.membership[broker].draining &&
@@ -80,7 +84,7 @@ Link HolderSelector::longest_passed_over(Instant missing_since) {
 void HolderSelector::pass_over(BrokerId broker) {
   constexpr int kMostDoublings = 5;
   const Instant now = context_.clock.now;
-  const Duration delay = context_.settings.failback_delay;
+  const Duration delay = context_.settings[setting::failback_delay];
   Failures& failures = failures_[broker];
   if (now > failures.left_out_until + delay * (1 << kMostDoublings)) failures.count = 0;
   failures.count = std::min(failures.count + 1, kMostDoublings);
@@ -93,7 +97,7 @@ bool HolderSelector::was_passed_over(BrokerId broker, Instant since) const {
 }
 
 Duration HolderSelector::patience_with(Link learner) const {
-  const Duration once = context_.settings.heartbeat_timeout + 2 * peers_.round_trip(learner);
+  const Duration once = context_.settings[setting::heartbeat_timeout] + 2 * peers_.round_trip(learner);
   return once * (1 << failures_of(learner.peer).count);
 }
 
@@ -109,7 +113,8 @@ Link HolderSelector::first_replacement(const std::vector<BrokerId>& candidates, 
     }
     if (const Link link = peers_.reach(holder)) return link;
     // Wait up to a heartbeat for a better broker that is still being dialled. After that, take the first that is up.
-    if (!peers_.is_down(holder) && !context_.clock.due(missing_since + context_.settings.heartbeat)) return {};
+    if (!peers_.is_down(holder) && !context_.clock.due(missing_since + context_.settings[setting::heartbeat]))
+      return {};
   }
   // Prefer a disk that has recovered from being slow, then a full one, and then the fastest of those that are slow.
   // One that is too small for the history can still save new entries, so the log goes on.
@@ -151,7 +156,7 @@ BrokerId HolderSelector::first_faster_than(BrokerId slow, const std::vector<Brok
   // group refuses nothing there. It must not wait for room, since the other disks may be full for the very reason that
   // it saves its low watermark so slowly, and so holds back the trimming of every stream.
   const bool has_all_but_stopped = weir::is_worth_leaving(
-      peers_.disk_of(slow), {.state = DiskHealth::State::recovering}, context_.settings.slow_disk);
+      peers_.disk_of(slow), {.state = DiskHealth::State::recovering}, context_.settings[setting::slow_disk]);
   const bool would_a_full_one_do = has_all_but_stopped || !context_.cluster.membership.is_stream(log_);
   BrokerId lately_slow = kNoBroker, full = kNoBroker;
   std::size_t tried = 0;
@@ -173,8 +178,8 @@ void HolderSelector::note_copy(BrokerId broker, std::uint64_t history_bytes) {
 
 std::uint64_t HolderSelector::bytes_kept_by(BrokerId broker) const {
   const auto copy = former_copies_.find(broker);
-  const bool is_known =
-      copy != former_copies_.end() && context_.clock.now - copy->second.heard_at < context_.settings.heartbeat_timeout;
+  const bool is_known = copy != former_copies_.end() &&
+                        context_.clock.now - copy->second.heard_at < context_.settings[setting::heartbeat_timeout];
   return is_known ? copy->second.history_bytes : 0;
 }
 
@@ -194,7 +199,7 @@ BrokerId HolderSelector::find_roomier() {
     if (!is_too_small(holder)) return holder;
     // A former holder that lacks only a little may use its reserve for that.
     if (const std::uint64_t kept = bytes_kept_by(holder);
-        kept > 0 && history_bytes <= kept + context_.settings.disk_reserve_bytes / 2)
+        kept > 0 && history_bytes <= kept + context_.settings[setting::disk_reserve_bytes] / 2)
       nearly_complete = holder;
   }
   return nearly_complete;
@@ -231,7 +236,8 @@ bool HolderSelector::is_last_resort(BrokerId broker) const {
 }
 
 bool HolderSelector::is_worth_leaving(BrokerId holder, BrokerId candidate) const {
-  return weir::is_worth_leaving(peers_.disk_of(holder), peers_.disk_of(candidate), context_.settings.slow_disk);
+  return weir::is_worth_leaving(peers_.disk_of(holder), peers_.disk_of(candidate),
+                                context_.settings[setting::slow_disk]);
 }
 
 bool HolderSelector::is_draining_a_holder() const {

@@ -5,7 +5,9 @@
 
 #include "base/check.h"
 #include "base/protobuf.h"
+#include "core/log/metrics.h"
 #include "core/log/segment_scanner.h"
+#include "core/log/settings.h"
 
 namespace weir {
 
@@ -34,7 +36,7 @@ void Journal::load_segment(const std::function<void(const Record&, Location)>& f
     else
       found(*record, at);
   }
-  std::ranges::copy(scanner.remains(context_.settings.segment_bytes), std::back_inserter(remains_));
+  std::ranges::copy(scanner.remains(context_.settings[setting::segment_bytes]), std::back_inserter(remains_));
 }
 
 void Journal::add_to_extents(Location location) {
@@ -76,7 +78,8 @@ void Journal::start_segment() {
 }
 
 Location Journal::write(Record record) {
-  if (byte_offset_ > 0 && byte_offset_ + record.body.size() > context_.settings.segment_bytes) start_segment();
+  if (byte_offset_ > 0 && byte_offset_ + record.body.size() > context_.settings[setting::segment_bytes])
+    start_segment();
   record.nonce =
       secret_ ? static_cast<std::uint32_t>(XXH3_64bits_withSeed(&segment_, sizeof segment_, secret_)) | 1 : 0;
   const std::size_t start = unsent_.size();
@@ -104,7 +107,7 @@ Location Journal::write(Record record) {
 bool Journal::could_overtake(Mark mark) const {
   constexpr std::uint64_t kSmallRecordBytes = 256;
   const bool shares_its_segment =
-      mark > end_of({segment_}) && byte_offset_ + kSmallRecordBytes <= context_.settings.segment_bytes;
+      mark > end_of({segment_}) && byte_offset_ + kSmallRecordBytes <= context_.settings[setting::segment_bytes];
   return mark > flushed_ && !shares_its_segment;
 }
 
@@ -182,7 +185,7 @@ void Journal::on_flushed(Mark mark) {
   WEIR_CHECK(mark == requested_ && mark > flushed_);  // One flush is under way at a time.
   flushed_ = mark;
   bytes_flushed_ = bytes_requested_;
-  context_.telemetry.timings.flush.record(context_.clock.now - flush_began_);
+  context_.telemetry.timings[metric::flush].record(context_.clock.now - flush_began_);
 }
 
 void Journal::probe_idle_disk() {
@@ -204,7 +207,7 @@ void Journal::work() {
   budget_.note_shortfall(needed - std::min(needed, disk_.free_bytes()));
   budget_.note_free_bytes(free_bytes());
   if (context_.clock.now >= next_assessment_) {
-    next_assessment_ = context_.clock.now + context_.settings.watermark_interval;
+    next_assessment_ = context_.clock.now + context_.settings[setting::watermark_interval];
     budget_.assess(free_bytes(), live_records_, unclaimed_bytes());
   }
   // Only one flush is under way at a time. Whatever is written meanwhile shares the next (group commit).
@@ -213,7 +216,7 @@ void Journal::work() {
 }
 
 void Journal::begin_flush() {
-  const Duration tick = context_.settings.flush_tick;
+  const Duration tick = context_.settings[setting::flush_tick];
   // A stream's entries are made only once a turn, and turns are paced already.
   if (!context_.clock.due(flush_began_ + (is_next_flush_urgent_ ? tick / 4 : context_.clock.priority.stretched(tick))))
     return;
@@ -230,7 +233,8 @@ void Journal::watch_disk() {
   const DiskHealth before = monitor_.health();
   monitor_.observe(context_.clock.now, flush, read);
   const DiskHealth after = monitor_.health();
-  if (flush || read || after.is_slow()) context_.clock.wake_at(context_.clock.now + context_.settings.slow_disk / 2);
+  if (flush || read || after.is_slow())
+    context_.clock.wake_at(context_.clock.now + context_.settings[setting::slow_disk] / 2);
   if (after.state == before.state) return;
   if (after.is_slow())
     context_.telemetry.notice("disk_became_slow", fmt::format("a read or a flush has waited {} ms", after.latency_ms));

@@ -7,16 +7,14 @@
 #include <span>
 
 #include "core/cluster/context.h"
+#include "core/cluster/settings.h"
 #include "core/log/disk_monitor.h"
 #include "core/log/record.h"
+#include "core/log/settings.h"
 #include "core/log/space_budget.h"
 #include "ports/disk.h"
 
 namespace weir {
-
-/// The most that the setting `segment_bytes` may be. Places within a segment are 32 bits, and the record that ends a
-/// segment may run past that size.
-inline constexpr std::uint64_t kLargestSegmentBytes = 1 << 30;
 
 /// The broker's write-ahead log: one sequence of checksummed records to which all its logs are written, so that they
 /// share each flush (fsync). The Broker owns it. It is divided into segments. A segment is removed once every record in
@@ -31,7 +29,7 @@ class Journal {
       : context_(context),
         disk_(disk),
         secret_(secret),
-        monitor_(context.settings.slow_disk, context.settings.failback_delay) {}
+        monitor_(context.settings[setting::slow_disk], context.settings[setting::failback_delay]) {}
 
   /// Call once, first. Passes every intact record, oldest first, including those that follow damage.
   /// Throws UnreadableRecord at a record that is intact but not of a format that this build knows, and

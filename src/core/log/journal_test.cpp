@@ -5,6 +5,7 @@
 #include "base/protobuf.h"
 #include "core/log/local_log.h"
 #include "core/log/scrubber.h"
+#include "core/log/settings.h"
 #include "tests/support/memory_disk.h"
 
 namespace weir {
@@ -18,7 +19,7 @@ constexpr std::uint64_t kSecret = 42;
 /// One start of a process that holds one log.
 struct Start {
   explicit Start(MemoryDisk& disk, std::uint64_t secret = kSecret) : disk(disk), journal(context, disk, secret) {
-    context.settings.flush_tick = {};
+    context.settings[setting::flush_tick] = {};
     journal.load([&](const Record& record, Location location) {
       found.push_back(record.offset);
       local_log.restore(record, location);
@@ -67,7 +68,7 @@ TEST_F(JournalTest, HoldsTheSpaceToWriteEachSnapshotAgain) {
 
 TEST_F(JournalTest, SeesFreeSpaceShrinkWhileASnapshotIsWrittenIntoTheRoomThatWasKeptForIt) {
   Start start(disk);
-  start.context.settings.disk_reserve_bytes = 10'000;
+  start.context.settings[setting::disk_reserve_bytes] = 10'000;
   start.local_log.write_snapshot(1, std::string(100'000, 's'));
   start.run_for(1s);
   const std::uint64_t snapshot_bytes = start.local_log.snapshot_bytes();

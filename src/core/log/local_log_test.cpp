@@ -5,8 +5,11 @@
 
 #include <random>
 
+#include "core/cluster/settings.h"
+#include "core/log/metrics.h"
 #include "core/log/salvage.h"
 #include "core/log/segment_cleaner.h"
+#include "core/log/settings.h"
 #include "tests/support/memory_disk.h"
 
 namespace weir {
@@ -17,8 +20,8 @@ using testing::ElementsAre;
 /// One start of a process that holds one log.
 struct Process {
   explicit Process(MemoryDisk& disk) : disk(disk), journal(context, disk) {
-    context.settings.segment_bytes = 100;
-    context.settings.flush_tick = {};
+    context.settings[setting::segment_bytes] = 100;
+    context.settings[setting::flush_tick] = {};
     journal.load([&](const Record& record, Location location) { local_log.restore(record, location); });
     local_log.end_restoring();
   }
@@ -104,7 +107,7 @@ class ARecoveredCopy : public testing::Test {
 
   void SetUp() override {
     Process process(disk);
-    process.context.settings.segment_bytes = 1 << 20;  // So every record is read again, needed or not.
+    process.context.settings[setting::segment_bytes] = 1 << 20;  // So every record is read again, needed or not.
     begin_recovery(process.local_log, kMark);
     process.local_log.prepend(kFirst + 1, "three");
     process.local_log.prepend(kFirst, "lost");
@@ -179,13 +182,13 @@ TEST_F(ARecoveredCopy, DoesNotGetItsPlaceholderBackWhileTheNextCopyIsFetched) {
 TEST_F(ARecoveredCopy, IsForgottenForGoodWhenItIsDiscarded) {
   {
     Process process(disk);
-    process.context.settings.segment_bytes = 1 << 20;
+    process.context.settings[setting::segment_bytes] = 1 << 20;
     process.local_log.discard();
     begin_recovery(process.local_log, kMark);
     process.local_log.prepend(kFirst + 1, "three");
     process.local_log.prepend(kFirst, "lost");
     process.journal.write({.kind = Record::Kind::probe});  // It is never released.
-    process.context.settings.segment_bytes = 100;
+    process.context.settings[setting::segment_bytes] = 100;
     process.local_log.discard();
     process.local_log.add_to_draft(std::string(100, 's'));
     process.local_log.note_saved(kLaterMark);
@@ -218,7 +221,7 @@ TEST_F(ARecoveredCopy, IsForgottenIfARestartFollowsItsDiscard) {
     begin_recovery(process.local_log, kMark);
     process.local_log.prepend(kFirst + 1, std::string(100, 'x'));
     process.local_log.prepend(kFirst, "lost");
-    process.context.settings.segment_bytes = 1 << 20;
+    process.context.settings[setting::segment_bytes] = 1 << 20;
     process.journal.write({.kind = Record::Kind::probe});  // It is never released.
     process.local_log.discard();
     process.flush();
@@ -315,41 +318,41 @@ TEST_F(LocalLogTest, LetsGoOfTrimmedEntriesSoonerWhenTheyFillTheBroker) {
   for (std::uint32_t count = 1; count <= 20; ++count) local_log.append(offset_at(1, count), std::string(90, 'x'));
   local_log.trim(local_log.head());
   process.flush();
-  EXPECT_FALSE(local_log.wants_snapshot(context.settings.segment_bytes));
+  EXPECT_FALSE(local_log.wants_snapshot(context.settings[setting::segment_bytes]));
 
-  context.settings.retention_bytes = 2000;
+  context.settings[setting::retention_bytes] = 2000;
   for (int tick = 0; tick < 5; ++tick) {  // A sudden loss of room is believed only after a few ticks.
-    context.clock.now += context.settings.watermark_interval;
+    context.clock.now += context.settings[setting::watermark_interval];
     process.flush();
   }
   ASSERT_TRUE(process.journal.is_nearly_full());
-  ASSERT_TRUE(local_log.wants_snapshot(context.settings.segment_bytes));
+  ASSERT_TRUE(local_log.wants_snapshot(context.settings[setting::segment_bytes]));
   local_log.write_snapshot(local_log.head(), std::string(100, 's'));
   process.flush();
   EXPECT_FALSE(process.journal.is_nearly_full());
-  EXPECT_FALSE(local_log.wants_snapshot(context.settings.segment_bytes));
+  EXPECT_FALSE(local_log.wants_snapshot(context.settings[setting::segment_bytes]));
 }
 
 TEST_F(LocalLogTest, ReplacesAnOutdatedSnapshotThatTakesMostOfTheRoom) {
   Process process(disk);
   Context& context = process.context;
-  context.settings.retention_bytes = 3000;
+  context.settings[setting::retention_bytes] = 3000;
   process.local_log.write_snapshot(0, std::string(1800, 's'));
   for (std::uint32_t count = 1; count <= 12; ++count)
     process.local_log.append(offset_at(1, count), std::string(90, 'x'));
   process.local_log.trim(process.local_log.head());
   process.flush();
   ASSERT_TRUE(process.journal.is_nearly_full());
-  EXPECT_TRUE(process.local_log.wants_snapshot(context.settings.segment_bytes));
+  EXPECT_TRUE(process.local_log.wants_snapshot(context.settings[setting::segment_bytes]));
   process.local_log.write_snapshot(process.local_log.head(), std::string(1800, 's'));
-  EXPECT_FALSE(process.local_log.wants_snapshot(context.settings.segment_bytes));
+  EXPECT_FALSE(process.local_log.wants_snapshot(context.settings[setting::segment_bytes]));
 }
 
 TEST_F(LocalLogTest, LetsGoOfAFewLargeTrimmedEntriesThatFillTheBroker) {
   Process process(disk);
   Context& context = process.context;
-  const std::size_t segment = context.settings.segment_bytes;
-  context.settings.retention_bytes = 20 * segment;
+  const std::size_t segment = context.settings[setting::segment_bytes];
+  context.settings[setting::retention_bytes] = 20 * segment;
   for (std::uint32_t count = 1; count <= 2; ++count)
     process.local_log.append(offset_at(1, count), std::string(5 * segment, 'x'));
   process.local_log.write_snapshot(process.local_log.head(), std::string(10 * segment, 's'));
@@ -366,12 +369,12 @@ class HalfTrimmedHistory : public LocalLogTest {
  protected:
   static std::string body_of(std::uint32_t count) { return std::string(count <= 20 ? 200 : 5, 'A' + count); }
   static void configure(Process& process) {
-    process.context.settings.segment_bytes = 500;
-    process.context.settings.chunk_bytes = 40;
-    process.context.settings.retention_bytes = 5500;
+    process.context.settings[setting::segment_bytes] = 500;
+    process.context.settings[setting::chunk_bytes] = 40;
+    process.context.settings[setting::retention_bytes] = 5500;
   }
   static void turn(Process& process, SegmentCleaner& cleaner) {
-    process.context.clock.now += process.context.settings.watermark_interval;
+    process.context.clock.now += process.context.settings[setting::watermark_interval];
     process.flush();
     if (process.local_log.wants_snapshot(500)) process.local_log.write_snapshot(process.local_log.head(), "state");
     cleaner.work();
@@ -405,7 +408,7 @@ TEST_F(HalfTrimmedHistory, IsNotAskedForMoreWhileItWaitsToBeCleaned) {
   Process process(disk);
   fetch_and_trim(process);
   for (int tick = 0; tick < 70; ++tick) {
-    process.context.clock.now += process.context.settings.watermark_interval;
+    process.context.clock.now += process.context.settings[setting::watermark_interval];
     process.flush();
   }
   EXPECT_GE(process.journal.space().used_percent, 100);
@@ -458,10 +461,10 @@ TEST_F(HalfTrimmedHistory, TakesLittleExtraRoomToCleanThoughAnotherLogsHistoryLi
       theirs(process.context, process.journal, other);
   for (int turns = 0; turns < 400; ++turns) {
     if (turns > 100) turn(process, ours);  // The other log has a long start.
-    process.context.clock.now += process.context.settings.watermark_interval;
+    process.context.clock.now += process.context.settings[setting::watermark_interval];
     theirs.work();
     process.flush();
-    ASSERT_LT(used(), before + 2 * process.context.settings.segment_bytes);
+    ASSERT_LT(used(), before + 2 * process.context.settings[setting::segment_bytes]);
   }
   EXPECT_LT(used(), before * 2 / 3);
 }
@@ -488,7 +491,7 @@ class CleaningLog {
   void take_a_step() {
     LocalLog& local_log = process_->local_log;
     Journal& journal = process_->journal;
-    process_->context.clock.now += process_->context.settings.watermark_interval;
+    process_->context.clock.now += process_->context.settings[setting::watermark_interval];
     if (one_in(4)) append();
     if (one_in(3) && local_log.trimmed() < acknowledged_)
       local_log.trim(std::max(local_log.trimmed() + 1, offset_at(1, 1)));
@@ -525,7 +528,7 @@ class CleaningLog {
   }
 
   void restart_from(const MemoryDisk& left) {
-    rewritten_ += process_->context.telemetry.counters.bytes_rewritten;
+    rewritten_ += process_->context.telemetry.counters[metric::bytes_rewritten];
     disk_ = left;
     flushed_ = left.files;
     removed_.clear();
@@ -535,7 +538,7 @@ class CleaningLog {
   bool one_in(unsigned count) { return random_() % count == 0; }
   Offset acknowledged() const { return acknowledged_; }
   Offset trimmed() const { return process_->local_log.trimmed(); }
-  std::uint64_t rewritten() const { return rewritten_ + process_->context.telemetry.counters.bytes_rewritten; }
+  std::uint64_t rewritten() const { return rewritten_ + process_->context.telemetry.counters[metric::bytes_rewritten]; }
 
  private:
   using Files = std::map<std::uint64_t, std::string>;
@@ -543,9 +546,9 @@ class CleaningLog {
 
   void start() {
     process_.emplace(disk_);
-    process_->context.settings.segment_bytes = kSegmentBytes;
-    process_->context.settings.chunk_bytes = 100;
-    process_->context.settings.retention_bytes = 6000;
+    process_->context.settings[setting::segment_bytes] = kSegmentBytes;
+    process_->context.settings[setting::chunk_bytes] = 100;
+    process_->context.settings[setting::retention_bytes] = 6000;
     cleaner_.emplace(process_->context, process_->journal, process_->local_log);
   }
   void append() {
@@ -584,14 +587,14 @@ TEST(SegmentCleaner, LosesNothingThatWasFlushedToAPowerCutAtAnyStep) {
 
 TEST_F(LocalLogTest, RewritesNothingThatIsTrimmedInTheOrderOfTheJournal) {
   Process process(disk);
-  process.context.settings.segment_bytes = 500;
-  process.context.settings.retention_bytes = 6000;
+  process.context.settings[setting::segment_bytes] = 500;
+  process.context.settings[setting::retention_bytes] = 6000;
   for (std::uint32_t count = 1; count <= 40; ++count)
     process.local_log.append(offset_at(1, count), std::string(90, 'x'));
   for (std::uint32_t count = 1; count <= 10; ++count) {
     process.local_log.trim(offset_at(1, count));
     process.local_log.write_snapshot(process.local_log.head(), "");
-    process.context.clock.now += process.context.settings.watermark_interval;
+    process.context.clock.now += process.context.settings[setting::watermark_interval];
     process.flush();
     ASSERT_GE(process.journal.space().used_percent, 50);
     ASSERT_THAT(process.journal.space().sparse, testing::IsEmpty());

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
+
 namespace weir {
 
 using replication::Intent;
@@ -81,7 +84,7 @@ MovePlanner::Step MovePlanner::make_way_for(const std::vector<BrokerId>& best, I
 void MovePlanner::on_making_way() {
   // Every handover interrupts the log's clients and adds entries to be trimmed, so each wait is twice the last.
   constexpr int kMostDoublings = 5;
-  next_making_way_ = context_.clock.now + 10 * context_.settings.failback_delay * (1 << times_made_way_);
+  next_making_way_ = context_.clock.now + 10 * context_.settings[setting::failback_delay] * (1 << times_made_way_);
   times_made_way_ = std::min(times_made_way_ + 1, kMostDoublings);
 }
 
@@ -103,7 +106,7 @@ bool MovePlanner::fits_in_reserve_of(BrokerId broker) const {
   constexpr std::uint64_t kShareOfReserve = 64;
   if (context_.clock.now < next_try_of_reserve_) return false;
   return !selector_.shares_our_machine(broker) && peers_.disk_of(broker).is_healthy() &&
-         storage_.local_log().bytes() <= context_.settings.disk_reserve_bytes / kShareOfReserve;
+         storage_.local_log().bytes() <= context_.settings[setting::disk_reserve_bytes] / kShareOfReserve;
 }
 
 /// A move takes many round trips, to brokers and to the directory, and the log is unsettled meanwhile. So if either

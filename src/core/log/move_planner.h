@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "core/cluster/settings.h"
 #include "core/log/holder_selector.h"
 #include "core/log/messages.h"
 
@@ -47,7 +48,9 @@ class MovePlanner {
   /// Call it when a `make_way` step has begun.
   void on_making_way();
   /// Call it when a learner has turned out to have none of its reserve to give.
-  void on_reserve_exhausted() { next_try_of_reserve_ = context_.clock.now + 8 * context_.settings.failback_delay; }
+  void on_reserve_exhausted() {
+    next_try_of_reserve_ = context_.clock.now + 8 * context_.settings[setting::failback_delay];
+  }
   /// Returns the bytes that a copy needs, if one ought to move and no broker that we can reach has so many.
   std::optional<std::uint64_t> bytes_of_blocked_move();
 

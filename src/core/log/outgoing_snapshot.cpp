@@ -1,6 +1,7 @@
 #include "core/log/outgoing_snapshot.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 
 namespace weir {
 
@@ -13,7 +14,7 @@ bool OutgoingSnapshot::work() {
     }
     Buffer slice;
     bool is_last = false;
-    while (!is_last && slice.size() < context.settings.chunk_bytes)
+    while (!is_last && slice.size() < context.settings[setting::chunk_bytes])
       is_last = storage_.state_machine().write_snapshot_part(slice, cursor_);
     ++sent_;
     send(slice.view());
@@ -42,7 +43,7 @@ void OutgoingSnapshot::send_tail() {
 
 void OutgoingSnapshot::send(Bytes parts) {
   const LogServices& services = storage_.services();
-  const std::size_t chunk = services.context.settings.chunk_bytes;
+  const std::size_t chunk = services.context.settings[setting::chunk_bytes];
   while (!parts.empty()) {
     Bytes whole = parts.substr(0, storage_.state_machine().divide_snapshot(parts, chunk));
     parts.remove_prefix(whole.size());

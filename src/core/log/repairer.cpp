@@ -1,5 +1,7 @@
 #include "core/log/repairer.h"
 
+#include "core/cluster/settings.h"
+
 namespace weir {
 
 /// How much is copied for each flush, so that new entries are not held up for long.
@@ -25,10 +27,10 @@ void Repairer::work() {
 }
 
 void Repairer::copy_entries() {
-  for (std::uint64_t bytes = 0; bytes < kChunksAtOnce * context_.settings.chunk_bytes;) {
+  for (std::uint64_t bytes = 0; bytes < kChunksAtOnce * context_.settings[setting::chunk_bytes];) {
     const std::optional<LocalLog::Entry> entry = local_log_.next_to_repair(passed_);
     if (!entry) {
-      if (passed_ != 0) next_attempt_ = context_.clock.now + context_.settings.heartbeat_timeout;
+      if (passed_ != 0) next_attempt_ = context_.clock.now + context_.settings[setting::heartbeat_timeout];
       passed_ = not_found_ = 0;
       return;
     }
@@ -47,7 +49,7 @@ void Repairer::copy_entries() {
 /// Asks for the unreadable entries that follow it too, since a whole file may be gone.
 void Repairer::ask_for(const LocalLog::Entry& first) {
   LocalLog::Hole hole{first.previous, first.offset};
-  for (std::uint64_t bytes = first.location.length; bytes < context_.settings.chunk_bytes;) {
+  for (std::uint64_t bytes = first.location.length; bytes < context_.settings[setting::chunk_bytes];) {
     const std::optional<LocalLog::Entry> next = local_log_.next_to_repair(hole.newest);
     if (!next || next->previous != hole.newest || next->offset == not_found_) break;
     if (!local_log_.fetch(*next) || local_log_.try_body(*next)) break;
@@ -56,7 +58,7 @@ void Repairer::ask_for(const LocalLog::Entry& first) {
   }
   local_log_.set_unreadable(hole);
   written_ = journal_.written();  // This covers the entries that were fetched last.
-  give_up_at_ = context_.clock.now + 4 * context_.settings.heartbeat_timeout;
+  give_up_at_ = context_.clock.now + 4 * context_.settings[setting::heartbeat_timeout];
 }
 
 }  // namespace weir

@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 
 namespace weir {
 
@@ -177,7 +178,7 @@ void Replica::drop_learner() {
 bool Replica::directory_is_answering() {
   const Instant read_at = placements_.read_at(id());
   const bool is_since_change = read_at >= std::max(changed_at_, learner_added_at_);
-  const Duration age = context_.clock.now - read_at, lifetime = 4 * context_.settings.heartbeat_timeout;
+  const Duration age = context_.clock.now - read_at, lifetime = 4 * context_.settings[setting::heartbeat_timeout];
   // Begin the next read before this one expires, so that the answer stays true while we wait for a distant learner or
   // directory.
   if (!is_since_change || age > lifetime / 2) placements_.refresh(id());
@@ -229,7 +230,7 @@ void Replica::replace_stalled_learner() {
 
 void Replica::advance_learner() {
   if (backup() && !is_evacuating() && learner_->replicator->progress().lacks_room) {
-    next_invite_ = context_.clock.now + context_.settings.failback_delay;
+    next_invite_ = context_.clock.now + context_.settings[setting::failback_delay];
     return drop_learner();
   }
   bool may_be_full =
@@ -241,7 +242,7 @@ void Replica::advance_learner() {
   }
   if (learner_->replicator->is_gone() || is_learner_leaving() ||
       (learner_->replicator->progress().disk_nearly_full && !may_be_full)) {
-    next_invite_ = context_.clock.now + context_.settings.heartbeat / 4;
+    next_invite_ = context_.clock.now + context_.settings[setting::heartbeat] / 4;
     return drop_learner();
   }
   const Progress& progress = learner_->replicator->progress();

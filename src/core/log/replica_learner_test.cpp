@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "core/cluster/settings.h"
 #include "core/log/replica.h"
+#include "core/log/settings.h"
 #include "tests/support/replica_group.h"
 
 namespace weir {
@@ -24,8 +26,8 @@ class Learner : public testing::Test {
   void start(BrokerId broker) {
     group.start(broker);
     Settings& settings = group[broker].context().settings;
-    settings.chunk_bytes = 50;
-    settings.unsaved_bytes = settings.link_backlog_bytes = 1000;
+    settings[setting::chunk_bytes] = 50;
+    settings[setting::unsaved_bytes] = settings[setting::link_backlog_bytes] = 1000;
   }
   Replica& replica(BrokerId broker) { return *group[broker].replica; }
   bool settles_on(BrokerId primary, BrokerId backup) {

@@ -1,7 +1,9 @@
 // A replica while it leads: appending, committing, keeping a backup, and moving the log.
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 #include "core/log/replica.h"
+#include "core/log/settings.h"
 
 namespace weir {
 
@@ -43,8 +45,8 @@ bool Replica::is_stuck_without_backup() const {
   // Wait longer if a learner is in sync. Then only the directory's answer is missing, which is often due to a short
   // election in etcd.
   const Settings& settings = context_.settings;
-  const Duration patience =
-      learner_ && learner_->replicator->is_in_sync() ? 4 * settings.heartbeat_timeout : 2 * settings.heartbeat;
+  const Duration patience = learner_ && learner_->replicator->is_in_sync() ? 4 * settings[setting::heartbeat_timeout]
+                                                                           : 2 * settings[setting::heartbeat];
   return !backup() && context_.clock.now - leading().backup_changed_at > patience;
 }
 
@@ -59,7 +61,8 @@ bool Replica::could_overrun_reserve(std::uint64_t waiting_bytes) const {
   constexpr std::uint64_t kShareOfReserve = 8, kShareOfSpare = 64;
   if (!is_leading()) return false;
   const std::uint64_t bytes = leading().commits.unsaved_bytes() + waiting_bytes;
-  return bytes > context_.settings.disk_reserve_bytes / kShareOfReserve && bytes > spare_bytes() / kShareOfSpare;
+  return bytes > context_.settings[setting::disk_reserve_bytes] / kShareOfReserve &&
+         bytes > spare_bytes() / kShareOfSpare;
 }
 
 bool Replica::is_disk_nearly_full() const {
@@ -95,7 +98,7 @@ void Replica::lead() {
 void Replica::keep_backup() {
   if (backup() && backup()->is_gone()) {
     const bool has_declined = peers_.is_alive(backup()->link());
-    if (has_declined) next_invite_ = context_.clock.now + context_.settings.heartbeat / 4;
+    if (has_declined) next_invite_ = context_.clock.now + context_.settings[setting::heartbeat] / 4;
     leading().declined_since = has_declined ? std::min(leading().declined_since, context_.clock.now) : kNever;
     leading().backup.reset();
     leading().evacuation.reset();
@@ -136,7 +139,7 @@ void Replica::keep_backup() {
 /// directory answers. Otherwise no replacement could be named, and the backup is the log's only hope.
 bool Replica::is_replacing_declining_backup(Link backup) {
   const Instant now = context_.clock.now, since = leading().declined_since;
-  const Duration timeout = context_.settings.heartbeat_timeout;
+  const Duration timeout = context_.settings[setting::heartbeat_timeout];
   if (since == kNever || now - since < 2 * timeout + 4 * peers_.round_trip(backup)) return false;
   const Duration age = now - placements_.read_at(id());
   if (age > timeout) placements_.refresh(id());
@@ -158,7 +161,7 @@ void Replica::keep_proposed_learner() {
   const Link link = peers_.reach(learner());
   if (!link || peers_.incarnation_of(link.peer) != proposal_->partners_incarnation || !context_.clock.due(next_invite_))
     return;
-  next_invite_ = context_.clock.now + context_.settings.heartbeat / 4;
+  next_invite_ = context_.clock.now + context_.settings[setting::heartbeat] / 4;
   learner_->replicator =
       std::make_unique<Replicator>(storage_, link, placement_, false, proposal_->placement.replication_id);
   notice("learner_invited_again", context_.cluster.name_of(link.peer));
@@ -202,12 +205,13 @@ void Replica::release_spare_copies() {
 /// Takes one step toward the best placement. There are two complete copies throughout.
 void Replica::rebalance() {
   using Kind = MovePlanner::Step::Kind;
-  if (context_.clock.now - changed_at_ < 2 * context_.settings.heartbeat || context_.clock.now < next_invite_) return;
+  if (context_.clock.now - changed_at_ < 2 * context_.settings[setting::heartbeat] || context_.clock.now < next_invite_)
+    return;
   const MovePlanner::Step step = planner_.next_step(backup()->progress().intent);
   if (step.kind == Kind::stay) return;
   // One slow answer must not prolong the rest, so the round trip is measured again meanwhile.
   if (planner_.must_rest(changed_at_)) {
-    if (context_.clock.now - placements_.read_at(id()) > 2 * context_.settings.heartbeat_timeout)
+    if (context_.clock.now - placements_.read_at(id()) > 2 * context_.settings[setting::heartbeat_timeout])
       placements_.refresh(id());
     return;
   }
@@ -226,7 +230,7 @@ void Replica::replace_backup_without_room() {
 void Replica::hand_over() {
   if (!proposal_ && backup()->progress().complete && backup()->progress().head == local_log().head()) {
     propose(placement_.backup, *backup());
-    leading().handover->resume_at = context_.clock.now + context_.settings.heartbeat;
+    leading().handover->resume_at = context_.clock.now + context_.settings[setting::heartbeat];
   }
   // Appends are paused only so that no entry is left unacknowledged by the handover, which is not worth waiting through
   // an outage of the directory. It is safe to resume: whether or not the proposal succeeds, the same two brokers hold
@@ -279,7 +283,7 @@ bool Replica::may_evacuate_to(const Replicator& successor) {
   // When a stall of all disks ends, one broker's heartbeat says so before another's does. So between two disks that
   // have both been slow, the difference must outlast a round of heartbeats.
   const bool is_confirmed = peers_.disk_of(leading().evacuation->to).is_healthy() ||
-                            context_.clock.due(leading().evacuation->began + 3 * context_.settings.heartbeat);
+                            context_.clock.due(leading().evacuation->began + 3 * context_.settings[setting::heartbeat]);
   return directory_is_answering() && is_confirmed && successor.progress().flushed >= leading().evacuation->test_entry;
 }
 

@@ -4,7 +4,9 @@
 #include <span>
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 #include "core/log/replica.h"
+#include "core/log/settings.h"
 
 namespace weir {
 
@@ -24,7 +26,8 @@ void Replica::stand_by() {
   if (auto* following = std::get_if<Following>(&state_)) return follow(*following);
 
   // We have no source to tell us when the placement changes, so we poll the directory.
-  if (placements_.read_at(id()) < std::max(changed_at_, context_.clock.now - context_.settings.heartbeat_timeout))
+  if (placements_.read_at(id()) <
+      std::max(changed_at_, context_.clock.now - context_.settings[setting::heartbeat_timeout]))
     placements_.refresh(id());
   if (proposal_) return;
   if (const auto* taking_over = std::get_if<TakingOver>(&state_)) return take_over(*taking_over);
@@ -72,7 +75,7 @@ void Replica::take_over(const TakingOver& taking_over) {
     if (const Link link = peers_.reach_by_any_path(placement_.partner_of(context_.cluster.self)))
       send_copy_report(link);
   if (is_passing_log_on() && backfill_.lacks_room() && !learner_ && context_.clock.housekeeping &&
-      context_.clock.now >= changed_at_ + context_.settings.heartbeat_timeout) {
+      context_.clock.now >= changed_at_ + context_.settings[setting::heartbeat_timeout]) {
     add_learner(selector_.choose_heir());
     if (learner_) notice("heir_chosen", context_.cluster.name_of(learner()));
   }
@@ -84,7 +87,7 @@ void Replica::take_over(const TakingOver& taking_over) {
   const bool partner_may_lead = placement_.names(context_.cluster.self) && !taking_over.partner_restarted &&
                                 !taking_over.forced_reset_count &&
                                 (peers_.reach(partner) || peers_.is_being_redialled(partner));
-  if (!partner_may_lead || context_.clock.due(changed_at_ + context_.settings.heartbeat_timeout))
+  if (!partner_may_lead || context_.clock.due(changed_at_ + context_.settings[setting::heartbeat_timeout]))
     add_replacement_as_learner();
 }
 
@@ -125,12 +128,12 @@ void Replica::found_log() {
   };
   if (std::ranges::any_of(founders, is_faster)) return drop_learner();
   if (learner_ || !is_new ||
-      !context_.clock.due(std::max(next_invite_, changed_at_ + rank * context_.settings.failback_delay)))
+      !context_.clock.due(std::max(next_invite_, changed_at_ + rank * context_.settings[setting::failback_delay])))
     return;
   if (!local_log().is_complete()) storage_.discard();  // Another founder had sent us part of its copy.
   if (local_log().head() == 0) storage_.append(kFirstEntry, {});
   // Brokers start at slightly different times. Waiting for the right backup saves moving it later.
-  if (rank == 0 && choices.size() > 1 && context_.clock.now < changed_at_ + context_.settings.failback_delay)
+  if (rank == 0 && choices.size() > 1 && context_.clock.now < changed_at_ + context_.settings[setting::failback_delay])
     return add_learner(choices[1]);
   add_replacement_as_learner();
 }
@@ -141,7 +144,7 @@ void Replica::report_copy(Waiting& waiting) {
   if (!is_member && local_log().furthest() == 0) return;
   const Link link = peers_.reach_by_any_path(recipient);
   if (!link || context_.clock.now < waiting.next_report) return;
-  waiting.next_report = context_.clock.now + context_.settings.heartbeat;
+  waiting.next_report = context_.clock.now + context_.settings[setting::heartbeat];
   // The mark of an interrupted recovery would make our partner's copy seem out of date, though it may be the whole log.
   if (is_member && has_unrecorded_restart()) return peers_.send(link, PlacementUpdate{id(), placement_});
   // This copy might be the better one once its holes are filled, so we do not report it until we have tried to fill
@@ -238,7 +241,7 @@ bool Replica::may_accept(Link from, const Invite& invite) const {
   // those that we already hold.
   const Journal& journal = storage_.services().journal;
   const bool is_backed_up =
-      journal.disk_health().is_slow() && journal.unflushed_bytes() > context_.settings.unsaved_bytes;
+      journal.disk_health().is_slow() && journal.unflushed_bytes() > context_.settings[setting::unsaved_bytes];
   if (is_backed_up && !placement_.names(context_.cluster.self)) return false;
   // After a restart our disk may know of a later epoch than we do, and a deposed primary must not overwrite it.
   // If the directory does not know that epoch either, it was lost in a rebuild, and no invitation will ever name it.
@@ -258,7 +261,8 @@ bool Replica::may_accept(Link from, const Invite& invite) const {
 void Replica::on(Link from, const Invite& invite) {
   if (!may_accept(from, invite)) return peers_.send(from, Unpair{id(), invite.replication_id, placement_});
   drop_learner();
-  if (follows_another_than(from.peer)) source_lock_.on_source_changed(context_.clock.now, context_.settings.heartbeat);
+  if (follows_another_than(from.peer))
+    source_lock_.on_source_changed(context_.clock.now, context_.settings[setting::heartbeat]);
   if (follower()) peers_.send(follower()->link(), Unpair{id(), follower()->replication_id(), placement_});
   if (invite.forced) proposal_tokens_.clear();
   // An abandoned recovery's marks of what is saved and trimmed may lie beyond all of a forced source's entries.

@@ -1,6 +1,8 @@
 #include "core/log/replica_storage.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
 #include "protocol/stored_records.h"
 
 namespace weir {
@@ -123,8 +125,8 @@ void ReplicaStorage::work() {
     if (is_idle && !services_.journal.is_exhausted()) local_log_->write_saved();
   }
   // A partner that reconnects is sent the unsaved entries at once, and that must not have to wait for the disk.
-  local_log_->evict(context.cluster.membership.is_stream(id_) ? context.settings.cache_bytes : 0,
-                    2 * context.settings.unsaved_bytes);
+  local_log_->evict(context.cluster.membership.is_stream(id_) ? context.settings[setting::cache_bytes] : 0,
+                    2 * context.settings[setting::unsaved_bytes]);
   if (context.cluster.membership.is_stream(id_)) assess_shortage();
   // A draft's first part must be written in the turn that begins it, before any entry joins it.
   if (context.clock.priority.events_first() || incoming_) return;
@@ -140,11 +142,11 @@ void ReplicaStorage::work() {
 bool ReplicaStorage::wants_snapshot() {
   const Context& context = services_.context;
   if (local_log_->needs_snapshot_for_repair() || has_many_entries_for_its_room()) return true;
-  if (!is_resting() && local_log_->wants_snapshot(context.settings.segment_bytes)) return true;
+  if (!is_resting() && local_log_->wants_snapshot(context.settings[setting::segment_bytes])) return true;
   // Measuring takes time, so it is done only for a snapshot that is large beside the room that is left.
   constexpr std::uint64_t kShareOfRoom = 16;
   const std::size_t stored = local_log_->snapshot_bytes();
-  return stored > context.settings.segment_bytes && stored > services_.journal.spare_bytes() / kShareOfRoom &&
+  return stored > context.settings[setting::segment_bytes] && stored > services_.journal.spare_bytes() / kShareOfRoom &&
          shrink_detector_.has_shrunk(context.clock.now, *state_machine_, local_log_->head(), stored);
 }
 
@@ -163,10 +165,10 @@ bool ReplicaStorage::has_many_entries_for_its_room() const {
   const Settings& settings = services_.context.settings;
   const Journal& journal = services_.journal;
   // The reserve lies beyond `retention_bytes` too, and may be far larger than that.
-  const std::uint64_t margin = std::min(settings.disk_reserve_bytes, settings.retention_bytes / 4);
+  const std::uint64_t margin = std::min(settings[setting::disk_reserve_bytes], settings[setting::retention_bytes] / 4);
   const std::uint64_t most = std::max(journal.spare_bytes(), margin) / 4;
   const std::uint64_t entry_bytes = entry_bytes_in_snapshot_ + local_log_->bytes_since_snapshot();
-  return journal.is_session_group(id_) && entry_bytes > std::max(most, settings.segment_bytes);
+  return journal.is_session_group(id_) && entry_bytes > std::max(most, settings[setting::segment_bytes]);
 }
 
 /// The old snapshot is freed only once the new one is whole. So one that does not fit would take the disk's last byte,
@@ -176,7 +178,7 @@ void ReplicaStorage::begin_draft_if_it_fits() {
   Journal& journal = services_.journal;
   // The entries that join it are written twice. A full broker has only what is left of the reserve for those, and would
   // stay full for ever if it asked for more.
-  const std::uint64_t most_margin = services_.context.settings.disk_reserve_bytes / 4;
+  const std::uint64_t most_margin = services_.context.settings[setting::disk_reserve_bytes] / 4;
   const auto with_margin = [&](std::uint64_t bytes) { return bytes + std::min(bytes / 8, most_margin); };
   std::uint64_t bytes = 0;  // A stream's snapshot is small, and its history is not freed without it.
   if (journal.is_session_group(id_)) {
@@ -218,8 +220,9 @@ void ReplicaStorage::compact() {
   entry_bytes_in_snapshot_ = draft_->entry_bytes;
   snapshot_ended_at_ = context.clock.now;
   if (services_.journal.is_session_group(id_))
-    rest_ = std::clamp<Duration>(2 * rest_, context.settings.heartbeat,
-                                 kMostTicksOfRest * context.settings.watermark_interval + context.settings.heartbeat);
+    rest_ = std::clamp<Duration>(
+        2 * rest_, context.settings[setting::heartbeat],
+        kMostTicksOfRest * context.settings[setting::watermark_interval] + context.settings[setting::heartbeat]);
   draft_.reset();
 }
 
@@ -236,7 +239,7 @@ void ReplicaStorage::write_out_draft() {
 }
 
 void ReplicaStorage::add_to_draft(Bytes parts) {
-  const std::size_t chunk = services_.context.settings.chunk_bytes;
+  const std::size_t chunk = services_.context.settings[setting::chunk_bytes];
   for (std::size_t at = 0; at < parts.size(); at += chunk) local_log_->add_to_draft(parts.substr(at, chunk));
 }
 

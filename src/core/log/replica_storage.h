@@ -9,6 +9,7 @@
 #include "core/log/local_log.h"
 #include "core/log/repairer.h"
 #include "core/log/segment_cleaner.h"
+#include "core/log/settings.h"
 #include "core/log/shrink_detector.h"
 #include "core/log/snapshot_room.h"
 #include "core/log/state_machine.h"
@@ -105,7 +106,7 @@ class ReplicaStorage {
   SegmentCleaner cleaner_{services_.context, services_.journal, *local_log_};
   Repairer repairer_{services_.context, services_.journal, *local_log_};
   SizeMeter size_meter_;
-  ShrinkDetector shrink_detector_{services_.context.settings.watermark_interval};
+  ShrinkDetector shrink_detector_{services_.context.settings[setting::watermark_interval]};
 };
 
 }  // namespace weir

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
 #include "tests/support/replica_group.h"
 
 namespace weir {
@@ -48,7 +50,7 @@ TEST_F(ReplicaTest, TheLogDoesNotGoOnFromWhatAWithdrawnRecoveryHasKept) {
   group.erase_disk(second);
   {
     Context context;
-    context.settings.flush_tick = {};
+    context.settings[setting::flush_tick] = {};
     Journal journal(context, disk);
     LocalLog local_log(journal, ReplicaGroup::kLog);
     journal.load([&](const Record& record, Location location) { local_log.restore(record, location); });
@@ -76,7 +78,7 @@ TEST_F(ReplicaTest, AnEarlierBuildsInterruptedRecoveryDoesNotPassForTheLog) {
   for (const BrokerId holder : {first, second}) group.kill(holder);
   {
     Context context;
-    context.settings.flush_tick = {};
+    context.settings[setting::flush_tick] = {};
     Journal journal(context, disk);
     journal.load([](const Record&, Location) {});
     journal.write({Record::Kind::snapshot, ReplicaGroup::kLog, mark, mark, mark});
@@ -201,7 +203,7 @@ class AnUnannouncedTakeover : public ReplicaTest {
   void SetUp() override {
     ReplicaTest::SetUp();
     group[first].deaf_to = second;
-    group[first].context().settings.heartbeat_timeout = 1h;
+    group[first].context().settings[setting::heartbeat_timeout] = 1h;
     group[second].peers().disconnect(group[second].peers().reach(first), "the link is broken");
     group[second].work = [this] { group[third].is_paused = replica(second).is_leading(); };
     ASSERT_TRUE(group.run_until([&] { return group[third].is_paused; }));

@@ -1,6 +1,8 @@
 #include "core/log/replicator.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
 
 namespace weir {
 
@@ -43,11 +45,11 @@ void Replicator::on(const SnapshotAck& ack) {
 
 bool Replicator::is_link_backed_up() const {
   const LogServices& services = storage_.services();
-  return !is_gone() && services.peers.backlog(link_) > services.context.settings.link_backlog_bytes;
+  return !is_gone() && services.peers.backlog(link_) > services.context.settings[setting::link_backlog_bytes];
 }
 
 bool Replicator::is_falling_behind() const {
-  return queued_bytes_ > storage_.services().context.settings.unsaved_bytes && is_link_backed_up();
+  return queued_bytes_ > storage_.services().context.settings[setting::unsaved_bytes] && is_link_backed_up();
 }
 
 void Replicator::work() {

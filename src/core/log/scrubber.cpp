@@ -1,5 +1,7 @@
 #include "core/log/scrubber.h"
 
+#include "core/cluster/settings.h"
+
 namespace weir {
 namespace {
 
@@ -47,7 +49,7 @@ bool Scrubber::begin_inspection() {
   piece_bytes_ =
       std::min<std::uint64_t>(extent_.length, std::max(kScrubbedPieceBytes, std::exchange(next_record_bytes_, 0)));
   // An idle broker has a turn only once a heartbeat, and may then make up for that much time.
-  next_piece_ = std::max(next_piece_, now - context_.settings.heartbeat) +
+  next_piece_ = std::max(next_piece_, now - context_.settings[setting::heartbeat]) +
                 1us * static_cast<std::int64_t>(piece_bytes_ * 1'000'000 / kBytesPerSecond);
   awaited_ = Awaited::piece;
   disk_.inspect_bytes(extent_.segment, extent_.byte_offset, piece_bytes_);

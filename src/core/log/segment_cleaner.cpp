@@ -1,5 +1,8 @@
 #include "core/log/segment_cleaner.h"
 
+#include "core/cluster/settings.h"
+#include "core/log/metrics.h"
+
 namespace weir {
 
 constexpr Duration kPauseBetweenChunks = 2ms;
@@ -7,7 +10,7 @@ constexpr Duration kPauseBetweenChunks = 2ms;
 void SegmentCleaner::work() {
   if (journal_.space().sparse.empty() || context_.clock.now < next_chunk_) return;
   if (!allowance_.may_write()) return;  // There will be another turn when the flush ends.
-  const std::uint64_t chunk_bytes = context_.settings.chunk_bytes;
+  const std::uint64_t chunk_bytes = context_.settings[setting::chunk_bytes];
   next_chunk_ = context_.clock.now + kPauseBetweenChunks;
 
   std::vector<std::uint64_t> segments;
@@ -24,7 +27,7 @@ void SegmentCleaner::work() {
     allowance_.on_written(entry->location.length);
     passed = entry->offset;
     bytes += entry->location.length;
-    context_.telemetry.counters.bytes_rewritten += entry->location.length;
+    context_.telemetry.counters[metric::bytes_rewritten] += entry->location.length;
   }
 }
 

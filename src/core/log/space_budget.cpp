@@ -4,6 +4,9 @@
 #include <boost/range/adaptor/reversed.hpp>
 #include <utility>
 
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
+
 namespace weir {
 namespace {
 
@@ -71,8 +74,8 @@ void SpaceBudget::note_rewrite(LogId log, Rewritten rewritten, Spare before) {
 }
 
 std::uint64_t SpaceBudget::most_index_bytes() const {
-  if (settings_.log_index_bytes != 0) return settings_.log_index_bytes;
-  return settings_.memory_limit != 0 ? settings_.memory_limit / 6 : kLargestDisk;
+  if (settings_[setting::log_index_bytes] != 0) return settings_[setting::log_index_bytes];
+  return settings_[setting::memory_limit] != 0 ? settings_[setting::memory_limit] / 6 : kLargestDisk;
 }
 
 std::uint64_t SpaceBudget::most_records() const {
@@ -80,16 +83,16 @@ std::uint64_t SpaceBudget::most_records() const {
 }
 
 std::uint64_t SpaceBudget::room_on_disk(std::uint64_t free_bytes) const {
-  return less_or_zero(bytes_ + std::min(free_bytes, kLargestDisk), settings_.disk_reserve_bytes);
+  return less_or_zero(bytes_ + std::min(free_bytes, kLargestDisk), settings_[setting::disk_reserve_bytes]);
 }
 
 std::uint64_t SpaceBudget::room(std::uint64_t free_bytes) const {
-  return std::min(room_on_disk(free_bytes), settings_.retention_bytes);
+  return std::min(room_on_disk(free_bytes), settings_[setting::retention_bytes]);
 }
 
 SpaceBudget::Spare SpaceBudget::spare_by_limit(std::uint64_t free_bytes) const {
   const std::uint64_t room = less_or_zero(room_on_disk(free_bytes), free_bytes == 0 ? shortfall_ : 0);
-  return {disk_credit_.spare_of(room, bytes_), retention_credit_.spare_of(settings_.retention_bytes, bytes_)};
+  return {disk_credit_.spare_of(room, bytes_), retention_credit_.spare_of(settings_[setting::retention_bytes], bytes_)};
 }
 
 std::uint64_t SpaceBudget::spare_bytes(std::uint64_t free_bytes) const {
@@ -99,15 +102,15 @@ std::uint64_t SpaceBudget::spare_bytes(std::uint64_t free_bytes) const {
 }
 
 std::uint64_t SpaceBudget::last_of_reserve() const {
-  return std::min(settings_.disk_reserve_bytes / 4, 4 * settings_.segment_bytes);
+  return std::min(settings_[setting::disk_reserve_bytes] / 4, 4 * settings_[setting::segment_bytes]);
 }
 
 std::uint64_t SpaceBudget::room_for_history(std::uint64_t free_bytes) const {
   free_bytes = std::min(free_bytes, kLargestDisk);
   // A holder that returns to a full cluster lacks only a little, which may therefore come out of the reserve.
   const std::uint64_t a_little =
-      std::min(settings_.disk_reserve_bytes / 2, less_or_zero(free_bytes, last_of_reserve()));
-  return std::max(less_or_zero(free_bytes, settings_.disk_reserve_bytes), a_little);
+      std::min(settings_[setting::disk_reserve_bytes] / 2, less_or_zero(free_bytes, last_of_reserve()));
+  return std::max(less_or_zero(free_bytes, settings_[setting::disk_reserve_bytes]), a_little);
 }
 
 void SpaceBudget::note_free_bytes(std::uint64_t free_bytes) {
@@ -124,7 +127,7 @@ bool SpaceBudget::is_exhausted(std::uint64_t free_bytes) const {
   const std::uint64_t taken = less_or_zero(bytes_, bytes_when_full_.value_or(bytes_));
   // What an earlier process took is not known, so one that started full stops sooner.
   const std::uint64_t least_free = segment_when_full_ == 0 ? 2 * last_of_reserve() : last_of_reserve();
-  return free_bytes < least_free || taken > std::min(free_bytes / 2, settings_.disk_reserve_bytes / 3);
+  return free_bytes < least_free || taken > std::min(free_bytes / 2, settings_[setting::disk_reserve_bytes] / 3);
 }
 
 std::uint64_t SpaceBudget::room_to_plan_for() const {
@@ -148,7 +151,7 @@ void SpaceBudget::assess(std::uint64_t free_bytes, const std::map<std::uint64_t,
 
   assessment_ = {};
   // Something else has filled the disk, and no trimming would make it fit for use.
-  if (room < 2 * settings_.segment_bytes) return;
+  if (room < 2 * settings_[setting::segment_bytes]) return;
   const std::uint64_t margin = std::clamp(recent_growth(), room / 10, room / 2);
   const std::uint64_t most_bytes = room - margin;
   const auto percent_of_budget = [&](std::uint64_t bytes, std::uint64_t records) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "core/log/settings.h"
+
 namespace weir {
 namespace {
 
@@ -9,8 +11,8 @@ namespace {
 class ASpaceBudget : public testing::Test {
  protected:
   ASpaceBudget() {
-    settings.segment_bytes = 1000;
-    settings.disk_reserve_bytes = 5000;
+    settings[setting::segment_bytes] = 1000;
+    settings[setting::disk_reserve_bytes] = 5000;
   }
   void write(int segments, bool is_growth = false) {
     for (; segments > 0; --segments) {
@@ -51,7 +53,7 @@ TEST_F(ASpaceBudget, CountsOnEmptyingASparseSegmentOnlyIfTheCopiesFitOnTheDisk) 
   for (const std::uint64_t segment : {11, 12}) budget.add_gap(segment, 500);
   EXPECT_EQ(assess(), (SpaceBudget::Assessment{48, 2, 102, {11, 12}}));
 
-  settings.disk_reserve_bytes = 0;
+  settings[setting::disk_reserve_bytes] = 0;
   free_bytes = 1500;
   const SpaceBudget::Assessment tight = assess(5);
   EXPECT_TRUE(tight.sparse.empty());
@@ -75,9 +77,9 @@ TEST_F(ASpaceBudget, AsksForNoMoreWhileTheDiskHasYetToReportWhatWasFreed) {
 TEST_F(ASpaceBudget, HeedsALossOfRoomAtOnceUnlessTheLogsWillMoveBecauseOfIt) {
   write(40);
   EXPECT_EQ(assess(10).remove_now, 0);
-  free_bytes = settings.disk_reserve_bytes + 1000;
+  free_bytes = settings[setting::disk_reserve_bytes] + 1000;
   EXPECT_EQ(assess().remove_now, 4);
-  free_bytes = settings.disk_reserve_bytes;
+  free_bytes = settings[setting::disk_reserve_bytes];
   EXPECT_EQ(assess(2).remove_now, 0);
   EXPECT_EQ(assess().remove_now, 4);
 }
@@ -90,14 +92,14 @@ TEST_F(ASpaceBudget, AsksForNothingIfThatWouldNotMakeRoom) {
 }
 
 TEST_F(ASpaceBudget, TreatsRetentionBytesAsTheSizeOfTheDisk) {
-  settings.retention_bytes = 20'000;
+  settings[setting::retention_bytes] = 20'000;
   write(20);
   EXPECT_EQ(assess().remove_now, 3);
   EXPECT_EQ(budget.spare_bytes(free_bytes), 0);
 }
 
 TEST_F(ASpaceBudget, RunsOutWhenTheIndexDoes) {
-  settings.log_index_bytes = 200 * SpaceBudget::kIndexBytesPerRecord;
+  settings[setting::log_index_bytes] = 200 * SpaceBudget::kIndexBytesPerRecord;
   write(19);
   EXPECT_EQ(assess().remove_now, 2);
   EXPECT_GT(budget.spare_bytes(free_bytes), 0);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/cluster/settings.h"
 #include "core/log/journal.h"
 
 namespace weir {
@@ -22,7 +23,7 @@ class WriteAllowance {
   }
 
  private:
-  std::uint64_t few_chunks() const { return 8 * settings_.chunk_bytes; }
+  std::uint64_t few_chunks() const { return 8 * settings_[setting::chunk_bytes]; }
   /// It may count too much until the last write has been flushed.
   std::uint64_t own_unflushed_bytes() const { return last_write_ <= journal_.flushed() ? 0 : bytes_; }
 

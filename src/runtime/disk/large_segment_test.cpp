@@ -2,6 +2,7 @@
 #include <sys/eventfd.h>
 
 #include "core/log/journal.h"
+#include "core/log/settings.h"
 #include "runtime/disk/file_disk.h"
 #include "runtime/os/files.h"
 #include "tests/support/scratch_folder.h"
@@ -13,8 +14,8 @@ namespace {
 struct Process {
   explicit Process(const os::ScratchFolder& folder)
       : disk(std::move(*os::lock_folder(folder.path())), {*event_fd, kLargestSegmentBytes}) {
-    context.settings.segment_bytes = kLargestSegmentBytes;
-    context.settings.flush_tick = {};
+    context.settings[setting::segment_bytes] = kLargestSegmentBytes;
+    context.settings[setting::flush_tick] = {};
   }
 
   void flush() {

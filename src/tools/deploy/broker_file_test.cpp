@@ -6,6 +6,11 @@
 #include <fstream>
 #include <regex>
 
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
+#include "core/flow/settings.h"
+#include "core/log/settings.h"
+#include "server/settings.h"
 #include "tests/support/scratch_folder.h"
 
 namespace weir::deploy {
@@ -58,11 +63,11 @@ TEST_F(BrokerFile, SettingsHaveUnitsAndTheCommandLinePrevails) {
                                "flush_on_thread = true\nturn_pace_us = 1",
                            {"turn_pace_us=250"});
   ASSERT_TRUE(config);
-  EXPECT_EQ(config->tuning.edge_tick, 1500us);
-  EXPECT_EQ(config->tuning.segment_bytes, 2 << 20);
-  EXPECT_EQ(config->tuning.hold_bytes, 4096);
-  EXPECT_TRUE(config->tuning.flush_on_thread);
-  EXPECT_EQ(config->tuning.turn_pace_us, 250);
+  EXPECT_EQ(config->tuning[setting::edge_tick], 1500us);
+  EXPECT_EQ(config->tuning[setting::segment_bytes], 2 << 20);
+  EXPECT_EQ(config->tuning[setting::hold_bytes], 4096);
+  EXPECT_TRUE(config->tuning[setting::flush_on_thread]);
+  EXPECT_EQ(config->tuning[setting::turn_pace_us], 250);
 }
 
 TEST_F(BrokerFile, EveryNumberIsTakenUpToTheEndsOfTheRangeThatItsComplaintGivesAndNoFurther) {
@@ -96,9 +101,10 @@ TEST_F(BrokerFile, SettingsThatContradictEachOtherAreRefused) {
               HasSubstr("'turn_pace_us'"));
   EXPECT_THAT(complaint(kLeast + "[settings]\nheartbeat = '5ms'\nheartbeat_timeout = '20ms'"),
               HasSubstr("'client_pace_us'"));
-  EXPECT_THAT(complaint(kLeast + "settings.session_limit = '100ms'"), HasSubstr("twice 'checkpoint'"));
-  EXPECT_EQ(complaint(kLeast + "settings.session_limit = 'none'"), "accepted");
-  EXPECT_THAT(complaint(kLeast + "settings.retention_bytes = '1MiB'"), HasSubstr("eight times 'segment_bytes'"));
+  EXPECT_THAT(complaint(kLeast + "settings[setting::session_limit] = '100ms'"), HasSubstr("twice 'checkpoint'"));
+  EXPECT_EQ(complaint(kLeast + "settings[setting::session_limit] = 'none'"), "accepted");
+  EXPECT_THAT(complaint(kLeast + "settings[setting::retention_bytes] = '1MiB'"),
+              HasSubstr("eight times 'segment_bytes'"));
 }
 
 TEST_F(BrokerFile, AClusterTooLargeForEtcdOrForAFrameIsRefused) {
@@ -127,11 +133,11 @@ TEST_F(BrokerFile, EachMistakeIsNamedWithItsPlace) {
   EXPECT_THAT(complaint(kLeast + "founders = 'absent.toml'"), HasSubstr("cannot open"));
   EXPECT_THAT(complaint(kLeast + "founders.brokers = [{name = 'a'}]"), HasSubstr("at least two"));
   EXPECT_THAT(complaint(kLeast + "founders.brokers = [{name = 'a'}, {name = 'a'}]"), HasSubstr("two brokers"));
-  EXPECT_THAT(complaint(kLeast + "settings.heartbeat_timeout = 700"),
+  EXPECT_THAT(complaint(kLeast + "settings[setting::heartbeat_timeout] = 700"),
               HasSubstr("b.toml:4: 'heartbeat_timeout' must be a time"));
-  EXPECT_THAT(complaint(kLeast + "settings.heartbeat_timeout = 'nanms'"), HasSubstr("must be a time"));
-  EXPECT_THAT(complaint(kLeast + "settings.heartbeat_timeout = '100ms'"), HasSubstr("twice 'heartbeat'"));
-  EXPECT_THAT(complaint(kLeast + "settings.summary_policy = 'best'"), HasSubstr("merged, exact, flood"));
+  EXPECT_THAT(complaint(kLeast + "settings[setting::heartbeat_timeout] = 'nanms'"), HasSubstr("must be a time"));
+  EXPECT_THAT(complaint(kLeast + "settings[setting::heartbeat_timeout] = '100ms'"), HasSubstr("twice 'heartbeat'"));
+  EXPECT_THAT(complaint(kLeast + "settings[setting::summary_policy] = 'best'"), HasSubstr("merged, exact, flood"));
   EXPECT_THAT(complaint(kLeast + "settings.planted = true"), HasSubstr("'planted' is not a setting"));
 }
 

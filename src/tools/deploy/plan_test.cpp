@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
 #include "runtime/os/files.h"
 #include "tests/support/scratch_folder.h"
 #include "tools/deploy/broker_file.h"
@@ -17,7 +19,7 @@ Result<Inventory> inventory_of(const std::string& text) { return read_inventory(
 
 std::string three_sites(const std::string& west) {
   return "site = [{name = 'east', brokers = ['10.1.0.{1..3}']}, {name = 'west', brokers = [" + west +
-         "]}, {name = 'c', brokers = ['10.3.0.1', '10.3.0.1']}]\nsettings.heartbeat_timeout = '2s'";
+         "]}, {name = 'c', brokers = ['10.3.0.1', '10.3.0.1']}]\nsettings[setting::heartbeat_timeout] = '2s'";
 }
 
 TEST(Plan, EachBrokerReadsItsPlaceAndHasItsOwnSitesEtcdFirst) {
@@ -30,7 +32,7 @@ TEST(Plan, EachBrokerReadsItsPlaceAndHasItsOwnSitesEtcdFirst) {
   EXPECT_EQ(west->listen_host, "0.0.0.0");
   EXPECT_EQ(west->etcd, (std::vector<os::Address>{{"rack09.example", 7404}, {"10.1.0.1", 7404}, {"10.3.0.1", 7404}}));
   EXPECT_EQ(west->founders.members.size(), 7);
-  EXPECT_EQ(west->tuning.heartbeat_timeout, 2s);
+  EXPECT_EQ(west->tuning[setting::heartbeat_timeout], 2s);
   EXPECT_EQ(read_broker_file(folder / "hosts/10.3.0.1/brokers/c2.toml")->broker.address.text(), "10.3.0.1:7410");
 }
 
@@ -98,7 +100,7 @@ class PlanningAgain : public testing::Test {
 };
 
 TEST_F(PlanningAgain, KeepsWhatFlagsGaveButNotWhatHasLeftTheInventory) {
-  ASSERT_EQ(plan({"/big", "/opt/etcd", {"session_limit=1h"}}, "settings.quarantine = '5s'"), "");
+  ASSERT_EQ(plan({"/big", "/opt/etcd", {"session_limit=1h"}}, "settings[setting::quarantine] = '5s'"), "");
   for (int time = 0; time < 2; ++time) ASSERT_EQ(plan({}), "");
   EXPECT_EQ(planned().data, "/big");
   EXPECT_EQ(planned().etcd_program, "/opt/etcd");

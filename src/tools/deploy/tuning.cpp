@@ -2,132 +2,43 @@
 
 #include <fmt/format.h>
 
-#include <boost/pfr/core.hpp>
 #include <charconv>
 #include <cmath>
 #include <span>
 #include <variant>
 
-#include "core/log/journal.h"
-#include "protocol/frame.h"
+// Every area is included, so that its settings are known whatever else a program links.
+#include "core/broker/clients/settings.h"
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
+#include "core/flow/settings.h"
+#include "core/log/settings.h"
+#include "core/transit/relay/settings.h"
+#include "server/settings.h"
 
 namespace weir::deploy {
 namespace {
 
-using server::Tuning;
+using setting::Declaration;
 /// What is wrong with a value, or nothing if it was taken.
 using Complaint = std::optional<std::string>;
 
-constexpr std::uint64_t kKiB = 1 << 10, kMiB = 1 << 20, kGiB = 1 << 30;
-
-/// The rule for a numeric setting. It requires both ends of the range, so that no setting is left unbounded.
-template <class Value>
-struct Ranged {
-  constexpr Ranged(Value Tuning::*field, Value least, Value most) : field(field), least(least), most(most) {}
-
-  Value Tuning::*field;
-  Value least, most;
-};
-using Time = Ranged<Duration>;
-using Size = Ranged<std::uint64_t>;
-using Count = Ranged<std::uint32_t>;
-/// A time, or "none".
-struct TimeLimit {
-  Time time;
-};
-struct Flag {
-  bool Tuning::*field;
-};
-struct Choice {
-  std::string Tuning::*field;
-  std::span<const std::string_view> choices;
-};
-
-struct Setting {
-  std::string_view name;
-  std::variant<Time, TimeLimit, Size, Count, Flag, Choice> rule;
-};
-
-constexpr std::string_view kSummaryPolicies[] = {"merged", "exact", "flood"};
-constexpr std::uint64_t kMaxDisk = 1024 * 1024 * kGiB;
-/// The upper limit for memory settings. It is more than any machine has, and leaves room to multiply in 64 bits.
-constexpr std::uint64_t kMaxMemory = 1024 * kGiB;
-/// A frame between brokers may hold a few chunks and then one more entry, which may be several client frames long.
-constexpr std::uint64_t kLargestChunk = wire::kMaxPeerFrameBytes / 16;
-
-constexpr Setting kSettings[] = {
-    // An idle link is closed after 5 s, unless a heartbeat says that it is wanted. Idle brokers skip every other one.
-    {"heartbeat", Time(&Tuning::heartbeat, 1ms, 1s)},
-    {"heartbeat_timeout", Time(&Tuning::heartbeat_timeout, 2ms, 10min)},
-    // With no delay, a broker that keeps failing would be given its logs back at once each time.
-    {"failback_delay", Time(&Tuning::failback_delay, 10ms, 1h)},
-    {"slow_disk", Time(&Tuning::slow_disk, 10ms, 1h)},
-    // Every event or change waits for some of these, and under load for up to 4.5 times as long.
-    {"edge_tick", Time(&Tuning::edge_tick, 0s, 1s)},
-    {"relay_tick", Time(&Tuning::relay_tick, 0s, 1s)},
-    {"relay_pace", Time(&Tuning::relay_pace, 0s, 1s)},
-    {"flush_tick", Time(&Tuning::flush_tick, 0s, 1s)},
-    {"events_first", Time(&Tuning::events_first, 0s, 10s)},
-    // Streams are trimmed only as often as both of these come round.
-    {"checkpoint", Time(&Tuning::checkpoint, 1ms, 1min)},
-    {"watermark_interval", Time(&Tuning::watermark_interval, 1ms, 1min)},
-    {"session_limit", TimeLimit{Time(&Tuning::session_limit, 2ms, 10'000h)}},
-    {"temporary_session_limit", Time(&Tuning::temporary_session_limit, 2ms, 10'000h)},
-    {"retention_bytes", Size(&Tuning::retention_bytes, kMiB, kMaxDisk)},
-    {"log_index_bytes", Size(&Tuning::log_index_bytes, 16 * kMiB, kMaxMemory)},
-    {"summary_policy", Choice{&Tuning::summary_policy, kSummaryPolicies}},
-    {"relay_fanout", Count(&Tuning::relay_fanout, 0, 100'000)},
-    {"segment_bytes", Size(&Tuning::segment_bytes, kKiB, kLargestSegmentBytes)},
-    {"cache_bytes", Size(&Tuning::cache_bytes, 0, kMaxMemory)},
-    // This much may have to be flushed, or sent to a partner that reconnects, in one turn.
-    {"unsaved_bytes", Size(&Tuning::unsaved_bytes, kKiB, kGiB)},
-    {"chunk_bytes", Size(&Tuning::chunk_bytes, kKiB, kLargestChunk)},
-    {"link_backlog_bytes", Size(&Tuning::link_backlog_bytes, kKiB, kMaxMemory)},
-    {"client_backlog_bytes", Size(&Tuning::client_backlog_bytes, kKiB, kMaxMemory)},
-    // A tenant whose connections hold twice this is disconnected, so with less it could never send the largest event.
-    {"edge_backlog_bytes", Size(&Tuning::edge_backlog_bytes, kMiB, kMaxMemory)},
-    {"hold_bytes", Size(&Tuning::hold_bytes, kKiB, kMaxMemory)},
-    {"catch_up_buffer_bytes", Size(&Tuning::catch_up_buffer_bytes, kKiB, kMaxMemory)},
-    {"replay_cache_bytes", Size(&Tuning::replay_cache_bytes, kKiB, kMaxMemory)},
-    {"disk_reserve_bytes", Size(&Tuning::disk_reserve_bytes, 0, kMaxDisk)},
-    {"pending_bytes", Size(&Tuning::pending_bytes, kKiB, kMaxMemory)},
-    {"memory_limit", Size(&Tuning::memory_limit, 16 * kMiB, kMaxMemory)},
-    {"brokers_on_host", Count(&Tuning::brokers_on_host, 1, 100'000)},
-    {"matching_per_turn", Time(&Tuning::matching_per_turn, 1ms, 10s)},
-    {"heavy_session_bytes", Size(&Tuning::heavy_session_bytes, kKiB, kMaxMemory)},
-    {"quarantine", Time(&Tuning::quarantine, 0s, 10'000h)},
-    {"crash_quarantine", TimeLimit{Time(&Tuning::crash_quarantine, 0s, 10'000h)}},
-    {"max_sessions", Count(&Tuning::max_sessions, 1, 1'000'000'000)},
-    {"max_publishers", Count(&Tuning::max_publishers, 1, 1'000'000'000)},
-    {"stomp_bytes", Size(&Tuning::stomp_bytes, 32 * kMiB, kMaxMemory)},
-    // From 100 on, a broker is never short of time.
-    {"strain_percent", Count(&Tuning::strain_percent, 1, 1000)},
-    {"flush_on_thread", Flag{&Tuning::flush_on_thread}},
-    {"socket_writer_writes", Count(&Tuning::socket_writer_writes, 1, 1'000'000)},
-    {"client_pace_us", Count(&Tuning::client_pace_us, 0, 100'000)},
-    {"turn_pace_us", Count(&Tuning::turn_pace_us, 0, 100'000)},
-};
-// Every setting must be listed above, except `planted`, which only tests may set.
-static_assert(std::size(kSettings) + 1 ==
-                  boost::pfr::tuple_size_v<Settings> + boost::pfr::tuple_size_v<server::RuntimeSettings>,
-              "every field of Settings and RuntimeSettings needs a line in kSettings, with its range");
-
 /// What is wrong with settings that are each within their range.
-Complaint check_together(const Tuning& tuning) {
-  if (tuning.heartbeat_timeout < 2 * tuning.heartbeat)
+Complaint check_together(const Settings& tuning) {
+  if (tuning[setting::heartbeat_timeout] < 2 * tuning[setting::heartbeat])
     return "'heartbeat_timeout' must be at least twice 'heartbeat', or healthy brokers will seem dead";
   // Heartbeats wait for the next turn, which under load may be three times as far off.
-  if (4us * tuning.turn_pace_us > tuning.heartbeat_timeout)
+  if (4us * tuning[setting::turn_pace_us] > tuning[setting::heartbeat_timeout])
     return "'heartbeat_timeout' must be at least four times 'turn_pace_us', or busy brokers will seem dead";
-  if (4us * tuning.client_pace_us > tuning.heartbeat_timeout)
+  if (4us * tuning[setting::client_pace_us] > tuning[setting::heartbeat_timeout])
     return "'heartbeat_timeout' must be at least four times 'client_pace_us', or busy brokers will seem dead to their "
            "clients";
   // A session that keeps up shows that only at each checkpoint.
-  if (tuning.session_limit < 2 * tuning.checkpoint)
+  if (tuning[setting::session_limit] < 2 * tuning[setting::checkpoint])
     return "'session_limit' must be at least twice 'checkpoint', or healthy sessions will seem to be behind";
-  if (tuning.temporary_session_limit < 2 * tuning.checkpoint)
+  if (tuning[setting::temporary_session_limit] < 2 * tuning[setting::checkpoint])
     return "'temporary_session_limit' must be at least twice 'checkpoint', or healthy sessions will seem to be behind";
-  if (tuning.retention_bytes / 8 < tuning.segment_bytes)
+  if (tuning[setting::retention_bytes] / 8 < tuning[setting::segment_bytes])
     return "'retention_bytes' must be at least eight times 'segment_bytes', since only whole segments are freed";
   return std::nullopt;
 }
@@ -139,10 +50,10 @@ struct Unit {
 static_assert(std::is_same_v<Duration, std::chrono::nanoseconds>);
 constexpr Unit kTimeUnits[] = {
     {"us", 1us / 1ns}, {"ms", 1ms / 1ns}, {"s", 1s / 1ns}, {"min", 1min / 1ns}, {"h", 1h / 1ns}};
-constexpr Unit kSizeUnits[] = {{"", 1}, {"KiB", kKiB}, {"MiB", kMiB}, {"GiB", kGiB}};
+constexpr Unit kSizeUnits[] = {{"", 1}, {"KiB", setting::kKiB}, {"MiB", setting::kMiB}, {"GiB", setting::kGiB}};
 constexpr Unit kNoUnit[] = {{"", 1}};
 
-/// A Ranged rule as plain numbers.
+/// The range of a time, a size or a count, as plain numbers.
 struct Range {
   std::uint64_t least, most;
   std::span<const Unit> units;
@@ -167,66 +78,94 @@ struct Range {
   }
 };
 
-Range range_of(const Time& rule) {
-  return {static_cast<std::uint64_t>(rule.least / 1ns), static_cast<std::uint64_t>(rule.most / 1ns), kTimeUnits,
-          R"(a time such as "150ms" (us, ms, s, min or h))"};
-}
-Range range_of(const Size& rule) {
-  return {rule.least, rule.most, kSizeUnits, R"(a size such as "16MiB" (bytes, KiB, MiB or GiB))"};
-}
-Range range_of(const Count& rule) { return {rule.least, rule.most, kNoUnit, "a whole number"}; }
-
-template <class Value>
-Complaint take(const Ranged<Value>& rule, Tuning& tuning, std::string_view text) {
-  const Range range = range_of(rule);
-  const std::optional<std::uint64_t> amount = range.parse(text);
-  if (!amount)
-    return fmt::format("must be {} from {} to {}", range.what, range.text_of(range.least), range.text_of(range.most));
-  tuning.*rule.field = Value(*amount);
-  return std::nullopt;
+std::uint64_t amount_of(const Declaration::Value& value) {
+  if (const auto* time = std::get_if<Duration>(&value)) return *time / 1ns;
+  if (const auto* count = std::get_if<std::uint32_t>(&value)) return *count;
+  return std::get<std::uint64_t>(value);
 }
 
-Complaint take(const TimeLimit& rule, Tuning& tuning, std::string_view text) {
-  if (text == "none") {
-    tuning.*rule.time.field = kNoTimeLimit;
+Range range_of(const Declaration& declared) {
+  const std::uint64_t least = amount_of(declared.least), most = amount_of(declared.most);
+  if (std::holds_alternative<Duration>(declared.least))
+    return {least, most, kTimeUnits, R"(a time such as "150ms" (us, ms, s, min or h))"};
+  if (std::holds_alternative<std::uint32_t>(declared.least)) return {least, most, kNoUnit, "a whole number"};
+  return {least, most, kSizeUnits, R"(a size such as "16MiB" (bytes, KiB, MiB or GiB))"};
+}
+
+bool may_be_none(const Declaration& declared) { return declared.default_value == Declaration::Value(kNoTimeLimit); }
+
+template <class Number>
+Complaint take(const Declaration& declared, std::string_view text, Number& value) {
+  if (text == "none" && may_be_none(declared)) {
+    value = std::get<Number>(declared.default_value);
     return std::nullopt;
   }
-  const Complaint complaint = take(rule.time, tuning, text);
-  return complaint ? Complaint(*complaint + R"(, or "none")") : std::nullopt;
+  const Range range = range_of(declared);
+  const std::optional<std::uint64_t> amount = range.parse(text);
+  if (!amount) {
+    return fmt::format("must be {} from {} to {}{}", range.what, range.text_of(range.least), range.text_of(range.most),
+                       may_be_none(declared) ? R"(, or "none")" : "");
+  }
+  value = Number(*amount);
+  return std::nullopt;
 }
 
-Complaint take(const Flag& rule, Tuning& tuning, std::string_view text) {
+Complaint take(const Declaration&, std::string_view text, bool& value) {
   if (text != "true" && text != "false") return "must be true or false";
-  tuning.*rule.field = text == "true";
+  value = text == "true";
   return std::nullopt;
 }
 
-Complaint take(const Choice& rule, Tuning& tuning, std::string_view text) {
-  if (!std::ranges::count(rule.choices, text)) return fmt::format("must be one of: {}", fmt::join(rule.choices, ", "));
-  tuning.*rule.field = text;
+Complaint take(const Declaration& declared, std::string_view text, std::string& value) {
+  if (!std::ranges::count(declared.choices, text))
+    return fmt::format("must be one of: {}", fmt::join(declared.choices, ", "));
+  value = text;
   return std::nullopt;
 }
 
-Complaint set(Tuning& tuning, std::string_view name, std::string_view value) {
-  const auto setting = std::ranges::find(kSettings, name, &Setting::name);
-  if (setting == std::end(kSettings))
-    return fmt::format("is not a setting; these are: {}", fmt::join(setting_names(), ", "));
-  return std::visit([&](const auto& rule) { return take(rule, tuning, value); }, setting->rule);
+Complaint set(Settings& tuning, std::string_view name, std::string_view text) {
+  const std::vector<Declaration>& all = setting::declarations();
+  const auto declared = std::ranges::find(all, name, &Declaration::name);
+  if (declared == all.end()) return fmt::format("is not a setting; these are: {}", fmt::join(setting_names(), ", "));
+  return std::visit([&](auto& value) { return take(*declared, text, value); }, tuning.at(declared - all.begin()));
+}
+
+/// The table's cells for the default and for the values that are allowed.
+std::string default_and_values(const Declaration& declared) {
+  if (const auto* flag = std::get_if<bool>(&declared.default_value)) return fmt::format("{} | true, false", *flag);
+  if (const auto* choice = std::get_if<std::string>(&declared.default_value))
+    return fmt::format("{} | {}", *choice, fmt::join(declared.choices, ", "));
+  const Range range = range_of(declared);
+  const std::string values = fmt::format("{} to {}", range.text_of(range.least), range.text_of(range.most));
+  if (may_be_none(declared)) return fmt::format("none | {}, none", values);
+  const std::uint64_t amount = amount_of(declared.default_value);
+  return fmt::format("{} | {}", amount < range.least || amount > range.most ? "automatic" : range.text_of(amount),
+                     values);
 }
 
 }  // namespace
 
 std::vector<std::string_view> setting_names() {
   std::vector<std::string_view> names;
-  for (const Setting& setting : kSettings) names.push_back(setting.name);
+  for (const Declaration& declared : setting::declarations()) names.push_back(declared.name);
   std::ranges::sort(names);
   return names;
+}
+
+std::string settings_table() {
+  std::vector<Declaration> all = setting::declarations();
+  std::ranges::sort(all, {}, &Declaration::name);
+  std::string table = "| Setting | Default | Values | What it does |\n|---|---|---|---|\n";
+  for (const Declaration& declared : all)
+    if (declared.audience == setting::Audience::operators)
+      table += fmt::format("| `{}` | {} | {} |\n", declared.name, default_and_values(declared), declared.help);
+  return table;
 }
 
 Overrides read_overrides(Table& parent) {
   Table table = parent.table("settings");
   Overrides overrides = table.scalars();
-  for (Tuning trial; const auto& [name, value] : overrides) {
+  for (Settings trial; const auto& [name, value] : overrides) {
     if (const Complaint complaint = set(trial, name, value)) table.complain(name, *complaint);
   }
   return overrides;
@@ -248,8 +187,8 @@ std::string to_toml(const Overrides& overrides) {
   return text;
 }
 
-Result<Tuning> tuning_with(const Overrides& overrides) {
-  Tuning tuning;
+Result<Settings> tuning_with(const Overrides& overrides) {
+  Settings tuning;
   for (const auto& [name, value] : overrides) {
     if (const Complaint complaint = set(tuning, name, value)) {
       return Error{Code::invalid_config, fmt::format("'{}' {}", name, *complaint)};

@@ -17,8 +17,10 @@ Overrides read_overrides(Table& parent);
 std::string to_toml(const Overrides& overrides);
 
 /// The defaults with these overrides, unless they contradict each other.
-Result<server::Tuning> tuning_with(const Overrides& overrides);
+Result<Settings> tuning_with(const Overrides& overrides);
 
 std::vector<std::string_view> setting_names();
+/// The table of docs/settings.md.
+std::string settings_table();
 
 }  // namespace weir::deploy

@@ -2,6 +2,8 @@
 
 #include <boost/json.hpp>
 
+#include "core/log/settings.h"
+
 namespace weir::sim {
 
 BrokerProcess::BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options,
@@ -84,7 +86,8 @@ Machine::Machine(SimNetwork& network, Etcd& etcd, BrokerOptions options, Duratio
       etcd_(etcd),
       options_(std::move(options)),
       host_(network.add_host(options_.self.name, options_.self.site)),
-      drive_(network.world(), flush_time, options_.settings.disk_reserve_bytes, options_.settings.segment_bytes) {
+      drive_(network.world(), flush_time, options_.settings[setting::disk_reserve_bytes],
+             options_.settings[setting::segment_bytes]) {
   options_.least_share_to_shed = 0;  // The readings are made up, and far above what tenants really hold.
   options_.read_memory = [this] {
     for (const auto& notify : std::exchange(on_next_memory_reading, {})) notify();

@@ -1,3 +1,6 @@
+#include "core/cluster/settings.h"
+#include "core/flow/settings.h"
+#include "core/log/settings.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/run/plan.h"
 #include "tests/sim/run/rounds.h"
@@ -23,7 +26,7 @@ void expect_no_false_alarm(Run& run) {
   // An alarm about a full broker is true too, until it has freed the room after trimming and the others have heard.
   const auto still_full = [&] { return run.cluster.report().totals["disk_nearly_full"] ? "a broker stays full" : ""; };
   if (has_little_room(run.cluster.plan()) && run.await("status", still_full))
-    run.world.run_for(run.cluster.plan().settings.failback_delay + run.heartbeat_timeout);
+    run.world.run_for(run.cluster.plan().settings[setting::failback_delay] + run.heartbeat_timeout);
   run.await("status", [&] {
     const bool has_lost_a_broker = run.cluster.has_lost_a_broker();
     std::string passing;
@@ -63,7 +66,7 @@ std::string untrimmed(Run& run) {
       largest_snapshot = std::max(largest_snapshot, copy.snapshot_bytes);
     }
   // A log writes a new snapshot only to free 64 times as much, and only whole segments are freed.
-  const std::uint64_t allowed = 64 * largest_snapshot / run.cluster.plan().settings.segment_bytes + 2;
+  const std::uint64_t allowed = 64 * largest_snapshot / run.cluster.plan().settings[setting::segment_bytes] + 2;
   for (Machine* machine : run.cluster.machines())
     if (const std::size_t kept = machine->drive().segment_count(); kept > allowed)
       return fmt::format("{} keeps {} segments, where {} would do", machine->name(), kept, allowed);
@@ -101,8 +104,9 @@ void finish(Run& run, bool has_broken_link) {
   if (!has_settled) run.await("progress", settled);
   run.await("summaries_drain", [&] {
     const std::uint64_t entries = run.cluster.report().totals.at("summary_entries");
-    return entries == 0 || run.cluster.plan().settings.summary_policy == "flood" ? ""
-                                                                                 : fmt::format("{} remain", entries);
+    return entries == 0 || run.cluster.plan().settings[setting::summary_policy] == "flood"
+               ? ""
+               : fmt::format("{} remain", entries);
   });
   run.await_copies_apart();
   run.await("logs_trimmed", [&] { return untrimmed(run); });

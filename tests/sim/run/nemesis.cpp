@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "core/cluster/settings.h"
 #include "tests/sim/nodes/stranding.h"
 
 namespace weir::sim {
@@ -46,7 +47,7 @@ void Nemesis::fault_burst(bool crashes) {
   is_in_burst_ = true;
   crashes_ = crashes;
   timed_faults_ = random("fault_burst").one_of({0, 1, 3});
-  const Duration timeout = cluster_.plan().settings.heartbeat_timeout;
+  const Duration timeout = cluster_.plan().settings[setting::heartbeat_timeout];
   for (auto faults = random("fault_burst").scaled(1, 20); faults > 0; --faults) {
     inject(any_kind());
     world_.run_for(random("fault_burst").scaled(timeout / 30, 2 * timeout));
@@ -74,7 +75,7 @@ void Nemesis::split_brain() {
   }
   world_.note("nemesis", "keeps {} and {} others from {}", primary->broker, misled.size() - 1, primary->partner);
   cluster_.cut(misled, others);
-  const Duration timeout = cluster_.plan().settings.heartbeat_timeout;
+  const Duration timeout = cluster_.plan().settings[setting::heartbeat_timeout];
   Machine& backup = cluster_.machine(primary->partner);
   const bool restarts = random("split_brain").percent(50);
   if (restarts && random("split_brain").percent(50)) cluster_.etcd().hold_swaps(backup.host());
@@ -188,7 +189,7 @@ void Nemesis::inject(const Kind& kind) {
 }
 
 void Nemesis::undo_later(Undo undo) {
-  const Duration timeout = cluster_.plan().settings.heartbeat_timeout;
+  const Duration timeout = cluster_.plan().settings[setting::heartbeat_timeout];
   undo_after(random("undo_later").percent(60) ? random("undo_later").scaled(timeout, 8 * timeout)
                                               : random("undo_later").scaled(1ms, timeout),
              std::move(undo));
@@ -327,7 +328,7 @@ Nemesis::Undo Nemesis::cut_anyhow() {
 
 /// Many stalls, each too short to be taken for a failure, so that messages on different links overtake each other.
 Nemesis::Undo Nemesis::stall_links() {
-  const Duration timeout = cluster_.plan().settings.heartbeat_timeout;
+  const Duration timeout = cluster_.plan().settings[setting::heartbeat_timeout];
   for (auto stalls = random("stall_links").scaled(2, 60); stalls > 0; --stalls) {
     const Host &from = random("stall_links").pick(cluster_.network().hosts()),
                &to = random("stall_links").pick(cluster_.network().hosts());
@@ -385,7 +386,7 @@ Nemesis::Undo Nemesis::reset_connections() {
 
 Nemesis::Undo Nemesis::delay_host() {
   Host& host = random("delay_host").percent(75) ? victim().host() : *client_host().host;
-  host.lag = random("delay_host").scaled(10ms, cluster_.plan().settings.heartbeat_timeout);
+  host.lag = random("delay_host").scaled(10ms, cluster_.plan().settings[setting::heartbeat_timeout]);
   return [&host] { host.lag = {}; };
 }
 
@@ -440,7 +441,8 @@ Nemesis::Undo Nemesis::full_disk() {
 /// Near the limit a broker refuses what is new, and beyond it also disconnects its sessions.
 Nemesis::Undo Nemesis::short_of_memory() {
   Machine& machine = victim();
-  machine.memory_in_use = cluster_.plan().settings.memory_limit / 100 * random("short_of_memory").between(86, 130);
+  machine.memory_in_use =
+      cluster_.plan().settings[setting::memory_limit] / 100 * random("short_of_memory").between(86, 130);
   History& history = cluster_.history();
   history.memory_shortages.emplace_back(history.latest, kNotYet);
   return [&machine, &history, index = history.memory_shortages.size() - 1] {

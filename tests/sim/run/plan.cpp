@@ -1,6 +1,11 @@
 #include "tests/sim/run/plan.h"
 
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
+#include "core/flow/settings.h"
+#include "core/log/settings.h"
 #include "core/log/space_budget.h"
+#include "core/transit/relay/settings.h"
 
 namespace weir::sim {
 namespace {
@@ -30,39 +35,39 @@ Settings draw_settings(World& world) {
     return world.random(fmt::format("settings.{}", choice));
   };
   Settings settings;
-  settings.heartbeat = random("heartbeat").between(60ms, Duration(150ms));
-  settings.heartbeat_timeout = settings.heartbeat * random("heartbeat_timeout").between(3, 5);
-  settings.failback_delay = random("failback_delay").scaled(200ms, 1500ms);
-  settings.slow_disk = random("slow_disk").scaled(20ms, 200ms);
-  settings.edge_tick = random("edge_tick").scaled(100us, 20ms);
-  settings.relay_tick = random("relay_tick").scaled(100us, 10ms);
-  settings.relay_pace = 4 * settings.relay_tick;
-  settings.flush_tick = random("flush_tick").scaled(100us, 20ms);
-  settings.checkpoint = random("checkpoint").scaled(10ms, 300ms);
-  settings.watermark_interval = random("watermark_interval").scaled(100ms, 1s);
-  settings.session_limit =
+  settings[setting::heartbeat] = random("heartbeat").between(60ms, Duration(150ms));
+  settings[setting::heartbeat_timeout] = settings[setting::heartbeat] * random("heartbeat_timeout").between(3, 5);
+  settings[setting::failback_delay] = random("failback_delay").scaled(200ms, 1500ms);
+  settings[setting::slow_disk] = random("slow_disk").scaled(20ms, 200ms);
+  settings[setting::edge_tick] = random("edge_tick").scaled(100us, 20ms);
+  settings[setting::relay_tick] = random("relay_tick").scaled(100us, 10ms);
+  settings[setting::relay_pace] = 4 * settings[setting::relay_tick];
+  settings[setting::flush_tick] = random("flush_tick").scaled(100us, 20ms);
+  settings[setting::checkpoint] = random("checkpoint").scaled(10ms, 300ms);
+  settings[setting::watermark_interval] = random("watermark_interval").scaled(100ms, 1s);
+  settings[setting::session_limit] =
       random("session_limit").percent(10) ? random("session_limit").scaled(300ms, 3s) : kNoTimeLimit;
 
-  settings.summary_policy = random("summary_policy").one_of({"merged", "merged", "exact", "flood"});
-  settings.relay_fanout = random("relay_fanout").one_of({0, 2, 2, 3, 3, 40, 40});
+  settings[setting::summary_policy] = random("summary_policy").one_of({"merged", "merged", "exact", "flood"});
+  settings[setting::relay_fanout] = random("relay_fanout").one_of({0, 2, 2, 3, 3, 40, 40});
 
   const auto shrink = [&](std::string_view name, std::uint64_t& bytes, std::int64_t least) {
     if (random(name).percent(70)) bytes = random(name).scaled(least, 64 * least);
   };
-  settings.segment_bytes = random("segment_bytes").scaled(2 << 10, 64 << 10);
-  shrink("cache_bytes", settings.cache_bytes, 128);
-  shrink("unsaved_bytes", settings.unsaved_bytes, 512);
-  shrink("chunk_bytes", settings.chunk_bytes, 256);
-  shrink("link_backlog_bytes", settings.link_backlog_bytes, 512);
-  shrink("client_backlog_bytes", settings.client_backlog_bytes, 512);
-  shrink("edge_backlog_bytes", settings.edge_backlog_bytes, 4096);
-  shrink("hold_bytes", settings.hold_bytes, 128);
-  shrink("catch_up_buffer_bytes", settings.catch_up_buffer_bytes, 512);
-  shrink("replay_cache_bytes", settings.replay_cache_bytes, 256);
-  settings.memory_limit = 1 << 30;
+  settings[setting::segment_bytes] = random("segment_bytes").scaled(2 << 10, 64 << 10);
+  shrink("cache_bytes", settings[setting::cache_bytes], 128);
+  shrink("unsaved_bytes", settings[setting::unsaved_bytes], 512);
+  shrink("chunk_bytes", settings[setting::chunk_bytes], 256);
+  shrink("link_backlog_bytes", settings[setting::link_backlog_bytes], 512);
+  shrink("client_backlog_bytes", settings[setting::client_backlog_bytes], 512);
+  shrink("edge_backlog_bytes", settings[setting::edge_backlog_bytes], 4096);
+  shrink("hold_bytes", settings[setting::hold_bytes], 128);
+  shrink("catch_up_buffer_bytes", settings[setting::catch_up_buffer_bytes], 512);
+  shrink("replay_cache_bytes", settings[setting::replay_cache_bytes], 256);
+  settings[setting::memory_limit] = 1 << 30;
   // A match counts as 30 ns and checks are sampled every 20 us, so turns run out of time at all sorts of places.
   if (random("matching_per_turn").percent(30))
-    settings.matching_per_turn = random("matching_per_turn").scaled(200ns, 30us);
+    settings[setting::matching_per_turn] = random("matching_per_turn").scaled(200ns, 30us);
   return settings;
 }
 
@@ -86,35 +91,39 @@ ClusterPlan draw_plan(World& world) {
     while (plan.brokers_on_host.size() < plan.brokers_in_site.size())
       plan.brokers_on_host.push_back(draw_hosts(random("hosts")));
   if (random("retention_bytes").percent(8))
-    plan.settings.retention_bytes = plan.settings.segment_bytes * random("retention_bytes").scaled(8, 64) + (32 << 10);
+    plan.settings[setting::retention_bytes] =
+        plan.settings[setting::segment_bytes] * random("retention_bytes").scaled(8, 64) + (32 << 10);
   if (random("log_index_bytes").percent(3))
-    plan.settings.log_index_bytes = SpaceBudget::kIndexBytesPerRecord * random("log_index_bytes").scaled(2000, 20'000);
+    plan.settings[setting::log_index_bytes] =
+        SpaceBudget::kIndexBytesPerRecord * random("log_index_bytes").scaled(2000, 20'000);
   if (random("small_disks").percent(10) && !has_little_room(plan)) shrink_disks(world, plan);
   return plan;
 }
 
 /// The disks are really this small, and a flush that does not fit waits.
 void shrink_disks(World& world, ClusterPlan& plan) {
-  const std::uint64_t segment = plan.settings.segment_bytes;
-  plan.settings.disk_reserve_bytes = 16 * segment + (512 << 10);
-  plan.disk_bytes =
-      plan.settings.disk_reserve_bytes + segment * world.random("plan.disk_bytes").between(8, 23) + (32 << 10);
+  const std::uint64_t segment = plan.settings[setting::segment_bytes];
+  plan.settings[setting::disk_reserve_bytes] = 16 * segment + (512 << 10);
+  plan.disk_bytes = plan.settings[setting::disk_reserve_bytes] +
+                    segment * world.random("plan.disk_bytes").between(8, 23) + (32 << 10);
 }
 
 std::uint64_t room_of(const ClusterPlan& plan) {
-  return plan.disk_bytes ? *plan.disk_bytes - plan.settings.disk_reserve_bytes : plan.settings.retention_bytes;
+  return plan.disk_bytes ? *plan.disk_bytes - plan.settings[setting::disk_reserve_bytes]
+                         : plan.settings[setting::retention_bytes];
 }
 
 bool has_little_room(const ClusterPlan& plan) {
   const Settings ample;
-  return room_of(plan) < ample.retention_bytes || plan.settings.log_index_bytes != ample.log_index_bytes;
+  return room_of(plan) < ample[setting::retention_bytes] ||
+         plan.settings[setting::log_index_bytes] != ample[setting::log_index_bytes];
 }
 
-bool can_expire(const ClusterPlan& plan) { return plan.settings.session_limit != kNoTimeLimit; }
+bool can_expire(const ClusterPlan& plan) { return plan.settings[setting::session_limit] != kNoTimeLimit; }
 
 Duration least_fault_for_expiry(const ClusterPlan& plan) {
   constexpr int kFastestClock = 5;
-  return plan.settings.session_limit / kFastestClock;
+  return plan.settings[setting::session_limit] / kFastestClock;
 }
 
 std::string describe(const ClusterPlan& plan) {
@@ -126,10 +135,12 @@ std::string describe(const ClusterPlan& plan) {
       "link {}, client {}, edge {}, hold {}, "
       "window {}",
       fmt::join(plan.brokers_in_site, "+"), plan.shape.streams, plan.shape.lanes, plan.shape.groups_per_broker,
-      s.summary_policy, s.relay_fanout, seconds(s.heartbeat_timeout), seconds(s.failback_delay),
-      seconds(s.session_limit), s.retention_bytes, plan.disk_bytes.value_or(0), s.log_index_bytes, s.segment_bytes,
-      s.cache_bytes, s.unsaved_bytes, s.chunk_bytes, s.link_backlog_bytes, s.client_backlog_bytes, s.edge_backlog_bytes,
-      s.hold_bytes, plan.network.window_bytes);
+      s[setting::summary_policy], s[setting::relay_fanout], seconds(s[setting::heartbeat_timeout]),
+      seconds(s[setting::failback_delay]), seconds(s[setting::session_limit]), s[setting::retention_bytes],
+      plan.disk_bytes.value_or(0), s[setting::log_index_bytes], s[setting::segment_bytes], s[setting::cache_bytes],
+      s[setting::unsaved_bytes], s[setting::chunk_bytes], s[setting::link_backlog_bytes],
+      s[setting::client_backlog_bytes], s[setting::edge_backlog_bytes], s[setting::hold_bytes],
+      plan.network.window_bytes);
 }
 
 }  // namespace weir::sim

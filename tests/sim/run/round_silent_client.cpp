@@ -1,3 +1,6 @@
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
+#include "core/log/settings.h"
 #include "tests/sim/nodes/silent_client.h"
 #include "tests/sim/run/plan.h"
 #include "tests/sim/run/rounds.h"
@@ -34,7 +37,7 @@ class SilentRound {
     // Something must follow the point at which the last session stalled, or that one would hold nothing back.
     if (!publish(0)) return Violation{"progress", "a publish was not answered beside a silent client"};
     const ClusterReport before = cluster_.report();
-    if (settings_.session_limit != kNoTimeLimit) return await_trimming(before);
+    if (settings_[setting::session_limit] != kNoTimeLimit) return await_trimming(before);
     return fill_the_disks();
   }
 
@@ -71,7 +74,7 @@ class SilentRound {
     std::uint64_t largest_snapshot = 0;
     for (const auto& [log, copies] : report.logs)
       for (const ClusterReport::Copy& copy : copies) largest_snapshot = std::max(largest_snapshot, copy.snapshot_bytes);
-    return 4 * (64 * largest_snapshot + 4 * settings_.segment_bytes);
+    return 4 * (64 * largest_snapshot + 4 * settings_[setting::segment_bytes]);
   }
 
   std::optional<Violation> fill_the_disks() {
@@ -87,13 +90,13 @@ class SilentRound {
     cluster_.network().set_window(
         std::max<std::size_t>(cluster_.plan().network.window_bytes, 4 * room / kEventsToFill));
     for (Machine* machine : cluster_.machines())
-      machine->drive().set_capacity(settings_.disk_reserve_bytes + machine->drive().used_bytes() + room);
+      machine->drive().set_capacity(settings_[setting::disk_reserve_bytes] + machine->drive().used_bytes() + room);
 
     for (int sent = 0; sent < 3 * kEventsToFill / 2; ++sent) {
       const Publication* event = publish(room / kEventsToFill);
       if (!event) return Violation{"progress", "a publish was not answered beside a silent client"};
       if (event->refused()) break;
-      pass((settings_.watermark_interval + 2 * settings_.heartbeat) / kEventsInATick);
+      pass((settings_[setting::watermark_interval] + 2 * settings_[setting::heartbeat]) / kEventsInATick);
     }
     if (client_.has_expired()) return Violation{"room", "a session was ended, though it has no time limit"};
     return std::nullopt;

@@ -1,3 +1,4 @@
+#include "core/cluster/settings.h"
 #include "tests/sim/run/rounds.h"
 
 namespace weir::sim {
@@ -18,7 +19,7 @@ void lose_takeovers(Run& run) {
   const auto take_a_turn = [&] {
     if (random.percent(30)) run.workload.add_names();
     run.world.run_for(random.between(run.heartbeat_timeout, 6 * run.heartbeat_timeout) +
-                      run.cluster.plan().settings.failback_delay);
+                      run.cluster.plan().settings[setting::failback_delay]);
   };
   run.cluster.cut(first, second);
   run.cluster.cut(second, {&etcd.host()});

@@ -1,5 +1,6 @@
 #include "tests/sim/run/run.h"
 
+#include "core/edge/sessions/settings.h"
 #include "tests/sim/run/plan.h"
 #include "tests/sim/run/rounds.h"
 
@@ -86,7 +87,7 @@ Violations play(Run& run) {
     if (run.world.random("run.overload").percent(12) && !overload(run)) break;
     if (run.world.random("run.status").percent(15) && !test_status(run)) break;
     if (run.world.random("run.silent_client")
-            .percent(run.cluster.plan().settings.session_limit != kNoTimeLimit ? 25 : 1) &&
+            .percent(run.cluster.plan().settings[setting::session_limit] != kNoTimeLimit ? 25 : 1) &&
         !play_silent_client(run))
       break;
     play_round(run);

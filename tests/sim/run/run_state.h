@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/cluster/settings.h"
 #include "tests/sim/check/checkers.h"
 #include "tests/sim/run/nemesis.h"
 
@@ -37,7 +38,7 @@ class Run {
 
   World& world;
   Cluster cluster;
-  const Duration heartbeat_timeout = cluster.plan().settings.heartbeat_timeout;
+  const Duration heartbeat_timeout = cluster.plan().settings[setting::heartbeat_timeout];
   Workload workload{cluster};
   Nemesis nemesis{cluster, workload};
   std::optional<Violation> stuck;  ///< The wait that timed out, after which no more rounds are played.

@@ -3,6 +3,8 @@
 #include "tests/sim/run/content.h"
 #include "tests/sim/run/plan.h"
 
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
 #include "ports/name_keys.h"
 
 namespace weir::sim {
@@ -113,7 +115,7 @@ bool Workload::has_trouble(const Session& session) {
   // a few round trips, which no client could keep: it must find its broker again within the limit, be sent what it
   // missed, and confirm that.
   constexpr int kRoundTripsToCatchUp = 5;
-  const Duration limit = cluster_.plan().settings.session_limit;
+  const Duration limit = cluster_.plan().settings[setting::session_limit];
   const auto is_far_from = [&, broker = session.subscriber->broker()](Machine* machine) {
     const Duration round_trip = 2 * SimNetwork::distance(host, machine->host());
     return limit < kRoundTripsToCatchUp * round_trip && (broker.empty() || broker == machine->name());
@@ -283,9 +285,10 @@ void Workload::overload_one() {
   // The events are many times what the connection can buffer, and last many times as long as a change waits for its
   // session to catch up.
   const Settings& settings = cluster_.plan().settings;
-  const std::int64_t buffered = cluster_.plan().network.window_bytes + settings.client_backlog_bytes;
+  const std::int64_t buffered = cluster_.plan().network.window_bytes + settings[setting::client_backlog_bytes];
   const std::int64_t payload = std::min(buffered, kMostBuffered) * random("overload_one").between(4, 12) / kEvents;
-  const Duration lasts = (4 * settings.checkpoint + settings.heartbeat) * random("overload_one").between(3, 8);
+  const Duration lasts =
+      (4 * settings[setting::checkpoint] + settings[setting::heartbeat]) * random("overload_one").between(3, 8);
   World& world = cluster_.world();
   for (std::int64_t event = 0; event < kEvents; ++event)
     world.after(lasts * event / kEvents,

@@ -1,6 +1,10 @@
 // Tests which broker serves sessions that are behind, and how much work that takes. journal/catching-up.md says why
 // each case matters.
 
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
+#include "core/log/settings.h"
+#include "core/transit/relay/settings.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -39,7 +43,7 @@ class CatchingUp : public Story {
   }
 
   void stop_reading_for(int events) {
-    plan.settings.client_backlog_bytes = 16 << 10;
+    plan.settings[setting::client_backlog_bytes] = 16 << 10;
     begin();
     Publisher& pub = publisher();
     Subscriber& slow = subscriber_at("b5", "red");
@@ -74,7 +78,7 @@ class CatchingUp : public Story {
 
   /// Events pile up behind a cut between the sites, and then come faster than the links to those edges can carry.
   void flood(const std::vector<const char*>& slow_edges) {
-    plan.settings.link_backlog_bytes = 512 << 10;
+    plan.settings[setting::link_backlog_bytes] = 512 << 10;
     begin();
     Publisher& pub = publisher();
     const std::vector<Subscriber*> all = subs("red");
@@ -92,7 +96,7 @@ class CatchingUp : public Story {
 };
 
 TEST_F(CatchingUp, AReaderThatCanNeverCatchUpCanStillChangeItsFilters) {
-  plan.settings.client_backlog_bytes = 16 << 10;
+  plan.settings[setting::client_backlog_bytes] = 16 << 10;
   begin();
   Publisher& pub = publisher();
   Subscriber& slow = subscriber_at("b5", "red");
@@ -107,7 +111,7 @@ TEST_F(CatchingUp, AReaderThatCanNeverCatchUpCanStillChangeItsFilters) {
 
 /// Found by the audit. The first stream alone brings more than it reads, so the second must be given its turn.
 TEST_F(CatchingUp, AReaderThatOneStreamKeepsFullCanStillChangeItsFilters) {
-  plan.settings.client_backlog_bytes = 16 << 10;
+  plan.settings[setting::client_backlog_bytes] = 16 << 10;
   begin();
   Publisher &first = publisher(), &second = publisher("other-feed", "b1");
   Subscriber& slow = subscriber_at("b5", "red");
@@ -120,7 +124,7 @@ TEST_F(CatchingUp, AReaderThatOneStreamKeepsFullCanStillChangeItsFilters) {
 }
 
 TEST_F(CatchingUp, AResumedReaderThatCanNeverCatchUpCanStillCloseCleanly) {
-  plan.settings.client_backlog_bytes = 16 << 10;
+  plan.settings[setting::client_backlog_bytes] = 16 << 10;
   begin();
   Publisher &first = publisher(), &second = publisher("other-feed", "b1");
   Subscriber& slow = subscriber_at("b5", "red");
@@ -141,7 +145,7 @@ TEST_F(CatchingUp, AResumedReaderThatCanNeverCatchUpCanStillCloseCleanly) {
 
 TEST_F(CatchingUp, TheChangesOfManySessionsThatAreBehindAreAppliedOverSeveralTurns) {
   constexpr int kSubscribers = 12, kChangesEach = 256;
-  plan.settings.client_backlog_bytes = 16 << 10;
+  plan.settings[setting::client_backlog_bytes] = 16 << 10;
   begin();
   Publisher& pub = publisher();
   Subscriber& slow = subscriber_at("b5", "red");
@@ -167,8 +171,8 @@ TEST_F(CatchingUp, TheChangesOfManySessionsThatAreBehindAreAppliedOverSeveralTur
 }
 
 TEST_F(CatchingUp, AStreamThatIsOutOfReachDoesNotHoldUpTheOthersAtAChange) {
-  plan.settings.client_backlog_bytes = 16 << 10;
-  plan.settings.catch_up_buffer_bytes = 64 << 10;
+  plan.settings[setting::client_backlog_bytes] = 16 << 10;
+  plan.settings[setting::catch_up_buffer_bytes] = 64 << 10;
   begin();
   Publisher &far = publisher(), &near = publisher("other-feed", "b1");
   Subscriber& slow = subscriber_at("b5", "red");
@@ -192,13 +196,13 @@ TEST_F(CatchingUp, ASlowReaderIsServedByItsEdgeAlone) {
 }
 
 TEST_F(CatchingUp, WhatTheCatchUpBufferHadToDropComesFromTheLog) {
-  plan.settings.catch_up_buffer_bytes = 64 << 10;
+  plan.settings[setting::catch_up_buffer_bytes] = 64 << 10;
   stop_reading_for(500);
   EXPECT_GT(count("replay_events_sent"), 200);
 }
 
 TEST_F(CatchingUp, ASessionThatIsSentMoreMeanwhileThanMayBeHeldStartsOnlyOneReplay) {
-  plan.settings.hold_bytes = 2 << 10;
+  plan.settings[setting::hold_bytes] = 2 << 10;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber_at("b5", "red");
@@ -278,7 +282,7 @@ TEST_F(CatchingUpAfterAFailover, ASessionSendsItsOwnSummaryToThePrimaries) {
 }
 
 TEST_F(CatchingUpAfterAFailover, ASessionWhoseSummaryWouldTakeLongToMakeUsesTheRelay) {
-  plan.settings.heavy_session_bytes = 64 << 10;
+  plan.settings[setting::heavy_session_bytes] = 64 << 10;
   fail_over();
   EXPECT_GT(count("replay_bytes_fetched"), 0);
 }
@@ -301,7 +305,7 @@ TEST_F(CatchingUp, AJoinBatchIsWaitedForHoweverSlowlyItsSessionsArrive) {
   Subscriber& last_again = successor(last);
   release_all();
   cut_between_sites();
-  pass(3 * plan.settings.heartbeat_timeout);
+  pass(3 * plan.settings[setting::heartbeat_timeout]);
   EXPECT_EQ(count("catch_up_started"), 0);
 
   release_all();
@@ -314,7 +318,7 @@ TEST_F(CatchingUp, AJoinBatchIsWaitedForHoweverSlowlyItsSessionsArrive) {
 /// primary, and want little of a range that it has in memory.
 TEST_F(CatchingUp, ReplaysFromAPrimaryConvergeAndShareTheReading) {
   constexpr int kUnwanted = 10'000;
-  plan.settings.cache_bytes = 16 << 20;
+  plan.settings[setting::cache_bytes] = 16 << 20;
   begin();
   Publisher& pub = publisher();
   std::vector<Subscriber*> away, back;
@@ -323,7 +327,7 @@ TEST_F(CatchingUp, ReplaysFromAPrimaryConvergeAndShareTheReading) {
   // Each session starts from a different offset.
   for (Subscriber* sub : away) {
     publish_bulk(pub, "blue", 20);
-    pass(2 * plan.settings.checkpoint);
+    pass(2 * plan.settings[setting::checkpoint]);
     sub->app().kill();
   }
   Serials owed;
@@ -361,7 +365,7 @@ TEST_F(CatchingUp, ARelaySendsOnlyWhatIsWantedAndMatchesAgainForALatecomer) {
 }
 
 TEST_F(CatchingUp, AReplayOutlivesItsRelayAndThenItsPrimary) {
-  plan.settings.replay_cache_bytes = 16 << 10;
+  plan.settings[setting::replay_cache_bytes] = 16 << 10;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber_at("b5", "red", kManyFilters);

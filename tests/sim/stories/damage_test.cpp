@@ -1,7 +1,9 @@
 // Disks that fail to read, flip bits or lose files. Whatever is intact on either holder must reach its subscribers.
 
 #include "admin/status/recovery_check.h"
+#include "core/cluster/settings.h"
 #include "core/log/salvage.h"
+#include "core/log/settings.h"
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
@@ -106,7 +108,7 @@ TEST_P(OnBothHolders, ABadRecordInDifferentPlacesIsRepairedWhileTheyRun) {
 
 /// Found by the simulator. Each copy went for the newest entry, which could not be reached, and so neither got further.
 TEST_F(DamagedDisk, AnUnsavedEntryThatIsLostDoesNotHideTheSavedOnesBeforeIt) {
-  plan.settings.segment_bytes = 1 << 20;  // So there is no snapshot, and every hole lies above the head.
+  plan.settings[setting::segment_bytes] = 1 << 20;  // So there is no snapshot, and every hole lies above the head.
   store_events();
   hold(primary().host(), backup().host());
   for (int unsaved = 0; unsaved < 2; ++unsaved) {
@@ -164,9 +166,9 @@ class TheLastEntry : public DamagedDisk {
  protected:
   /// Leaves both holders stopped, with disks that Damage::rolled_back makes whole again.
   void stop_an_idle_log() {
-    plan.settings.segment_bytes = 1 << 20;  // So there is no snapshot.
+    plan.settings[setting::segment_bytes] = 1 << 20;  // So there is no snapshot.
     store_events();
-    pass(4 * plan.settings.heartbeat);
+    pass(4 * plan.settings[setting::heartbeat]);
     for (Machine* holder : {&primary(), &backup()}) {
       holder->crash(Crash::power_cut);
       holder->drive().back_up();
@@ -200,7 +202,7 @@ TEST_F(TheLastEntry, IsNotForgottenIfItIsDamagedOnTheBackupAndThePrimarysDiskIsL
 class AJustAcknowledgedEntry : public TheLastEntry {
  protected:
   void SetUp() override {
-    plan.settings.segment_bytes = 1 << 20;
+    plan.settings[setting::segment_bytes] = 1 << 20;
     store_events();
     feed->app().kill();
     for (Machine* holder : {&primary(), &backup()}) {
@@ -234,7 +236,7 @@ TEST_F(AJustAcknowledgedEntry, IsGivenUpOnlyByAnOperatorAndSessionsAreTold) {
 
 /// These are the very bytes that a power cut can leave, after which the log must go on by itself.
 TEST_F(TheLastEntry, PassesForATornWriteIfItsEndIsErasedOnBothHoldersButThatIsLogged) {
-  plan.settings.segment_bytes = 1 << 20;
+  plan.settings[setting::segment_bytes] = 1 << 20;
   begin();
   Publisher& pub = publisher();
   publish_bulk(pub, "red", 1);
@@ -255,8 +257,8 @@ TEST_F(TheLastEntry, PassesForATornWriteIfItsEndIsErasedOnBothHoldersButThatIsLo
 }
 
 TEST_F(DamagedDisk, AFormerHolderWhoseCopyLeadsToNoHeadStillSuppliesItsEntries) {
-  plan.settings.segment_bytes = 1 << 20;  // So every entry hangs on the first record.
-  plan.settings.slow_disk = 1h;
+  plan.settings[setting::segment_bytes] = 1 << 20;  // So every entry hangs on the first record.
+  plan.settings[setting::slow_disk] = 1h;
   store_events();
   backup().drive().hang_reads(true);  // So its damage is found only after the former holder has run for a while.
   spoil_event(backup(), 10);
@@ -284,7 +286,7 @@ TEST_F(DamagedDisk, ABackupRepairsAFlippedBitSoThatThePrimaryMayBeLost) {
 
 /// No device reports a bit that flips, so the first check is expected to fail. Nothing but the scrubber reads a backup.
 TEST_F(DamagedDisk, StatusLearnsOfAFlippedBitOnlyWhenItIsNextRead) {
-  plan.settings.slow_disk = 1h;
+  plan.settings[setting::slow_disk] = 1h;
   store_events();
   primary().drive().hang_reads(true);  // So there is no repair.
   spoil_event(backup(), 10);
@@ -308,7 +310,7 @@ TEST_F(DamagedDisk, ABackupWritesDeletedFilesAgain) {
 }
 
 TEST_F(DamagedDisk, StatusDoesNotCallACopyCompleteUntilItIsRepaired) {
-  plan.settings.slow_disk = 1h;
+  plan.settings[setting::slow_disk] = 1h;
   store_events();
   primary().drive().hang_reads(true);
   spoil_event(backup(), 10);
@@ -424,7 +426,7 @@ TEST_F(DamagedDisk, AnOperatorsOrderGivesUpNoEntryThatCanBeReadAgain) {
 class NewerThanTheSnapshot : public DamagedDisk {
  protected:
   void lose_on_both_holders(const std::set<std::size_t>& events) {
-    plan.settings.segment_bytes = 1 << 20;
+    plan.settings[setting::segment_bytes] = 1 << 20;
     store_events();
     absent->life().may_end_with = Code::data_lost;
     feed->app().kill();
@@ -463,7 +465,7 @@ TEST_F(NewerThanTheSnapshot, TheRestIsKeptEvenIfTheLogIsStartedAfresh) {
 
 /// If the publisher's IDs began again, the session's client would take its events for repeats.
 TEST_F(NewerThanTheSnapshot, ASessionThatHadTheLostEntryGoesOnAlthoughTheRecoveringBrokerCrashes) {
-  plan.settings.segment_bytes = 1 << 20;
+  plan.settings[setting::segment_bytes] = 1 << 20;
   begin();
   Subscriber& sub = subscriber();
   acknowledged(sub.subscribe(1, everything()));
@@ -539,7 +541,7 @@ TEST_P(RoomRunsOutDuringARecovery, AndNothingIsGivenUpForThat) {
 
 /// This shows a known issue.
 TEST_F(NewerThanTheSnapshot, AnOpenPublisherDoesNotYetOutliveTheRecovery) {
-  plan.settings.segment_bytes = 1 << 20;
+  plan.settings[setting::segment_bytes] = 1 << 20;
   begin();
   feed = &publisher();
   publish_bulk(*feed, "red", 10);
@@ -553,7 +555,7 @@ TEST_F(NewerThanTheSnapshot, AnOpenPublisherDoesNotYetOutliveTheRecovery) {
 
 /// This is why open publishers end. No entry that is left says that the name has passed to another process.
 TEST_F(NewerThanTheSnapshot, APublisherThatTheLostEntryFencedDoesNotGoOn) {
-  plan.settings.segment_bytes = 1 << 20;
+  plan.settings[setting::segment_bytes] = 1 << 20;
   begin();
   feed = &publisher();
   acknowledged(feed->publish({"red"}));
@@ -578,7 +580,7 @@ TEST_F(NewerThanTheSnapshot, APublisherThatTheLostEntryFencedDoesNotGoOn) {
 
 /// This shows a known issue. No entry that is left says which of the two sessions made the lost change.
 TEST_F(NewerThanTheSnapshot, ASessionGroupCannotYetGiveUpOneEntry) {
-  plan.settings.segment_bytes = 1 << 20;
+  plan.settings[setting::segment_bytes] = 1 << 20;
   begin();
   const std::array subscribers{&subscriber(), &subscriber("bystander")};
   for (Subscriber* sub : subscribers) {
@@ -723,7 +725,7 @@ class TheStartOfAnOldEpoch : public TheStartOfAnEpoch {
  protected:
   void SetUp() override {
     TheStartOfAnEpoch::SetUp();
-    plan.settings.segment_bytes = 1 << 20;
+    plan.settings[setting::segment_bytes] = 1 << 20;
     fail_over_twice();
     begin_epochs(kMostEpochEnds);
   }
@@ -771,7 +773,7 @@ INSTANTIATE_TEST_SUITE_P(, AnAbandonedEvent, testing::Values(0, 2, int{kMostEpoc
 
 /// By its count, the former primary's last entry could be the predecessor of the second lost one.
 TEST_P(AnAbandonedEvent, IsNotDeliveredAfterARecovery) {
-  plan.settings.segment_bytes = 1 << 20;
+  plan.settings[setting::segment_bytes] = 1 << 20;
   store_events();
   absent->life().may_end_with = Code::data_lost;
   hold(primary().host(), backup().host());
@@ -799,7 +801,7 @@ INSTANTIATE_TEST_SUITE_P(, WhileEtcdDecidesOnAMove, testing::Bool());
 
 /// These events come after the end that the placement lists for their epoch.
 TEST_P(WhileEtcdDecidesOnAMove, TheEventsThatAreAcknowledgedOutliveTheNextEpochsStart) {
-  plan.settings.segment_bytes = 1 << 20;
+  plan.settings[setting::segment_bytes] = 1 << 20;
   store_events();
   absent->life().may_end_with = Code::data_lost;
   const std::array holders{&primary(), GetParam() ? &backup() : &replacement()};
@@ -820,7 +822,7 @@ TEST_P(WhileEtcdDecidesOnAMove, TheEventsThatAreAcknowledgedOutliveTheNextEpochs
 
 /// No record says yet that the last event was saved, and the placement lists an earlier end for its epoch.
 TEST_F(NewerThanTheSnapshot, AnEventThatWasAcknowledgedWhileEtcdDecidedOnAHandoverIsKept) {
-  plan.settings.segment_bytes = 1 << 20;
+  plan.settings[setting::segment_bytes] = 1 << 20;
   store_events();
   absent->life().may_end_with = Code::data_lost;
   Subscriber& later = subscriber("later");

@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "core/cluster/settings.h"
 #include "tests/sim/nodes/stranding.h"
 #include "tests/sim/stories/story.h"
 
@@ -124,7 +125,7 @@ using EdgesInvitation = Story;
 
 /// The edge erases the session and invites a client to make a new one. Its backup hears of neither, and takes over.
 TEST_F(EdgesInvitation, DoesNotTakeTheNameOfASessionThatItsSuccessorHas) {
-  plan.settings.heartbeat_timeout = 2s;
+  plan.settings[setting::heartbeat_timeout] = 2s;
   begin();
   Subscriber& first = subscriber();
   acknowledged(first.subscribe(1, topic_is("red")));

@@ -3,6 +3,7 @@
 #include "core/broker/binding_audit.h"
 #include "core/broker/clients/deleted_ranks.h"
 #include "core/broker/clients/name_binding.h"
+#include "core/cluster/settings.h"
 #include "core/directory/keys.h"
 #include "protocol/directory_value.h"
 #include "tests/sim/nodes/status.h"
@@ -412,7 +413,7 @@ TEST_F(EtcdLoss, InTheMiddleOfARebuildOrAfterItIsMadeGoodToo) {
   acknowledged(publisher("late", "b1").publish({"red"}));
   // Those that served the publisher waited for the rebuild. Any other may learn of its end at its next look at etcd.
   for (const char* name : {"b1", "a1"}) EXPECT_EQ(said[name]["etcd_rebuilt"], 1) << name;
-  pass(2 * plan.settings.heartbeat);
+  pass(2 * plan.settings[setting::heartbeat]);
   EXPECT_EQ(generations(), 2);
   expect_names_to_be_known();
 }
@@ -537,7 +538,7 @@ TEST_F(EtcdLossWithALateName, IsNotAcknowledgedWhileARebuildCouldMissIt) {
 
 /// The entry is held up for less than `heartbeat_timeout`, so the backup still follows the primary that has died.
 TEST_F(EtcdLossWithALateName, IsBoundIfItsEntryComesAfterTheRebuild) {
-  plan.settings.heartbeat_timeout = 5s;
+  plan.settings[setting::heartbeat_timeout] = 5s;
   invite_late();
   hold(edge().host(), broker("b1").host());
   edge().drive().hang_writes(true);

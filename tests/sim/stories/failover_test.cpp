@@ -1,5 +1,6 @@
 // Tests which brokers take over from one that is lost, and how soon links return. journal/failover.md has the reasons.
 
+#include "core/cluster/settings.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -41,7 +42,7 @@ TEST_F(Failover, ALostRelaysLaneIsSharedBetweenTwoOthers) {
   const auto publish_on_every_stream = [&] {
     for (Publisher* pub : pubs) until_received(sub, pub->publish({"red"}));
   };
-  pass(2 * plan.settings.failback_delay);
+  pass(2 * plan.settings[setting::failback_delay]);
   publish_on_every_stream();
 
   kill_for_good(broker("a14"));
@@ -54,11 +55,11 @@ TEST_F(Failover, AFailoverTargetHasItsSessionsReplayedByThePrimaryAndSparesTheRe
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = large_subscriber("b5");
-  pass(2 * plan.settings.failback_delay);
+  pass(2 * plan.settings[setting::failback_delay]);
 
   edge().crash(Crash::power_cut);
   edge().gone = true;
-  until_received(sub, publish_for(plan.settings.heartbeat_timeout, pub));
+  until_received(sub, publish_for(plan.settings[setting::heartbeat_timeout], pub));
   EXPECT_EQ(count("replay_bytes_fetched"), 0);
   EXPECT_GT(count("replay_events_sent"), 50);
   EXPECT_LT(count("replay_events_sent"), 100) << "nothing should have been sent before the summary was in";

@@ -1,5 +1,7 @@
 // While at most one disk is lost, recovery finds every acknowledged event, whichever brokers have it.
 
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -7,7 +9,9 @@ namespace {
 
 class FindingCopies : public Story {
  protected:
-  FindingCopies() { plan.settings.slow_disk = 1h; }  // No log moves because of the disks that these stories hold up.
+  FindingCopies() {
+    plan.settings[setting::slow_disk] = 1h;
+  }  // No log moves because of the disks that these stories hold up.
 
   /// Leaves a session that is away, and is owed every event.
   void begin_with_an_absent_session() {
@@ -31,7 +35,7 @@ class FindingCopies : public Story {
   void cut_power_in_turn(Machine& first, Machine& survivor, Damage to_survivor) {
     replacement().drive().set_slow(1h);
     first.crash(Crash::power_cut);
-    pass(plan.settings.heartbeat_timeout + 500ms);
+    pass(plan.settings[setting::heartbeat_timeout] + 500ms);
     pub->app().kill();
     survivor.crash(Crash::power_cut);
     survivor.drive().damage(to_survivor);

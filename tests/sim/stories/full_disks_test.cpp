@@ -1,5 +1,7 @@
 // Logs move to where there is room. Where there is none, publishes are refused.
 
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
 #include "tests/sim/stories/story.h"
 #include "tests/support/known_issue.h"
 
@@ -81,8 +83,8 @@ TEST_F(FullDisk, WithNoByteLeftAnywhereAcknowledgesNothingAndLaterResumes) {
 
 /// Found by the simulator. Only a later change said that the refusals had been heard, so they stayed in every snapshot.
 TEST_F(FullDisk, GetsBackTheRoomOfRefusedChangesThoughNoOtherChangeFollows) {
-  plan.settings.retention_bytes = 80 << 10;
-  plan.settings.segment_bytes = 4 << 10;
+  plan.settings[setting::retention_bytes] = 80 << 10;
+  plan.settings[setting::segment_bytes] = 4 << 10;
   begin();
   cluster->history().disk_was_full = true;
   Subscriber& sub = subscriber();
@@ -143,7 +145,7 @@ TEST_F(FullDisk, DoesNotSendALogWhereItWouldNotFit) {
   absent.app().kill();
   publish_bulk(pub, "red", 100);
 
-  replacement().drive().set_free(plan.settings.disk_reserve_bytes + 50'000);
+  replacement().drive().set_free(plan.settings[setting::disk_reserve_bytes] + 50'000);
   pass(1s);
   backup().drive().set_full(true);
   pass(10s);
@@ -163,7 +165,8 @@ TEST_F(FullDisk, IsLeftForABrokerWhereTheLogOnlyJustFitsAndStatusSaysIfThereIsNo
   const auto leave_others = [this](std::uint64_t bytes) {
     for (Machine* machine : cluster->machines())
       if (machine != &primary() && machine != &backup())
-        machine->drive().set_capacity(plan.settings.disk_reserve_bytes + machine->drive().used_bytes() + bytes);
+        machine->drive().set_capacity(plan.settings[setting::disk_reserve_bytes] + machine->drive().used_bytes() +
+                                      bytes);
     pass(1s);
   };
   const auto no_room = testing::Contains(testing::HasSubstr("stream-0 ought to move, but no broker has room"));
@@ -182,7 +185,7 @@ TEST_F(FullDisk, IsLeftForABrokerWhereTheLogOnlyJustFitsAndStatusSaysIfThereIsNo
 
   // Nor does it go back to a broker that has no more room than that.
   const std::uint64_t before = epoch();
-  backup().drive().set_free(plan.settings.disk_reserve_bytes + 300'000);
+  backup().drive().set_free(plan.settings[setting::disk_reserve_bytes] + 300'000);
   pass(30s);
   EXPECT_EQ(epoch(), before);
   successor(absent);
@@ -192,7 +195,8 @@ TEST_F(FullDisk, IsLeftByAQuietLogThoughABusyOneBesideItFitsNowhere) {
   begin();
   cluster->history().disk_was_full = true;
   publish_bulk(publisher(), "red", 200);
-  for (Machine* machine : cluster->machines()) machine->drive().set_free(plan.settings.disk_reserve_bytes + 100'000);
+  for (Machine* machine : cluster->machines())
+    machine->drive().set_free(plan.settings[setting::disk_reserve_bytes] + 100'000);
   pass(1s);
   primary().drive().set_full(true);
   pass(10s);
@@ -210,7 +214,7 @@ TEST_F(FullDisk, ThatKeepsFillingUpWaitsLongerEachTimeForItsLogs) {
       primary().drive().set_full(true);
       pass(3s);
       primary().drive().set_full(false);
-      pass(3 * plan.settings.failback_delay);
+      pass(3 * plan.settings[setting::failback_delay]);
     }
   };
   fill_briefly(3);
@@ -221,8 +225,8 @@ TEST_F(FullDisk, ThatKeepsFillingUpWaitsLongerEachTimeForItsLogs) {
 }
 
 TEST_F(FullDisk, DoesNotPassLogsRoundAmongBrokersThatEachFillInSeconds) {
-  plan.settings.segment_bytes = 4 << 10;
-  plan.settings.retention_bytes = 64 << 10;
+  plan.settings[setting::segment_bytes] = 4 << 10;
+  plan.settings[setting::retention_bytes] = 64 << 10;
   begin();
   cluster->history().disk_was_full = true;
   Publisher& pub = publisher();
@@ -239,8 +243,8 @@ TEST_F(FullDisk, DoesNotPassLogsRoundAmongBrokersThatEachFillInSeconds) {
 }
 
 TEST_F(FullDisk, GetsBackTheRoomOfASnapshotWhoseStateHasShrunk) {
-  plan.settings.segment_bytes = 4 << 10;
-  plan.settings.retention_bytes = 256 << 10;
+  plan.settings[setting::segment_bytes] = 4 << 10;
+  plan.settings[setting::retention_bytes] = 256 << 10;
   begin();
   Subscriber& sub = subscriber();
   for (int id = 1; id <= 60; ++id) acknowledged(sub.subscribe(id, topic_is(std::string(1000, 'x'))));
@@ -257,7 +261,7 @@ TEST_F(FullDisk, GetsBackTheRoomOfASnapshotWhoseStateHasShrunk) {
   ASSERT_GT(largest_snapshot(), 60'000);
 
   for (int id = 1; id <= 60; ++id) acknowledged(sub.unsubscribe(id));
-  until([&] { return largest_snapshot() < 2 * plan.settings.segment_bytes; }, "a smaller snapshot");
+  until([&] { return largest_snapshot() < 2 * plan.settings[setting::segment_bytes]; }, "a smaller snapshot");
 }
 
 TEST_F(FullDisk, IsPassedOverInAFailover) {
@@ -270,7 +274,7 @@ TEST_F(FullDisk, IsPassedOverInAFailover) {
 }
 
 TEST_F(FullDisk, RefusesEventsThatAreSentAgainLikeAnyOthers) {
-  plan.settings.unsaved_bytes = 16 << 10;
+  plan.settings[setting::unsaved_bytes] = 16 << 10;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber();
@@ -298,7 +302,7 @@ TEST_F(FullDisk, RefusesEventsThatAreSentAgainLikeAnyOthers) {
 
 /// Found by the simulator. The file of one large record was used again and again, and kept its size.
 TEST_F(FullDisk, GetsBackTheRoomOfARecordThatIsLargerThanASegment) {
-  plan.settings.segment_bytes = 4 << 10;
+  plan.settings[setting::segment_bytes] = 4 << 10;
   begin();
   Publisher& pub = publisher();
   for (int event = 0; event < 8; ++event) acknowledged(pub.publish({.topic = "red", .payload_bytes = 60'000}));

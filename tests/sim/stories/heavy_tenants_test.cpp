@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/cluster/settings.h"
 #include "tests/sim/stories/secure_cluster.h"
 
 namespace weir::sim {
@@ -13,7 +14,7 @@ class AHeavyTenant : public testing::Test {
  protected:
   static constexpr std::uint64_t kMemoryLimit = 1 << 30;
 
-  AHeavyTenant() : secure({.memory_limit = kMemoryLimit}) {
+  AHeavyTenant() : secure(Settings().with(setting::memory_limit, kMemoryLimit)) {
     for (const char* tenant : {"acme", "rival"}) secure.add_tenant(tenant);
     secure.cluster().on_notice = [this](Machine&, std::string_view what) { ++notices[std::string(what)]; };
   }

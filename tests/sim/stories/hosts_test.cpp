@@ -1,5 +1,7 @@
 // Brokers that share a host. Each story fails if a log has both copies on one host when it need not.
 
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
 #include "tests/support/known_issue.h"
@@ -113,7 +115,7 @@ TEST_F(SharedHosts, AHostMayBeLostWhileTheThirdIsDrainedButRunning) {
 }
 
 TEST_F(SharedHosts, ABrokerMayBeLostSoonAfterTheThirdHostIsDrainedAndStopped) {
-  plan.settings.failback_delay = 2s;
+  plan.settings[setting::failback_delay] = 2s;
   begin_with_third_host_drained();
   kill_for_good(broker("a4"));
   pass(500ms);
@@ -180,12 +182,12 @@ TEST_F(SharedHosts, AHostThatHasJustLostPowerDisplacesNoWitnessWhoseDiskIsSlow) 
   begin();
   broker("a1").drive().hang_writes(true);
   until([this] { return world.counts().contains("broker.disk_became_slow"); }, "the disk to be called slow");
-  pass(plan.settings.failback_delay - plan.settings.heartbeat_timeout / 8);
+  pass(plan.settings[setting::failback_delay] - plan.settings[setting::heartbeat_timeout] / 8);
   for (Machine* machine : host_of("a3")) {
     machine->crash(Crash::power_cut);
     machine->gone = true;
   }
-  pass(2 * plan.settings.heartbeat_timeout);
+  pass(2 * plan.settings[setting::heartbeat_timeout]);
   // After a break in contact with etcd, a broker needs more than half of every set of witnesses that etcd names.
   cluster->etcd().set_down(true);
   pass(5s);
@@ -202,7 +204,7 @@ TEST_F(SharedHosts, AHostIsStillNeededOnceItsSecondBrokerHasDisplacedASlowWitnes
   begin();
   broker("a1").drive().hang_writes(true);
   until([this] { return world.counts().contains("broker.disk_became_slow"); }, "the disk to be called slow");
-  pass(plan.settings.failback_delay + 5s);
+  pass(plan.settings[setting::failback_delay] + 5s);
   const std::vector<Machine*> lost = host_of("a3");
   cluster->etcd().set_down(true);
   for (Machine* machine : lost) kill_for_good(*machine);
@@ -222,7 +224,7 @@ TEST_F(SharedHosts, AHostIsStillNeededOnceItsSecondBrokerHasDisplacedASlowWitnes
 TEST_F(SharedHosts, AWitnessThatRestartsDuringADrainGetsItsOwnTimeToReturn) {
   plan.brokers_in_site = {2, 2};
   plan.shape = {.sites = 2, .streams = 2, .lanes = 2, .groups_per_broker = 1};
-  plan.settings.failback_delay = 3s;
+  plan.settings[setting::failback_delay] = 3s;
   cluster.emplace(world, plan);
   until_replicated();
   set_state("b1", "draining");
@@ -242,7 +244,7 @@ TEST_F(SharedHosts, AWitnessThatRestartsDuringADrainGetsItsOwnTimeToReturn) {
 TEST_F(SharedHosts, WitnessesThatRestartInTurnDuringADrainEachGetTheirOwnTime) {
   plan.brokers_in_site = {2, 2};
   plan.shape = {.sites = 2, .streams = 2, .lanes = 2, .groups_per_broker = 1};
-  plan.settings.failback_delay = 3s;
+  plan.settings[setting::failback_delay] = 3s;
   cluster.emplace(world, plan);
   until_replicated();
   set_state("b1", "draining");
@@ -286,8 +288,8 @@ TEST_F(SharedHosts, AFullHostIsLeftOnlyForAnother) {
 
 /// Found by the simulator. A move wanted room for twice the log's size, which not even an empty broker had.
 TEST_F(SharedHosts, PartTheCopiesOfALogThatTakesMoreThanHalfOfABrokersRoom) {
-  plan.settings.retention_bytes = 200 << 10;
-  plan.settings.segment_bytes = 4 << 10;
+  plan.settings[setting::retention_bytes] = 200 << 10;
+  plan.settings[setting::segment_bytes] = 4 << 10;
   begin_with(2);
   busy = false;
   cluster->history().disk_was_full = true;
@@ -315,7 +317,7 @@ TEST_F(SharedHosts, PartTheCopiesOfSmallLogsThoughTheOtherHostIsFull) {
   for (Machine* machine : absent) machine->crash();
   pass(10s);
   for (Machine* machine : absent) {
-    machine->drive().set_free(plan.settings.disk_reserve_bytes * 9 / 10);
+    machine->drive().set_free(plan.settings[setting::disk_reserve_bytes] * 9 / 10);
     machine->start();
   }
   pass(20s);
@@ -398,7 +400,7 @@ TEST_F(SharedHosts, TheOnlyOtherHostMayBeDrainedWithAWarning) {
 class MakingWay : public Story {
  protected:
   void SetUp() override {
-    plan.settings.failback_delay = 250ms;
+    plan.settings[setting::failback_delay] = 250ms;
     plan.brokers_in_site = {2, 3};
     plan.brokers_on_host = {{2}, {1}};
     plan.shape = {.sites = 2, .streams = 1, .lanes = 1, .groups_per_broker = 1};

@@ -1,5 +1,6 @@
 // Two clusters that have the same names and addresses, and two processes that have the same name.
 
+#include "core/cluster/settings.h"
 #include "tests/sim/stories/story.h"
 #include "tests/support/known_issue.h"
 
@@ -278,9 +279,9 @@ TEST_F(Identity, APeerThatWasPausedDoesNotAnswerForAHolderThatIsDead) {
   successor.gone = successor.is_replaced = true;
   old.gone = old.is_replaced = false;
   start_empty({&old});
-  pass(plan.settings.heartbeat_timeout / 2);
+  pass(plan.settings[setting::heartbeat_timeout] / 2);
   backup().process().pause();
-  pass(6 * plan.settings.heartbeat_timeout);
+  pass(6 * plan.settings[setting::heartbeat_timeout]);
   backup().process().resume();
   pass(20s);
   ASSERT_TRUE(old.up());
@@ -399,7 +400,7 @@ TEST_F(Identity, AMachineThatWakesWithAStalledDiskLeavesTheNameToItsReplacement)
   Machine& successor = replace_primary(/*keeps_address=*/true);
   old.drive().hang_writes(true);
   old.process().resume();
-  pass(5 * plan.settings.failback_delay);
+  pass(5 * plan.settings[setting::failback_delay]);
   old.drive().hang_writes(false);
   pass(30s);
   EXPECT_FALSE(old.up());

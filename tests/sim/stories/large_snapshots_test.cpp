@@ -1,6 +1,8 @@
 // A new backup is sent a large state a slice at a time, while that state goes on changing.
 
+#include "core/cluster/settings.h"
 #include "core/log/messages.h"
+#include "core/log/settings.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -12,8 +14,8 @@ class LargeSnapshot : public Story {
 
   /// Fills the edge's session group with some 200 kB, and counts the snapshots' bytes from then on.
   void begin_with_many_sessions() {
-    plan.settings.chunk_bytes = 1 << 10;
-    plan.settings.unsaved_bytes = 8 << 10;
+    plan.settings[setting::chunk_bytes] = 1 << 10;
+    plan.settings[setting::unsaved_bytes] = 8 << 10;
     begin();
     App& app = app_near(edge().name());
     for (int number = 0; number < kSessions; ++number) {

@@ -2,6 +2,9 @@
 
 #include <boost/json.hpp>
 
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
+#include "core/log/settings.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -66,7 +69,7 @@ class AnyLink : public Links, public testing::WithParamInterface<std::tuple<int,
 TEST_P(AnyLink, CostsAFewSecondsOnceAndNothingMovesWhileItStaysBroken) {
   const auto [topology, how] = GetParam();
   plan.brokers_in_site = kTopologies[topology].brokers_in_site;
-  plan.settings.relay_fanout = kTopologies[topology].relay_fanout;
+  plan.settings[setting::relay_fanout] = kTopologies[topology].relay_fanout;
   cluster.emplace(world, plan);
   until_replicated();
   start_clients();
@@ -76,7 +79,7 @@ TEST_P(AnyLink, CostsAFewSecondsOnceAndNothingMovesWhileItStaysBroken) {
       SCOPED_TRACE(one->name() + " to " + other->name());
       break_link(*one, *other, how);
       ASSERT_LT(time_to_serve_everyone(), 3s);
-      pass(2 * plan.settings.failback_delay);
+      pass(2 * plan.settings[setting::failback_delay]);
       until_replicated();
 
       const std::uint64_t epochs = sum_of_epochs(), proxied_links = count("link_proxied");
@@ -86,7 +89,7 @@ TEST_P(AnyLink, CostsAFewSecondsOnceAndNothingMovesWhileItStaysBroken) {
       ASSERT_EQ(count("link_proxied"), proxied_links);
 
       release_all();
-      pass(2 * plan.settings.failback_delay);
+      pass(2 * plan.settings[setting::failback_delay]);
       until_replicated();
     }
 }
@@ -298,7 +301,7 @@ TEST_F(Links, ASlowOneKeepsItsClientThoughEachFrameTakesLongerThanTheHeartbeatTi
 TEST_P(LongPath, LinksOnceAndStaysLinkedThroughBursts) {
   begin_far_apart();
   start_clients();
-  pass(2 * plan.settings.failback_delay);
+  pass(2 * plan.settings[setting::failback_delay]);
   const std::uint64_t failures = count("peer_down");
   for (int i = 0; i < 3000; ++i) pubs[0]->publish({.topic = "red", .payload_bytes = 1000});
   time_to_serve_everyone();
@@ -322,7 +325,7 @@ TEST_P(LongPath, ReplaysMoreInEachRoundTripThanAShortOne) {
 
 /// Found by the simulator. The window stayed so narrow that the replay was slower than the publishers.
 TEST_P(LongPath, ReplaysAsMuchWhenLinksMayHaveLittleBacklog) {
-  plan.settings.link_backlog_bytes = 2 * plan.settings.chunk_bytes;
+  plan.settings[setting::link_backlog_bytes] = 2 * plan.settings[setting::chunk_bytes];
   begin_far_apart();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber();
@@ -338,7 +341,7 @@ TEST_P(LongPath, ReplaysAsMuchWhenLinksMayHaveLittleBacklog) {
 
 /// Found by the simulator. Each batch filled the connection, and the replay was thrown away and asked for again.
 TEST_P(LongPath, KeepsAReplayThatFillsItsClientsConnection) {
-  plan.settings.client_backlog_bytes = 512;
+  plan.settings[setting::client_backlog_bytes] = 512;
   begin_far_apart();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber();
@@ -355,9 +358,9 @@ TEST_P(LongPath, KeepsAReplayThatFillsItsClientsConnection) {
 /// Found by the simulator. Each event was all that a turn may write, so the second session on the connection was left
 /// out of it. That put the two in different places, and the replay was thrown away and asked for again.
 TEST_P(LongPath, KeepsAReplayOfLargeEventsForSessionsThatShareAConnection) {
-  plan.settings.edge_backlog_bytes = 4 << 10;
-  plan.settings.client_backlog_bytes = 512;
-  plan.settings.relay_fanout = 0;
+  plan.settings[setting::edge_backlog_bytes] = 4 << 10;
+  plan.settings[setting::client_backlog_bytes] = 512;
+  plan.settings[setting::relay_fanout] = 0;
   begin_far_apart();
   Publisher& pub = publisher();
   App& app = app_near("b5");
@@ -381,7 +384,7 @@ TEST_P(LongPath, KeepsAReplayOfLargeEventsForSessionsThatShareAConnection) {
 /// Found by the simulator. While the edge had two relays, the slower sent a batch that was behind in fences and took
 /// all the room for waiting batches. Later ones were merged into it, ahead of every repair, and no fence passed again.
 TEST_F(Links, FencesPassAfterAMoveToARelayThatIsBehindThoughOneBatchIsMoreThanMayWait) {
-  plan.settings.link_backlog_bytes = 4 << 10;
+  plan.settings[setting::link_backlog_bytes] = 4 << 10;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber();
@@ -411,7 +414,7 @@ TEST_F(Links, FencesPassAfterAMoveToARelayThatIsBehindThoughOneBatchIsMoreThanMa
 
 /// Found by the simulator. Each event was more than may be unsaved, so only one was saved in each round trip.
 TEST_F(Links, AStreamWithAFarBackupSavesSeveralLargeEventsInEachRoundTrip) {
-  plan.settings.unsaved_bytes = 1 << 10;
+  plan.settings[setting::unsaved_bytes] = 1 << 10;
   begin();
   Publisher& pub = publisher();
   backup().host().distance = 125ms;
@@ -446,7 +449,7 @@ TEST_F(Links, AReplayWidensItsWindowWhenItsPathBecomesLongerWithoutBreaking) {
 
 /// The queue that a replay makes must not be taken for a longer path, or its window and the queue would grow together.
 TEST_F(Links, AReplayKeepsItsWindowOnANarrowLink) {
-  plan.settings.relay_fanout = 0;
+  plan.settings[setting::relay_fanout] = 0;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber();
@@ -489,14 +492,14 @@ TEST_P(LongPath, ServesAClientThatIsFarFromEveryBroker) {
 TEST_P(LongPath, DoesNotSlowFailoverAtTheNearEnd) {
   begin_far_apart();
   Publisher& pub = publisher();
-  pass(2 * plan.settings.failback_delay);
+  pass(2 * plan.settings[setting::failback_delay]);
   until_replicated();
   Machine& leader = holder(kStream, "primary");
   leader.crash(Crash::power_cut);
   leader.gone = true;
   const Duration began = world.now();
   acknowledged(pub.publish({"red"}));
-  EXPECT_LT(world.now() - began, plan.settings.heartbeat_timeout + 400ms);
+  EXPECT_LT(world.now() - began, plan.settings[setting::heartbeat_timeout] + 400ms);
 }
 
 TEST_P(LongPath, LetsTheFarEndFailOverAndGoRoundABrokenLink) {
@@ -521,7 +524,7 @@ TEST_F(Links, ALogPassesOverALearnerThatIsSilentWithoutWaitingForItsCallsToEnd) 
   }
   const Duration began = world.now();
   acknowledged(pub.publish({"red"}));
-  EXPECT_LT(world.now() - began, plan.settings.heartbeat_timeout + 400ms);
+  EXPECT_LT(world.now() - began, plan.settings[setting::heartbeat_timeout] + 400ms);
 }
 
 }  // namespace

@@ -1,6 +1,10 @@
 // A stream never forgets an event that it has sent on, even if one holder loses its disk as the other crashes. If it
 // did, the publisher would send the event again, and it would get a new place in the log.
 
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
+#include "core/log/settings.h"
+#include "core/transit/relay/settings.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -57,8 +61,9 @@ TEST_F(ADiskIsLostAsItsPartnerCrashes, AndNoEventComesAgainAfterACleanClose) {
 }
 
 TEST_F(ADiskIsLostAsItsPartnerCrashes, AndASubscriberThatIsCatchingUpMissesNothing) {
-  plan.settings.client_backlog_bytes = plan.settings.link_backlog_bytes = plan.settings.replay_cache_bytes = 8 << 10;
-  plan.settings.slow_disk = 1min;
+  plan.settings[setting::client_backlog_bytes] = plan.settings[setting::link_backlog_bytes] =
+      plan.settings[setting::replay_cache_bytes] = 8 << 10;
+  plan.settings[setting::slow_disk] = 1min;
   plan.network.window_bytes = 4 << 10;
   begin();
   Publisher& pub = publisher();

@@ -1,5 +1,7 @@
 // A log moves to another broker, and something else goes wrong just then.
 
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -89,7 +91,7 @@ TEST_F(Move, NeedsNoOperatorWhenItsPrimaryDiesAndTheSwapLandsLate) {
 }
 
 TEST_F(Move, DoesNotGiveUpABackupForALearnerThatDiedWhileEtcdWasAway) {
-  plan.settings.heartbeat_timeout = 3s;
+  plan.settings[setting::heartbeat_timeout] = 3s;
   owe(5);
   cluster->etcd().set_down(true);
   pass(15s);
@@ -105,7 +107,7 @@ TEST_F(Move, DoesNotGiveUpABackupForALearnerThatDiedWhileEtcdWasAway) {
 TEST_F(Move, IsGivenUpWhenItsDestinationIsDrained) {
   owe(5);
   // The stream begins to move to the replacement, whose disk is too slow for the move to finish.
-  replacement().drive().set_crawling(plan.settings.slow_disk * 3 / 4);
+  replacement().drive().set_crawling(plan.settings[setting::slow_disk] * 3 / 4);
   drain(backup());
   until([&] { return cluster->report().learners.contains(replacement().name()); }, "the move to begin");
   drain(replacement());
@@ -219,9 +221,9 @@ TEST_F(Move, IsNotMadeByABackupWhoseOlderEntriesAreOnlyInMemory) {
 }
 
 TEST_F(Move, DoesNotTrustACopyThatADeposedPrimaryHasReleased) {
-  plan.settings.heartbeat = 1s;
-  plan.settings.heartbeat_timeout = 10s;
-  plan.settings.failback_delay = 500ms;
+  plan.settings[setting::heartbeat] = 1s;
+  plan.settings[setting::heartbeat_timeout] = 10s;
+  plan.settings[setting::failback_delay] = 500ms;
   owe(5);
   backup().crash();
   until_backup(replacement(), /*complete=*/true);

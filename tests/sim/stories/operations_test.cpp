@@ -1,5 +1,6 @@
 // What an operator lives through: crashes, partitions, lost disks, full disks, and planned work.
 
+#include "core/cluster/settings.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -42,7 +43,7 @@ TEST_P(AnyRole, ReturnsWithAnyDamageToItsDiskAndCatchesUp) {
     victim.crash();
     victim.drive().damage(damage);
     victim.start();
-    pass(plan.settings.failback_delay * 2);
+    pass(plan.settings[setting::failback_delay] * 2);
     until_replicated();
   }
   // The absent session's events can now come only from the copy that caught up.
@@ -359,7 +360,7 @@ TEST_F(Operation, ARollingRestartIsInvisibleAndEachBrokerGetsItsShareAgain) {
     machine->start();
     until_replicated();
   }
-  pass(plan.settings.failback_delay * 4);
+  pass(plan.settings[setting::failback_delay] * 4);
   const ClusterReport after = cluster->report();
   for (Machine* machine : cluster->machines())
     EXPECT_EQ(after.roles_of(machine->name()), before.roles_of(machine->name())) << machine->name();

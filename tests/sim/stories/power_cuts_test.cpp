@@ -1,6 +1,8 @@
 // A power cut keeps some of a disk's unflushed writes and loses others, though they came earlier.
 
+#include "core/cluster/settings.h"
 #include "core/log/local_log.h"
+#include "core/log/settings.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -10,20 +12,20 @@ using PowerCut = Story;
 
 /// Found by the simulator. A new snapshot survived and an entry below it did not, so the only copy had a hole.
 TEST_F(PowerCut, LeavesNoHoleInACopyThatWasBeingCompacted) {
-  plan.settings.segment_bytes = 2 << 10;
-  plan.settings.slow_disk = 10s;
+  plan.settings[setting::segment_bytes] = 2 << 10;
+  plan.settings[setting::slow_disk] = 10s;
   begin();
   Publisher& pub = publisher();
   // Which writes survive is a matter of chance.
   for (int round = 0; round < 12; ++round) {
     Machine &leader = holder(kStream, "primary"), &follower = holder(kStream, "backup");
     publish_bulk(pub, "red", 4);
-    pass(3 * plan.settings.watermark_interval);
+    pass(3 * plan.settings[setting::watermark_interval]);
     leader.drive().hang_writes(true);
     const Publication* last = nullptr;
     for (int i = 0; i < 30; ++i) {
       last = &pub.publish({.topic = "red", .payload_bytes = 1000});
-      pass(plan.settings.heartbeat / 2);
+      pass(plan.settings[setting::heartbeat] / 2);
     }
     leader.crash(Crash::power_cut);
     follower.crash(Crash::power_cut);
@@ -49,7 +51,7 @@ TEST_F(PowerCut, MayLeaveEntriesOfAnEpochThatNobodyRemembers) {
   // A random power cut seldom leaves exactly this, so it is written by hand: a later snapshot without the entry below
   // it.
   Context context{.settings = plan.settings};
-  context.settings.flush_tick = {};
+  context.settings[setting::flush_tick] = {};
   Drive& drive = backup().drive();
   drive.mount([](std::uint64_t) {});
   Journal journal(context, drive);
@@ -68,7 +70,7 @@ TEST_F(PowerCut, MayLeaveEntriesOfAnEpochThatNobodyRemembers) {
 /// The primary had begun an epoch when it lost power. Its disk kept entries of that epoch but not the placement, and
 /// etcd lost the placement too. If the next epoch had the same number, those entries would pass for the real ones.
 TEST_F(PowerCut, LeavesNoEntriesThatPassForThoseOfALaterEpoch) {
-  plan.settings.slow_disk = 60s;
+  plan.settings[setting::slow_disk] = 60s;
   begin();
   Publisher& pub = publisher("feed", "a4");
   Subscriber& absent = subscriber();
@@ -86,7 +88,7 @@ TEST_F(PowerCut, LeavesNoEntriesThatPassForThoseOfALaterEpoch) {
   primary().crash(Crash::power_cut);
   {
     Context context{.settings = plan.settings};
-    context.settings.flush_tick = {};
+    context.settings[setting::flush_tick] = {};
     Drive& drive = primary().drive();
     drive.mount([](std::uint64_t) {});
     Journal journal(context, drive);
@@ -107,7 +109,7 @@ TEST_F(PowerCut, LeavesNoEntriesThatPassForThoseOfALaterEpoch) {
   pass(1s);
   kill_for_good(replacement());
   backup().drive().hang_reads(false);
-  pass(3 * plan.settings.failback_delay);
+  pass(3 * plan.settings[setting::failback_delay]);
   ASSERT_EQ(holder(kStream, "primary").name(), primary().name());
   until_received(successor(absent), event);
 }
@@ -116,7 +118,7 @@ TEST_F(PowerCut, LeavesNoEntriesThatPassForThoseOfALaterEpoch) {
 /// That replaced the only complete copy on a disk, and a power cut then kept the snapshot and lost the entries below
 /// it.
 TEST_F(PowerCut, CannotStrikeWhileTheOnlyCopyOnADiskIsBeingReplaced) {
-  plan.settings.slow_disk = 60s;
+  plan.settings[setting::slow_disk] = 60s;
   begin();
   Publisher& pub = publisher("feed", "a4");
   Subscriber& absent = subscriber();
@@ -126,25 +128,25 @@ TEST_F(PowerCut, CannotStrikeWhileTheOnlyCopyOnADiskIsBeingReplaced) {
   // The replacement flushes enough to be named, and then gets the history only into its memory.
   primary().drive().hang_reads(true);
   kill_for_good(backup());
-  pass(2 * plan.settings.heartbeat_timeout);
+  pass(2 * plan.settings[setting::heartbeat_timeout]);
   ASSERT_EQ(holder(kStream, "backup").name(), replacement().name());
   ASSERT_FALSE(cluster->report().find(kStream, "backup")->complete);
   replacement().drive().hang_writes(true);
   primary().drive().hang_reads(false);
-  pass(2 * plan.settings.heartbeat_timeout);
+  pass(2 * plan.settings[setting::heartbeat_timeout]);
   ASSERT_TRUE(cluster->report().find(kStream, "backup")->complete);
 
   // The primary gets an entry that the backup lacks, so that it can follow the backup only from a snapshot.
   hold(primary().host(), replacement().host());
   const Publication& last = pub.publish({"red"});
-  pass(plan.settings.heartbeat);
+  pass(plan.settings[setting::heartbeat]);
   const std::uint64_t head = cluster->report().find(kStream, "primary")->head;
   ASSERT_GT(head, cluster->report().find(kStream, "backup")->head);
   primary().crash();
   reset_link(replacement(), primary());
   release_all();
   primary().start();
-  pass(4 * plan.settings.heartbeat_timeout);
+  pass(4 * plan.settings[setting::heartbeat_timeout]);
   ASSERT_EQ(holder(kStream, "primary").name(), primary().name());
   EXPECT_EQ(cluster->report().find(kStream, "primary")->head, head);
 

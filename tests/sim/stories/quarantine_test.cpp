@@ -1,5 +1,7 @@
 // A heavy session whose broker loses it, time after time, just as it has begun to load it. Only deaths may count.
 
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
 #include "tests/sim/stories/story.h"
 #include "tests/support/known_issue.h"
 
@@ -11,7 +13,7 @@ class InterruptedLoads : public Story {
   using Fault = std::function<void(Machine&)>;
 
   InterruptedLoads() {
-    plan.settings.heavy_session_bytes = 0;
+    plan.settings[setting::heavy_session_bytes] = 0;
     plan.flush_time = 80ms;  // A load is logged before it begins, so this leaves time for a fault in between.
     begin();
     first = &subscriber();
@@ -43,7 +45,7 @@ class InterruptedLoads : public Story {
       if (!mend) continue;
       mend(loader);
       until_replicated();
-      pass(4 * plan.settings.failback_delay);
+      pass(4 * plan.settings[setting::failback_delay]);
     }
   }
 

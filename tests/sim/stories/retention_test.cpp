@@ -1,6 +1,10 @@
 // Tests when a session is ended for being away or behind, and when it is not.
 
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
+#include "core/log/settings.h"
 #include "core/log/space_budget.h"
+#include "core/transit/relay/settings.h"
 #include "tests/sim/nodes/silent_client.h"
 #include "tests/sim/stories/story.h"
 
@@ -30,7 +34,7 @@ class Retention : public Story {
     sub.close();
     EXPECT_EQ(ending_of(sub), Code::closed);
   }
-  void shrink(Machine& machine) { machine.drive().set_capacity(plan.settings.disk_reserve_bytes + kRoom); }
+  void shrink(Machine& machine) { machine.drive().set_capacity(plan.settings[setting::disk_reserve_bytes] + kRoom); }
   void shrink_all() {
     for (Machine* machine : cluster->machines()) shrink(*machine);
   }
@@ -79,7 +83,7 @@ class Retention : public Story {
 // ---- Time limits count only what is the session's own fault ----
 
 TEST_F(Retention, SparesClientsThatWereRefusedWhileEtcdWasDown) {
-  plan.settings.session_limit = 10s;
+  plan.settings[setting::session_limit] = 10s;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = reader("desk", "b4");
@@ -102,9 +106,9 @@ TEST_F(Retention, SparesClientsThatWereRefusedWhileEtcdWasDown) {
 /// Found by the simulator. The client connected to other brokers first, and to its own only when they had named it.
 TEST_F(Retention, SparesAClientWhosePathSuddenlyBecomesLong) {
   constexpr Duration kRoundTrip = 500ms;
-  plan.settings.session_limit = 7 * kRoundTrip / 2;
-  plan.settings.watermark_interval = 100ms;
-  plan.settings.heartbeat_timeout = 300ms;
+  plan.settings[setting::session_limit] = 7 * kRoundTrip / 2;
+  plan.settings[setting::watermark_interval] = 100ms;
+  plan.settings[setting::heartbeat_timeout] = 300ms;
   plan.network.handshakes = 1;
   begin();
   Subscriber& sub = reader("desk");
@@ -118,14 +122,14 @@ TEST_F(Retention, SparesAClientWhosePathSuddenlyBecomesLong) {
 }
 
 TEST_F(Retention, SparesClientsThatWereAllDisconnectedForLackOfMemory) {
-  plan.settings.session_limit = 10s;
-  plan.settings.memory_limit = 1 << 30;
+  plan.settings[setting::session_limit] = 10s;
+  plan.settings[setting::memory_limit] = 1 << 30;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = reader("desk");
   fill(pub, 15);
 
-  edge().memory_in_use = 2 * plan.settings.memory_limit;
+  edge().memory_in_use = 2 * plan.settings[setting::memory_limit];
   fill(pub, 40);
   edge().memory_in_use = 0;
   pass(70s);
@@ -133,7 +137,7 @@ TEST_F(Retention, SparesClientsThatWereAllDisconnectedForLackOfMemory) {
 }
 
 TEST_F(Retention, SparesASessionWhoseGroupCannotSave) {
-  plan.settings.session_limit = 10s;
+  plan.settings[setting::session_limit] = 10s;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = reader("desk", "b4");
@@ -150,8 +154,8 @@ TEST_F(Retention, SparesASessionWhoseGroupCannotSave) {
 }
 
 TEST_F(Retention, SparesASessionThatIsGainingOnWhatAnOutageLeftItToRead) {
-  plan.settings.session_limit = 10s;
-  plan.settings.client_backlog_bytes = 16 << 10;
+  plan.settings[setting::session_limit] = 10s;
+  plan.settings[setting::client_backlog_bytes] = 16 << 10;
   plan.network.window_bytes = 16 << 10;
   begin();
   Publisher& pub = publisher();
@@ -166,7 +170,7 @@ TEST_F(Retention, SparesASessionThatIsGainingOnWhatAnOutageLeftItToRead) {
 }
 
 TEST_F(Retention, SparesAnAbsentSessionWhileItsNameCannotBeLookedUp) {
-  plan.settings.session_limit = 20s;
+  plan.settings[setting::session_limit] = 20s;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = absentee("desk");
@@ -177,10 +181,10 @@ TEST_F(Retention, SparesAnAbsentSessionWhileItsNameCannotBeLookedUp) {
 }
 
 TEST_F(Retention, SparesASessionWhoseConfirmationsWaitBehindItsOwnPublishes) {
-  plan.settings.session_limit = 5s;
-  plan.settings.unsaved_bytes = 4 << 10;
-  plan.settings.pending_bytes = 7 << 10;  // A few waiting events then stop a connection from being read.
-  plan.shape.groups_per_broker = 2;       // One of a1's groups then has a backup other than the stream's.
+  plan.settings[setting::session_limit] = 5s;
+  plan.settings[setting::unsaved_bytes] = 4 << 10;
+  plan.settings[setting::pending_bytes] = 7 << 10;  // A few waiting events then stop a connection from being read.
+  plan.shape.groups_per_broker = 2;                 // One of a1's groups then has a backup other than the stream's.
   begin();
   Publisher& far_pub = publisher("far-feed", "b1");
   std::vector<Subscriber*> subs{&reader("desk1", "a1"), &reader("desk2", "a1")};
@@ -205,8 +209,8 @@ TEST_F(Retention, SparesASessionWhoseConfirmationsWaitBehindItsOwnPublishes) {
 }
 
 TEST_F(Retention, EndsASessionThatReadsMoreSlowlyThanItsEventsCome) {
-  plan.settings.session_limit = 10s;
-  plan.settings.client_backlog_bytes = 16 << 10;
+  plan.settings[setting::session_limit] = 10s;
+  plan.settings[setting::client_backlog_bytes] = 16 << 10;
   plan.network.window_bytes = 16 << 10;
   begin();
   Publisher& pub = publisher();
@@ -222,8 +226,8 @@ class ASteadilySlowReader : public Retention, public testing::WithParamInterface
 INSTANTIATE_TEST_SUITE_P(, ASteadilySlowReader, testing::Values(2 << 10, 16 << 10, 32 << 20));
 
 TEST_P(ASteadilySlowReader, ExpiresOnceItIsAsFarBehindAsItsLimitAndNoSooner) {
-  plan.settings.session_limit = 10s;
-  plan.settings.client_backlog_bytes = GetParam();
+  plan.settings[setting::session_limit] = 10s;
+  plan.settings[setting::client_backlog_bytes] = GetParam();
   plan.network.window_bytes = std::min(GetParam(), 64 << 10);
   begin();
   Publisher& pub = publisher();
@@ -239,9 +243,10 @@ TEST_P(ASteadilySlowReader, ExpiresOnceItIsAsFarBehindAsItsLimitAndNoSooner) {
 
 /// Each piece of a replay overfills the small buffer for a moment. It is the brokers that cannot keep up with the feed.
 TEST_F(Retention, SparesAClientThatReadsEachBurstAtOnce) {
-  plan.settings.session_limit = 1s;
-  plan.settings.client_backlog_bytes = plan.settings.catch_up_buffer_bytes = plan.settings.replay_cache_bytes = 512;
-  plan.settings.chunk_bytes = 256;
+  plan.settings[setting::session_limit] = 1s;
+  plan.settings[setting::client_backlog_bytes] = plan.settings[setting::catch_up_buffer_bytes] =
+      plan.settings[setting::replay_cache_bytes] = 512;
+  plan.settings[setting::chunk_bytes] = 256;
   plan.network.window_bytes = 1'000'000;
   plan.network.between_sites = 100ms;
   begin();
@@ -256,8 +261,8 @@ TEST_F(Retention, SparesAClientThatReadsEachBurstAtOnce) {
 
 /// A fence between the sites takes several times `watermark_interval`, and so does each round.
 TEST_F(Retention, EndsASessionOnTimeThoughRoundsAreSlow) {
-  plan.settings.session_limit = 30s;
-  plan.settings.watermark_interval = 100ms;
+  plan.settings[setting::session_limit] = 30s;
+  plan.settings[setting::watermark_interval] = 100ms;
   plan.network.between_sites = 150ms;
   begin();
   Subscriber& sub = reader("desk");
@@ -271,7 +276,7 @@ TEST_F(Retention, EndsASessionOnTimeThoughRoundsAreSlow) {
 }
 
 TEST_F(Retention, EndsASessionThatKeepsComingBackAndNeverConfirms) {
-  plan.settings.session_limit = 10s;
+  plan.settings[setting::session_limit] = 10s;
   begin();
   Publisher& pub = publisher();
   Subscriber* sub = &reader("desk");
@@ -290,9 +295,9 @@ TEST_F(Retention, EndsASessionThatKeepsComingBackAndNeverConfirms) {
 }
 
 TEST_F(Retention, EndsASessionThatNeverConfirmsWhileItsConnectionFloodsAHealthyStream) {
-  plan.settings.session_limit = 5s;
-  plan.settings.unsaved_bytes = 4 << 10;
-  plan.settings.pending_bytes = 7 << 10;  // A few waiting events then stop a connection from being read.
+  plan.settings[setting::session_limit] = 5s;
+  plan.settings[setting::unsaved_bytes] = 4 << 10;
+  plan.settings[setting::pending_bytes] = 7 << 10;  // A few waiting events then stop a connection from being read.
   plan.flush_time = 100ms;
   begin();
   Subscriber& sub = reader("desk", "a1");
@@ -313,7 +318,7 @@ INSTANTIATE_TEST_SUITE_P(, NeverConfirming,
                          testing::Values(Stall::first_change, Stall::later_change, Stall::routine_checkpoint));
 
 TEST_P(NeverConfirming, EndsAtTheTimeLimit) {
-  plan.settings.session_limit = 5s;
+  plan.settings[setting::session_limit] = 5s;
   begin();
   Publisher& pub = publisher();
   Subscriber& neighbour = reader("neighbour");
@@ -380,8 +385,8 @@ TEST_F(Retention, WarnsOfTheOldestSessionUntilItIsDeleted) {
 class FetchedHistory : public Retention {
  protected:
   void SetUp() override {
-    plan.settings.segment_bytes = 32 << 10;
-    plan.settings.chunk_bytes = 1 << 10;
+    plan.settings[setting::segment_bytes] = 32 << 10;
+    plan.settings[setting::chunk_bytes] = 1 << 10;
     begin();
     shrink_all();
     pub = &publisher();
@@ -542,7 +547,7 @@ TEST_F(Retention, SparesAnAbsentSessionThatIsOwedEverythingUntilAFloodOfOtherEve
 }
 
 TEST_F(Retention, SparesASessionThatComesBackSlowlyToWhatItWasSparedWith) {
-  plan.settings.client_backlog_bytes = 16 << 10;
+  plan.settings[setting::client_backlog_bytes] = 16 << 10;
   plan.network.window_bytes = 16 << 10;
   begin();
   shrink_all();
@@ -700,7 +705,7 @@ TEST_F(Retention, EndsNoOpenSessionThatHasNoFiltersThoughItsConnectionHasStalled
 }
 
 TEST_F(Retention, CountsTheMemoryThatIndexesTheLogs) {
-  plan.settings.log_index_bytes = 2000 * SpaceBudget::kIndexBytesPerRecord;
+  plan.settings[setting::log_index_bytes] = 2000 * SpaceBudget::kIndexBytesPerRecord;
   begin();
   Publisher& pub = publisher();
   Subscriber& absent = absentee("absent");
@@ -711,7 +716,7 @@ TEST_F(Retention, CountsTheMemoryThatIndexesTheLogs) {
 }
 
 TEST_F(Retention, GivesTheIndexASixthOfTheMemoryLimitAndShedsNobodyForIt) {
-  plan.settings.memory_limit = 6 * 2000 * SpaceBudget::kIndexBytesPerRecord;
+  plan.settings[setting::memory_limit] = 6 * 2000 * SpaceBudget::kIndexBytesPerRecord;
   begin();
   Publisher& pub = publisher();
   Subscriber& absent = absentee("absent");
@@ -719,7 +724,7 @@ TEST_F(Retention, GivesTheIndexASixthOfTheMemoryLimitAndShedsNobodyForIt) {
   EXPECT_THAT(cluster->report().warnings, Contains(HasSubstr("log_index_bytes")));
 
   // With the index this is over 85% of the limit, and without it below.
-  const std::uint64_t near_limit = plan.settings.memory_limit / 100 * 85;
+  const std::uint64_t near_limit = plan.settings[setting::memory_limit] / 100 * 85;
   primary().memory_in_use = near_limit + 500 * SpaceBudget::kIndexBytesPerRecord;
   pass(1s);
   EXPECT_THAT(cluster->report().warnings, testing::Not(Contains(HasSubstr("memory_limit"))));
@@ -777,7 +782,7 @@ TEST_F(Retention, EndsNobodyWhileALogCanMoveOffADiskThatFilledAllAtOnce) {
   Publisher& pub = publisher();
   Subscriber& absent = absentee("absent");
   fill(pub, 30);
-  primary().drive().set_free(plan.settings.disk_reserve_bytes);
+  primary().drive().set_free(plan.settings[setting::disk_reserve_bytes]);
   pass(60s);
   EXPECT_NE(holder(kStream, "primary").name(), primary().name());
   expect_not_ended(successor(absent));

@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "core/log/settings.h"
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
@@ -21,8 +22,8 @@ class SmallDisks : public Story {
   SmallDisks() {
     plan.brokers_in_site = {3};
     plan.shape = {1, 3, 1, 1};
-    plan.settings.segment_bytes = 8 << 10;
-    plan.settings.disk_reserve_bytes = kReserve;
+    plan.settings[setting::segment_bytes] = 8 << 10;
+    plan.settings[setting::disk_reserve_bytes] = kReserve;
     plan.disk_bytes = kReserve + kRoom;
   }
   void TearDown() override {
@@ -323,8 +324,8 @@ INSTANTIATE_TEST_SUITE_P(, SnapshotsAmongKeptEvents, testing::Values(2, 5));
 
 TEST_P(SnapshotsAmongKeptEvents, LeaveRoomWhileASessionKeepsChangingItsFilters) {
   constexpr int kFilters = 220;
-  plan.settings.segment_bytes = 64 << 10;
-  plan.settings.disk_reserve_bytes = 512 << 10;
+  plan.settings[setting::segment_bytes] = 64 << 10;
+  plan.settings[setting::disk_reserve_bytes] = 512 << 10;
   plan.disk_bytes = 4 << 20;
   begin_filled(0);
   Subscriber& sub = subscriber("large", "a1");
@@ -349,7 +350,7 @@ INSTANTIATE_TEST_SUITE_P(, FiltersOfManyTimesTheReserve, testing::Values(4340, 4
 TEST_P(FiltersOfManyTimesTheReserve, AreStillWrittenAgainOnAFullDisk) {
   plan.brokers_in_site = {2};
   plan.shape = {1, 1, 1, 1};
-  plan.settings.segment_bytes = 32 << 10;
+  plan.settings[setting::segment_bytes] = 32 << 10;
   plan.disk_bytes = GetParam() << 10;
   begin();
   cluster->history().disk_was_full = true;
@@ -409,7 +410,7 @@ TEST_F(SmallDisks, DoNotKeepWritingTheSameSnapshotsWhileTheyAreFull) {
   const auto written = [this] {
     std::uint64_t segments = 0;
     for (Machine* machine : cluster->machines()) segments += machine->drive().files().rbegin()->first;
-    return segments * plan.settings.segment_bytes;
+    return segments * plan.settings[setting::segment_bytes];
   };
   pass(30s);
   const std::uint64_t before = written();
@@ -432,12 +433,12 @@ TEST_P(CrowdedBrokers, RefuseNoPublishWhileTheyWriteTheFiltersAgain) {
   const std::uint64_t filter_bytes = kRoom * percent / 100;
   plan.brokers_in_site = {2};
   plan.shape = {1, 1, 1, 1};
-  plan.settings.segment_bytes = 16 << 10;
-  plan.settings.disk_reserve_bytes = kReserve;
+  plan.settings[setting::segment_bytes] = 16 << 10;
+  plan.settings[setting::disk_reserve_bytes] = kReserve;
   if (is_disk_the_limit)
     plan.disk_bytes = kReserve + kRoom + filter_bytes;
   else
-    plan.settings.retention_bytes = kRoom;
+    plan.settings[setting::retention_bytes] = kRoom;
   begin();
   cluster->history().disk_was_full = true;
   Subscriber& sub = subscriber("large", "a1");
@@ -542,8 +543,8 @@ TEST_F(SmallDisksAndAFailover, EndNoSessionForTheRoomThatADiscardedCopyTook) {
 class LongHistory : public Story {
  protected:
   void SetUp() override {
-    plan.settings.segment_bytes = 8 << 10;
-    plan.settings.disk_reserve_bytes = 64 << 10;
+    plan.settings[setting::segment_bytes] = 8 << 10;
+    plan.settings[setting::disk_reserve_bytes] = 64 << 10;
     begin();
     cluster->history().disk_was_full = true;
     absent = &subscriber();
@@ -562,7 +563,7 @@ class LongHistory : public Story {
 };
 
 TEST_F(LongHistory, FailsOverToABrokerWhereItFits) {
-  replacement().drive().set_capacity(plan.settings.disk_reserve_bytes + 100'000);
+  replacement().drive().set_capacity(plan.settings[setting::disk_reserve_bytes] + 100'000);
   pass(1s);
   kill_for_good(backup());
   pass(1s);
@@ -573,7 +574,7 @@ TEST_F(LongHistory, FailsOverToABrokerWhereItFits) {
 /// The primary has it all in memory, so no reply is cut short by a read from the disk.
 class CachedHistory : public LongHistory {
  protected:
-  CachedHistory() { plan.settings.cache_bytes = 1 << 20; }
+  CachedHistory() { plan.settings[setting::cache_bytes] = 1 << 20; }
 };
 
 /// At one chunk for each round trip, the 50 chunks would take ten seconds.
@@ -601,7 +602,7 @@ TEST_F(CachedHistory, IsCopiedToAFarSiteInFewRoundTrips) {
 TEST_F(LongHistory, MovesOnFromABackupThatIsTooSmallOnceAnotherHasRoom) {
   for (Machine* machine : cluster->machines())
     if (machine != &primary() && machine != &backup())
-      machine->drive().set_capacity(plan.settings.disk_reserve_bytes + 100'000);
+      machine->drive().set_capacity(plan.settings[setting::disk_reserve_bytes] + 100'000);
   pass(1s);
   kill_for_good(backup());
   pass(10s);
@@ -623,7 +624,7 @@ TEST_F(LongHistory, IsFreedByAFormerHolderWhoseDiskHasNoFreeByte) {
 TEST_F(LongHistory, IsPassedOnByABackupWithoutRoomThatHasNoEntryYet) {
   for (Machine* machine : cluster->machines())
     if (machine != &primary() && machine != &backup())
-      machine->drive().set_capacity(plan.settings.disk_reserve_bytes + 100'000);
+      machine->drive().set_capacity(plan.settings[setting::disk_reserve_bytes] + 100'000);
   pass(1s);
   bool is_replaced = false;
   cluster->on_notice = [&](Machine& machine, std::string_view what) {
@@ -648,7 +649,7 @@ class BackupWithoutHistory : public LongHistory {
     LongHistory::SetUp();
     for (Machine* machine : cluster->machines())
       if (machine != &primary() && machine != &backup())
-        machine->drive().set_capacity(plan.settings.disk_reserve_bytes + 100'000);
+        machine->drive().set_capacity(plan.settings[setting::disk_reserve_bytes] + 100'000);
     pass(1s);
     backup().crash();
     pass(10s);
@@ -820,7 +821,8 @@ TEST_P(HarriedHeir, LosesNothing) {
 
 TEST_F(BackupWithoutHistory, IsReplacedByABrokerWhereTheHistoryJustFitsAndNoSessionIsEnded) {
   pass(70s);
-  broker("b2").drive().set_capacity(plan.settings.disk_reserve_bytes + primary().drive().used_bytes() * 108 / 100);
+  broker("b2").drive().set_capacity(plan.settings[setting::disk_reserve_bytes] +
+                                    primary().drive().used_bytes() * 108 / 100);
   pass(60s);
   EXPECT_EQ(holder(kStream, "backup").name(), "b2");
 }

@@ -1,5 +1,6 @@
 // The life of a session or a publisher's name: absence, expiry, deletion, fencing, and bad neighbours.
 
+#include "core/edge/sessions/settings.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -28,7 +29,7 @@ TEST_F(Session, GetsWhatItMissedWithoutSubscribingAgain) {
 }
 
 TEST_F(Session, ThatStopsReadingDelaysNobodyElseAndCatchesUpFromTheLog) {
-  plan.settings.client_backlog_bytes = plan.settings.hold_bytes = 16 << 10;
+  plan.settings[setting::client_backlog_bytes] = plan.settings[setting::hold_bytes] = 16 << 10;
   begin();
   Publisher& pub = publisher();
   Subscriber &slow = subscriber("slow"), &quick = subscriber("quick");
@@ -87,7 +88,7 @@ TEST_F(Session, OfAWholeTenantAllFailOverAtOnce) {
 }
 
 TEST_F(Session, AbsentBeyondTheLimitIsToldSoAndHoldsNoDisk) {
-  plan.settings.session_limit = 20s;
+  plan.settings[setting::session_limit] = 20s;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber();
@@ -106,7 +107,7 @@ TEST_F(Session, AbsentBeyondTheLimitIsToldSoAndHoldsNoDisk) {
 }
 
 TEST_F(Session, ThatIsTemporaryIsToldThatItExpiredThoughNoRecordOfItIsLeft) {
-  plan.settings.session_limit = 20s;
+  plan.settings[setting::session_limit] = 20s;
   begin();
   Subscriber& sub = subscriber("~desk");
   sub.life().may_end_with = Code::session_expired;
@@ -155,8 +156,8 @@ TEST_F(Session, IsNotRefusedToItsCreatorWhoseFirstAnswerWasLost) {
 }
 
 TEST_F(Session, LaggingBeyondTheLimitIsToldSo) {
-  plan.settings.session_limit = 20s;
-  plan.settings.client_backlog_bytes = 16 << 10;
+  plan.settings[setting::session_limit] = 20s;
+  plan.settings[setting::client_backlog_bytes] = 16 << 10;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber();
@@ -171,7 +172,7 @@ TEST_F(Session, LaggingBeyondTheLimitIsToldSo) {
 }
 
 TEST_F(Session, IsNotChargedForTimeLostToAFaultAmongTheBrokers) {
-  plan.settings.session_limit = 20s;
+  plan.settings[setting::session_limit] = 20s;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber();

@@ -2,6 +2,8 @@
 
 #include <boost/json.hpp>
 
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -227,9 +229,9 @@ TEST_F(SlowDisk, ThatCrawlsIsLeftBySessionGroupsForAFullOne) {
 }
 
 TEST_F(SlowDisk, ThatIsSlowOnlyUnderLoadIsTriedLessAndLessOften) {
-  plan.settings.segment_bytes = 1 << 20;
-  plan.settings.chunk_bytes = 128 << 10;
-  plan.settings.unsaved_bytes = 1 << 20;
+  plan.settings[setting::segment_bytes] = 1 << 20;
+  plan.settings[setting::chunk_bytes] = 128 << 10;
+  plan.settings[setting::unsaved_bytes] = 1 << 20;
   begin();
   Publisher& pub = publisher();
   backup().drive().set_crawling({}, /*for_each_kib=*/2ms);
@@ -242,7 +244,7 @@ TEST_F(SlowDisk, ThatIsSlowOnlyUnderLoadIsTriedLessAndLessOften) {
 }
 
 TEST_F(SlowDisk, WithNowhereToGoHoldsPublishersBack) {
-  plan.settings.unsaved_bytes = 64 << 10;
+  plan.settings[setting::unsaved_bytes] = 64 << 10;
   begin();
   Publisher& pub = publisher();
   hang_all(true);
@@ -252,7 +254,7 @@ TEST_F(SlowDisk, WithNowhereToGoHoldsPublishersBack) {
 }
 
 TEST_F(SlowDisk, WithNowhereToGoHoldsChangesBack) {
-  plan.settings.unsaved_bytes = 64 << 10;
+  plan.settings[setting::unsaved_bytes] = 64 << 10;
   begin();
   Subscriber& sub = subscriber();
   acknowledged(sub.subscribe(1, topic_is("red")));

@@ -2,6 +2,8 @@
 
 #include <boost/json.hpp>
 
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
 #include "tests/sim/nodes/status.h"
 #include "tests/sim/stories/story.h"
 
@@ -66,7 +68,7 @@ class StarvedRelay : public StalledFlows, public testing::WithParamInterface<std
 TEST_P(StarvedRelay, IsLeftByItsChildrenWhoTryItAgainEverMoreRarely) {
   const auto [lanes, filters, fanout] = GetParam();
   plan.shape.lanes = lanes;
-  plan.settings.relay_fanout = fanout;
+  plan.settings[setting::relay_fanout] = fanout;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber_to("red", filters);
@@ -119,7 +121,7 @@ TEST_F(StalledFlows, ASummaryGoesAtOnceWhenTheRelayThatWasBeingLeftStops) {
   Subscriber& sub = subscriber_to("red", 60 * kManyFilters);
   const std::uint64_t moves = count_at(edge(), "relay_changed");
   drain(relay());
-  pass(plan.settings.failback_delay + 500ms);
+  pass(plan.settings[setting::failback_delay] + 500ms);
   ASSERT_EQ(count_at(edge(), "relay_changed"), moves) << "The summary must still be on its way.";
   kill_for_good(relay());
   EXPECT_LT(time_to_deliver(pub, sub), 1s);
@@ -128,8 +130,8 @@ TEST_F(StalledFlows, ASummaryGoesAtOnceWhenTheRelayThatWasBeingLeftStops) {
 class StrandedReplays : public StalledFlows, public testing::WithParamInterface<int> {};
 
 TEST_P(StrandedReplays, LeaveRoomForASessionThatNeedsOnlyItsOwnSite) {
-  plan.settings.client_backlog_bytes = 16 << 10;
-  plan.settings.catch_up_buffer_bytes = 64 << 10;
+  plan.settings[setting::client_backlog_bytes] = 16 << 10;
+  plan.settings[setting::catch_up_buffer_bytes] = 64 << 10;
   begin();
   Publisher& near = publisher("other-feed", "b1");
   Subscriber& sub = subscriber_to("red");
@@ -169,7 +171,7 @@ class UnequalReturns : public StalledFlows {
 };
 
 TEST_F(UnequalReturns, TheGroupSkipsTheBacklogOfAMemberThatHasLeft) {
-  plan.settings.client_backlog_bytes = 16 << 10;
+  plan.settings[setting::client_backlog_bytes] = 16 << 10;
   expect_no_wait_for_the_backlog();
 }
 
@@ -216,8 +218,8 @@ TEST_F(StalledFlows, ASessionDoesNotWaitWhileTwoLongReplaysHoldBothPlaces) {
 class ChangeInASharedReplay : public StalledFlows, public testing::WithParamInterface<int> {};
 
 TEST_P(ChangeInASharedReplay, LosesAndRepeatsNothingWhenTheGroupSplits) {
-  if (GetParam() % 2) plan.settings.client_backlog_bytes = 16 << 10;
-  if (GetParam() % 3 == 0) plan.settings.catch_up_buffer_bytes = 64 << 10;
+  if (GetParam() % 2) plan.settings[setting::client_backlog_bytes] = 16 << 10;
+  if (GetParam() % 3 == 0) plan.settings[setting::catch_up_buffer_bytes] = 64 << 10;
   begin();
   Publisher& pub = publisher();
   Subscriber &slow = subscriber_to("blue", 1, "slow"), &quick = subscriber_to("red", 1, "quick");

@@ -5,6 +5,8 @@
 #include <boost/json/parse.hpp>
 
 #include "admin/status/fields.h"
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -105,7 +107,7 @@ TEST_F(Status, NamesAReplayThatStallsWhileLiveEventsFlow) {
 }
 
 TEST_F(Status, NamesAnEdgeThatPutsOffChangesWhileAllElseFlows) {
-  plan.settings.events_first = 80s;
+  plan.settings[setting::events_first] = 80s;
   begin_healthy();
   Subscriber& sub = subscriber();
   pass(30s);  // After this idle time the edge may put changes off for half as long.
@@ -142,8 +144,8 @@ TEST_F(Status, NamesAStreamThatRefusesPublishes) {
 }
 
 TEST_F(Status, IsHealthyOnceOnlyOldSnapshotsFillTheRoomForEvents) {
-  plan.settings.segment_bytes = 2 << 10;
-  plan.settings.retention_bytes = 64 << 10;
+  plan.settings[setting::segment_bytes] = 2 << 10;
+  plan.settings[setting::retention_bytes] = 64 << 10;
   plan.brokers_in_site = {2};
   plan.shape.sites = 1;
   begin_healthy();

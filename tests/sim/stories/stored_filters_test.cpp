@@ -23,7 +23,9 @@ class StoredFilter : public Story {
 
  private:
   void append(Drive& drive, LogId log, Bytes entry) {
-    Context context{.settings = plan.settings, .clock = {.now = Instant{} + 1h}};
+    Context context;
+    context.settings = plan.settings;
+    context.clock.now = Instant{} + 1h;
     Journal journal(context, drive);
     LocalLog local_log(journal, log);
     drive.mount([&](std::uint64_t token) { journal.on_flushed(token); });

@@ -2,6 +2,9 @@
 
 #include <cstdlib>
 
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
+
 namespace weir::sim {
 namespace {
 constexpr Duration kPatience = 30s;
@@ -10,8 +13,8 @@ constexpr Duration kPatience = 30s;
 Story::Story() : world(1, std::getenv("WEIR_TRACE") ? Trace::story : Trace::nothing) {
   plan.brokers_in_site = {4, 5};
   plan.shape = {.sites = 2, .streams = 2, .lanes = 2, .groups_per_broker = 1};
-  plan.settings.segment_bytes = 16 << 10;
-  plan.settings.cache_bytes = plan.settings.chunk_bytes = 4 << 10;
+  plan.settings[setting::segment_bytes] = 16 << 10;
+  plan.settings[setting::cache_bytes] = plan.settings[setting::chunk_bytes] = 4 << 10;
 }
 
 void Story::begin() {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/cluster/settings.h"
 #include "tests/sim/stories/secure_cluster.h"
 
 namespace weir::sim {
@@ -223,7 +224,7 @@ TEST_F(ATenant, AddsNothingToAStreamByClosingAPublisherOverAndOver) {
 
 class ATenantWithLittleRoom : public ATenant {
  protected:
-  ATenantWithLittleRoom() : ATenant({.pending_bytes = 400'000}) {
+  ATenantWithLittleRoom() : ATenant(Settings().with(setting::pending_bytes, 400'000)) {
     secure.set_terms("acme", R"(,"events_per_second":100)");
   }
 };

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "core/cluster/settings.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -277,7 +278,7 @@ TEST_F(Trap, ARefusedChangeIsRememberedWhenItsAnswerIsLost) {
     acknowledged(subscribe);
     release_all();
     serving.start();
-    pass(plan.settings.failback_delay * 2);
+    pass(plan.settings[setting::failback_delay] * 2);
     until_replicated();
   }
 }

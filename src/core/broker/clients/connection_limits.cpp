@@ -1,5 +1,7 @@
 #include "core/broker/clients/connection_limits.h"
 
+#include "core/edge/sessions/settings.h"
+
 namespace weir {
 
 void ConnectionLimits::enforce() {
@@ -10,7 +12,7 @@ void ConnectionLimits::enforce() {
 /// Each connection's buffers have a limit, but a tenant may have many connections, so their total needs one too.
 void ConnectionLimits::close_largest_buffers() {
   // Deliveries alone never reach this limit, because their sessions are left to catch up first.
-  const std::uint64_t most = 2 * settings_.edge_backlog_bytes;
+  const std::uint64_t most = 2 * settings_[setting::edge_backlog_bytes];
   std::vector<std::pair<std::size_t, ConnectionId>> by_size;
   for (const auto& [connection, client] : connections_.all()) {
     const std::size_t bytes = client.identity.account ? connections_.buffered_bytes(connection) : 0;

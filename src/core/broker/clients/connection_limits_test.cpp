@@ -1,5 +1,6 @@
 #include "core/broker/clients/connection_limits.h"
 
+#include "core/edge/sessions/settings.h"
 #include "tests/support/front_end_fixture.h"
 
 namespace weir {
@@ -19,7 +20,7 @@ class ConnectionLimitsTest : public front_end_test::Fixture {
 };
 
 TEST_F(ConnectionLimitsTest, ClosesATenantsLargestBuffersUntilTheRestFit) {
-  context.settings.edge_backlog_bytes = 500;
+  context.settings[setting::edge_backlog_bytes] = 500;
   const ConnectionId largest = connect_with_backlog(acme, 600);
   connect_with_backlog(acme, 300);
   connect_with_backlog(acme, 400);

@@ -1,6 +1,7 @@
 #include "core/broker/clients/connection_table.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 #include "protocol/client_messages.h"
 
 namespace weir {
@@ -66,7 +67,8 @@ void ConnectionTable::start_proxying(ConnectionId connection, Identity identity,
 void ConnectionTable::send_welcome(ConnectionId connection) {
   const ClusterView& cluster = context_.cluster;
   const Member& self = cluster.membership[cluster.self];
-  wire::Welcome welcome{self.name, self.site, static_cast<std::uint32_t>(context_.settings.heartbeat_timeout / 1ms)};
+  wire::Welcome welcome{self.name, self.site,
+                        static_cast<std::uint32_t>(context_.settings[setting::heartbeat_timeout] / 1ms)};
   const std::vector<std::string> neighbours = addresses_of_neighbours(cluster);
   welcome.neighbours.assign(neighbours.begin(), neighbours.end());
   welcome.version = wire::highest_common(wire::kClientVersions, clients_.at(connection).versions).value();
@@ -121,7 +123,7 @@ void ConnectionTable::send_heartbeats(const std::function<bool(ConnectionId)>& w
       continue;
     }
     if (!client.is_admitted || client.is_proxied || was_recently_written(connection)) continue;
-    client.skips_heartbeat = context_.settings.has_heartbeats_to_spare();
+    client.skips_heartbeat = has_heartbeats_to_spare(context_.settings);
     if (Buffer& out = network_.output(connection); out.empty()) wire::write(out, wire::Heartbeat{});
   }
 }

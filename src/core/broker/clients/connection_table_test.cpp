@@ -1,5 +1,6 @@
 #include "core/broker/clients/connection_table.h"
 
+#include "core/cluster/settings.h"
 #include "tests/support/front_end_fixture.h"
 
 namespace weir {
@@ -47,7 +48,7 @@ TEST_F(ConnectionTableTest, LeavesOutEveryOtherHeartbeatIfTheTimeOutAllowsThat) 
     send_heartbeats();
     EXPECT_EQ(sent(connection), expected);
   }
-  context.settings.heartbeat_timeout = 3 * context.settings.heartbeat;
+  context.settings[setting::heartbeat_timeout] = 3 * context.settings[setting::heartbeat];
   for (int round = 0; round < 2; ++round) {
     send_heartbeats();
     EXPECT_EQ(sent(connection), "heartbeat");

@@ -1,5 +1,7 @@
 #include "core/broker/clients/load_monitor.h"
 
+#include "core/cluster/settings.h"
+
 namespace weir {
 
 void LoadMonitor::work() {
@@ -19,14 +21,14 @@ void LoadMonitor::work() {
 /// they are loaded, or a broker that takes over a heavy session could be killed between two heartbeats.
 bool LoadMonitor::is_reading_due() const {
   constexpr std::uint64_t kReadingsOnTheWayToTheLimit = 128;
-  const std::uint64_t limit = context_.settings.memory_limit;
+  const std::uint64_t limit = context_.settings[setting::memory_limit];
   return context_.clock.housekeeping ||
          (limit && load_.bytes_loaded() - bytes_loaded_at_reading_ > limit / kReadingsOnTheWayToTheLimit);
 }
 
 void LoadMonitor::read_memory() {
   Tenancy& tenants = context_.tenants;
-  const std::uint64_t limit = context_.settings.memory_limit;
+  const std::uint64_t limit = context_.settings[setting::memory_limit];
   bytes_loaded_at_reading_ = load_.bytes_loaded();
   const std::uint64_t allocated = tenants.read_memory && limit ? tenants.read_memory() : 0;
   LoadShedder::Reading reading{allocated - std::min(allocated, load_.unsheddable_bytes()), limit};

@@ -1,5 +1,6 @@
 #include "core/broker/clients/load_monitor.h"
 
+#include "core/cluster/settings.h"
 #include "tests/support/front_end_fixture.h"
 
 namespace weir {
@@ -12,7 +13,7 @@ class LoadMonitorTest : public front_end_test::Fixture {
   static constexpr std::uint64_t kLimit = 100 << 20;
 
   LoadMonitorTest() {
-    context.settings.memory_limit = kLimit;
+    context.settings[setting::memory_limit] = kLimit;
     context.clock.housekeeping = true;
     context.tenants.read_memory = [this] { return memory; };
     logs.session_weights = {{"acme", kLimit / 2}, {"rival", kLimit / 4}};

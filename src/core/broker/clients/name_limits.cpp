@@ -1,5 +1,7 @@
 #include "core/broker/clients/name_limits.h"
 
+#include "core/broker/clients/settings.h"
+
 namespace weir {
 namespace {
 
@@ -12,9 +14,9 @@ Error NameLimits::check_new_name(Account* account, wire::Role role, LogId log) {
   if (role == wire::Role::subscriber) {
     if (const auto* shed = context_.tenants.shedder.find(tenant_of(account)))
       return {shed->stage == LoadShedder::Stage::unloaded ? Code::unavailable : Code::quota_exceeded, shed->reason()};
-    if (counts_.sessions() >= settings.max_sessions)
+    if (counts_.sessions() >= settings[setting::max_sessions])
       return {Code::quota_exceeded, "this broker has all the sessions that its setting max_sessions allows"};
-  } else if (counts_.publishers_in(log) >= settings.max_publishers) {
+  } else if (counts_.publishers_in(log) >= settings[setting::max_publishers]) {
     return {Code::quota_exceeded, "this stream has all the names that the setting max_publishers allows"};
   }
   if (!account) return {};
@@ -35,7 +37,8 @@ Error NameLimits::check_new_binding(Account* account, wire::Role role, LogId log
 Error NameLimits::check_freeing(const Account* account) const {
   const std::uint64_t quota = account ? account->tenant.quotas.most.sessions : 0;
   const auto freed = names_freed_.find(account);
-  if (freed == names_freed_.end() || freed->second < (quota ? quota : context_.settings.max_sessions)) return {};
+  if (freed == names_freed_.end() || freed->second < (quota ? quota : context_.settings[setting::max_sessions]))
+    return {};
   return {Code::quota_exceeded, "too many unknown sessions have been deleted; open this one with `create` instead"};
 }
 

@@ -1,5 +1,6 @@
 #include "core/broker/clients/name_limits.h"
 
+#include "core/broker/clients/settings.h"
 #include "tests/support/front_end_fixture.h"
 
 namespace weir {
@@ -13,7 +14,7 @@ class NameLimitsTest : public front_end_test::Fixture {
 };
 
 TEST_F(NameLimitsTest, AppliesTheBrokersSettingsEvenWithoutAnAccount) {
-  context.settings.max_sessions = context.settings.max_publishers = 2;
+  context.settings[setting::max_sessions] = context.settings[setting::max_publishers] = 2;
   logs.names = {{kStream, {"p"}}, {kOwnGroup, {"s"}}};
   EXPECT_EQ(limits.check_new_name(nullptr, kPublisher, kStream).code, Code::ok);
   EXPECT_EQ(limits.check_new_name(nullptr, kSubscriber, kOwnGroup).code, Code::ok);

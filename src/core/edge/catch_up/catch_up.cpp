@@ -1,6 +1,9 @@
 #include "core/edge/catch_up/catch_up.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
+#include "core/flow/settings.h"
 
 namespace weir {
 namespace {
@@ -66,7 +69,8 @@ CatchUp::CatchUp(FlowTable& flows, const Upstream& upstream, SessionRegistry& se
       backlogs_(backlogs),
       checkpoints_(checkpoints),
       on_progress_(std::move(on_progress)),
-      catch_up_buffer_(flows.context.settings.catch_up_buffer_bytes, flows.context.settings.chunk_bytes / 8) {}
+      catch_up_buffer_(flows.context.settings[setting::catch_up_buffer_bytes],
+                       flows.context.settings[setting::chunk_bytes] / 8) {}
 
 // ---- A session's beginning and end ----
 
@@ -200,7 +204,8 @@ bool CatchUp::awaits_barrier(const Session& session) const {
   const Session::Changes& changes = session.changes();
   if (changes.wants_to_close || session.progress().has_gap) return true;
   const Context& context = flows_.context;
-  return changes.admitted && context.clock.now - changes.pending.front().arrived >= 4 * context.settings.checkpoint;
+  return changes.admitted &&
+         context.clock.now - changes.pending.front().arrived >= 4 * context.settings[setting::checkpoint];
 }
 
 bool CatchUp::needs_barrier_check(const Session& session) const {
@@ -230,12 +235,12 @@ void CatchUp::start_replays() {
   for (const bool far : {false, true}) start(offsets_.current(), far);
   // Poll for the sessions that are left: no event tells us when a client has read enough to start a replay.
   if (replay_groups_.size() == replay_groups)
-    next_start_ = flows_.context.clock.now + flows_.context.settings.heartbeat / 16;
+    next_start_ = flows_.context.clock.now + flows_.context.settings[setting::heartbeat] / 16;
   if (!waiting_.empty()) flows_.context.clock.wake_at(next_start_);
 }
 
 bool CatchUp::is_starved(const ReplayGroup& replay_group) const {
-  const Instant long_ago = flows_.context.clock.now - flows_.context.settings.heartbeat_timeout;
+  const Instant long_ago = flows_.context.clock.now - flows_.context.settings[setting::heartbeat_timeout];
   bool is_waiting = false;
   for (const auto& replay : replay_group.replays) {
     if (replay && !replay->has_waited_since(long_ago)) return false;
@@ -371,7 +376,7 @@ bool CatchUp::resume(ReplayGroup& replay_group) {
   replay_group.is_paused = !has_reader_with_room(replay_group);
   if (replay_group.is_paused) {
     // No event tells us when a client has read, so poll.
-    flows_.context.clock.wake_at(flows_.context.clock.now + flows_.context.settings.heartbeat / 16);
+    flows_.context.clock.wake_at(flows_.context.clock.now + flows_.context.settings[setting::heartbeat] / 16);
     return false;
   }
   replay_group.last_delivery = flows_.context.clock.now;
@@ -387,10 +392,11 @@ bool CatchUp::has_failed_over(const Session& session) const {
 /// and only that broker's few failover targets want it, so a relay would fetch all events with nobody to share them.
 bool CatchUp::should_read_primaries(const ReplayGroup& replay_group, const Offsets& now) const {
   const Context& context = flows_.context;
-  return context.clock.now - context.clock.started > context.settings.failback_delay &&
+  return context.clock.now - context.clock.started > context.settings[setting::failback_delay] &&
          std::ranges::all_of(replay_group.members,
                              [&](const SessionRef& member) { return has_failed_over(*member); }) &&
-         replay_group.bytes_of_filters() <= context.settings.heavy_session_bytes / kSummariesInAHeavySession &&
+         replay_group.bytes_of_filters() <=
+             context.settings[setting::heavy_session_bytes] / kSummariesInAHeavySession &&
          replay_group.has_at_most(kMostFiltersForPrimaries) &&
          is_behind_by(kLeastEntriesForPrimaries, replay_group.cursor, now);
 }
@@ -421,7 +427,7 @@ bool CatchUp::ReplayGroup::has_several_tenants() const {
 }
 
 std::unique_ptr<Summary> CatchUp::ReplayGroup::summarise(const Settings& settings, LoadMarker& marker) const {
-  std::unique_ptr<Summary> made = make_summary(settings.summary_policy);
+  std::unique_ptr<Summary> made = make_summary(settings[setting::summary_policy]);
   for (const SessionRef& member : members) {
     if (!has(member)) continue;
     for (const auto& [id, selector] : member->record().selectors) {
@@ -550,7 +556,7 @@ void CatchUp::skip_ahead(ReplayGroup& replay_group) {
 }
 
 void CatchUp::schedule_review(ReplayGroup& replay_group) const {
-  replay_group.next_review = flows_.context.clock.now + flows_.context.settings.heartbeat / 3;
+  replay_group.next_review = flows_.context.clock.now + flows_.context.settings[setting::heartbeat] / 3;
   replay_group.reviewed = replay_group.cursor;
 }
 
@@ -581,7 +587,7 @@ void CatchUp::drop_costly_tenants(ReplayGroup& replay_group, const MatchingWork&
   for (const SessionRef& member : replay_group.members)
     if (replay_group.has(member) && tenants.insert(member->account).second)
       replay_group.costs.add_work(member->account, after.part_of(member->account) - before.part_of(member->account));
-  const Work enough = flows_.context.settings.matching_per_turn / 1ns / 8;
+  const Work enough = flows_.context.settings[setting::matching_per_turn] / 1ns / 8;
   const std::vector<const Account*> costly = replay_group.costs.take_costly_tenants(enough);
   // The tenants are in the order of their addresses, which must not decide who replays first: seeds would not repeat.
   for (const SessionRef& member : replay_group.members) {
@@ -608,10 +614,10 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
   }
   // A stream that is out of reach must not hold up the others.
   const bool is_stalled =
-      flows_.context.clock.now - replay_group.last_delivery > flows_.context.settings.heartbeat_timeout;
+      flows_.context.clock.now - replay_group.last_delivery > flows_.context.settings[setting::heartbeat_timeout];
   if (is_stalled) replay_group.barrier = nullptr;
   // The group reads more than has just arrived, so that it gains however long the edge's turns are.
-  std::ptrdiff_t budget = flows_.context.settings.chunk_bytes + 2 * newly_buffered_bytes_;
+  std::ptrdiff_t budget = flows_.context.settings[setting::chunk_bytes] + 2 * newly_buffered_bytes_;
   bool has_caught_up = true;
   // It begins after the stream at which it last ran out of time, so that none is starved.
   const flow::Stream streams = replay_group.cursor.size(), first = replay_group.first_stream;

@@ -1,5 +1,7 @@
 #include "core/edge/catch_up/catch_up.h"
 
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
 #include "tests/support/edge_fixtures.h"
 
 namespace weir {
@@ -18,7 +20,7 @@ struct CatchUpTest : CatchUpFixture {
 
   void on_progress(Session&) override { ++times_reported; }
   void replay() {
-    context.clock.now += context.settings.heartbeat;
+    context.clock.now += context.settings[setting::heartbeat];
     catch_up.start_replays();
     catch_up.work();
     dispatcher.end_turn();
@@ -30,7 +32,7 @@ struct CatchUpTest : CatchUpFixture {
 
 TEST_F(CatchUpTest, ASessionOnAFullConnectionIsSentWhatItMissedOnceItsClientHasRead) {
   deliver(1);
-  clients.unread[kClient] = context.settings.client_backlog_bytes + 1;
+  clients.unread[kClient] = context.settings[setting::client_backlog_bytes] + 1;
   catch_up.on_connection_full(*session->connection);
   for (const int x : {1, 0, 1}) deliver(x);
   replay();
@@ -63,7 +65,7 @@ struct ASharedReplay : CatchUpTest {
   static constexpr std::size_t kEvents = 200;
 
   ASharedReplay() {
-    context.settings.matching_per_turn = 2ms;
+    context.settings[setting::matching_per_turn] = 2ms;
     session->account = &first_tenant;
     costly->account = &second_tenant;
   }
@@ -120,7 +122,7 @@ TEST_F(ASharedReplay, KeepsTenantsTogetherWhoseFiltersCostTheSame) {
 }
 
 TEST_F(CatchUpTest, AReaderThatConfirmsPartOfAReplayedBatchHasThatPartSaved) {
-  context.settings.chunk_bytes = 1024;
+  context.settings[setting::chunk_bytes] = 1024;
   catch_up.fall_behind(*session, offsets.current());
   const std::string event(Event().set("x", 1).set_payload(std::string(200, 'p')).bytes());
   flow::EventWriter writer;

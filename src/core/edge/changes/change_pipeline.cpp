@@ -4,6 +4,8 @@
 #include "core/edge/changes/change_pipeline.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/metrics.h"
 
 namespace weir {
 namespace {
@@ -262,7 +264,7 @@ void ChangePipeline::admit(int& budget) {
       allowance.charge_change(change.bytes_to_log());
       changes.admitted_bytes += change.bytes_to_log();
       ++changes.admitted;
-      ++context_.telemetry.counters.changes;
+      ++context_.telemetry.counters[metric::changes];
     }
     awaiting_fence_.emplace_back(upstream_.request_fence(), session);
     if (context_.settings.planted.acknowledge_covered_change_locally) wake(*session);
@@ -473,7 +475,7 @@ void ChangePipeline::on_batch_confirmed(Session& session, const OffsetVector& of
   const std::uint64_t heard = must_prove_refusals_heard(session) ? changes.answered : changes.client_has;
   group.write(SessionTable::RequestsTaken{number, request, heard});
   group.report_when_saved(session);
-  group.limit_entry(context_.settings.chunk_bytes);
+  group.limit_entry(context_.settings[setting::chunk_bytes]);
 }
 
 // ---- Step 6: acknowledge ----
@@ -506,7 +508,7 @@ void ChangePipeline::acknowledge(Session& session) {
     changes.admitted_bytes -= change.bytes_to_log();
     if (change.error.code != Code::ok)
       outcomes.refusals.push_back({request, request, change.error.code, change.error.message});
-    context_.telemetry.timings.change.record(context_.clock.now - change.arrived);
+    context_.telemetry.timings[metric::change].record(context_.clock.now - change.arrived);
     if (change.replaces != kNoVersion) retire(session, change.replaces);
     if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::steady);
   }

@@ -1,5 +1,6 @@
 #include "core/edge/changes/change_pipeline.h"
 
+#include "core/cluster/settings.h"
 #include "tests/support/edge_fixtures.h"
 
 namespace weir {
@@ -263,7 +264,7 @@ TEST_F(ChangePipelineTest, ARecordKeepsEveryRefusalThatMayBeUnheardAndFewOthers)
 struct StoredSelectors : ChangePipelineTest {
   static constexpr std::uint64_t kPool = 1'000'000, kSelectorBytes = 10'000;
 
-  StoredSelectors() { context.settings.memory_limit = 4 * kPool; }
+  StoredSelectors() { context.settings[setting::memory_limit] = 4 * kPool; }
 
   SessionRef add_tenant(const std::string& name, ConnectionId connection) {
     context.tenants.accounts[name] = {.name = name, .tenant = {.quotas = kDefaultQuotas}};

@@ -1,6 +1,8 @@
 #include "core/edge/delivery/backlogs.h"
 
 #include "base/check.h"
+#include "core/edge/sessions/settings.h"
+#include "core/log/settings.h"
 
 namespace weir {
 namespace {
@@ -9,9 +11,9 @@ constexpr std::size_t kShareOfBacklogForReplays = 8;
 }  // namespace
 
 std::size_t Backlogs::limit() const {
-  if (total_bytes_ < settings_.edge_backlog_bytes) return settings_.client_backlog_bytes;
-  return std::min<std::size_t>(settings_.client_backlog_bytes,
-                               settings_.edge_backlog_bytes / sessions_.connections().size());
+  if (total_bytes_ < settings_[setting::edge_backlog_bytes]) return settings_[setting::client_backlog_bytes];
+  return std::min<std::size_t>(settings_[setting::client_backlog_bytes],
+                               settings_[setting::edge_backlog_bytes] / sessions_.connections().size());
 }
 
 /// Returns the unread bytes. The time since the last call counts as unread only if there were some at both ends of it,
@@ -22,8 +24,8 @@ std::size_t Backlogs::observe(ClientConnection& connection) const {
   const Duration elapsed = clock_.now - std::exchange(backlog.seen_at, clock_.now);
   const bool was_empty = std::exchange(backlog.was_seen_empty, bytes == 0);
   const bool has_lasted = !was_empty && bytes > 0 && connection.output().written_at != clock_.now;
-  backlog.unread_time =
-      std::clamp(backlog.unread_time + (has_lasted ? elapsed : -elapsed), Duration{}, settings_.watermark_interval);
+  backlog.unread_time = std::clamp(backlog.unread_time + (has_lasted ? elapsed : -elapsed), Duration{},
+                                   settings_[setting::watermark_interval]);
   return bytes;
 }
 

@@ -1,5 +1,6 @@
 #include "core/edge/delivery/backlogs.h"
 
+#include "core/edge/sessions/settings.h"
 #include "tests/support/edge_fixtures.h"
 
 namespace weir {
@@ -7,8 +8,8 @@ namespace {
 
 struct BacklogsTest : DeliveryFixture {
   BacklogsTest() {
-    context.settings.client_backlog_bytes = 800;
-    context.settings.edge_backlog_bytes = 1000;
+    context.settings[setting::client_backlog_bytes] = 800;
+    context.settings[setting::edge_backlog_bytes] = 1000;
   }
   ClientConnection& first = *add_session("first", {kClient, 1})->connection;
   ClientConnection& second = *add_session("second", {kOtherClient, 1})->connection;

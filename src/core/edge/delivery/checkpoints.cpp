@@ -1,6 +1,7 @@
 #include "core/edge/delivery/checkpoints.h"
 
 #include "base/check.h"
+#include "core/edge/sessions/settings.h"
 
 namespace weir {
 namespace {
@@ -68,7 +69,7 @@ void Checkpoints::add(Session& session, Kind kind, OffsetVector offsets) {
 void Checkpoints::add_routine_items() {
   auto& connections = sessions_.connections();
   if (connections.empty() || clock_.now < next_routine_) return;
-  const Duration round = settings_.checkpoint;
+  const Duration round = settings_[setting::checkpoint];
   const Duration spacing = std::max<Duration>(round / connections.size(), kLeastBetweenRoutineCheckpoints);
   next_routine_ = std::max(next_routine_, clock_.now - round);
   for (auto next = connections.upper_bound(last_routine_); next_routine_ <= clock_.now; ++next) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/cluster/settings.h"
 #include "core/edge/delivery/dispatcher.h"
 #include "core/edge/delivery/live_offsets.h"
 #include "core/edge/sessions/session_registry.h"
@@ -35,7 +36,7 @@ class Checkpoints {
   /// Every live batch so far must have been delivered.
   void send_if_much_was_delivered(ClientConnection& connection);
   /// About how many bytes of events come between two such checkpoints, on a connection with few sessions.
-  std::size_t spacing_bytes() const { return settings_.chunk_bytes / 4; }
+  std::size_t spacing_bytes() const { return settings_[setting::chunk_bytes] / 4; }
   /// Says that the session's record has refusals of changes, which can be dropped once the client has heard them.
   void note_refusal(Session& session) { session.was_refused.edit() = true; }
   /// Sends a checkpoint on each connection that has new items. Items that need no new proof are acted on at once.

@@ -1,5 +1,7 @@
 #include "core/edge/delivery/checkpoints.h"
 
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
 #include "tests/support/edge_fixtures.h"
 
 namespace weir {
@@ -20,7 +22,7 @@ struct CheckpointsTest : DeliveryFixture, Checkpoints::Listener {
     checkpoints.send(*this);
   }
   void routine_round() {
-    context.clock.now += context.settings.checkpoint;
+    context.clock.now += context.settings[setting::checkpoint];
     checkpoints.add_routine_items();
     checkpoints.send(*this);
   }
@@ -45,7 +47,7 @@ TEST_F(CheckpointsTest, StoresOnlyTheOffsetsThatTheClientHasConfirmed) {
 }
 
 TEST_F(CheckpointsTest, FollowTheBytesDeliveredButDoNotPileUpWithoutLimit) {
-  context.settings.chunk_bytes = 16 << 10;
+  context.settings[setting::chunk_bytes] = 16 << 10;
   const auto deliver_many = [&](int count) {
     for (; count > 0; --count) {
       deliver(1);

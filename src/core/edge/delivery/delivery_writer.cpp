@@ -1,6 +1,8 @@
 #include "core/edge/delivery/delivery_writer.h"
 
 #include "base/check.h"
+#include "core/edge/sessions/metrics.h"
+#include "core/edge/sessions/settings.h"
 
 namespace weir {
 namespace {
@@ -56,14 +58,15 @@ void DeliveryWriter::end() {
 void DeliveryWriter::hold(Session& session, const flow::Event& event, Ids ids) {
   const Settings& settings = context_.settings;
   Buffer& out = session.held.edit();
-  if (out.size() > settings.hold_bytes || held_bytes_ > settings.edge_backlog_bytes) return overflows_.add(session);
+  if (out.size() > settings[setting::hold_bytes] || held_bytes_ > settings[setting::edge_backlog_bytes])
+    return overflows_.add(session);
   const std::size_t start = wire::begin_frame(out, wire::ClientType::deliveries);
   wire::DeltaEncoder::write_alone(out, event.publication);
   out.commit_to(write_recipient(out.room(most_recipient_bytes(ids.size())), session.channel, ids));
-  ++context_.telemetry.counters.deliveries;
+  ++deliveries_;
   wire::end_frame(out, start, wire::ClientType::deliveries);
   held_bytes_ += out.size() - start;
-  ++context_.telemetry.counters.deliveries_held;
+  ++context_.telemetry.counters[metric::deliveries_held];
 }
 
 void DeliveryWriter::release(Session& session) {

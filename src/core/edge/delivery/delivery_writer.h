@@ -3,6 +3,8 @@
 #include "core/cluster/context.h"
 #include "core/edge/delivery/overflows.h"
 #include "core/edge/sessions/client_connection.h"
+#include "core/edge/sessions/metrics.h"
+#include "core/edge/sessions/settings.h"
 #include "core/flow/events.h"
 
 namespace weir {
@@ -18,7 +20,7 @@ class DeliveryWriter {
   DeliveryWriter(Context& context, Network& network, Overflows& overflows)
       : context_(context), network_(network), overflows_(overflows) {}
 
-  std::int64_t bytes_per_turn() const { return context_.settings.edge_backlog_bytes / 8; }
+  std::int64_t bytes_per_turn() const { return context_.settings[setting::edge_backlog_bytes] / 8; }
 
   // ---- One delivery: begin(), then next_event() and any send() or hold() for each event, and then end() ----
 
@@ -72,6 +74,7 @@ class DeliveryWriter {
   Context& context_;
   Network& network_;
   Overflows& overflows_;
+  std::uint64_t& deliveries_ = context_.telemetry.counters[metric::deliveries];
   std::uint64_t event_ = 0;
   std::int64_t bytes_left_ = 0;
   std::vector<ClientConnection*> open_frames_, written_;
@@ -86,7 +89,7 @@ class DeliveryWriter {
   const wire::Channel channel = session.channel;
   const std::size_t recipient_bytes = most_recipient_bytes(ids.size());
   bytes_left_ -= (1 + ids.size()) * kMaxVarintBytes;
-  ++context_.telemetry.counters.deliveries;
+  ++deliveries_;
   if (output.last_event == event_) {
     // The event has just been written for another session, so overwrite the terminator of its list of recipients.
     Buffer& out = *output.buffer;

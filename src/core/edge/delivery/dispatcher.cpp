@@ -2,6 +2,8 @@
 
 #include "base/check.h"
 #include "base/prefetch.h"
+#include "core/edge/sessions/metrics.h"
+#include "core/edge/sessions/settings.h"
 
 namespace weir {
 namespace {
@@ -77,7 +79,7 @@ void Dispatcher::gather_live(const flow::Batch& batch) {
 }
 
 bool Dispatcher::deliver_live() {
-  const Work per_turn = context_.settings.matching_per_turn / 1ns;
+  const Work per_turn = context_.settings[setting::matching_per_turn] / 1ns;
   MatchingCosts& costs = charges_.live();
   matcher_.begin({.costs = &costs,
                   .work_limit = per_turn / (sweeper_.is_clearing_for_a_shed_tenant() ? 16 : 1),
@@ -99,13 +101,13 @@ bool Dispatcher::deliver_live() {
   gathered_.clear();
   live_bytes_ = writer_.bytes_per_turn() - writer_.bytes_left();
   costs.work.count_events(dispatched, arrived);
-  context_.telemetry.counters.events_pulled += dispatched;
-  context_.telemetry.counters.events_wanted += events_matched_ - matched_before;
+  context_.telemetry.counters[metric::events_pulled] += dispatched;
+  context_.telemetry.counters[metric::events_wanted] += events_matched_ - matched_before;
   return dispatched == arrived;
 }
 
 void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared) {
-  const Work per_turn = context_.settings.matching_per_turn / 1ns;
+  const Work per_turn = context_.settings[setting::matching_per_turn] / 1ns;
   MatchingCosts& costs = charges_.replays();
   costs.long_searches.clear();
   // A replay gets more time than the live events took, so that it gains on them.
@@ -144,7 +146,7 @@ std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::siz
   const std::size_t next = dispatch(events, first, std::min(end, events.size()), costs.work, must_stop, deliver);
   writer_.end();
   replay_bytes_ = bytes_written();
-  context_.telemetry.counters.events_replayed += next - first;
+  context_.telemetry.counters[metric::events_replayed] += next - first;
   return next;
 }
 

@@ -1,5 +1,6 @@
 #include "core/edge/delivery/dispatcher.h"
 
+#include "core/edge/sessions/settings.h"
 #include "tests/support/edge_fixtures.h"
 
 namespace weir {
@@ -35,7 +36,7 @@ TEST_F(DispatcherTest, HoldsEverythingFromTheFirstEventOnWhichTwoVersionsDiffer)
 }
 
 TEST_F(DispatcherTest, ReportsASessionForWhichTooMuchWouldBeHeld) {
-  context.settings.hold_bytes = 1;
+  context.settings[setting::hold_bytes] = 1;
   add_filter(*session, 7, "x > 0", Phase::entering);
   deliver(1);
   EXPECT_THAT(dispatcher.overflows().take(), IsEmpty());
@@ -66,7 +67,7 @@ TEST_F(DispatcherTest, FiltersThatJustMissEndTheTurnAndAreChargedToTheirTenant) 
   const SessionRef other = add_session("other", {kOtherClient, 1});
   session->account = &heavy;
   other->account = &light;
-  context.settings.matching_per_turn = 5ms;
+  context.settings[setting::matching_per_turn] = 5ms;
   for (int id = 0; id < 20'000; ++id) add_filter(*session, id, "x > 100");
   for (int id = 0; id < 1000; ++id) add_filter(*other, id, "x > 200");
   for (int n = 0; n < 128; ++n) publish(100);
@@ -168,7 +169,7 @@ TEST_F(DispatcherTest, ATenantIsChargedForABurstAboutWhatItsFiltersWouldTake) {
   add_filter(*session, 99, "x > 0");
   for (int id = 100; id < 400; ++id) add_filter(*session, id, fmt::format("x > -{} AND s NOT LIKE '%a_%'", id));
   const auto charge_for_burst = [&](Duration per_turn, bool is_all_delivered) {
-    context.settings.matching_per_turn = per_turn;
+    context.settings[setting::matching_per_turn] = per_turn;
     tenant.matching = {};
     for (int event = 0; event < 128; ++event) publish_event(Event().set("x", 1).set("s", "ab"));
     EXPECT_EQ(dispatcher.deliver_live(), is_all_delivered);
@@ -201,7 +202,7 @@ TEST_F(DispatcherTest, AReplayOfManyShortBatchesStillEndsTheTurn) {
 }
 
 TEST_F(DispatcherTest, OneFiltersSearchesOfALongStringAreSpreadOverTheTurnsOfAReplay) {
-  context.settings.matching_per_turn = 4ms;
+  context.settings[setting::matching_per_turn] = 4ms;
   std::string patterns = "s LIKE '%a_b%'";
   for (int n = 0; n < 100; ++n) patterns += fmt::format(" OR s LIKE '%a_{}%'", n);
   add_filter(*session, 7, patterns + " OR s LIKE '%a_a%'");

@@ -1,6 +1,7 @@
 #include "core/edge/delivery/filter_sweeper.h"
 
 #include "base/check.h"
+#include "core/edge/sessions/settings.h"
 
 namespace weir {
 namespace {
@@ -51,7 +52,7 @@ bool FilterSweeper::rests_from_clearing() {
 }
 
 bool FilterSweeper::take_out_of_index(std::span<const Version> versions, std::size_t& done, Work& work) {
-  const Work most = context_.settings.matching_per_turn / 1ns;
+  const Work most = context_.settings[setting::matching_per_turn] / 1ns;
   while (done < versions.size() && work <= most) {
     Stopwatch stopwatch(context_.work_clock);
     const std::span<const Version> some = versions.subspan(done, std::min(kTogether, versions.size() - done));
@@ -85,7 +86,7 @@ void FilterSweeper::sweep(const MatchingTime& time) {
     clears_index_first_ = !clear_index_first();
     return;
   }
-  const Work per_turn = context_.settings.matching_per_turn / 1ns;
+  const Work per_turn = context_.settings[setting::matching_per_turn] / 1ns;
   retire_departed(std::clamp(time.total, per_turn / 8, per_turn / 2));
   if (time.total < kLeastWork && (rests_from_clearing() || context_.puts_off())) return;
   clear_retired(std::max(kLeastWork, time.total));

@@ -1,9 +1,11 @@
 #include "core/edge/delivery/matching_charges.h"
 
+#include "core/edge/sessions/settings.h"
+
 namespace weir {
 
 Work MatchingCharges::most_work_of_a_replay() const {
-  return std::max<Duration>(2 * context_.settings.matching_per_turn, 160ms) / 1ns;
+  return std::max<Duration>(2 * context_.settings[setting::matching_per_turn], 160ms) / 1ns;
 }
 
 /// A replay runs as fast as it can, so its work says nothing about a tenant's rate. It counts only against a tenant

@@ -1,5 +1,8 @@
 #include "core/edge/opening/crash_guard.h"
 
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
+
 namespace weir {
 namespace {
 
@@ -33,7 +36,7 @@ CrashGuard::CrashGuard(Context& context, Peers& peers, SessionRegistry& sessions
     : context_(context),
       peers_(peers),
       sessions_(sessions),
-      quarantine_(context.settings.quarantine, context.settings.crash_quarantine) {}
+      quarantine_(context.settings[setting::quarantine], context.settings[setting::crash_quarantine]) {}
 
 void CrashGuard::on_leading(const SessionGroup& group) {
   for (const auto& [number, record] : group.session_table().sessions())
@@ -59,8 +62,9 @@ bool CrashGuard::admit(Session& session, const SessionTable::Session& record) {
   const Losses losses = losses_of(record);
   // A silent broker may have been killed and be slow to start again, so it is given a while to answer.
   const auto review = under_review_.find({session.group->id(), record.number});
-  const bool awaits_the_silent = review != under_review_.end() &&
-                                 now - review->second < kTimeoutsForARestart * context_.settings.heartbeat_timeout;
+  const bool awaits_the_silent =
+      review != under_review_.end() &&
+      now - review->second < kTimeoutsForARestart * context_.settings[setting::heartbeat_timeout];
   const std::size_t at_most = awaits_the_silent ? losses.possible.size() : losses.certain + losses.pending;
   const bool is_undecided = losses.certain < Quarantine::kFailedLoads && at_most >= Quarantine::kFailedLoads;
   if (is_undecided || quarantine_.is_stall_unresolved(record.name, now)) {
@@ -81,7 +85,7 @@ bool CrashGuard::admit(Session& session, const SessionTable::Session& record) {
 }
 
 void CrashGuard::on_load_begun(Session& session, const SessionTable::Session& record) {
-  if (record.cost.bytes < context_.settings.heavy_session_bytes && record.unfinished_loads.empty()) return;
+  if (record.cost.bytes < context_.settings[setting::heavy_session_bytes] && record.unfinished_loads.empty()) return;
   const Losses losses = losses_of(record);
   std::vector<Incarnation> loads = losses.possible;
   // Its quarantine has ended. It takes one more death to begin another, and not just any interruption of this load.
@@ -140,7 +144,7 @@ void CrashGuard::log_crash_reports() {
 
 bool CrashGuard::review(SessionGroup& group, const SessionTable::Session& record, Instant under_review_since) {
   // What a broker sent before it hung has all arrived after `heartbeat_timeout`, or its link has failed.
-  const Instant quiet_from = under_review_since + context_.settings.heartbeat_timeout;
+  const Instant quiet_from = under_review_since + context_.settings[setting::heartbeat_timeout];
   if (record.reported_by && peers_.has_heard_from(*record.reported_by, quiet_from)) {
     context_.telemetry.notice("crash_report_withdrawn",
                               record.name + " at " + context_.cluster.name_of(record.reported_by->broker));

@@ -1,6 +1,7 @@
 #include "core/edge/opening/filter_loader.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 
 namespace weir {
 namespace {
@@ -109,9 +110,10 @@ void FilterLoader::finish_joining() {
 void FilterLoader::update_join_batch() {
   const Duration age = context_.clock.now - join_batch_->since;
   const auto& last_queue = to_load_.empty() ? awaiting_fence_ : to_load_;
-  if (age < context_.settings.heartbeat_timeout) join_batch_->last = last_queue.empty() ? nullptr : last_queue.back();
+  if (age < context_.settings[setting::heartbeat_timeout])
+    join_batch_->last = last_queue.empty() ? nullptr : last_queue.back();
   const bool is_complete = !join_batch_->last || join_batch_->last->state != State::joining;
-  if (is_complete || age > 4 * context_.settings.failback_delay) join_batch_.reset();
+  if (is_complete || age > 4 * context_.settings[setting::failback_delay]) join_batch_.reset();
 }
 
 }  // namespace weir

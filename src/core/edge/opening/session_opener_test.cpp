@@ -1,5 +1,6 @@
 #include "core/edge/opening/session_opener.h"
 
+#include "core/edge/sessions/settings.h"
 #include "tests/support/edge_fixtures.h"
 #include "tests/support/known_issue.h"
 
@@ -174,7 +175,7 @@ TEST_F(OpeningTest, AStoredFilterThatDoesNotCompileEndsTheSessionButKeepsItsReco
 }
 
 TEST_F(OpeningTest, TheLogNamesTheBrokerThatIsLoadingAHeavySessionUntilItsFiltersAreIndexed) {
-  context.settings.heavy_session_bytes = 0;
+  context.settings[setting::heavy_session_bytes] = 0;
   store({"x = 1", "x = 2"});
   const SessionRef session = open(kClient, {.instance = 1});
   save();
@@ -198,7 +199,7 @@ TEST_F(OpeningTest, AQuarantineThatHasEndedBeginsAgainOnlyIfAnotherBrokerDies) {
   group->write(SessionTable::LoadAttempts{1, {dead, dead}});
   save();
   EXPECT_FALSE(begins_to_load());
-  context.clock.now += context.settings.quarantine;
+  context.clock.now += context.settings[setting::quarantine];
   EXPECT_TRUE(begins_to_load());
   EXPECT_TRUE(begins_to_load());
 

@@ -1,5 +1,7 @@
 #include "core/edge/quotas/quota_keeper.h"
 
+#include "core/cluster/settings.h"
+
 namespace weir {
 namespace {
 
@@ -178,7 +180,8 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& 
   if (takes_more_work)
     if (Error error = check_room(account, kFilterWork, cost.work); error.code != Code::ok) return error;
   const std::uint32_t record_growth = growth_of_record(change.selector, replaces);
-  if (record_growth > 0 && !stored_.has_room(&account, context_.settings.memory_limit)) return too_much_stored(account);
+  if (record_growth > 0 && !stored_.has_room(&account, context_.settings[setting::memory_limit]))
+    return too_much_stored(account);
   if (!account.spend_change(context_.clock.now)) {
     const std::string most = std::to_string(account.tenant.quotas.changes_per_second);
     return {Code::quota_exceeded, account.name + " may make at most " + most + " changes a second"};
@@ -193,7 +196,7 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& 
 bool QuotaKeeper::charge_for_bookmark(const Session& session, std::size_t bytes) {
   const std::size_t before = session.record().bookmark.size();
   if (bytes <= before) return true;
-  if (!stored_.has_room(session.account, context_.settings.memory_limit)) return false;
+  if (!stored_.has_room(session.account, context_.settings[setting::memory_limit])) return false;
   stored_.add(session.account, bytes - before);
   return true;
 }

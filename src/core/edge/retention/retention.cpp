@@ -4,6 +4,9 @@
 
 #include "base/check.h"
 #include "core/cluster/session_owner.h"
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
+#include "core/log/settings.h"
 
 namespace weir {
 namespace {
@@ -66,7 +69,7 @@ void Retention::work() {
   const OffsetVector edge = offsets_.current();
   const Settings& settings = context_.settings;
   // Clients give up on a broker that has been silent for so long.
-  const bool was_stalled = context_.clock.now - last_work_ > settings.heartbeat_timeout;
+  const bool was_stalled = context_.clock.now - last_work_ > settings[setting::heartbeat_timeout];
   last_work_ = context_.clock.now;
   // Without security all clients are shed together, so none is to blame.
   const bool are_all_shed = context_.tenants.shedder.is_unloaded(tenant_of(nullptr));
@@ -75,11 +78,12 @@ void Retention::work() {
   WEIR_CHECK(groups_.size() == groups.size());
 
   const Duration elapsed = context_.clock.now - last_review_;
-  if (elapsed < settings.watermark_interval) return;
+  if (elapsed < settings[setting::watermark_interval]) return;
   last_review_ = context_.clock.now;
-  history_.add(std::min(elapsed, settings.watermark_interval + settings.heartbeat), edge);
+  history_.add(std::min(elapsed, settings[setting::watermark_interval] + settings[setting::heartbeat]), edge);
   std::erase_if(shortages_, [&](const auto& report) {
-    return context_.clock.now - report.second.heard_at > 2 * (settings.watermark_interval + settings.heartbeat);
+    return context_.clock.now - report.second.heard_at >
+           2 * (settings[setting::watermark_interval] + settings[setting::heartbeat]);
   });
   at_risk_.clear();
   for (auto& [id, group] : groups) review(group, groups_.at(id), edge);
@@ -89,12 +93,13 @@ void Retention::review(SessionGroup& group, GroupState& state, const OffsetVecto
   if (!group.is_accepting()) return;
   const Settings& settings = context_.settings;
   group.flush();  // This brings the session table up to date.
-  state.is_disrupted |=
-      context_.clock.now - state.began > 2 * settings.watermark_interval + 6 * settings.heartbeat_timeout;
+  state.is_disrupted |= context_.clock.now - state.began >
+                        2 * settings[setting::watermark_interval] + 6 * settings[setting::heartbeat_timeout];
   // A distant directory is waited for, or no absence would ever be charged.
   const bool awaits_directory = state.asks_directory && placements_.read_at(group.id()) < state.began;
   if (awaits_directory) placements_.refresh(group.id());
-  const bool is_worth_waiting = awaits_directory && context_.clock.now - state.began < 3 * settings.heartbeat_timeout;
+  const bool is_worth_waiting =
+      awaits_directory && context_.clock.now - state.began < 3 * settings[setting::heartbeat_timeout];
   if (upstream_.passed() >= state.fence && group.log().saved() >= state.head && !is_worth_waiting) {
     end_round(group, state, edge);
     group.flush();
@@ -188,18 +193,19 @@ bool Retention::is_waiting_for_client(const Session& session, const GroupState& 
   const ClientConnection& connection = *session.connection;
   // One burst can overfill any connection, so a backlog counts only if there has lately been one for most of the time.
   const ClientConnection::Backlog& backlog = connection.backlog();
-  if (backlog.backed_up_at >= state.began && backlog.unread_time > context_.settings.watermark_interval / 2)
+  if (backlog.backed_up_at >= state.began && backlog.unread_time > context_.settings[setting::watermark_interval] / 2)
     return true;
   if (connection.checkpoints().unconfirmed.empty()) return false;
   // A replay stands still while a change batch is open, so a long run of batches, each confirmed a little late, also
   // counts as waiting for the client.
   const Duration input_delay = network_.input_delay(connection.id);
-  const bool is_being_read = connection.unread_at() < state.began && input_delay < context_.settings.heartbeat;
+  const bool is_being_read =
+      connection.unread_at() < state.began && input_delay < context_.settings[setting::heartbeat];
   if (session.is_behind() && session.batch_size() && is_being_read) return true;
   // While we were not reading the connection, its confirmation may have been waiting in it.
   const Instant since = std::max(connection.checkpoints().unconfirmed.front().sent_at, connection.unread_at());
   return context_.clock.now - input_delay - since >=
-         context_.settings.watermark_interval + context_.settings.heartbeat_timeout;
+         context_.settings[setting::watermark_interval] + context_.settings[setting::heartbeat_timeout];
 }
 
 /// Whether the session stands still because its tenant has used up its own share of the time for loading filters. That
@@ -245,8 +251,8 @@ bool Retention::is_kept_out(const SessionTable::Session& record, SessionState& s
 
 Duration Retention::time_limit_of(const SessionTable::Session& record) const {
   const Settings& settings = context_.settings;
-  Duration limit = settings.session_limit;
-  if (sessions_.is_temporary(record.name)) limit = std::min(limit, settings.temporary_session_limit);
+  Duration limit = settings[setting::session_limit];
+  if (sessions_.is_temporary(record.name)) limit = std::min(limit, settings[setting::temporary_session_limit]);
   const Account* account = context_.tenants.accounts.owner_of(record.name);
   if (account && account->tenant.quotas.lag_seconds > 0) {
     constexpr std::uint64_t kLongest = kNoTimeLimit / 1s;
@@ -286,7 +292,7 @@ void Retention::report_low_watermark(SessionGroup& group, GroupState& state, con
     const auto session_state = state.sessions.find(number);
     const bool has_fallen_behind =
         is_serving && session_state != state.sessions.end() &&
-        session_state->second.timer.behind() >= kRoundsToFallBehind * context_.settings.watermark_interval;
+        session_state->second.timer.behind() >= kRoundsToFallBehind * context_.settings[setting::watermark_interval];
     if (has_fallen_behind && make_room(group, record)) continue;
     lower(low_watermark, *needed);
   }

@@ -1,6 +1,8 @@
 #include "core/edge/retention/retention.h"
 
 #include "core/cluster/session_owner.h"
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
 #include "tests/support/edge_fixtures.h"
 #include "tests/support/known_issue.h"
 
@@ -27,7 +29,7 @@ struct RetentionTest : DeliveryFixture {
   /// An event is published in each heartbeat interval.
   void run_for(Duration time, bool is_log_working = true) {
     for (const Instant end = context.clock.now + time; context.clock.now < end;) {
-      context.clock.now += context.settings.heartbeat;
+      context.clock.now += context.settings[setting::heartbeat];
       deliver(0);
       if (shortage) retention.on_shortage(0, *shortage);
       retention.work();
@@ -58,7 +60,7 @@ TEST_F(RetentionTest, TheLowWatermarkStaysAtTheOldestSessionThatHasFilters) {
 }
 
 TEST_F(RetentionTest, ASessionThatIsAwayBeyondItsLimitIsEndedAndNoLongerHoldsTheWatermark) {
-  context.settings.session_limit = 30s;
+  context.settings[setting::session_limit] = 30s;
   add_absent_session("absent");
   run_for(30s);
   EXPECT_EQ(fate_of("absent"), Code::ok);
@@ -101,7 +103,7 @@ TEST_F(RetentionTest, ANewEntitlementEndsAnAbsentSessionWithoutWaitingForItsClie
 }
 
 TEST_F(RetentionTest, TimeInWhichTheGroupCouldNotServeIsNotCharged) {
-  context.settings.session_limit = 30s;
+  context.settings[setting::session_limit] = 30s;
   add_absent_session("absent");
   run_for(5s);
   group->write_offsets(*add_session("busy"), offsets.current());
@@ -111,7 +113,7 @@ TEST_F(RetentionTest, TimeInWhichTheGroupCouldNotServeIsNotCharged) {
 }
 
 TEST_F(RetentionTest, NoSessionExpiresWhileANewProcessCouldNotLookUpItsName) {
-  context.settings.session_limit = 30s;
+  context.settings[setting::session_limit] = 30s;
   add_absent_session("absent");
   directory.is_up = false;
   run_for(120s);
@@ -119,7 +121,7 @@ TEST_F(RetentionTest, NoSessionExpiresWhileANewProcessCouldNotLookUpItsName) {
 }
 
 TEST_F(RetentionTest, NoPartOfAnOutageOfTheDirectoryIsCharged) {
-  context.settings.session_limit = 60s;
+  context.settings[setting::session_limit] = 60s;
   add_absent_session("absent");
   run_for(15s);
   directory.is_up = false;
@@ -132,7 +134,7 @@ TEST_F(RetentionTest, NoPartOfAnOutageOfTheDirectoryIsCharged) {
 }
 
 TEST_F(RetentionTest, TimeInQuarantineIsNotChargedButAbsenceAfterItIs) {
-  context.settings.session_limit = 15s;
+  context.settings[setting::session_limit] = 15s;
   add_absent_session("suspect");
   group->write(SessionTable::LoadAttempts{log->table.find("suspect")->number,
                                           std::vector<Incarnation>(Quarantine::kFailedLoads)});
@@ -143,7 +145,7 @@ TEST_F(RetentionTest, TimeInQuarantineIsNotChargedButAbsenceAfterItIs) {
 }
 
 TEST_F(RetentionTest, ATenantThatIsUnloadedForMemoryIsExcusedButNotForEver) {
-  context.settings.session_limit = 15s;
+  context.settings[setting::session_limit] = 15s;
   context.tenants.accounts["acme"].name = "acme";
   add_absent_session("acme/desk");
   context.tenants.shedder.on_reading({.used = 200, .limit = 100}, {{"acme", 200}}, context.clock.now);
@@ -155,7 +157,7 @@ TEST_F(RetentionTest, ATenantThatIsUnloadedForMemoryIsExcusedButNotForEver) {
 }
 
 TEST_F(RetentionTest, TimeForWhichASessionWaitsForItsOwnTenantsShareIsCharged) {
-  context.settings.session_limit = 15s;
+  context.settings[setting::session_limit] = 15s;
   Account& account = context.tenants.accounts["acme"];
   const SessionRef session = add_session("acme/desk");
   group->write(SessionTable::FilterPut{session->number(), 7, "x > 0"});
@@ -182,7 +184,7 @@ TEST_F(RetentionTest, ASessionThatHoldsBackAStreamThatIsShortOfRoomIsAtRiskButNe
 }
 
 TEST_F(RetentionTest, ASessionThatWouldLoadWithinItsLimitAtAQuietBrokerOutlastsItsWholeWaitInACrowd) {
-  context.settings.session_limit = 15s;
+  context.settings[setting::session_limit] = 15s;
   Accounts& accounts = context.tenants.accounts;
   Account& account = accounts["acme"];
   const SessionRef session = add_session("acme/desk");
@@ -198,7 +200,7 @@ TEST_F(RetentionTest, ASessionThatWouldLoadWithinItsLimitAtAQuietBrokerOutlastsI
 }
 
 TEST_F(RetentionTest, TimeForWhichASessionWaitsBecauseOtherTenantsAreBusyIsChargedOnlyInPart) {
-  context.settings.session_limit = 15s;
+  context.settings[setting::session_limit] = 15s;
   Accounts& accounts = context.tenants.accounts;
   Account& account = accounts["acme"];
   const SessionRef session = add_session("acme/desk");
@@ -216,7 +218,7 @@ TEST_F(RetentionTest, TimeForWhichASessionWaitsBecauseOtherTenantsAreBusyIsCharg
 }
 
 TEST_F(RetentionTest, ASessionIsNotBlamedWhileItsConfirmationMayBeWaitingToBeRead) {
-  context.settings.session_limit = 10s;
+  context.settings[setting::session_limit] = 10s;
   const SessionRef session = add_session("present");
   group->write(SessionTable::FilterPut{session->number(), 7, "x = 0"});
   group->write_offsets(*session, offsets.current());

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/flow/metrics.h"
 #include "core/transit/relay/relay_replays.h"
 #include "tests/support/test_broker.h"
 
@@ -74,7 +75,7 @@ TEST_F(DeferredEntries, HoldBackARelayReplayThatMayNeedThem) {
   run();
   handle_deferred();
   run();
-  EXPECT_EQ(context.telemetry.counters.replay_events_sent, 1u);
+  EXPECT_EQ(context.telemetry.counters[metric::replay_events_sent], 1u);
 }
 
 }  // namespace

@@ -1,6 +1,8 @@
 #include "core/transit/relay/relay.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
+#include "core/transit/relay/settings.h"
 
 namespace weir {
 namespace {
@@ -58,7 +60,7 @@ void Relay::update_sublanes() {
 /// A child stays congested until its link has half drained. Every gap costs the child a round trip, so one long gap is
 /// better than many short ones.
 bool Relay::is_congested(RelayChild& child) const {
-  const std::uint64_t limit = context_.settings.link_backlog_bytes;
+  const std::uint64_t limit = context_.settings[setting::link_backlog_bytes];
   const bool is_over = peers_.backlog(child.link) > (child.is_skipped ? limit / 2 : limit);
   if (is_over && !child.is_skipped)
     context_.telemetry.notice("child_skipped", context_.cluster.name_of(child.link.peer));
@@ -73,21 +75,21 @@ void Relay::apply_back_pressure() {
   std::size_t children = 0, backed_up = 0, nearly_skipped = 0;
   for_each_child([&](const RelayChild& child) {
     const bool is_backed_up =
-        child.sublanes != 0 && peers_.backlog(child.link) > context_.settings.link_backlog_bytes / 4;
+        child.sublanes != 0 && peers_.backlog(child.link) > context_.settings[setting::link_backlog_bytes] / 4;
     children += child.sublanes != 0;
     backed_up += is_backed_up;
     nearly_skipped += is_backed_up && !child.is_skipped;
   });
   if (2 * backed_up > children) most_backed_up_at_ = context_.clock.now;
   // Wait a little longer for the last few children to drain, or they would fall further behind with each pause.
-  const bool waits_for_last =
-      is_paused_ && nearly_skipped > 0 && context_.clock.now - most_backed_up_at_ < context_.settings.heartbeat / 2;
+  const bool waits_for_last = is_paused_ && nearly_skipped > 0 &&
+                              context_.clock.now - most_backed_up_at_ < context_.settings[setting::heartbeat] / 2;
   const bool was_paused = is_paused_;
   is_paused_ = 2 * backed_up > children || waits_for_last;
   upstream_.pause(is_paused_);
   if (is_paused_ && !was_paused) context_.telemetry.notice("lane_paused");
   // Poll while paused: no event tells us when a child's send buffer has drained.
-  if (is_paused_) context_.clock.wake_at(context_.clock.now + context_.settings.heartbeat / 32);
+  if (is_paused_) context_.clock.wake_at(context_.clock.now + context_.settings[setting::heartbeat] / 32);
 }
 
 void Relay::consume(const flow::Batch& batch) {
@@ -100,7 +102,7 @@ void Relay::consume(const flow::Batch& batch) {
   const Offset from = pending.header ? pending.header->from : batch.from;
   pending.header = {0, batch.stream, from, batch.to, batch.marker, batch.lost};
   pending.events.add(batch);
-  if (batch.lost || pending.events.bytes() > context_.settings.chunk_bytes) forward(pending);
+  if (batch.lost || pending.events.bytes() > context_.settings[setting::chunk_bytes]) forward(pending);
 }
 
 void Relay::on_shortage(flow::Stream stream, const Shortage& shortage) {
@@ -183,7 +185,7 @@ void Relay::beat() {
     written += child.was_sent_events;
     child.was_sent_events = false;
   });
-  next_beat_ = context_.clock.now + context_.clock.priority.stretched(context_.settings.relay_pace) *
+  next_beat_ = context_.clock.now + context_.clock.priority.stretched(context_.settings[setting::relay_pace]) *
                                         std::min(written, kManyChildren) / kManyChildren;
 }
 

@@ -3,6 +3,9 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
+#include "core/flow/metrics.h"
+#include "core/transit/relay/settings.h"
 
 namespace weir {
 namespace {
@@ -58,7 +61,7 @@ void RelayReplays::sort_replays() {
 
 void RelayReplays::work() {
   Context& context = flows_.context;
-  if (context.clock.housekeeping || bytes_since_trim_ > context.settings.replay_cache_bytes / 8) trim();
+  if (context.clock.housekeeping || bytes_since_trim_ > context.settings[setting::replay_cache_bytes] / 8) trim();
   if (replays_.empty()) return;
   ++round_;
   replays_.remove_if([&](ChildReplay& replay) { return !check_child(replay); });
@@ -92,7 +95,7 @@ bool RelayReplays::ChildReplay::can_take(const ReplayCache::Chunk& chunk) const 
 }
 
 void RelayReplays::serve(const ReplayCache::Chunk& chunk, ChildReplay& replay) {
-  const std::size_t chunk_bytes = flows_.context.settings.chunk_bytes;
+  const std::size_t chunk_bytes = flows_.context.settings[setting::chunk_bytes];
   const bool lost = chunk.head.lost;
   if (lost && replay.sent != replay.cursor) send(replay);
   copy(chunk, replay);
@@ -112,7 +115,7 @@ void RelayReplays::match(ReplayCache::Chunk& chunk) {
       if (auto& matches = chunk.matches[slot]; matches.empty() || matches.back() != count) matches.push_back(count);
     ++count;
   });
-  flows_.context.telemetry.counters.replay_events_scanned += count;
+  flows_.context.telemetry.counters[metric::replay_events_scanned] += count;
   budget_ -= chunk.events.size();
   bytes_since_trim_ += chunk.bytes();
 }
@@ -126,7 +129,7 @@ void RelayReplays::copy(const ReplayCache::Chunk& chunk, ChildReplay& replay) {
     const flow::Event event = events_[index];
     if (event.offset <= replay.cursor || event.offset > to) continue;
     replay.events.add(event);
-    ++flows_.context.telemetry.counters.replay_events_sent;
+    ++flows_.context.telemetry.counters[metric::replay_events_sent];
   }
   replay.cursor = to;
   replay.scanned_bytes += chunk.events.size();
@@ -145,7 +148,8 @@ void RelayReplays::send(ChildReplay& replay, bool lost) {
 
 void RelayReplays::trim() {
   bytes_since_trim_ = 0;
-  for (auto& [stream, cache] : caches_) cache.trim(flows_.context.settings.replay_cache_bytes / caches_.size());
+  for (auto& [stream, cache] : caches_)
+    cache.trim(flows_.context.settings[setting::replay_cache_bytes] / caches_.size());
   std::erase_if(caches_, [](const auto& cache) { return cache.second.is_empty(); });
 }
 

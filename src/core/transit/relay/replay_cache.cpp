@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
+#include "core/flow/metrics.h"
 
 namespace weir {
 namespace {
@@ -44,7 +46,7 @@ ReplayCache::Chunk* ReplayCache::fetch(Offset cursor, Offset until) {
   fetch->used_at = flows_.context.clock.now;
   while (const auto batch = fetch->replay->take()) {
     WEIR_CHECK(batch->head.from == fetch->cursor);
-    flows_.context.telemetry.counters.replay_bytes_fetched += batch->events.size();
+    flows_.context.telemetry.counters[metric::replay_bytes_fetched] += batch->events.size();
     // Erase the chunks that the new one contains, so that a cursor always lies in the last chunk that starts at or
     // before it.
     for (auto inner = chunks_.upper_bound(fetch->cursor);
@@ -62,10 +64,11 @@ ReplayCache::Chunk* ReplayCache::fetch(Offset cursor, Offset until) {
 
 void ReplayCache::trim(std::size_t most_bytes) {
   const Context& context = flows_.context;
-  fetches_.remove_if(
-      [&](const Fetch& fetch) { return context.clock.now - fetch.used_at > context.settings.failback_delay; });
+  fetches_.remove_if([&](const Fetch& fetch) {
+    return context.clock.now - fetch.used_at > context.settings[setting::failback_delay];
+  });
   // Chunks are kept this long because, after an outage, children ask for the same range over many seconds.
-  const Instant stale = context.clock.now - 10 * context.settings.failback_delay;
+  const Instant stale = context.clock.now - 10 * context.settings[setting::failback_delay];
   std::vector<const Chunk*> by_use;
   for (const auto& [from, chunk] : chunks_) by_use.push_back(&chunk);
   std::ranges::stable_sort(by_use, std::greater<>{}, &Chunk::used_at);

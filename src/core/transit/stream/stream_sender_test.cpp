@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/cluster/settings.h"
 #include "matching/filter/filter.h"
 #include "protocol/publication.h"
 #include "tests/support/test_primary.h"
@@ -184,7 +185,7 @@ TEST_F(StreamSenderTest, APausedFlowWaitsInTheLogAndSoDoesItsFence) {
 
 TEST_F(StreamSenderTest, AReplayIsLimitedByItsCreditAndEndsAtItsRange) {
   static_assert(flow::kReplayWindow == 8);
-  primary.context().settings.chunk_bytes = 1;  // Each log entry makes one batch.
+  primary.context().settings[setting::chunk_bytes] = 1;  // Each log entry makes one batch.
   const Offset from = head();
   append({1, 2, 3, 4, 5, 6, 7, 8, 9, 10});
   attach(from, head());

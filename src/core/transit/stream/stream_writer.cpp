@@ -1,6 +1,9 @@
 #include "core/transit/stream/stream_writer.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
+#include "core/transit/stream/metrics.h"
 #include "matching/filter/event.h"
 #include "protocol/publication.h"
 
@@ -42,7 +45,7 @@ StreamWriter::StreamWriter(Context& context, Network& network, Replica& replica)
       network_(network),
       replica_(replica),
       publisher_table_(static_cast<const PublisherTable&>(replica.state_machine())),
-      queue_(context.tenants.accounts, context.settings.pending_bytes / 2) {
+      queue_(context.tenants.accounts, context.settings[setting::pending_bytes] / 2) {
   if (publisher_table_.size() > 0) handovers_.on_outage(context_.clock.now);
 }
 
@@ -225,13 +228,13 @@ bool StreamWriter::take(Channel& channel, Bytes events, bool is_full) {
         --channel.taken;
         break;
       }
-      ++context_.telemetry.counters.events_refused;
+      ++context_.telemetry.counters[metric::events_refused];
       if (refusals.empty() || refusals.back().last + 1 != channel.taken || refusals.back().code != error.code)
         refusals.push_back({channel.taken, 0, error.code, std::move(error.message)});
       refusals.back().last = channel.taken;
       continue;
     }
-    ++context_.telemetry.counters.events_published;
+    ++context_.telemetry.counters[metric::events_published];
     ++event_count_;
     events_.append_varint(publication.size());
     publication.write(events_);
@@ -242,7 +245,7 @@ bool StreamWriter::take(Channel& channel, Bytes events, bool is_full) {
 
 bool StreamWriter::is_backed_up() const {
   const std::size_t waiting_bytes = append_queue_.waiting_bytes();
-  return replica_.is_congested() || waiting_bytes > context_.settings.unsaved_bytes ||
+  return replica_.is_congested() || waiting_bytes > context_.settings[setting::unsaved_bytes] ||
          replica_.could_overrun_reserve(waiting_bytes);
 }
 
@@ -263,7 +266,7 @@ bool StreamWriter::publish(ChannelKey key, const wire::Publish& publish) {
 void StreamWriter::enqueue(ChannelKey key, const Channel& channel, const wire::Publish& publish, bool is_over_rate) {
   if (!queue_.has_frames(key)) {
     if (is_over_rate)
-      ++context_.telemetry.counters.publishers_throttled;
+      ++context_.telemetry.counters[metric::publishers_throttled];
     else
       context_.telemetry.notice("publisher_back_pressured");
   }
@@ -280,7 +283,7 @@ void StreamWriter::enqueue(ChannelKey key, const Channel& channel, const wire::P
 
 void StreamWriter::take_queued() {
   // A long queue is taken over several turns, so that other work goes on meanwhile.
-  const std::uint64_t most_bytes = 4 * context_.settings.chunk_bytes;
+  const std::uint64_t most_bytes = 4 * context_.settings[setting::chunk_bytes];
   std::uint64_t bytes = 0;
   const auto take_one = [&](ChannelKey key, const wire::Publish& publish) {
     bytes += kBytesOfAFrame + publish.events.size();
@@ -299,7 +302,7 @@ void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
   if (Account* account = channel.account; account && account->tenant.quotas.limits_publishing()) {
     account->spend_on_publishing(std::max<std::size_t>(publish.count(), 1), publish.events.size(), context_.clock.now);
     context_.tenants.accounts.has_unreported_usage = true;
-    context_.telemetry.counters.publishers_throttled += account->publishing.allowed_at() > context_.clock.now;
+    context_.telemetry.counters[metric::publishers_throttled] += account->publishing.allowed_at() > context_.clock.now;
   }
   if (channel.awaits_room) return;
   if (publish.first != channel.taken + 1 || publish.answered > channel.answered) return end(key, kOutOfSequence);
@@ -316,7 +319,7 @@ void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
   else if (channel.taken - publish.answered > wire::kMaxUnansweredEvents)
     end(key, {Code::protocol_error, "too many events are unanswered"});
 
-  if (notes_.size() + events_.size() >= context_.settings.chunk_bytes) append();
+  if (notes_.size() + events_.size() >= context_.settings[setting::chunk_bytes]) append();
 }
 
 /// The connection is still read, since it may carry the very confirmations that will free the room.
@@ -337,7 +340,7 @@ void StreamWriter::append(std::function<void()> saved) {
   events_.clear();
   append_queue_.append(entry_.view(), [this, answers = std::exchange(answers_, {}), saved = std::move(saved),
                                        began = context_.clock.now, events = std::exchange(event_count_, 0)] {
-    context_.telemetry.timings.publish.record(context_.clock.now - began, events);
+    context_.telemetry.timings[metric::publish].record(context_.clock.now - began, events);
     for (const auto& [key, through] : answers) answer(key, through);
     if (saved) saved();
     if (!queue_.empty()) context_.clock.wake_at(context_.clock.now);  // The stream may no longer be congested.

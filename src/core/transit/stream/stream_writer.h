@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "core/cluster/settings.h"
 #include "core/log/append_queue.h"
 #include "core/transit/stream/handovers.h"
 #include "core/transit/stream/publish_queue.h"
@@ -36,7 +37,9 @@ class StreamWriter {
   /// How many publishers have requests that can be neither accepted nor refused until the disks have free space.
   std::size_t publishers_awaiting_room() const;
   /// Whether the log has had too much unsaved for longer than any flood of events could cause on healthy disks.
-  bool is_stalled() const { return context_.clock.now - uncongested_at_ > context_.settings.heartbeat_timeout; }
+  bool is_stalled() const {
+    return context_.clock.now - uncongested_at_ > context_.settings[setting::heartbeat_timeout];
+  }
   /// The channels whose connections are not being read, because too many of their events are waiting.
   const std::set<ChannelKey>& paused_channels() const { return paused_; }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "core/log/settings.h"
 #include "protocol/publication.h"
 #include "tests/support/known_issue.h"
 #include "tests/support/test_primary.h"
@@ -314,7 +315,7 @@ TEST_F(StreamWriterTest, EndsAPublisherThatSkipsARequest) {
 TEST_F(StreamWriterTest, QueuesEventsWhileTheLogIsCongestedAndTakesThemAllBeforeClosing) {
   constexpr std::uint64_t kEvents = 20;
   open(kFirst, {.instance = 1});
-  primary.context().settings.unsaved_bytes = 1;
+  primary.context().settings[setting::unsaved_bytes] = 1;
   backup.does_disk_hang = true;
   for (std::uint64_t request = 1; request <= kEvents; ++request) {
     publish(kFirst, request, {reading(1)});
@@ -333,7 +334,7 @@ TEST_F(StreamWriterTest, QueuesEventsWhileTheLogIsCongestedAndTakesThemAllBefore
 
 TEST_F(StreamWriterTest, StopsReadingAConnectionThatIgnoresItsWindowUntilItsQueueDrains) {
   open(kFirst, {.instance = 1});
-  primary.context().settings.unsaved_bytes = 1;
+  primary.context().settings[setting::unsaved_bytes] = 1;
   backup.does_disk_hang = true;
   const Event large = Event().set_payload(std::string(1 << 20, 'x'));
   for (std::uint64_t request = 1; request <= 20; ++request) publish(kFirst, request, {large});

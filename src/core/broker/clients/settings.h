@@ -1,0 +1,13 @@
+#pragma once
+
+#include "core/cluster/setting.h"
+
+namespace weir::setting {
+
+inline const Count max_sessions("max_sessions", 200'000, {1, 1'000'000'000},
+                                "A broker that has this many sessions takes no new ones.");
+
+inline const Count max_publishers("max_publishers", 1'000'000, {1, 1'000'000'000},
+                                  "A stream that knows this many publishers' names takes no new ones.");
+
+}  // namespace weir::setting

@@ -1,0 +1,16 @@
+#pragma once
+
+#include "base/metric.h"
+
+namespace weir::metric {
+
+inline const Counter events_pulled({"events_pulled", "Events that arrived at this edge."});
+inline const Counter events_wanted({"events_wanted", "Events that arrived at this edge and matched a filter."});
+inline const Counter events_replayed({"events_replayed", "Events matched again for sessions that were behind."});
+inline const Counter deliveries({"deliveries", "Events handed to a session."});
+inline const Counter deliveries_held({"deliveries_held", "Deliveries that waited for a change."});
+inline const Counter changes({"changes", "Subscribes, modifies and unsubscribes."});
+
+inline const Timing change({"change", "From a change's arrival to its acknowledgement."});
+
+}  // namespace weir::metric

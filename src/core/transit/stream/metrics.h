@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/metric.h"
+
+namespace weir::metric {
+
+inline const Counter events_published({"events_published", "Events taken from publishers."});
+inline const Counter events_refused({"events_refused", "Events refused, such as malformed ones."});
+inline const Counter publishers_throttled({"publishers_throttled",
+                                           "Times that a publisher waited for its tenant's rate."});
+
+inline const Timing publish({"publish", "From an event being appended to its stream until both disks hold it."});
+
+}  // namespace weir::metric

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "core/cluster/setting.h"
+
+namespace weir::setting {
+
+inline const Count turn_pace_us("turn_pace_us", 1000, {0, 100'000},
+                                "The least time between the turns of a busy broker's event loop, in microseconds.");
+
+inline const Count client_pace_us(
+    "client_pace_us", 12'000, {0, 100'000},
+    "How long a broker waits, in microseconds, after writing to 240 clients or more. For fewer it waits in proportion. "
+    "Raise it where each packet costs much CPU. If those writes have to queue for a processor, the wait grows by up to "
+    "two thirds of a heartbeat.");
+
+inline const Count socket_writer_writes(
+    "socket_writer_writes", 12, {1, 1'000'000},
+    "With this many clients, or this many peers, to write to at once, a second thread does it, and encrypts for them.");
+
+inline const Count strain_percent(
+    "strain_percent", 70, {1, 1000},
+    "A broker whose loop works for more of the time than this is short of CPU. From 100 on, it never is.");
+
+inline const Size stomp_bytes("stomp_bytes", kGiB, {32 * kMiB, kMaxMemory},
+                              "Memory for STOMP connections, subscriptions and buffers, which tenants share. It is "
+                              "besides `memory_limit`, and is lowered to a quarter of that, but not below 32MiB.");
+
+/// Every flush goes through the disk's thread, in place of the kernel's asynchronous writes. Beside programs that
+/// kept busy the processor that takes the disk's interrupts, a lone writer's flush then took 0.4 ms against 4.0. It
+/// is off because a direct write took 238 µs of processor time on a thread, against 30 to 53 without. Turn it
+/// on if brokers share their machine with such programs (journal/disk.md).
+inline const Flag flush_on_thread("flush_on_thread", false,
+                                  "Every flush goes through a thread, which takes more CPU. That is quicker if other "
+                                  "programs keep busy the processor that takes the disk's interrupts.");
+
+inline const Count brokers_on_host("brokers_on_host", 1, {1, 100'000},
+                                   "How many brokers share the machine's memory, unless `memory_limit` is set.");
+
+}  // namespace weir::setting
