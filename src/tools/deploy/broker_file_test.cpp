@@ -101,10 +101,9 @@ TEST_F(BrokerFile, SettingsThatContradictEachOtherAreRefused) {
               HasSubstr("'turn_pace_us'"));
   EXPECT_THAT(complaint(kLeast + "[settings]\nheartbeat = '5ms'\nheartbeat_timeout = '20ms'"),
               HasSubstr("'client_pace_us'"));
-  EXPECT_THAT(complaint(kLeast + "settings[setting::session_limit] = '100ms'"), HasSubstr("twice 'checkpoint'"));
-  EXPECT_EQ(complaint(kLeast + "settings[setting::session_limit] = 'none'"), "accepted");
-  EXPECT_THAT(complaint(kLeast + "settings[setting::retention_bytes] = '1MiB'"),
-              HasSubstr("eight times 'segment_bytes'"));
+  EXPECT_THAT(complaint(kLeast + "settings.session_limit = '100ms'"), HasSubstr("twice 'checkpoint'"));
+  EXPECT_EQ(complaint(kLeast + "settings.session_limit = 'none'"), "accepted");
+  EXPECT_THAT(complaint(kLeast + "settings.retention_bytes = '1MiB'"), HasSubstr("eight times 'segment_bytes'"));
 }
 
 TEST_F(BrokerFile, AClusterTooLargeForEtcdOrForAFrameIsRefused) {
@@ -133,11 +132,11 @@ TEST_F(BrokerFile, EachMistakeIsNamedWithItsPlace) {
   EXPECT_THAT(complaint(kLeast + "founders = 'absent.toml'"), HasSubstr("cannot open"));
   EXPECT_THAT(complaint(kLeast + "founders.brokers = [{name = 'a'}]"), HasSubstr("at least two"));
   EXPECT_THAT(complaint(kLeast + "founders.brokers = [{name = 'a'}, {name = 'a'}]"), HasSubstr("two brokers"));
-  EXPECT_THAT(complaint(kLeast + "settings[setting::heartbeat_timeout] = 700"),
+  EXPECT_THAT(complaint(kLeast + "settings.heartbeat_timeout = 700"),
               HasSubstr("b.toml:4: 'heartbeat_timeout' must be a time"));
-  EXPECT_THAT(complaint(kLeast + "settings[setting::heartbeat_timeout] = 'nanms'"), HasSubstr("must be a time"));
-  EXPECT_THAT(complaint(kLeast + "settings[setting::heartbeat_timeout] = '100ms'"), HasSubstr("twice 'heartbeat'"));
-  EXPECT_THAT(complaint(kLeast + "settings[setting::summary_policy] = 'best'"), HasSubstr("merged, exact, flood"));
+  EXPECT_THAT(complaint(kLeast + "settings.heartbeat_timeout = 'nanms'"), HasSubstr("must be a time"));
+  EXPECT_THAT(complaint(kLeast + "settings.heartbeat_timeout = '100ms'"), HasSubstr("twice 'heartbeat'"));
+  EXPECT_THAT(complaint(kLeast + "settings.summary_policy = 'best'"), HasSubstr("merged, exact, flood"));
   EXPECT_THAT(complaint(kLeast + "settings.planted = true"), HasSubstr("'planted' is not a setting"));
 }
 

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "core/cluster/settings.h"
-#include "core/edge/sessions/settings.h"
 #include "runtime/os/files.h"
 #include "tests/support/scratch_folder.h"
 #include "tools/deploy/broker_file.h"
@@ -19,7 +18,7 @@ Result<Inventory> inventory_of(const std::string& text) { return read_inventory(
 
 std::string three_sites(const std::string& west) {
   return "site = [{name = 'east', brokers = ['10.1.0.{1..3}']}, {name = 'west', brokers = [" + west +
-         "]}, {name = 'c', brokers = ['10.3.0.1', '10.3.0.1']}]\nsettings[setting::heartbeat_timeout] = '2s'";
+         "]}, {name = 'c', brokers = ['10.3.0.1', '10.3.0.1']}]\nsettings.heartbeat_timeout = '2s'";
 }
 
 TEST(Plan, EachBrokerReadsItsPlaceAndHasItsOwnSitesEtcdFirst) {
@@ -100,7 +99,7 @@ class PlanningAgain : public testing::Test {
 };
 
 TEST_F(PlanningAgain, KeepsWhatFlagsGaveButNotWhatHasLeftTheInventory) {
-  ASSERT_EQ(plan({"/big", "/opt/etcd", {"session_limit=1h"}}, "settings[setting::quarantine] = '5s'"), "");
+  ASSERT_EQ(plan({"/big", "/opt/etcd", {"session_limit=1h"}}, "settings.quarantine = '5s'"), "");
   for (int time = 0; time < 2; ++time) ASSERT_EQ(plan({}), "");
   EXPECT_EQ(planned().data, "/big");
   EXPECT_EQ(planned().etcd_program, "/opt/etcd");
