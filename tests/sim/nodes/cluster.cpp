@@ -12,6 +12,7 @@ Cluster::Cluster(World& world, ClusterPlan plan)
     for (std::uint32_t i = 0; i < plan_.brokers_in_site[site]; ++i) founders_.members.push_back(next_member(site));
   for (const Member& member : founders_.members) add_machine(member);
   for (Machine& machine : machines_) machine.start();
+  init();
 }
 
 Member Cluster::next_member(std::uint32_t site) {
