@@ -116,7 +116,7 @@ class EtcdStoreTest : public testing::Test {
   std::condition_variable posted;
   std::vector<std::function<void()>> tasks;
   std::map<std::string, std::string> seen;
-  Store::WriteId required;
+  Store::Writes required;
   std::optional<EtcdStore> store;
 };
 
@@ -274,16 +274,17 @@ TEST_F(EtcdStoreTest, EveryOperationIsAnsweredOnceWhenThereIsNoEtcd) {
 
 TEST_F(EtcdStoreTest, AnswersNameTheNewestWriteAndAMissingOneStopsTheOperation) {
   start(1);
+  const std::uint64_t writer = get("started").newest.writer;
   const Answer written = swap("k", 0, "first");
-  EXPECT_EQ(written.newest, (Store::WriteId{written.value.revision, 1}));
-  connect(2);
-  required = written.newest;
+  EXPECT_EQ(written.newest, (Store::WriteId{written.value.revision, writer}));
+  connect(1000);
+  required = {written.newest};
   EXPECT_EQ(get("other").newest, written.newest);
 
-  // Writer 2 takes etcd past this revision, as writers do that have not noticed a loss. Writer 1 never wrote at it.
-  const Store::WriteId lost{swap("other", 0, "x").value.revision, 1};
+  // Another writer takes etcd past this revision, as one does that has not noticed a loss. The first never wrote at it.
+  const Store::WriteId lost{swap("other", 0, "x").value.revision, writer};
   write("other", "y");
-  required = lost;
+  required = {get("other").newest, lost};
   EXPECT_TRUE(get("k").lacks_required);
   EXPECT_TRUE(swap("k", written.value.revision, "second").lacks_required);
   required = {};
@@ -303,7 +304,7 @@ TEST_F(EtcdStoreTest, AnEtcdThatStartsAgainFromNothingCountsAsAnInterruptionAndI
   EXPECT_GT(get("log/1").interruptions, before.interruptions);
   write("log/2", "at a low revision");
   EXPECT_TRUE(run_until([&] { return seen.contains("log/2"); }));
-  required = before.newest;
+  required = {before.newest};
   EXPECT_TRUE(get("log/1").lacks_required);
 }
 
@@ -318,8 +319,42 @@ TEST_F(EtcdStoreTest, AWriterNeverMakesALostWriteOfItsOwnSeemPresent) {
   start_members();
   for (int n = 0; n < 10; ++n) write("k", std::to_string(n));
   ASSERT_GT(get("k").newest.revision, lost.revision);
-  required = lost;
+  required = {lost};
   EXPECT_TRUE(get("k").lacks_required);
+}
+
+TEST_F(EtcdStoreTest, TheCopiesOfATransactionExcludeEachOtherAndAreDifferentWrites) {
+  start(1);
+  const std::vector<Operation> operations{{.key = "/test/k", .is_swap = true, .bytes = "x"}};
+  http::Client client;
+  const auto send = [&](const Writer& writer) {
+    std::promise<std::string> response;
+    client.run([&] {
+      client.send({members[0], "/v3/kv/txn", transaction_request(writer, operations)},
+                  [&](int, auto body) { response.set_value(std::string(body)); });
+    });
+    return read_transaction(response.get_future().get(), writer, operations).value();
+  };
+  EXPECT_EQ(send({"/test/", 100}).answers[0].newest.writer, 100);
+  EXPECT_TRUE(send({.prefix = "/test/", .id = 100, .successor = 101}).is_writer_stale);
+
+  const Store::WriteId resent = send({.prefix = "/test/", .id = 200, .successor = 201}).answers[0].newest;
+  EXPECT_TRUE(send({"/test/", 200}).is_writer_stale);
+  required = {resent};
+  EXPECT_FALSE(get("k").lacks_required);
+  required = {{resent.revision, 200}};  // The first copy, as another branch may have carried it out.
+  EXPECT_TRUE(get("k").lacks_required);
+}
+
+TEST_F(EtcdStoreTest, OperationsThatRequireManyWritersDoNotOverfillATransaction) {
+  start(1);
+  int refused = 0;
+  for (std::uint64_t n = 0; n < 20; ++n) {
+    Store::Writes writes;
+    while (writes.size() < Store::kMostRequired) writes.push_back({5, 1000 * n + writes.size()});
+    store->get(std::to_string(n), writes, [&](const Answer& answer) { refused += answer.lacks_required; });
+  }
+  EXPECT_TRUE(run_until([&] { return refused == 20; }));
 }
 
 TEST(Interruptions, AreElectionsFailuresAndChangesOfMember) {
