@@ -101,7 +101,7 @@ TEST_F(EdgeTest, ABookmarkClosesASessionWithoutConfirmingAndIsKeptUntilItsNextCh
 TEST_F(EdgeTest, ASessionIsNotToldClosedIfItsDiskHasNoRoomForItsBookmark) {
   const ChannelKey key{kClient, 2};
   edge.disconnect(kClient);
-  edge.open(FakeGroupLog::kId, key, {.name = "s", .instance = 5, .rank = 5}, {});
+  edge.open(FakeGroupLog::kId, key, {.name = "s", .instance = 5, .claim = log->table.find("s")->claim, .rank = 5}, {});
   run();
   log->exhausted = true;
   edge.close(key, {.graceful = true, .bookmark = "mark"});
