@@ -53,6 +53,7 @@ class Guard final : public Directory, private Rebuild::Owner {
 
   void get(std::string key, Done done) override;
   void swap(std::string key, Revision expected, std::string bytes, Done done) override;
+  void swap_unconfirmed(std::string key, Revision expected, std::string bytes, Done done) override;
   void watch(std::string prefix, Changed changed) override;
   void catch_up(const std::string& prefix, std::function<void(bool reached)> done) override;
   void remember(const std::string& key, const Value& value) override;
@@ -143,7 +144,8 @@ class Guard final : public Directory, private Rebuild::Owner {
   /// Some broker has confirmed all writes up to this revision of etcd's own.
   Store::Revision confirmed() const { return local_.header().confirmed.revision; }
   Store::Done validated(Then then);
-  Store::Done when_usable(const std::string& key, Done done);
+  void send_swap(const std::string& key, Revision expected, const std::string& bytes, const Store::Done& finish);
+  Store::Done when_usable(const std::string& key, Done done, bool needs_confirming = true);
   void deliver_when_confirmed(Store::Revision revision, Store::Revision confirmed, HeldAnswers::Deliver deliver);
   void start_watch(const Watch& watch);
   void catch_up_after(const std::string& key, const std::string& prefix, const std::function<void(bool)>& done);
@@ -217,7 +219,8 @@ class Guard final : public Directory, private Rebuild::Owner {
   bool is_reading_root_ = false;  ///< Or swapping it. There is one such request at a time.
   RootCheck last_root_check_;
   Instant next_root_check_, next_root_swap_;
-  Witnesses witnesses_;                ///< As the root last named them.
+  Root root_;                          ///< As it was last read.
+  Witnesses witnesses_;                ///< As that root names them.
   Store::Revision root_revision_ = 0;  ///< Of that root.
   bool is_keeper_ = false;             ///< This broker is in charge of replacing witnesses.
   bool is_review_due_ = false;         ///< It has not looked for a replacement since it last found itself in charge.
