@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include "base/check.h"
+#include "core/cluster/settings.h"
 #include "protocol/frame.h"
 
 namespace weir {
@@ -18,9 +19,10 @@ std::vector<FailureDetector::Unreachable> FailureDetector::unreachable() const {
   std::vector<Unreachable> list;
   for (std::uint32_t id = 0; id < links_.direct.size(); ++id) {
     const PathState &direct = links_.direct[id], &proxied = links_.proxied[id];
-    if (!direct.down || context_.clock.now - direct.failing_since < context_.settings.heartbeat_timeout) continue;
+    if (!direct.down || context_.clock.now - direct.failing_since < context_.settings[setting::heartbeat_timeout])
+      continue;
     if (context_.clock.now - direct.wanted_at > LinkTable::kIdleTimeout / 2) continue;
-    const bool is_needed = context_.clock.now - proxied.wanted_at < context_.settings.heartbeat_timeout;
+    const bool is_needed = context_.clock.now - proxied.wanted_at < context_.settings[setting::heartbeat_timeout];
     list.push_back({BrokerId{id}, is_needed, raw(proxied.established) ? proxied.via : kNoBroker});
   }
   return list;
@@ -32,19 +34,19 @@ bool FailureDetector::is_down(BrokerId peer) const {
 
 bool FailureDetector::is_silent(BrokerId peer) const {
   return peer != context_.cluster.self && raw(peer) < links_.direct.size() &&
-         context_.clock.now - links_.direct[raw(peer)].heard_at >= context_.settings.heartbeat_timeout;
+         context_.clock.now - links_.direct[raw(peer)].heard_at >= context_.settings[setting::heartbeat_timeout];
 }
 
 bool FailureDetector::is_steady(BrokerId peer) const {
   if (peer == context_.cluster.self) return true;
   if (raw(peer) >= links_.direct.size()) return false;
   const PathState& state = links_.direct[raw(peer)];
-  return raw(state.established) && context_.clock.now - state.since >= context_.settings.failback_delay;
+  return raw(state.established) && context_.clock.now - state.since >= context_.settings[setting::failback_delay];
 }
 
 /// Whether its last link could have lasted until now without carrying anything.
 bool FailureDetector::is_young(const PathState& state) const {
-  return context_.clock.now - state.since < context_.settings.heartbeat_timeout + 4 * kLongestRoundTrip;
+  return context_.clock.now - state.since < context_.settings[setting::heartbeat_timeout] + 4 * kLongestRoundTrip;
 }
 
 void FailureDetector::fail(ConnectionId connection, std::string_view why) {
@@ -59,7 +61,7 @@ void FailureDetector::fail(ConnectionId connection, std::string_view why) {
   // When two brokers dial each other at once, one connection is closed. That is no failure while the other is open.
   const bool may_have_crossed =
       !state.down && !state.handshakes.empty() &&
-      context_.clock.now - state.handshakes.back().began < context_.settings.heartbeat_timeout;
+      context_.clock.now - state.handshakes.back().began < context_.settings[setting::heartbeat_timeout];
   if (was_established || (!may_have_crossed && !raw(state.established) && (was_dialling || state.is_redialling)))
     note_failure(state);
 }
@@ -84,8 +86,8 @@ void FailureDetector::note_heard(PathState& state) {
 }
 
 void FailureDetector::discount_own_delay(Duration lateness) {
-  const bool was_stall = lateness > context_.settings.heartbeat;
-  if (was_stall) redial_on_close_until_ = context_.clock.now + context_.settings.heartbeat_timeout;
+  const bool was_stall = lateness > context_.settings[setting::heartbeat];
+  if (was_stall) redial_on_close_until_ = context_.clock.now + context_.settings[setting::heartbeat_timeout];
   const auto discount = [&](PathState& state) {
     state.dialled_at = std::min(state.dialled_at + lateness, context_.clock.now);
     state.own_delay += lateness;
@@ -122,11 +124,12 @@ void FailureDetector::expire_handshakes(PeerPath path, PathState& state) {
   const Instant now = context_.clock.now;
   WEIR_CHECK(!raw(state.dialling) ||
              std::ranges::count(state.handshakes, state.dialling, &OpenHandshake::connection) == 1);
-  if (raw(state.dialling) && now - state.dialled_at > context_.settings.heartbeat_timeout) {
+  if (raw(state.dialling) && now - state.dialled_at > context_.settings[setting::heartbeat_timeout]) {
     state.dialling = {};
     note_failure(state);
   }
-  const Duration timeout = std::max(kHandshakeTimeout * (path.is_proxied ? 2 : 1), context_.settings.heartbeat_timeout);
+  const Duration timeout =
+      std::max(kHandshakeTimeout * (path.is_proxied ? 2 : 1), context_.settings[setting::heartbeat_timeout]);
   while (!state.handshakes.empty() && state.handshakes[0].connection != state.dialling &&
          now - state.handshakes[0].began > timeout)
     fail(state.handshakes[0].connection, "no answer");
@@ -146,12 +149,12 @@ void FailureDetector::check_path(PeerPath path, PathState& state, const PathChec
     return;
   }
   WEIR_CHECK(!state.down && !state.is_redialling && !raw(state.dialling));
-  if (now - state.since >= context_.settings.failback_delay) state.failing_since = kNever;
+  if (now - state.since >= context_.settings[setting::failback_delay]) state.failing_since = kNever;
   const std::size_t partial_bytes = network_.partial_bytes(state.established);
   if (partial_bytes > state.partial_bytes) note_heard(state);
   state.partial_bytes = partial_bytes;
-  const Instant times_out_at =
-      state.heard_at + state.own_delay + allowed_silence(context_.settings.heartbeat_timeout, state.round_trip.least());
+  const Instant times_out_at = state.heard_at + state.own_delay +
+                               allowed_silence(context_.settings[setting::heartbeat_timeout], state.round_trip.least());
   if (now >= times_out_at) return fail(state.established, "silent");
   next_timeout_ = std::min(next_timeout_, times_out_at);
   if (!state.is_wanted_by_peer && now - std::max(state.wanted_at, state.wanted_by_peer_at) > LinkTable::kIdleTimeout)
@@ -165,12 +168,12 @@ void FailureDetector::check_path(PeerPath path, PathState& state, const PathChec
 void FailureDetector::send_heartbeat(PeerPath path, bool is_answer) {
   PathState& state = links_.state_of(path);
   const Duration period =
-      context_.settings.heartbeat * (!is_busy_ && context_.settings.has_heartbeats_to_spare() ? 2 : 1);
+      context_.settings[setting::heartbeat] * (!is_busy_ && has_heartbeats_to_spare(context_.settings) ? 2 : 1);
   if (context_.clock.now - state.heartbeat_sent_at < (is_answer ? period / 2 : period)) return;
   state.heartbeat_sent_at = context_.clock.now;
   // A heartbeat that has to queue measures nothing. Otherwise a replay on a narrow link would take its own queue for a
   // longer path, widen its window, and so lengthen the queue.
-  const bool must_queue = network_.backlog(state.established) > context_.settings.chunk_bytes;
+  const bool must_queue = network_.backlog(state.established) > context_.settings[setting::chunk_bytes];
   const RoundTrip::Stamps stamps =
       must_queue ? RoundTrip::Stamps{} : state.round_trip.stamps_to_send(context_.clock.now);
   // A primary that gets no large packets from publishers sends none to its backup either, so only this shows the fault.

@@ -1,5 +1,6 @@
 #include "core/cluster/peer_gossip.h"
 
+#include "core/cluster/settings.h"
 #include "protocol/frame.h"
 
 namespace weir {
@@ -20,7 +21,7 @@ void PeerGossip::note_spare_bytes(PathState& state, std::uint64_t bytes) {
   state.spare_bytes = bytes;
   if (bytes > 0) return;
   const Instant now = context_.clock.now;
-  const Duration delay = context_.settings.failback_delay;
+  const Duration delay = context_.settings[setting::failback_delay];
   if (state.may_fill_until != Instant{} && now >= state.may_fill_until)
     state.filling_backoff.on_relapse(now - state.may_fill_until, delay);
   state.full_until = now + delay;

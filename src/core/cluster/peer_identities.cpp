@@ -1,5 +1,7 @@
 #include "core/cluster/peer_identities.h"
 
+#include "core/cluster/settings.h"
+
 #include <algorithm>
 
 namespace weir {
@@ -12,7 +14,7 @@ std::uint32_t PeerIdentities::latest_tenure(BrokerId broker) const {
 }
 
 bool PeerIdentities::has_long_known_us(const PathState& state) const {
-  return state.accepted_us_at <= context_.clock.now - context_.settings.heartbeat_timeout;
+  return state.accepted_us_at <= context_.clock.now - context_.settings[setting::heartbeat_timeout];
 }
 
 /// A process that its peers have known for a while may have been replaced since, and must not pass its replacement.

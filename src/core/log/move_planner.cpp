@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
+
 namespace weir {
 
 using replication::Intent;
@@ -80,7 +83,7 @@ MovePlanner::Step MovePlanner::make_way_for(const std::vector<BrokerId>& best, I
 
 void MovePlanner::on_making_way() {
   // Every handover interrupts the log's clients and adds entries to be trimmed, so each wait is twice the last.
-  next_making_way_ = context_.clock.now + making_way_backoff_.wait(10 * context_.settings.failback_delay);
+  next_making_way_ = context_.clock.now + making_way_backoff_.wait(10 * context_.settings[setting::failback_delay]);
   making_way_backoff_.lengthen();
 }
 
@@ -102,7 +105,7 @@ bool MovePlanner::fits_in_reserve_of(BrokerId broker) const {
   constexpr std::uint64_t kShareOfReserve = 64;
   if (context_.clock.now < next_try_of_reserve_) return false;
   return !selector_.shares_our_machine(broker) && peers_.gossip().disk_of(broker).is_healthy() &&
-         storage_.local_log().bytes() <= context_.settings.disk_reserve_bytes / kShareOfReserve;
+         storage_.local_log().bytes() <= context_.settings[setting::disk_reserve_bytes] / kShareOfReserve;
 }
 
 /// A move takes many round trips, to brokers and to the directory, and the log is unsettled meanwhile. So if either

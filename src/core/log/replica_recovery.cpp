@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "core/cluster/settings.h"
 #include "core/log/replica.h"
 #include "protocol/order_lifetime.h"
 
@@ -207,7 +208,7 @@ void Replica::attend_to_recorded_order() {
   const bool is_ours =
       recovery.is_pending && recovery.from != kNoBroker && (recovery.from == self || has_better_copy());
   if (is_ours && orders_.empty() && context_.clock.due(next_resumption_)) {
-    next_resumption_ = context_.clock.now + context_.settings.heartbeat_timeout;
+    next_resumption_ = context_.clock.now + context_.settings[setting::heartbeat_timeout];
     recover({context_.random() | 1, placement_.revision, /*empty=*/false, [] { return Error{}; }, nullptr});
   }
   // A holder's restart from nothing that no placement recorded has erased what it knew to be saved. So it stays, and

@@ -1,5 +1,6 @@
 #include "core/log/saved_marks.h"
 
+#include "core/cluster/settings.h"
 #include "ports/name_keys.h"
 #include "protocol/directory_value.h"
 
@@ -63,8 +64,8 @@ void MarkWriter::on_answer(const Directory::Answer& answer) {
   is_asking_ = false;
   const auto marks = marks_in(answer, directory_, context_.cluster.self);
   if (!marks) {
-    next_try_ = context_.clock.now +
-                (is_hurried_ ? context_.settings.heartbeat : SavedMarks::interval(context_.cluster.membership));
+    next_try_ = context_.clock.now + (is_hurried_ ? context_.settings[setting::heartbeat]
+                                                  : SavedMarks::interval(context_.cluster.membership));
     return;
   }
   stored_ = *marks;
@@ -76,7 +77,7 @@ bool MarkReader::refresh(const Placement& placement, std::uint64_t partners_inca
   if (under(placement) && last_->partners_incarnation == partners_incarnation) return true;
   if (last_->is_asking || context_.clock.now < last_->next_try) return false;
   last_->is_asking = true;
-  last_->next_try = context_.clock.now + context_.settings.heartbeat / 2;
+  last_->next_try = context_.clock.now + context_.settings[setting::heartbeat] / 2;
   const auto done = [&directory = directory_, log = log_, last = last_, primary = placement.primary,
                      epoch = placement.epoch, partners_incarnation](const Directory::Answer& answer) {
     last->is_asking = false;

@@ -6,6 +6,11 @@
 #include <fstream>
 #include <regex>
 
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/settings.h"
+#include "core/flow/settings.h"
+#include "core/log/settings.h"
+#include "server/settings.h"
 #include "tests/support/scratch_folder.h"
 
 namespace weir::deploy {
@@ -58,11 +63,11 @@ TEST_F(BrokerFile, SettingsHaveUnitsAndTheCommandLinePrevails) {
                                "flush_on_thread = true\nturn_pace_us = 1",
                            {"turn_pace_us=250"});
   ASSERT_TRUE(config);
-  EXPECT_EQ(config->tuning.edge_tick, 1500us);
-  EXPECT_EQ(config->tuning.segment_bytes, 2 << 20);
-  EXPECT_EQ(config->tuning.hold_bytes, 4096);
-  EXPECT_TRUE(config->tuning.flush_on_thread);
-  EXPECT_EQ(config->tuning.turn_pace_us, 250);
+  EXPECT_EQ(config->tuning[setting::edge_tick], 1500us);
+  EXPECT_EQ(config->tuning[setting::segment_bytes], 2 << 20);
+  EXPECT_EQ(config->tuning[setting::hold_bytes], 4096);
+  EXPECT_TRUE(config->tuning[setting::flush_on_thread]);
+  EXPECT_EQ(config->tuning[setting::turn_pace_us], 250);
 }
 
 TEST_F(BrokerFile, EveryNumberIsTakenUpToTheEndsOfTheRangeThatItsComplaintGivesAndNoFurther) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "core/cluster/settings.h"
 #include "runtime/os/files.h"
 #include "tests/support/scratch_folder.h"
 #include "tools/deploy/broker_file.h"
@@ -30,7 +31,7 @@ TEST(Plan, EachBrokerReadsItsPlaceAndHasItsOwnSitesEtcdFirst) {
   EXPECT_EQ(west->listen_host, "0.0.0.0");
   EXPECT_EQ(west->etcd, (std::vector<os::Address>{{"rack09.example", 7404}, {"10.1.0.1", 7404}, {"10.3.0.1", 7404}}));
   EXPECT_EQ(west->founders.members.size(), 7);
-  EXPECT_EQ(west->tuning.heartbeat_timeout, 2s);
+  EXPECT_EQ(west->tuning[setting::heartbeat_timeout], 2s);
   EXPECT_EQ(read_broker_file(folder / "hosts/10.3.0.1/brokers/c2.toml")->broker.address.text(), "10.3.0.1:7410");
 }
 

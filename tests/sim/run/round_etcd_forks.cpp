@@ -1,3 +1,4 @@
+#include "core/cluster/settings.h"
 #include "core/directory/keys.h"
 #include "protocol/directory_value.h"
 #include "tests/sim/run/rounds.h"
@@ -22,7 +23,7 @@ void fork_etcd(Run& run) {
   Cluster& cluster = run.cluster;
   World& world = cluster.world();
   Etcd& etcd = cluster.etcd();
-  const Duration timeout = cluster.plan().settings.heartbeat_timeout;
+  const Duration timeout = cluster.plan().settings[setting::heartbeat_timeout];
   const bool both_take_writes = confirmations_share_a_witness(etcd) && random.percent(50);
   world.note("nemesis", "etcd FORKS, and {}",
              both_take_writes ? "both branches take writes" : "one branch takes writes");
