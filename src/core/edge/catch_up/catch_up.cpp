@@ -57,6 +57,17 @@ std::size_t end_of_entries(const flow::EventList& events, std::size_t first, std
   return end;
 }
 
+/// Whether the session's replay has yet to show if the range after one of its gaps is lost too.
+bool may_gap_grow(const Session::Progress& progress, const Offsets& until) {
+  if (!progress.has_gap || !progress.replayed) return false;
+  for (flow::Stream stream = 0; stream < until.size(); ++stream) {
+    const Offset end = (*progress.beyond_gaps)[stream];
+    if ((*progress.sent)[stream] == kStoppedAtGap && end < until[stream] && (*progress.replayed)[stream] <= end)
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 CatchUp::CatchUp(FlowTable& flows, const Upstream& upstream, SessionRegistry& sessions, Dispatcher& dispatcher,
@@ -226,7 +237,7 @@ OffsetVector CatchUp::check_barrier(Session& session, flow::FenceNumber fence) {
   if (!barrier.offsets || barrier.fence < fence) barrier = {upstream_.passed(), offsets_.current()};
   if (barrier.fence < fence || !awaits_barrier(session)) return nullptr;
   OffsetVector reached = offsets_.reached(session);
-  if (is_short_of(*reached, *barrier.offsets)) return nullptr;
+  if (is_short_of(*reached, *barrier.offsets) || may_gap_grow(progress, *barrier.offsets)) return nullptr;
   if (progress.is_ahead_of_sent) flows_.context.telemetry.notice("barrier_reached", session.record().name);
   progress.is_ahead_of_sent = false;
   return reached;
