@@ -43,20 +43,22 @@ struct Broker::Parts {
         check_gateway(std::move(options.check_gateway)),
         next_housekeeping(now) {
     membership_watcher.owner = {
-        .last_enrolment = [this] { return directory.last_enrolment(); },
+        .last_enrolment = [this] { return directory.lifetime().last_enrolment(); },
         .on_enrolled =
             [this](Enrolment enrolment) {
               enrolment.broker = own_name;
               directory.local_copy().set_enrolment(enrolment);
             },
         .on_replaced =
-            [this](const Member& holder) { directory.stop_as_replaced("the one at " + holder.client_address); },
-        .on_enrolment_lost = [this](std::string_view why) { directory.restart_broker(why); },
+            [this](const Member& holder) {
+              directory.lifetime().stop_as_replaced("the one at " + holder.client_address);
+            },
+        .on_enrolment_lost = [this](std::string_view why) { directory.lifetime().restart_broker(why); },
         .is_directory_being_rebuilt = [this] { return directory.rebuild() != nullptr; },
         .is_linked = [this](BrokerId broker) { return static_cast<bool>(peers.reach_by_any_path(broker)); }};
-    peers.on_displaced = [this](BrokerId) { directory.step_aside(); };
+    peers.on_displaced = [this](BrokerId) { directory.lifetime().step_aside(); };
     peers.on_replaced = [this](BrokerId told_by) {
-      directory.stop_as_replaced("one that " + context.cluster.name_of(told_by) + " knows of");
+      directory.lifetime().stop_as_replaced("one that " + context.cluster.name_of(told_by) + " knows of");
     };
   }
 
@@ -144,7 +146,7 @@ void Broker::begin_turn(Instant now, Pressure pressure) {
 Instant Broker::end_turn() {
   Parts& parts = *parts_;
   Context& context = parts.context;
-  if (parts.directory.must_restart()) return kNever;
+  if (parts.directory.lifetime().must_restart()) return kNever;
   if (parts.is_stopping) {
     if (parts.roles) parts.mark_writer.work(parts.directory.generation());
     return context.clock.now + context.settings.heartbeat;
@@ -231,7 +233,7 @@ void Broker::on_frame(ConnectionId connection, Bytes frame) {
     wire::write(parts_->network.output(connection), wire::Ended{0, kNotEnrolled.code, kNotEnrolled.message});
     return parts_->network.close(connection);
   }
-  if (!parts_->roles || parts_->directory.must_restart()) return;
+  if (!parts_->roles || parts_->directory.lifetime().must_restart()) return;
   if (!parts_->peers.owns(connection)) return parts_->roles->front_end.on_frame(connection, frame);
   if (const Link link = parts_->peers.on_frame(connection, frame)) parts_->roles->on_peer_frame(link, frame);
 }

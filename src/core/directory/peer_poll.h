@@ -11,7 +11,7 @@
 namespace weir::directory {
 
 /// Exchanges what this broker knows of etcd with the witnesses, by getting a fresh reply from enough of them. It also
-/// replies to other brokers' polls. The Guard owns it.
+/// replies to other brokers' polls. The Confirmer owns it.
 ///
 /// A query leaves the poller's newest write with the witness, and the reply brings back all the unconfirmed writes that
 /// have been left there. The newest confirmed one needs no field, because Peers sends it ahead of anything else on a

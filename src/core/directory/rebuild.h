@@ -14,7 +14,7 @@ namespace weir::directory {
 
 using Entries = std::vector<std::pair<std::string, Directory::Value>>;
 
-/// One broker's share of writing a new generation of etcd's contents. The Guard owns it for as long as the rebuild
+/// One broker's share of writing a new generation of etcd's contents. EtcdState owns it for as long as the rebuild
 /// lasts. There is no coordinator, and every broker takes these steps:
 ///
 ///  1. It marks the root as incomplete at the next generation, unless another has. That stops all other brokers too.

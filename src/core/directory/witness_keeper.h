@@ -10,8 +10,9 @@
 namespace weir::directory {
 
 /// Decides when witnesses should be replaced, so that brokers may die one after another without stopping the rest.
-/// Every broker's Guard owns one, but only the first witness that is up acts, and only if it reaches enough of the
-/// others to have the change confirmed. Safety does not depend on this class: the Guard makes any change safely.
+/// Every broker has one, but only the first witness that is up acts, and only if it reaches enough of the
+/// others to have the change confirmed. Safety does not depend on this class: its owner, the WitnessReplacer, makes any
+/// change safely.
 class WitnessKeeper {
  public:
   WitnessKeeper(Context& context, Peers& peers) : context_(context), peers_(peers) {}

@@ -71,6 +71,13 @@ std::vector<BrokerId> Witnesses::all() const {
   return all;
 }
 
+std::vector<std::string> names_of(const Membership& membership, const std::vector<BrokerId>& brokers) {
+  std::vector<std::string> names;
+  for (const BrokerId broker : brokers)
+    if (membership.has(broker)) names.push_back(membership[broker].name);
+  return names;
+}
+
 Tolerance tolerance_of(const Membership& membership, const WitnessSet& set) {
   if (set.empty()) return {};
   Tolerance tolerance{true, true, true, true, true};

@@ -45,6 +45,9 @@ struct Witnesses {
   friend bool operator==(const Witnesses&, const Witnesses&) = default;
 };
 
+/// An id that the membership does not have yet is left out.
+std::vector<std::string> names_of(const Membership& membership, const std::vector<BrokerId>& brokers);
+
 /// Which failures a set of witnesses tolerates. The members are in order of importance, and greater is better.
 struct Tolerance {
   bool checks_without_any_broker = false;

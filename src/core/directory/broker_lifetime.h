@@ -1,0 +1,58 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "core/cluster/context.h"
+#include "core/directory/local_copy.h"
+
+namespace weir::directory {
+
+/// What the guard needs from whoever runs the broker.
+struct Runtime {
+  std::optional<std::uint64_t> cluster;  ///< The identity of the cluster that the disk has served, if any.
+  /// Hears the cluster's identity, once the journal has its membership.
+  std::function<void(std::uint64_t cluster)> on_joined = [](std::uint64_t) {};
+  /// etcd holds another cluster than the one that the disk has served. The broker will not start.
+  std::function<void()> on_foreign_etcd = [] {};
+  /// The broker holds values in memory that the cluster does not share. It does nothing more, and must be made anew.
+  std::function<void()> on_must_restart = [] {};
+  /// Another process has taken this broker's name. This one does nothing more, and must exit.
+  std::function<void(std::string why)> on_replaced = [](std::string) {};
+};
+
+/// Tells the runtime when this broker has joined a cluster, and when it must start again or exit. The Guard owns it.
+class BrokerLifetime {
+ public:
+  BrokerLifetime(Context& context, LocalCopy& local, std::string name, Runtime runtime)
+      : context_(context), local_(local), name_(std::move(name)), runtime_(std::move(runtime)) {}
+
+  const std::string& name() const { return name_; }
+  const Runtime& runtime() const { return runtime_; }
+
+  /// Once this is true, the broker must neither send nor take any frame.
+  bool must_restart() const { return must_restart_; }
+  void restart_broker(std::string_view why);
+  /// `by` finishes the sentence "This broker has been replaced by ...".
+  void stop_as_replaced(const std::string& by);
+  /// Another process seems to run as this broker, in the same tenure. This one records that on its disk and starts
+  /// again, as a challenger (see MembershipWatcher).
+  void step_aside();
+  /// The tenure that this broker's disk belongs to.
+  Enrolment last_enrolment() const;
+  /// Restarts the broker if it has stepped aside and its disk says so. Returns whether it did.
+  bool finish_stepping_aside();
+  /// Call it in every turn once etcd has been in use.
+  void report_joining();
+
+ private:
+  Context& context_;
+  LocalCopy& local_;
+  const std::string name_;
+  const Runtime runtime_;
+  bool must_restart_ = false, has_reported_joining_ = false;
+  /// It starts again only once its disk says so. A process that did not know would take the name from its rival.
+  bool is_stepping_aside_ = false;
+};
+
+}  // namespace weir::directory
