@@ -25,7 +25,7 @@ all: configure
 test: all
 	@scripts/install-packages tests/packages.txt
 	@JOBS=$(JOBS) scripts/build-released
-	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure $(CTEST_FLAGS)
+	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error $(CTEST_FLAGS)
 
 demo: weir
 	scripts/demo $(BUILD)/weir
