@@ -1,1 +1,1 @@
-weir_library(server USES weir_broker weir_loop weir_disk weir_etcd weir_console weir_gateway weir_heap)
+weir_library(server USES weir_broker weir_loop weir_workers weir_disk weir_etcd weir_console weir_gateway weir_heap)

@@ -21,11 +21,13 @@
 #include "runtime/os/files.h"
 #include "runtime/os/memory.h"
 #include "runtime/os/process.h"
+#include "runtime/workers/pool.h"
 #include "server/certificate_expiry.h"
 #include "server/crash_reporter.h"
 #include "server/endpoints.h"
 #include "server/security.h"
 #include "server/settings.h"
+#include "server/threads.h"
 
 namespace weir::server {
 namespace {
@@ -136,9 +138,9 @@ std::uint64_t random_number() {
   return std::uint64_t{random()} << 32 | random();
 }
 
-BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, const accept::Metrics& acceptor,
-                             const gateway::Metrics& stomp, directory::Runtime runtime, etcd::EtcdStore& store,
-                             const tls::Context& tls, CheckGateway check_gateway,
+BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, Workers& workers,
+                             const accept::Metrics& acceptor, const gateway::Metrics& stomp, directory::Runtime runtime,
+                             etcd::EtcdStore& store, const tls::Context& tls, CheckGateway check_gateway,
                              std::function<std::uint64_t()> read_memory) {
   const auto add_to_report = [&loop, &acceptor, &stomp, tls](boost::json::object& report) {
     add_runtime_metrics(loop, acceptor, stomp, report);
@@ -155,6 +157,7 @@ BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, const 
           .inspect_directory = std::bind_front(&etcd::EtcdStore::inspect, &store),
           .check_gateway = std::move(check_gateway),
           .read_memory = std::move(read_memory),
+          .workers = &workers,
           .work_clock = &loop.work_clock(),
           .read_boot_clock = [] { return Instant(os::time_since_boot()); },
           .read_time_of_day = [] { return std::chrono::system_clock::now().time_since_epoch(); }};
@@ -211,14 +214,18 @@ class BrokerProcess final : public loop::Protocol {
   BrokerProcess(const Config& config, Resources resources, const net::TcpNetwork::Options& network,
                 const tls::Context& etcd_tls, std::optional<std::uint64_t> cluster)
       : loop_(network, 1us * config.tuning[setting::turn_pace_us], config.tuning[setting::strain_percent] / 100.0),
+        pool_({.threads = threads_of(config.tuning) - 1,
+               .own_clock = &loop_.work_clock(),
+               .wake_loop = [this] { eventfd_write(loop_.event_fd(), 1); }}),
         disk_(std::move(resources.folder), {.event_fd = loop_.event_fd(),
                                             .segment_bytes = config.tuning[setting::segment_bytes],
                                             .always_on_thread = config.tuning[setting::flush_on_thread],
                                             .reserve_bytes = config.tuning[setting::disk_reserve_bytes]}),
         store_({config.etcd, config.etcd_prefix(), network.source, std::bind_front(&loop::EventLoop::post, &loop_),
                 os::log, etcd_tls, random_number()}),
-        broker_(broker_options(config, loop_, acceptor_metrics_, stomp_metrics_, runtime_for_directory(config, cluster),
-                               store_, config.security ? network.tls.as_client : etcd_tls,
+        broker_(broker_options(config, loop_, pool_, acceptor_metrics_, stomp_metrics_,
+                               runtime_for_directory(config, cluster), store_,
+                               config.security ? network.tls.as_client : etcd_tls,
                                std::bind_front(&BrokerProcess::check_gateway, this),
                                [this] { return memory_for_shedding(stomp_metrics_, acceptor_metrics_, http_); }),
                 loop_.network(), disk_, store_, Instant::clock::now()),
@@ -326,6 +333,7 @@ class BrokerProcess final : public loop::Protocol {
   }
 
   loop::EventLoop loop_;
+  workers::Pool pool_;
   std::optional<Error> failure_;
   bool must_restart_ = false;
   disk::FileDisk disk_;

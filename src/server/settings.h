@@ -33,7 +33,13 @@ inline const Flag flush_on_thread("flush_on_thread", false,
                                   "Every flush goes through a thread, which takes more CPU. That is quicker if other "
                                   "programs keep busy the processor that takes the disk's interrupts.");
 
-inline const Count brokers_on_host("brokers_on_host", 1, {1, 100'000},
-                                   "How many brokers share the machine's memory, unless `memory_limit` is set.");
+inline const Count brokers_on_host(
+    "brokers_on_host", 1, {1, 100'000},
+    "How many brokers share the machine's memory and cores, unless `memory_limit` and `threads` are set.");
+
+inline const Count threads("threads", 0, {1, 256},
+                           "How many threads share the broker's matching and other computation. By default it is the "
+                           "cores that the process may use, shared among the machine's brokers, and 32 at most. With "
+                           "1, the broker's loop does all the work of its roles.");
 
 }  // namespace weir::setting

@@ -27,6 +27,7 @@ struct Broker::Parts {
                             .read_memory = std::move(options.read_memory)},
                 .telemetry = {.clock = context.clock, .listener = std::move(options.notice)},
                 .random = std::mt19937_64(options.seed),
+                .workers = *options.workers,
                 .work_clock = options.work_clock,
                 .read_boot_clock = std::move(options.read_boot_clock),
                 .read_time_of_day = std::move(options.read_time_of_day)},

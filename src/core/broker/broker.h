@@ -15,7 +15,7 @@
 #include "ports/gateway_health.h"
 #include "ports/network.h"
 #include "ports/store.h"
-#include "ports/work_clock.h"
+#include "ports/workers.h"
 #include "weir/error.h"
 
 namespace weir {
@@ -38,6 +38,7 @@ struct BrokerOptions {
   CheckGateway check_gateway;          ///< May be null.
   /// How many bytes the process is using. It is called once in each heartbeat, if there is a `memory_limit`.
   std::function<std::uint64_t()> read_memory;
+  Workers* workers = &InlineWorkers::without_a_clock();  ///< It must outlive the broker.
   /// Work counts as what this measures, if that is more than its estimate. It may be null, and must outlive the broker.
   WorkClock* work_clock = nullptr;
   /// A clock that also runs while the machine is suspended, by which orders expire. It may be null.
@@ -55,7 +56,7 @@ class ForeignJournal : public std::runtime_error {
 };
 
 /// One broker, with every role it holds. It has no sockets, clock or threads: the runtime tells it what happened, and
-/// it acts through the three ports. One thread calls it, in turns:
+/// it acts through its ports. One thread calls it, in turns:
 ///
 ///     begin_turn(now);  any number of on_...() calls and Store callbacks;  end_turn();  send all output
 class Broker {

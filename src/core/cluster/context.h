@@ -8,7 +8,7 @@
 #include "core/cluster/telemetry.h"
 #include "core/cluster/tenancy.h"
 #include "core/cluster/turn_clock.h"
-#include "ports/work_clock.h"
+#include "ports/workers.h"
 
 namespace weir {
 
@@ -22,6 +22,7 @@ struct Context {
   Tenancy tenants{.failback_delay = settings[setting::failback_delay]};
   Telemetry telemetry{.clock = clock};
   std::mt19937_64 random;
+  Workers& workers = InlineWorkers::without_a_clock();
   WorkClock* work_clock = nullptr;                                         ///< See BrokerOptions.
   std::function<Instant()> read_boot_clock = {};                           ///< See BrokerOptions.
   std::function<Duration()> read_time_of_day = [] { return Duration{}; };  ///< See BrokerOptions.

@@ -40,6 +40,7 @@ Machine& Cluster::add_machine(const Member& member) {
     if (on_notice) on_notice(machines_[index], what);
   };
   Machine& machine = machines_.emplace_back(network_, etcd_, std::move(options), plan_.flush_time);
+  machine.workers = plan_.workers;
   if (plan_.disk_bytes) machine.drive().set_capacity(*plan_.disk_bytes);
   return machine;
 }

@@ -17,6 +17,7 @@ struct ClusterPlan {
   /// For each site, how many brokers its first host has, its second, and so on, starting over when the list runs out.
   /// The brokers of a site that is not listed have a host each.
   std::vector<std::vector<std::uint32_t>> brokers_on_host;
+  SimWorkers::Conditions workers;
   std::optional<std::uint64_t> disk_bytes;  ///< The size of every broker's disk, if that is small enough to matter.
 };
 

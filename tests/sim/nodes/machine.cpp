@@ -7,12 +7,13 @@
 namespace weir::sim {
 
 BrokerProcess::BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options,
-                             bool has_address)
-    : Process(network, host), peer_address_(options.self.peer_address) {
+                             SimWorkers::Conditions workers, bool has_address)
+    : Process(network, host), peer_address_(options.self.peer_address), workers_(*this, workers) {
   if (has_address) {
     network.listen(options.self.peer_address, host, this);
     network.listen(options.self.client_address, host, this);
   }
+  options.workers = &workers_;
   options.read_boot_clock = [this] { return boot_clock(); };
   drive.mount(
       [this](std::uint64_t token) { post([this, token] { call_broker([&] { broker_->on_flushed(token); }); }); });
@@ -115,7 +116,7 @@ void Machine::start() {
       if (life == processes_.size()) crash();
     });
   };
-  processes_.push_back(std::make_unique<BrokerProcess>(network_, host_, drive_, etcd_, options_, has_address));
+  processes_.push_back(std::make_unique<BrokerProcess>(network_, host_, drive_, etcd_, options_, workers, has_address));
   // As the server does, it exits and tries again a little later.
   process().on_disk_error = [this, life = processes_.size()] {
     network_.world().after({}, [this, life] {

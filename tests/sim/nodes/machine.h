@@ -5,13 +5,15 @@
 #include "core/broker/broker.h"
 #include "tests/sim/world/drive.h"
 #include "tests/sim/world/etcd.h"
+#include "tests/sim/world/sim_workers.h"
 
 namespace weir::sim {
 
 /// One run of the production broker. Its Machine owns it.
 class BrokerProcess final : public Process {
  public:
-  BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options, bool has_address);
+  BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options,
+                SimWorkers::Conditions workers, bool has_address);
 
   /// Is called with each frame from a client, just before the broker gets it.
   std::function<void(Bytes frame)> on_client_frame;
@@ -53,6 +55,7 @@ class BrokerProcess final : public Process {
   std::string peer_address_;
   bool has_stopped_ = false;
   std::set<ConnectionId> clients_;
+  SimWorkers workers_;
   std::unique_ptr<Broker> broker_;
 };
 
@@ -85,6 +88,7 @@ class Machine {
 
   std::function<void(Bytes frame)> on_client_frame;
   std::vector<std::function<void()>> on_next_memory_reading;
+  SimWorkers::Conditions workers;   ///< A change takes effect at the next start.
   std::uint64_t memory_in_use = 0;  ///< The memory use that its processes are told of.
   Duration time_of_day_error{};     ///< How far its time of day is ahead.
   bool gone = false;                ///< Dead for good, or retired: nobody should wait for it.

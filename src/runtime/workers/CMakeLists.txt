@@ -1,0 +1,1 @@
+weir_library(workers USES weir_loop)

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <algorithm>
+
+#include "runtime/os/control_groups.h"
+#include "server/settings.h"
+
+namespace weir::server {
+
+/// The setting `threads`, or else this broker's share of the cores, to the nearest whole one.
+inline std::size_t threads_of(const Settings& tuning) {
+  constexpr std::size_t kMostByDefault = 32;  // The broker's one loop cannot feed more.
+  if (tuning[setting::threads] > 0) return tuning[setting::threads];
+  const std::size_t brokers = tuning[setting::brokers_on_host];
+  return std::clamp<std::size_t>((os::available_cores() + brokers / 2) / brokers, 1, kMostByDefault);
+}
+
+}  // namespace weir::server

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "ports/workers.h"
+#include "tests/sim/world/process.h"
+
+namespace weir::sim {
+
+/// A process's Workers. Each part runs between the process's turns, after a random delay of its own, so parts run in
+/// any order. Scheduled actions point at it, so it must last as long as its Process.
+class SimWorkers final : public Workers {
+ public:
+  struct Conditions {
+    std::size_t count = 3;
+    Duration longest_delay = 100us;
+  };
+
+  SimWorkers(Process& process, Conditions conditions)
+      : process_(process), conditions_(conditions), random_(process.world().random("workers").fork()) {}
+
+  std::size_t count() const override { return conditions_.count; }
+  std::unique_ptr<Job> start(Priority priority, std::size_t parts, Task task) override;
+  Worker own_thread() const override { return {}; }
+
+ private:
+  Process& process_;
+  Conditions conditions_;
+  Random random_;
+};
+
+}  // namespace weir::sim
