@@ -40,6 +40,13 @@ class Network {
   /// the turn ends or the connection closes. For a closed connection it is a buffer that is thrown away.
   virtual Buffer& output(ConnectionId connection) = 0;
 
+  /// Appends whole frames to the output, if possible without copying them. They must not change while `owner` lives,
+  /// and any thread may be the last to drop it. That happens within a few turns, however slow the other side is.
+  /// output() may not show the bytes, so a frame that was begun there before this call must not be extended after it.
+  virtual void share(ConnectionId connection, Bytes frames, const std::shared_ptr<const void>& /*owner*/) {
+    output(connection).append(frames);
+  }
+
   /// How many bytes are waiting because the other side has not taken them.
   virtual std::size_t backlog(ConnectionId connection) const = 0;
 

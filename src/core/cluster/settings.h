@@ -17,6 +17,11 @@ inline const Time heartbeat_timeout(
 inline const Time failback_delay("failback_delay", 3s, {10ms, 1h},
                                  "A broker must be up for this long before its logs and other roles move back to it.");
 
+/// See base/linger.h.
+inline const Time linger("linger", 250us, {0s, 10ms},
+                         "How long a busy broker waits to fill a batch. More saves CPU, and less saves latency. The "
+                         "wait grows with the square root of the number of connections to write to.");
+
 inline const Time edge_tick("edge_tick", 2ms, {0s, 1s},
                             "The least time between a busy edge's rounds of deliveries. More saves CPU, and less saves "
                             "latency. A broker that has to queue for a processor waits up to 4.5 times as long.");

@@ -23,6 +23,17 @@ using setting::Declaration;
 /// What is wrong with a value, or nothing if it was taken.
 using Complaint = std::optional<std::string>;
 
+/// Settings of released versions that only tuned speed, and are gone. A file that has one still opens.
+constexpr std::string_view kRetired[] = {
+    "client_pace_us", "edge_tick",    "events_first",         "flush_tick",     "relay_pace",
+    "relay_tick",     "turn_pace_us", "socket_writer_writes", "strain_percent",
+};
+constexpr std::string_view kAdviceOnRetired = "is no longer a setting: delete it, and tune 'linger' if you need to";
+
+bool is_retired(std::string_view name) {
+  return std::ranges::count(kRetired, name) && !std::ranges::count(setting_names(), name);
+}
+
 /// What is wrong with settings that are each within their range.
 Complaint check_together(const Settings& tuning) {
   if (tuning[setting::heartbeat_timeout] < 2 * tuning[setting::heartbeat])
@@ -126,6 +137,7 @@ Complaint take(const Declaration& declared, std::string_view text, std::string& 
 Complaint set(Settings& tuning, std::string_view name, std::string_view text) {
   const std::vector<Declaration>& all = setting::declarations();
   const auto declared = std::ranges::find(all, name, &Declaration::name);
+  if (is_retired(name)) return std::string(kAdviceOnRetired);
   if (declared == all.end()) return fmt::format("is not a setting; these are: {}", fmt::join(setting_names(), ", "));
   return std::visit([&](auto& value) { return take(*declared, text, value); }, tuning.at(declared - all.begin()));
 }
@@ -165,6 +177,10 @@ std::string settings_table() {
 Overrides read_overrides(Table& parent) {
   Table table = parent.table("settings");
   Overrides overrides = table.scalars();
+  std::erase_if(overrides, [](const auto& entry) {
+    if (is_retired(entry.first)) fmt::print(stderr, "weir: '{}' is ignored, as it {}\n", entry.first, kAdviceOnRetired);
+    return is_retired(entry.first);
+  });
   for (Settings trial; const auto& [name, value] : overrides) {
     if (const Complaint complaint = set(trial, name, value)) table.complain(name, *complaint);
   }

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/time.h"
+
+namespace weir {
+
+/// The one rule for batching. Whatever has a fixed cost, such as a turn, a flush or a round of writes, happens at once
+/// if it has been idle. If it is busy, it happens when its batch is full or when next() comes. Its owner decides what
+/// is full. It has no clock.
+///
+/// A batch that costs n writes is followed by a wait of `linger` times the square root of n. The cost for each second
+/// falls in inverse proportion to the wait, and the latency rises in proportion, so that is where their sum is least.
+class Linger {
+ public:
+  explicit Linger(Duration linger) : linger_(linger) {}
+
+  /// The deadline of the next batch. It is in the past while batches are rare.
+  Instant next() const { return next_; }
+
+  /// Call it when a batch begins, with its fixed cost as a number of small writes to sockets.
+  void on_batch(Instant now, std::size_t writes = 1) {
+    const auto wait = std::chrono::duration_cast<Duration>(linger_ * std::sqrt(static_cast<double>(writes)));
+    next_ = std::clamp(next_, now - kSavedUp * linger_, now) + std::min(wait, kLongest);
+  }
+
+  /// Heartbeats wait too, so no wait is longer than this.
+  static constexpr Duration kLongest = 50ms;
+
+ private:
+  /// After an idle time this many cheap batches need not wait, which is enough for a request and its reply.
+  static constexpr int kSavedUp = 6;
+
+  Duration linger_;
+  Instant next_;
+};
+
+}  // namespace weir

@@ -1,0 +1,42 @@
+#include "base/linger.h"
+
+#include <gtest/gtest.h>
+
+namespace weir {
+namespace {
+
+constexpr Instant kLongAfterStart = Instant() + 1h;
+
+int batches_in_a_second(Linger linger, std::size_t writes) {
+  int count = 0;
+  for (Instant now = kLongAfterStart; now < kLongAfterStart + 1s; now = std::max(now, linger.next())) {
+    linger.on_batch(now, writes);
+    ++count;
+  }
+  return count;
+}
+
+TEST(Linger, AFewBatchesAfterAnIdleTimeDoNotWait) {
+  Linger linger(500us);
+  for (int batch = 0; batch < 6; ++batch) {
+    linger.on_batch(kLongAfterStart);
+    EXPECT_LE(linger.next(), kLongAfterStart);
+  }
+  linger.on_batch(kLongAfterStart);
+  EXPECT_GT(linger.next(), kLongAfterStart);
+}
+
+TEST(Linger, TheWaitGrowsWithTheRootOfTheCostUpToALimit) {
+  EXPECT_NEAR(batches_in_a_second(Linger(500us), 1), 2000, 10);
+  EXPECT_NEAR(batches_in_a_second(Linger(500us), 100), 200, 2);
+  EXPECT_NEAR(batches_in_a_second(Linger(500us), 1'000'000), 1s / Linger::kLongest, 1);
+}
+
+TEST(Linger, FullBatchesThatWentEarlyAreNotPaidForLater) {
+  Linger linger(500us);
+  for (int batch = 0; batch < 1000; ++batch) linger.on_batch(kLongAfterStart);
+  EXPECT_EQ(linger.next(), kLongAfterStart + 500us);
+}
+
+}  // namespace
+}  // namespace weir
