@@ -181,6 +181,7 @@ class Holder {
   }
 
   Index index;
+  Index::Scratch scratch;
 
  private:
   void prefetch(std::span<const Index::Handle> handles) {
@@ -216,7 +217,7 @@ Totals run_index(const Options& options, const Script& script, Stopwatch& watch)
     Holder& holder = holders[options.turn ? first / options.turn % holders.size() : 0];
     // A broker has just read them from a socket.
     for (const Bytes event : events) WEIR_CHECK(validate_event(event).code == Code::ok);
-    watch.time(totals.match, [&] { holder.index.match(events, tags); });
+    watch.time(totals.match, [&] { holder.index.match(events, tags, holder.scratch); holder.index.absorb(holder.scratch); });
     for (std::size_t i = 0; i < events.size(); ++i) totals.count(tags[i], first + i);
     const auto due = change;
     while (change != script.changes.end() && change->after_event < first + events.size()) ++change;

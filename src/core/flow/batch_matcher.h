@@ -22,7 +22,8 @@ class BatchMatcher {
       for (count = 0; count < kGroupSize && next(events_[count]);) ++count;
       if (count == 0) return;
       for (std::size_t at = 0; at < count; ++at) bodies_[at] = events_[at].publication.event;
-      index.match(std::span(bodies_).first(count), matches_);
+      index.match(std::span(bodies_).first(count), matches_, scratch_);
+      index.absorb(scratch_);
       prefetch(matches_.all());
       for (std::size_t at = 0; at < count; ++at) visit(events_[at], matches_[at]);
     }
@@ -34,6 +35,7 @@ class BatchMatcher {
   std::array<flow::Event, kGroupSize> events_;
   std::array<Bytes, kGroupSize> bodies_;
   Matches matches_;
+  Index::Scratch scratch_;
 };
 
 }  // namespace weir

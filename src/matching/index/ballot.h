@@ -32,7 +32,7 @@ class Ballot {
     return tick_for(key);
   }
 
-  std::array<Ticks, Matches::kMaxEvents> of_events;
+  std::size_t id = 0;  ///< That of its Axis.
   std::size_t layouts = 0;
 
  private:

@@ -18,6 +18,7 @@ class Bucket {
   bool empty() const { return !only_.root; }
   bool has_several() const { return only_.layout == kSeveral; }
   std::span<Tree> trees() { return has_several() ? several() : std::span(&only_, !empty()); }
+  std::span<const Tree> trees() const { return const_cast<Bucket*>(this)->trees(); }
 
   /// If there is no such tree, makes one with no root, which the caller must give it at once.
   Tree& tree(LayoutId layout) {

@@ -7,8 +7,7 @@ namespace weir::match {
 namespace {
 
 void assign_columns(Layout& layout, ScreenIndexes& screen_indexes, std::span<const Use> uses) {
-  static constexpr const Positions *kSpare = &Positions::kZero, *kPassing = &Positions::kBeyondAll;
-  layout.positions.fill(&kSpare);
+  layout.positions.fill(kSpareAxis);
   layout.signs.fill(1);
   screen_indexes.fill(0);
   Geometry& geometry = layout.geometry;
@@ -16,7 +15,7 @@ void assign_columns(Layout& layout, ScreenIndexes& screen_indexes, std::span<con
     for (std::size_t i = 0; i < uses.size(); ++i) {
       if (uses[i].role != role) continue;
       const auto add_column = [&](float sign) {
-        layout.positions[geometry.columns] = &layout.axes[i]->positions;
+        layout.positions[geometry.columns] = layout.axes[i]->id;
         if (geometry.columns < screen_indexes.size())
           screen_indexes[geometry.columns] = layout.axes[i]->screen_index + (sign < 0);
         layout.signs[geometry.columns++] = sign;
@@ -31,7 +30,7 @@ void assign_columns(Layout& layout, ScreenIndexes& screen_indexes, std::span<con
   for (std::size_t i = 0; i < uses.size(); ++i) {
     if (uses[i].role != Role::ticked) continue;
     layout.first_columns[i] = geometry.columns;
-    layout.positions[geometry.columns++] = &kPassing;
+    layout.positions[geometry.columns++] = kPassingAxis;
     layout.ballots.push_back(layout.axes[i]->ballot.get());
   }
   // A search tells used slots from unused ones by their bounds, so there must be at least one column.
@@ -192,6 +191,16 @@ Axis& Catalog::acquire(const Use& use) {
       attribute->serial = ++version_;
     }
     axis = attribute->axes.emplace_back(std::make_unique<Axis>(*use.dimension, use.origin, pool_)).get();
+    if (free_axis_ids_.empty()) {
+      free_axis_ids_.push_back(axes_.size());
+      axes_.emplace_back();
+      absent_.emplace_back();
+    }
+    axis->id = free_axis_ids_.back();
+    free_axis_ids_.pop_back();
+    axes_[axis->id] = axis;
+    absent_[axis->id] = axis->absent();
+    ++version_;
     if (!free_screen_indexes_.empty() && use.dimension->facet != Facet::presence) {
       axis->screen_index = free_screen_indexes_.back();
       free_screen_indexes_.pop_back();
@@ -202,6 +211,7 @@ Axis& Catalog::acquire(const Use& use) {
   if (use.role == Role::ticked) {
     if (!axis->ballot) {
       axis->ballot = std::make_unique<Ballot>();
+      axis->ballot->id = axis->id;
       balloted_.push_back(axis);
     }
     ++axis->ballot->layouts;
@@ -216,13 +226,12 @@ void Catalog::release(Axis& axis, Role role) {
     std::erase(balloted_, &axis);
   }
   if (--axis.layouts > 0) return;
+  axes_[free_axis_ids_.emplace_back(axis.id)] = nullptr;
+  ++version_;
   if (axis.screen_index) free_screen_indexes_.push_back(axis.screen_index);
   const auto attribute = attributes_.find(axis.dimension.attribute);
   std::erase_if(attribute->second->axes, [gone = &axis](const auto& sibling) { return sibling.get() == gone; });
-  if (attribute->second->axes.empty()) {
-    attributes_.erase(attribute);
-    ++version_;
-  }
+  if (attribute->second->axes.empty()) attributes_.erase(attribute);
 }
 
 }  // namespace weir::match

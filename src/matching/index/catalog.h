@@ -50,18 +50,20 @@ using ScreenIndexes = std::array<ScreenIndex, kBoxColumns>;
 
 struct Layout;
 
+/// Indexes Catalog::absent_positions(). The first two stand for a spare column and for one that every event passes.
+using AxisId = std::uint32_t;
+inline constexpr AxisId kSpareAxis = 0, kPassingAxis = 1;
+
 /// A dimension that some filter in the index uses.
 struct Axis {
-  Axis(Dimension dimension, double origin, Pool& pool) : origin(origin), keyed(pool), dimension(std::move(dimension)) {
-    positions = absent();
-  }
+  Axis(Dimension dimension, double origin, Pool& pool) : origin(origin), keyed(pool), dimension(std::move(dimension)) {}
   ~Axis() { unkeyed.destroy(); }
 
   const Positions* absent() const {
     return dimension.facet == Facet::presence ? &Positions::kZero : &Positions::kNowhere;
   }
 
-  const Positions* positions;    ///< The positions of the events being matched, or else absent().
+  AxisId id = 0;
   double origin;                 ///< What numbers are measured from. See Catalog::origin_for().
   ScreenIndex screen_index = 0;  ///< Stays zero if there were none left, or if even an absent attribute has a position.
   /// These decide whether to run two tests before a key lookup: the bounding boxes of the layouts in `anchored`, and
@@ -86,7 +88,6 @@ struct Occurrence {
 
 /// A name that some filter in the index uses.
 struct Attribute {
-  Scratch<Occurrence> occurrences;
   std::vector<std::unique_ptr<Axis>> axes;
   std::uint64_t serial;
 };
@@ -111,7 +112,7 @@ struct Use {
 /// A way of laying rows out, shared by all terms that put the same dimensions to the same uses.
 struct Layout {
   /// For each column, where to find the events' values, and what to multiply them by. Spare columns hold zeros.
-  std::array<const Positions* const*, kMaxColumns> positions;
+  std::array<AxisId, kMaxColumns> positions;
   Row signs;
   BoundingBox box = {kInfinity, kInfinity, kInfinity, kInfinity};  ///< Encloses every row that the layout ever held.
   Geometry geometry;
@@ -156,8 +157,14 @@ class Catalog {
 
   /// Rows that need no attribute to be present.
   Bucket& everywhere() { return everywhere_; }
+  const Bucket& everywhere() const { return everywhere_; }
 
-  /// Changes whenever an attribute comes or goes.
+  /// By AxisId, where events lie that have no value on the axis.
+  const std::vector<const Positions*>& absent_positions() const { return absent_; }
+  /// Null if the number is not in use.
+  Axis* axis(AxisId id) { return axes_[id]; }
+
+  /// Changes whenever an axis comes or goes.
   std::uint64_t version() const { return version_; }
 
  private:
@@ -180,6 +187,9 @@ class Catalog {
   std::vector<ScreenIndexes> screen_indexes_;  ///< Apart from the layouts, so that they stay in the cache.
   std::vector<LayoutId> free_ids_;
   std::vector<ScreenIndex> free_screen_indexes_;
+  std::vector<const Positions*> absent_{&Positions::kZero, &Positions::kBeyondAll};
+  std::vector<Axis*> axes_{nullptr, nullptr};
+  std::vector<AxisId> free_axis_ids_;
   std::vector<Axis*> balloted_;
   Layout* latest_ = nullptr;
   Bucket everywhere_;

@@ -13,25 +13,41 @@ constexpr std::size_t kMaxLayoutsTried = 24;
 
 void EventReader::read(std::span<const EventView> events) {
   events_ = events;
-  find_attributes();
-  std::ranges::sort(attributes_, {}, &Attribute::serial);
-  for (const Axis* axis : catalog_.balloted())
-    std::fill_n(axis->ballot->of_events.begin(), events.size(), Ballot::kAbsent);
-  for (const Attribute* attribute : attributes_)
-    for (const auto& axis : attribute->axes) {
-      if (axis->placing_layouts > 0) place(*axis, *attribute);
-      if (axis->ballot) tick(*axis, *attribute);
-    }
-  for (Attribute* attribute : attributes_) {
-    for (const auto& axis : attribute->axes)
-      if (!axis->keyed.empty()) start_key_lookups(*axis, *attribute);
-    attribute->occurrences.clear();
+  if (std::exchange(catalog_version_, catalog_.version()) != catalog_.version()) {
+    by_axis_ = catalog_.absent_positions();
+    places_in_found_.resize(by_axis_.size());
+    ticks_.resize(by_axis_.size());
   }
-  attributes_.clear();
+  find_attributes();
+  const std::span<Found> attributes = std::span(found_).first(std::exchange(found_count_, 0));
+  std::ranges::sort(attributes, {}, [](const Found& found) { return found.attribute->serial; });
+  for (const Axis* axis : catalog_.balloted())
+    ticks_[axis->id].assign(events.size(), Ballot::kAbsent);
+  for (const Found& found : attributes)
+    for (const auto& axis : found.attribute->axes) {
+      if (axis->placing_layouts > 0) place(*axis, found);
+      if (axis->ballot) tick(*axis, found);
+    }
+  for (Found& found : attributes) {
+    for (const auto& axis : found.attribute->axes)
+      if (!axis->keyed.empty()) start_key_lookups(*axis, found);
+    found.occurrences.clear();
+  }
+}
+
+void EventReader::note(const Trial& trial) {
+  constexpr std::size_t kMostTrials = 1024;
+  if (trials_.size() < kMostTrials) trials_.push_back(trial);
+}
+
+void EventReader::report_to(Catalog& catalog) {
+  for (const Trial& trial : trials_)
+    if (Axis* axis = catalog.axis(trial.axis)) (axis->*trial.hurdle).count(trial.tried, trial.passed);
+  trials_.clear();
 }
 
 void EventReader::clear() {
-  for (Axis* axis : axes_) axis->positions = axis->absent();
+  for (Axis* axis : axes_) by_axis_[axis->id] = axis->absent();
   axes_.clear();
   key_lookups_.clear();
 }
@@ -44,8 +60,13 @@ void EventReader::find_attributes() {
     for (auto at = events_[first].begin_values(); at != events_[first].end(); ++at) {
       Attribute* attribute = attribute_cache_.find(at.name());
       if (!attribute) continue;
-      if (attribute->occurrences.empty()) attributes_.push_back(attribute);
-      attribute->occurrences.push({std::uint8_t(first), std::uint8_t(end), at.type(), std::uint16_t(at.index())});
+      std::uint32_t& place = places_in_found_[attribute->axes.front()->id];
+      if (place >= found_count_ || found_[place].attribute != attribute) {
+        place = found_count_++;
+        if (place == found_.size()) found_.emplace_back();
+        found_[place].attribute = attribute;
+      }
+      found_[place].occurrences.push({std::uint8_t(first), std::uint8_t(end), at.type(), std::uint16_t(at.index())});
     }
   }
 }
@@ -56,14 +77,14 @@ Positions& EventReader::lend_positions(Axis& axis) {
   for (std::size_t first = 0; first < events_.size(); first += 4)
     std::memcpy(&positions.rounded[first], axis.absent()->rounded.data(), 4 * sizeof(float));
   if (axis.dimension.facet == Facet::presence) std::fill_n(positions.exact.begin(), events_.size(), 0);
-  axis.positions = &positions;
+  by_axis_[axis.id] = &positions;
   axes_.push_back(&axis);
   return positions;
 }
 
 // Calls visit(event, facet, key). The commonest facets get loops of their own, in which the facet is a constant.
 template <class Visit>
-[[gnu::always_inline]] inline void EventReader::for_each_key(const Axis& axis, const Attribute& attribute,
+[[gnu::always_inline]] inline void EventReader::for_each_key(const Axis& axis, const Found& attribute,
                                                              const EventSet* among, Visit visit) {
   const auto for_each_value = [&](Facet facet, auto read) __attribute__((always_inline)) {
     for (const Occurrence at : attribute.occurrences) {
@@ -100,7 +121,7 @@ template <class Visit>
   }
 }
 
-void EventReader::place(Axis& axis, const Attribute& attribute) {
+void EventReader::place(Axis& axis, const Found& attribute) {
   Positions& positions = lend_positions(axis);
   const double origin = axis.origin;
   for_each_key(axis, attribute, nullptr, [&](std::uint8_t event, Facet facet, Key key) {
@@ -108,23 +129,27 @@ void EventReader::place(Axis& axis, const Attribute& attribute) {
   });
 }
 
-void EventReader::tick(const Axis& axis, const Attribute& attribute) {
-  Ballot& ballot = *axis.ballot;
+void EventReader::tick(const Axis& axis, const Found& attribute) {
+  const Ballot& ballot = *axis.ballot;
   for_each_key(axis, attribute, nullptr,
-               [&](std::uint8_t event, Facet, Key key) { ballot.of_events[event] = ballot.tick_for(key); });
+               [&](std::uint8_t event, Facet, Key key) { ticks_[axis.id][event] = ballot.tick_for(key); });
 }
 
 /// Returns the events that lie in the bounding box of some layout keyed on this axis, or nothing if the test is not
 /// worth making. It pays when filters of one form all ask for rare values, whatever their keys.
 std::optional<EventSet> EventReader::events_in_bounds(Axis& axis) {
-  if (axis.anchored.size() > kMaxLayoutsTried || !axis.box_test.is_up()) return std::nullopt;
+  if (axis.anchored.size() > kMaxLayoutsTried) return std::nullopt;
+  if (!axis.box_test.is_up()) {
+    note({axis.id, &Axis::box_test, 0, 0});
+    return std::nullopt;
+  }
   EventSet open;
-  for (const Layout* layout : axis.anchored) open.admit(*layout, layout->box, events_.size());
-  axis.box_test.count(events_.size(), open.size());
+  for (const Layout* layout : axis.anchored) open.admit(*layout, layout->box, events_.size(), positions());
+  note({axis.id, &Axis::box_test, std::uint32_t(events_.size()), std::uint32_t(open.size())});
   return open;
 }
 
-void EventReader::start_key_lookups(Axis& axis, const Attribute& attribute) {
+void EventReader::start_key_lookups(Axis& axis, const Found& attribute) {
   const std::optional<EventSet> open = events_in_bounds(axis);
   const bool sifts = axis.dimension.facet != Facet::infix && axis.sieve.is_up();
   const std::size_t earlier_lookups = key_lookups_.size();
@@ -135,6 +160,7 @@ void EventReader::start_key_lookups(Axis& axis, const Attribute& attribute) {
     key_lookups_.commit_to(lookup + 1);
   });
   if (sifts) sift(axis, earlier_lookups);
+  else note({axis.id, &Axis::sieve, 0, 0});
 }
 
 void EventReader::sift(Axis& axis, std::size_t earlier_lookups) {
@@ -146,7 +172,7 @@ void EventReader::sift(Axis& axis, std::size_t earlier_lookups) {
   }
   for (const KeyLookup& lookup : key_lookups.first(kept)) prefetch_line_far(lookup.cursor.slots + lookup.cursor.home);
   key_lookups_.commit_to(key_lookups.data() + kept);
-  axis.sieve.count(key_lookups.size(), kept);
+  note({axis.id, &Axis::sieve, std::uint32_t(key_lookups.size()), std::uint32_t(kept)});
 }
 
 // An infix that recurs in the text is looked up once, or a long repetitive string would find the same rows many times.

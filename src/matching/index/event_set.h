@@ -17,7 +17,7 @@ class EventSet {
   }
 
   /// Adds those of the first `count` events that lie in the bounding box. It tests four at a time.
-  void admit(const Layout& layout, const BoundingBox& box, std::size_t count) {
+  void admit(const Layout& layout, const BoundingBox& box, std::size_t count, const Positions* const* positions) {
     for (std::size_t base = 0; base < count; base += 64) {
       const std::size_t end = std::min<std::size_t>(64, count - base);
       std::uint64_t open = 0;
@@ -25,7 +25,7 @@ class EventSet {
         __m128 passed = _mm_castsi128_ps(_mm_set1_epi8(-1));
 #pragma GCC unroll 4
         for (std::size_t c = 0; c < kBoxColumns; ++c) {
-          const __m128 values = _mm_load_ps(&(*layout.positions[c])->rounded[base + first]) * layout.signs[c];
+          const __m128 values = _mm_load_ps(&positions[layout.positions[c]]->rounded[base + first]) * layout.signs[c];
           passed = _mm_and_ps(passed, _mm_cmple_ps(_mm_set1_ps(box[c]), values));
         }
         open |= std::uint64_t(_mm_movemask_ps(passed)) << first;

@@ -9,14 +9,11 @@ namespace weir::match {
 /// than a third of what it tests, it is skipped for most groups of events. An Axis owns it.
 class Hurdle {
  public:
-  /// Whether to run the pre-filter. Call it once for each group of events.
-  bool is_up() {
-    if (groups_down_ == 0) return true;
-    --groups_down_;
-    return false;
-  }
+  bool is_up() const { return groups_down_ == 0; }
 
+  /// Counts one group of events. If the pre-filter was skipped, it tried none.
   void count(std::size_t tried, std::size_t passed) {
+    groups_down_ -= groups_down_ > 0;
     tried_ += tried;
     passed_ += passed;
     if (tried_ < kSample) return;

@@ -1,5 +1,7 @@
 #include "matching/index/index.h"
 
+#include <atomic>
+
 #include "base/check.h"
 #include "matching/index/lookup.h"
 #include "matching/index/placer.h"
@@ -10,7 +12,7 @@ using namespace match;
 
 struct Index::Parts {
   explicit Parts(const Kernels& kernels)
-      : placer(pool, catalog, records, kernels), lookup(pool, catalog, records, kernels) {}
+      : kernels(kernels), placer(pool, catalog, records, kernels) {}
 
   Handle add(const auto& filter_or_term, std::uint32_t tag, Placer::Hint hint) {
     const Handle handle = records.acquire(tag);
@@ -33,13 +35,22 @@ struct Index::Parts {
     records.release(handle);
   }
 
+  static inline std::atomic<std::uint64_t> last_serial = 0;
+
+  const std::uint64_t serial = ++last_serial;
+  const Kernels& kernels;
   Pool pool;
   Records records{pool};
   Catalog catalog{pool};
   Placer placer;
-  Lookup lookup;
+  Index::Scratch scratch;
   Matches of_one_event;
 };
+
+Index::Scratch::Scratch() = default;
+Index::Scratch::Scratch(Scratch&&) noexcept = default;
+Index::Scratch& Index::Scratch::operator=(Scratch&&) noexcept = default;
+Index::Scratch::~Scratch() = default;
 
 Index::Index() : Index(usable_kernels().front()) {}
 Index::Index(const Kernels& kernels) : parts_(std::make_unique<Parts>(kernels)) {}
@@ -62,14 +73,21 @@ void Index::remove(Handle handle) { parts_->remove(handle, SparseLeaf::dissolve)
 void Index::remove_one_of_many(Handle handle) { parts_->remove(handle, SparseLeaf::keep); }
 
 void Index::match(Bytes event, std::vector<std::uint32_t>& tags) {
-  match({&event, 1}, parts_->of_one_event);
+  match({&event, 1}, parts_->of_one_event, parts_->scratch);
+  absorb(parts_->scratch);
   const Matches::Tags found = parts_->of_one_event.all();
   tags.insert(tags.end(), found.begin(), found.end());
 }
 
-void Index::match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer) {
+void Index::match(std::span<const Bytes> events, Matches& matches, Scratch& scratch, CheckObserver* observer) const {
   WEIR_CHECK(events.size() <= Matches::kMaxEvents);
-  parts_->lookup.match(events, matches, observer);
+  if (std::exchange(scratch.index_serial_, parts_->serial) != parts_->serial || !scratch.lookup_)
+    scratch.lookup_ = std::make_unique<Lookup>(parts_->pool, parts_->catalog, parts_->records, parts_->kernels);
+  scratch.lookup_->match(events, matches, observer);
+}
+
+void Index::absorb(Scratch& scratch) {
+  if (scratch.index_serial_ == parts_->serial && scratch.lookup_) scratch.lookup_->report_to(parts_->catalog);
 }
 
 std::size_t Index::size() const { return parts_->records.size(); }

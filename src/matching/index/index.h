@@ -14,18 +14,33 @@ namespace weir {
 
 namespace match {
 struct Kernels;
-}
+class Lookup;
+}  // namespace match
 
 /// Finds the filters that accept an event. An edge keeps its subscriptions in one, and a parent of flows its children's
 /// summary entries. Each term of a filter is stored under the values of its most selective set, in a hash table, and
 /// there in an R-tree of its other constraints. If that does not decide a match, the filter itself is run.
 ///
-/// It is single-threaded and deterministic: the same calls give the same handles, and the same matches in the same
-/// order. It copies what it needs, so the caller need keep nothing alive.
+/// Any number of threads may call its const methods at once, while nobody calls another. It is deterministic: the same
+/// calls give the same handles and matches. It copies what it needs, so the caller need keep nothing alive.
 class Index {
  public:
   /// Identifies a filter in the index. Handles are small numbers, and are reused after remove().
   using Handle = std::uint32_t;
+
+  /// One thread's working memory for matching against one index. Keep it between calls, because it holds caches.
+  class Scratch {
+   public:
+    Scratch();
+    Scratch(Scratch&&) noexcept;
+    Scratch& operator=(Scratch&&) noexcept;
+    ~Scratch();
+
+   private:
+    friend class Index;
+    std::uint64_t index_serial_ = 0;
+    std::unique_ptr<match::Lookup> lookup_;
+  };
 
   Index();
   /// For tests and benchmarks, which try every instruction set.
@@ -59,7 +74,10 @@ class Index {
   /// The same for up to Matches::kMaxEvents. Their cache misses overlap, so prefer this.
   /// With an observer it may match only the first few (see Matches::events()): it stops when the observer says so, or
   /// after at least one event if there are very many matches, or very much of the index has to be read.
-  void match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer = nullptr);
+  void match(std::span<const Bytes> events, Matches& matches, Scratch& scratch, CheckObserver* observer = nullptr) const;
+
+  /// Takes in what matching with `scratch` has found out about the events. Call it between rounds of matching.
+  void absorb(Scratch& scratch);
 
   std::size_t size() const;
   /// The memory of its trees, tables and records. Filters themselves are not counted.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "matching/index/kernels.h"
 #include "tests/support/random_selectors.h"
 
@@ -335,14 +337,48 @@ TEST(Index, MatchesABatchAsItWouldEachEvent) {
   for (std::uint32_t tag = 0; tag < 1000; ++tag) index.add(*Filter::parse(random.selector(2).text), tag);
   std::vector<std::string> events;
   Matches together;
+  Index::Scratch scratch;
   for (std::size_t count = 0; count <= Matches::kMaxEvents; ++count) {
     // Runs of one shape are read together.
     events.resize(count);
     for (std::size_t i = 0; i < count; ++i)
       events[i] = i > 0 && random.below(3) ? events[i - 1] : random.event().bytes();
-    index.match(std::vector<Bytes>(events.begin(), events.end()), together);
+    index.match(std::vector<Bytes>(events.begin(), events.end()), together, scratch);
     for (std::size_t i = 0; i < count; ++i)
       ASSERT_THAT(together[i], testing::ElementsAreArray(matches(index, events[i])));
+  }
+}
+
+TEST(Index, MatchesOnSeveralThreadsAtOnceBetweenChanges) {
+  RandomSelectors random(9);
+  Index index;
+  std::vector<Filter> filters;
+  std::array<Index::Scratch, 4> scratches;
+  for (int round = 0; round < 10; ++round) {
+    for (int added = 0; added < 100; ++added) {
+      filters.push_back(*Filter::parse(random.selector(2).text));
+      index.add(filters.back(), filters.size() - 1);
+    }
+    std::vector<std::string> events(64);
+    std::vector<Tags> expected(events.size());
+    for (std::size_t i = 0; i < events.size(); ++i) {
+      events[i] = random.event().bytes();
+      for (std::uint32_t tag = 0; tag < filters.size(); ++tag)
+        if (filters[tag].accepts(EventView(events[i]))) expected[i].push_back(tag);
+    }
+    std::vector<std::jthread> threads;
+    for (Index::Scratch& scratch : scratches)
+      threads.emplace_back([&, &shared = std::as_const(index)] {
+        Matches found;
+        shared.match(std::vector<Bytes>(events.begin(), events.end()), found, scratch);
+        for (std::size_t i = 0; i < events.size(); ++i) {
+          Tags tags(found[i].begin(), found[i].end());
+          std::ranges::sort(tags);
+          EXPECT_EQ(tags, expected[i]);
+        }
+      });
+    threads.clear();
+    for (Index::Scratch& scratch : scratches) index.absorb(scratch);
   }
 }
 
@@ -383,7 +419,8 @@ TEST(Index, NarrowBandsDoNotGiveEachFilterOfAFormATreeOfItsOwn) {
   event.set("k", "HOT");
   const Bytes bytes = event.bytes();
   Matches found;
-  for (int n = 0; n < 100; ++n) index.match({&bytes, 1}, found, &walked);
+  Index::Scratch scratch;
+  for (int n = 0; n < 100; ++n) index.match({&bytes, 1}, found, scratch, &walked);
   EXPECT_THAT(walked.work / 100, testing::AllOf(testing::Gt(0u), testing::Lt(kFilters / 2)));
 
   for (int n = 0; n < 6; ++n) event.set("a" + std::to_string(n), 10000.0005);

@@ -26,20 +26,20 @@ std::size_t bytes_to_search(const Filter& filter, const EventView& event) {
 }
 
 /// Whether rounding has changed nothing, as with flags, short codes and small integers. A tie is then a pass.
-bool is_unrounded(const Probe& probe) {
+bool is_unrounded(const Probe& probe, const Positions* const* positions) {
   if (probe.layout->has_residuals) return false;
   for (std::size_t c = 0; c < probe.columns; ++c)
-    if (const Positions& at = **probe.layout->positions[c]; at.exact[probe.event] != at.rounded[probe.event])
+    if (const Positions& at = *positions[probe.layout->positions[c]]; at.exact[probe.event] != at.rounded[probe.event])
       return false;
   return true;
 }
 
 /// Those of a leaf's `slots` that turn out not to accept the event when bounds and values are doubles again.
-unsigned slots_failing(const float* bounds, const Probe& probe, unsigned slots) {
+unsigned slots_failing(const float* bounds, const Probe& probe, unsigned slots, const Positions* const* positions) {
   const std::size_t columns = probe.columns, capacity = probe.capacity;
   std::array<double, kMaxColumns> values;
   for (std::size_t c = 0; c < columns; ++c)
-    values[c] = (*probe.layout->positions[c])->exact[probe.event] * probe.layout->signs[c];
+    values[c] = positions[probe.layout->positions[c]]->exact[probe.event] * probe.layout->signs[c];
   unsigned failing = 0;
   for (; slots; slots &= slots - 1) {
     const int slot = std::countr_zero(slots);
@@ -96,7 +96,7 @@ bool Lookup::walk() {
 // often be mispredicted.
 [[gnu::always_inline]] inline void Lookup::probe(const Tree& tree, std::size_t event) {
   const Layout& layout = catalog_[tree.layout];
-  const auto value = [&](std::size_t c) { return (*layout.positions[c])->rounded[event]; };
+  const auto value = [&](std::size_t c) { return reader_.positions()[layout.positions[c]]->rounded[event]; };
   const auto four_values = [&](std::size_t c) {
     return _mm_mul_ps(_mm_setr_ps(value(c), value(c + 1), value(c + 2), value(c + 3)), _mm_loadu_ps(&layout.signs[c]));
   };
@@ -122,11 +122,11 @@ bool Lookup::walk() {
   search_.probes.commit_to(probe + open);
 }
 
-void Lookup::probe_unkeyed(Bucket& bucket) {
+void Lookup::probe_unkeyed(const Bucket& bucket) {
   if (!meter_.add_trees(bucket.trees(), count_)) return;
   for (const Tree& tree : bucket.trees()) {
     EventSet open;
-    open.admit(catalog_[tree.layout], tree.box, count_);
+    open.admit(catalog_[tree.layout], tree.box, count_, reader_.positions());
     open.for_each([&](std::size_t event) { probe(tree, event); });
     if (!meter_.has_room_for(search_.probes.size())) return;
   }
@@ -145,7 +145,7 @@ void Lookup::probe_keyed() {
     if (const std::span<const Tree> trees = buckets[i]->trees(); trees.size() < Screen::kFewestTrees)
       for (const Tree& tree : trees) probe(tree, key_lookups[i].event);
     else if (meter_.add_trees(trees, /*events=*/1))
-      for (const Tree* tree : screen_.pass(trees, reader_.axes(), key_lookups[i].event))
+      for (const Tree* tree : screen_.pass(trees, reader_.axes(), reader_.positions(), key_lookups[i].event))
         probe(*tree, key_lookups[i].event);
     if (!meter_.has_room_for(search_.probes.size())) return;
   }
@@ -156,7 +156,7 @@ void Lookup::test_ticks() {
     const Probe& probe = search_.probes[hit.visit.probe];
     const std::uint32_t* column = hit.links - probe.layout->ballots.size() * probe.capacity;
     for (const Ballot* ballot : probe.layout->ballots) {
-      const __m128i tick = _mm_set1_epi32(ballot->of_events[hit.event]);
+      const __m128i tick = _mm_set1_epi32(reader_.ticks(*ballot, hit.event));
       for (std::size_t first = 0; first < probe.capacity; first += 4, column += 4) {
         const __m128i met = _mm_and_si128(_mm_loadu_si128(reinterpret_cast<const __m128i*>(column)), tick);
         hit.slots &= ~(_mm_movemask_ps(_mm_castsi128_ps(_mm_cmpeq_epi32(met, _mm_setzero_si128()))) << first);
@@ -172,7 +172,7 @@ void Lookup::break_ties() {
     *end = &hit;
     end += hit.tied != 0;
   }
-  end = std::remove_if(first, end, [&](const Hit* hit) { return is_unrounded(search_.probes[hit->visit.probe]); });
+  end = std::remove_if(first, end, [&](const Hit* hit) { return is_unrounded(search_.probes[hit->visit.probe], reader_.positions()); });
 
   meter_.add_ties({first, end});
 
@@ -183,7 +183,7 @@ void Lookup::break_ties() {
       prefetch_line(residuals_of(bounds, probe.columns, probe.capacity, slot));
   }
   for (Hit* hit : std::span(first, end))
-    hit->slots &= ~slots_failing(columns_of(pool_, hit->visit.node), search_.probes[hit->visit.probe], hit->tied);
+    hit->slots &= ~slots_failing(columns_of(pool_, hit->visit.node), search_.probes[hit->visit.probe], hit->tied, reader_.positions());
 }
 
 // Groups the hits by event with a counting sort, and writes out their tags.
@@ -250,6 +250,7 @@ inline Verdict Lookup::check(const Record& record, std::size_t event) {
 void Lookup::check_candidates(Matches& matches) {
   Scratch<std::uint32_t>& tags = matches.tags_;
   if (std::accumulate(tags.begin(), tags.end(), 0u, std::bit_or()) < Entry::kCandidate) return;
+  decided_.resize(records_.issued());
   std::uint32_t *first = candidates_.room(tags.size()), *end = first;
   for (const std::uint32_t link : tags) {
     *end = link - Entry::kCandidate;
@@ -266,8 +267,9 @@ void Lookup::check_candidates(Matches& matches) {
         continue;
       }
       prefetch_checks(handles, end - handles.data() + 3 * kChecksApart);
-      if (Record& record = records_[*end++]; !record.decided) {
-        record.decided = true;
+      if (const std::uint32_t handle = *end++; !decided_[handle]) {
+        decided_[handle] = true;
+        const Record& record = records_[handle];
         if (!observer_ || record.recheck == Record::Recheck::none) {
           if (record.passes_recheck(events_[event])) tags[to++] = record.tag;
           continue;
@@ -281,7 +283,7 @@ void Lookup::check_candidates(Matches& matches) {
         if (verdict == Verdict::accept) tags[to++] = record.tag;
       }
     }
-    for (; first != end; ++first) records_[*first].decided = false;
+    for (; first != end; ++first) decided_[*first] = false;
     matches.starts_[event + 1] = to;
   }
   tags.commit_to(tags.begin() + to);

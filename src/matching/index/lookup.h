@@ -14,21 +14,22 @@
 
 namespace weir::match {
 
-/// Matches events for the Index that owns it. A group of events goes through each stage together: the hash tables, the
+/// Matches events for the Index::Scratch that owns it. A group of events goes through each stage together: the hash tables, the
 /// trees' bounding boxes, the trees level by level, value bitmaps, ties between floats, and last the filters that must
 /// be run. Each stage prefetches for the next, so that cache misses overlap. It changes no tree.
 class Lookup {
  public:
-  Lookup(const Pool& pool, Catalog& catalog, Records& records, const Kernels& kernels)
+  Lookup(const Pool& pool, const Catalog& catalog, const Records& records, const Kernels& kernels)
       : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels), reader_(catalog), screen_(catalog) {}
 
   void match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer);
+  void report_to(Catalog& catalog) { reader_.report_to(catalog); }
 
  private:
   /// Finds the hits of the first `count_` events. Returns false if that is too much work to do at once.
   bool walk();
   void clear();
-  void probe_unkeyed(Bucket& bucket);
+  void probe_unkeyed(const Bucket& bucket);
   void probe_keyed();
   void probe(const Tree& tree, std::size_t event);
   void test_ticks();
@@ -41,8 +42,8 @@ class Lookup {
   void check_candidates(Matches& matches);
 
   const Pool& pool_;
-  Catalog& catalog_;
-  Records& records_;
+  const Catalog& catalog_;
+  const Records& records_;
   const Kernels& kernels_;
   EventReader reader_;
   Screen screen_;
@@ -58,6 +59,7 @@ class Lookup {
   Scratch<Bucket*> buckets_;
   Scratch<Hit*> hits_;
   Scratch<std::uint32_t> candidates_;
+  std::vector<bool> decided_;  ///< By handle: it has already been decided for the event being matched.
 };
 
 }  // namespace weir::match

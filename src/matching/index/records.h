@@ -91,7 +91,6 @@ class alignas(32) Record {
   std::uint32_t tag = 0;  ///< In a free record, the next free handle.
   Recheck recheck = Recheck::none;
   bool live = false;
-  bool decided = false;  ///< It has already been decided for the event being matched.
 
  private:
   static constexpr std::uint8_t kMany = 255, kWordsInALine = Pool::kLineBytes / sizeof(NodeId);
@@ -127,7 +126,9 @@ class Records {
   std::size_t vacant_bytes() const { return (issued_ - live_) * sizeof(Record); }
   bool is_live(std::uint32_t handle) { return handle < issued_ && (*this)[handle].live; }
   Record& operator[](std::uint32_t handle) { return chunks_[handle / kChunk][handle % kChunk]; }
-  void prefetch(std::uint32_t handle) {
+  const Record& operator[](std::uint32_t handle) const { return chunks_[handle / kChunk][handle % kChunk]; }
+  std::size_t issued() const { return issued_; }
+  void prefetch(std::uint32_t handle) const {
     if (handle < issued_) prefetch_line(&(*this)[handle]);
   }
 

@@ -23,8 +23,8 @@ class Screen {
   }
 
   /// Leaves out only trees that cannot accept the event. `axes` are all on which it may have a position.
-  std::span<const Tree* const> pass(std::span<const Tree> trees, std::span<Axis* const> axes, std::size_t event) {
-    for (const Axis* axis : axes) set(*axis, axis->positions->rounded[event]);
+  std::span<const Tree* const> pass(std::span<const Tree> trees, std::span<Axis* const> axes, const Positions* const* positions, std::size_t event) {
+    for (const Axis* axis : axes) set(*axis, positions[axis->id]->rounded[event]);
     const Tree **first = passed_.room(trees.size()), **end = first;
     for (const Tree& tree : trees) {
       const ScreenIndexes at = catalog_.screen_indexes(tree.layout);

@@ -14,7 +14,7 @@ namespace weir::match {
 /// an observer it does neither. The Lookup owns it.
 class WalkMeter {
  public:
-  WalkMeter(const Pool& pool, Records& records) : pool_(pool), records_(records) {}
+  WalkMeter(const Pool& pool, const Records& records) : pool_(pool), records_(records) {}
 
   /// Call it for each walk. The walk of a single event cannot be divided, and so may not be given up.
   void begin(CheckObserver* observer, bool may_give_up) {
@@ -73,7 +73,7 @@ class WalkMeter {
   }
 
   const Pool& pool_;
-  Records& records_;
+  const Records& records_;
   CheckObserver* observer_ = nullptr;
   std::int64_t left_ = 0, until_sample_ = kWorkBetweenSamples;
   SplitMix random_{1};

@@ -83,9 +83,11 @@ class FilterTable {
     return versions_[version].is_void() ? nullptr : versions_[version].session->account;
   }
   /// The tags of the matches are versions.
-  void match(std::span<const Bytes> events, Matches& found, CheckObserver& observer) {
-    index_.match(events, found, &observer);
+  void match(std::span<const Bytes> events, Matches& found, Index::Scratch& scratch, CheckObserver& observer) const {
+    index_.match(events, found, scratch, &observer);
   }
+  /// See Index::absorb().
+  void absorb(Index::Scratch& scratch) { index_.absorb(scratch); }
 
   // ---- For the FilterSweeper ----
 

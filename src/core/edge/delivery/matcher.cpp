@@ -23,11 +23,12 @@ std::size_t Matcher::match_group(std::span<const Bytes> events) {
   measured_long_checks_ = 0;
   walks_.clear();
   Stopwatch stopwatch(context_.work_clock);
-  filters_.match(events, found_, *this);
+  filters_.match(events, found_, scratch_, *this);
   const Work measured = stopwatch.lap() - measured_long_checks_, estimated = work.total() - before;
   charge_for_slow_walks(std::max<std::size_t>(found_.events(), 1), measured, estimated);
   work.add(nullptr, measured / 2 - std::min(measured / 2, work.total() - before));
   job_.costs->missed_by_estimates += work.total() - before - estimated;
+  filters_.absorb(scratch_);
   return has_deferred_ ? 0 : found_.events();
 }
 

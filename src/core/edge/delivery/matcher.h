@@ -71,6 +71,7 @@ class Matcher final : private CheckObserver {
   std::array<Bytes, Matches::kMaxEvents> bodies_;
   std::size_t group_size_ = Matches::kMaxEvents;  ///< It shrinks while events have very many matches.
   Matches found_;
+  Index::Scratch scratch_;
   std::size_t first_ = 0;          ///< The index of the first event of the group that is being matched.
   Work measured_long_checks_ = 0;  ///< In that group.
   bool has_deferred_ = false;      ///< Some check of that group's first event is unfinished.
