@@ -21,8 +21,7 @@ void EventReader::read(std::span<const EventView> events) {
   find_attributes();
   const std::span<Found> attributes = std::span(found_).first(std::exchange(found_count_, 0));
   std::ranges::sort(attributes, {}, [](const Found& found) { return found.attribute->serial; });
-  for (const Axis* axis : catalog_.balloted())
-    ticks_[axis->id].assign(events.size(), Ballot::kAbsent);
+  for (const Axis* axis : catalog_.balloted()) ticks_[axis->id].assign(events.size(), Ballot::kAbsent);
   for (const Found& found : attributes)
     for (const auto& axis : found.attribute->axes) {
       if (axis->placing_layouts > 0) place(*axis, found);
@@ -159,8 +158,10 @@ void EventReader::start_key_lookups(Axis& axis, const Found& attribute) {
     *lookup = {sifts ? axis.keyed.start_sifting(key) : axis.keyed.start(key), event};
     key_lookups_.commit_to(lookup + 1);
   });
-  if (sifts) sift(axis, earlier_lookups);
-  else note({axis.id, &Axis::sieve, 0, 0});
+  if (sifts)
+    sift(axis, earlier_lookups);
+  else
+    note({axis.id, &Axis::sieve, 0, 0});
 }
 
 void EventReader::sift(Axis& axis, std::size_t earlier_lookups) {

@@ -11,8 +11,7 @@ namespace weir {
 using namespace match;
 
 struct Index::Parts {
-  explicit Parts(const Kernels& kernels)
-      : kernels(kernels), placer(pool, catalog, records, kernels) {}
+  explicit Parts(const Kernels& kernels) : kernels(kernels), placer(pool, catalog, records, kernels) {}
 
   Handle add(const auto& filter_or_term, std::uint32_t tag, Placer::Hint hint) {
     const Handle handle = records.acquire(tag);

@@ -74,7 +74,8 @@ class Index {
   /// The same for up to Matches::kMaxEvents. Their cache misses overlap, so prefer this.
   /// With an observer it may match only the first few (see Matches::events()): it stops when the observer says so, or
   /// after at least one event if there are very many matches, or very much of the index has to be read.
-  void match(std::span<const Bytes> events, Matches& matches, Scratch& scratch, CheckObserver* observer = nullptr) const;
+  void match(std::span<const Bytes> events, Matches& matches, Scratch& scratch,
+             CheckObserver* observer = nullptr) const;
 
   /// Takes in what matching with `scratch` has found out about the events. Call it between rounds of matching.
   void absorb(Scratch& scratch);

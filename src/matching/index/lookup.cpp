@@ -172,7 +172,8 @@ void Lookup::break_ties() {
     *end = &hit;
     end += hit.tied != 0;
   }
-  end = std::remove_if(first, end, [&](const Hit* hit) { return is_unrounded(search_.probes[hit->visit.probe], reader_.positions()); });
+  end = std::remove_if(
+      first, end, [&](const Hit* hit) { return is_unrounded(search_.probes[hit->visit.probe], reader_.positions()); });
 
   meter_.add_ties({first, end});
 
@@ -183,7 +184,8 @@ void Lookup::break_ties() {
       prefetch_line(residuals_of(bounds, probe.columns, probe.capacity, slot));
   }
   for (Hit* hit : std::span(first, end))
-    hit->slots &= ~slots_failing(columns_of(pool_, hit->visit.node), search_.probes[hit->visit.probe], hit->tied, reader_.positions());
+    hit->slots &= ~slots_failing(columns_of(pool_, hit->visit.node), search_.probes[hit->visit.probe], hit->tied,
+                                 reader_.positions());
 }
 
 // Groups the hits by event with a counting sort, and writes out their tags.

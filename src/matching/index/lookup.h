@@ -14,9 +14,9 @@
 
 namespace weir::match {
 
-/// Matches events for the Index::Scratch that owns it. A group of events goes through each stage together: the hash tables, the
-/// trees' bounding boxes, the trees level by level, value bitmaps, ties between floats, and last the filters that must
-/// be run. Each stage prefetches for the next, so that cache misses overlap. It changes no tree.
+/// Matches events for the Index::Scratch that owns it. A group of events goes through each stage together: the hash
+/// tables, the trees' bounding boxes, the trees level by level, value bitmaps, ties between floats, and last the
+/// filters that must be run. Each stage prefetches for the next, so that cache misses overlap. It changes no tree.
 class Lookup {
  public:
   Lookup(const Pool& pool, const Catalog& catalog, const Records& records, const Kernels& kernels)
