@@ -25,7 +25,7 @@ struct VersionRange {
 };
 
 inline constexpr VersionRange kClientVersions{1, 1};
-inline constexpr VersionRange kPeerVersions{2, 2};
+inline constexpr VersionRange kPeerVersions{3, 3};
 
 /// The version that two parties use: the highest that both speak. Each can work it out from the two ranges.
 constexpr std::optional<Version> highest_common(VersionRange one, VersionRange other) {

@@ -20,6 +20,7 @@ class Layout {
   /// single machine is the backup in another.
   std::vector<BrokerId> holders(LogId log) const;
 
+  std::size_t brokers_in_site(BrokerId broker) const { return site_of(broker).size(); }
   /// Relays form tiers below the streams, which are tier 0. This is the tier that `broker`, as an edge, attaches to.
   std::uint32_t relay_tiers(BrokerId broker) const;
   /// Where `child` finds the lane's relay of that tier. It ends with `child`, which can always be its own relay.

@@ -13,21 +13,19 @@ class BatchMatcher {
  public:
   using Tags = Matches::Tags;
 
-  /// Calls next(event) until it returns false, and calls visit(event, tags) for each event in order. Before each group
-  /// is visited, prefetch(tags) is called with the tags of the whole group, so that the caller can prefetch its own
-  /// data.
-  template <class Next, class Prefetch, class Visit>
-  void run(Index& index, Next&& next, Prefetch&& prefetch, Visit&& visit) {
+  /// Calls next(event) until it returns false, and calls visit(event, tags) for each event in order.
+  template <class Next, class Visit>
+  void run(const Index& index, Next&& next, Visit&& visit) {
     for (std::size_t count = kGroupSize; count == kGroupSize;) {
       for (count = 0; count < kGroupSize && next(events_[count]);) ++count;
       if (count == 0) return;
       for (std::size_t at = 0; at < count; ++at) bodies_[at] = events_[at].publication.event;
       index.match(std::span(bodies_).first(count), matches_, scratch_);
-      index.absorb(scratch_);
-      prefetch(matches_.all());
       for (std::size_t at = 0; at < count; ++at) visit(events_[at], matches_[at]);
     }
   }
+  /// Lets the index learn from the events that have been matched. Nobody may be matching meanwhile.
+  void report_to(Index& index) { index.absorb(scratch_); }
 
  private:
   static constexpr std::size_t kGroupSize = Matches::kMaxEvents;

@@ -25,13 +25,12 @@ Child& Downstream::add(std::unique_ptr<Child> child, Link link, flow::Id flow) {
   if (free_slots_.empty()) {
     free_slots_.push_back(children_.size());
     children_.emplace_back();
-    slot_states_.emplace_back();
   }
   child->link = link;
   child->flow = flow;
   child->slot = free_slots_.back();
   free_slots_.pop_back();
-  WEIR_CHECK(!children_[child->slot] && !slot_states_[child->slot].filtered);
+  WEIR_CHECK(!children_[child->slot]);
   Child& added = *child;
   children_[added.slot] = std::move(child);
   return added;
@@ -39,7 +38,6 @@ Child& Downstream::add(std::unique_ptr<Child> child, Link link, flow::Id flow) {
 
 void Downstream::remove(Child& child) {
   WEIR_CHECK(children_[child.slot].get() == &child);
-  WEIR_CHECK(recipients_.empty());  // The lists of recipients would be left with a dangling pointer.
   child.events.release();
   child.deferred.release();
   removed_.push_back(std::move(children_[child.slot]));
@@ -53,14 +51,18 @@ void Downstream::apply(Child& child, const flow::Entries& entries) {
     const bool exists = entry.handle != Child::kNone;
     if (!term) {
       child.entry_count -= exists;
-      drop(entry);
-    } else if (exists) {
+      return drop(child, entry);
+    }
+    child.true_entries_ -= entry.is_true;
+    if (exists) {
       index_.replace(entry.handle, *term);
       if (summary_) summary_->replace(entry.member, *term);
     } else {
       entry = {index_.add(*term, child.slot), summary_ ? summary_->add(*term) : 0};
       ++child.entry_count;
     }
+    entry.is_true = term->constraints.empty();
+    child.true_entries_ += entry.is_true;
   };
   if (!flow::read_entries(entries.changes, scratch_, prefetch, change))
     peers_.disconnect(child.link, "its summary is malformed");
@@ -73,51 +75,40 @@ void Downstream::prefetch_entries(const Child& child, std::span<const Summary::E
   index_.prefetch({handles.data(), handles.size()});
 }
 
-void Downstream::drop(Child::Entry& entry) {
+void Downstream::drop(Child& child, Child::Entry& entry) {
   if (entry.handle == Child::kNone) return;
+  child.true_entries_ -= std::exchange(entry.is_true, false);
   index_.remove(entry.handle);
   entry.handle = Child::kNone;
   if (summary_) summary_->remove(entry.member);
 }
 
-void Downstream::add_recipient(Child& child, bool unfiltered) {
-  events_before_offer_ = events_;
-  child.forwarded_before_offer_ = child.forwarded;
-  recipients_.push_back(&child);
-  is_worth_matching_ |= !unfiltered && !child.match_bypass_.is_active(context_.clock.now);
-  if (unfiltered)
-    unfiltered_.push_back(&child);
-  else
-    slot_states_[child.slot].filtered = &child;
+void Downstream::offer(std::span<const flow::Batch> batches, std::span<Child* const> filtered) {
+  std::uint64_t events = 0;
+  for (const flow::Batch& batch : batches) events += batch.count;
+  selected_slots_.assign(children_.size(), false);
+  bool needs_matching = false;
+  for (const Child* child : filtered) {
+    selected_slots_[child->slot] = !child->wants_everything();
+    needs_matching |= !child->wants_everything();
+  }
+  if (needs_matching) selection_.make(index_, batches, selected_slots_);
+  events_ += events;
+  events_wanted_ += needs_matching ? selection_.matched() : events;
 }
 
-void Downstream::clear_recipients() {
-  for (Child* child : recipients_) {
-    const bool was_matched = slot_states_[child->slot].filtered && is_worth_matching_;
-    slot_states_[child->slot].filtered = nullptr;
-    const std::uint64_t offered = events_ - events_before_offer_;
-    const std::uint64_t forwarded = child->forwarded - child->forwarded_before_offer_;
-    WEIR_CHECK(forwarded <= offered);  // No child gets an event twice.
-    child->offered += offered;
-    if (was_matched) child->match_bypass_.observe(offered, forwarded, context_.clock.now);
-    context_.telemetry.counters[metric::events_forwarded] += forwarded;
-    context_.telemetry.counters[metric::events_withheld] += offered - forwarded;
-  }
-  recipients_.clear();
-  unfiltered_.clear();
-  is_worth_matching_ = false;
-}
-
-void Downstream::forward(const flow::Event& event, const BatchMatcher::Tags& slots) {
-  ++events_;
-  events_wanted_ += !slots.empty();
-  for (Child* child : unfiltered_) copy(event, *child);
-  for (const std::uint32_t slot : slots) {
-    SlotState& state = slot_states_[slot];
-    if (!state.filtered || state.last_event == events_) continue;
-    state.last_event = events_;
-    copy(event, *state.filtered);
-  }
+bool Downstream::take(Child& child, const flow::Batch& batch, std::size_t place, std::uint64_t& withheld) {
+  const bool is_whole = !selected_slots_[child.slot];
+  const std::uint32_t had = child.events.count();
+  if (!is_whole) selection_.append(place, child.slot, child.events);
+  const std::uint32_t forwarded = is_whole ? batch.count : child.events.count() - had;
+  WEIR_CHECK(forwarded <= batch.count);  // No child gets an event twice.
+  child.offered += batch.count;
+  child.forwarded += forwarded;
+  withheld += batch.withheld + batch.count - forwarded;
+  context_.telemetry.counters[metric::events_forwarded] += forwarded;
+  context_.telemetry.counters[metric::events_withheld] += batch.count - forwarded;
+  return is_whole;
 }
 
 bool Downstream::wants(const Child& child, EventView event) {
@@ -127,14 +118,16 @@ bool Downstream::wants(const Child& child, EventView event) {
 }
 
 void Downstream::work() {
-  if (context_.clock.housekeeping)
+  if (context_.clock.housekeeping) {
     spare_ = MemoryReservation(context_.tenants.downstream_spare_bytes, index_.spare_bytes() + index_.vacant_bytes());
+    selection_.release();
+  }
   for (const auto& child : children_)
     if (child && !peers_.is_alive(child->link)) remove(*child);
   for (int budget = 512; !removed_.empty(); removed_.pop_front()) {
     for (auto& entries = removed_.front()->entries_; !entries.empty(); entries.pop_back()) {
       if (--budget < 0) return context_.clock.wake_at(context_.clock.now);
-      drop(entries.back());
+      drop(*removed_.front(), entries.back());
     }
     free_slots_.push_back(removed_.front()->slot);
   }

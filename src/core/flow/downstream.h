@@ -4,10 +4,9 @@
 #include <memory>
 
 #include "core/cluster/peers.h"
-#include "core/flow/batch_matcher.h"
 #include "core/flow/entries.h"
-#include "core/flow/match_bypass.h"
 #include "core/flow/messages.h"
+#include "core/flow/selection.h"
 
 namespace weir {
 
@@ -22,6 +21,8 @@ struct Child {
   Buffer deferred;           ///< Frames from it that the parent has not handled yet. See Parent::handle_deferred().
   std::uint64_t forwarded = 0, offered = 0;
   std::size_t entry_count = 0;
+  /// Whether its summary has the entry TRUE. It is then sent batches as they are.
+  bool wants_everything() const { return true_entries_ > 0; }
 
   /// A fence from the child that the parent has not answered yet.
   struct PendingFence {
@@ -49,19 +50,19 @@ struct Child {
   struct Entry {
     Index::Handle handle = kNone;
     Summary::Member member = 0;
+    bool is_true = false;
   };
   static constexpr Index::Handle kNone = ~0u;
   std::vector<Entry> entries_;  ///< By the child's entry id.
-  std::uint64_t forwarded_before_offer_ = 0;
+  std::size_t true_entries_ = 0;
   flow::FenceNumber highest_fence_ = 0;
-  MatchBypass match_bypass_;
 };
 
 /// The children of one Parent, which owns this. It keeps the entries of all their summaries in one index, so that each
 /// event is matched once however many children there are.
 ///
-/// To forward events, call add_recipient() for each child that is to get them, then offer(), then clear_recipients().
-/// No child may be removed in between.
+/// To forward batches, call offer(), and then take() for each child and batch. No child may be added or changed in
+/// between.
 class Downstream {
  public:
   /// A relay passes its own summary, which is then kept covering its children's entries. A primary passes null.
@@ -76,30 +77,20 @@ class Downstream {
   /// Applies changes to the child's summary. Malformed changes close the child's link.
   void apply(Child& child, const flow::Entries& entries);
 
-  /// Includes the child in calls of offer() until clear_recipients(). An `unfiltered` child gets every event.
-  void add_recipient(Child& child, bool unfiltered);
-  void clear_recipients();
-  /// Adds each event that `next` yields to the batch of every recipient whose summary matches it. If all the recipients
-  /// want nearly everything, matching is skipped and they all get every event.
-  template <class Next>
-  void offer(Next next) {
-    const auto forward = [this](const flow::Event& event, const BatchMatcher::Tags& slots) {
-      this->forward(event, slots);
-    };
-    if (is_worth_matching_) return match(next, forward);
-    for (flow::Event event; next(event);) {
-      for (Child* child : recipients_) copy(event, *child);
-      ++events_;
-      ++events_wanted_;
-    }
-  }
+  /// Selects from the batches what each of the `filtered` children wants. Nothing is decoded or matched if they all want
+  /// everything.
+  void offer(std::span<const flow::Batch> batches, std::span<Child* const> filtered);
+  /// Gives the child its share of `batch`, which was offered in that place. Returns true if that is the batch as it is.
+  /// Otherwise the events that were selected are added to `child.events`. Either way `withheld` is raised by the events
+  /// of the range that the child does not get.
+  bool take(Child& child, const flow::Batch& batch, std::size_t place, std::uint64_t& withheld);
 
   /// Calls visit(event, slots) with the slots of the children that match each event, and forwards nothing. A slot may
   /// be listed more than once.
   template <class Next, class Visit>
   void match(Next next, Visit visit) {
-    matcher_.run(
-        index_, next, [](const auto&) {}, visit);
+    matcher_.run(index_, next, visit);
+    matcher_.report_to(index_);
   }
 
   /// How many events have been offered so far, and how many of those matched some child or were not matched at all.
@@ -114,17 +105,8 @@ class Downstream {
   void work();
 
  private:
-  struct SlotState {
-    Child* filtered = nullptr;     ///< Set while the slot's child is a filtered recipient.
-    std::uint64_t last_event = 0;  ///< The number of the last event that it was given, which it must not get twice.
-  };
   void prefetch_entries(const Child& child, std::span<const Summary::EntryId> ids);
-  static void copy(const flow::Event& event, Child& child) {
-    child.events.add(event);
-    ++child.forwarded;
-  }
-  void drop(Child::Entry& entry);
-  void forward(const flow::Event& event, const BatchMatcher::Tags& slots);
+  void drop(Child& child, Child::Entry& entry);
 
   Context& context_;
   Peers& peers_;
@@ -134,10 +116,9 @@ class Downstream {
   std::vector<std::unique_ptr<Child>> children_;
   std::deque<std::unique_ptr<Child>> removed_;  ///< Each keeps its slot until its entries are out of the index.
   std::vector<std::uint32_t> free_slots_;
-  std::vector<SlotState> slot_states_;  ///< By slot.
-  std::vector<Child*> recipients_, unfiltered_;
-  bool is_worth_matching_ = false;  ///< Whether some recipient needs events to be matched.
-  std::uint64_t events_ = 0, events_wanted_ = 0, events_before_offer_ = 0;
+  std::vector<bool> selected_slots_;  ///< The children for which the last offer() selected events.
+  Selection selection_{context_.workers};
+  std::uint64_t events_ = 0, events_wanted_ = 0;
   BatchMatcher matcher_;
   Term scratch_;
 };

@@ -14,27 +14,40 @@ bool is_out_of_proportion(const wire::DeltaDecoder& event) {
 
 }  // namespace
 
-bool is_well_formed(const Batch& batch) {
-  wire::DeltaDecoder decoder;
-  Offset room = batch.to;
-  for (Reader in(batch.events); !in.empty();) {
-    const Offset step = in.varint();
-    if (step > room || !decoder.read_next(in) || is_out_of_proportion(decoder)) return false;
-    room -= step;
-  }
-  return batch.from <= batch.to;
+void EventWriter::append(Bytes events, std::uint32_t count, Offset base, Offset last) {
+  if (events.empty()) return;
+  Reader in(events);
+  bytes_.append_varint(base + in.varint() - offset_);
+  bytes_.append(in.rest());
+  offset_ = last;
+  count_ += count;
+  delta_encoder_ = {};
 }
 
-void EventList::add(const Batch& batch) {
+std::optional<std::uint32_t> count_events(const Batch& batch) {
+  wire::DeltaDecoder decoder;
+  Offset room = batch.to;
+  std::uint32_t count = 0;
+  for (Reader in(batch.events); !in.empty(); ++count) {
+    const Offset step = in.varint();
+    if (step > room || !decoder.read_next(in) || is_out_of_proportion(decoder)) return std::nullopt;
+    room -= step;
+  }
+  return batch.from <= batch.to ? std::optional(count) : std::nullopt;
+}
+
+void EventList::add(const Batch& batch, std::size_t skip, std::size_t take) {
   wire::DeltaDecoder decoder;
   Offset offset = 0;
   std::uint32_t name = 0;
-  for (Reader in(batch.events); !in.empty();) {
+  Reader in(batch.events);
+  for (std::size_t index = 0; index < skip + take && !in.empty(); ++index) {
     offset += in.varint();
     const bool is_readable = decoder.read_next(in);
     WEIR_CHECK(is_readable);
-    if (decoder.has_new_shape) dictionary_.note_shape(decoder.shape);
-    if (decoder.has_new_publisher) {
+    if (index < skip) continue;
+    if (decoder.has_new_shape || index == skip) dictionary_.note_shape(decoder.shape);
+    if (decoder.has_new_publisher || index == skip) {
       dictionary_.note_publisher(decoder.publisher);
       name = bytes_.size();
       bytes_.append(decoder.publisher);

@@ -3,6 +3,7 @@
 // The events of a Batch are one delta-encoded run (protocol/delta_encoding.h). Before each event is a varint that says
 // how far its offset is beyond the previous event's.
 
+#include <optional>
 #include <vector>
 
 #include "core/flow/messages.h"
@@ -25,8 +26,14 @@ class EventWriter {
     to = store_varint(to, event.offset - offset_);
     offset_ = event.offset;
     bytes_.commit_to(delta_encoder_.write(to, event.publication, event.dictionary_ids));
+    ++count_;
   }
+  /// Adds all of another writer's events, without decoding them.
+  void append(const EventWriter& other) { append(other.view(), other.count_, 0, other.offset_); }
+  /// Does the same for events that were written at offset zero, and gives them this offset.
+  void append_at(Offset offset, Bytes events, std::uint32_t count) { append(events, count, offset, offset); }
 
+  std::uint32_t count() const { return count_; }
   bool empty() const { return bytes_.empty(); }
   std::size_t size() const { return bytes_.size(); }
   std::size_t capacity() const { return bytes_.capacity(); }
@@ -35,6 +42,7 @@ class EventWriter {
     bytes_.clear();
     delta_encoder_ = {};
     offset_ = 0;
+    count_ = 0;
   }
   /// Like clear(), but also frees the memory.
   void release() {
@@ -43,14 +51,18 @@ class EventWriter {
   }
 
  private:
+  void append(Bytes events, std::uint32_t count, Offset base, Offset last);
+
   Buffer bytes_;
   wire::DeltaEncoder delta_encoder_;
   Offset offset_ = 0;
+  std::uint32_t count_ = 0;
 };
 
-/// Whether all the batch's events can be decoded, and none lies beyond its range. This must be checked when the batch
-/// arrives, because events that are missing from it are lost once a cursor has moved past it.
-bool is_well_formed(const Batch& batch);
+/// Counts the batch's events. Returns nothing unless all can be decoded, and none lies beyond its range. This must be
+/// checked when the batch arrives, because events that are missing from it are lost once a cursor has moved past it.
+std::optional<std::uint32_t> count_events(const Batch& batch);
+inline bool is_well_formed(const Batch& batch) { return count_events(batch).has_value(); }
 
 /// The decoded events of any number of batches. The list owns their bytes.
 class EventList {
@@ -64,7 +76,8 @@ class EventList {
   }
 
   /// Adds the batch's events, except duplicates, which are those at or before `from`. The batch must be well formed.
-  void add(const Batch& batch);
+  /// Only `take` of its events are looked at, after the first `skip`.
+  void add(const Batch& batch, std::size_t skip = 0, std::size_t take = UINT32_MAX);
   void clear() {
     clear_within_run();
     dictionary_.forget_if_many();

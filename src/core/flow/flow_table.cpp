@@ -6,8 +6,11 @@
 
 namespace weir {
 
-void FlowTable::receive(Link from, const flow::Batch& batch) {
-  if (flow::is_well_formed(batch)) return receive<flow::Batch>(from, batch);
+void FlowTable::receive(Link from, flow::Batch batch) {
+  if (const auto count = flow::count_events(batch)) {
+    batch.count = *count;
+    return receive<flow::Batch>(from, batch);
+  }
   context.telemetry.notice("malformed_batch", "from " + context.cluster.name_of(from.peer));
   peers.disconnect(from, "it sent a malformed batch");
 }

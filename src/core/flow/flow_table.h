@@ -24,7 +24,7 @@ struct FlowTable {
   ReplayAllowance replay_allowance{context.settings[setting::chunk_bytes]};
 
   /// A malformed batch closes its link. Every flow on that link then resumes from its cursor, so nothing is lost.
-  void receive(Link from, const flow::Batch& batch);
+  void receive(Link from, flow::Batch batch);
   template <class Message>
   void receive(Link from, const Message& message);
 };

@@ -128,6 +128,10 @@ struct Batch {
   FenceNumber marker;  ///< The latest fence whose marker lies at or before `to`.
   bool lost;           ///< The range is no longer in the log.
   Bytes events;        ///< core/flow/events.h
+  /// How many events there are in `events`. A receiver counts them itself, when it checks them.
+  std::uint32_t count = 0;
+  /// About how many events of the range were left out, on this flow or above it. It is only for the FloodPolicy.
+  std::uint64_t withheld = 0;
 };
 
 /// Every event that the stream has ever taken satisfies one of these terms. It only grows.
@@ -160,7 +164,11 @@ struct FlowEnded {
 /// A batch that has outlived its frame.
 struct OwnedBatch {
   explicit OwnedBatch(const Batch& batch) : head(batch), events(batch.events) {}
-  Batch get() const { return {head.flow, head.stream, head.from, head.to, head.marker, head.lost, events}; }
+  Batch get() const {
+    Batch batch = head;
+    batch.events = events;
+    return batch;
+  }
 
   Batch head;
   std::string events;

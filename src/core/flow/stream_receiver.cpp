@@ -38,6 +38,7 @@ void StreamReceiver::pass_on(flow::Batch batch) {
   WEIR_CHECK(batch.from <= cursor_);  // No gap is ever passed on.
   if (batch.to <= cursor_) {
     batch.events = {};
+    batch.count = 0;
     batch.lost = false;
   }
   if (batch.to > cursor_) moved_at_ = flows_.context.clock.now;

@@ -11,7 +11,17 @@ namespace weir {
 void Uplink::on(const flow::Batch& batch) {
   if (batch.stream >= receivers_.size()) return flows_.peers.disconnect(link(), "it sent a batch of an unknown stream");
   flows_.replay_allowance.on_live(batch.events.size());
+  events_ += batch.count;
+  bytes_ += batch.events.size();
+  withheld_ += batch.withheld;
   if (carries(batch.stream) && receivers_[batch.stream]) receivers_[batch.stream]->on(batch, covered_by(batch));
+}
+
+void Uplink::take_traffic(FloodPolicy::Totals& totals) {
+  totals.feed += events_ + withheld_;
+  totals.pulled += events_;
+  totals.pulled_bytes += bytes_;
+  events_ = bytes_ = withheld_ = 0;
 }
 
 void Uplink::on(const flow::ShortOfRoom& message) {

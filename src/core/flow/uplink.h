@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/flow/flood_policy.h"
 #include "core/flow/stream_receiver.h"
 
 namespace weir {
@@ -23,6 +24,8 @@ class Uplink : public ChildEnd {
   void flush();
   virtual void fence(flow::FenceNumber number, std::uint32_t membership_size);
   void send_low_watermarks(const std::vector<flow::LowWatermark>& low_watermarks);
+  /// Adds what has arrived since the last call.
+  void take_traffic(FloodPolicy::Totals& totals);
 
   void on(const flow::Batch& batch) override;
   void on(const flow::ShortOfRoom& message) override;
@@ -45,6 +48,7 @@ class Uplink : public ChildEnd {
   std::vector<Term> regions_;
   std::vector<bool> sent_;  ///< By entry id: whether the parent has the entry.
   Buffer changes_, encoded_;
+  std::uint64_t events_ = 0, bytes_ = 0, withheld_ = 0;  ///< Since take_traffic().
 };
 
 /// A live flow from one stream's primary. It follows the primary when that changes. Only the entries that overlap the

@@ -8,6 +8,7 @@
 #include "core/flow/entries.h"
 #include "core/flow/metrics.h"
 #include "core/flow/settings.h"
+#include "matching/summary/merged.h"
 
 namespace weir {
 namespace {
@@ -22,8 +23,17 @@ Upstream::Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier)
     : flows_(flows),
       sink_(sink),
       relay_tier_(tier),
-      summary_(make_summary(flows.context.settings[setting::summary_policy], is_edge())),
-      receivers_(flows.context.cluster.membership.shape.streams) {}
+      summary_(std::make_unique<summary::MergedSummary>(is_edge() ? summary::kEdgeTuning : summary::Tuning{})),
+      receivers_(flows.context.cluster.membership.shape.streams),
+      flood_policy_({.sample = 6 * flows.context.settings[setting::heartbeat],
+                     .sample_events = flows.context.settings[setting::flood_sample_events],
+                     .least_flood = flows.context.settings[setting::failback_delay]}) {}
+
+Upstream::~Upstream() = default;
+
+Summary& Upstream::summary() { return *summary_; }
+const Summary& Upstream::summary() const { return *summary_; }
+bool Upstream::is_flooding() const { return summary_->is_flooding(); }
 
 std::uint32_t Upstream::parent_tier() const {
   return is_edge() ? flows_.context.cluster.layout.relay_tiers(flows_.context.cluster.self) : relay_tier_ - 1;
@@ -57,8 +67,36 @@ void Upstream::repair_gaps() {
     if (receiver) receiver->work();
 }
 
+void Upstream::choose_precision(std::uint64_t wanted) {
+  Context& context = flows_.context;
+  uplinks_.for_each([&](Uplink& uplink) { uplink.take_traffic(totals_); });
+  totals_.wanted = wanted;
+  totals_.added = summary_->added();
+  totals_.removed = summary_->removed();
+
+  // An edge that floods makes its relays flood too, so it answers for its share of what crosses to its site.
+  const double sites = context.cluster.membership.shape.sites;
+  const std::size_t in_site = context.cluster.layout.brokers_in_site(context.cluster.self);
+  const std::size_t fanout = context.settings[setting::relay_fanout];
+  const std::size_t children_in_site = is_edge() ? in_site : relay_tier_ == 1 ? 1 : in_site / std::max<std::size_t>(fanout, 1) + 1;
+  const std::size_t siblings = parent_tier() == 0 ? children_in_site * sites : std::min(children_in_site, fanout);
+  const bool floods = flood_policy_.decide(context.clock.now, totals_,
+                                           {.members = summary_->members(),
+                                            .siblings = std::max<std::size_t>(siblings, 1),
+                                            .share_between_sites = (1 - 1 / sites) / children_in_site,
+                                            .is_settled = !summary_->is_switching() && !uplinks_.are_syncing_summary()});
+  if (floods && !summary_->is_flooding()) context.telemetry.notice("flooding_began", is_edge() ? "edge" : "relay");
+  summary_->set_flooding(floods);
+}
+
 void Upstream::narrow() {
   Context& context = flows_.context;
+  if (summary_->is_switching()) {
+    context.clock.wake_at(summary_->work(context.clock.now));
+    if (!summary_->is_flooding()) context.telemetry.notice("flooding_ended", is_edge() ? "edge" : "relay");
+    return send_changes();
+  }
+  if (summary_->is_flooding()) return;
   if (context.puts_off()) return;
   if (summary_->has_lost_a_wide_member()) narrowing_.suspect_uncovering(context.clock.now, summary_->members());
   const bool was_resting = summary_->is_between_sweeps();
@@ -72,6 +110,7 @@ void Upstream::narrow() {
 void Upstream::work(std::uint64_t pulled, std::uint64_t wanted) {
   Context& context = flows_.context;
   if (context.clock.housekeeping && is_edge()) set_sublanes(sublanes_);  // The site may have grown a tier.
+  if (context.clock.housekeeping) choose_precision(wanted);
   narrowing_.observe(pulled, wanted);
   narrow();
   time_fences();

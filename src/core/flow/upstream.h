@@ -2,10 +2,15 @@
 
 #include <deque>
 
+#include "core/flow/flood_policy.h"
 #include "core/flow/narrowing.h"
 #include "core/flow/uplinks.h"
 
 namespace weir {
+
+namespace summary {
+class MergedSummary;
+}
 
 /// The receiving side of an edge or a relay, which owns it. It holds the summary of what its owner wants, keeps flows
 /// attached to parents, sends them summary changes and fences, and gives their batches to a BatchSink in order.
@@ -18,12 +23,15 @@ class Upstream {
   Upstream(FlowTable& flows, BatchSink& sink);
   /// For a relay of that tier, which receives from the tier above. It starts with no sublanes.
   Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier);
+  ~Upstream();
 
   void set_sublanes(flow::SublaneSet sublanes);
   void pause(bool is_paused) { uplinks_.pause(is_paused); }
 
-  Summary& summary() { return *summary_; }
-  const Summary& summary() const { return *summary_; }
+  Summary& summary();
+  const Summary& summary() const;
+  /// Whether it asks its parents for every event. See FloodPolicy.
+  bool is_flooding() const;
   Offset cursor(flow::Stream stream) const { return receivers_[stream]->cursor(); }
   bool is_attached() const;
   const Uplinks& uplinks() const { return uplinks_; }
@@ -54,6 +62,7 @@ class Upstream {
  private:
   bool is_edge() const { return !relay_tier_; }
   std::uint32_t parent_tier() const;
+  void choose_precision(std::uint64_t wanted);
   void narrow();
   void sync_summary();
   void send_changes();
@@ -62,15 +71,17 @@ class Upstream {
   FlowTable& flows_;
   BatchSink& sink_;
   const std::uint32_t relay_tier_;  ///< Zero at an edge.
-  const std::unique_ptr<Summary> summary_;
+  const std::unique_ptr<summary::MergedSummary> summary_;
   flow::SublaneSet sublanes_ = 0;
   StreamReceivers receivers_;
-  Uplinks uplinks_{flows_, *summary_, receivers_};
+  Uplinks uplinks_{flows_, summary(), receivers_};
   std::uint32_t membership_size_ = 0;
   flow::FenceNumber requested_ = 0, sent_ = 0;
   Instant next_fence_, next_sync_slice_;
   /// An edge's fences that are in flight, with when each was sent.
   std::deque<std::pair<flow::FenceNumber, Instant>> fences_in_flight_;
+  FloodPolicy flood_policy_;
+  FloodPolicy::Totals totals_;
   Narrowing narrowing_;
   Instant last_narrowing_slice_;
   std::vector<flow::LowWatermark> low_watermarks_;

@@ -68,18 +68,18 @@ Tuning cramped() { return {.boxes_per_axis = 0, .max_boxes = 3, .max_keyed_entri
 
 std::unique_ptr<Summary> make(std::string_view policy) {
   // Sweeps that never pause and move in tiny steps, so that changes fall at every point of one.
-  if (policy == "sliced") return std::make_unique<MergedSummary>(Tuning{.sweep_period = 0s, .slice_effort = 2000});
+  if (policy == "sliced" || policy == "switching") return std::make_unique<MergedSummary>(Tuning{.sweep_period = 0s, .slice_effort = 2000});
   return policy == "cramped" ? std::make_unique<MergedSummary>(cramped()) : make_summary(policy);
 }
 
 class EveryPolicy : public testing::TestWithParam<std::string> {};
-INSTANTIATE_TEST_SUITE_P(, EveryPolicy, testing::Values("merged", "sliced", "cramped", "exact", "flood"),
+INSTANTIATE_TEST_SUITE_P(, EveryPolicy, testing::Values("merged", "sliced", "switching", "cramped", "exact", "flood"),
                          [](const auto& test) { return test.param; });
 
 /// Two edges under a relay, with sample events standing for what each member is owed.
 class Churn {
  public:
-  Churn(std::string_view policy, unsigned seed) : random_(seed), relay_(make(policy)) {
+  Churn(std::string_view policy, unsigned seed) : random_(seed), relay_(make(policy)), switches_(policy == "switching") {
     for (int i = 0; i < 2; ++i) edges_.emplace_back(make(policy)).feed(relay_);
     for (int i = 0; i < 400; ++i) events_.push_back(random_.event());
   }
@@ -104,6 +104,8 @@ class Churn {
     now_ += random_.below(2) ? 1ms : 900ms;
     for (Link* link : {&edges_[0], &edges_[1], &relay_})
       if (random_.below(2)) link->summary->work(now_);
+    if (switches_ && random_.below(10) == 0)
+      set_flooding(random_.below(3) ? edges_[random_.below(2)] : relay_, random_.below(3) == 0);
     const int edge = random_.below(2);
     if (random_.below(2)) send(edges_[edge], [&](Held& held) { return held.edge == edge ? &held.at_relay : nullptr; });
     if (random_.below(3) == 0) send(relay_, [&](Held& held) { return held.at_relay ? &held.at_top : nullptr; });
@@ -113,6 +115,7 @@ class Churn {
   void expect_to_drain() {
     for (const Held& held : held_) edges_[held.edge].summary->remove(held.member);
     for (Link* link : {&edges_[0], &edges_[1], &relay_}) {
+      if (switches_) set_flooding(*link, false);
       link->settle(now_);
       EXPECT_EQ(link->received.size(), 0u);
       EXPECT_EQ(link->summary->entries(), 0u);
@@ -127,6 +130,8 @@ class Churn {
     std::vector<const Event*> owed;
     bool at_relay = false, at_top = false;  ///< Whether that receiver has been promised to cover it.
   };
+
+  static void set_flooding(Link& link, bool floods) { static_cast<MergedSummary&>(*link.summary).set_flooding(floods); }
 
   /// `promise` gives a member's flag for this link, or null if the member is not below it.
   void send(Link& link, const std::function<bool*(Held&)>& promise) {
@@ -144,6 +149,7 @@ class Churn {
 
   RandomInputs random_;
   Link relay_;
+  const bool switches_;
   std::vector<Link> edges_;
   std::vector<Event> events_;
   std::vector<Held> held_;
@@ -191,6 +197,28 @@ TEST_P(EveryPolicy, IsDeterministic) {
     return told;
   };
   EXPECT_EQ(trace(), trace());
+}
+
+TEST(FloodingSummary, HasOneEntryAndNoUpdatesAndThenBecomesPreciseAgain) {
+  Link link;
+  auto& summary = static_cast<MergedSummary&>(*link.summary);
+  Instant now;
+  for (int room = 0; room < 500; ++room) link.add(fmt::format("room = 'r{}'", room));
+  link.send();
+  summary.set_flooding(true);
+  link.settle(now);
+  EXPECT_EQ(link.received.size(), 1u);
+  EXPECT_TRUE(link.admits(Event().set("room", "nobody's")));
+  link.add("room = 'new'");
+  EXPECT_EQ(link.send(), 0u);
+
+  summary.set_flooding(false);
+  EXPECT_TRUE(summary.is_flooding());
+  link.settle(now);
+  EXPECT_FALSE(summary.is_flooding());
+  EXPECT_FALSE(link.admits(Event().set("room", "nobody's")));
+  EXPECT_TRUE(link.admits(Event().set("room", "new")));
+  EXPECT_TRUE(link.admits(Event().set("room", "r499")));
 }
 
 TEST(ExactSummary, AdmitsJustWhatItsMembersTermsDo) {

@@ -64,7 +64,7 @@ const Registration registration("up", "Run a whole cluster on this machine, etcd
   command.flag("--secure", arguments.secure, "Use TLS and credentials").environment("WEIR_SECURE");
   command.examples(
       "weir up --dir /tmp/weir\n"
-      "weir up --dir /tmp/large --brokers 80 --set summary_policy=flood --set session_limit=30s");
+      "weir up --dir /tmp/large --brokers 80 --set session_limit=30s");
   command.run([&] { return run(arguments); });
 });
 

@@ -26,7 +26,7 @@ using Complaint = std::optional<std::string>;
 /// Settings of released versions that only tuned speed, and are gone. A file that has one still opens.
 constexpr std::string_view kRetired[] = {
     "client_pace_us", "edge_tick",    "events_first",         "flush_tick",     "relay_pace",
-    "relay_tick",     "turn_pace_us", "socket_writer_writes", "strain_percent",
+    "relay_tick",     "turn_pace_us", "socket_writer_writes", "strain_percent", "summary_policy",
 };
 constexpr std::string_view kAdviceOnRetired = "is no longer a setting: delete it, and tune 'linger' if you need to";
 

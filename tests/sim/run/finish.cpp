@@ -104,7 +104,7 @@ void finish(Run& run, bool has_broken_link) {
   if (!has_settled) run.await("progress", settled);
   run.await("summaries_drain", [&] {
     const std::uint64_t entries = run.cluster.report().totals.at("summary_entries");
-    return entries == 0 || run.cluster.plan().settings[setting::summary_policy] == "flood"
+    return entries == 0
                ? ""
                : fmt::format("{} remain", entries);
   });

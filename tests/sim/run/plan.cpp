@@ -48,7 +48,7 @@ Settings draw_settings(World& world) {
   settings[setting::session_limit] =
       random("session_limit").percent(10) ? random("session_limit").scaled(300ms, 3s) : kNoTimeLimit;
 
-  settings[setting::summary_policy] = random("summary_policy").one_of({"merged", "merged", "exact", "flood"});
+  settings[setting::flood_sample_events] = random("flood_sample_events").one_of({1u, 1u, 10u, 4000u});
   settings[setting::relay_fanout] = random("relay_fanout").one_of({0, 2, 2, 3, 3, 40, 40});
 
   const auto shrink = [&](std::string_view name, std::uint64_t& bytes, std::int64_t least) {
@@ -136,7 +136,7 @@ std::string describe(const ClusterPlan& plan) {
       "link {}, client {}, edge {}, hold {}, "
       "window {}",
       fmt::join(plan.brokers_in_site, "+"), plan.shape.streams, plan.shape.lanes, plan.shape.groups_per_broker,
-      s[setting::summary_policy], s[setting::relay_fanout], seconds(s[setting::heartbeat_timeout]),
+      s[setting::flood_sample_events], s[setting::relay_fanout], seconds(s[setting::heartbeat_timeout]),
       seconds(s[setting::failback_delay]), seconds(s[setting::session_limit]), s[setting::retention_bytes],
       plan.disk_bytes.value_or(0), s[setting::log_index_bytes], s[setting::segment_bytes], s[setting::cache_bytes],
       s[setting::unsaved_bytes], s[setting::chunk_bytes], s[setting::link_backlog_bytes],

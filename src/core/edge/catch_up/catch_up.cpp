@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "core/cluster/settings.h"
 #include "core/edge/sessions/settings.h"
-#include "core/flow/settings.h"
 
 namespace weir {
 namespace {
@@ -333,7 +332,7 @@ void CatchUp::start(const OffsetVector& now, bool far) {
   find_barrier(replay_group);
   if (should_read_primaries(replay_group, *now))
     replay_group.encoded_summary.emplace(
-        *replay_group.summarise(flows_.context.settings, dispatcher_.filters().load_marker()));
+        *replay_group.summarise(dispatcher_.filters().load_marker()));
   flows_.context.telemetry.notice("catch_up_started", std::to_string(replay_group.members.size()) + " sessions");
   flows_.context.clock.wake_at(flows_.context.clock.now);
 }
@@ -444,8 +443,8 @@ bool CatchUp::ReplayGroup::has_several_tenants() const {
                      [&](const SessionRef& member) { return has(member) && member->account != (*first)->account; });
 }
 
-std::unique_ptr<Summary> CatchUp::ReplayGroup::summarise(const Settings& settings, LoadMarker& marker) const {
-  std::unique_ptr<Summary> made = make_summary(settings[setting::summary_policy]);
+std::unique_ptr<Summary> CatchUp::ReplayGroup::summarise(LoadMarker& marker) const {
+  std::unique_ptr<Summary> made = make_summary("merged");
   for (const SessionRef& member : members) {
     if (!has(member)) continue;
     for (const auto& [id, selector] : member->record().selectors) {
@@ -459,7 +458,7 @@ std::unique_ptr<Summary> CatchUp::ReplayGroup::summarise(const Settings& setting
 
 const Summary& CatchUp::summary_of(ReplayGroup& replay_group) {
   if (!replay_group.summary && replay_group.has_at_most(kMostFiltersToSummarise))
-    replay_group.summary = replay_group.summarise(flows_.context.settings, dispatcher_.filters().load_marker());
+    replay_group.summary = replay_group.summarise(dispatcher_.filters().load_marker());
   return replay_group.summary ? *replay_group.summary : upstream_.summary();
 }
 

@@ -8,6 +8,7 @@ namespace weir {
 namespace {
 /// After sending events to this many children or more, the relay waits the whole of `relay_pace`.
 constexpr std::size_t kManyChildren = 24;
+constexpr std::size_t kMostPendingBatches = 64;
 }  // namespace
 
 Relay::Relay(FlowTable& flows, std::uint32_t tier)
@@ -49,10 +50,10 @@ void Relay::on(Child& base, const flow::Sublanes& sublanes) {
 void Relay::update_sublanes() {
   flow::SublaneSet sublanes = 0;
   for_each_child([&](const RelayChild& child) { sublanes |= child.sublanes; });
-  // Forget what is pending for dropped sublanes. One that is wanted again resumes at a later offset, and must not be
-  // merged with an earlier range.
-  for (flow::Stream stream = 0; stream < pending_.size(); ++stream)
-    if (!(sublanes & sublane_of(stream))) pending_[stream] = {};
+  // A stream that is dropped and wanted again resumes at a later offset.
+  std::erase_if(pending_, [&](const flow::OwnedBatch& batch) { return !(sublanes & sublane_of(batch.head.stream)); });
+  for (flow::Stream stream = 0; stream < forwarded_to_.size(); ++stream)
+    if (!(sublanes & sublane_of(stream))) forwarded_to_[stream] = 0;
   upstream_.set_sublanes(sublanes &
                          ~flow::SublaneSet{0} >> (flow::kMostSublanes - context_.cluster.membership.shape.sublanes()));
 }
@@ -93,16 +94,12 @@ void Relay::apply_back_pressure() {
 }
 
 void Relay::consume(const flow::Batch& batch) {
-  PendingBatch& pending = pending_[batch.stream];
-  WEIR_CHECK(batch.from <= batch.to);
-  // A stream's batches come with no gap and no overlap, and its markers never go back.
-  WEIR_CHECK(!pending.header || pending.header->to == 0 || batch.from == pending.header->to);
-  WEIR_CHECK(!pending.header || batch.marker >= pending.header->marker);
-  if (batch.lost) forward(pending);
-  const Offset from = pending.header ? pending.header->from : batch.from;
-  pending.header = {0, batch.stream, from, batch.to, batch.marker, batch.lost};
-  pending.events.add(batch);
-  if (batch.lost || pending.events.bytes() > context_.settings[setting::chunk_bytes]) forward(pending);
+  const auto needs_matching = [](const auto& child) { return child && !child->wants_everything(); };
+  if (pending_.empty() && std::ranges::none_of(downstream_.children(), needs_matching)) return forward({&batch, 1});
+  pending_.emplace_back(batch);
+  pending_bytes_ += batch.events.size();
+  if (pending_bytes_ > 2 * context_.settings[setting::chunk_bytes] || pending_.size() == kMostPendingBatches)
+    forward_pending();
 }
 
 void Relay::on_shortage(flow::Stream stream, const Shortage& shortage) {
@@ -111,52 +108,67 @@ void Relay::on_shortage(flow::Stream stream, const Shortage& shortage) {
   });
 }
 
-void Relay::forward(PendingBatch& pending) {
-  if (!pending.header) return;
-  const flow::Batch batch = *pending.header;
-  pending.header.reset();
-  WEIR_CHECK(pending.forwarded_to == 0 || batch.from == pending.forwarded_to);
-  pending.forwarded_to = batch.to;
-  for_each_child([&](RelayChild& child) {
-    Progress& progress = child.streams[batch.stream];
-    if (progress.from == 0) return;
-    // Skip a congested child, so that it costs us no memory and the others no time. It will see the gap, and replay it.
-    if (is_congested(child))
-      progress.from = batch.to;
-    else if (batch.lost)
-      progress.from = batch.from;
-    else
-      downstream_.add_recipient(child, false);
-  });
-  downstream_.offer(pending.events.each());
-  pending.events.clear();
-  downstream_.clear_recipients();
-
-  for_each_child([&](RelayChild& child) {
-    Progress& progress = child.streams[batch.stream];
-    if (!(child.sublanes & sublane_of(batch.stream))) return;
-    const bool was_started = progress.from != 0;
-    for (const Child::PendingFence& fence : child.pending_fences) {
-      if (fence.condition > batch.marker) break;
-      // The marker must not go back, although the fence that it names may have been dropped from a full queue.
-      progress.marker = std::max(progress.marker, fence.number);
-      if (progress.from == 0) progress.from = batch.to;
-    }
-    progress.has_unsent_progress = progress.from != 0;
-    const bool lost = batch.lost && was_started && progress.from < batch.to;
-    child.was_sent_events |= !child.events.empty();
-    if (!child.events.empty() || lost) send(child, batch.stream, lost);
-  });
+void Relay::forward_pending() {
+  boost::container::small_vector<flow::Batch, 16> batches;
+  for (const flow::OwnedBatch& batch : pending_) batches.push_back(batch.get());
+  if (!batches.empty()) forward({batches.data(), batches.size()});
+  pending_.clear();
+  pending_bytes_ = 0;
 }
 
-void Relay::send(RelayChild& child, flow::Stream stream, bool lost) {
+void Relay::forward(std::span<const flow::Batch> batches) {
+  recipients_.clear();
+  for_each_child([&](RelayChild& child) {
+    if (child.sublanes) recipients_.push_back(&child);
+  });
+  downstream_.offer(batches, recipients_);
+  for (std::size_t place = 0; place < batches.size(); ++place) {
+    const flow::Batch& batch = batches[place];
+    Offset& forwarded_to = forwarded_to_[batch.stream];
+    // A stream's batches come with no gap and no overlap.
+    WEIR_CHECK(batch.from <= batch.to && (forwarded_to == 0 || batch.from == forwarded_to));
+    forwarded_to = batch.to;
+    for_each_child([&](RelayChild& child) {
+      if (child.sublanes & sublane_of(batch.stream)) forward(child, batch, place);
+    });
+  }
+}
+
+void Relay::forward(RelayChild& child, const flow::Batch& batch, std::size_t place) {
+  Progress& progress = child.streams[batch.stream];
+  Bytes events;
+  bool lost = false;
+  if (progress.from != 0) {
+    // Skip a congested child, so that it costs us no memory and the others no time. It will see the gap, and replay it.
+    if (is_congested(child)) {
+      progress.from = batch.to;
+    } else if (batch.lost) {
+      progress.from = batch.from;
+      lost = batch.from < batch.to;
+    } else {
+      const bool is_whole = downstream_.take(child, batch, place, progress.withheld);
+      events = is_whole ? batch.events : child.events.view();
+    }
+  }
+  for (const Child::PendingFence& fence : child.pending_fences) {
+    if (fence.condition > batch.marker) break;
+    // The marker must not go back, although the fence that it names may have been dropped from a full queue.
+    progress.marker = std::max(progress.marker, fence.number);
+    if (progress.from == 0) progress.from = batch.to;
+  }
+  progress.has_unsent_progress = progress.from != 0;
+  child.was_sent_events |= !events.empty();
+  if (!events.empty() || lost) send(child, batch.stream, events, lost);
+}
+
+void Relay::send(RelayChild& child, flow::Stream stream, Bytes events, bool lost) {
   Progress& progress = child.streams[stream];
-  const Offset to = pending_[stream].forwarded_to;
+  const Offset to = forwarded_to_[stream];
   // We send only a range that we have received, and only to a child whose first fence has passed.
   WEIR_CHECK(progress.from != 0 && progress.from <= to);
   WEIR_CHECK(child.sublanes & sublane_of(stream));
-  peers_.send(child.link,
-              flow::Batch{child.flow, stream, progress.from, to, progress.marker, lost, child.events.view()});
+  peers_.send(child.link, flow::Batch{child.flow, stream, progress.from, to, progress.marker, lost, events, 0,
+                                      std::exchange(progress.withheld, 0)});
   child.events.clear();
   progress.from = to;
   progress.has_unsent_progress = false;
@@ -173,7 +185,7 @@ void Relay::send_progress(RelayChild& child) {
 /// Forwards all that is pending. One socket write costs as much as dozens of events, so a relay with many children
 /// serves them all together and then waits for more events to collect.
 void Relay::beat() {
-  for (PendingBatch& pending : pending_) forward(pending);
+  forward_pending();
   const flow::FenceNumber passed = upstream_.passed();
   std::size_t written = 0;
   for_each_child([&](RelayChild& child) {

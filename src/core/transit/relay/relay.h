@@ -34,6 +34,7 @@ class Relay : public Parent, private BatchSink {
     /// received before then was not chosen by the child's summary.
     Offset from = 0;
     flow::FenceNumber marker = 0;
+    std::uint64_t withheld = 0;  ///< Events since the child's last batch.
     bool has_unsent_progress = false;  ///< Whether the stream has advanced since the child's last batch.
   };
   struct RelayChild : Child {
@@ -43,18 +44,13 @@ class Relay : public Parent, private BatchSink {
     std::vector<Progress> streams;
   };
 
-  /// What has arrived on one stream and has not been forwarded yet, merged into one batch.
-  struct PendingBatch {
-    std::optional<flow::Batch> header;  ///< The range and the marker, without the events.
-    flow::EventList events;
-    Offset forwarded_to = 0;  ///< Where the last range that was forwarded ended.
-  };
-
   void consume(const flow::Batch& batch) override;
   void on_shortage(flow::Stream stream, const Shortage& shortage) override;
   void beat();
-  void forward(PendingBatch& pending);
-  void send(RelayChild& child, flow::Stream stream, bool lost = false);
+  void forward_pending();
+  void forward(std::span<const flow::Batch> batches);
+  void forward(RelayChild& child, const flow::Batch& batch, std::size_t place);
+  void send(RelayChild& child, flow::Stream stream, Bytes events = {}, bool lost = false);
   void send_progress(RelayChild& child);
   bool is_congested(RelayChild& child) const;
   void apply_back_pressure();
@@ -67,7 +63,12 @@ class Relay : public Parent, private BatchSink {
   void update_sublanes();
   Upstream upstream_;
   Downstream downstream_;
-  std::vector<PendingBatch> pending_ = std::vector<PendingBatch>(context_.cluster.membership.shape.streams);
+  /// Batches that have yet to be matched. They are gathered, so that the workers can share them.
+  std::vector<flow::OwnedBatch> pending_;
+  std::size_t pending_bytes_ = 0;
+  /// By stream, where the last range that was forwarded ended.
+  std::vector<Offset> forwarded_to_ = std::vector<Offset>(context_.cluster.membership.shape.streams);
+  std::vector<Child*> recipients_;  ///< Scratch space for forward().
   Instant next_beat_, most_backed_up_at_;
   RelayReplays replays_;
   bool is_paused_ = false;

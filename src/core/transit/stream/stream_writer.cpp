@@ -17,7 +17,7 @@ constexpr std::size_t kBytesOfAFrame = 256;
 
 const Error kOutOfSequence{Code::protocol_error, "events were sent out of sequence"};
 
-/// Each event gains a name and an ID in the log, so a frame of tiny ones grows many times over.
+/// Each event gains a name and an ID on its way, so a frame of tiny ones grows many times over.
 bool has_too_many_events(const wire::Publish& publish) {
   return publish.events.size() > wire::kMaxEventsInAFrame && publish.count() > wire::kMaxEventsInAFrame;
 }
@@ -226,9 +226,7 @@ bool StreamWriter::take(Channel& channel, Bytes events, bool is_full) {
       continue;
     }
     ++context_.telemetry.counters[metric::events_published];
-    ++event_count_;
-    events_.append_varint(publication.size());
-    publication.write(events_);
+    events_.add({0, publication, dictionary_.of(publication)});
   }
   for (Refusal& refusal : refusals) wire::write(notes_, PublisherTable::Refused{channel.name, std::move(refusal)});
   return !stopped_early;
@@ -322,15 +320,14 @@ void StreamWriter::await_room(Channel& channel, std::string_view name) {
 void StreamWriter::append(std::function<void()> saved) {
   // Events never go into the log without the note that says whose requests they were.
   WEIR_CHECK(!notes_.empty() || (events_.empty() && answers_.empty()));
-  WEIR_CHECK(events_.empty() == (event_count_ == 0));
   if (notes_.empty() && !saved) return append_queue_.work();
   entry_.clear();
-  encode(entry_, notes_.view());
-  entry_.append(events_.view());
+  StreamEntry::write(entry_, notes_.view(), events_);
+  const std::uint64_t events = events_.count();
   notes_.clear();
   events_.clear();
   append_queue_.append(entry_.view(), [this, answers = std::exchange(answers_, {}), saved = std::move(saved),
-                                       began = context_.clock.now, events = std::exchange(event_count_, 0)] {
+                                       began = context_.clock.now, events] {
     context_.telemetry.timings[metric::publish].record(context_.clock.now - began, events);
     for (const auto& [key, through] : answers) answer(key, through);
     if (saved) saved();

@@ -7,6 +7,7 @@
 #include "core/transit/stream/handovers.h"
 #include "core/transit/stream/publish_queue.h"
 #include "core/transit/stream/publisher_table.h"
+#include "core/transit/stream/stream_entry.h"
 #include "matching/filter/filter.h"
 
 namespace weir {
@@ -111,8 +112,9 @@ class StreamWriter {
   Instant uncongested_at_ = context_.clock.now;
 
   // The entry being gathered.
-  Buffer notes_, events_, entry_;
-  std::uint64_t event_count_ = 0;
+  Buffer notes_, entry_;
+  flow::EventWriter events_;
+  wire::Dictionary dictionary_;
   std::vector<std::pair<ChannelKey, std::uint64_t>> answers_;
 };
 

@@ -83,9 +83,12 @@ class StreamWriterTest : public testing::Test, protected TestPrimary {
   std::vector<std::uint64_t> logged() {
     std::vector<std::uint64_t> numbers;
     LocalLog& log = primary.replica->local_log();
+    flow::EventWriter batch;
     for (auto entry = log.after(log.trimmed()); entry != log.end(); ++entry)
-      for (Reader in(StreamEntry::read(log.body(*entry)).events); !in.empty();)
-        numbers.push_back(wire::Publication::read(in.sized_bytes()).number);
+      StreamEntry::read(log.body(*entry)).append_events(entry->offset, batch);
+    flow::EventList events;
+    events.add({.events = batch.view()});
+    for (std::size_t index = 0; index < events.size(); ++index) numbers.push_back(events[index].publication.number);
     return numbers;
   }
 

@@ -1,0 +1,74 @@
+#include "core/flow/flood_policy.h"
+
+#include <cmath>
+
+namespace weir {
+namespace {
+
+// Prices, in nanoseconds of a processor. Only their ratios matter.
+constexpr double kMatchForEachDoubling = 20;  ///< For an event, each time that the number of members doubles.
+constexpr double kEncoding = 60;              ///< For an event that is selected.
+constexpr double kByte = 1.5;                 ///< Copied, encrypted, sent, decrypted and decoded.
+constexpr double kByteBetweenSites = 4;       ///< In addition.
+/// Replacing a member takes about a third of this here and at the parents, but on their loops, which are the scarcest.
+constexpr double kChange = 8000;
+
+/// What a good summary pulls for each event that is wanted.
+constexpr double kLeastPulledForEachWanted = 1.25;
+constexpr double kReturnWorthGoingBack = 2;
+
+/// With few siblings, the whole feed for each is bearable and usually best. So they do not build a large summary before
+/// there are events to judge it by.
+constexpr std::size_t kFewSiblings = 4, kManyMembers = 1 << 14;
+
+}  // namespace
+
+bool FloodPolicy::decide(Instant now, const Totals& totals, const Situation& situation) {
+  if (situation.members == 0) floods_ = false;
+  if (!floods_ && peak_feed_ == 0 && situation.siblings <= kFewSiblings && situation.members >= kManyMembers) flood(now);
+
+  const Totals sample{totals.feed - before_.feed,     totals.pulled - before_.pulled,
+                      totals.pulled_bytes - before_.pulled_bytes, totals.wanted - before_.wanted,
+                      totals.added - before_.added,   totals.removed - before_.removed};
+  const bool is_spoilt = situation.members == 0 || !situation.is_settled || sample.feed == 0;
+  if (!is_spoilt && (now - sample_began_ < timing_.sample || sample.feed < timing_.sample_events)) return floods_;
+  if (!is_spoilt) judge(now, sample, situation);
+  sample_began_ = now;
+  before_ = totals;
+  return floods_;
+}
+
+void FloodPolicy::judge(Instant now, const Totals& sample, const Situation& situation) {
+  const double seconds = std::chrono::duration<double>(now - sample_began_).count();
+  peak_feed_ = std::max(peak_feed_, sample.feed / seconds);
+  const double gain = return_on_precision(seconds, sample, situation);
+  if (!floods_) {
+    if (gain < 1) flood(now);
+  } else if (gain > kReturnWorthGoingBack && now - switched_at_ >= flood_time_.wait(timing_.least_flood)) {
+    floods_ = false;
+    has_gone_back_ = true;
+    switched_at_ = now;
+  }
+}
+
+void FloodPolicy::flood(Instant now) {
+  if (has_gone_back_) flood_time_.on_relapse(now - switched_at_, timing_.least_flood);
+  floods_ = true;
+  switched_at_ = now;
+}
+
+double FloodPolicy::return_on_precision(double seconds, const Totals& sample, const Situation& situation) const {
+  const double pulled = floods_ ? kLeastPulledForEachWanted * sample.wanted : sample.pulled;
+  const double share = std::min(pulled / sample.feed, 1.0);
+  const double bytes = static_cast<double>(sample.pulled_bytes) / std::max<std::uint64_t>(sample.pulled, 1);
+  const double match = kMatchForEachDoubling * std::log2(situation.members + 2.0);
+  // Loading or unloading many members is not churn. And churn is set against the busiest feed that there has been, so
+  // that a quiet spell does not leave the child flooding when the feed returns.
+  const double changes_for_an_event = std::min(sample.added, sample.removed) / seconds / peak_feed_;
+
+  const double saved = (1 - share) * (match + bytes * (kByte + situation.share_between_sites * kByteBetweenSites));
+  const double spent = match / situation.siblings + share * kEncoding + changes_for_an_event * kChange;
+  return saved / spent;
+}
+
+}  // namespace weir

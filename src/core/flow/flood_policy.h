@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/backoff.h"
+
+namespace weir {
+
+/// Decides whether a child keeps a precise summary, or *floods*: asks its parents for every event, and keeps none. It
+/// weighs the unwanted events that a precise summary keeps away against its upkeep and the parents' matching. An
+/// Upstream owns it. journal/flooding.md has the measurements behind its prices.
+///
+/// Flooding begins at once, and a precise summary takes seconds to build. So it goes back only for twice the gain, and
+/// waits twice as long each time that this has turned out not to pay.
+class FloodPolicy {
+ public:
+  /// Running totals.
+  struct Totals {
+    std::uint64_t feed = 0;  ///< The events of the streams that the child receives, whether or not it was sent them.
+    std::uint64_t pulled = 0, pulled_bytes = 0;
+    std::uint64_t wanted = 0;          ///< The pulled events that some member wanted.
+    std::uint64_t added = 0, removed = 0;  ///< Members of the summary.
+  };
+  struct Situation {
+    std::size_t members = 0;
+    /// The children of its parents, itself among them. They share the cost of the parents' matching.
+    std::size_t siblings = 1;
+    /// The share of the cost of bringing an event from another site that is this child's, from 0 to 1.
+    double share_between_sites = 0;
+    /// False while events are not chosen by the summary alone, because it is being built or sent.
+    bool is_settled = true;
+  };
+  /// A sample needs both so long and so many events.
+  struct Timing {
+    Duration sample;
+    std::uint64_t sample_events;
+    Duration least_flood;
+  };
+
+  explicit FloodPolicy(Timing timing) : timing_(timing) {}
+
+  /// Call it several times in the length of a sample. Returns whether the child should flood.
+  bool decide(Instant now, const Totals& totals, const Situation& situation);
+
+ private:
+  /// What a precise summary saves, as a multiple of what it costs.
+  double return_on_precision(double seconds, const Totals& sample, const Situation& situation) const;
+  void judge(Instant now, const Totals& sample, const Situation& situation);
+  void flood(Instant now);
+
+  Timing timing_;
+  bool floods_ = false;
+  Instant sample_began_;
+  Totals before_;
+  double peak_feed_ = 0;  ///< Events a second. It is zero until there has been a sample.
+  Instant switched_at_;
+  bool has_gone_back_ = false;
+  Backoff<7> flood_time_;
+};
+
+}  // namespace weir

@@ -1,0 +1,83 @@
+#include "core/flow/flood_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace weir {
+namespace {
+
+class FloodPolicyTest : public testing::Test {
+ protected:
+  struct Load {
+    double wanted = 0.1, pulled = 0.13;  ///< Shares of the feed, the second under a precise summary.
+    std::uint64_t feed = 500'000, changes = 2000;
+  };
+
+  /// Returns for how many of the seconds it flooded.
+  int run(int seconds, Load load) {
+    int flooded = 0;
+    for (int second = 0; second < seconds; ++second) {
+      const std::uint64_t pulled = floods ? load.feed : load.feed * load.pulled;
+      totals.feed += load.feed;
+      totals.pulled += pulled;
+      totals.pulled_bytes += 60 * pulled;
+      totals.wanted += load.feed * load.wanted;
+      totals.added += load.changes;
+      totals.removed += load.changes;
+      now += 1s;
+      floods = policy.decide(now, totals, situation);
+      flooded += floods;
+    }
+    return flooded;
+  }
+
+  FloodPolicy policy{{.sample = 1s, .sample_events = 4000, .least_flood = 3s}};
+  FloodPolicy::Situation situation{.members = 25'000, .siblings = 27, .share_between_sites = 0.02};
+  FloodPolicy::Totals totals;
+  Instant now;
+  bool floods = false;
+};
+
+TEST_F(FloodPolicyTest, FloodsWhileMostOfTheFeedIsWanted) {
+  EXPECT_EQ(run(10, {}), 0);
+  EXPECT_EQ(run(10, {.wanted = 0.85, .pulled = 0.9}), 10);
+  EXPECT_EQ(run(10, {}), 0);
+}
+
+TEST_F(FloodPolicyTest, FloodsWhenUpkeepCostsMoreThanItSaves) { EXPECT_EQ(run(10, {.changes = 100'000}), 10); }
+
+TEST_F(FloodPolicyTest, StaysAsItIsBetweenTheTwoThresholds) {
+  const Load between{.wanted = 0.5, .pulled = 0.625};
+  EXPECT_EQ(run(60, between), 0);
+  run(1, {.wanted = 1, .pulled = 1});
+  EXPECT_EQ(run(60, between), 60);
+}
+
+TEST_F(FloodPolicyTest, TriesASummaryThatKeepsNothingBackEverMoreRarely) {
+  const Load hopeless{.wanted = 0.1, .pulled = 1};
+  EXPECT_LT(run(20, hopeless), 19);
+  run(600, hopeless);
+  EXPECT_GE(run(1000, hopeless), 997);
+}
+
+TEST_F(FloodPolicyTest, IsNotMisledByAQuietFeedOrByASummaryThatIsStillOnItsWay) {
+  run(2, {});
+  EXPECT_EQ(run(60, {.feed = 100}), 0);
+  situation.is_settled = false;
+  EXPECT_EQ(run(10, {.pulled = 1}), 0);
+}
+
+TEST_F(FloodPolicyTest, WithNoEventsToJudgeByOnlyOneOfAFewSiblingsFloods) {
+  EXPECT_EQ(run(10, {.feed = 0}), 0);
+  situation.siblings = 3;
+  EXPECT_EQ(run(10, {.feed = 0}), 10);
+  EXPECT_EQ(run(10, {.wanted = 0.01, .pulled = 0.02}), 0);
+}
+
+TEST_F(FloodPolicyTest, NeverFloodsForNobody) {
+  run(2, {.wanted = 1, .pulled = 1});
+  situation.members = 0;
+  EXPECT_EQ(run(5, {.wanted = 0, .pulled = 1}), 0);
+}
+
+}  // namespace
+}  // namespace weir
