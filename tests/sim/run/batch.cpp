@@ -25,7 +25,7 @@ struct Report {
 };
 
 /// The process that runs one seed. It leaves its report, or its error output, in files that live in memory.
-struct Job {
+struct SeedRun {
   std::uint64_t seed;
   int report = memfd_create("report", 0), errors = memfd_create("errors", 0);
 };
@@ -37,7 +37,7 @@ std::string take(int file) {
   return bytes;
 }
 
-[[noreturn]] void work(const Job& job, const BatchOptions& options) {
+[[noreturn]] void work(const SeedRun& job, const BatchOptions& options) {
   const rlimit cpu{kCpuSecondsPerSeed, kCpuSecondsPerSeed}, core{0, 0};
   setrlimit(RLIMIT_CPU, &cpu);
   setrlimit(RLIMIT_CORE, &core);
@@ -55,7 +55,7 @@ std::string take(int file) {
   _exit(write(job.report, bytes.data(), bytes.size()) == std::ssize(bytes) ? 0 : 1);
 }
 
-Report collect(const Job& job, int status) {
+Report collect(const SeedRun& job, int status) {
   const std::string bytes = take(job.report), errors = take(job.errors);
   if (status == 0) return decoded<Report>(bytes).value();
   const std::string last_words = errors.substr(0, std::min<std::size_t>(errors.find_last_not_of('\n') + 1, 2000));
@@ -67,11 +67,11 @@ Report collect(const Job& job, int status) {
 BatchResult run_batch(const BatchOptions& options,
                       const std::function<void(std::uint64_t, const Violation&)>& on_failure) {
   BatchResult result;
-  std::map<pid_t, Job> jobs;
+  std::map<pid_t, SeedRun> jobs;
   for (std::uint64_t next = options.first_seed;;) {
     while (jobs.size() < options.jobs && next <= options.last_seed &&
            result.failures.size() < options.stop_after_failures) {
-      const Job job{next++};
+      const SeedRun job{next++};
       const pid_t child = fork();
       WEIR_CHECK(child >= 0);
       if (child == 0) work(job, options);
@@ -80,7 +80,7 @@ BatchResult run_batch(const BatchOptions& options,
     if (jobs.empty()) return result;
 
     int status = 0;
-    const Job job = jobs.extract(wait(&status)).mapped();
+    const SeedRun job = jobs.extract(wait(&status)).mapped();
     const Report report = collect(job, status);
     ++result.seeds;
     for (const auto& [name, times] : report.counts) {
