@@ -72,13 +72,14 @@ std::size_t files_in_reserve() {
 
 net::TcpNetwork::Options network_options(const Settings& tuning, const os::Descriptor& listener, net::TlsContexts tls) {
   const std::size_t files = os::raise_open_file_limit() - files_for_stomp();
-  const std::size_t reserve = files_in_reserve();
+  const std::size_t reserve = files_in_reserve(), threads = threads_of(tuning);
   return {.source = os::Endpoint::numeric({os::local_address(listener).host, 0}),
           .most_connections = files - reserve,
           .more_for_peers = reserve * 5 / 16,
-          .client_pace = 1us * tuning[setting::client_pace_us],
-          .most_extra_client_rest = tuning[setting::heartbeat] * 2 / 3,  // Clients might take a longer gap for silence.
-          .socket_writer_writes = tuning[setting::socket_writer_writes],
+          .linger = tuning[setting::linger],
+          .peer_threads = threads > 1 ? std::min<std::size_t>((threads + 3) / 4, 4) : 0,
+          .client_threads = threads > 1 ? std::min<std::size_t>(threads / 2, 8) : 0,
+          .offload = {getenv("IO_SHARE") ? atof(getenv("IO_SHARE")) : 0.15}, // TEMP
           .most_unread_bytes = 2 * tuning[setting::client_backlog_bytes],
           .tls = std::move(tls)};
 }
@@ -213,7 +214,7 @@ class BrokerProcess final : public loop::Protocol {
  public:
   BrokerProcess(const Config& config, Resources resources, const net::TcpNetwork::Options& network,
                 const tls::Context& etcd_tls, std::optional<std::uint64_t> cluster)
-      : loop_(network, 1us * config.tuning[setting::turn_pace_us], config.tuning[setting::strain_percent] / 100.0),
+      : loop_(network, config.tuning[setting::strain_percent] / 100.0),
         pool_({.threads = threads_of(config.tuning) - 1,
                .own_clock = &loop_.work_clock(),
                .wake_loop = [this] { eventfd_write(loop_.event_fd(), 1); }}),
@@ -258,8 +259,6 @@ class BrokerProcess final : public loop::Protocol {
     if (const auto token = disk_.take_flushed()) broker_.on_flushed(*token);
   }
   Instant end_turn() override { return broker_.end_turn(); }
-  bool holds_a_stream() const override { return broker_.holds_a_stream(); }
-  bool awaits_the_disk() const override { return broker_.awaits_the_disk(); }
   void on_accepted(ConnectionId connection, Port port) override { broker_.on_accepted(connection, port); }
   void on_frame(ConnectionId connection, Bytes frame) override { broker_.on_frame(connection, frame); }
   void on_closed(ConnectionId connection) override { broker_.on_closed(connection); }

@@ -4,19 +4,6 @@
 
 namespace weir::setting {
 
-inline const Count turn_pace_us("turn_pace_us", 1000, {0, 100'000},
-                                "The least time between the turns of a busy broker's event loop, in microseconds.");
-
-inline const Count client_pace_us(
-    "client_pace_us", 12'000, {0, 100'000},
-    "How long a broker waits, in microseconds, after writing to 240 clients or more. For fewer it waits in proportion. "
-    "Raise it where each packet costs much CPU. If those writes have to queue for a processor, the wait grows by up to "
-    "two thirds of a heartbeat.");
-
-inline const Count socket_writer_writes(
-    "socket_writer_writes", 12, {1, 1'000'000},
-    "With this many clients, or this many peers, to write to at once, a second thread does it, and encrypts for them.");
-
 inline const Count strain_percent(
     "strain_percent", 70, {1, 1000},
     "A broker whose loop works for more of the time than this is short of CPU. From 100 on, it never is.");

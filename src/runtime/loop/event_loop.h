@@ -1,11 +1,9 @@
 #pragma once
 
-#include <poll.h>
-
 #include <atomic>
 
 #include "base/duration_histogram.h"
-#include "runtime/loop/pacer.h"
+#include "base/linger.h"
 #include "runtime/loop/strain.h"
 #include "runtime/loop/thread_work_clock.h"
 #include "runtime/net/tcp_network.h"
@@ -17,16 +15,14 @@ class Protocol : public net::Receiver {
  public:
   virtual void begin_turn(Instant now) = 0;
   virtual Instant end_turn() = 0;
-  virtual bool holds_a_stream() const { return true; }
-  virtual bool awaits_the_disk() const { return false; }
 };
 
 /// The event loop of a broker. In each turn it waits, runs the tasks that other threads have posted, passes the
 /// network's input to the protocol, lets the protocol work, and writes the output. The broker process owns it. The
-/// thread that calls run() is the only one that touches the broker's state.
+/// thread that calls run() is the only one that touches the broker's state. Its turns are batches (base/linger.h).
 class EventLoop {
  public:
-  EventLoop(net::TcpNetwork::Options network, Duration pace, double strain_limit = 1);
+  explicit EventLoop(const net::TcpNetwork::Options& network, double strain_limit = 1);
 
   net::TcpNetwork& network() { return network_; }
   const net::TcpNetwork& network() const { return network_; }
@@ -47,18 +43,12 @@ class EventLoop {
   Instant turn(Protocol& protocol, Instant due);
 
  private:
-  /// Returns false if the rest was cut short by an expedited socket or by the inbox, which signals the end of a flush.
-  bool rest_until(Instant end, const Protocol& protocol);
-
-  net::Poller poller_;
   os::Inbox inbox_;
   net::TcpNetwork network_;
-  Pacer pacer_;
+  Linger linger_;
   Strain strain_;
   ThreadWorkClock work_clock_;
   Instant last_turn_ended_ = Instant::clock::now();
-  std::vector<pollfd> awaited_;
-  bool is_early_ = false;  ///< The latest turn ran early because events were waiting for its input.
   DurationHistogram turns_;
   std::atomic<bool> stopping_ = false;
 };

@@ -37,11 +37,15 @@ net::TlsContexts make_tls() {
   return made;
 }
 
+enum class Io { on_the_loop, on_threads, moving };
+
 /// One loop that connects to itself and records everything that it receives.
-class EventLoopTest : public testing::Test, public Protocol {
+class EventLoopTest : public testing::TestWithParam<Io>, public Protocol {
  protected:
-  void start(net::TcpNetwork::Options options = {}, Duration pace = 0us) {
-    loop.emplace(options, pace);
+  void start(net::TcpNetwork::Options options = {}) {
+    if (GetParam() != Io::on_the_loop) options.peer_threads = options.client_threads = 2;
+    options.offload = GetParam() == Io::moving ? net::Offload::Options{0.02, 100us, 300us} : net::Offload::Options{0};
+    loop.emplace(options);
     auto listener = os::listen_on({"127.0.0.1", 0});
     address = os::local_address(*listener);
     std::vector<accept::Listener> listeners;
@@ -94,8 +98,10 @@ class EventLoopTest : public testing::Test, public Protocol {
   std::map<ConnectionId, std::vector<std::string>> frames;
 };
 
+INSTANTIATE_TEST_SUITE_P(, EventLoopTest, testing::Values(Io::on_the_loop, Io::on_threads, Io::moving));
+
 /// On a slow link, one record can take longer to arrive than a peer may be silent.
-TEST_F(EventLoopTest, PartOfATlsRecordFromAPeerCountsAsPartOfAFrame) {
+TEST_P(EventLoopTest, PartOfATlsRecordFromAPeerCountsAsPartOfAFrame) {
   const net::TlsContexts contexts = make_tls();
   start({.tls = contexts});
   const auto listener = os::listen_on({"127.0.0.1", 0});
@@ -126,8 +132,8 @@ TEST_F(EventLoopTest, PartOfATlsRecordFromAPeerCountsAsPartOfAFrame) {
   EXPECT_EQ(network().partial_bytes(dialled), 0u);
 }
 
-TEST_F(EventLoopTest, TheSocketWriterKeepsOrderWhenSocketsFillAndClose) {
-  start({.client_pace = 0us, .socket_writer_writes = 1});
+TEST_P(EventLoopTest, OrderIsKeptWhenSocketsFillAndClose) {
+  start();
   std::vector<std::pair<ConnectionId, ConnectionId>> pairs;
   for (int n = 0; n < 4; ++n) pairs.push_back(connect());
   std::mt19937 random(1);
@@ -147,8 +153,8 @@ TEST_F(EventLoopTest, TheSocketWriterKeepsOrderWhenSocketsFillAndClose) {
   EXPECT_TRUE(run_until([&] { return closed.contains(pairs[3].first) && closed.contains(pairs[2].second); }));
 }
 
-TEST_F(EventLoopTest, PeersHaveASocketWriterToo) {
-  start({.socket_writer_writes = 1});
+TEST_P(EventLoopTest, OrderIsKeptForPeersToo) {
+  start();
   const auto [kept, kept_reader] = connect();
   const auto [ended, ended_reader] = connect();
   std::vector<std::string> sent;
@@ -166,27 +172,67 @@ TEST_F(EventLoopTest, PeersHaveASocketWriterToo) {
   EXPECT_TRUE(std::ranges::equal(frames[ended_reader], std::span(sent).first(frames[ended_reader].size())));
 }
 
-TEST_F(EventLoopTest, AnExpeditedPeerCutsARestShortButClientsWaitForTheirTurn) {
-  start({.client_pace = 0us}, 1500ms);
-  const auto ends = connect();
-  const ConnectionId peer = ends.first, client = ends.second;
-  for (int n = 0; n < 8; ++n) loop->turn(*this, Instant::clock::now() + 100ms);  // It has no turns in hand after these.
-  turn_hook = [&] {
-    network().output(client).append(framed("to the peer"));
-    network().output(peer).append(framed("from the client"));
-    network().expedite(peer);
-  };
-  loop->turn(*this, Instant::clock::now() + 100ms);
-  turn_hook = nullptr;
-  loop->turn(*this, Instant::clock::now() + 100ms);
-  EXPECT_EQ(frames[peer].size(), 1);
-  EXPECT_EQ(frames[client].size(), 0);
-  loop->turn(*this, Instant::clock::now() + 100ms);
-  EXPECT_EQ(frames[client].size(), 1);
+TEST_P(EventLoopTest, SharedFramesKeepTheirPlaceAndAreLetGoEvenIfNobodyReads) {
+  start({.tls = make_tls()});
+  const auto [reader, writer] = connect();
+  network().pause_input(reader, true);
+  std::mt19937 random(1);
+  std::vector<std::string> sent;
+  std::vector<std::weak_ptr<const std::string>> owners;
+  for (int n = 0; n < 3000; ++n) {
+    sent.emplace_back(1 + random() % (2 << random() % 17), 'a' + n % 26);
+    const auto frame = std::make_shared<const std::string>(framed(sent.back()));
+    const std::size_t before = network().backlog(writer);
+    if (random() % 3 == 0) {
+      network().output(writer).append(*frame);
+    } else {
+      network().share(writer, *frame, frame);
+    }
+    ASSERT_EQ(network().backlog(writer), before + frame->size());
+    owners.push_back(frame);
+    if (random() % 20 == 0) turn();
+  }
+  ASSERT_TRUE(run_until([&] { return std::ranges::all_of(owners, [](auto& owner) { return owner.expired(); }); }));
+  EXPECT_GT(network().backlog(writer), 0);
+  network().pause_input(reader, false);
+  ASSERT_TRUE(run_until([&, id = reader] { return frames[id].size() == sent.size(); }));
+  EXPECT_TRUE(frames[reader] == sent);
 }
 
-TEST_F(EventLoopTest, TheSocketWriterEncryptsInOrderWhileTheLoopDecryptsAndSocketsFill) {
-  start({.client_pace = 0us, .socket_writer_writes = 1, .tls = make_tls()});
+TEST_P(EventLoopTest, AnIdleLinkSendsAtOnceAndABusyOneWhenItIsFullOrAtItsDeadline) {
+  start({.linger = 1ms});
+  const ConnectionId peer = connect().first;
+  const net::TcpNetwork::Counters& counters = network().counters();
+  const Instant now = Instant::clock::now() + 1h;
+  const auto send = [&](std::size_t bytes) {
+    network().output(peer).append(framed(std::string(bytes, 'x')));
+    network().send_output(now);
+  };
+  for (int n = 0; n < 20; ++n) send(10);
+  EXPECT_EQ(counters.sent_at_once, 7);
+  send(100'000);
+  EXPECT_EQ(counters.sent_when_full, 1);
+  send(10);
+  network().send_output(now + 999us);
+  EXPECT_EQ(counters.sent_at_deadline, 0);
+  network().send_output(now + 1ms);
+  EXPECT_EQ(counters.sent_at_deadline, 1);
+}
+
+TEST_P(EventLoopTest, APausedConnectionIsReadOnlyALittleAhead) {
+  start();
+  const auto [out, in] = connect();
+  settle();
+  network().pause_input(in, true);
+  network().output(out).append(framed(std::string(4'000'000, 'x')));
+  for (int n = 0; n < 5; ++n) settle();
+  EXPECT_LE(network().partial_bytes(in), 300u << 10);
+  network().pause_input(in, false);
+  EXPECT_TRUE(run_until([&, id = in] { return frames[id].size() == 1; }));
+}
+
+TEST_P(EventLoopTest, OrderIsKeptUnderTlsInBothDirections) {
+  start({.tls = make_tls()});
   std::vector<std::pair<ConnectionId, ConnectionId>> pairs;
   for (int n = 0; n < 4; ++n) pairs.push_back(connect());
   std::mt19937 random(1);
@@ -211,7 +257,7 @@ TEST_F(EventLoopTest, TheSocketWriterEncryptsInOrderWhileTheLoopDecryptsAndSocke
   EXPECT_TRUE(run_until([&] { return closed.contains(pairs[3].first) && closed.contains(pairs[2].second); }));
 }
 
-TEST_F(EventLoopTest, FramesOfAnySizeArriveWholeAndInOrderThroughPauses) {
+TEST_P(EventLoopTest, FramesOfAnySizeArriveWholeAndInOrderThroughPauses) {
   start();
   const ConnectionId out = network().dial(address.text());
   std::mt19937 random(1);
@@ -226,10 +272,10 @@ TEST_F(EventLoopTest, FramesOfAnySizeArriveWholeAndInOrderThroughPauses) {
     return !accepted.empty() && frames[accepted[0]].size() == sent.size();
   }));
   EXPECT_TRUE(frames[accepted[0]] == sent);
-  EXPECT_EQ(network().backlog(out), 0);
+  EXPECT_TRUE(run_until([&] { return network().backlog(out) == 0; }));
 }
 
-TEST_F(EventLoopTest, AFewBytesOfInputDoNotKeepALargeBuffer) {
+TEST_P(EventLoopTest, AFewBytesOfInputDoNotKeepALargeBuffer) {
   start();
   const auto [sender, receiver] = connect();
   network().output(sender).append(framed(std::string(4'000'000, 'x')) + '\2');
@@ -237,8 +283,8 @@ TEST_F(EventLoopTest, AFewBytesOfInputDoNotKeepALargeBuffer) {
   EXPECT_LE(network().bytes_held(receiver), 64u << 10);
 }
 
-TEST_F(EventLoopTest, OutputIsCountedByCapacityAndShrinksAsItIsSent) {
-  start({.client_pace = 0us});
+TEST_P(EventLoopTest, OutputIsCountedByCapacityAndShrinksAsItIsSent) {
+  start();
   const auto [reader, writer] = connect();
   for (int count = 0; count < 400; ++count) network().output(writer).append(framed(std::string(100'000, 'x')));
   EXPECT_EQ(network().bytes_held(writer), network().output(writer).capacity());
@@ -248,8 +294,8 @@ TEST_F(EventLoopTest, OutputIsCountedByCapacityAndShrinksAsItIsSent) {
   }));
 }
 
-TEST_F(EventLoopTest, WritesAndDialsFailNoWorseThanAConnectionWhenNoThreadCanBeStarted) {
-  start({.client_pace = 0us, .socket_writer_writes = 1});
+TEST_P(EventLoopTest, WritesAndDialsFailNoWorseThanAConnectionWhenNoThreadCanBeStarted) {
+  start();
   const NoNewThreads no_new_threads;
   if (!no_new_threads.is_in_force()) GTEST_SKIP() << "a sanitizer starts threads in its own way";
   const auto [reader, writer] = connect();
@@ -259,7 +305,7 @@ TEST_F(EventLoopTest, WritesAndDialsFailNoWorseThanAConnectionWhenNoThreadCanBeS
   EXPECT_TRUE(run_until([&] { return closed.contains(by_name); }));
 }
 
-TEST_F(EventLoopTest, APauseHoldsBackTheVeryNextFrameAndPushesBack) {
+TEST_P(EventLoopTest, APauseHoldsBackTheVeryNextFrameAndPushesBack) {
   start();
   ConnectionId out, in;
   std::tie(out, in) = connect();
@@ -272,7 +318,7 @@ TEST_F(EventLoopTest, APauseHoldsBackTheVeryNextFrameAndPushesBack) {
   EXPECT_GT(network().due(), Instant::clock::now());  // It does not spin meanwhile.
 }
 
-TEST_F(EventLoopTest, PendingOutputArrivesBeforeTheCloseOfWhichOnlyTheOtherSideIsTold) {
+TEST_P(EventLoopTest, PendingOutputArrivesBeforeTheCloseOfWhichOnlyTheOtherSideIsTold) {
   start();
   const auto [out, in] = connect();
   network().output(out).append(framed("goodbye"));
@@ -281,11 +327,11 @@ TEST_F(EventLoopTest, PendingOutputArrivesBeforeTheCloseOfWhichOnlyTheOtherSideI
   ASSERT_TRUE(run_until([&] { return !closed.empty(); }));
   EXPECT_EQ(frames[in], std::vector<std::string>{"goodbye"});
   EXPECT_EQ(closed, std::set{in});
-  EXPECT_EQ(network().connections(), 0);
+  EXPECT_TRUE(run_until([&] { return network().connections() == 0; }));
   EXPECT_NE(connect().first, out);
 }
 
-TEST_F(EventLoopTest, NothingIsReportedAfterClosingFromWithinAFrame) {
+TEST_P(EventLoopTest, NothingIsReportedAfterClosingFromWithinAFrame) {
   start();
   ConnectionId out, in;
   std::tie(out, in) = connect();
@@ -296,7 +342,7 @@ TEST_F(EventLoopTest, NothingIsReportedAfterClosingFromWithinAFrame) {
   EXPECT_FALSE(closed.contains(in));
 }
 
-TEST_F(EventLoopTest, AFailedDialIsReportedLaterAsAClose) {
+TEST_P(EventLoopTest, AFailedDialIsReportedLaterAsAClose) {
   start();
   for (const char* text : {"127.0.0.1:1", "nonsense", "bad..name:80"}) {
     const ConnectionId id = network().dial(text);
@@ -306,7 +352,7 @@ TEST_F(EventLoopTest, AFailedDialIsReportedLaterAsAClose) {
   }
 }
 
-TEST_F(EventLoopTest, DialsAHostByNameFromItsOwnAddress) {
+TEST_P(EventLoopTest, DialsAHostByNameFromItsOwnAddress) {
   start({.source = os::Endpoint::numeric({"127.9.9.9", 0})});
   const auto listener = os::listen_on({"127.0.0.1", 0});
   network().dial("localhost:" + std::to_string(os::local_address(*listener).port));
@@ -319,7 +365,7 @@ TEST_F(EventLoopTest, DialsAHostByNameFromItsOwnAddress) {
   EXPECT_EQ(client.address().host, "127.9.9.9");
 }
 
-TEST_F(EventLoopTest, GarbageAndSilenceAreDroppedButAnIdleClientIsNot) {
+TEST_P(EventLoopTest, GarbageAndSilenceAreDroppedButAnIdleClientIsNot) {
   needs_first_frame = true;
   timeout = 1s;
   start();
@@ -340,7 +386,7 @@ TEST_F(EventLoopTest, GarbageAndSilenceAreDroppedButAnIdleClientIsNot) {
   EXPECT_EQ(metrics.dropped_for_timeout, 1);
 }
 
-TEST_F(EventLoopTest, AFloodingClientDoesNotStarveAnother) {
+TEST_P(EventLoopTest, AFloodingClientDoesNotStarveAnother) {
   start({.client_read_budget = 0us});
   ConnectionId flood, flood_in;
   std::tie(flood, flood_in) = connect();
@@ -353,7 +399,7 @@ TEST_F(EventLoopTest, AFloodingClientDoesNotStarveAnother) {
   EXPECT_LT(frames[flood_in].size(), 10'000);
 }
 
-TEST_F(EventLoopTest, AGroupWithManyConnectionsDoesNotMakeAnotherWaitForAllOfThem) {
+TEST_P(EventLoopTest, AGroupWithManyConnectionsDoesNotMakeAnotherWaitForAllOfThem) {
   constexpr int kCrowd = 40;
   start({.client_read_budget = 0us});
   std::vector<std::pair<ConnectionId, ConnectionId>> crowd;
@@ -380,7 +426,7 @@ TEST_F(EventLoopTest, AGroupWithManyConnectionsDoesNotMakeAnotherWaitForAllOfThe
   EXPECT_LT(ahead, kCrowd / 2);
 }
 
-TEST_F(EventLoopTest, FramesThatAReadHadNoTimeForComeInLaterTurnsAndBeforeTheClose) {
+TEST_P(EventLoopTest, FramesThatAReadHadNoTimeForComeInLaterTurnsAndBeforeTheClose) {
   start({.longest_client_read = 0us});
   ConnectionId out, in;
   std::tie(out, in) = connect();
@@ -392,7 +438,7 @@ TEST_F(EventLoopTest, FramesThatAReadHadNoTimeForComeInLaterTurnsAndBeforeTheClo
   EXPECT_EQ(frames[in], (std::vector<std::string>{"a", "b", "c"}));
 }
 
-TEST_F(EventLoopTest, ClientsBeyondTheLimitAreRefused) {
+TEST_P(EventLoopTest, ClientsBeyondTheLimitAreRefused) {
   start({.most_connections = 2});
   connect();
   const ConnectionId extra = network().dial(address.text());
@@ -400,7 +446,7 @@ TEST_F(EventLoopTest, ClientsBeyondTheLimitAreRefused) {
   EXPECT_EQ(accepted.size(), 1);
 }
 
-TEST_F(EventLoopTest, RunsEveryTaskThatOtherThreadsPost) {
+TEST_P(EventLoopTest, RunsEveryTaskThatOtherThreadsPost) {
   start();
   int done = 0;
   const auto post_many = [&] {
@@ -422,18 +468,6 @@ TEST(ThreadWorkClock, RunsOnlyWhileItsThreadDoes) {
   const Duration after = clock.read();
   EXPECT_LT(after - before, 100ms);
   while (clock.read() - after < 1ms) continue;
-}
-
-TEST(Pacer, LetsAFewTurnsThroughAfterARestAndThenKeepsThePace) {
-  Pacer pacer(500us);
-  const Instant rested = Instant() + 1h;
-  Instant now = rested;
-  for (int turn = 0; turn < 1000; ++turn) {
-    now = std::max(now, pacer.next_turn());
-    EXPECT_TRUE(turn > 5 || now == rested);
-    pacer.on_turn(now);
-  }
-  EXPECT_NEAR((now - rested) / 500us, 1000, 10);
 }
 
 }  // namespace

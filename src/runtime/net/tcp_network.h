@@ -1,5 +1,7 @@
 #pragma once
 
+#include <poll.h>
+
 #include <array>
 #include <atomic>
 #include <deque>
@@ -7,14 +9,12 @@
 #include "ports/network.h"
 #include "runtime/accept/acceptor.h"
 #include "runtime/net/buffer_pool.h"
-#include "runtime/net/client_pace.h"
 #include "runtime/net/connection.h"
-#include "runtime/net/poller.h"
+#include "runtime/net/io_agent.h"
+#include "runtime/net/offload.h"
 #include "runtime/net/read_queue.h"
-#include "runtime/net/socket_writer.h"
 #include "runtime/net/tls_contexts.h"
 #include "runtime/os/inbox.h"
-#include "runtime/os/log_limiter.h"
 #include "runtime/os/resolver.h"
 
 namespace weir::net {
@@ -29,8 +29,11 @@ class Receiver {
 };
 
 /// Implements Network over TCP. EventLoop owns it, and only the loop's thread may call it, except where a method says
-/// otherwise. In a turn it serves peers before clients, and limits how much it reads from each connection, so that no
-/// connection can starve another. Clients are read in the order of a ReadQueue, so that no tenant can either.
+/// otherwise. It keeps the buffers that the core sees, and leaves the sockets and TLS to IoAgents. Peers and clients
+/// have separate agents, so a heartbeat never waits behind thousands of writes to clients.
+///
+/// In a turn it serves peers before clients, and limits how much it reports of each connection, so that no connection
+/// can starve another. Clients are served in the order of a ReadQueue, so that no tenant can either.
 class TcpNetwork final : public Network {
  public:
   struct Options {
@@ -43,38 +46,38 @@ class TcpNetwork final : public Network {
     Duration client_read_budget = 2ms;
     /// After this long on one client's frames, the rest of what has been read waits for the connection's next turn.
     Duration longest_client_read = 20ms;
-    Duration client_pace = 12ms;  ///< Least time between writes to clients, when there are many to write to.
-    Duration most_extra_client_rest = 100ms;  ///< Added when the machine cannot keep up with those writes.
-    std::size_t socket_writer_writes = 12;
+    Duration linger{};
+    /// How many threads each port may use. With none, the loop does all its I/O.
+    std::size_t peer_threads = 0, client_threads = 0;
+    Offload::Options offload;
     std::size_t most_unread_bytes = 64 << 20;  ///< A client that has more waiting for it is not read.
     TlsContexts tls;
   };
 
-  struct Counters {
-    std::uint64_t reads = 0, writes = 0, bytes_read = 0, bytes_written = 0;
-    std::uint64_t accepted = 0, refused = 0, dropped_for_bad_input = 0, tls_failures = 0;
+  struct Counters : IoCounters {
+    std::uint64_t accepted = 0, refused = 0;
+    /// Why output was handed to a socket.
+    std::uint64_t sent_at_once = 0, sent_when_full = 0, sent_at_deadline = 0;
+    Duration busy_on_threads{};
   };
 
-  /// Poller tags below this are free for others.
-  static constexpr std::uint64_t kFirstTag = 1;
-
-  TcpNetwork(Poller& poller, os::Inbox& inbox, Options options) : poller_(poller), inbox_(inbox), options_(options) {}
+  TcpNetwork(os::Inbox& inbox, Options options);
 
   /// Makes a listener for an Acceptor, which hands a connection to this network once its first frame has arrived.
   accept::Listener listener(os::Descriptor socket, Port port);
 
   // A turn calls these three in this order.
-  void on_poll_event(const epoll_event& event);
-  void report_input(Receiver& receiver, bool from_clients = true);
-  /// Writes to peers. Writes to clients may be put off to a later turn.
+  /// Sleeps until there is input, the inbox is notified or `deadline` comes. Returns whether the inbox was.
+  bool wait(Instant deadline);
+  void report_input(Receiver& receiver);
+  /// Sends the output that need not linger.
   void send_output(Instant now);
 
-  /// Returns when a turn is needed even if the poller reports nothing. That is in the past if input is left over. Input
-  /// from clients does not count before `clients_turn`.
-  Instant due(Instant clients_turn = {}) const;
-  /// The sockets for which the last turn called expedite().
-  const std::vector<int>& expedited_sockets() const { return expedited_sockets_; }
+  /// Returns when a turn is needed even if nothing arrives. That is in the past if input or output is left over.
+  Instant due() const;
 
+  /// How many threads are doing I/O just now, besides the loop's.
+  std::size_t threads_in_use() const;
   const Counters& counters() const { return counters_; }
   /// Any thread may call this.
   std::size_t connections() const { return connections_; }
@@ -82,6 +85,7 @@ class TcpNetwork final : public Network {
   ConnectionId dial(std::string_view address) override { return dial(address, Port::peer); }
   ConnectionId dial_for_client(std::string_view address) override;
   Buffer& output(ConnectionId connection) override;
+  void share(ConnectionId connection, Bytes frames, const std::shared_ptr<const void>& owner) override;
   std::size_t backlog(ConnectionId connection) const override;
   std::size_t partial_bytes(ConnectionId connection) const override;
   std::size_t bytes_held(ConnectionId connection) const override;
@@ -89,46 +93,53 @@ class TcpNetwork final : public Network {
   void pause_input(ConnectionId connection, bool paused) override;
   void set_input_group(ConnectionId connection, InputGroup group) override;
   Duration input_delay(ConnectionId connection) const override;
-  void expedite(ConnectionId connection) override;
-  void send_to_peers() override { write_queued(Port::peer); }
+  void send_to_peers() override;
   void close(ConnectionId connection) override;
 
  private:
-  /// A connection's id has a serial number in its high bits and its index in `slots_` in the low bits, so finding a
-  /// connection needs no hashing, and a stale id never matches a reused slot.
-  static constexpr int kSlotBits = 24;
-  static std::size_t slot_of(ConnectionId id) { return raw(id) & ((1 << kSlotBits) - 1); }
+  struct PortState {
+    explicit PortState(const Options& options) : linger(options.linger), offload(options.offload) {}
 
+    std::deque<std::shared_ptr<accept::AcceptedConnection>> accepted;
+    ReadQueue to_read;
+    Duration input_delay{};             ///< In the agent that is furthest behind.
+    std::vector<ConnectionId> touched;  ///< Written to or closed in this turn.
+    std::vector<ConnectionId> lingering;
+    Linger linger;
+    Offload offload;
+    bool has_threads = false;
+    std::vector<std::unique_ptr<IoAgent>> agents;
+    std::size_t connections_made = 0;
+  };
+
+  PortState& state_of(Port port) { return ports_[raw(port)]; }
   /// Returns null if the connection has been closed.
   Connection* find(ConnectionId id) const;
   Connection& add(Port port);
   ConnectionId dial(std::string_view address, Port port);
-  void attach(Connection& connection, os::Descriptor socket);
-  void connect(Connection& connection, const std::optional<os::Endpoint>& target);
+  void connect(Connection& connection, const std::optional<os::Endpoint>& target, const std::string& host);
+  void attach(Connection& connection, command::Open open);
   void take_accepted(Port port, Receiver& receiver);
 
+  // tcp_network_input.cpp
+  void collect_reports(PortState& port, Instant now);
+  void take_report(Report& report);
+  static void add_input(Connection& connection, Buffer frames);
   bool is_input_suspended(const Connection& connection) const;
-  void queue_to_read(Connection& connection);
+  /// Call it whenever the connection may have become ready to be read, by the loop or by its agent.
+  void resume_input(Connection& connection);
   void read_queued(Port port, Receiver& receiver, Instant stop);
   void read(Connection& connection, Receiver& receiver);
-  bool report_frames(Connection& connection, Buffer& bytes, Receiver& receiver, bool& is_out_of_time);
-  void drop(Connection& connection, Receiver& receiver);
-  void on_tls_failure(const Connection& connection);
 
   // tcp_network_output.cpp
-  void queue_to_write(Connection& connection);
-  void write_queued(Port port);
-  void write(Connection& connection);
-  /// Returns false if the connection should be written on this thread instead.
-  bool hand_to_socket_writer(Connection& connection);
-  /// Returns false if the socket writer is still busy.
-  bool collect_from_socket_writer(Port port, Instant now);
+  void touch(Connection& connection);
+  void send_output(PortState& port, Instant now, bool is_due);
+  void hand_over(Connection& connection);
+  void destroy(Connection& connection);
 
-  Poller& poller_;
   os::Inbox& inbox_;
   const Options options_;
   os::Resolver resolver_;
-  std::array<std::deque<std::shared_ptr<accept::AcceptedConnection>>, 2> accepted_;  ///< By port.
 
   /// Null where the slot is free.
   std::vector<std::unique_ptr<Connection>> slots_;
@@ -136,17 +147,11 @@ class TcpNetwork final : public Network {
   std::uint64_t serial_ = 0;
   std::atomic<std::size_t> connections_ = 0;
 
-  std::array<ReadQueue, 2> to_read_;                  ///< By port.
-  std::array<std::vector<Connection*>, 2> to_write_;  ///< By port.
-  std::vector<int> expedited_sockets_;
-  Buffer shared_input_, discarded_;
+  std::vector<pollfd> awaited_;  ///< The inbox, and the agents whose work is with the loop.
+  Buffer discarded_;
   BufferPool pool_;
-  ClientPace client_pace_{options_.client_pace, options_.most_extra_client_rest};
-  Instant next_client_writes_, next_collection_ = kNever;
   Counters counters_;
-  os::LogLimiter tls_log_limiter_;
-  /// By port. They are declared last so that their threads end before any socket closes.
-  std::array<SocketWriter, 2> socket_writers_;
+  std::array<PortState, 2> ports_;  ///< Last, so that the agents' threads end first.
 };
 
 }  // namespace weir::net

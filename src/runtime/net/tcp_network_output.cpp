@@ -1,4 +1,4 @@
-// The half of TcpNetwork that writes, either on the event loop's thread or through a SocketWriter.
+// The part of TcpNetwork that gathers output, and hands it to the agents.
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -8,41 +8,41 @@
 namespace weir::net {
 namespace {
 
-constexpr Duration kSocketWriterPoll = 200us;
-constexpr std::size_t kMostHandedOverBytes = 1 << 20;
-
-/// Puts the bytes of `earlier` in front of those of `later`. Afterwards `earlier` is good only as a spare buffer.
-void prepend(Buffer& earlier, Buffer& later) {
-  if (earlier.empty()) return;
-  earlier.append(later.view());
-  earlier.swap(later);
-}
+/// A write of this size costs little more for each byte than a larger one, so it does not linger.
+constexpr std::size_t kFullBytes = 64 << 10;
+/// Fewer bytes cost less to copy than to share.
+constexpr std::size_t kLeastSharedBytes = 512;
 
 }  // namespace
+
+void TcpNetwork::touch(Connection& connection) {
+  if (!std::exchange(connection.is_touched, true)) state_of(connection.port).touched.push_back(connection.id);
+}
 
 Buffer& TcpNetwork::output(ConnectionId id) {
   Connection* connection = find(id);
   if (!connection) return discarded_;
-  if (!connection->queued_to_write) {
-    if (connection->output.capacity() == 0) connection->output = pool_.take();
-    queue_to_write(*connection);
-  }
-  return connection->output;
+  touch(*connection);
+  if (connection->output.own.capacity() == 0) connection->output.own = pool_.take();
+  return connection->output.own;
 }
 
-std::size_t TcpNetwork::partial_bytes(ConnectionId id) const {
-  const Connection* connection = find(id);
-  if (!connection) return 0;
-  // Only a peer is timed out by this figure. A client is charged for it as memory.
-  const bool counts_records = connection->tls && connection->port == Port::peer;
-  return connection->input.size() + (counts_records ? connection->tls->unfinished_bytes() : 0);
+void TcpNetwork::share(ConnectionId id, Bytes frames, const std::shared_ptr<const void>& owner) {
+  Connection* connection = find(id);
+  if (!connection) return;
+  Buffer& own = output(id);
+  if (frames.size() < kLeastSharedBytes || !connection->agent) return own.append(frames);
+  connection->output.splices.push_back({own.size(), frames, owner});
+  connection->output.spliced_bytes += frames.size();
 }
 
 std::size_t TcpNetwork::bytes_held(ConnectionId id) const {
   const Connection* connection = find(id);
   if (!connection) return 0;
-  return connection->input.capacity() + connection->with_socket_writer + connection->output.capacity() +
-         (connection->tls ? connection->tls->outgoing().capacity() : 0);
+  std::size_t bytes = connection->output.own.capacity() + connection->output.spliced_bytes +
+                      connection->on_the_way_to_socket() + connection->status.bytes_held;
+  for (const Buffer& frames : connection->input) bytes += frames.capacity();
+  return bytes;
 }
 
 std::size_t TcpNetwork::backlog(ConnectionId id) const {
@@ -54,102 +54,70 @@ Duration TcpNetwork::unacknowledged_for(ConnectionId id) const {
   const Connection* connection = find(id);
   tcp_info info{};
   socklen_t size = sizeof info;
-  if (!connection || !connection->socket || ::getsockopt(*connection->socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0)
+  if (!connection || !connection->agent || ::getsockopt(connection->descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) != 0)
     return {};
   // While the receive window is closed, acknowledgements are rare but nothing is wrong, unless probes go unanswered.
   return info.tcpi_retransmits > 0 || info.tcpi_probes > 2 ? 1ms * info.tcpi_last_ack_recv : 0ms;
 }
 
-void TcpNetwork::queue_to_write(Connection& connection) {
-  if (connection.queued_to_write) return;
-  connection.queued_to_write = true;
-  to_write_[raw(connection.port)].push_back(&connection);
-}
-
 void TcpNetwork::send_output(Instant now) {
   discarded_.release();
-  collect_from_socket_writer(Port::peer, now);
-  write_queued(Port::peer);
-  next_collection_ = socket_writers_[raw(Port::peer)].has_batch() ? now + kSocketWriterPoll : kNever;
-  if (!collect_from_socket_writer(Port::client, now)) {
-    next_client_writes_ = std::max(next_client_writes_, now + kSocketWriterPoll);
-    return;
-  }
-  if (now < next_client_writes_) return;
-
-  next_client_writes_ = now + client_pace_.rest_after(to_write_[raw(Port::client)].size());
-  write_queued(Port::client);
+  for (PortState& port : ports_) send_output(port, now, /*is_due=*/port.linger.next() <= now);
 }
 
-bool TcpNetwork::hand_to_socket_writer(Connection& connection) {
-  SocketWriter& socket_writer = socket_writers_[raw(connection.port)];
-  // A connection with a large backlog is written on this thread, so that the backlog is never copied.
-  if (connection.closed || connection.broken || !connection.writable || connection.output.empty() ||
-      connection.output.size() > kMostHandedOverBytes || (connection.tls && !connection.tls->outgoing().empty()))
-    return false;
-  // `writable` is cleared before the write, since clearing it afterwards could erase an EPOLLOUT that came meanwhile.
-  connection.queued_to_write = connection.writable = false;
-  connection.with_socket_writer = connection.output.size();
-  socket_writer.batch().push_back(
-      {connection.id, *connection.socket, connection.tls.get(), std::exchange(connection.output, {})});
-  return true;
+void TcpNetwork::send_to_peers() { send_output(state_of(Port::peer), Instant::clock::now(), /*is_due=*/true); }
+
+/// A port's connections share one deadline. Each of thousands may be nearly idle while the writes to all of them fill
+/// several processors.
+void TcpNetwork::send_output(PortState& port, Instant now, bool is_due) {
+  const bool has_lingered = !port.lingering.empty();
+  for (const ConnectionId id : port.touched) {
+    Connection& connection = *slots_[slot_of(id)];
+    connection.is_touched = false;
+    if (connection.is_closed) {
+      destroy(connection);
+    } else if (connection.output.size() == 0) {
+      pool_.put_back(std::move(connection.output.own));
+    } else if (connection.agent && connection.output.size() >= kFullBytes) {
+      ++counters_.sent_when_full;
+      hand_over(connection);
+    } else if (connection.agent && !std::exchange(connection.is_lingering, true)) {
+      port.lingering.push_back(id);
+    }
+  }
+  port.touched.clear();
+
+  if (is_due && !port.lingering.empty()) {
+    std::size_t writes = 0;
+    for (const ConnectionId id : port.lingering) {
+      Connection* connection = find(id);
+      if (!connection) continue;
+      connection->is_lingering = false;
+      writes += connection->output.size() > 0;
+      hand_over(*connection);
+    }
+    port.lingering.clear();
+    port.linger.on_batch(now, writes);
+    (has_lingered ? counters_.sent_at_deadline : counters_.sent_at_once) += writes;
+  }
+  for (const auto& agent : port.agents) agent->send();
 }
 
-bool TcpNetwork::collect_from_socket_writer(Port port, Instant now) {
-  SocketWriter& socket_writer = socket_writers_[raw(port)];
-  if (socket_writer.is_busy()) return false;
-  if (port == Port::client && socket_writer.has_batch()) client_pace_.on_round(socket_writer.last_batch_times(), now);
-  for (SocketWriter::PendingWrite& pending : socket_writer.batch()) {
-    Connection& connection = *slots_[slot_of(pending.connection)];
-    counters_.writes += pending.sent > 0;
-    counters_.bytes_written += pending.sent;
-    connection.with_socket_writer = 0;
-    connection.writable |= !pending.is_full;
-    if (pending.is_broken) connection.broken = connection.readable = true;
-    prepend(pending.bytes, connection.output);
-    if (connection.tls) prepend(pending.encrypted, connection.tls->outgoing());
-    if (connection.has_to_send()) queue_to_write(connection);
-    pool_.put_back(std::move(pending.bytes));
-    if (!connection.closed) queue_to_read(connection);
-  }
-  socket_writer.batch().clear();
-  return true;
+void TcpNetwork::hand_over(Connection& connection) {
+  if (connection.output.size() == 0) return;
+  connection.handed_over += connection.output.size();
+  connection.agent->commands().push_back({connection.id, std::exchange(connection.output, {})});
 }
 
-void TcpNetwork::write_queued(Port port) {
-  auto& queue = to_write_[raw(port)];
-  SocketWriter& socket_writer = socket_writers_[raw(port)];
-
-  if (queue.size() >= options_.socket_writer_writes && !socket_writer.has_batch()) {
-    std::erase_if(queue, [this](Connection* next) { return hand_to_socket_writer(*next); });
-    if (socket_writer.has_batch()) socket_writer.start_batch();
-  }
-  // A connection that is with the socket writer stays queued, and so stays open, until its batch has been collected.
-  std::erase_if(queue, [this](Connection* next) {
-    const bool is_on_this_thread = !next->with_socket_writer;
-    if (is_on_this_thread) write(*next);
-    return is_on_this_thread;
-  });
-}
-
-void TcpNetwork::write(Connection& connection) {
-  connection.queued_to_write = false;
-  const bool was_suspended = is_input_suspended(connection);
-  const std::size_t sent = connection.send();
-  counters_.writes += sent > 0;
-  counters_.bytes_written += sent;
-  if (connection.output.empty()) pool_.put_back(std::move(connection.output));
-  if (connection.port == Port::client) {
-    connection.output.release_spare();
-    if (connection.tls) connection.tls->outgoing().release_spare();
-  }
-  if (connection.closed) {
-    free_slots_.push_back(slot_of(connection.id));
-    slots_[free_slots_.back()].reset();
+void TcpNetwork::destroy(Connection& connection) {
+  if (connection.agent) {
+    hand_over(connection);
+    connection.agent->commands().push_back({connection.id, command::Close{}});
+  } else {
     --connections_;
-  } else if (connection.broken || was_suspended) {
-    queue_to_read(connection);
   }
+  free_slots_.push_back(slot_of(connection.id));
+  slots_[free_slots_.back()].reset();
 }
 
 }  // namespace weir::net

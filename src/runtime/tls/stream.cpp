@@ -20,13 +20,13 @@ bool could_be_tls(Bytes first) { return (first[0] == 21 || first[0] == 22) && (f
 
 }  // namespace
 
-/// OpenSSL reads from incoming_ and writes to sink_, which saves a copy each way compared with its memory BIOs.
+/// OpenSSL reads from incoming_ and writes to outgoing_, which saves a copy each way compared with its memory BIOs.
 BIO* Stream::make_bio(Stream& stream) {
   static BIO_METHOD* const method = [] {
     BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "weir");
     BIO_meth_set_ctrl(made, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
     BIO_meth_set_write(made, [](BIO* bio, const char* bytes, int count) {
-      static_cast<Stream*>(BIO_get_data(bio))->sink_->append(Bytes(bytes, count));
+      static_cast<Stream*>(BIO_get_data(bio))->outgoing_.append(Bytes(bytes, count));
       return count;
     });
     BIO_meth_set_read(made, [](BIO* bio, char* into, int most) {
@@ -76,7 +76,6 @@ void Stream::on_ssl_error(int result) {
 }
 
 bool Stream::decrypt(Bytes encrypted, Buffer& plain) {
-  const std::lock_guard lock(mutex_);
   const bool is_first_input = !encrypted.empty() && !has_received_;
   if (is_first_input) has_received_ = true;
   if (is_first_input && !could_be_tls(encrypted)) {
@@ -100,25 +99,11 @@ bool Stream::decrypt(Bytes encrypted, Buffer& plain) {
   return !over_;
 }
 
-bool Stream::write(Buffer& plain, std::size_t bytes) {
-  sink_->room(bytes + 64 * (1 + bytes / kRecordBytes));
-  const int count = SSL_write(ssl_, plain.data(), bytes);
-  if (count > 0) plain.consume(count);
-  return count > 0;
-}
-
-bool Stream::encrypt_into(Buffer& plain, Buffer& encrypted) {
-  const std::lock_guard lock(mutex_);
-  if (!established_ || plain.empty() || !outgoing_.empty()) return true;
-  sink_ = &encrypted;
-  const bool written = write(plain, plain.size());
-  sink_ = &outgoing_;
-  if (!written) ERR_clear_error();
-  return written;
-}
-
 void Stream::encrypt(Buffer& plain, std::size_t most) {
-  if (!established_ || plain.empty() || write(plain, std::min(plain.size(), most))) return;
+  if (!established_ || plain.empty()) return;
+  const std::size_t bytes = std::min(plain.size(), most);
+  outgoing_.room(bytes + 64 * (1 + bytes / kRecordBytes));
+  if (const int count = SSL_write(ssl_, plain.data(), bytes); count > 0) return plain.consume(count);
   over_ = true;
   established_ = false;
   failure_ = take_error();

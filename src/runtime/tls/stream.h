@@ -2,8 +2,6 @@
 
 #include <sys/types.h>
 
-#include <mutex>
-
 #include "base/buffer.h"
 #include "runtime/tls/context.h"
 #include "runtime/tls/handshake_limit.h"
@@ -27,11 +25,6 @@ class Stream {
   bool decrypt(Bytes encrypted, Buffer& plain);
   /// Moves up to `most` bytes from `plain` to outgoing(). Until the handshake is done it moves none.
   void encrypt(Buffer& plain, std::size_t most);
-  /// Encrypts all of `plain` into `encrypted`, which must be sent before anything later added to outgoing(). It does
-  /// nothing if outgoing() is not empty or the handshake is not done. Returns false if the stream is broken. This is
-  /// the only method that a second thread may call, and meanwhile the first must not encrypt, send or change
-  /// outgoing().
-  bool encrypt_into(Buffer& plain, Buffer& encrypted);
   /// From now on no record holds more plaintext than this, which must be between 512 bytes and 16 KiB.
   void limit_records(std::size_t bytes);
   /// Adds close_notify to outgoing(), once, unless the stream has failed. Nothing can be encrypted afterwards.
@@ -65,15 +58,12 @@ class Stream {
   static bio_st* make_bio(Stream& stream);
   int read_incoming(char* into, int most);
   void on_ssl_error(int result);
-  bool write(Buffer& plain, std::size_t bytes);
 
-  std::mutex mutex_;  ///< Between decrypt() and encrypt_into().
   ssl_st* ssl_;
   Bytes incoming_;
   std::size_t unfinished_bytes_ = 0;
   HandshakeLimit handshake_limit_;
   Buffer outgoing_;
-  Buffer* sink_ = &outgoing_;  ///< Where OpenSSL writes.
   bool has_received_ = false, established_ = false, over_ = false, peer_is_plain_ = false;
   std::string failure_;
 };

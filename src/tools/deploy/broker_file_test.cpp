@@ -60,20 +60,25 @@ TEST_F(BrokerFile, FoundersMayBeInlineOrInAFileOfTheirOwn) {
 TEST_F(BrokerFile, SettingsHaveUnitsAndTheCommandLinePrevails) {
   const auto config = read(kLeast +
                                "[settings]\nedge_tick = '1.5ms'\nsegment_bytes = '2MiB'\nhold_bytes = 4096\n"
-                               "flush_on_thread = true\nturn_pace_us = 1",
-                           {"turn_pace_us=250"});
+                               "flush_on_thread = true\nthreads = 1",
+                           {"threads=25"});
   ASSERT_TRUE(config);
   EXPECT_EQ(config->tuning[setting::edge_tick], 1500us);
   EXPECT_EQ(config->tuning[setting::segment_bytes], 2 << 20);
   EXPECT_EQ(config->tuning[setting::hold_bytes], 4096);
   EXPECT_TRUE(config->tuning[setting::flush_on_thread]);
-  EXPECT_EQ(config->tuning[setting::turn_pace_us], 250);
+  EXPECT_EQ(config->tuning[setting::threads], 25);
+}
+
+TEST_F(BrokerFile, ARetiredSettingIsIgnoredInAFileAndRefusedOnTheCommandLine) {
+  EXPECT_EQ(complaint(kLeast + "settings.turn_pace_us = 500"), "accepted");
+  EXPECT_THAT(tuning_with({{"turn_pace_us", "500"}}).error().message, HasSubstr("no longer a setting: delete it"));
 }
 
 TEST_F(BrokerFile, EveryNumberIsTakenUpToTheEndsOfTheRangeThatItsComplaintGivesAndNoFurther) {
   // Each of these leaves the most room for the settings that depend on it.
-  const Overrides roomy{{"heartbeat", "1ms"},    {"heartbeat_timeout", "10min"}, {"turn_pace_us", "0"},
-                        {"client_pace_us", "0"}, {"checkpoint", "1ms"},          {"segment_bytes", "1KiB"}};
+  const Overrides roomy{{"heartbeat", "1ms"},    {"heartbeat_timeout", "10min"}, {"linger", "0s"},
+                        {"checkpoint", "1ms"},          {"segment_bytes", "1KiB"}};
   const auto complaint_of = [&](std::string_view name, const std::string& value) {
     Overrides overrides = roomy;
     overrides[std::string(name)] = value;
@@ -93,14 +98,14 @@ TEST_F(BrokerFile, EveryNumberIsTakenUpToTheEndsOfTheRangeThatItsComplaintGivesA
     EXPECT_EQ(complaint_of(name, std::to_string(std::stoll(range.str(3)) + 1) + range.str(4)), complaint);
     EXPECT_EQ(complaint_of(name, "1e30" + range.str(4)), complaint);
   }
-  EXPECT_GE(numbers, 36u);
+  EXPECT_GE(numbers, 25u);
 }
 
 TEST_F(BrokerFile, SettingsThatContradictEachOtherAreRefused) {
-  EXPECT_THAT(complaint(kLeast + "[settings]\nheartbeat_timeout = '300ms'\nturn_pace_us = 100000"),
-              HasSubstr("'turn_pace_us'"));
+  EXPECT_THAT(complaint(kLeast + "[settings]\nheartbeat_timeout = '150ms'\nheartbeat = '50ms'\nlinger = '10ms'"),
+              HasSubstr("'linger'"));
   EXPECT_THAT(complaint(kLeast + "[settings]\nheartbeat = '5ms'\nheartbeat_timeout = '20ms'"),
-              HasSubstr("'client_pace_us'"));
+              HasSubstr("'linger'"));
   EXPECT_THAT(complaint(kLeast + "settings.session_limit = '100ms'"), HasSubstr("twice 'checkpoint'"));
   EXPECT_EQ(complaint(kLeast + "settings.session_limit = 'none'"), "accepted");
   EXPECT_THAT(complaint(kLeast + "settings.retention_bytes = '1MiB'"), HasSubstr("eight times 'segment_bytes'"));

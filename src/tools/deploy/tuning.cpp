@@ -7,6 +7,8 @@
 #include <span>
 #include <variant>
 
+#include "base/linger.h"
+
 // Every area is included, so that its settings are known whatever else a program links.
 #include "core/broker/clients/settings.h"
 #include "core/cluster/settings.h"
@@ -38,12 +40,9 @@ bool is_retired(std::string_view name) {
 Complaint check_together(const Settings& tuning) {
   if (tuning[setting::heartbeat_timeout] < 2 * tuning[setting::heartbeat])
     return "'heartbeat_timeout' must be at least twice 'heartbeat', or healthy brokers will seem dead";
-  // Heartbeats wait for the next turn, which under load may be three times as far off.
-  if (4us * tuning[setting::turn_pace_us] > tuning[setting::heartbeat_timeout])
-    return "'heartbeat_timeout' must be at least four times 'turn_pace_us', or busy brokers will seem dead";
-  if (4us * tuning[setting::client_pace_us] > tuning[setting::heartbeat_timeout])
-    return "'heartbeat_timeout' must be at least four times 'client_pace_us', or busy brokers will seem dead to their "
-           "clients";
+  // Heartbeats linger too, and for longer when there are many connections.
+  if (tuning[setting::heartbeat_timeout] < 4 * std::min(50 * tuning[setting::linger], Linger::kLongest))
+    return "'heartbeat_timeout' must be at least 200ms, or else 200 times 'linger', or busy brokers will seem dead";
   // A session that keeps up shows that only at each checkpoint.
   if (tuning[setting::session_limit] < 2 * tuning[setting::checkpoint])
     return "'session_limit' must be at least twice 'checkpoint', or healthy sessions will seem to be behind";

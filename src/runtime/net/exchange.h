@@ -1,0 +1,124 @@
+#pragma once
+
+// What the event loop and a SocketSet send each other. Everything is moved, so they share no state.
+
+#include <variant>
+#include <vector>
+
+#include "ports/network.h"
+#include "runtime/os/descriptor.h"
+#include "runtime/tls/stream.h"
+
+namespace weir::net {
+
+/// A connection's id has a serial number in its high bits and an index in the low bits, so finding a connection needs
+/// no hashing, and a stale id never matches a reused index.
+inline constexpr int kSlotBits = 24;
+inline std::size_t slot_of(ConnectionId id) { return raw(id) & ((1 << kSlotBits) - 1); }
+
+/// Bytes to send on one connection: its own, with shared ones spliced in.
+struct Output {
+  struct Splice {
+    std::size_t at;  ///< How many of the own bytes precede it.
+    Bytes bytes;
+    std::shared_ptr<const void> owner;
+  };
+
+  Buffer own;
+  std::vector<Splice> splices;
+  std::size_t spliced_bytes = 0;
+
+  std::size_t size() const { return own.size() + spliced_bytes; }
+
+  /// Copies the shared bytes into `own`, and lets go of them.
+  void gather() {
+    if (splices.empty()) return;
+    std::size_t unmoved = own.size();
+    own.room(spliced_bytes);
+    own.commit(spliced_bytes);
+    for (; !splices.empty(); splices.pop_back()) {
+      const Splice& last = splices.back();
+      char* const at = own.data() + last.at;
+      std::memmove(at + spliced_bytes, at, unmoved - last.at);
+      spliced_bytes -= last.bytes.size();
+      std::memcpy(at + spliced_bytes, last.bytes.data(), last.bytes.size());
+      unmoved = last.at;
+    }
+  }
+};
+
+namespace command {
+
+/// Takes over a socket, which may still be connecting.
+struct Open {
+  os::Descriptor socket;
+  std::unique_ptr<tls::Stream> tls;  ///< Null for plain TCP.
+  Buffer partial_frame;              ///< What has been read already.
+};
+/// Lets it read until Report::received reaches `up_to`. It reads nothing without this, which bounds the input that
+/// waits for the loop.
+struct Read {
+  std::uint64_t up_to;
+  InputGroup group;
+};
+/// Sends what it can without waiting, and closes. Only this closes the descriptor, so the loop may use it until then.
+struct Close {};
+
+}  // namespace command
+
+struct Command {
+  ConnectionId connection;
+  std::variant<Output, command::Open, command::Read, command::Close> action;
+};
+
+/// A socket's state after a read or a write.
+struct SocketStatus {
+  std::uint64_t received = 0;  ///< Bytes read so far, after decryption.
+  std::uint64_t taken = 0;     ///< Bytes of Output taken so far. Of those, `unsent` are still waiting.
+  std::size_t unsent = 0;
+  std::size_t partial_bytes = 0;  ///< See Network.
+  std::size_t bytes_held = 0;
+  bool has_ended = false;  ///< No more frames will come.
+  bool is_broken = false;  ///< Nothing more can be sent.
+};
+
+struct Report {
+  ConnectionId connection;
+  SocketStatus status;
+  Buffer frames;  ///< Only whole ones.
+  Buffer spare;   ///< An output buffer that can be used again.
+};
+
+struct IoCounters {
+  std::uint64_t reads = 0, writes = 0, bytes_read = 0, bytes_written = 0;
+  std::uint64_t dropped_for_bad_input = 0, tls_failures = 0;
+  Duration busy{};
+
+  void operator+=(const IoCounters& more) {
+    reads += more.reads;
+    writes += more.writes;
+    bytes_read += more.bytes_read;
+    bytes_written += more.bytes_written;
+    dropped_for_bad_input += more.dropped_for_bad_input;
+    tls_failures += more.tls_failures;
+    busy += more.busy;
+  }
+};
+
+struct Reports {
+  std::vector<Report> list;
+  IoCounters counters;
+  Duration input_delay{};  ///< How long sockets are waiting to be read.
+  /// The loop should take a turn for these. News of small writes can wait for its next one.
+  bool is_urgent = false;
+};
+
+/// Moves all of `from` to the end of `to`.
+template <class T>
+void move_all(std::vector<T>& from, std::vector<T>& to) {
+  if (to.empty()) return to.swap(from);
+  to.insert(to.end(), std::move_iterator(from.begin()), std::move_iterator(from.end()));
+  from.clear();
+}
+
+}  // namespace weir::net

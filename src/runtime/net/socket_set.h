@@ -1,0 +1,88 @@
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <atomic>
+#include <deque>
+
+#include "runtime/net/exchange.h"
+#include "runtime/net/read_queue.h"
+#include "runtime/os/log_limiter.h"
+
+namespace weir::net {
+
+struct WholeFrames {
+  std::size_t bytes = 0;
+  bool is_garbage_next = false;
+};
+/// Measures the whole frames at the start of `input`.
+WholeFrames whole_frames(Bytes input, Port port);
+
+/// Some of a port's sockets. It does all their system calls and TLS, as Commands tell it to, and says what happened in
+/// Reports. An IoAgent owns it, and one thread at a time may call it. It never blocks, and it reads and writes in short
+/// slices, so that neither holds up the other.
+class SocketSet {
+ public:
+  /// It lowers `open_sockets` for each one that it closes.
+  SocketSet(Port port, std::atomic<std::size_t>& open_sockets);
+
+  /// It is readable while poll() would find something.
+  int descriptor() const { return *epoll_; }
+  /// Whether read() or write() has something to do.
+  bool has_work() const { return !to_read_.empty() || !to_write_.empty(); }
+
+  void apply(Command& command, Reports& reports);
+  void poll(Reports& reports);
+  void read(Reports& reports);
+  void write(Reports& reports);
+
+ private:
+  struct Socket {
+    ConnectionId id;
+    os::Descriptor descriptor;
+    std::unique_ptr<tls::Stream> tls;
+    Buffer partial_frame, unsent;
+    std::uint64_t received = 0, read_up_to = 0, taken = 0;
+    InputGroup group = 0;
+    Instant queued_to_read_at;
+
+    bool is_readable = false;  ///< There may be input or an end of stream that epoll will not report again.
+    bool is_writable = false;  ///< The kernel took all of the last write, or has since announced room.
+    bool has_hung_up = false;  ///< The other side will send no more.
+    bool has_ended = false, is_broken = false;
+    bool is_queued_to_read = false, is_queued_to_write = false;
+    bool was_full = false;  ///< The last write left something unsent.
+
+    bool has_to_send() const { return tls ? tls->has_to_send(unsent) : !unsent.empty(); }
+  };
+
+  /// Returns null if the socket has been closed.
+  Socket* find(ConnectionId id) const;
+  void apply(ConnectionId id, command::Open& open, Reports& reports);
+  void apply(ConnectionId id, Output& output, Reports& reports);
+  void apply(ConnectionId id, const command::Read& read, Reports& reports);
+  void apply(ConnectionId id, command::Close, Reports& reports);
+
+  void queue_to_read(Socket& socket);
+  void queue_to_write(Socket& socket);
+  void read(Socket& socket, Reports& reports);
+  /// Appends one read to `into`, and returns false at the end of the stream.
+  bool receive(Socket& socket, Buffer& into);
+  void end_input(Socket& socket, Reports& reports);
+  void write(Socket& socket, Reports& reports);
+  /// Writes as much as the kernel takes, and returns the number of bytes.
+  std::size_t send(Socket& socket, Reports& reports);
+  void report(const Socket& socket, Reports& reports, Buffer frames = {}, Buffer spare = {}) const;
+
+  const Port port_;
+  std::atomic<std::size_t>& open_sockets_;
+  os::Descriptor epoll_{epoll_create1(EPOLL_CLOEXEC)};
+  std::vector<epoll_event> events_;
+  std::vector<std::unique_ptr<Socket>> slots_;  ///< Null where a slot is free or is another set's.
+  ReadQueue to_read_;
+  std::deque<ConnectionId> to_write_;
+  Buffer shared_input_;
+  os::LogLimiter tls_log_limiter_;
+};
+
+}  // namespace weir::net

@@ -1,0 +1,163 @@
+// The part of TcpNetwork that takes the agents' reports, and passes input to the receiver.
+
+#include "protocol/frame.h"
+#include "runtime/net/tcp_network.h"
+#include "runtime/os/wait.h"
+
+namespace weir::net {
+namespace {
+
+/// A connection's turn ends with the buffer that takes it past this much.
+constexpr std::size_t kBytesPerTurn = 256 << 10;
+/// Less input than this is added to the last buffer that is waiting, so that small reads cannot multiply buffers.
+constexpr std::size_t kLeastOwnBuffer = 16 << 10;
+
+/// How far a connection's agent may read ahead of the loop. When many clients are waiting for the loop, their input is
+/// better left in the kernel.
+std::size_t read_ahead(Port port, std::size_t waiting) {
+  constexpr std::size_t kForAPeer = 1 << 20, kForAllClients = 16 << 20, kLeast = 16 << 10;
+  return port == Port::peer ? kForAPeer : std::clamp(kForAllClients / (waiting + 1), kLeast, kBytesPerTurn);
+}
+
+}  // namespace
+
+bool TcpNetwork::wait(Instant deadline) {
+  awaited_.assign({{inbox_.event_fd(), POLLIN}});
+  for (const PortState& port : ports_)
+    for (const auto& agent : port.agents)
+      if (!agent->is_on_thread()) awaited_.push_back({agent->descriptor(), POLLIN});
+  os::wait_for_any(awaited_, deadline);
+  return awaited_.front().revents != 0;
+}
+
+void TcpNetwork::report_input(Receiver& receiver) {
+  for (const Port port : {Port::peer, Port::client}) {
+    collect_reports(state_of(port), Instant::clock::now());
+    take_accepted(port, receiver);
+    read_queued(port, receiver, port == Port::peer ? kNever : Instant::clock::now() + options_.client_read_budget);
+  }
+}
+
+void TcpNetwork::collect_reports(PortState& port, Instant now) {
+  Duration busy{};
+  port.input_delay = {};
+  for (const auto& agent : port.agents) {
+    const auto awaited = std::ranges::find(awaited_, agent->descriptor(), &pollfd::fd);
+    Reports& reports = agent->collect(awaited != awaited_.end() && awaited->revents != 0);
+    for (Report& report : reports.list) take_report(report);
+    reports.list.clear();
+    counters_ += reports.counters;
+    if (agent->is_on_thread()) counters_.busy_on_threads += reports.counters.busy;
+    busy += reports.counters.busy;
+    port.input_delay = std::max(port.input_delay, reports.input_delay);
+  }
+  if (!port.has_threads) return;
+  const bool is_worthwhile = port.offload.is_worthwhile(now, busy);
+  for (const auto& agent : port.agents) agent->use_thread(is_worthwhile);
+}
+
+void TcpNetwork::take_report(Report& report) {
+  pool_.put_back(std::move(report.spare));
+  Connection* connection = find(report.connection);
+  if (!connection) return;
+  connection->status = report.status;
+  add_input(*connection, std::move(report.frames));
+  resume_input(*connection);
+}
+
+void TcpNetwork::add_input(Connection& connection, Buffer frames) {
+  if (frames.empty()) return;
+  connection.input_bytes += frames.size();
+  if (!connection.input.empty() && frames.size() < kLeastOwnBuffer) {
+    connection.input.back().append(frames.view());
+  } else {
+    connection.input.push_back(std::move(frames));
+  }
+}
+
+std::size_t TcpNetwork::partial_bytes(ConnectionId id) const {
+  const Connection* connection = find(id);
+  return connection ? connection->input_bytes + connection->status.partial_bytes : 0;
+}
+
+void TcpNetwork::pause_input(ConnectionId id, bool paused) {
+  Connection* connection = find(id);
+  if (!connection) return;
+  connection->is_paused = paused;
+  resume_input(*connection);
+}
+
+void TcpNetwork::set_input_group(ConnectionId id, InputGroup group) {
+  Connection* connection = find(id);
+  if (!connection || std::exchange(connection->input_group, group) == group || !connection->agent) return;
+  connection->agent->commands().push_back({id, command::Read{connection->read_up_to, group}});
+}
+
+Duration TcpNetwork::input_delay(ConnectionId id) const {
+  const Connection* connection = find(id);
+  if (!connection) return {};
+  return ports_[raw(connection->port)].input_delay +
+         (connection->is_queued_to_read ? Instant::clock::now() - connection->queued_to_read_at : Duration{});
+}
+
+/// Every request adds a reply to the output, so a client that is not reading its replies is not read either.
+bool TcpNetwork::is_input_suspended(const Connection& connection) const {
+  return connection.is_paused || (connection.port == Port::client && connection.backlog() > options_.most_unread_bytes);
+}
+
+void TcpNetwork::resume_input(Connection& connection) {
+  PortState& port = state_of(connection.port);
+  const SocketStatus& status = connection.status;
+  const bool is_suspended = is_input_suspended(connection);
+  const bool has_news = is_suspended ? status.is_broken : !connection.input.empty() || status.has_ended;
+  if (has_news && !std::exchange(connection.is_queued_to_read, true)) {
+    connection.queued_to_read_at = Instant::clock::now();
+    port.to_read.push({connection.id, connection.input_group});
+  }
+  if (is_suspended || !connection.agent) return;
+  // The agent is told only when it has used half of its allowance, so a quiet connection needs almost no commands.
+  const std::size_t allowance = read_ahead(connection.port, port.to_read.size());
+  if (connection.read_up_to + connection.input_bytes > status.received + allowance / 2) return;
+  connection.read_up_to = status.received + allowance - connection.input_bytes;
+  connection.agent->commands().push_back({connection.id, command::Read{connection.read_up_to, connection.input_group}});
+}
+
+void TcpNetwork::read_queued(Port port, Receiver& receiver, Instant stop) {
+  ReadQueue& queue = state_of(port).to_read;
+  Instant now = Instant::clock::now();
+  for (std::size_t left = queue.size(); left > 0; --left) {
+    const auto [id, group] = queue.pop();
+    Connection* connection = find(id);
+    if (!connection) continue;
+    connection->is_queued_to_read = false;
+    read(*connection, receiver);
+    const Instant began = std::exchange(now, Instant::clock::now());
+    queue.charge(group, now - began);
+    if (now >= stop) return;
+  }
+}
+
+void TcpNetwork::read(Connection& connection, Receiver& receiver) {
+  const Instant stop = connection.port == Port::peer ? kNever : Instant::clock::now() + options_.longest_client_read;
+  std::vector<Buffer>& input = connection.input;
+  for (std::size_t reported = 0; !input.empty() && !connection.is_closed && !is_input_suspended(connection);) {
+    Bytes rest = input.front().view(), frame;
+    WEIR_CHECK(wire::split_frame(rest, frame, rest.size()) == wire::Split::frame);
+    const std::size_t bytes = input.front().size() - rest.size();
+    connection.input_bytes -= bytes;
+    receiver.on_frame(connection.id, frame);
+    reported += bytes;
+    input.front().consume(bytes);
+    if (rest.empty()) input.erase(input.begin());
+    if ((rest.empty() && reported >= kBytesPerTurn) || (stop != kNever && Instant::clock::now() >= stop)) break;
+  }
+  if (connection.is_closed) return;
+  if (is_input_suspended(connection) ? connection.status.is_broken : input.empty() && connection.status.has_ended) {
+    close(connection.id);
+    return receiver.on_closed(connection.id);
+  }
+  if (!input.empty()) input.front().release_spare();
+  resume_input(connection);
+}
+
+}  // namespace weir::net
