@@ -77,8 +77,8 @@ class Downstream {
   /// Applies changes to the child's summary. Malformed changes close the child's link.
   void apply(Child& child, const flow::Entries& entries);
 
-  /// Selects from the batches what each of the `filtered` children wants. Nothing is decoded or matched if they all want
-  /// everything.
+  /// Selects from the batches what each of the `filtered` children wants. Nothing is decoded or matched if they all
+  /// want everything.
   void offer(std::span<const flow::Batch> batches, std::span<Child* const> filtered);
   /// Gives the child its share of `batch`, which was offered in that place. Returns true if that is the batch as it is.
   /// Otherwise the events that were selected are added to `child.events`. Either way `withheld` is raised by the events

@@ -25,11 +25,12 @@ constexpr std::size_t kFewSiblings = 4, kManyMembers = 1 << 14;
 
 bool FloodPolicy::decide(Instant now, const Totals& totals, const Situation& situation) {
   if (situation.members == 0) floods_ = false;
-  if (!floods_ && peak_feed_ == 0 && situation.siblings <= kFewSiblings && situation.members >= kManyMembers) flood(now);
+  if (!floods_ && peak_feed_ == 0 && situation.siblings <= kFewSiblings && situation.members >= kManyMembers)
+    flood(now);
 
-  const Totals sample{totals.feed - before_.feed,     totals.pulled - before_.pulled,
-                      totals.pulled_bytes - before_.pulled_bytes, totals.wanted - before_.wanted,
-                      totals.added - before_.added,   totals.removed - before_.removed};
+  const Totals sample{
+      totals.feed - before_.feed,     totals.pulled - before_.pulled, totals.pulled_bytes - before_.pulled_bytes,
+      totals.wanted - before_.wanted, totals.added - before_.added,   totals.removed - before_.removed};
   const bool is_spoilt = situation.members == 0 || !situation.is_settled || sample.feed == 0;
   if (!is_spoilt && (now - sample_began_ < timing_.sample || sample.feed < timing_.sample_events)) return floods_;
   if (!is_spoilt) judge(now, sample, situation);

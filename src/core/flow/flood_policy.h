@@ -18,7 +18,7 @@ class FloodPolicy {
   struct Totals {
     std::uint64_t feed = 0;  ///< The events of the streams that the child receives, whether or not it was sent them.
     std::uint64_t pulled = 0, pulled_bytes = 0;
-    std::uint64_t wanted = 0;          ///< The pulled events that some member wanted.
+    std::uint64_t wanted = 0;              ///< The pulled events that some member wanted.
     std::uint64_t added = 0, removed = 0;  ///< Members of the summary.
   };
   struct Situation {

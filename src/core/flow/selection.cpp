@@ -21,7 +21,9 @@ void Selection::make(Index& index, std::span<const flow::Batch> batches, const s
     events += batch.count;
   }
 
-  const auto task = [&](std::size_t part, Worker worker) { select(index, slots, slices_[part], scratch_[worker.index]); };
+  const auto task = [&](std::size_t part, Worker worker) {
+    select(index, slots, slices_[part], scratch_[worker.index]);
+  };
   if (events >= kEventsWorthSharing) {
     // The loop helps and waits, because the index and the children must not change meanwhile.
     workers_.start(Workers::Priority::live, used, task)->wait();

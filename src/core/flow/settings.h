@@ -4,8 +4,6 @@
 
 namespace weir::setting {
 
-inline const Time relay_tick("relay_tick", 1500us, {0s, 1s}, "The least time between a relay's fences.");
-
 inline const Count flood_sample_events("flood_sample_events", 4000, {1, 1'000'000'000},
                                        "The fewest events by which a child judges whether to flood.", Audience::tests);
 

@@ -13,7 +13,10 @@
 namespace weir {
 namespace {
 constexpr std::size_t kMostTimedFences = 1024;
-}
+/// What a fence costs, for its Linger. An edge's also sets off a round of packets and a flush for each step of a
+/// change.
+constexpr std::size_t kWritesForARelaysFence = 16, kWritesForAnEdgesFence = 100;
+}  // namespace
 
 Upstream::Upstream(FlowTable& flows, BatchSink& sink) : Upstream(flows, sink, 0) {
   set_sublanes(~flow::SublaneSet{0} >> (flow::kMostSublanes - flows.context.cluster.membership.shape.sublanes()));
@@ -78,13 +81,16 @@ void Upstream::choose_precision(std::uint64_t wanted) {
   const double sites = context.cluster.membership.shape.sites;
   const std::size_t in_site = context.cluster.layout.brokers_in_site(context.cluster.self);
   const std::size_t fanout = context.settings[setting::relay_fanout];
-  const std::size_t children_in_site = is_edge() ? in_site : relay_tier_ == 1 ? 1 : in_site / std::max<std::size_t>(fanout, 1) + 1;
+  const std::size_t children_in_site = is_edge()          ? in_site
+                                       : relay_tier_ == 1 ? 1
+                                                          : in_site / std::max<std::size_t>(fanout, 1) + 1;
   const std::size_t siblings = parent_tier() == 0 ? children_in_site * sites : std::min(children_in_site, fanout);
-  const bool floods = flood_policy_.decide(context.clock.now, totals_,
-                                           {.members = summary_->members(),
-                                            .siblings = std::max<std::size_t>(siblings, 1),
-                                            .share_between_sites = (1 - 1 / sites) / children_in_site,
-                                            .is_settled = !summary_->is_switching() && !uplinks_.are_syncing_summary()});
+  const bool floods =
+      flood_policy_.decide(context.clock.now, totals_,
+                           {.members = summary_->members(),
+                            .siblings = std::max<std::size_t>(siblings, 1),
+                            .share_between_sites = (1 - 1 / sites) / children_in_site,
+                            .is_settled = !summary_->is_switching() && !uplinks_.are_syncing_summary()});
   if (floods && !summary_->is_flooding()) context.telemetry.notice("flooding_began", is_edge() ? "edge" : "relay");
   summary_->set_flooding(floods);
 }
@@ -118,17 +124,13 @@ void Upstream::work(std::uint64_t pulled, std::uint64_t wanted) {
   if (uplinks_.keep_attached()) request_fence();
   sync_summary();
 
-  if (requested_ > sent_ && context.clock.due(next_fence_)) {
+  if (requested_ > sent_ && may_fence()) {
     WEIR_CHECK(requested_ == sent_ + 1);  // Fences are numbered without gaps.
     send_changes();
     note_membership_size(context.cluster.membership.members.size());
     uplinks_.for_each([&](Uplink& uplink) { uplink.fence(requested_, membership_size_); });
     sent_ = requested_;
-    // Each fence sets off one round of packets for every step of a change, so fencing on every other beat halves those
-    // packets.
-    next_fence_ =
-        context.clock.now + context.clock.priority.stretched(is_edge() ? context.settings[setting::edge_tick] * 3 / 2
-                                                                       : context.settings[setting::relay_tick]);
+    fence_linger_.on_batch(context.clock.now, is_edge() ? kWritesForAnEdgesFence : kWritesForARelaysFence);
     context.telemetry.counters[metric::fences] += is_edge();
     if (is_edge() && fences_in_flight_.size() < kMostTimedFences)
       fences_in_flight_.emplace_back(sent_, context.clock.now);

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/linger.h"
 #include "core/flow/flood_policy.h"
 #include "core/flow/narrowing.h"
 #include "core/flow/uplinks.h"
@@ -40,7 +41,7 @@ class Upstream {
   /// in flight may have its marker before an event that the caller must get.
   flow::FenceNumber request_fence();
   /// Whether a fence requested now would go in this turn. If not, there will be a turn when one would.
-  bool may_fence() { return flows_.context.clock.due(next_fence_); }
+  bool may_fence() { return flows_.context.clock.due(fence_linger_.next()); }
   /// The latest fence that has passed on every stream. The sink has been given the wanted events that were acknowledged
   /// before that fence was requested, and will be given every later event that the summary covered by then.
   flow::FenceNumber passed() const;
@@ -77,7 +78,8 @@ class Upstream {
   Uplinks uplinks_{flows_, summary(), receivers_};
   std::uint32_t membership_size_ = 0;
   flow::FenceNumber requested_ = 0, sent_ = 0;
-  Instant next_fence_, next_sync_slice_;
+  Linger fence_linger_{flows_.context.settings[setting::linger]};
+  Instant next_sync_slice_;
   /// An edge's fences that are in flight, with when each was sent.
   std::deque<std::pair<flow::FenceNumber, Instant>> fences_in_flight_;
   FloodPolicy flood_policy_;

@@ -21,7 +21,7 @@ struct Segment {
   Segment(std::size_t first_bytes, const std::string& last_body, std::uint64_t secret = 42) {
     MemoryDisk disk;
     Context context;
-    context.settings[setting::flush_tick] = {};
+    context.settings[setting::linger] = {};
     Journal journal(context, disk, secret);
     journal.load([](const Record&, Location) {});
     if (first_bytes) journal.write({Record::Kind::entry, LogId{3}, 0, 1, 0, std::string(first_bytes, 'a')});

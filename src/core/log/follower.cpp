@@ -100,7 +100,6 @@ void Follower::work() {
   if (!begin_) acknowledge_snapshot();
   if (!is_in_sync()) return;
   const LogServices& services = storage_.services();
-  if (services.context.cluster.membership.is_stream(storage_.id())) services.peers.expedite(link_);
   if (!in_sync_at_) in_sync_at_ = services.journal.written();
 
   // Fetched entries are written after the head, so they may be unflushed although the head is on disk.
@@ -122,11 +121,10 @@ void Follower::work() {
   WEIR_CHECK(progress.head >= reported_.head && progress.flushed >= reported_.flushed);
   WEIR_CHECK(progress.complete || !reported_.complete);
   WEIR_CHECK(!progress.complete || storage_.local_log().is_complete());
-  // A session group waits only for entries to be saved, so a new head need not be reported until it has been flushed.
+  // The source waits only for entries to be saved, so a new head need not be reported until it has been flushed.
   Progress but_for_head = progress;
   but_for_head.head = reported_.head;
-  const bool is_urgent = services.context.cluster.membership.is_stream(storage_.id());
-  if (!is_urgent && but_for_head == reported_) return;
+  if (but_for_head == reported_) return;
   reported_ = progress;
   services.peers.send(link_, progress);
 }

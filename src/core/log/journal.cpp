@@ -13,6 +13,7 @@ namespace weir {
 
 void Journal::load(const std::function<void(const Record&, Location)>& found) {
   WEIR_CHECK(written_ == 0);
+  events_linger_ = linger_ = Linger(context_.settings[setting::linger]);
   for (const std::uint64_t segment : disk_.segments()) {
     segment_ = segment;
     live_records_[segment] = 0;
@@ -95,6 +96,8 @@ Location Journal::write(Record record) {
   store(unsent_.data() + start + sizeof(std::uint32_t), record_checksum(bytes, at));
   byte_offset_ += at.length;
   written_ = end_of(at);
+  if (record.kind == Record::Kind::entry && context_.cluster.membership.is_stream(record.log))
+    events_written_ = written_;
   add_to_extents(at);
   bytes_written_ += at.length;
   ++live_records_[segment_];
@@ -216,11 +219,10 @@ void Journal::work() {
 }
 
 void Journal::begin_flush() {
-  const Duration tick = context_.settings[setting::flush_tick];
-  // A stream's entries are made only once a turn, and turns are paced already.
-  if (!context_.clock.due(flush_began_ + (is_next_flush_urgent_ ? tick / 4 : context_.clock.priority.stretched(tick))))
-    return;
-  is_this_flush_urgent_ = std::exchange(is_next_flush_urgent_, false);
+  constexpr std::size_t kWritesForEvents = 2, kWritesForOthers = 64;
+  if (!context_.clock.due((events_written_ > requested_ ? events_linger_ : linger_).next())) return;
+  events_linger_.on_batch(context_.clock.now, kWritesForEvents);
+  linger_.on_batch(context_.clock.now, kWritesForOthers);
   pass_to_disk();
   requested_ = written_;
   disk_.flush(requested_);

@@ -6,6 +6,7 @@
 #include <set>
 #include <span>
 
+#include "base/linger.h"
 #include "core/cluster/context.h"
 #include "core/cluster/settings.h"
 #include "core/log/disk_monitor.h"
@@ -121,13 +122,9 @@ class Journal {
   /// needs it, and a disk whose logs have moved away can show that it has recovered.
   void probe_idle_disk();
 
-  /// Subscribers are waiting for what has been written, so the next flush should come sooner.
-  void request_early_flush() { is_next_flush_urgent_ = true; }
   void on_flushed(Mark mark);
   /// Whether events are waiting for the flush that is under way, or for the next.
-  bool is_urgent_flush_pending() const {
-    return flushed_ < requested_ && (is_this_flush_urgent_ || is_next_flush_urgent_);
-  }
+  bool is_urgent_flush_pending() const { return flushed_ < requested_ && flushed_ < events_written_; }
   void work();
 
  private:
@@ -153,8 +150,9 @@ class Journal {
   std::uint64_t snapshot_bytes_ = 0;  ///< Of all logs together.
   std::uint64_t claimed_bytes_ = 0;   ///< Likewise.
   Instant flush_began_;
-  bool is_this_flush_urgent_ = false;
-  bool is_next_flush_urgent_ = false;
+  Mark events_written_ = 0;  ///< Where the last entry of a stream ends.
+  /// Events wait less for a flush than anything else does.
+  Linger events_linger_{Duration{}}, linger_{Duration{}};
   std::map<std::uint64_t, std::uint64_t> live_records_;  ///< By segment.
   std::map<std::uint64_t, Mark> replaced_at_;            ///< By segment: where what replaces its released records ends.
   std::deque<std::pair<std::uint64_t, Mark>> awaiting_removal_;  ///< Segments, each with the flush that it waits for.

@@ -19,7 +19,7 @@ constexpr std::uint64_t kSecret = 42;
 /// One start of a process that holds one log.
 struct Start {
   explicit Start(MemoryDisk& disk, std::uint64_t secret = kSecret) : disk(disk), journal(context, disk, secret) {
-    context.settings[setting::flush_tick] = {};
+    context.settings[setting::linger] = {};
     journal.load([&](const Record& record, Location location) {
       found.push_back(record.offset);
       local_log.restore(record, location);

@@ -21,7 +21,7 @@ using testing::ElementsAre;
 struct Process {
   explicit Process(MemoryDisk& disk) : disk(disk), journal(context, disk) {
     context.settings[setting::segment_bytes] = 100;
-    context.settings[setting::flush_tick] = {};
+    context.settings[setting::linger] = {};
     journal.load([&](const Record& record, Location location) { local_log.restore(record, location); });
     local_log.end_restoring();
   }

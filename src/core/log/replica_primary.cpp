@@ -34,7 +34,6 @@ void Replica::append(Bytes body, std::function<void()> saved) {
   const Offset previous = local_log().head(), offset = offset_at(placement_.epoch, count_of(previous) + 1);
   WEIR_CHECK(epoch_of(offset) == placement_.epoch && count_of(offset) != 0);  // Neither part has overflowed.
   storage_.append(offset, body);
-  if (context_.cluster.membership.is_stream(id())) storage_.services().journal.request_early_flush();
   for (Replicator* paired : {backup(), learners_replicator()})
     if (paired) paired->send(previous, offset, body);
   leading().commits.on_appended(offset, body.size(), std::move(saved));

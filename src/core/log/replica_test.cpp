@@ -50,7 +50,7 @@ TEST_F(ReplicaTest, TheLogDoesNotGoOnFromWhatAWithdrawnRecoveryHasKept) {
   group.erase_disk(second);
   {
     Context context;
-    context.settings[setting::flush_tick] = {};
+    context.settings[setting::linger] = {};
     Journal journal(context, disk);
     LocalLog local_log(journal, ReplicaGroup::kLog);
     journal.load([&](const Record& record, Location location) { local_log.restore(record, location); });

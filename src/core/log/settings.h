@@ -14,8 +14,6 @@ inline const Time slow_disk("slow_disk", 200ms, {10ms, 1h},
                             "A broker whose flushes or reads keep taking longer loses its logs. A disk that hangs "
                             "altogether is given six times as long.");
 
-inline const Time flush_tick("flush_tick", 2ms, {0s, 1s}, "The least time between flushes of the disk.");
-
 inline const Time watermark_interval("watermark_interval", 1s, {1ms, 1min},
                                      "How often session groups tell the streams what may be trimmed.");
 

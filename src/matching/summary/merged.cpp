@@ -210,7 +210,9 @@ void MergedSummary::take_changes(const Put& put, const Drop& drop) {
 void MergedSummary::for_each_entry(const Put& put) const { current().tracker_.for_each_entry(renderer(), put); }
 
 Instant MergedSummary::work(Instant now) {
-  const auto due = [&] { return step_ != Step::idle ? next_slice_ : sweeps_left_ > 0 && !floods_ ? next_sweep_ : kNever; };
+  const auto due = [&] {
+    return step_ != Step::idle ? next_slice_ : sweeps_left_ > 0 && !floods_ ? next_sweep_ : kNever;
+  };
   if (now < due()) return due();
   apply_queued();
   if (step_ == Step::idle) {

@@ -68,7 +68,8 @@ Tuning cramped() { return {.boxes_per_axis = 0, .max_boxes = 3, .max_keyed_entri
 
 std::unique_ptr<Summary> make(std::string_view policy) {
   // Sweeps that never pause and move in tiny steps, so that changes fall at every point of one.
-  if (policy == "sliced" || policy == "switching") return std::make_unique<MergedSummary>(Tuning{.sweep_period = 0s, .slice_effort = 2000});
+  if (policy == "sliced" || policy == "switching")
+    return std::make_unique<MergedSummary>(Tuning{.sweep_period = 0s, .slice_effort = 2000});
   return policy == "cramped" ? std::make_unique<MergedSummary>(cramped()) : make_summary(policy);
 }
 
@@ -79,7 +80,8 @@ INSTANTIATE_TEST_SUITE_P(, EveryPolicy, testing::Values("merged", "sliced", "swi
 /// Two edges under a relay, with sample events standing for what each member is owed.
 class Churn {
  public:
-  Churn(std::string_view policy, unsigned seed) : random_(seed), relay_(make(policy)), switches_(policy == "switching") {
+  Churn(std::string_view policy, unsigned seed)
+      : random_(seed), relay_(make(policy)), switches_(policy == "switching") {
     for (int i = 0; i < 2; ++i) edges_.emplace_back(make(policy)).feed(relay_);
     for (int i = 0; i < 400; ++i) events_.push_back(random_.event());
   }

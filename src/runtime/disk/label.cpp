@@ -37,12 +37,13 @@ Result<std::optional<std::uint64_t>> check_label(const std::filesystem::path& fo
   const auto label = text ? parse(*text) : std::nullopt;
   if (!label) return std::optional<std::uint64_t>();
   if (label->format < Label::kOldestFormat || label->format > Label::kFormat)
-    return refuse_folder(folder,
-                         fmt::format("is in format {}, and this build reads {} to {}", label->format, Label::kOldestFormat, Label::kFormat));
+    return refuse_folder(folder, fmt::format("is in format {}, and this build reads {} to {}", label->format,
+                                             Label::kOldestFormat, Label::kFormat));
   if (label->broker != broker)
     return refuse_folder(folder, fmt::format("belongs to the broker {}, and this is {}", label->broker, broker));
   // A broker must start on a full disk too. The next start tries again.
-  if (label->format < Label::kFormat) std::ignore = write_label(folder, {.cluster = label->cluster, .broker = label->broker});
+  if (label->format < Label::kFormat)
+    std::ignore = write_label(folder, {.cluster = label->cluster, .broker = label->broker});
   return std::optional(label->cluster);
 }
 

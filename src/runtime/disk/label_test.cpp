@@ -33,6 +33,12 @@ TEST_F(ALabel, OfAnotherFormatIsRefused) {
   EXPECT_THAT(refusal_of("a1"), HasSubstr("is in format 99"));
 }
 
+TEST_F(ALabel, OfTheFormatBeforeIsAcceptedAndRaised) {
+  ASSERT_FALSE(write_label(folder, {.format = 4, .cluster = 7, .broker = "a1"}));
+  EXPECT_EQ(*check_label(folder, "a1"), 7);
+  EXPECT_THAT(*os::read_file(folder / "label"), HasSubstr("format 5"));
+}
+
 TEST_F(ALabel, ThatCannotBeReadIsAnError) {
   std::filesystem::create_directory(folder / "label");  // It can be opened, but not read.
   EXPECT_THAT(refusal_of("a1"), HasSubstr("cannot read"));

@@ -15,7 +15,7 @@ struct Process {
   explicit Process(const os::ScratchFolder& folder)
       : disk(std::move(*os::lock_folder(folder.path())), {*event_fd, kLargestSegmentBytes}) {
     context.settings[setting::segment_bytes] = kLargestSegmentBytes;
-    context.settings[setting::flush_tick] = {};
+    context.settings[setting::linger] = {};
   }
 
   void flush() {

@@ -104,9 +104,7 @@ void finish(Run& run, bool has_broken_link) {
   if (!has_settled) run.await("progress", settled);
   run.await("summaries_drain", [&] {
     const std::uint64_t entries = run.cluster.report().totals.at("summary_entries");
-    return entries == 0
-               ? ""
-               : fmt::format("{} remain", entries);
+    return entries == 0 ? "" : fmt::format("{} remain", entries);
   });
   run.await_copies_apart();
   run.await("logs_trimmed", [&] { return untrimmed(run); });

@@ -40,9 +40,7 @@ Settings draw_settings(World& world) {
   settings[setting::failback_delay] = random("failback_delay").scaled(200ms, 1500ms);
   settings[setting::slow_disk] = random("slow_disk").scaled(20ms, 200ms);
   settings[setting::edge_tick] = random("edge_tick").scaled(100us, 20ms);
-  settings[setting::relay_tick] = random("relay_tick").scaled(100us, 10ms);
-  settings[setting::relay_pace] = 4 * settings[setting::relay_tick];
-  settings[setting::flush_tick] = random("flush_tick").scaled(100us, 20ms);
+  settings[setting::linger] = random("linger").scaled(25us, 2500us);
   settings[setting::checkpoint] = random("checkpoint").scaled(10ms, 300ms);
   settings[setting::watermark_interval] = random("watermark_interval").scaled(100ms, 1s);
   settings[setting::session_limit] =
@@ -130,7 +128,8 @@ Duration least_fault_for_expiry(const ClusterPlan& plan) {
 std::string describe(const ClusterPlan& plan) {
   const Settings& s = plan.settings;
   return fmt::format(
-      "brokers {}, {} streams, {} lanes, {} groups each, {} summaries, fan-out {}; silence {:.3}s, settle {:.3}s, "
+      "brokers {}, {} streams, {} lanes, {} groups each, floods by {} events, fan-out {}; silence {:.3}s, settle "
+      "{:.3}s, "
       "session limit {:.3}s; bytes: retention {}, disk {}, index {}, segment {}, cache {}, unsaved {}, "
       "chunk {}, "
       "link {}, client {}, edge {}, hold {}, "

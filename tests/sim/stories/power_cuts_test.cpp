@@ -51,7 +51,7 @@ TEST_F(PowerCut, MayLeaveEntriesOfAnEpochThatNobodyRemembers) {
   // A random power cut seldom leaves exactly this, so it is written by hand: a later snapshot without the entry below
   // it.
   Context context{.settings = plan.settings};
-  context.settings[setting::flush_tick] = {};
+  context.settings[setting::linger] = {};
   Drive& drive = backup().drive();
   drive.mount([](std::uint64_t) {});
   Journal journal(context, drive);
@@ -88,7 +88,7 @@ TEST_F(PowerCut, LeavesNoEntriesThatPassForThoseOfALaterEpoch) {
   primary().crash(Crash::power_cut);
   {
     Context context{.settings = plan.settings};
-    context.settings[setting::flush_tick] = {};
+    context.settings[setting::linger] = {};
     Drive& drive = primary().drive();
     drive.mount([](std::uint64_t) {});
     Journal journal(context, drive);

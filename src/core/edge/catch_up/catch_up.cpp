@@ -331,8 +331,7 @@ void CatchUp::start(const OffsetVector& now, bool far) {
   }
   find_barrier(replay_group);
   if (should_read_primaries(replay_group, *now))
-    replay_group.encoded_summary.emplace(
-        *replay_group.summarise(dispatcher_.filters().load_marker()));
+    replay_group.encoded_summary.emplace(*replay_group.summarise(dispatcher_.filters().load_marker()));
   flows_.context.telemetry.notice("catch_up_started", std::to_string(replay_group.members.size()) + " sessions");
   flows_.context.clock.wake_at(flows_.context.clock.now);
 }

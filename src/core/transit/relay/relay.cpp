@@ -2,12 +2,9 @@
 
 #include "base/check.h"
 #include "core/cluster/settings.h"
-#include "core/transit/relay/settings.h"
 
 namespace weir {
 namespace {
-/// After sending events to this many children or more, the relay waits the whole of `relay_pace`.
-constexpr std::size_t kManyChildren = 24;
 constexpr std::size_t kMostPendingBatches = 64;
 }  // namespace
 
@@ -157,7 +154,6 @@ void Relay::forward(RelayChild& child, const flow::Batch& batch, std::size_t pla
     if (progress.from == 0) progress.from = batch.to;
   }
   progress.has_unsent_progress = progress.from != 0;
-  child.was_sent_events |= !events.empty();
   if (!events.empty() || lost) send(child, batch.stream, events, lost);
 }
 
@@ -182,23 +178,15 @@ void Relay::send_progress(RelayChild& child) {
     if (child.streams[stream].has_unsent_progress) send(child, stream);
 }
 
-/// Forwards all that is pending. One socket write costs as much as dozens of events, so a relay with many children
-/// serves them all together and then waits for more events to collect.
-void Relay::beat() {
-  forward_pending();
+void Relay::answer_fences() {
   const flow::FenceNumber passed = upstream_.passed();
-  std::size_t written = 0;
   for_each_child([&](RelayChild& child) {
     // A fence passes only when it has passed on every stream, so markers alone are not worth a packet until then.
     const bool is_answered = !child.pending_fences.empty() && child.pending_fences.front().condition <= passed;
     while (!child.pending_fences.empty() && child.pending_fences.front().condition <= passed)
       child.pending_fences.pop_front();
     if (is_answered || context_.clock.housekeeping) send_progress(child);
-    written += child.was_sent_events;
-    child.was_sent_events = false;
   });
-  next_beat_ = context_.clock.now + context_.clock.priority.stretched(context_.settings[setting::relay_pace]) *
-                                        std::min(written, kManyChildren) / kManyChildren;
 }
 
 void Relay::work() {
@@ -206,7 +194,8 @@ void Relay::work() {
   handle_deferred();
   if (context_.clock.housekeeping) update_sublanes();
   upstream_.repair_gaps();
-  if (context_.clock.housekeeping || context_.clock.due(next_beat_)) beat();
+  forward_pending();
+  answer_fences();
   replays_.work();
   apply_back_pressure();
   upstream_.work(downstream_.offered(), downstream_.wanted());

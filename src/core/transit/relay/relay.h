@@ -34,19 +34,18 @@ class Relay : public Parent, private BatchSink {
     /// received before then was not chosen by the child's summary.
     Offset from = 0;
     flow::FenceNumber marker = 0;
-    std::uint64_t withheld = 0;  ///< Events since the child's last batch.
+    std::uint64_t withheld = 0;        ///< Events since the child's last batch.
     bool has_unsent_progress = false;  ///< Whether the stream has advanced since the child's last batch.
   };
   struct RelayChild : Child {
     flow::SublaneSet sublanes = 0;
-    bool is_skipped = false;       ///< Whether it is sent nothing for now, because its link is congested.
-    bool was_sent_events = false;  ///< Since the last beat.
+    bool is_skipped = false;  ///< Whether it is sent nothing for now, because its link is congested.
     std::vector<Progress> streams;
   };
 
   void consume(const flow::Batch& batch) override;
   void on_shortage(flow::Stream stream, const Shortage& shortage) override;
-  void beat();
+  void answer_fences();
   void forward_pending();
   void forward(std::span<const flow::Batch> batches);
   void forward(RelayChild& child, const flow::Batch& batch, std::size_t place);
@@ -69,7 +68,7 @@ class Relay : public Parent, private BatchSink {
   /// By stream, where the last range that was forwarded ended.
   std::vector<Offset> forwarded_to_ = std::vector<Offset>(context_.cluster.membership.shape.streams);
   std::vector<Child*> recipients_;  ///< Scratch space for forward().
-  Instant next_beat_, most_backed_up_at_;
+  Instant most_backed_up_at_;
   RelayReplays replays_;
   bool is_paused_ = false;
 };

@@ -5,9 +5,9 @@
 
 namespace weir {
 
-/// An entry of a stream's log: a varint length and that many bytes of notes for the PublisherTable, and then the events,
-/// if there are any. Those are a zero byte, a varint count, and the events of a flow::Batch whose offsets are all zero.
-/// So they can be forwarded as they are.
+/// An entry of a stream's log: a varint length and that many bytes of notes for the PublisherTable, and then the
+/// events, if there are any. Those are a zero byte, a varint count, and the events of a flow::Batch whose offsets are
+/// all zero. So they can be forwarded as they are.
 struct StreamEntry {
   Bytes notes, events;
 
