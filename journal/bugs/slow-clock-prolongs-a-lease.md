@@ -25,3 +25,5 @@ The change was held back at first, because its timing brought out older bugs in 
 Putting that snapshot off until it fitted was tried first, and dropped for a fix that paces the burst itself. [Sessions that kept returning](returning-sessions-use-up-the-reserve.md) filled a disk too.
 
 **Found by** a developer who was reading the code.
+
+**Later.** The lease was replaced by [fencing at the source](../fencing-at-the-source.md), which needs no clock either, and delays no event.

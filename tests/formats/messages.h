@@ -21,6 +21,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.link.Greeting", link_messages::Greeting{});
   visit("weir.link.Heartbeat", link_messages::Heartbeat{});
   visit("weir.link.NewKnownWrite", link_messages::NewKnownWrite{});
+  visit("weir.link.Takeover", link_messages::Takeover{});
   visit("weir.link.CrashReport", CrashReport{});
   visit("weir.link.Stopping", link_messages::Stopping{});
   visit("weir.link.Query", directory::PeerPoll::Query{});
@@ -73,6 +74,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.stream_log.PublisherState", PublisherTable::PublisherState{});
   visit("weir.stream_log.AppliedEntry", PublisherTable::AppliedEntry{});
   visit("weir.stream_log.EventsLost", PublisherTable::EventsLost{});
+  visit("weir.stream_log.Takeover", PublisherTable::Takeover{});
   visit("weir.journal.Record", Record{});
   visit("weir.journal.Update", directory::LocalCopy::Update{});
   visit("weir.directory.Root", directory::Root{});

@@ -9,6 +9,7 @@
 #include "core/cluster/incarnation.h"
 #include "core/cluster/link_messages.h"
 #include "core/cluster/round_trip.h"
+#include "core/cluster/takeovers.h"
 #include "ports/network.h"
 
 namespace weir {
@@ -58,7 +59,8 @@ struct PathState {
   DiskHealth disk;
   std::size_t partial_bytes = 0;
   int failures = 0;
-  std::uint64_t known_write_told = 0;  ///< The value of known_write_changes_ when the peer was last told.
+  std::uint64_t known_write_told = 0;     ///< The value of known_write_changes_ when the peer was last told.
+  Takeovers::Version takeovers_told = 0;  ///< On the one that is established.
 };
 
 /// Whose a connection is, and so which path it belongs to.

@@ -34,6 +34,9 @@ Buffer& PeerGossip::output(PathState& state) {
     state.known_write_told = known_write_changes_;
     wire::write(out, news_of_etcd());
   }
+  takeovers_.read_since(state.takeovers_told, [&out](LogId group, std::uint64_t revision) {
+    wire::write(out, link_messages::Takeover{group, revision});
+  });
   return out;
 }
 

@@ -6,7 +6,7 @@
 
 namespace weir {
 
-/// What linked brokers tell each other of their disks and of etcd. Peers owns it.
+/// What linked brokers tell each other of their disks, of etcd and of takeovers. Peers owns it.
 class PeerGossip {
  public:
   PeerGossip(Context& context, Network& network, LinkTable& links, PeerIdentities& identities)
@@ -41,7 +41,9 @@ class PeerGossip {
   link_messages::NewKnownWrite news_of_etcd() const { return {known_write_, confirmed_}; }
   std::function<void(const KnownWrite& theirs, const Store::WriteId& confirmed)> on_known_write = [](auto&&...) {};
 
-  /// The output of a path that is established. If the peer has not been told of the newest write, that is in it.
+  Takeovers& takeovers() { return takeovers_; }
+
+  /// The output of a path that is established. The newest write and all takeovers are in it, or were sent before.
   Buffer& output(PathState& state);
   void note_spare_bytes(PathState& state, std::uint64_t bytes);
 
@@ -53,6 +55,7 @@ class PeerGossip {
   KnownWrite known_write_;
   Store::WriteId confirmed_;
   std::uint64_t known_write_changes_ = 0;
+  Takeovers takeovers_;
 };
 
 }  // namespace weir

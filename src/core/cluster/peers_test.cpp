@@ -134,6 +134,57 @@ TEST_F(ProofThatAProcessIsGone, IsItsOwnWordThatItIsStopping) {
   EXPECT_FALSE(is_gone(kAnother));
 }
 
+/// Broker 0, which is linked to broker 2.
+class TakeoversOnALink : public testing::Test {
+ protected:
+  static constexpr LogId kGroup{3}, kOtherGroup{4};
+
+  void SetUp() override { call_speaking(broker, wire::kPeerVersions); }
+
+  /// The revisions that have been written since the last call, or go ahead of the next frame.
+  std::vector<std::uint64_t> told() {
+    Buffer& output = broker.peers.output(broker.peers.reach(BrokerId{2}));
+    std::vector<std::uint64_t> revisions;
+    Bytes frames = output.view();
+    for (Bytes frame; wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;)
+      wire::dispatch<link_messages::Takeover>(frame, [&](const auto& row) { revisions.push_back(row.revision); });
+    output.clear();
+    return revisions;
+  }
+  void hear(const link_messages::Takeover& takeover) {
+    Buffer frame;
+    wire::write(frame, takeover);
+    broker.peers.on_frame(ConnectionId{broker.connections}, frame.view().substr(wire::kLengthBytes));
+  }
+
+  OneBroker broker{0};
+  Takeovers& takeovers = broker.peers.gossip().takeovers();
+};
+
+TEST_F(TakeoversOnALink, AreSentOnceAndAgainOnTheNextLink) {
+  takeovers.note(kGroup, 10);
+  EXPECT_THAT(told(), ElementsAre(10));
+  takeovers.note(kOtherGroup, 12);
+  EXPECT_THAT(told(), ElementsAre(12));
+  EXPECT_THAT(told(), ElementsAre());
+  broker.peers.on_closed(ConnectionId{broker.connections});
+  call_speaking(broker, wire::kPeerVersions);
+  EXPECT_THAT(told(), ElementsAre(10, 12));
+}
+
+TEST_F(TakeoversOnALink, AreReportedAtOnceUnlessALaterOneIsKnown) {
+  std::vector<std::uint64_t> reported;
+  takeovers.on_change = [&](LogId group) { reported.push_back(takeovers.revision_of(group)); };
+  for (const std::uint64_t revision : {10, 9, 10, 11}) hear({kGroup, revision});
+  EXPECT_THAT(reported, ElementsAre(10, 11));
+}
+
+TEST_F(TakeoversOnALink, OfAStreamEndTheLink) {
+  hear({LogId{0}, 10});
+  EXPECT_EQ(takeovers.version(), 0u);
+  EXPECT_EQ(broker.peers.links().linked_peers(), 0u);
+}
+
 /// The caller's heartbeats are queued behind what it sends, which on a long path can be many seconds of one summary.
 TEST(IdleLink, IsNotClosedBeforeThePeerHasSaidThatItIsNotWanted) {
   OneBroker broker{0};

@@ -34,8 +34,7 @@ bool RelayWatch::observe(flow::Stream stream, const StreamReceiver& receiver, co
                          flow::FenceNumber fence, Duration allowance) {
   const Instant now = flows_.context.clock.now;
   Progress& progress = streams_[stream];
-  if (progress.flow != relay.id() || progress.cursor != receiver.cursor() || progress.passed != receiver.passed() ||
-      receiver.is_held_by_sink())
+  if (progress.flow != relay.id() || progress.cursor != receiver.cursor() || progress.passed != receiver.passed())
     progress = {relay.id(), receiver.cursor(), receiver.passed(), now};
   if (now - progress.since < 2 * flows_.context.settings[setting::heartbeat_timeout]) return false;
   if (receiver.passed() >= fence) {

@@ -15,9 +15,7 @@ bool StreamReceiver::can_pass(flow::Batch& batch, flow::FenceNumber covered) con
 
 void StreamReceiver::on(flow::Batch batch, flow::FenceNumber covered) {
   if (cursor_ == 0) cursor_ = batch.from;
-  const Instant now = flows_.context.clock.now;
-  if (can_pass(batch, covered) && sink_takes(now)) return pass_on(batch);
-  sink_.on_held_back();
+  if (can_pass(batch, covered)) return pass_on(batch);
   if (waiting_bytes_ > flows_.context.settings[setting::link_backlog_bytes]) {
     // The queue is full. We keep the oldest batches, so that every repair lets some markers through, however long it
     // takes. Of newer batches we keep only the end and the marker, which makes another gap. The first batch in the
@@ -25,12 +23,11 @@ void StreamReceiver::on(flow::Batch batch, flow::FenceNumber covered) {
     if (flow::Batch& last = waiting_.back().head; last.from == last.to && waiting_.size() > 1) {
       last.from = last.to = std::max(last.to, batch.to);
       last.marker = std::max(last.marker, batch.marker);
-      waiting_.back().arrived_at = now;
       return;
     }
     batch = {batch.flow, batch.stream, batch.to, batch.to, batch.marker};
   }
-  waiting_.push_back({flow::OwnedBatch(batch), covered, now});
+  waiting_.push_back({flow::OwnedBatch(batch), covered});
   waiting_bytes_ += batch.events.size() + sizeof batch;
 }
 
@@ -51,7 +48,7 @@ void StreamReceiver::pass_on(flow::Batch batch) {
 
 void StreamReceiver::pass_waiting() {
   for (; !waiting_.empty(); waiting_.pop_front()) {
-    if (!sink_takes(waiting_.front().arrived_at) || !can_pass(waiting_.front().head, waiting_.front().covered)) break;
+    if (!can_pass(waiting_.front().head, waiting_.front().covered)) break;
     pass_on(waiting_.front().get());
     waiting_bytes_ -= waiting_.front().events.size() + sizeof(flow::Batch);
   }
@@ -73,11 +70,10 @@ Offset StreamReceiver::end_of_gaps() const {
 }
 
 void StreamReceiver::work() {
-  while (const auto batch = repair_ && sink_takes(repair_began_at_) ? repair_->next() : std::nullopt)
-    pass_on(batch->get());
+  while (const auto batch = repair_ ? repair_->next() : std::nullopt) pass_on(batch->get());
   pass_waiting();
   if (repair_ && cursor_ >= repair_->until()) repair_.reset();  // Another parent may have filled the gap.
-  if (repair_ || waiting_.empty() || !sink_takes(waiting_.front().arrived_at)) return;
+  if (repair_ || waiting_.empty()) return;
   Context& context = flows_.context;
   if (waiting_.front().covered < passed_) {
     // The parent that is ahead in fences will fill the gap in a moment, unless it has gone.
@@ -89,8 +85,6 @@ void StreamReceiver::work() {
   // this range.
   repair_ = std::make_unique<Replay>(flows_, stream_, cursor_, end_of_gaps(), parents_,
                                      [this]() -> const Summary& { return summary_; });
-  repair_began_at_ = context.clock.now;
-  sink_.on_held_back();
   context.clock.wake_at(context.clock.now);
 }
 

@@ -12,10 +12,6 @@ class BatchSink {
   /// The batch's marker is the latest fence that has passed on its stream. Events at or before `from` are duplicates,
   /// and must be ignored.
   virtual void consume(const flow::Batch& batch) = 0;
-  /// Batches that arrive at or after this time are held back, until the sink names a later one.
-  virtual Instant takes_batches_until() const { return kNever; }
-  /// Something has begun to wait until takes_batches_until() is later than the present time.
-  virtual void on_held_back() {}
   virtual void on_shortage(flow::Stream, const Shortage&) {}
 };
 
@@ -33,9 +29,6 @@ class StreamReceiver {
   /// The latest fence that has passed on this stream.
   flow::FenceNumber passed() const { return passed_; }
 
-  /// Whether a batch has arrived that the sink does not take yet.
-  bool is_held_by_sink() const { return !waiting_.empty() && !sink_takes(waiting_.back().arrived_at); }
-
   /// `covered` is the latest fence whose summary the parent is known to have used when it chose the batch's events.
   void on(flow::Batch batch, flow::FenceNumber covered);
   void on(const Shortage& shortage) { sink_.on_shortage(stream_, shortage); }
@@ -45,10 +38,8 @@ class StreamReceiver {
  private:
   struct Waiting : flow::OwnedBatch {
     flow::FenceNumber covered;
-    Instant arrived_at;
   };
 
-  bool sink_takes(Instant arrived_at) const { return arrived_at < sink_.takes_batches_until(); }
   void pass_on(flow::Batch batch);
   bool can_pass(flow::Batch& batch, flow::FenceNumber covered) const;
   void pass_waiting();
@@ -63,7 +54,6 @@ class StreamReceiver {
   Instant moved_at_;  ///< When the cursor last advanced.
   flow::FenceNumber passed_ = 0;
   std::unique_ptr<Replay> repair_;
-  Instant repair_began_at_;  ///< The events that the repair brings had all been published by then.
   std::deque<Waiting> waiting_;
   std::size_t waiting_bytes_ = 0;
 };

@@ -62,7 +62,6 @@ TEST_P(DeposedEdge, DeliversNothingThatWasPublishedAfterAnotherProcessTookTheSes
   EXPECT_EQ(ending_of(old), Code::fenced);
 }
 
-/// A deletion does not wait as a new process does. The edge's last confirmed question is older than the takeover.
 TEST_P(DeposedEdge, DeliversNothingThatWasPublishedAfterTheSessionWasDeleted) {
   begin();
   Publisher& pub = publisher();
@@ -158,9 +157,9 @@ TEST_F(EdgesInvitation, DoesNotTakeTheNameOfASessionThatItsSuccessorHas) {
   until_received(app_near("a4").subscriber(first.life()), event);
 }
 
-using EdgesLease = Story;
+using EdgesDeliveries = Story;
 
-TEST_F(EdgesLease, IsRenewedByABackupWhoseDiskHangsWhileEtcdIsDown) {
+TEST_F(EdgesDeliveries, GoOnWhileItsBackupsDiskHangsAndEtcdIsDown) {
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/edge/opening/filter_loader.h"
+#include "core/edge/opening/takeover_fencing.h"
 
 namespace weir {
 
@@ -19,7 +20,7 @@ class SessionOpener {
   };
 
   SessionOpener(Telemetry& telemetry, std::mt19937_64& random, Network& network, SessionRegistry& sessions,
-                CrashGuard& crash_guard, FilterLoader& loader);
+                const TakeoverFencing& fencing, CrashGuard& crash_guard, FilterLoader& loader);
 
   /// The group must be accepting. The binding matters only for a name that the group does not know. A request on a
   /// channel that is in use is ignored.
@@ -48,6 +49,7 @@ class SessionOpener {
   std::mt19937_64& random_;
   Network& network_;
   SessionRegistry& sessions_;
+  const TakeoverFencing& fencing_;
   CrashGuard& crash_guard_;
   FilterLoader& loader_;
 };

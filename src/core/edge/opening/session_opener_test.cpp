@@ -12,7 +12,7 @@ using testing::IsEmpty;
 
 using State = Session::State;
 
-/// Also covers the FilterLoader and the CrashGuard, through which every opened session passes.
+/// Also covers the FilterLoader, the CrashGuard and TakeoverFencing, through which every opened session passes.
 struct OpeningTest : ChangesFixture {
   void on_stopping(Session& session) override {
     ChangesFixture::on_stopping(session);
@@ -48,10 +48,19 @@ struct OpeningTest : ChangesFixture {
     sessions.flush_groups();
   }
 
+  /// Has this broker begin to lead under a placement that is not the group's first.
+  void take_over(std::uint64_t revision) {
+    log->where.epoch = 2;
+    log->where.revision = revision;
+    fencing.on_leading(*group);
+  }
+
+  Takeovers& takeovers = peers.gossip().takeovers();
+  TakeoverFencing fencing{takeovers, upstream, sessions};
   CrashGuard crash_guard{context, peers, sessions};
   FilterLoader loader{context, upstream,   sessions, dispatcher.filters(), catch_up,
                       quotas,  load_pacer, changes,  crash_guard};
-  SessionOpener opener{context.telemetry, context.random, clients, sessions, crash_guard, loader};
+  SessionOpener opener{context.telemetry, context.random, clients, sessions, fencing, crash_guard, loader};
 };
 
 TEST_F(OpeningTest, ANewSessionIsOpenedOnceTheLogIsSavedAndIsLiveAfterAFence) {
@@ -64,6 +73,40 @@ TEST_F(OpeningTest, ANewSessionIsOpenedOnceTheLogIsSavedAndIsLiveAfterAFence) {
   pass_fences();
   load();
   EXPECT_EQ(session->state, State::live);
+}
+
+TEST_F(OpeningTest, AfterATakeoverOnlyResumingNeedNotWaitForTheFence) {
+  store({});
+  take_over(/*revision=*/10);
+  EXPECT_EQ(takeovers.revision_of(group->id()), 10u);
+  open(kClient, {.instance = 2});
+  open(kClient, {.instance = 2, .erase = true});
+  save();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("redirect", "redirect"));
+  open(kClient, {.instance = 1, .resuming = true});
+  save();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("opened after 0"));
+
+  pass_fences();
+  open(ConnectionId{7}, {.instance = 2});
+  save();
+  EXPECT_THAT(clients.read(ConnectionId{7}), ElementsAre("opened after 0"));
+}
+
+TEST_F(OpeningTest, NewsOfALaterTakeoverRedirectsTheGroupsSessionsAtOnce) {
+  take_over(/*revision=*/10);
+  pass_fences();
+  open(kClient, {.instance = 1});
+  EXPECT_TRUE(group->is_accepting());
+  takeovers.note(group->id(), 11);
+  EXPECT_THAT(clients.read(kClient), ElementsAre("redirect"));
+  EXPECT_FALSE(group->is_accepting());
+}
+
+TEST_F(OpeningTest, APrimaryThatHasHeardOfItsSuccessorNeverAccepts) {
+  takeovers.note(group->id(), 11);
+  take_over(/*revision=*/10);
+  EXPECT_FALSE(group->is_accepting());
 }
 
 TEST_F(OpeningTest, StoredFiltersAreLoadedThoughTheyWouldBeRefusedIfOffered) {

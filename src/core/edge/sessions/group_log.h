@@ -1,6 +1,5 @@
 #pragma once
 
-#include "core/edge/sessions/delivery_lease.h"
 #include "core/edge/sessions/session_table.h"
 #include "core/log/append_queue.h"
 
@@ -31,18 +30,12 @@ class GroupLog {
   virtual void append(Bytes entry, std::function<void()> saved) = 0;
   /// Trims the log, and appends the queued entries if that has become possible.
   virtual void work() = 0;
-
-  /// Null for a log that no other broker can take over.
-  virtual const DeliveryLease* lease() const { return nullptr; }
-  /// Takes note of the backup's answers, and asks it again when that is due. Call it in every turn, with the time
-  /// at which the latest event that needs the lease arrived, if any has.
-  virtual void renew_lease(std::optional<Instant> /*needed_for*/) {}
 };
 
 /// The GroupLog of a real broker. The replica must outlive it.
 class ReplicatedGroupLog final : public GroupLog {
  public:
-  ReplicatedGroupLog(Replica& replica, Context& context) : replica_(replica), clock_(context.clock) {}
+  explicit ReplicatedGroupLog(Replica& replica) : replica_(replica) {}
 
   LogId id() const override { return replica_.id(); }
   const SessionTable& session_table() const override {
@@ -63,22 +56,10 @@ class ReplicatedGroupLog final : public GroupLog {
     replica_.trim(saved());
     append_queue_.work();
   }
-  const DeliveryLease* lease() const override { return &lease_; }
-  void renew_lease(std::optional<Instant> needed_for) override {
-    lease_.on_confirmed(replica_.confirmed());
-    // A question vouches only for what arrived at an earlier reading of the clock.
-    const bool is_needed = needed_for && lease_.needs_question_for(*needed_for) && clock_.due(*needed_for + 1us);
-    if (std::exchange(has_asked_, true) && !clock_.housekeeping && !is_needed) return;
-    lease_.on_asked(replica_.confirm(), clock_.now);
-    clock_.wake_at(clock_.now);  // The replica sends the question in the next turn.
-  }
 
  private:
   Replica& replica_;
-  TurnClock& clock_;
   AppendQueue append_queue_{replica_};
-  DeliveryLease lease_;
-  bool has_asked_ = false;
 };
 
 }  // namespace weir

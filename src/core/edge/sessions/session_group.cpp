@@ -11,13 +11,6 @@ SessionGroup::SessionGroup(std::unique_ptr<GroupLog> log, OnChangeBatchesSaved o
       session_table_(log_->session_table()),
       on_change_batches_saved_(std::move(on_change_batches_saved)) {}
 
-/// A session that is still opening gets nothing before a later fence has passed, and that fence waits for the lease
-/// too.
-Instant SessionGroup::takes_events_until() const {
-  const auto is_served = [](const auto& entry) { return entry.second->state != Session::State::opening; };
-  return log_->lease() && std::ranges::any_of(attached_, is_served) ? log_->lease()->ends_at() : kNever;
-}
-
 void SessionGroup::write_offsets(Session& session, const OffsetVector& offsets, Bytes bookmark) {
   WEIR_CHECK(offsets && session.number() != 0 && session.group == this);
   if (last_offsets_ != offsets) {

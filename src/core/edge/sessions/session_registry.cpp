@@ -62,26 +62,6 @@ void SessionRegistry::redirect_from_stuck_groups() {
     if (group.log().is_stuck_without_backup()) redirect_all(group);
 }
 
-Instant SessionRegistry::renew_leases(std::optional<Instant> last_held_at) {
-  Instant first_end = kNever;
-  for (auto& [id, group] : groups_) {
-    group.renew_lease(last_held_at);
-    first_end = std::min(first_end, group.takes_events_until());
-  }
-  return first_end;
-}
-
-void SessionRegistry::redirect_from_unconfirmed_groups(Instant long_ago, Instant now) {
-  // A distant backup's answers are always old, and its group goes on all the same.
-  const auto could_go_on = [long_ago](const auto& entry) {
-    const SessionGroup& group = entry.second;
-    return group.takes_events_until() != kNever && group.log().lease()->unanswered_since() >= long_ago;
-  };
-  if (!std::ranges::any_of(groups_, could_go_on)) return;
-  for (const auto& [id, group] : groups_)
-    if (group.takes_events_until() <= now && group.log().lease()->unanswered_since() < long_ago) redirect_all(group);
-}
-
 void SessionRegistry::redirect_all(const SessionGroup& group) {
   for (auto& [id, connection] : connections_) {
     // Go backwards, because redirect() erases from the list.

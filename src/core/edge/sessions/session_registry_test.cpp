@@ -68,48 +68,6 @@ TEST_F(SessionRegistryTest, ReleasesANameOnlyIfItIsStillUnusedWhenTheLogIsSaved)
   EXPECT_THAT(erased, ElementsAre("unused"));
 }
 
-/// The parameter is how long the backup of a second group takes to answer.
-class UnconfirmedGroup : public SessionsFixture, public testing::WithParamInterface<Duration> {
- protected:
-  struct LeasedLog : FakeGroupLog {
-    explicit LeasedLog(LogId id) : own_id(id) {}
-    LogId id() const override { return own_id; }
-    const DeliveryLease* lease() const override { return &own_lease; }
-
-    LogId own_id;
-    DeliveryLease own_lease;
-  };
-
-  /// Adds a group with one session, whose client has the connection of the same number.
-  DeliveryLease& add_group(std::uint32_t number) {
-    auto owned = std::make_unique<LeasedLog>(LogId(number));
-    LeasedLog& added = *owned;
-    sessions.add_group(std::move(owned), [](const auto&) {});
-    log = &added;
-    group = &sessions.groups().at(added.id());
-    add_session(std::to_string(number), {ConnectionId{number}, 1});
-    return added.own_lease;
-  }
-};
-
-INSTANTIATE_TEST_SUITE_P(NearOrFar, UnconfirmedGroup, testing::Values<Duration>(1ms, 1s));
-
-TEST_P(UnconfirmedGroup, LosesItsSessionsOnlyIfItHoldsUpAnotherGroup) {
-  const Instant now = context.clock.now;
-  add_group(2).on_asked(1, now - 5s);
-  sessions.redirect_from_unconfirmed_groups(now - 3s, now);
-  EXPECT_THAT(clients.read(ConnectionId{2}), IsEmpty());
-
-  DeliveryLease& healthy = add_group(3);
-  healthy.on_asked(1, now - GetParam());
-  healthy.on_asked(2, now - GetParam() / 2);
-  healthy.on_confirmed(1);
-  sessions.redirect_from_unconfirmed_groups(now - 3s, now);
-  EXPECT_THAT(clients.read(ConnectionId{2}), ElementsAre("redirect"));
-  EXPECT_THAT(clients.read(ConnectionId{3}), IsEmpty());
-  EXPECT_EQ(sessions.renew_leases(), healthy.ends_at());
-}
-
 TEST_F(SessionRegistryTest, AGroupsLowWatermarkMovesOnlyOnceTheLogIsSaved) {
   group->save_low_watermark({7});
   group->flush();

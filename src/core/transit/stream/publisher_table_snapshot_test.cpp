@@ -44,6 +44,17 @@ TEST(PublisherTable, ANameThatHasMovedAwayComesBackAsANewOne) {
   EXPECT_EQ(table.find("feed")->id_base, 1000u);
 }
 
+TEST(PublisherTableSnapshot, KeepsTheLatestTakeoverOfEachGroup) {
+  PublisherTable source, copy;
+  const PublisherTable::Takeover takeovers[] = {{LogId{3}, 12}, {LogId{4}, 7}, {LogId{3}, 10}};
+  source.apply(offset_at(1, 1), PublisherTable::entry_for(takeovers));
+  Buffer part;
+  StateMachine::Cursor cursor;
+  source.write_snapshot_part(part, cursor);
+  copy.read_snapshot(part.view());
+  EXPECT_EQ(copy.takeovers(), (std::map<LogId, std::uint64_t>{{LogId{3}, 12}, {LogId{4}, 7}}));
+}
+
 TEST(PublisherTableSnapshot, WrittenInPartsAmongEntriesGivesTheStateAtItsEnd) {
   std::mt19937_64 random(1);
   PublisherTable source, copy;

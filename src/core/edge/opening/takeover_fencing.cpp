@@ -1,0 +1,30 @@
+#include "core/edge/opening/takeover_fencing.h"
+
+namespace weir {
+
+TakeoverFencing::TakeoverFencing(Takeovers& takeovers, Upstream& upstream, SessionRegistry& sessions)
+    : takeovers_(takeovers), upstream_(upstream), sessions_(sessions) {
+  takeovers_.on_change = std::bind_front(&TakeoverFencing::stop_if_deposed, this);
+}
+
+void TakeoverFencing::on_leading(SessionGroup& group) {
+  const Placement& placement = group.log().placement();
+  group.takeover.revision = placement.revision;
+  if (placement.epoch > 1) {  // A group's first primary has no predecessor.
+    takeovers_.note(group.id(), placement.revision);
+    group.takeover.fence = upstream_.request_fence();
+  }
+  stop_if_deposed(group.id());  // We may have heard of our own successor already.
+}
+
+/// This cannot wait for the edge's turn, since the very next frame may bring events that are delivered at once.
+void TakeoverFencing::stop_if_deposed(LogId log) {
+  const auto found = sessions_.groups().find(log);
+  if (found == sessions_.groups().end()) return;
+  SessionGroup& group = found->second;
+  if (takeovers_.revision_of(log) <= group.takeover.revision) return;
+  group.takeover.is_deposed = true;
+  sessions_.redirect_all(group);
+}
+
+}  // namespace weir
