@@ -26,6 +26,8 @@ carried ahead of its next frame. That rule is in one place, `PeerGossip::output`
 - A primary that only replaces its backup gets a new placement too. A row is added only on beginning to lead.
 - The table of a stream shows unsaved entries, so a second fence finds nothing to log. Every marker waits for the latest note.
 - The note is appended on an exhausted disk too, or nobody could delete the session that had filled it.
+- A story lost both holders of a group and of a stream, recovered the group, and could then open nothing. An operator's order says that
+  the old holders are gone, so a forced takeover is logged in the streams but not waited for.
 - The simulator's `fencing` check looked only at changes. It now looks at deliveries too.
 
 **Price.** Each takeover costs one fence and one small entry in each stream. If a group fails over while a stream is down, it takes no new

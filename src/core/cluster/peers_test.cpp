@@ -167,6 +167,7 @@ TEST_F(TakeoversOnALink, AreSentOnceAndAgainOnTheNextLink) {
   takeovers.note(kOtherGroup, 12);
   EXPECT_THAT(told(), ElementsAre(12));
   EXPECT_THAT(told(), ElementsAre());
+  broker.context.clock.now += 1h;  // Or the next link would have to prove itself with padding.
   broker.peers.on_closed(ConnectionId{broker.connections});
   call_speaking(broker, wire::kPeerVersions);
   EXPECT_THAT(told(), ElementsAre(10, 12));

@@ -113,6 +113,7 @@ void Replica::adopt_placement(const Placement& next) {
                                    (next.backup == self || (next.primary == self && can_lead));
   const bool trusted = is_our_proposal || (may_trust && we_were_its_learner);
   const bool is_handover = !is_our_proposal && next.backup == placement_.primary;
+  was_forced_ = is_our_proposal && forced_reset_count();
   placement_ = next;
   proposal_.reset();
   is_same_process_ = trusted;

@@ -42,6 +42,8 @@ class Replica {
   const replica_state::Any& state() const { return state_; }
   bool is_leading() const { return is<Leading>(); }
   bool is_trusted() const;
+  /// Whether the placement was made by an operator's order, which says that the holders out of reach are gone.
+  bool was_forced() const { return was_forced_; }
 
   // ---- For the primary's roles ----
 
@@ -297,6 +299,7 @@ class Replica {
 
   Placement placement_;
   bool is_same_process_ = false;  ///< The placement was made for this process, and not for an earlier one here.
+  bool was_forced_ = false;
   Instant changed_at_;            ///< When the placement, or our pairing under it, last changed.
   HolderSelector selector_{storage_, placement_};
   MovePlanner planner_{storage_, placement_, selector_};

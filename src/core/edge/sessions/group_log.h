@@ -17,7 +17,8 @@ class GroupLog {
   virtual Offset head() const = 0;
   virtual Offset saved() const = 0;
 
-  // These six are as in Replica.
+  // These are as in Replica.
+  virtual bool was_forced() const { return false; }
   virtual bool can_append() const = 0;
   virtual bool is_stuck_without_backup() const = 0;
   virtual bool is_congested() const = 0;
@@ -44,6 +45,7 @@ class ReplicatedGroupLog final : public GroupLog {
   const Placement& placement() const override { return replica_.placement(); }
   Offset head() const override { return replica_.local_log().head(); }
   Offset saved() const override { return replica_.local_log().saved(); }
+  bool was_forced() const override { return replica_.was_forced(); }
   bool can_append() const override { return replica_.can_append(); }
   bool is_stuck_without_backup() const override { return replica_.is_stuck_without_backup(); }
   bool is_congested() const override { return replica_.is_congested(); }
