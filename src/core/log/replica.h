@@ -300,7 +300,7 @@ class Replica {
   Placement placement_;
   bool is_same_process_ = false;  ///< The placement was made for this process, and not for an earlier one here.
   bool was_forced_ = false;
-  Instant changed_at_;            ///< When the placement, or our pairing under it, last changed.
+  Instant changed_at_;  ///< When the placement, or our pairing under it, last changed.
   HolderSelector selector_{storage_, placement_};
   MovePlanner planner_{storage_, placement_, selector_};
   replica_state::Any state_;
