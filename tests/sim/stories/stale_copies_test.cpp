@@ -846,9 +846,17 @@ TEST_F(StaleCopy, SuppliesARecoveryThatIsInterruptedTwice) {
   absent->life().may_end_with = Code::data_lost;
   kill_for_good(replacement());
   primary().crash();
-  for (const StoredRecord& record : records_on(primary().drive()))
-    if (record.log == LogId{0} && (!record.is_entry() || epoch_of(record.offset) < 2))
+  Offset stale_head = 0;
+  for (const StoredRecord& record : records_on(backup().drive()))
+    if (record.log == LogId{0} && record.is_entry()) stale_head = std::max(stale_head, record.offset);
+  int later_entries = 0;
+  for (const StoredRecord& record : records_on(primary().drive())) {
+    if (record.log != LogId{0}) continue;
+    if (record.is_entry() && record.offset > stale_head)
+      ++later_entries;
+    else
       spoil(primary().drive(), record, world.random());
+  }
   primary().start();
   pass(5s);
 
@@ -866,7 +874,7 @@ TEST_F(StaleCopy, SuppliesARecoveryThatIsInterruptedTwice) {
     chosen.crash();
     chosen.start();
   };
-  interrupt_once_it_has_written(13);  // Its mark, and the twelve entries of the last epoch.
+  interrupt_once_it_has_written(1 + later_entries);  // Its mark, and the entries that the stale copy lacks.
   kill_for_good(primary());
   backup().start();
   pass(5s);
