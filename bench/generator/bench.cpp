@@ -149,6 +149,7 @@ Result<Outcome> run(const Options& options) {
 
   const auto workload = playable_workload(options.recipe);
   if (!workload) return workload.error();
+  if (!options.quiet) fmt::print(stderr, "{}", workload->description);
   // A fifth is kept free, for clients that are between brokers.
   const std::size_t needed = (options.connection_each ? workload->subscribers.size() : 0) + workload->publishers.size();
   const int processes =

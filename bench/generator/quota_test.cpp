@@ -16,6 +16,7 @@ namespace {
 TEST(DefaultQuotas, AdmitFarMoreThanATenantHasOfEveryShape) {
   constexpr int kSample = 20'000;
   for (const std::string& shape : shape_names()) {
+    if (shape == kRandomShape) continue;
     const auto workload = make_workload({.shape = shape, .subscribers = 300, .subscriptions = kSample, .recorders = 0});
     ASSERT_TRUE(workload);
     Cost total;
@@ -42,6 +43,7 @@ TEST(DefaultQuotas, AdmitFarMoreThanATenantHasOfEveryShape) {
 
 TEST(DefaultQuotas, AdmitAsManyWithWhatTheyTakeInSummaries) {
   for (const std::string& shape : shape_names()) {
+    if (shape == kRandomShape) continue;
     // Filters share fewer values in a sample than in the whole, so scaling it up can only overstate the charge.
     const double wanted = shape == "tidewater" ? 450'000 : 100'000, count = shape == "tidewater" ? 225'000 : 20'000;
     const auto workload = make_workload({.shape = shape, .subscribers = 300, .subscriptions = count, .recorders = 0});

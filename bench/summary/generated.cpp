@@ -38,9 +38,9 @@ void add_changes(Workload& workload, bench::ChangeSource& source, std::uint32_t 
 
 }  // namespace
 
-std::optional<Workload> generate(const std::string& shape, Duration length, int stride) {
+std::optional<Workload> generate(const std::string& shape, Duration length, int stride, std::uint64_t seed) {
   if (std::ranges::count(bench::shape_names(), shape) == 0) return std::nullopt;
-  const bench::Recipe recipe{.shape = shape, .seed = 1, .seconds = std::chrono::duration<double>(length).count()};
+  const bench::Recipe recipe{.shape = shape, .seed = seed, .seconds = std::chrono::duration<double>(length).count()};
   const Result<bench::Workload> plan = make_workload(recipe);
   if (!plan) return std::nullopt;
 

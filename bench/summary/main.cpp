@@ -35,6 +35,7 @@ int main(int argc, char** argv) {
   bool alone = false;
   std::size_t edges = 27, holders = 1;
   std::uint32_t subscriptions = 675'000;
+  std::uint64_t seed = 1;
   std::vector<std::string> policies{"merged"};
   CLI::App app("Measures what covering summaries pull and what they cost");
   app.add_option("workload", source,
@@ -43,13 +44,14 @@ int main(int argc, char** argv) {
   app.add_option("policies", policies, "flood, exact, merged, or such as merged,boxes=4,width=0.5");
   app.add_option("--edges", edges, "Edges in the site")->check(CLI::Range(1, 64));
   app.add_option("--subscriptions", subscriptions, "In the site, unless a trace says");
+  app.add_option("--seed", seed, "For a shape of weir bench. With the shape random, it decides the whole load");
   app.add_option("--uncover", broad, "Measure the removal of this broad filter instead");
   app.add_option("--holders", holders, "How many edges hold it");
   app.add_flag("--alone", alone, "Measure the time and memory of one edge instead");
   CLI11_PARSE(app, argc, argv);
 
   std::optional<Workload> workload = invent(source, subscriptions, std::chrono::seconds(24));
-  if (!workload) workload = generate(source, std::chrono::seconds(24), 50);
+  if (!workload) workload = generate(source, std::chrono::seconds(24), 50, seed);
   const std::string name = workload ? source : "trace";
   if (!workload) workload = read_trace(source, 50);
   if (alone) {

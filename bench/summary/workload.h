@@ -34,7 +34,7 @@ Workload read_trace(const std::string& folder, int stride);
 std::optional<Workload> invent(const std::string& shape, std::uint32_t subscriptions, Duration length);
 
 /// The same from a shape that `weir bench` knows.
-std::optional<Workload> generate(const std::string& shape, Duration length, int stride);
+std::optional<Workload> generate(const std::string& shape, Duration length, int stride, std::uint64_t seed);
 
 Filter parsed(std::string_view selector);
 

@@ -7,42 +7,37 @@ namespace {
 
 constexpr double kCycleSeconds = 5;
 
-/// A part of the cycle with one rate, and where it begins on the steady clock and on the real one.
-struct Segment {
-  double steady_from, real_from, rate;
-};
-
-const std::vector<Segment> kCycle = [] {
-  std::vector<Segment> cycle;
-  double steady = 0;
-  for (int ms = 0; ms < 1000 * kCycleSeconds; ms += 5) {
-    const double rate = ms % 250 == 245 ? 5 : ms >= 2500 && ms < 2600 ? 3 : 0.875;
-    if (cycle.empty() || cycle.back().rate != rate) cycle.push_back({steady, ms / 1000.0, rate});
-    steady += 0.005 * rate;
-  }
-  return cycle;
-}();
+constexpr double kShortBurstSeconds = 0.005;
 
 /// Arrivals are drawn at a steady rate and then mapped to real time. If each gap were drawn at the current rate, a
 /// client that acts once a second would not take its share of a 5 ms burst.
-double with_bursts(double steady_seconds) {
+double with_bursts(const Bursts& bursts, double steady_seconds) {
+  const double period = bursts.short_every_ms / 1000.0, lull = period - kShortBurstSeconds;
+  const double long_seconds = bursts.long_ms / 1000.0, periods = kCycleSeconds / period;
+  const double in_short = bursts.short_factor * kShortBurstSeconds, in_long = bursts.long_factor * long_seconds;
+  const double base_rate = (kCycleSeconds - periods * in_short - in_long) / (periods * lull - long_seconds);
+
   const double cycle_from = kCycleSeconds * std::floor(steady_seconds / kCycleSeconds);
-  const double within = std::max(0.0, steady_seconds - cycle_from);
-  const Segment& segment = *--std::ranges::upper_bound(kCycle, within, {}, &Segment::steady_from);
-  return cycle_from + segment.real_from + (within - segment.steady_from) / segment.rate;
+  double steady = std::max(0.0, steady_seconds - cycle_from);
+  const double in_period = base_rate * lull + in_short, past_middle = steady - periods / 2 * in_period;
+  // The long burst lies within one lull, so what it adds can be taken out first.
+  if (past_middle > 0) steady -= std::min(past_middle, in_long) * (1 - base_rate / bursts.long_factor);
+  const double whole = std::floor(steady / in_period), left = steady - whole * in_period;
+  const double in_lull = std::min(left, base_rate * lull);
+  return cycle_from + whole * period + in_lull / base_rate + (left - in_lull) / bursts.short_factor;
 }
 
 }  // namespace
 
-Arrivals::Arrivals(Random random, double per_second, bool bursts)
-    : random_(random), per_second_(per_second), bursts_(bursts) {
+Arrivals::Arrivals(Random random, double per_second, bool has_bursts, Bursts bursts)
+    : random_(random), per_second_(per_second), has_bursts_(has_bursts), bursts_(bursts) {
   advance();
 }
 
 void Arrivals::advance() {
   if (per_second_ <= 0) return;
   steady_seconds_ += random_.exponential() / per_second_;
-  const double seconds = bursts_ ? with_bursts(steady_seconds_) : steady_seconds_;
+  const double seconds = has_bursts_ ? with_bursts(bursts_, steady_seconds_) : steady_seconds_;
   due_ = static_cast<Micros>(std::min(seconds * kSecond, static_cast<double>(kEndOfTime)));
 }
 

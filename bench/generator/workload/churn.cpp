@@ -1,11 +1,26 @@
 #include "bench/generator/workload/churn.h"
 
+#include <numeric>
+
 namespace weir::bench {
 namespace {
 
-// One action in nine is a replacement, which is two changes: so 80% modify, 10% subscribe, 10% unsubscribe.
-constexpr double kReplacements = 1.0 / 9;
-constexpr double kActionsPerChange = 1 / (1 + kReplacements);
+/// An action is a modify, or a replacement, which is two changes.
+double actions_per_change(const Habits& habits) { return (1 + habits.modify_share) / 2; }
+double share_of_replacements(const Habits& habits) { return (1 - habits.modify_share) / (1 + habits.modify_share); }
+
+/// How many filters each subscriber has. Each has at least one.
+std::vector<int> deal_filters(const Recipe& recipe, double skew) {
+  const int count = recipe.subscriber_count(), filters = recipe.subscription_count();
+  std::vector<double> weights(count);
+  Random random(recipe.seed, 'd');
+  for (double& weight : weights) weight = std::pow(random.uniform(3e-4, 1), -skew);
+  const double for_each_weight = (filters - count) / std::reduce(weights.begin(), weights.end());
+  std::vector<int> dealt;
+  for (const double weight : weights) dealt.push_back(1 + static_cast<int>(weight * for_each_weight));
+  for (int s = 0, left = filters - std::reduce(dealt.begin(), dealt.end()); s < left; ++s) ++dealt[s % count];
+  return dealt;
+}
 
 }  // namespace
 
@@ -14,7 +29,7 @@ Churn::Churn(std::uint64_t seed, Behaviour behaviour, FilterWriter writer)
       behaviour_(std::move(behaviour)),
       writer_(std::move(writer)),
       random_(seed, 'r'),
-      arrivals_(Random(seed, 'a'), behaviour_.changes_per_second * kActionsPerChange, behaviour_.bursts),
+      arrivals_(Random(seed, 'a'), behaviour_.changes_per_second * actions_per_change(behaviour_.habits), behaviour_.bursts, behaviour_.habits.bursts),
       ids_(behaviour_.filters),
       drop_(behaviour_.filters),
       end_(behaviour_.filters),
@@ -41,7 +56,7 @@ void Churn::take(PlannedChange& change) {
   } else if (fill_ == end_) {
     arrivals_.advance();
     const int slot = random_.below(ids_.size());
-    if (!random_.chance(kReplacements)) {
+    if (!random_.chance(share_of_replacements(behaviour_.habits))) {
       change.op = PlannedChange::Op::modify;
       change.id = ids_[slot];
       return writer_(Random(seed_, 'f', change.id), when, change.selector);
@@ -62,18 +77,21 @@ void Churn::subscribe(int slot, Micros when, PlannedChange& change) {
 }
 
 std::vector<SubscriberPlan> churning_subscribers(const Recipe& recipe, FilterWriter writer,
-                                                 std::function<std::string(int)> fixed_selector) {
-  const int count = recipe.subscriber_count(), filters = recipe.subscription_count(), busy = (count + 4) / 5;
+                                                 std::function<std::string(int)> fixed_selector, const Habits& habits) {
+  const int count = recipe.subscriber_count(), busy = (count + 4) / 5;
+  const std::vector<int> filters = deal_filters(recipe, habits.filter_skew);
+  const double extra = habits.extra_share_of_busy;
   std::vector<SubscriberPlan> plans;
   for (int s = 0; s < count; ++s) {
     const int firm = s / kSubscribersPerFirm;
     const bool remakes = recipe.scenario == "firm-remake" && firm == 0;
     const Churn::Behaviour behaviour{
-        .filters = filters / count + (s < filters % count),
-        .changes_per_second = recipe.change_rate() * (0.25 / count + (s % 5 == 0 ? 0.75 / busy : 0)),
+        .filters = filters[s],
+        .changes_per_second = recipe.change_rate() * ((1 - extra) / count + (s % 5 == 0 ? extra / busy : 0)),
         .bursts = recipe.bursts != 0,
         .remake_at = remakes ? recipe.scenario_time() : kEndOfTime,
-        .fixed_selector = fixed_selector(s)};
+        .fixed_selector = fixed_selector(s),
+.habits = habits};
     const std::uint64_t seed = Random(recipe.seed, 's', s)();
     plans.push_back({.site = firm % kSites,
                      .firm = firm,

@@ -11,6 +11,14 @@ inline constexpr int kSubscribersPerFirm = 75;
 /// their identity on every change, so two million of them take no memory.
 using FilterWriter = std::function<void(Random identity, Micros when, std::string& selector)>;
 
+/// How the subscribers of a load behave. The defaults are Tidewater's.
+struct Habits {
+  double modify_share = 0.8;          ///< Of changes. The others subscribe and unsubscribe in equal numbers.
+  double extra_share_of_busy = 0.75;  ///< Of changes, which a fifth of the subscribers make beyond an even share.
+  double filter_skew = 0;             ///< With none, all have the same number of filters.
+  Bursts bursts;                      ///< Publishers have the same.
+};
+
 /// A subscriber that keeps `filters` subscriptions, moving them and now and then replacing one.
 class Churn : public ChangeSource {
  public:
@@ -21,6 +29,7 @@ class Churn : public ChangeSource {
     Micros first_at = kStanding;
     Micros remake_at = kEndOfTime;  ///< When it drops all its filters and makes new ones.
     std::string fixed_selector;     ///< One more subscription that never changes, if not empty.
+    Habits habits;
   };
 
   Churn(std::uint64_t seed, Behaviour behaviour, FilterWriter writer);
@@ -43,9 +52,8 @@ class Churn : public ChangeSource {
   Micros swap_at_;
 };
 
-/// The recipe's subscribers, in firms of 75 dealt round the sites. A fifth of them make four fifths of the changes.
-/// `fixed_selector` is asked about each.
+/// The recipe's subscribers, in firms of 75 dealt round the sites. `fixed_selector` is asked about each.
 std::vector<SubscriberPlan> churning_subscribers(const Recipe& recipe, FilterWriter writer,
-                                                 std::function<std::string(int subscriber)> fixed_selector);
+                                                 std::function<std::string(int subscriber)> fixed_selector, const Habits& habits = {});
 
 }  // namespace weir::bench

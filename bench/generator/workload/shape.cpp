@@ -5,8 +5,6 @@
 namespace weir::bench {
 namespace {
 
-constexpr int kPublishers = 24;
-
 struct Named {
   std::string_view name;
   Shape (*make)();
@@ -19,7 +17,7 @@ class ShapeFeed : public EventSource {
   ShapeFeed(const Recipe& recipe, const Shape& shape, int publisher)
       : write_(shape.write_event),
         random_(recipe.seed, 'e', publisher),
-        arrivals_(Random(recipe.seed, 't', publisher), recipe.event_rate() / kPublishers, recipe.bursts) {}
+        arrivals_(Random(recipe.seed, 't', publisher), recipe.event_rate() * shape.clients.publisher_shares[publisher], recipe.bursts, shape.clients.habits.bursts) {}
 
   Micros due() const override { return arrivals_.due(); }
 
@@ -40,16 +38,21 @@ class ShapeFeed : public EventSource {
 std::vector<std::string> shape_names() {
   std::vector<std::string> names{"tidewater"};
   for (const Named& shape : kShapes) names.emplace_back(shape.name);
+  names.emplace_back(kRandomShape);
   return names;
 }
 
-Workload shaped(const Recipe& recipe) {
-  const Shape shape = std::ranges::find(kShapes, recipe.shape, &Named::name)->make();
-  Workload workload{.columns = shape.columns};
-  for (int publisher = 0; publisher < kPublishers; ++publisher)
+Result<Workload> shaped(const Recipe& recipe) {
+  Result<Shape> made = recipe.shape == kRandomShape ? random_shape(recipe.seed, recipe.fanout)
+                                                    : std::ranges::find(kShapes, recipe.shape, &Named::name)->make();
+  if (!made) return made.error();
+  const auto shape = std::make_shared<const Shape>(std::move(*made));
+  Workload workload{.columns = shape->columns, .description = shape->description};
+  for (int publisher = 0; publisher < std::ssize(shape->clients.publisher_shares); ++publisher)
     workload.publishers.push_back(
-        {publisher % kSites, [=] { return std::make_unique<ShapeFeed>(recipe, shape, publisher); }});
-  workload.subscribers = churning_subscribers(recipe, shape.write_filter, [](int) { return std::string(); });
+        {publisher % kSites, [=] { return std::make_unique<ShapeFeed>(recipe, *shape, publisher); }});
+  workload.subscribers =
+      churning_subscribers(recipe, shape->write_filter, [](int) { return std::string(); }, shape->clients.habits);
   return workload;
 }
 

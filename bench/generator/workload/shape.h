@@ -6,12 +6,19 @@
 
 namespace weir::bench {
 
+struct Clients {
+  std::vector<double> publisher_shares = std::vector<double>(24, 1.0 / 24);
+  Habits habits;
+};
+
 /// The functions that generate the events and filters of one kind of synthetic load.
 struct Shape {
   ColumnNames columns;
   /// Fills in every column of an event that is due then, and returns the payload's length.
   std::function<std::uint32_t(Random& random, Micros when, std::span<Datum> row)> write_event;
   FilterWriter write_filter;
+  Clients clients;
+  std::string description;
 };
 
 /// Readings from 200,000 devices: a dozen attributes, many absent, a large payload now and then, and OR, NOT and LIKE.
@@ -28,11 +35,15 @@ Shape payments();
 Shape gauges();
 /// Homes to let. Each filter tests a few of ten measures that are often absent, so hardly two have the same form.
 Shape listings();
+/// A whole load drawn from the seed, whose mean fan-out at two million filters is within half of `fanout`.
+Result<Shape> random_shape(std::uint64_t seed, double fanout);
 
-/// Tidewater first.
+inline constexpr std::string_view kRandomShape = "random";
+
+/// Tidewater first, and the random shape last.
 std::vector<std::string> shape_names();
-/// For any of those names but Tidewater's. It ignores `fanout` and `recorders`.
-Workload shaped(const Recipe& recipe);
+/// For any of those names but Tidewater's. It ignores `recorders`, and only the random shape heeds `fanout`.
+Result<Workload> shaped(const Recipe& recipe);
 
 inline Datum sometimes(Random& random, double probability, Datum value) {
   return random.chance(probability) ? value : Datum{};

@@ -67,6 +67,7 @@ struct Workload {
   double events_per_second = 0;  ///< Roughly, if the recipe cannot tell.
   Micros length = kEndOfTime;    ///< Whatever is due from here on is left out.
   Micros pause_from = kEndOfTime, pause_until = kEndOfTime;
+  std::string description;  ///< What was drawn, if the load is a random one.
 };
 
 }  // namespace weir::bench

@@ -28,7 +28,7 @@ struct Arguments {
   /// `check_all` audits every session, where a large run audits 2%. It is off because the record takes 12 bytes for
   /// each delivery, of which full load has 11 million a second. How much more it finds was not measured. Turn it on to
   /// look for a rare loss (journal/load-generator.md).
-  bool check_all = false, json = false;
+  bool check_all = false, json = false, describe = false;
   SecurityFlags security;
 };
 
@@ -58,8 +58,18 @@ int report(const bench::Outcome& outcome, const Arguments& arguments) {
   return outcome.all_right() ? 0 : 1;
 }
 
+int describe_load(const bench::Recipe& recipe) {
+  if (recipe.shape != bench::kRandomShape) return fail({Code::invalid_request, "--describe needs --shape random"});
+  const auto shape = bench::random_shape(recipe.seed, recipe.fanout);
+  if (!shape) return fail(shape.error());
+  std::fputs(shape->description.c_str(), stdout);
+  return 0;
+}
+
 int run_bench(Arguments& arguments) {
   bench::Options& options = arguments.options;
+  if (options.recipe.seed == 0) options.recipe.seed = std::random_device()();
+  if (arguments.describe) return describe_load(options.recipe);
   if (arguments.cluster.empty() == arguments.servers.empty())
     return fail({Code::invalid_request, "give either --cluster or --server"});
   if (!arguments.shard.empty() &&
@@ -79,7 +89,6 @@ int run_bench(Arguments& arguments) {
       colon == std::string::npos ? bench::kDefaultReferencePort : std::atoi(&arguments.reference[colon + 1]);
   if (arguments.site >= 0) options.site = arguments.site;
   if (arguments.check_all) options.check_share = 1;
-  if (options.recipe.seed == 0) options.recipe.seed = std::random_device()();
   if (options.recipe.holders == 0) options.recipe.holders = static_cast<int>(options.brokers.size());
   options.interrupts = count_interrupts();
 
@@ -143,6 +152,7 @@ const Registration registration("bench", "Load a cluster, verify what arrives, a
   command.option("--connections", arguments.connections, "One for each trading firm of the load, or for each session")
       .one_of({"firm", "algo"});
   declare_load(command, options.recipe);
+  command.flag("--describe", arguments.describe, "Print what --shape random draws from the seed, and play nothing");
   command.flag("--advertise", options.advertise, "Publishers advertise what they publish");
   command.flag("--check-all", arguments.check_all, "Audit every session for missing events");
   command.option("--check", options.check_share, "The share to audit; -1 is all in a small run, else 0.02")
@@ -161,6 +171,7 @@ const Registration registration("bench", "Load a cluster, verify what arrives, a
       "weir bench --cluster demo/cluster.json --scale 0.1 --seconds 30\n"
       "weir bench --cluster demo/cluster.json --trace monday --connections algo --json\n"
       "weir bench --cluster demo/cluster.json --scenario uncover --uncover flap --keyless --holders 0 --watch 1\n"
+      "weir bench --shape random --seed 7 --describe\n"
       "weir bench --cluster cluster.json --shard 4/12 --reference load0 --seconds 180 --out shard-4.json\n"
       "weir bench merge shard-*.json");
 

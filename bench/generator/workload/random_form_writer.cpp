@@ -1,0 +1,255 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/container/small_vector.hpp>
+
+#include "bench/generator/workload/random_form.h"
+
+namespace weir::bench {
+
+/// Writes one filter. Each function appends a condition, and returns the chance that an event meets it. That is a mean
+/// over the values that a key might have had, so a few hundred filters give a form's selectivity however skewed it is.
+class RandomForm::Writer {
+ public:
+  Writer(const RandomForm& form, Random identity, Micros when, std::string& out)
+      : form_(form), keys_(identity()), places_(identity()), nudges_(identity(), when), when_(when), out_(out) {
+    if (form.modify_ != Modify::nudges_bounds) places_ = Random(nudges_());
+    if (form.modify_ == Modify::replaces_all) keys_ = Random(nudges_());
+  }
+
+  double write(const FormPart& part, double tightness) {
+    switch (part.kind) {
+      case Kind::all:
+        return all(part, tightness);
+      case Kind::any:
+        return any(part, tightness);
+      case Kind::one_of:
+        return write(part.children[keys_.below(part.children.size())], tightness);
+      case Kind::near:
+        return near(part, tightness);
+      default:
+        return test(part, tightness);
+    }
+  }
+
+ private:
+  using Kind = FormPart::Kind;
+  using Style = KeyAttribute::Style;
+
+  /// The quantiles in which a range is placed.
+  struct Window {
+    double start = 0, width = 1;
+  };
+
+  const RandomAttribute& attribute_of(const FormPart& part) const { return form_.schema_->attributes()[part.column]; }
+
+  template <class... Pieces>
+  void put(const Pieces&... pieces) {
+    ((out_ += pieces), ...);
+  }
+
+  double wanted_share(const FormPart& part, double tightness) {
+    const double variation = keys_.log_uniform(1 / form_.variety_, form_.variety_);
+    return std::min(0.95, part.loosest * std::exp(-tightness) * variation);
+  }
+
+  double all(const FormPart& part, double tightness) {
+    double chance = 1;
+    for (const FormPart& child : part.children) {
+      if (!keys_.chance(child.use)) continue;
+      if (&child != part.children.data()) put(" AND ");
+      chance *= write(child, tightness * child.weight);
+    }
+    return chance;
+  }
+
+  double any(const FormPart& part, double tightness) {
+    if (part.children.size() == 1) return write(part.children[0], tightness);
+    const bool uses_not = part.spelling % 8 == 0;
+    double chance_of_none = 1;
+    for (const FormPart& child : part.children) {
+      if (&child == part.children.data())
+        put(uses_not ? "NOT (NOT (" : "(");
+      else
+        put(uses_not ? ") AND NOT (" : " OR ");
+      chance_of_none *= 1 - write(child, tightness);
+    }
+    put(uses_not ? "))" : ")");
+    return 1 - chance_of_none;
+  }
+
+  double near(const FormPart& part, double tightness) {
+    const Popularity& popularity = form_.schema_->popularity_of(part.column);
+    const int value = popularity.for_filter(keys_);
+    double of_its_own = popularity.chance_of_meeting(), of_others = part.column == kClusters ? 1 - of_its_own : 0;
+    if (part.column != kClusters) {
+      put(attribute_of(part).name, " = ");
+      literal(attribute_of(part).key, value);
+      of_its_own *= attribute_of(part).presence;
+    }
+    for (const FormPart& child : part.children) {
+      if (part.column != kClusters || &child != part.children.data()) put(" AND ");
+      const MeasureAttribute& measure = attribute_of(child).measure;
+      const Window window{measure.start_for(value, when_), measure.spread};
+      const double chance = attribute_of(child).presence * range(child, tightness * child.weight, window);
+      of_its_own *= chance;
+      of_others *= chance * measure.spread;
+    }
+    return of_its_own + of_others;
+  }
+
+  double test(const FormPart& part, double tightness) {
+    const RandomAttribute& attribute = attribute_of(part);
+    double chance = 1;
+    if (part.kind == Kind::presence) {
+      put(attribute.name, part.spelling % 2 ? " IS NULL" : " IS NOT NULL");
+      return part.spelling % 2 ? 1 - attribute.presence : attribute.presence;
+    } else if (part.kind == Kind::flag) {
+      chance = flag(part);
+    } else if (part.kind == Kind::since) {
+      put(attribute.name, " >= ", std::to_string(clock_reading(when_ - nudges_.below(kSecond))));
+    } else if (part.kind == Kind::among) {
+      chance = among(part, tightness);
+    } else if (part.kind == Kind::pattern) {
+      chance = pattern(part);
+    } else {
+      chance = range(part, tightness, {});
+    }
+    return attribute.presence * (part.is_negated && part.kind >= Kind::among ? 1 - chance : chance);
+  }
+
+  double flag(const FormPart& part) {
+    const RandomAttribute& attribute = attribute_of(part);
+    const bool wanted = keys_.chance(0.5);
+    if (part.spelling % 4 == 0)
+      put(attribute.name, wanted ? " <> FALSE" : " <> TRUE");
+    else
+      put(attribute.name, wanted ? " = TRUE" : " = FALSE");
+    return wanted ? attribute.truth : 1 - attribute.truth;
+  }
+
+  void literal(const KeyAttribute& key, int value) {
+    if (key.style == Style::integer) return put(fmt::format_int(key.integer(value)).c_str());
+    put('\'');
+    key.write_text(value, out_);
+    put('\'');
+  }
+
+  double among(const FormPart& part, double tightness) {
+    const RandomAttribute& attribute = attribute_of(part);
+    const Popularity& popularity = attribute.key.popularity;
+    const double wanted = wanted_share(part, tightness), most = keys_.log_uniform(1, part.longest_list + 1);
+    const double needed = (part.is_negated ? 1 - wanted : wanted) * popularity.count() + keys_.uniform();
+    const int draws = std::max(1, static_cast<int>(std::min(needed, most)));
+    boost::container::small_vector<int, 40> values{popularity.for_filter(keys_)};
+    for (int i = 1; i < draws; ++i)
+      if (const int value = keys_.below(popularity.count()); std::ranges::count(values, value) == 0)
+        values.push_back(value);
+
+    const bool is_list = part.longest_list > 4 || (part.longest_list > 1 && part.spelling % 4 != 0);
+    if (is_list) put(attribute.name, part.is_negated ? " NOT IN " : " IN ");
+    if (part.longest_list > 1) put('(');
+    for (const int& value : values) {
+      if (&value != values.data()) put(is_list ? ", " : part.is_negated ? " AND " : " OR ");
+      if (!is_list) put(attribute.name, part.is_negated ? " <> " : " = ");
+      literal(attribute.key, value);
+    }
+    if (part.longest_list > 1) put(')');
+    return 1 - (1 - popularity.chance_of_meeting()) * std::pow(1 - 1.0 / popularity.count(), draws - 1);
+  }
+
+  double pattern(const FormPart& part) {
+    const KeyAttribute& key = attribute_of(part).key;
+    std::string word;
+    key.write_group_word(keys_.below(key.groups), word);
+    const unsigned spelling = part.spelling % 6;
+    put(attribute_of(part).name, part.is_negated ? " NOT" : "");
+    if (key.style == Style::path && spelling == 0) {
+      put(" BETWEEN '/", key.affix, '/', word, "/' AND '/", key.affix, '/', word, "0'");
+    } else if (spelling == 1) {
+      put(" LIKE '%", word, "%'");
+    } else if (key.style == Style::path) {
+      put(" LIKE '/", spelling == 2 ? "%" : key.affix, '/', word, spelling == 3 ? "/_%'" : "/%'");
+    } else if (key.style == Style::host) {
+      put(spelling == 2 ? " LIKE '%!_" : " LIKE '%", word, '.', key.affix, spelling == 2 ? "' ESCAPE '!'" : "'");
+    } else {
+      put(" LIKE '%", spelling == 2 ? '_' : ' ', word, " %", spelling == 3 ? key.affix : "", '\'');
+    }
+    return 1.0 / key.groups;
+  }
+
+  /// Returns the share of the window that lies in the range, whether or not it is negated.
+  double range(const FormPart& part, double tightness, Window window) {
+    const MeasureAttribute& measure = attribute_of(part).measure;
+    const double wanted = wanted_share(part, tightness), width = part.is_negated ? 1 - wanted : wanted;
+    const double nudge = nudges_.uniform(-0.2, 0.2) * width;
+    double from = std::clamp(places_.uniform() * (1 - width) + nudge, 0.0, 1 - width), to = from + width;
+    const bool is_tail = part.kind == Kind::tail;
+    const bool is_upper = is_tail && (part.spelling & 0x30 ? part.spelling & 0x40 : keys_.chance(0.5));
+    if (is_tail) {
+      from = is_upper ? 1 - width + std::abs(nudge) : 0;
+      to = is_upper ? 1 : width - std::abs(nudge);
+    }
+    const std::int64_t least = measure.step_at(window.start + from * window.width);
+    const std::int64_t most = measure.step_at(window.start + to * window.width);
+    if (is_tail)
+      tail(part, is_upper, is_upper ? least : most);
+    else
+      band(part, least, most);
+    const auto share_below = [&](std::int64_t step) {
+      return std::clamp((measure.quantile_of(step) - window.start) / window.width, 0.0, 1.0);
+    };
+    return share_below(most + 1) - share_below(least);
+  }
+
+  void compare(const FormPart& part, std::string_view comparison, std::int64_t step) {
+    put(attribute_of(part).name, comparison);
+    attribute_of(part).measure.write(step, out_);
+  }
+
+  void tail(const FormPart& part, bool is_upper, std::int64_t last) {
+    const std::int64_t beyond = is_upper ? last - 1 : last + 1;
+    if (part.is_negated) put("NOT ");
+    if (part.spelling % 8 == 0) {
+      attribute_of(part).measure.write(beyond, out_);
+      put(is_upper ? " < " : " > ", attribute_of(part).name);
+    } else if (part.spelling % 2) {
+      compare(part, is_upper ? " > " : " < ", beyond);
+    } else {
+      compare(part, is_upper ? " >= " : " <= ", last);
+    }
+  }
+
+  void band(const FormPart& part, std::int64_t least, std::int64_t most) {
+    if (part.spelling % 4 != 0) {
+      compare(part, part.is_negated ? " NOT BETWEEN " : " BETWEEN ", least);
+      put(" AND ");
+      attribute_of(part).measure.write(most, out_);
+    } else if (part.is_negated) {
+      put('(');
+      compare(part, " < ", least);
+      put(" OR ");
+      compare(part, " > ", most);
+      put(')');
+    } else {
+      compare(part, " >= ", least);
+      put(" AND ");
+      compare(part, " < ", most + 1);
+    }
+  }
+
+  const RandomForm& form_;
+  Random keys_, places_, nudges_;
+  Micros when_;
+  std::string& out_;
+};
+
+double RandomForm::write(Random identity, Micros when, std::string& out) const {
+  if (distinct_filters_) {
+    identity = Random(distinct_filters_, identity.below(distinct_filters_));
+    when -= when % (10 * kSecond);
+  }
+  return Writer(*this, identity, when, out).write(root_, tightness_);
+}
+
+}  // namespace weir::bench
