@@ -29,7 +29,8 @@ Churn::Churn(std::uint64_t seed, Behaviour behaviour, FilterWriter writer)
       behaviour_(std::move(behaviour)),
       writer_(std::move(writer)),
       random_(seed, 'r'),
-      arrivals_(Random(seed, 'a'), behaviour_.changes_per_second * actions_per_change(behaviour_.habits), behaviour_.bursts, behaviour_.habits.bursts),
+      arrivals_(Random(seed, 'a'), behaviour_.changes_per_second * actions_per_change(behaviour_.habits),
+                behaviour_.bursts, behaviour_.habits.bursts),
       ids_(behaviour_.filters),
       drop_(behaviour_.filters),
       end_(behaviour_.filters),
@@ -91,7 +92,7 @@ std::vector<SubscriberPlan> churning_subscribers(const Recipe& recipe, FilterWri
         .bursts = recipe.bursts != 0,
         .remake_at = remakes ? recipe.scenario_time() : kEndOfTime,
         .fixed_selector = fixed_selector(s),
-.habits = habits};
+        .habits = habits};
     const std::uint64_t seed = Random(recipe.seed, 's', s)();
     plans.push_back({.site = firm % kSites,
                      .firm = firm,

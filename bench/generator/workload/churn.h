@@ -54,6 +54,7 @@ class Churn : public ChangeSource {
 
 /// The recipe's subscribers, in firms of 75 dealt round the sites. `fixed_selector` is asked about each.
 std::vector<SubscriberPlan> churning_subscribers(const Recipe& recipe, FilterWriter writer,
-                                                 std::function<std::string(int subscriber)> fixed_selector, const Habits& habits = {});
+                                                 std::function<std::string(int subscriber)> fixed_selector,
+                                                 const Habits& habits = {});
 
 }  // namespace weir::bench

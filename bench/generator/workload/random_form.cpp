@@ -96,6 +96,7 @@ class ConjunctionDrawer {
     // How many events lie beyond a bound is known only where they are spread evenly.
     const bool may_be_tail = !anchor || is_mild || (is_near && anchor != kClusters);
     part.kind = may_be_tail && random_.chance(taste_.tails) ? PartKind::tail : PartKind::band;
+    if (part.kind == PartKind::tail) part.tightest = taste_.tightest_tail;
     if (!is_near) return part;
     part.weight = 1;
     FormPart near{.kind = PartKind::near, .column = *anchor, .children = {part}};
@@ -128,7 +129,8 @@ FormTaste::FormTaste(Random& random)
       optional(liking(random, 1)),
       negations(liking(random, 0.8)),
       patterns(random.uniform(0.2, 1)),
-      tails(random.uniform(0, 0.8)) {}
+      tails(random.uniform(0, 0.8)),
+      tightest_tail(random.chance(1.0 / 6) ? 0 : random.log_uniform(0.002, 0.05)) {}
 
 RandomForm::RandomForm(const RandomSchema& schema, const FormTaste& taste, Random& random)
     : schema_(&schema),

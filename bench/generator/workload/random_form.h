@@ -26,9 +26,10 @@ struct FormPart {
   bool is_negated = false;  ///< It takes most events, and leaves out those that it names.
   unsigned spelling = 0;    ///< Chooses among the ways to write it.
   int longest_list = 1;
-  double use = 1;      ///< The share of filters that have it.
-  double loosest = 1;  ///< The share of events that it takes, before the form is tightened.
-  double weight = 0;   ///< Its share of the tightening.
+  double use = 1;       ///< The share of filters that have it.
+  double loosest = 1;   ///< The share of events that it takes, before the form is tightened.
+  double tightest = 0;  ///< The least share that it takes, however much the form is tightened.
+  double weight = 0;    ///< Its share of the tightening.
 };
 
 /// What the filters of a random load are like. One is drawn for the whole load, so that loads differ as wholes.
@@ -37,6 +38,9 @@ struct FormTaste {
 
   int most_tests;
   double nested_or, top_or, choices, optional, negations, patterns, tails;
+  /// An event that passes one filter's extreme threshold passes most of the others. Without a least share for such a
+  /// test, one event in 100,000 matches a million filters and the others match none. One load in six is like that.
+  double tightest_tail;
 };
 
 /// A family of filters that differ in their literals, as the filters that one program makes do.

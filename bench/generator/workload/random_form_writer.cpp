@@ -50,7 +50,7 @@ class RandomForm::Writer {
 
   double wanted_share(const FormPart& part, double tightness) {
     const double variation = keys_.log_uniform(1 / form_.variety_, form_.variety_);
-    return std::min(0.95, part.loosest * std::exp(-tightness) * variation);
+    return std::min(0.95, std::max(part.tightest, part.loosest * std::exp(-tightness)) * variation);
   }
 
   double all(const FormPart& part, double tightness) {

@@ -79,8 +79,8 @@ class RandomLoad {
     taste.most_tests = 2;
     for (int tries = 0; tries < kTries; ++tries) {
       RandomForm form(schema_, taste, random);
-      form.aim_at(random.log_uniform(0.005, 0.2));
-      if (form.selectivity() < std::max(0.002, 100 * added_selectivity)) continue;
+      form.aim_at(random.log_uniform(0.003, 0.05));
+      if (form.selectivity() < std::max(0.002, 100 * added_selectivity) || form.selectivity() > 0.06) continue;
       shares_.push_back(added_selectivity / form.selectivity());
       forms_.push_back(std::move(form));
       return;
@@ -128,12 +128,11 @@ Result<Shape> random_shape(std::uint64_t seed, double fanout) {
   for (int draw = 0; draw < kDraws && fanout > 0; ++draw) {
     const auto load = std::make_shared<const RandomLoad>(Random(seed, 'L', draw), selectivity);
     if (!load->is_usable()) continue;
-    Shape shape{
-        .write_event = [load](Random& random, Micros when,
-                              std::span<Datum> row) { return load->schema().write_event(random, when, row); },
-        .write_filter = [load](Random identity, Micros when,
-                               std::string& out) { load->write_filter(identity, when, out); },
-        .clients = draw_clients(Random(seed, 'C'))};
+    Shape shape{.write_event = [load](Random& random, Micros when,
+                                      std::span<Datum> row) { return load->schema().write_event(random, when, row); },
+                .write_filter = [load](Random identity, Micros when,
+                                       std::string& out) { load->write_filter(identity, when, out); },
+                .clients = draw_clients(Random(seed, 'C'))};
     for (const RandomAttribute& attribute : load->schema().attributes()) shape.columns.push_back(attribute.name);
     shape.description =
         fmt::format("The random load of seed {}.\n{}{}", seed, load->describe(), describe_clients(shape.clients));

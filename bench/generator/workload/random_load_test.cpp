@@ -9,23 +9,24 @@ namespace {
 TEST(RandomLoad, HasTheFanOutThatWasAskedFor) {
   // A fan-out that is a hundred times the usual one can be measured on a small sample.
   constexpr double kFanOut = 2'000;
-  constexpr int kFilters = 2'500, kEvents = 1'500;
+  constexpr int kFilters = 20'000, kEvents = 50'000, kEventsForAFilter = 200;
   for (std::uint64_t seed = 1; seed <= 12; ++seed) {
     const Shape shape = *random_shape(seed, kFanOut);
     const std::size_t columns = shape.columns.size();
     std::vector<Datum> events(kEvents * columns);
     Random random(seed);
     for (int i = 0; i < kEvents; ++i)
-      shape.write_event(random, 20 * kSecond + i * 10 * kMillisecond, std::span(events).subspan(i * columns, columns));
+      shape.write_event(random, 20 * kSecond + i * kMillisecond / 4, std::span(events).subspan(i * columns, columns));
     double matches = 0;
     for (int filter = 0; filter < kFilters; ++filter) {
       std::string selector;
       shape.write_filter(Random(seed, filter), random.below(20 * kSecond), selector);
       const auto predicate = Predicate::parse(selector, shape.columns);
       ASSERT_TRUE(predicate) << selector;
-      for (int i = 0; i < kEvents; ++i) matches += predicate->accepts(Row(events).subspan(i * columns, columns));
+      for (int i = random.below(kEvents - kEventsForAFilter), end = i + kEventsForAFilter; i < end; ++i)
+        matches += predicate->accepts(Row(events).subspan(i * columns, columns));
     }
-    EXPECT_NEAR(matches / kEvents / kFilters * 2e6, kFanOut, kFanOut / 2) << shape.description;
+    EXPECT_NEAR(matches / kEventsForAFilter / kFilters * 2e6, kFanOut, kFanOut / 2) << shape.description;
   }
 }
 

@@ -25,8 +25,8 @@ int log_between(Random& random, int least, int most) { return static_cast<int>(r
 void write_letters(std::uint64_t number, int letters, std::string& out, char first = 'a') {
   std::uint64_t carried = 7;
   for (; letters > 0; --letters, number /= 26) {
-    carried = carried * 11 + number % 26;
-    out += static_cast<char>(first + carried % 26);
+    out += static_cast<char>(first + (carried % 26 + number % 26) % 26);
+    carried = scramble(carried + number % 26);
   }
 }
 
@@ -131,7 +131,8 @@ std::string Popularity::describe() const {
   std::string text = fmt::format("{} values, skew {:.2f}", count_, skew_);
   if (following_ > 0) text += fmt::format(", which {:.0f}% of filters follow", 100 * following_);
   if (drift_per_second_ > 0) text += ", drifting";
-  if (hot_share_ > 0) text += fmt::format(", a new one takes {:.0f}% every {} s", 100 * hot_share_, hot_period_ / kSecond);
+  if (hot_share_ > 0)
+    text += fmt::format(", a new one takes {:.0f}% every {} s", 100 * hot_share_, hot_period_ / kSecond);
   return text;
 }
 

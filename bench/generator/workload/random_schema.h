@@ -29,8 +29,8 @@ class Popularity {
   int count_ = 1;
   std::uint64_t salt_ = 0;
   double skew_ = 0, offset_ = 0, least_ = 0, most_ = 0;
-  double following_ = 0;      ///< The share of filters that choose as events do. The others choose evenly.
-  double hot_share_ = 0;      ///< Of events, for one number that is replaced every `hot_period_`.
+  double following_ = 0;  ///< The share of filters that choose as events do. The others choose evenly.
+  double hot_share_ = 0;  ///< Of events, for one number that is replaced every `hot_period_`.
   Micros hot_period_ = 1;
   double drift_per_second_ = 0;  ///< How fast numbers of about the same rank trade places.
   double chance_of_meeting_ = 1;

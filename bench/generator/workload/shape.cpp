@@ -17,7 +17,8 @@ class ShapeFeed : public EventSource {
   ShapeFeed(const Recipe& recipe, const Shape& shape, int publisher)
       : write_(shape.write_event),
         random_(recipe.seed, 'e', publisher),
-        arrivals_(Random(recipe.seed, 't', publisher), recipe.event_rate() * shape.clients.publisher_shares[publisher], recipe.bursts, shape.clients.habits.bursts) {}
+        arrivals_(Random(recipe.seed, 't', publisher), recipe.event_rate() * shape.clients.publisher_shares[publisher],
+                  recipe.bursts, shape.clients.habits.bursts) {}
 
   Micros due() const override { return arrivals_.due(); }
 
@@ -51,8 +52,8 @@ Result<Workload> shaped(const Recipe& recipe) {
   for (int publisher = 0; publisher < std::ssize(shape->clients.publisher_shares); ++publisher)
     workload.publishers.push_back(
         {publisher % kSites, [=] { return std::make_unique<ShapeFeed>(recipe, *shape, publisher); }});
-  workload.subscribers =
-      churning_subscribers(recipe, shape->write_filter, [](int) { return std::string(); }, shape->clients.habits);
+  workload.subscribers = churning_subscribers(
+      recipe, shape->write_filter, [](int) { return std::string(); }, shape->clients.habits);
   return workload;
 }
 
