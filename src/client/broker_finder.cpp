@@ -118,7 +118,10 @@ void BrokerFinder::on_redirect(Channel& channel, Link& link, const wire::Redirec
     search.host_answers_left = redirect.address.empty() ? 0 : std::max(search.host_answers_left - 1, 0);
   if (!redirect.address.empty()) links_.note_needed(redirect.address, now_);
   const Attempt* already = attempt_at_broker(search, redirect.address, book_);
-  if (already && already->link->welcomed) {
+  if (was_open && redirect.address.empty()) {
+    // A broker that has just handed the log over names its successor when it is asked.
+    attempt(channel, link.address, /*was_redirected=*/true);
+  } else if (already && already->link->welcomed) {
     schedule(channel, now_ + hedge_delay(search));
   } else if (already || redirect.address.empty() || search.hops >= kMaxHops) {
     schedule(channel, now_ + backoff(search));

@@ -74,6 +74,8 @@ struct FakeLogs : NameResolver::Logs, NameLimits::Counts, LoadMonitor::Load {
 
   bool leads(LogId log) const override { return names.contains(log); }
   bool is_accepting(LogId log) const override { return leads(log) && are_accepting; }
+  bool is_taking_over(LogId log) const override { return log == taking_over && !leads(log); }
+  bool is_down(BrokerId broker) const override { return broker == down; }
   bool knows(LogId log, std::string_view name) const override { return names.at(log).contains(name); }
   std::optional<std::uint64_t> taken_from(LogId stream, std::string_view name, std::uint64_t) const override {
     return knows(stream, name) ? std::optional(taken_from_each_publisher) : std::nullopt;
@@ -123,6 +125,8 @@ struct FakeLogs : NameResolver::Logs, NameLimits::Counts, LoadMonitor::Load {
     NameResolver::Binding binding;
   };
   Context& context;
+  LogId taking_over = kNoLog;
+  std::optional<BrokerId> down;
   std::map<LogId, std::set<std::string, std::less<>>> names;  ///< For each log that this broker leads.
   std::vector<Opened> opened;
   /// By default it does nothing, like a group whose log can save nothing more.

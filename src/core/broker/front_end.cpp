@@ -12,7 +12,7 @@ FrontEnd::FrontEnd(LogServices& services, Network& network, Directory& directory
       edge_(edge),
       ask_(std::move(ask)),
       limiter_(directory, services.context.tenants.accounts, clock_.now),
-      led_logs_(services.context, services.journal, logs, edge),
+      led_logs_(services, logs, edge),
       connections_(services.context, network, std::bind_front(&FrontEnd::close_channels, this)),
       authenticator_(services.context, network, directory, limiter_, connections_,
                      std::bind_front(&FailureDetector::is_down, &services.peers.detector())),
@@ -101,6 +101,7 @@ void FrontEnd::work() {
   clock_.wake_at(limiter_.work());
   connections_.proxy().work();
   load_monitor_.work();
+  resolver_.work();
   if (!clock_.housekeeping) return;
   report_paused_connections();
   resolver_.do_housekeeping();

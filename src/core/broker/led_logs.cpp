@@ -12,6 +12,14 @@ bool LedLogs::is_accepting(LogId log) const {
   return edge_.groups().contains(log) && edge_.groups().at(log).is_accepting();
 }
 
+/// Only a broker that has found a learner can take over. One that is cut off must not keep clients waiting.
+bool LedLogs::is_taking_over(LogId log) const {
+  const auto found = replicas_.find(log);
+  if (found == replicas_.end()) return false;
+  const Replica& replica = *found->second;
+  return !replica.is_leading() && replica.learner() != kNoBroker && is_down(replica.placement().primary);
+}
+
 bool LedLogs::knows(LogId log, std::string_view name) const {
   if (streams_.contains(log)) return streams_.at(log).stream_writer.knows(name);
   return edge_.groups().at(log).session_table().find(name);

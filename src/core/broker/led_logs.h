@@ -10,12 +10,14 @@ namespace weir {
 /// no state of its own. The interfaces that it implements describe its methods.
 class LedLogs final : public NameResolver::Logs, public NameLimits::Counts, public LoadMonitor::Load {
  public:
-  LedLogs(const Context& context, const Journal& journal, weir::Logs& logs, Edge& edge)
-      : context_(context), journal_(journal), replicas_(logs.replicas()), streams_(logs.streams()), edge_(edge) {}
+  LedLogs(const LogServices& services, weir::Logs& logs, Edge& edge)
+      : context_(services.context), journal_(services.journal), detector_(services.peers.detector()), replicas_(logs.replicas()), streams_(logs.streams()), edge_(edge) {}
 
   // NameResolver::Logs
   bool leads(LogId log) const override;
   bool is_accepting(LogId log) const override;
+  bool is_taking_over(LogId log) const override;
+  bool is_down(BrokerId broker) const override { return detector_.is_down(broker); }
   bool knows(LogId log, std::string_view name) const override;
   std::optional<std::uint64_t> taken_from(LogId stream, std::string_view name, std::uint64_t instance) const override;
   LogId find(wire::Role role, std::string_view name) const override;
@@ -42,6 +44,7 @@ class LedLogs final : public NameResolver::Logs, public NameLimits::Counts, publ
  private:
   const Context& context_;
   const Journal& journal_;
+  const FailureDetector& detector_;
   const std::map<LogId, std::unique_ptr<Replica>>& replicas_;
   std::map<LogId, weir::Logs::Stream>& streams_;
   Edge& edge_;

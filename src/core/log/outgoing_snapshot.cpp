@@ -24,7 +24,7 @@ bool OutgoingSnapshot::work() {
 }
 
 void OutgoingSnapshot::add_entry(Offset offset, Bytes body) {
-  WEIR_CHECK(sent_ > 0);
+  if (sent_ == 0) return;  // The first slice will show it.
   Buffer entry;
   storage_.state_machine().write_snapshot_entry(entry, offset, body);
   send(entry.view());

@@ -17,7 +17,6 @@ class OutgoingSnapshot {
       : storage_(storage), link_(link), replication_id_(replication_id) {}
 
   /// Sends what it may. Returns true once the follower has been sent the state as of the copy's head.
-  /// Call it before the first add_entry().
   bool work();
   /// Call it for every entry that is appended to the copy until then.
   void add_entry(Offset offset, Bytes body);

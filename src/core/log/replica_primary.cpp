@@ -42,11 +42,13 @@ void Replica::append(Bytes body, std::function<void()> saved) {
 
 bool Replica::is_stuck_without_backup() const {
   if (!is_leading()) return true;
-  // Wait longer if a learner is in sync. Then only the directory's answer is missing, which is often due to a short
-  // election in etcd.
+  // Wait longer if a learner is taking its snapshot, or is in sync. Then only the directory's answer is missing, which
+  // is often due to a short election in etcd.
   const Settings& settings = context_.settings;
-  const Duration patience = learner_ && learner_->replicator->is_in_sync() ? 4 * settings[setting::heartbeat_timeout]
-                                                                           : 2 * settings[setting::heartbeat];
+  const Duration moment = 2 * settings[setting::heartbeat];
+  const bool has_prospect = learner_ && (learner_->replicator->is_in_sync() ||
+                                         learner_->replicator->has_advanced_since(context_.clock.now - moment));
+  const Duration patience = has_prospect ? 4 * settings[setting::heartbeat_timeout] : moment;
   return !backup() && context_.clock.now - leading().backup_changed_at > patience;
 }
 

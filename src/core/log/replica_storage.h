@@ -11,6 +11,7 @@
 #include "core/log/segment_cleaner.h"
 #include "core/log/settings.h"
 #include "core/log/shrink_detector.h"
+#include "core/log/snapshot_order.h"
 #include "core/log/snapshot_room.h"
 #include "core/log/state_machine.h"
 
@@ -23,6 +24,7 @@ struct LogServices {
   Placements& placements;
   Journal& journal;
   Directory& directory;
+  SnapshotOrder snapshot_order = {};
 };
 
 /// This broker's copy of one log: the entries, and the state machine to which they have been applied. A Replica owns

@@ -8,6 +8,13 @@ namespace weir {
 
 using namespace replication;
 
+static SnapshotOrder::Urgency urgency_of(const ReplicaStorage& storage, const Placement& placement) {
+  using enum SnapshotOrder::Urgency;
+  const ClusterView& cluster = storage.services().context.cluster;
+  if (cluster.membership.is_stream(storage.id())) return stream;
+  return placement.primary == cluster.self ? new_backup : takeover;
+}
+
 Replicator::Replicator(ReplicaStorage& storage, Link link, const Placement& placement, bool forced,
                        ReplicationId proposal_token)
     : storage_(storage),
@@ -15,8 +22,10 @@ Replicator::Replicator(ReplicaStorage& storage, Link link, const Placement& plac
       replication_id_(storage.services().context.random() | 1),
       proposal_token_(proposal_token ? proposal_token : replication_id_),
       invited_under_(placement.epoch),
-      generation_sent_(storage.services().peers.gossip().known_write().generation) {
+      generation_sent_(storage.services().peers.gossip().known_write().generation),
+      invited_at_(storage.services().context.clock.now) {
   WEIR_CHECK(link && link.peer != storage.services().context.cluster.self);  // Two copies must be on two brokers.
+  place_.emplace(storage.services().snapshot_order, urgency_of(storage, placement));
   storage_.services().peers.send(
       link_, Invite{storage_.id(), replication_id_, proposal_token_, placement, forced, generation_sent_ + 1});
 }
@@ -31,7 +40,7 @@ void Replicator::on(const Accept& accept) {
   const bool is_close = accept.head != 0 && accept.head >= saved && local_log.passes_through(accept.head);
   if (!is_close) {
     snapshot_.emplace(storage_, link_, replication_id_);
-    return work();
+    return;
   }
   begin(/*from_snapshot=*/false);
   for (auto entry = local_log.after(accept.head); entry != local_log.end(); ++entry)
@@ -40,6 +49,7 @@ void Replicator::on(const Accept& accept) {
 
 void Replicator::on(const SnapshotAck& ack) {
   if (snapshot_) snapshot_->on(ack);
+  if (ack.slices > slices_acknowledged_) advanced_at_ = storage_.services().context.clock.now;
   slices_acknowledged_ = ack.slices;
 }
 
@@ -52,8 +62,18 @@ bool Replicator::is_falling_behind() const {
   return queued_bytes_ > storage_.services().context.settings[setting::unsaved_bytes] && is_link_backed_up();
 }
 
+/// The wait has a limit, since the other snapshot may be large, or its follower slow.
+bool Replicator::gives_way() const {
+  Context& context = storage_.services().context;
+  return place_ && place_->is_behind_another() && !context.clock.due(invited_at_ + context.settings[setting::heartbeat] / 2);
+}
+
 void Replicator::work() {
-  if (!snapshot_ || is_gone() || !snapshot_->work()) return;
+  if (place_ && (progress_.flushed != 0 || is_gone())) {
+    place_.reset();
+    storage_.services().context.clock.wake_at(storage_.services().context.clock.now);  // Another may be waiting.
+  }
+  if (!snapshot_ || is_gone() || gives_way() || !snapshot_->work()) return;
   snapshot_->send_tail();
   snapshot_.reset();
   begin(/*from_snapshot=*/true);

@@ -29,6 +29,8 @@ class Replicator {
   /// All zeros until it is in sync.
   const replication::Progress& progress() const { return progress_; }
   std::uint64_t slices_acknowledged() const { return slices_acknowledged_; }
+  /// Whether the follower has acknowledged more of a snapshot since then.
+  bool has_advanced_since(Instant then) const { return slices_acknowledged_ > 0 && advanced_at_ >= then; }
   /// Whether we append faster than the link carries, and have as much queued on it as a log may have unsaved.
   bool is_falling_behind() const;
 
@@ -49,12 +51,15 @@ class Replicator {
  private:
   void begin(bool from_snapshot);
   bool is_link_backed_up() const;
+  bool gives_way() const;
 
   ReplicaStorage& storage_;
   const Link link_;
   const replication::ReplicationId replication_id_, proposal_token_;
   const Epoch invited_under_;
   std::uint64_t generation_sent_;
+  std::optional<SnapshotOrder::Place> place_;  ///< From the invitation until the follower has flushed its copy.
+  const Instant invited_at_;
   std::optional<OutgoingSnapshot> snapshot_;  ///< Between Accept and Begin.
   bool begun_ = false, unpaired_ = false;
   replication::Progress progress_{};
@@ -62,6 +67,7 @@ class Replicator {
   std::uint64_t queued_bytes_ =
       0;  ///< Of the entries that were sent since the link was last found not to be backed up.
   Offset trimmed_sent_ = 0, saved_sent_ = 0;
+  Instant advanced_at_;
 };
 
 }  // namespace weir

@@ -145,7 +145,10 @@ bool NameResolver::is_log_for(wire::Role role, LogId log) const {
 
 void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_checked) {
   const LogId log = is_log_for(open.role, open.log) ? open.log : logs_.find(open.role, open.name);
-  if (log != kNoLog && !logs_.leads(log)) return redirect(key, log);
+  if (log != kNoLog && !logs_.leads(log)) {
+    if (!hold_for_takeover(key, open)) redirect(key, log);
+    return;
+  }
   if (!limits_.allow_advertising(connections_.account_of(key.connection), open)) return redirect(key, log);
   const bool is_known = log != kNoLog && (open.resuming || logs_.knows(log, open.name));
   if (open.role == wire::Role::subscriber && open.rank != wire::kNoRank && !is_rank_checked &&
@@ -167,6 +170,32 @@ void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_ch
   const Bytes advertisement =
       open.advertisement.substr(0, open.role == wire::Role::publisher ? kMaxTranslatedBytes + 1 : 0);
   ask_directory({key, open, std::string(open.name), std::string(advertisement)});
+}
+
+bool NameResolver::hold_for_takeover(ChannelKey key, const wire::Open& open) {
+  std::uint64_t& pending_bytes = context_.tenants.accounts.pending_bytes_of(connections_.account_of(key.connection));
+  if (!open.resuming || !logs_.is_taking_over(open.log) || pending_bytes > context_.most_pending_bytes() / 2) return false;
+  Request request{key, open, std::string(open.name), std::string(open.advertisement)};
+  const std::size_t bytes = request.bytes();
+  const Instant until = context_.clock.now + 2 * context_.settings[setting::heartbeat];
+  held_[open.log].push_back({std::move(request), until, {pending_bytes, bytes}});
+  channels_.at(key.connection).resolving.insert(key.channel);
+  return true;
+}
+
+void NameResolver::work() {
+  for (auto& [log, held] : held_) {
+    for (; !held.empty() && (!logs_.is_taking_over(log) || context_.clock.due(held.front().until)); held.pop_front()) {
+      const Request& request = held.front().request;
+      if (!cancel(request.key)) continue;
+      if (logs_.leads(log))
+        route(request.key, request.open());
+      else
+        redirect(request.key, log);
+      context_.clock.wake_at(context_.clock.now);  // What the Open has appended is sent in the next turn.
+    }
+  }
+  std::erase_if(held_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 void NameResolver::submit(Request request, DirectoryLimiter::Operation operation, Then then) {
@@ -478,9 +507,12 @@ void NameResolver::redirect(ChannelKey key, LogId log) {
   if (log != kNoLog) {
     if (placements_.is_refresh_due(log) && directory_.allow_placement_read(connections_.account_of(key.connection)))
       placements_.refresh(log);
-    const BrokerId primary = placements_.of(log).primary;
-    if (cluster.membership.has(primary) && primary != cluster.self)
-      address = cluster.membership[primary].client_address;
+    // The client can connect to the backup while that takes over. If the primary is well, the backup will say so.
+    const Placement& placement = placements_.of(log);
+    const bool is_failing_over = logs_.is_down(placement.primary) && !logs_.is_down(placement.backup) &&
+                                 placement.backup != cluster.self;
+    const BrokerId target = is_failing_over ? placement.backup : placement.primary;
+    if (cluster.membership.has(target) && target != cluster.self) address = cluster.membership[target].client_address;
   }
   wire::write(network_.output(key.connection), wire::Redirect{key.channel, log, address});
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "core/broker/clients/connection_table.h"
 #include "core/broker/clients/invitations.h"
 #include "core/broker/clients/name_limits.h"
@@ -35,6 +37,10 @@ class NameResolver {
     virtual bool leads(LogId log) const = 0;
     /// Whether it leads the log, and the log can take channels just now.
     virtual bool is_accepting(LogId log) const = 0;
+    /// Whether this broker is the log's backup, has lost its primary, and is about to lead in its place.
+    virtual bool is_taking_over(LogId log) const = 0;
+    /// Whether this broker has tried to reach that one, and failed.
+    virtual bool is_down(BrokerId broker) const = 0;
     /// This broker must lead the log.
     virtual bool knows(LogId log, std::string_view name) const = 0;
     /// How many events the stream has taken from that instance, if it is the last to have opened the publisher's name.
@@ -55,13 +61,15 @@ class NameResolver {
 
   /// The connection must have been admitted.
   void open(ConnectionId connection, const wire::Open& open);
-  /// Gives up an Open that is waiting for the directory. Returns false if there is none.
+  /// Gives up an Open that is waiting for the directory or for a takeover. Returns false if there is none.
   bool cancel(ChannelKey key);
   void on_closed(ConnectionId connection) { channels_.erase(connection); }
 
   /// Deletes the binding of a session that has been deleted, unless the binding has been written again since.
   void unbind(const std::string& name, std::uint64_t revision);
 
+  /// Goes on with the Opens that have been waiting for a takeover.
+  void work();
   void do_housekeeping() { invitations_.expire(context_.clock.now); }
   /// Call it when the directory is rebuilt from the logs, which do not have the names that are only invited.
   void withdraw_invitations() { invitations_.withdraw_all(); }
@@ -71,7 +79,7 @@ class NameResolver {
   struct Channels {
     wire::Channel last = 0;
     LogId group = kNoLog;               ///< Its new sessions all go to one group, so that they also fail over together.
-    std::set<wire::Channel> resolving;  ///< Those that are waiting for the directory.
+    std::set<wire::Channel> resolving;  ///< Those that are waiting for the directory or for a takeover.
   };
   /// An Open that is waiting for the directory. It owns its strings, since the frame that they came in has gone.
   struct Request {
@@ -92,10 +100,18 @@ class NameResolver {
     std::uint32_t streams = 0, groups = 0;
   };
 
+  struct HeldOpen {
+    Request request;
+    Instant until;
+    MemoryReservation reservation;
+  };
+
   using Then = std::function<void(const Request&, const Directory::Answer&)>;
 
   /// From here on, a name is the one that the cluster uses, which in a secure cluster is not the client's own.
   void route(ChannelKey key, const wire::Open& open, bool is_rank_checked = false);
+  /// Keeps the Open until this broker leads its log, so that the client need not poll. Returns false if it will not.
+  bool hold_for_takeover(ChannelKey key, const wire::Open& open);
   /// Has the request wait for an operation. `then` is called with its answer, unless the client has gone.
   void submit(Request request, DirectoryLimiter::Operation operation, Then then);
   /// Reads the DeletedRanks for the request's name, or does the swap in `operation`.
@@ -138,6 +154,7 @@ class NameResolver {
   NameLimits& limits_;
   Logs& logs_;
   boost::unordered_flat_map<ConnectionId, Channels> channels_;  ///< For each open connection that has sent an Open.
+  std::map<LogId, std::deque<HeldOpen>> held_;  ///< The oldest is first.
   std::map<const Account*, RoundRobin> round_robins_;
   Invitations invitations_{std::bind_front(&Logs::release_if_unused, &logs_)};
 };

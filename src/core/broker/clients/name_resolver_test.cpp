@@ -144,6 +144,43 @@ TEST_F(NameResolverTest, RedirectsToThePrimaryOfTheLogThatHoldsTheName) {
   EXPECT_EQ(sent(client), "redirect to one:1");
 }
 
+TEST_F(NameResolverTest, RedirectsToTheBackupOfAPrimaryThatIsDown) {
+  placements.learn(kOthersGroup, {.revision = 1, .primary = BrokerId{1}, .backup = BrokerId{2}});
+  logs.down = BrokerId{1};
+  open(client, {.name = "s", .log = kOthersGroup, .resuming = true});
+  EXPECT_EQ(sent(client), "redirect to two:1");
+}
+
+struct ATakeoverUnderWay : NameResolverTest {
+  ATakeoverUnderWay() {
+    logs.taking_over = kOthersGroup;
+    open(client, {.name = "s", .log = kOthersGroup, .resuming = true});
+    resolver.work();
+    EXPECT_EQ(sent(client), "");
+    EXPECT_GT(acme.pending_bytes, 0u);
+  }
+  ~ATakeoverUnderWay() override { EXPECT_EQ(acme.pending_bytes, 0u); }
+};
+
+TEST_F(ATakeoverUnderWay, HoldsAnOpenUntilItEnds) {
+  logs.names[kOthersGroup] = {"acme/s"};
+  resolver.work();
+  EXPECT_EQ(logs.opened.at(0).name, "acme/s");
+}
+
+TEST_F(ATakeoverUnderWay, SendsTheClientOnIfItTakesLong) {
+  context.clock.now += 1s;
+  resolver.work();
+  EXPECT_EQ(sent(client), "retry");
+}
+
+TEST_F(ATakeoverUnderWay, DropsTheOpenOfAClientThatHasGone) {
+  resolver.on_closed(client);
+  logs.names[kOthersGroup] = {"acme/s"};
+  resolver.work();
+  EXPECT_TRUE(logs.opened.empty());
+}
+
 TEST_F(NameResolverTest, WritesABindingAgainBeforeUsingItSoThatALateDeletionFails) {
   bind("acme/s", kOwnGroup);
   const Directory::Revision old = binding_of("acme/s").revision;
