@@ -147,14 +147,14 @@ TEST_F(NameResolverTest, RedirectsToThePrimaryOfTheLogThatHoldsTheName) {
 TEST_F(NameResolverTest, RedirectsToTheBackupOfAPrimaryThatIsDown) {
   placements.learn(kOthersGroup, {.revision = 1, .primary = BrokerId{1}, .backup = BrokerId{2}});
   logs.down = BrokerId{1};
-  open(client, {.name = "s", .log = kOthersGroup, .resuming = true});
+  open(client, {.name = "s", .resuming = true, .log = kOthersGroup});
   EXPECT_EQ(sent(client), "redirect to two:1");
 }
 
 struct ATakeoverUnderWay : NameResolverTest {
   ATakeoverUnderWay() {
     logs.taking_over = kOthersGroup;
-    open(client, {.name = "s", .log = kOthersGroup, .resuming = true});
+    open(client, {.name = "s", .resuming = true, .log = kOthersGroup});
     resolver.work();
     EXPECT_EQ(sent(client), "");
     EXPECT_GT(acme.pending_bytes, 0u);
