@@ -33,3 +33,8 @@ carried ahead of its next frame. That rule is in one place, `PeerGossip::output`
 **Price.** Each takeover costs one fence and one small entry in each stream. If a group fails over while a stream is down, it takes no new
 process and deletes no session until the stream is back. Such a process could not have been served anyway, but a deletion could.
 A stream that goes back to two old disks can forget a takeover.
+
+**An older bug that the new timing showed.** In `DisksWithLittleToSpare`, a disk ran out while 900 small sessions returned after a handover.
+A draft of a snapshot took eight sessions every 4 ms, so it lasted five rounds of housekeeping. The notes of the returning sessions
+joined it, were written twice, and took 35 KB where the draft's margin was 19. The first guess was that the draft had yielded to events,
+which explains only one of those rounds. On a full disk a draft now writes 32 KiB in each step, and does not yield.

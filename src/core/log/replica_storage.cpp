@@ -128,10 +128,8 @@ void ReplicaStorage::work() {
   local_log_->evict(context.cluster.membership.is_stream(id_) ? context.settings[setting::cache_bytes] : 0,
                     2 * context.settings[setting::unsaved_bytes]);
   if (context.cluster.membership.is_stream(id_)) assess_shortage();
-  // Each entry that joins a draft is written twice, so on a full disk a draft that waited would outgrow its room.
-  const bool is_urgent = draft_ && services_.journal.is_nearly_full();
   // A draft's first part must be written in the turn that begins it, before any entry joins it.
-  if ((context.clock.priority.events_first() && !is_urgent) || incoming_) return;
+  if ((context.clock.priority.events_first() && !is_draft_urgent()) || incoming_) return;
   // A snapshot at the head would make a restart ignore the entries beyond it.
   if (local_log_->furthest() == local_log_->head()) {
     if (context.clock.housekeeping && !draft_ && wants_snapshot()) begin_draft_if_it_fits();
@@ -205,14 +203,21 @@ void ReplicaStorage::assess_shortage() {
   if (shortage_.trim_soon) shortage_.used_percent = space.used_percent;
 }
 
+/// Each entry that joins a draft is written twice, so on a full disk a draft that took its time would outgrow its room.
+bool ReplicaStorage::is_draft_urgent() const { return draft_ && services_.journal.is_nearly_full(); }
+
 void ReplicaStorage::compact() {
+  constexpr std::size_t kUrgentBytesInAStep = 32 << 10;
   Context& context = services_.context;
   if (!context.clock.due(draft_->next_part)) return;
   draft_->next_part = context.clock.now + 4ms;
   context.clock.wake_at(draft_->next_part);
   // On a slow disk the whole snapshot would otherwise pile up in memory, and a tenant could be shed for it.
   if (!draft_->is_whole && local_log_->is_draft_backed_up()) return;
-  if (!draft_->is_whole) draft_->is_whole = state_machine_->write_snapshot_part(draft_->bytes, draft_->cursor);
+  while (!draft_->is_whole) {
+    draft_->is_whole = state_machine_->write_snapshot_part(draft_->bytes, draft_->cursor);
+    if (!is_draft_urgent() || draft_->bytes.size() >= kUrgentBytesInAStep) break;
+  }
   write_out_draft();
   if (!draft_->is_whole) return;
   // Wait if a power cut could keep the snapshot but lose an entry below it. That would leave a hole in a copy that we

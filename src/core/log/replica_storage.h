@@ -71,6 +71,7 @@ class ReplicaStorage {
   bool is_resting();
   bool has_many_entries_for_its_room() const;
   void begin_draft_if_it_fits();
+  bool is_draft_urgent() const;
   void compact();
   void write_out_draft();
   void add_to_draft(Bytes parts);
