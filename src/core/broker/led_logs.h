@@ -11,7 +11,12 @@ namespace weir {
 class LedLogs final : public NameResolver::Logs, public NameLimits::Counts, public LoadMonitor::Load {
  public:
   LedLogs(const LogServices& services, weir::Logs& logs, Edge& edge)
-      : context_(services.context), journal_(services.journal), detector_(services.peers.detector()), replicas_(logs.replicas()), streams_(logs.streams()), edge_(edge) {}
+      : context_(services.context),
+        journal_(services.journal),
+        detector_(services.peers.detector()),
+        replicas_(logs.replicas()),
+        streams_(logs.streams()),
+        edge_(edge) {}
 
   // NameResolver::Logs
   bool leads(LogId log) const override;

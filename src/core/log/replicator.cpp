@@ -65,7 +65,8 @@ bool Replicator::is_falling_behind() const {
 /// The wait has a limit, since the other snapshot may be large, or its follower slow.
 bool Replicator::gives_way() const {
   Context& context = storage_.services().context;
-  return place_ && place_->is_behind_another() && !context.clock.due(invited_at_ + context.settings[setting::heartbeat] / 2);
+  return place_ && place_->is_behind_another() &&
+         !context.clock.due(invited_at_ + context.settings[setting::heartbeat] / 2);
 }
 
 void Replicator::work() {

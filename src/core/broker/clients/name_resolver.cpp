@@ -174,7 +174,8 @@ void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_ch
 
 bool NameResolver::hold_for_takeover(ChannelKey key, const wire::Open& open) {
   std::uint64_t& pending_bytes = context_.tenants.accounts.pending_bytes_of(connections_.account_of(key.connection));
-  if (!open.resuming || !logs_.is_taking_over(open.log) || pending_bytes > context_.most_pending_bytes() / 2) return false;
+  if (!open.resuming || !logs_.is_taking_over(open.log) || pending_bytes > context_.most_pending_bytes() / 2)
+    return false;
   Request request{key, open, std::string(open.name), std::string(open.advertisement)};
   const std::size_t bytes = request.bytes();
   const Instant until = context_.clock.now + 2 * context_.settings[setting::heartbeat];
@@ -509,8 +510,8 @@ void NameResolver::redirect(ChannelKey key, LogId log) {
       placements_.refresh(log);
     // The client can connect to the backup while that takes over. If the primary is well, the backup will say so.
     const Placement& placement = placements_.of(log);
-    const bool is_failing_over = logs_.is_down(placement.primary) && !logs_.is_down(placement.backup) &&
-                                 placement.backup != cluster.self;
+    const bool is_failing_over =
+        logs_.is_down(placement.primary) && !logs_.is_down(placement.backup) && placement.backup != cluster.self;
     const BrokerId target = is_failing_over ? placement.backup : placement.primary;
     if (cluster.membership.has(target) && target != cluster.self) address = cluster.membership[target].client_address;
   }

@@ -154,7 +154,7 @@ class NameResolver {
   NameLimits& limits_;
   Logs& logs_;
   boost::unordered_flat_map<ConnectionId, Channels> channels_;  ///< For each open connection that has sent an Open.
-  std::map<LogId, std::deque<HeldOpen>> held_;  ///< The oldest is first.
+  std::map<LogId, std::deque<HeldOpen>> held_;                  ///< The oldest is first.
   std::map<const Account*, RoundRobin> round_robins_;
   Invitations invitations_{std::bind_front(&Logs::release_if_unused, &logs_)};
 };
