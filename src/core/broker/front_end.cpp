@@ -1,6 +1,8 @@
 #include "core/broker/front_end.h"
 
 #include "base/check.h"
+#include "core/edge/sessions/metrics.h"
+#include "core/transit/stream/metrics.h"
 
 namespace weir {
 
@@ -8,6 +10,7 @@ FrontEnd::FrontEnd(LogServices& services, Network& network, Directory& directory
     : context_(services.context),
       clock_(services.context.clock),
       network_(network),
+      gossip_(services.peers.gossip()),
       logs_(logs),
       edge_(edge),
       ask_(std::move(ask)),
@@ -105,6 +108,11 @@ void FrontEnd::work() {
   if (!clock_.housekeeping) return;
   report_paused_connections();
   resolver_.do_housekeeping();
+  Counters& counters = context_.telemetry.counters;
+  const LoadBalancer::Reading own{.sessions = led_logs_.sessions(),
+                                  .deliveries = counters[metric::deliveries],
+                                  .events = counters[metric::events_published]};
+  gossip_.set_load(resolver_.update_loads(own, gossip_.loads_in_site()));
   if (tenants()) {
     tenants()->do_housekeeping(clock_.now);
     name_limits_.recount_if_changed();

@@ -46,6 +46,7 @@ class FrontEnd {
   const Context& context_;
   TurnClock& clock_;
   Network& network_;
+  PeerGossip& gossip_;
   Logs& logs_;
   Edge& edge_;
   const Ask ask_;

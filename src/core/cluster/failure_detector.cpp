@@ -184,7 +184,7 @@ void FailureDetector::send_heartbeat(PeerPath path, bool is_answer) {
   wire::write(gossip_.output(state),
               Heartbeat{stamps, context_.clock.now - state.wanted_at < LinkTable::kIdleTimeout / 2, is_answer,
                         gossip_.spare_bytes(context_.cluster.self), gossip_.disk_of(context_.cluster.self),
-                        is_padded ? kPadding : Bytes{}, is_alone_in_site_});
+                        is_padded ? kPadding : Bytes{}, is_alone_in_site_, links_.state_of(context_.cluster.self).load});
 }
 
 void FailureDetector::on_heartbeat(PeerPath path, const Heartbeat& heartbeat) {
@@ -192,6 +192,7 @@ void FailureDetector::on_heartbeat(PeerPath path, const Heartbeat& heartbeat) {
   state.round_trip.on_received(heartbeat.stamps, context_.clock.now);
   gossip_.note_spare_bytes(state, heartbeat.spare_bytes);
   state.disk = heartbeat.disk;
+  state.load = heartbeat.load;
   state.accepted_us_at = std::min(state.accepted_us_at, context_.clock.now);
   state.is_alone_in_site = heartbeat.is_alone_in_site;
   state.is_wanted_by_peer = heartbeat.wanted;

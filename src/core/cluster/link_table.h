@@ -57,6 +57,7 @@ struct PathState {
   Instant full_until, may_fill_until;
   Backoff<6> filling_backoff;
   DiskHealth disk;
+  BrokerLoad load;
   std::size_t partial_bytes = 0;
   int failures = 0;
   std::uint64_t known_write_told = 0;     ///< The value of known_write_changes_ when the peer was last told.

@@ -17,6 +17,17 @@ bool PeerGossip::may_fill_again(BrokerId peer, Duration more) const {
   return until != Instant{} && context_.clock.now < until + more;
 }
 
+std::map<BrokerId, BrokerLoad> PeerGossip::loads_in_site() const {
+  std::map<BrokerId, BrokerLoad> loads;
+  for (std::uint32_t id = 0; id < links_.direct.size(); ++id) {
+    const BrokerId peer{id};
+    if (peer == context_.cluster.self || !raw(links_.direct[id].established) || !links_.is_in_our_site(peer)) continue;
+    loads[peer] = links_.direct[id].load;
+    loads[peer].takes_sessions &= !is_full(peer);
+  }
+  return loads;
+}
+
 void PeerGossip::note_spare_bytes(PathState& state, std::uint64_t bytes) {
   state.spare_bytes = bytes;
   if (bytes > 0) return;

@@ -33,6 +33,11 @@ class PeerGossip {
                                                                                          : DiskHealth{};
   }
 
+  /// Says how busy this broker is. Heartbeats pass that on.
+  void set_load(BrokerLoad load) { links_.state_of(context_.cluster.self).load = load; }
+  /// As the other brokers of our site last told us, if they are linked.
+  std::map<BrokerId, BrokerLoad> loads_in_site() const;
+
   /// Sets the newest write to etcd that this broker knows of. A peer is told of it before it is sent anything else, so
   /// no broker hears of what a write led to without hearing of the write.
   /// With it goes the newest write that is known to be confirmed (see directory::Guard).

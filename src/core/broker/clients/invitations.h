@@ -90,6 +90,8 @@ class Invitations {
     }
   }
 
+  std::size_t size() const { return by_name_.size(); }
+
  private:
   struct Writes {
     std::size_t unanswered = 0;

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "core/broker/clients/deleted_ranks.h"
+#include "core/broker/clients/metrics.h"
 #include "core/broker/clients/name_binding.h"
 #include "core/cluster/known_write.h"
 #include "core/tenant/credential.h"
@@ -146,7 +147,9 @@ bool NameResolver::is_log_for(wire::Role role, LogId log) const {
 void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_checked) {
   const LogId log = is_log_for(open.role, open.log) ? open.log : logs_.find(open.role, open.name);
   if (log != kNoLog && !logs_.leads(log)) {
-    if (!hold_for_takeover(key, open)) redirect(key, log);
+    const bool is_held = open.resuming && logs_.is_taking_over(log) &&
+                         hold({key, open, std::string(open.name), std::string(open.advertisement)}, awaiting_takeover_[log]);
+    if (!is_held) redirect(key, log);
     return;
   }
   if (!limits_.allow_advertising(connections_.account_of(key.connection), open)) return redirect(key, log);
@@ -169,23 +172,30 @@ void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_ch
   // too long, one byte too many is enough for the parser to refuse it.
   const Bytes advertisement =
       open.advertisement.substr(0, open.role == wire::Role::publisher ? kMaxTranslatedBytes + 1 : 0);
-  ask_directory({key, open, std::string(open.name), std::string(advertisement)});
+  Request request{key, open, std::string(open.name), std::string(advertisement)};
+  const bool may_be_new_session =
+      log == kNoLog && open.role == wire::Role::subscriber && !open.erase && !open.resuming && !open.must_exist();
+  if (may_be_new_session && balancer_.add_session() && hold(request, awaiting_loads_)) return;
+  ask_directory(std::move(request));
 }
 
-bool NameResolver::hold_for_takeover(ChannelKey key, const wire::Open& open) {
+bool NameResolver::hold(const Request& request, std::deque<HeldOpen>& queue) {
+  const ChannelKey key = request.key;
   std::uint64_t& pending_bytes = context_.tenants.accounts.pending_bytes_of(connections_.account_of(key.connection));
-  if (!open.resuming || !logs_.is_taking_over(open.log) || pending_bytes > context_.most_pending_bytes() / 2)
-    return false;
-  Request request{key, open, std::string(open.name), std::string(open.advertisement)};
-  const std::size_t bytes = request.bytes();
+  if (pending_bytes + request.bytes() > context_.most_pending_bytes() / 2) return false;
   const Instant until = context_.clock.now + 2 * context_.settings[setting::heartbeat];
-  held_[open.log].push_back({std::move(request), until, {pending_bytes, bytes}});
+  queue.push_back({request, until, {pending_bytes, request.bytes()}});
   channels_.at(key.connection).resolving.insert(key.channel);
   return true;
 }
 
 void NameResolver::work() {
-  for (auto& [log, held] : held_) {
+  release_those_awaiting_takeover();
+  release_those_awaiting_loads();
+}
+
+void NameResolver::release_those_awaiting_takeover() {
+  for (auto& [log, held] : awaiting_takeover_) {
     for (; !held.empty() && (!logs_.is_taking_over(log) || context_.clock.due(held.front().until)); held.pop_front()) {
       const Request& request = held.front().request;
       if (!cancel(request.key)) continue;
@@ -196,7 +206,37 @@ void NameResolver::work() {
       context_.clock.wake_at(context_.clock.now);  // What the Open has appended is sent in the next turn.
     }
   }
-  std::erase_if(held_, [](const auto& entry) { return entry.second.empty(); });
+  std::erase_if(awaiting_takeover_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+/// If the name is not new after all, the other broker finds it in the directory as this one would have.
+void NameResolver::release_those_awaiting_loads() {
+  for (; !awaiting_loads_.empty() && context_.clock.due(awaiting_loads_.front().until); awaiting_loads_.pop_front()) {
+    Request& request = awaiting_loads_.front().request;
+    const ChannelKey key = request.key;
+    if (!cancel(key)) continue;
+    BrokerId& elsewhere = channels_.at(key.connection).elsewhere;
+    const BrokerId broker = balancer_.place_session(elsewhere);
+    if (broker == context_.cluster.self) {
+      ask_directory(std::move(request));
+      continue;
+    }
+    elsewhere = broker;
+    ++context_.telemetry.counters[metric::sessions_sent_elsewhere];
+    wire::write(network_.output(key.connection),
+                wire::Redirect{key.channel, kNoLog, context_.cluster.membership[broker].client_address});
+  }
+}
+
+BrokerLoad NameResolver::update_loads(LoadBalancer::Reading own, LoadBalancer::Loads others) {
+  const ClusterView& cluster = context_.cluster;
+  own.takes_sessions = !cluster.membership[cluster.self].draining && context_.tenants.shedder.shed().empty() &&
+                       std::ranges::any_of(logs_.session_groups(), [&](LogId group) {
+                         return cluster.layout.home_of(group) == cluster.self && logs_.is_accepting(group);
+                       });
+  own.sessions += invitations_.size();
+  for (const auto& [connection, channels] : channels_) own.sessions += channels.resolving.size();
+  return balancer_.update(own, std::move(others), context_.clock.now);
 }
 
 void NameResolver::submit(Request request, DirectoryLimiter::Operation operation, Then then) {
@@ -247,6 +287,22 @@ void NameResolver::on_deleted_ranks(const Request& request, const std::string& k
   check_rank(request, {.expected = answer.value.revision, .bytes = encode_directory_value(listed)});
 }
 
+/// The site's streams take turns, but one whose primary is clearly busier than another's misses its turn.
+LogId NameResolver::choose_stream(std::uint32_t& turn) {
+  const ClusterView& cluster = context_.cluster;
+  const std::uint32_t streams = cluster.membership.shape.streams;  // No rotation is longer.
+  const auto primary_at = [&](std::uint32_t nth) {
+    return placements_.of(cluster.layout.stream_for(cluster.self, nth)).primary;
+  };
+  const auto is_busier_than_another = [&](std::uint32_t nth) {
+    for (std::uint32_t other = 0; other < streams; ++other)
+      if (balancer_.has_busier_streams(primary_at(nth), primary_at(other))) return true;
+    return false;
+  };
+  while (is_busier_than_another(turn)) ++turn;  // The least busy never is.
+  return cluster.layout.stream_for(cluster.self, turn++);
+}
+
 /// Returns the log for a new name, or kNoLog for a session if this broker leads no session group.
 LogId NameResolver::choose_log(ConnectionId connection, wire::Role role) {
   const ClusterView& cluster = context_.cluster;
@@ -254,7 +310,7 @@ LogId NameResolver::choose_log(ConnectionId connection, wire::Role role) {
   // Tenants start at different logs, or all those with a single connection would have the same one.
   const std::uint32_t start = account ? std::hash<std::string>()(account->name) % 1024 : 0;
   RoundRobin& next = round_robins_.try_emplace(account, RoundRobin{start, start}).first->second;
-  if (role == wire::Role::publisher) return cluster.layout.stream_for(cluster.self, next.streams++);
+  if (role == wire::Role::publisher) return choose_stream(next.streams);
 
   LogId& group = channels_.at(connection).group;
   if (logs_.leads(group)) return group;

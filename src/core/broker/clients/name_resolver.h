@@ -4,6 +4,7 @@
 
 #include "core/broker/clients/connection_table.h"
 #include "core/broker/clients/invitations.h"
+#include "core/broker/clients/load_balancer.h"
 #include "core/broker/clients/name_limits.h"
 #include "core/cluster/placements.h"
 #include "core/tenant/directory_limiter.h"
@@ -61,15 +62,17 @@ class NameResolver {
 
   /// The connection must have been admitted.
   void open(ConnectionId connection, const wire::Open& open);
-  /// Gives up an Open that is waiting for the directory or for a takeover. Returns false if there is none.
+  /// Gives up an Open that is waiting for the directory, or is held. Returns false if there is none.
   bool cancel(ChannelKey key);
   void on_closed(ConnectionId connection) { channels_.erase(connection); }
 
   /// Deletes the binding of a session that has been deleted, unless the binding has been written again since.
   void unbind(const std::string& name, std::uint64_t revision);
 
-  /// Goes on with the Opens that have been waiting for a takeover.
+  /// Goes on with the Opens that have been held.
   void work();
+  /// See LoadBalancer::update(). `own` does not count the sessions that are about to be created.
+  BrokerLoad update_loads(LoadBalancer::Reading own, LoadBalancer::Loads others);
   void do_housekeeping() { invitations_.expire(context_.clock.now); }
   /// Call it when the directory is rebuilt from the logs, which do not have the names that are only invited.
   void withdraw_invitations() { invitations_.withdraw_all(); }
@@ -79,7 +82,8 @@ class NameResolver {
   struct Channels {
     wire::Channel last = 0;
     LogId group = kNoLog;               ///< Its new sessions all go to one group, so that they also fail over together.
-    std::set<wire::Channel> resolving;  ///< Those that are waiting for the directory or for a takeover.
+    BrokerId elsewhere = kNoBroker;     ///< For the same reason, those that it sends away go to one broker.
+    std::set<wire::Channel> resolving;  ///< Those that are waiting for the directory, or are held.
   };
   /// An Open that is waiting for the directory. It owns its strings, since the frame that they came in has gone.
   struct Request {
@@ -110,8 +114,11 @@ class NameResolver {
 
   /// From here on, a name is the one that the cluster uses, which in a secure cluster is not the client's own.
   void route(ChannelKey key, const wire::Open& open, bool is_rank_checked = false);
-  /// Keeps the Open until this broker leads its log, so that the client need not poll. Returns false if it will not.
-  bool hold_for_takeover(ChannelKey key, const wire::Open& open);
+  /// Keeps the request in that queue for two heartbeats at most. Returns false if its tenant has too many waiting.
+  bool hold(const Request& request, std::deque<HeldOpen>& queue);
+  void release_those_awaiting_takeover();
+  void release_those_awaiting_loads();
+  LogId choose_stream(std::uint32_t& turn);
   /// Has the request wait for an operation. `then` is called with its answer, unless the client has gone.
   void submit(Request request, DirectoryLimiter::Operation operation, Then then);
   /// Reads the DeletedRanks for the request's name, or does the swap in `operation`.
@@ -154,7 +161,11 @@ class NameResolver {
   NameLimits& limits_;
   Logs& logs_;
   boost::unordered_flat_map<ConnectionId, Channels> channels_;  ///< For each open connection that has sent an Open.
-  std::map<LogId, std::deque<HeldOpen>> held_;                  ///< The oldest is first.
+  /// Clients wait here for the logs that this broker is taking over, so that they need not poll.
+  std::map<LogId, std::deque<HeldOpen>> awaiting_takeover_;
+  /// The other brokers may be getting as many new sessions as this one, which only their next heartbeats will show.
+  std::deque<HeldOpen> awaiting_loads_;
+  LoadBalancer balancer_{context_.cluster};
   std::map<const Account*, RoundRobin> round_robins_;
   Invitations invitations_{std::bind_front(&Logs::release_if_unused, &logs_)};
 };

@@ -181,6 +181,41 @@ TEST_F(ATakeoverUnderWay, DropsTheOpenOfAClientThatHasGone) {
   EXPECT_TRUE(logs.opened.empty());
 }
 
+/// This broker has 1,000 sessions, and the other two have said that they have none.
+struct ABusierBroker : NameResolverTest {
+  ABusierBroker() { hear(0, 0); }
+
+  void hear(std::uint64_t first, std::uint64_t second) {
+    resolver.update_loads({.sessions = 1000}, {{BrokerId{1}, {true, first}}, {BrokerId{2}, {true, second}}});
+  }
+  void wait() {
+    context.clock.now += 2 * context.settings[setting::heartbeat];
+    resolver.work();
+  }
+};
+
+TEST_F(ABusierBroker, SendsAConnectionsNewSessionsToTheLeastBusy) {
+  hear(301, 300);
+  for (const char* name : {"r", "s", "t"}) open(client, {.name = name});
+  wait();
+  EXPECT_EQ(sent(client), "redirect to two:1, redirect to two:1, redirect to two:1");
+  EXPECT_TRUE(directory.answers.empty());
+}
+
+TEST_F(ABusierBroker, KeepsANewSessionIfTheOthersTurnOutToHaveAsMany) {
+  open(client, {.name = "s"});
+  hear(900, 900);
+  wait();
+  answer_and_accept();
+  EXPECT_EQ(logs.opened.at(0).name, "acme/s");
+}
+
+TEST_F(ABusierBroker, OpensTheSessionsThatItHasAtOnce) {
+  logs.names[kOwnGroup] = {"acme/s"};
+  open(client, {.name = "s"});
+  EXPECT_EQ(logs.opened.size(), 1u);
+}
+
 TEST_F(NameResolverTest, WritesABindingAgainBeforeUsingItSoThatALateDeletionFails) {
   bind("acme/s", kOwnGroup);
   const Directory::Revision old = binding_of("acme/s").revision;

@@ -1,0 +1,77 @@
+#include "core/broker/clients/load_balancer.h"
+
+#include <algorithm>
+
+namespace weir {
+namespace {
+
+/// So many deliveries a second weigh as much as one more session.
+constexpr std::uint64_t kDeliveriesOfASession = 1000;
+/// Smaller differences are not worth a second connection, or a stream's place in the rotation.
+constexpr std::uint64_t kFewSessions = 128, kFewEventsPerSecond = 10'000;
+
+std::uint64_t weight_of(const BrokerLoad& load) {
+  return load.sessions + load.deliveries_per_second / kDeliveriesOfASession;
+}
+
+/// An average over about the last second, so that a burst does not count for much.
+std::uint64_t average(std::uint64_t rate, std::uint64_t count, Duration elapsed) {
+  return (rate + count) / (1 + elapsed / 1.0s);
+}
+
+}  // namespace
+
+BrokerLoad LoadBalancer::update(Reading own, Loads others, Instant now) {
+  const Duration elapsed = now - std::min(read_at_, now);
+  own_ = {own.takes_sessions, own.sessions,
+          average(own_.deliveries_per_second, own.deliveries - last_reading_.deliveries, elapsed),
+          average(own_.events_per_second, own.events - last_reading_.events, elapsed)};
+  last_reading_ = own;
+  read_at_ = now;
+  others_ = std::move(others);
+  std::erase_if(sent_, [this](const auto& entry) { return entry.second == 0 || !others_.contains(entry.first); });
+  for (auto& [broker, sessions] : sent_) {
+    others_[broker].sessions += sessions;
+    sessions /= 2;
+  }
+  return own_;
+}
+
+bool LoadBalancer::add_session() {
+  ++own_.sessions;
+  return is_clearly_busier_than(least_busy());
+}
+
+BrokerId LoadBalancer::place_session(BrokerId preferred) {
+  const BrokerId other = is_clearly_busier_than(preferred) ? preferred : least_busy();
+  if (!is_clearly_busier_than(other)) return cluster_.self;
+  own_.sessions -= own_.sessions > 0;
+  ++others_[other].sessions;
+  ++sent_[other];
+  return other;
+}
+
+BrokerId LoadBalancer::least_busy() const {
+  BrokerId least = kNoBroker;
+  for (const auto& [broker, load] : others_)
+    if (load.takes_sessions && (least == kNoBroker || weight_of(load) < weight_of(others_.at(least)))) least = broker;
+  return least;
+}
+
+bool LoadBalancer::is_clearly_busier_than(BrokerId other) const {
+  const BrokerLoad* theirs = load_of(other);
+  return theirs && theirs->takes_sessions && weight_of(own_) > weight_of(*theirs) * 5 / 4 + kFewSessions;
+}
+
+bool LoadBalancer::has_busier_streams(BrokerId broker, BrokerId other) const {
+  const BrokerLoad *first = load_of(broker), *second = load_of(other);
+  return first && second && first->events_per_second > second->events_per_second * 3 / 2 + kFewEventsPerSecond;
+}
+
+const BrokerLoad* LoadBalancer::load_of(BrokerId broker) const {
+  if (broker == cluster_.self) return &own_;
+  const auto found = others_.find(broker);
+  return found == others_.end() ? nullptr : &found->second;
+}
+
+}  // namespace weir

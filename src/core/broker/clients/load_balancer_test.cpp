@@ -1,0 +1,44 @@
+#include "core/broker/clients/load_balancer.h"
+
+#include <gtest/gtest.h>
+
+namespace weir {
+namespace {
+
+struct LoadBalancerTest : testing::Test {
+  static constexpr BrokerId kSelf{0}, kOne{1}, kTwo{2};
+
+  ClusterView cluster{.self = kSelf};
+  LoadBalancer balancer{cluster};
+  Instant now{1h};
+};
+
+TEST_F(LoadBalancerTest, SharesOutABurstOfSessionsBeforeTheNextHeartbeat) {
+  balancer.update({}, {{kOne, {true}}, {kTwo, {true}}}, now);
+  for (int session = 0; session < 9000; ++session) balancer.add_session();
+  std::map<BrokerId, int> placed;
+  for (int session = 0; session < 9000; ++session) ++placed[balancer.place_session(kNoBroker)];
+  for (const BrokerId broker : {kSelf, kOne, kTwo}) EXPECT_NEAR(placed[broker], 3000, 600);
+}
+
+TEST_F(LoadBalancerTest, SendsNoSessionToABrokerThatTakesNone) {
+  balancer.update({.sessions = 9000}, {{kOne, {false}}}, now);
+  EXPECT_FALSE(balancer.add_session());
+  EXPECT_EQ(balancer.place_session(kOne), kSelf);
+}
+
+TEST_F(LoadBalancerTest, AFewSessionsWithManyDeliveriesMakeABrokerBusy) {
+  for (std::uint64_t second = 0; second < 5; ++second)
+    balancer.update({.sessions = 3, .deliveries = second * 1'000'000}, {{kOne, {true, 100}}}, now + second * 1s);
+  EXPECT_TRUE(balancer.add_session());
+}
+
+TEST_F(LoadBalancerTest, OnlyAClearDifferenceMakesAStreamBusier) {
+  balancer.update({}, {{kOne, {.events_per_second = 5000}}, {kTwo, {.events_per_second = 50'000}}}, now);
+  EXPECT_FALSE(balancer.has_busier_streams(kOne, kSelf));
+  EXPECT_TRUE(balancer.has_busier_streams(kTwo, kOne));
+  EXPECT_FALSE(balancer.has_busier_streams(kTwo, BrokerId{3}));
+}
+
+}  // namespace
+}  // namespace weir
