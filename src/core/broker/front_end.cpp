@@ -108,7 +108,7 @@ void FrontEnd::work() {
   if (!clock_.housekeeping) return;
   report_paused_connections();
   resolver_.do_housekeeping();
-  Counters& counters = context_.telemetry.counters;
+  const Counters& counters = context_.telemetry.counters;
   const LoadBalancer::Reading own{.sessions = led_logs_.sessions(),
                                   .deliveries = counters[metric::deliveries],
                                   .events = counters[metric::events_published]};
