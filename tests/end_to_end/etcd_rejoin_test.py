@@ -134,12 +134,12 @@ class LoneMember(EtcdTest):
 class LoneMemberWithoutCertificates(LoneMember):
     """A cluster that 0.1.0 planned without security still runs its etcd so."""
 
-    def setUp(self):
-        super().setUp()
+    def found(self):
         inventory = self.folder / "plan" / "inventory.toml"
         inventory.write_text(inventory.read_text().replace("etcd_tls = true", "etcd_tls = false"))
         self.plan()
         self.assertIsNone(self.etcd_tls)
+        super().found()
 
 
 class OnlyMember(EtcdTest):
