@@ -34,7 +34,6 @@ void Replica::append(Bytes body, std::function<void()> saved) {
   const Offset previous = local_log().head(), offset = offset_at(placement_.epoch, count_of(previous) + 1);
   WEIR_CHECK(epoch_of(offset) == placement_.epoch && count_of(offset) != 0);  // Neither part has overflowed.
   storage_.append(offset, body);
-  if (context_.cluster.membership.is_stream(id())) storage_.services().journal.request_early_flush();
   for (Replicator* paired : {backup(), learners_replicator()})
     if (paired) paired->send(previous, offset, body);
   leading().commits.on_appended(offset, body.size(), std::move(saved));
@@ -42,11 +41,13 @@ void Replica::append(Bytes body, std::function<void()> saved) {
 
 bool Replica::is_stuck_without_backup() const {
   if (!is_leading()) return true;
-  // Wait longer if a learner is in sync. Then only the directory's answer is missing, which is often due to a short
-  // election in etcd.
+  // Wait longer if a learner is taking its snapshot, or is in sync. Then only the directory's answer is missing, which
+  // is often due to a short election in etcd.
   const Settings& settings = context_.settings;
-  const Duration patience = learner_ && learner_->replicator->is_in_sync() ? 4 * settings[setting::heartbeat_timeout]
-                                                                           : 2 * settings[setting::heartbeat];
+  const Duration moment = 2 * settings[setting::heartbeat];
+  const bool has_prospect = learner_ && (learner_->replicator->is_in_sync() ||
+                                         learner_->replicator->has_advanced_since(context_.clock.now - moment));
+  const Duration patience = has_prospect ? 4 * settings[setting::heartbeat_timeout] : moment;
   return !backup() && context_.clock.now - leading().backup_changed_at > patience;
 }
 
