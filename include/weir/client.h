@@ -98,6 +98,9 @@ class Publisher : public Handle {
   [[nodiscard]] Queued try_publish(const Event& event, Tag tag = 0) { return try_publish(event.view(), tag); }
 };
 
+// The broker has a weir::Session too, and one program may link both.
+inline namespace api {
+
 /// A durable subscriber. Destroying it is like a crash: no callback follows, the session stays on the brokers, and the
 /// next process to open it may get the last few events again. close() avoids that.
 class Session : public Handle {
@@ -113,6 +116,8 @@ class Session : public Handle {
   /// If the session had already ended it does nothing, and returns why it ended.
   Error erase(Timeout timeout = kForever);
 };
+
+}  // namespace api
 
 /// A connection to a cluster. It keeps one TCP connection to each broker in use, which all its publishers and sessions
 /// share. Those keep working if the Client object is destroyed before them.
