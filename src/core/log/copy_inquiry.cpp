@@ -60,7 +60,7 @@ Error CopyInquiry::judge(const CopyState& ours, bool empty) const {
     best_holder = broker;
   }
   if (best_head == 0 || best_head < saved) {
-    // Replica::force() refuses a copy that we know to be flawed, and says why.
+    // The Recovery refuses a copy that we know to be flawed, and says why.
     if (empty || !ours.is_recoverable) return {};
     return {Code::data_lost, "no copy in reach has all that was saved; bring a holder back, or start the log empty"};
   }

@@ -23,6 +23,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/check.h"
 #include "core/log/commit_tracker.h"
 #include "core/log/follower.h"
 #include "core/log/replicator.h"
@@ -118,3 +119,80 @@ bool may_enter(const Any& from, Cause cause) {
 }
 
 }  // namespace weir::replica_state
+
+namespace weir {
+
+/// The founder of a log appends this before the log has a placement.
+inline constexpr Offset kFirstEntry = offset_at(0, 1);
+
+/// Where a Replica stands: its state, and the placement under which it is in that state. The Replica owns it, and all
+/// its parts share it. Only the Replica changes the placement.
+class ReplicaState {
+ public:
+  explicit ReplicaState(ReplicaStorage& storage)
+      : changed_at(storage.services().context.clock.now), storage_(storage), context_(storage.services().context) {}
+
+  const replica_state::Any& present() const { return present_; }
+  /// Null unless we are in that state.
+  template <class State>
+  State* get_if() {
+    return std::get_if<State>(&present_);
+  }
+  template <class State>
+  bool is() const {
+    return std::holds_alternative<State>(present_);
+  }
+  /// This is the only way in which the state changes. References into the old state are no longer good afterwards.
+  template <class State, class... Arguments>
+  State& enter(replica_state::Cause cause, Arguments&&... arguments) {
+    WEIR_CHECK(replica_state::may_enter<State>(present_, cause));
+    return present_.emplace<State>(std::forward<Arguments>(arguments)...);
+  }
+
+  bool is_leading() const { return is<replica_state::Leading>(); }
+  bool is_trusted() const;
+  replica_state::Leading& leading() {
+    WEIR_CHECK(is_leading());
+    return std::get<replica_state::Leading>(present_);
+  }
+  const replica_state::Leading& leading() const {
+    WEIR_CHECK(is_leading());
+    return std::get<replica_state::Leading>(present_);
+  }
+  /// Null unless we lead and are paired with the backup.
+  Replicator* backup() const { return is_leading() ? leading().backup.get() : nullptr; }
+  /// Null unless we are Following.
+  Follower* follower() {
+    return is<replica_state::Following>() ? &std::get<replica_state::Following>(present_).follower : nullptr;
+  }
+  const Follower* follower() const {
+    return is<replica_state::Following>() ? &std::get<replica_state::Following>(present_).follower : nullptr;
+  }
+  bool is_evacuating() const { return is_leading() && leading().evacuation; }
+  std::optional<std::uint32_t> forced_reset_count() const;
+  bool is_passing_log_on() const;
+  /// Whether ours is, or the backup's.
+  bool is_disk_nearly_full() const;
+  /// Begins a round of probes, and returns its number.
+  std::uint64_t confirm() { return ++round; }
+  void notice(std::string_view what, std::string_view detail = {}) const;
+
+  Placement placement;
+  bool is_same_process = false;  ///< The placement was made for this process, and not for an earlier one here.
+  bool was_forced = false;       ///< We proposed it on an operator's order.
+  Instant changed_at;            ///< When the placement, or our pairing under it, last changed.
+  bool are_names_in_doubt = false;
+  /// The latest round of probes. It never restarts, so no old answer can pass for a new one.
+  std::uint64_t round = 0;
+  /// For each source that has brought us into sync, the token that a placement proposed by it would carry. Such a
+  /// placement makes us trusted. There may be several, because a source may die just after proposing, and the other
+  /// holder may invite us before we hear the outcome. All are dropped if our copy may lack a committed entry.
+  std::map<BrokerId, replication::ReplicationId> proposal_tokens;
+
+ private:
+  ReplicaStorage& storage_;
+  Context& context_;
+  replica_state::Any present_;
+};
+
+}  // namespace weir

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "core/log/backfill.h"
+#include "core/log/holder_selector.h"
+#include "core/log/placement_change.h"
+#include "core/log/replica_state.h"
+
+namespace weir {
+
+/// What a Replica does while it leads: it appends and commits entries, keeps a backup, and tells former holders when
+/// they may discard their copies. The Replica owns it.
+class Primary {
+ public:
+  Primary(ReplicaStorage& storage, ReplicaState& state, Backfill& backfill, HolderSelector& selector,
+          PlacementChange& change);
+
+  void start_epoch(std::unique_ptr<Replicator> backup, bool backup_was_complete);
+  /// Calls `saved` once the entry may be acknowledged, unless we stop leading first.
+  void append(Bytes body, std::function<void()> saved = {});
+  void lead();
+  /// False also while a change is under way.
+  bool has_two_complete_copies() const;
+  void note_spare_copy(Link from, std::uint64_t question);
+
+ private:
+  void keep_backup();
+  bool is_replacing_declining_backup(Link backup);
+  void commit();
+  void release_spare_copies();
+
+  ReplicaState& state_;
+  Backfill& backfill_;
+  HolderSelector& selector_;
+  PlacementChange& change_;
+  const Placement& placement_;
+  ReplicaStorage& storage_;
+  LocalLog& local_log_;
+  Context& context_;
+  Peers& peers_;
+  Placements& placements_;
+};
+
+}  // namespace weir
