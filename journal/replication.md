@@ -113,12 +113,12 @@ When one holder fails, the other first sends a snapshot and the unsaved entries 
 learner has flushed those does it name the new pair in etcd, with a compare-and-swap. A broker that is cut off from the others can
 therefore not depose anybody, and both named disks always reach as far as the last acknowledgement. The new backup fetches the older
 entries in the background, and may itself take over only once it has them all. It asks its partner and the former holder for them, and
-failing those every other broker ([`core/log/backfill.h`](../src/core/log/backfill.h)). Fetching gives way to new entries, but never stops for them.
+failing those every other broker ([`core/log/replication/backfill.h`](../src/core/log/replication/backfill.h)). Fetching gives way to new entries, but never stops for them.
 A backup that has no room for the older entries, and loses its primary, finds an *heir* instead. That is a learner which fetches them all, and which
 the backup then names as the primary.
 
 A learner that keeps declining, or makes no progress, is passed over for another
-([`core/log/learner_watch.h`](../src/core/log/learner_watch.h)). One whose link cannot carry the log's traffic holds the writers back if the
+([`core/log/replication/learner_watch.h`](../src/core/log/replication/learner_watch.h)). One whose link cannot carry the log's traffic holds the writers back if the
 log has to move. If it need not, the move is tried again later. A backup that is linked but keeps declining is replaced like one that is out of reach.
 
 **A broker that dies or restarts while etcd is down stalls its logs**, even those of which it was only the backup, until etcd is

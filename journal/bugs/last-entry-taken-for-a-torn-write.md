@@ -9,7 +9,7 @@ the other's disk was lost. The log went on without that entry, `weir status` exi
 that says so. After such damage the log therefore waits, as it does for any saved entry that no copy has.
 
 That record follows the acknowledgement by up to three heartbeats, and a disk that is all but full gets none. So a restart also looks into the
-bad record (`core/log/bad_record.h`). An interrupted write leaves each sector old or new. It cannot leave a record that is one bit from passing its
+bad record (`core/log/journal/bad_record.h`). An interrupted write leaves each sector old or new. It cannot leave a record that is one bit from passing its
 checksum, nor, in a new file, one that has both its ends and no blank sector. If both holders find such an entry beyond the head, or one does and the
 other's disk is lost, the log waits. One bad disk alone never makes it wait. If the log goes on without a bad entry, the broker logs that.
 

@@ -6,7 +6,7 @@ of the two as if nothing had followed it. If the damage was in an older segment,
 **Cause.** The first bad record ended its segment. Entries beyond a hole were released at start, and a holder answered a `Fetch` only
 from the unbroken run below its head. So neither copy could complete the other.
 
-**Fix.** The start searches on for the next intact record (`core/log/segment_scanner.h`). Entries beyond a hole are kept, and are
+**Fix.** The start searches on for the next intact record (`core/log/journal/segment_scanner.h`). Entries beyond a hole are kept, and are
 served to other brokers. A restarted holder fetches the hole and applies what follows before the two compare their copies. It also
 tells its partner of entries that it has but cannot apply. Reading on brought two dangers. A payload in a reused file could imitate a
 record, so records now end with a nonce that clients cannot know. And a power cut could keep a snapshot but lose an unsaved entry

@@ -8,7 +8,7 @@ a further loss would then have given up events that were intact.
 **Cause.** Two changes met. One has every proposal list where the stream's epochs ended, and reads that from the proposer's copy, which was always complete.
 The other lets a backup with an incomplete copy propose ([lost-primary-waits-for-a-backup-without-room](lost-primary-waits-for-a-backup-without-room.md)).
 
-**Fix.** The ends are read only as far back as the copy reaches, and the older ones are carried over from the present placement (`core/log/salvage.h`).
+**Fix.** The ends are read only as far back as the copy reaches, and the older ones are carried over from the present placement (`core/log/placement/salvage.h`).
 
 **Test.** `LongHistory.IsPassedOnByABackupWithoutRoomThatHasNoEntryYet` and `LocalLogTest.TakesTheEndsOfTheEpochsThatItLacksFromThePlacement`. The abort was
 shown in the simulator only, since the primary must die within one round trip of naming the backup.

@@ -5,7 +5,7 @@
 
 **Cause.** A copy remembers that it has asked every broker for an entry in vain, and forgot that only once it had stored the entry. Without room it never did.
 
-**Fix.** It forgets as soon as any broker answers that it has the entry (`core/log/backfill.cpp`). The command is then refused, and the log repairs itself once there is room.
+**Fix.** It forgets as soon as any broker answers that it has the entry (`core/log/replication/backfill.cpp`). The command is then refused, and the log repairs itself once there is room.
 
 **Test.** `AnEntryThatAFormerHolderBringsBack.IsNotGivenUpForWantOfRoom`.
 

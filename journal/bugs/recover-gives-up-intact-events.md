@@ -7,7 +7,7 @@ the log's snapshot, only `--empty` helped, and that gave up every event. So did 
 together with its state, which depends on every entry since the snapshot.
 
 **Fix.** When a stream's state is lost,
-only that starts afresh (`core/log/salvage.h`). The history is fetched from every broker in reach, and a placeholder stands for each range that nobody
+only that starts afresh (`core/log/placement/salvage.h`). The history is fetched from every broker in reach, and a placeholder stands for each range that nobody
 has. Below a gap it goes on only from an entry that is known [not to have been abandoned](recover-takes-an-abandoned-branch.md).
 Without `--empty`, a session that had passed the lost entries goes on undisturbed.
 A session that has a gap and no filters stays behind when it is opened again, where it used to break an invariant and stop its broker.

@@ -5,7 +5,7 @@ that was no holder. And an order that came just after a disk's read errors had p
 
 **Cause.** Only the command compared the copies. And an entry was given up on the strength of a read that had failed seconds before.
 
-**Fix.** The broker asks all others about their copies, and applies the command's rules itself (`core/log/copy_inquiry.h`). An entry is read once
+**Fix.** The broker asks all others about their copies, and applies the command's rules itself (`core/log/placement/copy_inquiry.h`). An entry is read once
 more just before it is given up.
 
 **Test.** `AnUncheckedOrder.*` and `DamagedDisk.AnOperatorsOrderGivesUpNoEntryThatCanBeReadAgain`.

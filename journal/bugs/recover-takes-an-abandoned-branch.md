@@ -9,7 +9,7 @@ or gave up a later entry and then left the log waiting for ever at the epoch's s
 none did. Lack of room was treated like a gap.
 
 **Fix.** A stream's placement now lists the last entry of each epoch that has not been trimmed, so damage to the log cannot take that knowledge with it. The
-recovery goes on below a gap only from an entry that the list covers, and never guesses (`core/log/salvage.h`). A working primary goes on appending while etcd
+recovery goes on below a gap only from an entry that the list covers, and never guesses (`core/log/placement/salvage.h`). A working primary goes on appending while etcd
 decides on its proposal. So the placement also says who proposed it, which shows whose entries beyond the last listed end can be trusted.
 A recovery that keeps the log's state crosses gaps in the same way, so it ends no publisher, and no session that had passed them.
 `--empty` is refused while that is possible.

@@ -5,9 +5,9 @@ lost, the backup took over, read the bad record and aborted, and the stream stay
 
 **Cause.** Nothing read a backup's files or checked that they were there. `Journal::read` treated a bad record as a broken invariant.
 
-**Fix.** A scrubber lists the folder once a second, and reads the journal back past every cache (`core/log/scrubber.h`). Whatever it or
+**Fix.** A scrubber lists the folder once a second, and reads the journal back past every cache (`core/log/journal/scrubber.h`). Whatever it or
 a reader finds wrong marks the segment as damaged. Each log then writes what it needs of that segment again, and fetches the unreadable
-entries from another copy (`core/log/repairer.h`). Until that is flushed, status calls the copy incomplete. A reader waits for the repair.
+entries from another copy (`core/log/storage/repairer.h`). Until that is flushed, status calls the copy incomplete. A reader waits for the repair.
 If the other holder is lost first, `weir recover` gives up only the entries that nobody has, and sessions that reach one are told `data_lost`.
 
 **Test.** `DamagedDisk.ABackupRepairsAFlippedBitSoThatThePrimaryMayBeLost`, `.ABackupWritesDeletedFilesAgain`,

@@ -9,8 +9,8 @@
 #include "core/directory/peer_poll.h"
 #include "core/edge/sessions/session_table.h"
 #include "core/flow/messages.h"
-#include "core/log/messages.h"
-#include "core/log/saved_marks.h"
+#include "core/log/placement/saved_marks.h"
+#include "core/log/replication/messages.h"
 #include "core/transit/stream/publisher_table.h"
 
 namespace weir {

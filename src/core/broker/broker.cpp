@@ -7,7 +7,7 @@
 #include "core/cluster/former_peers_call.h"
 #include "core/cluster/metrics.h"
 #include "core/cluster/settings.h"
-#include "core/log/scrubber.h"
+#include "core/log/journal/scrubber.h"
 #include "protocol/directory_value.h"
 
 namespace weir {

@@ -73,7 +73,8 @@ class Broker {
   /// Whether events are waiting for a flush, whose end should then cut any rest short.
   bool awaits_the_disk() const;
 
-  /// From now on it acknowledges nothing more, and its turns only write the saved marks (core/log/saved_marks.h).
+  /// From now on it acknowledges nothing more, and its turns only write the saved marks
+  /// (core/log/placement/saved_marks.h).
   void begin_stopping();
   /// Whether those marks are written. That never comes true without etcd, so the runtime must not wait long.
   bool is_ready_to_stop() const;

@@ -7,7 +7,7 @@
 
 namespace weir {
 
-/// How a broker's disk is doing. Each broker measures its own (core/log/disk_monitor.h) and sends this in its
+/// How a broker's disk is doing. Each broker measures its own (core/log/journal/disk_monitor.h) and sends this in its
 /// heartbeats. It decides only where logs are kept: no promise depends on it.
 struct DiskHealth {
   enum class State : std::uint8_t {

@@ -23,7 +23,7 @@ struct Placement {
   Offset saved = 0;                  ///< A copy that ends before this has lost acknowledged entries.
   std::uint32_t reset_count = 0;     ///< How many times an operator has restarted the log from nothing.
   /// For a stream, the last entry of each epoch that it still had when this was proposed, oldest first. Only a recovery
-  /// reads these (core/log/salvage.h).
+  /// reads these (core/log/placement/salvage.h).
   std::vector<Offset> epoch_ends = {};
   BrokerId proposed_by_primary = kNoBroker;  ///< The broker that proposed this, if it was leading the log then.
   /// The latest epoch that began from what was found on disks, after no holder had stayed up. Those disks may have been
@@ -33,7 +33,7 @@ struct Placement {
   /// them gave to a reader was acknowledged. Zero if that is not known even of the latest.
   Epoch commits_saved_since = 0;
   std::uint32_t recovery_count = 0;  ///< How many epochs have begun as `recovered_in` did.
-  /// For a stream, each process that opens a publisher's name gets IDs above this (core/log/id_floor.h).
+  /// For a stream, each process that opens a publisher's name gets IDs above this (core/log/placement/id_floor.h).
   std::uint64_t id_floor = 0;
   /// A write that changes only this keeps the epoch, and leaves the holders paired unless it begins or ends an order.
   RecoveryRecord recovery = {};

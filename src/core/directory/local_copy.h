@@ -4,7 +4,7 @@
 
 #include "core/cluster/known_write.h"
 #include "core/cluster/membership.h"
-#include "core/log/journal.h"
+#include "core/log/journal/journal.h"
 #include "ports/directory.h"
 
 namespace weir::directory {

@@ -1,10 +1,10 @@
 #pragma once
 
-#include "core/log/holder_selector.h"
-#include "core/log/move_planner.h"
-#include "core/log/placement_change.h"
+#include "core/log/placement/holder_selector.h"
+#include "core/log/placement/move_planner.h"
+#include "core/log/placement/placement_change.h"
 #include "core/log/primary.h"
-#include "core/log/replica_state.h"
+#include "core/log/replication/replica_state.h"
 
 namespace weir {
 

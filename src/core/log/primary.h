@@ -1,9 +1,9 @@
 #pragma once
 
-#include "core/log/backfill.h"
-#include "core/log/holder_selector.h"
-#include "core/log/placement_change.h"
-#include "core/log/replica_state.h"
+#include "core/log/placement/holder_selector.h"
+#include "core/log/placement/placement_change.h"
+#include "core/log/replication/backfill.h"
+#include "core/log/replication/replica_state.h"
 
 namespace weir {
 

@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "core/log/log_mover.h"
+#include "core/log/placement/recovery.h"
 #include "core/log/primary.h"
-#include "core/log/recovery.h"
 #include "core/log/standby.h"
 
 namespace weir {

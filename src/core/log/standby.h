@@ -1,14 +1,14 @@
 #pragma once
 
-#include "core/log/backfill.h"
-#include "core/log/copy_comparison.h"
-#include "core/log/holder_selector.h"
-#include "core/log/move_planner.h"
-#include "core/log/own_copy.h"
-#include "core/log/placement_change.h"
-#include "core/log/recovery.h"
-#include "core/log/replica_state.h"
-#include "core/log/source_lock.h"
+#include "core/log/placement/copy_comparison.h"
+#include "core/log/placement/holder_selector.h"
+#include "core/log/placement/move_planner.h"
+#include "core/log/placement/own_copy.h"
+#include "core/log/placement/placement_change.h"
+#include "core/log/placement/recovery.h"
+#include "core/log/replication/backfill.h"
+#include "core/log/replication/replica_state.h"
+#include "core/log/replication/source_lock.h"
 
 namespace weir {
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 #include <sys/eventfd.h>
 
-#include "core/log/journal.h"
+#include "core/log/journal/journal.h"
 #include "core/log/settings.h"
 #include "runtime/disk/file_disk.h"
 #include "runtime/os/files.h"

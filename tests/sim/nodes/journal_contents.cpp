@@ -1,6 +1,6 @@
 #include "tests/sim/nodes/journal_contents.h"
 
-#include "core/log/segment_scanner.h"
+#include "core/log/journal/segment_scanner.h"
 #include "tests/support/memory_disk.h"
 
 namespace weir::sim {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/log/record.h"
+#include "core/log/journal/record.h"
 #include "tests/sim/world/drive.h"
 
 namespace weir::sim {

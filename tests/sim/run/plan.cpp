@@ -3,8 +3,8 @@
 #include "core/cluster/settings.h"
 #include "core/edge/sessions/settings.h"
 #include "core/flow/settings.h"
+#include "core/log/journal/space_budget.h"
 #include "core/log/settings.h"
-#include "core/log/space_budget.h"
 #include "core/transit/relay/settings.h"
 
 namespace weir::sim {

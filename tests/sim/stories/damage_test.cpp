@@ -2,7 +2,7 @@
 
 #include "admin/status/recovery_check.h"
 #include "core/cluster/settings.h"
-#include "core/log/salvage.h"
+#include "core/log/placement/salvage.h"
 #include "core/log/settings.h"
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"

@@ -1,7 +1,7 @@
 // A new backup is sent a large state a slice at a time, while that state goes on changing.
 
 #include "core/cluster/settings.h"
-#include "core/log/messages.h"
+#include "core/log/replication/messages.h"
 #include "core/log/settings.h"
 #include "tests/sim/stories/story.h"
 

@@ -3,7 +3,7 @@
 
 #include "core/cluster/placements.h"
 #include "core/directory/keys.h"
-#include "core/log/saved_marks.h"
+#include "core/log/placement/saved_marks.h"
 #include "ports/name_keys.h"
 #include "protocol/directory_value.h"
 #include "tests/sim/stories/story.h"

@@ -1,8 +1,8 @@
 // A power cut keeps some of a disk's unflushed writes and loses others, though they came earlier.
 
 #include "core/cluster/settings.h"
-#include "core/log/local_log.h"
 #include "core/log/settings.h"
+#include "core/log/storage/local_log.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {

@@ -4,7 +4,7 @@
 #include "admin/status/recovery_check.h"
 #include "core/cluster/placements.h"
 #include "core/directory/keys.h"
-#include "core/log/local_log.h"
+#include "core/log/storage/local_log.h"
 #include "protocol/directory_value.h"
 #include "tests/sim/nodes/journal_contents.h"
 #include "tests/sim/nodes/status.h"

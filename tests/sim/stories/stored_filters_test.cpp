@@ -1,7 +1,7 @@
 // A session whose stored filter this version of the broker does not accept.
 
 #include "core/edge/sessions/session_table.h"
-#include "core/log/local_log.h"
+#include "core/log/storage/local_log.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {

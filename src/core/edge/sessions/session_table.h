@@ -6,7 +6,7 @@
 #include "core/cluster/incarnation.h"
 #include "core/edge/sessions/offset_vector.h"
 #include "core/edge/sessions/selectors.h"
-#include "core/log/state_machine.h"
+#include "core/log/storage/state_machine.h"
 #include "matching/filter/cost.h"
 #include "protocol/channel_key.h"
 #include "protocol/name_holder.h"

@@ -1,0 +1,137 @@
+#include "core/log/journal/bad_record.h"
+
+#include <algorithm>
+#include <array>
+
+namespace weir {
+namespace {
+
+/// The Protobuf keys of the fields of a Record. The numbers come first, in steps of eight.
+constexpr char kFirstNumberKey = 1 << 3, kBodyKey = 6 << 3 | 2, kNonceKey = 7 << 3;
+/// The nonce, and room for fields that a later version may add.
+constexpr std::uint64_t kMostBytesAfterBody = 64;
+constexpr std::size_t kLongestNonceField = 6;
+/// No device writes less than this at once.
+constexpr std::uint64_t kSectorBytes = 512;
+/// With fewer of a record's bytes in a sector, the old ones could differ from the new in a single bit by chance.
+constexpr std::uint64_t kTellingBytes = 6;
+/// Trying every bit takes time in proportion to the square of a record's size.
+constexpr std::size_t kLargestRecordToSearch = 4096;
+
+struct Prefix {
+  std::array<std::uint64_t, 5> numbers;  ///< The kind, the log, `previous`, `offset` and `saved`.
+  std::uint64_t bytes, body_bytes;
+};
+
+Prefix read_prefix(Bytes bytes) {
+  Bytes rest = bytes.substr(kRecordHeaderBytes);
+  const auto take_field = [&rest](char key) -> std::uint64_t {
+    if (!rest.starts_with(key)) return 0;
+    Reader in(rest.substr(1));
+    const std::uint64_t number = in.varint();
+    rest = in.rest();
+    return number;
+  };
+  Prefix prefix{};
+  char key = kFirstNumberKey;
+  for (std::uint64_t& number : prefix.numbers) number = take_field(std::exchange(key, key + 8));
+  prefix.body_bytes = std::min(take_field(kBodyKey), kLastByteOffset);
+  prefix.bytes = bytes.size() - rest.size();
+  return prefix;
+}
+
+void flip(std::string& bytes, std::size_t bit) { bytes[bit / 8] ^= static_cast<char>(1 << bit % 8); }
+
+/// Flips the one bit that keeps the record from passing its checksum, if there is one, and returns its byte's index.
+std::optional<std::size_t> mend(std::string& record, Location at) {
+  for (std::size_t bit = 0; bit < 8 * record.size(); ++bit) {
+    if (record.size() > kLargestRecordToSearch && bit == 8 * kRecordPrefixBytes)
+      bit = 8 * (record.size() - kLongestNonceField);
+    flip(record, bit);
+    Reader in(record);
+    const auto length = in.fixed<std::uint32_t>();
+    const auto checksum = in.fixed<std::uint64_t>();
+    if (length == in.rest().size() && record_checksum(in.rest(), at) == checksum) return bit / 8;
+    flip(record, bit);
+  }
+  return std::nullopt;
+}
+
+bool is_some_nonce_field(Bytes bytes) {
+  if (!bytes.starts_with(kNonceKey)) return false;
+  return bytes == nonce_field(static_cast<std::uint32_t>(Reader(bytes.substr(1)).varint()) | 1);
+}
+
+/// The part of the record that shares a sector with the byte at `index`.
+Bytes sector_around(Bytes record, Location at, std::size_t index) {
+  const std::uint64_t into_sector = (at.byte_offset + index) % kSectorBytes;
+  const std::size_t first = index - std::min<std::uint64_t>(index, into_sector);
+  return record.substr(first, index + kSectorBytes - into_sector - first);
+}
+
+bool is_blank(Bytes bytes) { return bytes.find_first_not_of('\0') == Bytes::npos; }
+
+bool has_no_blank_sector(Bytes record, Location at) {
+  for (std::size_t index = 0; index < record.size();) {
+    const Bytes sector = sector_around(record, at, index);
+    if (is_blank(sector)) return false;
+    index += sector.size();
+  }
+  return true;
+}
+
+}  // namespace
+
+std::optional<std::uint64_t> end_of_likely_body(Bytes bytes) {
+  const Prefix prefix = read_prefix(bytes);
+  const std::uint64_t end = prefix.bytes + prefix.body_bytes, claimed = claimed_record_bytes(bytes);
+  if (prefix.bytes == kRecordHeaderBytes || claimed < end || claimed > end + kMostBytesAfterBody) return std::nullopt;
+  return end;
+}
+
+std::string nonce_field(std::uint32_t nonce) {
+  Buffer field;
+  field.append_varint(kNonceKey);
+  field.append_varint(nonce);
+  return std::string(field.view());
+}
+
+std::vector<std::uint64_t> likely_record_lengths(Bytes prefix) {
+  if (prefix.size() <= kRecordHeaderBytes) return {};
+  std::string tried(prefix.substr(0, kRecordPrefixBytes));
+  std::vector<std::uint64_t> lengths;
+  const auto add_if_it_fits = [&] {
+    const std::optional<std::uint64_t> end_of_body = end_of_likely_body(tried);
+    const std::uint64_t claimed = claimed_record_bytes(tried);
+    // Nearly every nonce takes four to six bytes.
+    const bool fits = end_of_body && claimed - *end_of_body <= kLongestNonceField && claimed - *end_of_body >= 4;
+    if (fits && std::ranges::count(lengths, claimed) == 0) lengths.push_back(claimed);
+  };
+  add_if_it_fits();
+  for (std::size_t bit = 0; bit < 8 * tried.size(); ++bit) {
+    flip(tried, bit);
+    add_if_it_fits();
+    flip(tried, bit);
+  }
+  return lengths;
+}
+
+std::optional<BadEntry> examine_bad_record(Bytes bytes, Location at, std::uint32_t nonce) {
+  std::string record(bytes);
+  const std::optional<std::size_t> flipped = record.back() == 0 ? std::nullopt : mend(record, at);
+  const std::optional<std::uint64_t> end_of_body = end_of_likely_body(record);
+  const auto [kind, log, previous, offset, saved] = read_prefix(record).numbers;
+  if (!end_of_body || *end_of_body > record.size() || kind != 0 || offset <= previous) return std::nullopt;
+  BadEntry entry{{LogId{static_cast<std::uint32_t>(log)}, previous, offset}, record.size()};
+  if (flipped) {
+    const Bytes sector = sector_around(bytes, at, *flipped);
+    entry.remains.was_written_whole = sector.size() >= kTellingBytes && !is_blank(sector);
+    return entry;
+  }
+  const Bytes end = Bytes(record).substr(*end_of_body);
+  if (nonce != 0 ? end != nonce_field(nonce) : !is_some_nonce_field(end)) return entry;
+  entry.has_no_blank_sector = sector_around(record, at, 0).size() >= kTellingBytes && has_no_blank_sector(record, at);
+  return entry;
+}
+
+}  // namespace weir

@@ -1,0 +1,37 @@
+#pragma once
+
+// Looks into bytes that fail their checksum. A write that is interrupted leaves each sector old or new, so some bad
+// records can be told from torn writes.
+
+#include <vector>
+
+#include "core/log/journal/record.h"
+
+namespace weir {
+
+/// Enough for a record's header and the fields before its body.
+inline constexpr std::uint64_t kRecordPrefixBytes = 96;
+
+/// Returns where the body ends, if the fields at the start of `bytes` agree with the length in the header. This rules
+/// out nearly every place without the cost of a checksum.
+std::optional<std::uint64_t> end_of_likely_body(Bytes bytes);
+
+/// The bytes with which every record that has this nonce ends.
+std::string nonce_field(std::uint32_t nonce);
+
+/// How many bytes the bad record that begins with `prefix` may take, if at most one bit of that has flipped. The
+/// likeliest comes first. There are none if `prefix` does not look like the start of a record.
+std::vector<std::uint64_t> likely_record_lengths(Bytes prefix);
+
+struct BadEntry {
+  Remains remains;
+  std::uint64_t length = 0;
+  /// Its first and last sectors are new, and none is blank. So it was written whole, unless its file had old contents.
+  bool has_no_blank_sector = false;
+};
+
+/// Takes the bytes of a bad record, and the nonce of its segment, or zero if that is not known. Returns
+/// nothing unless the record looks like an entry.
+std::optional<BadEntry> examine_bad_record(Bytes bytes, Location at, std::uint32_t nonce);
+
+}  // namespace weir

@@ -1,0 +1,123 @@
+#include "core/log/journal/bad_record.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "core/log/journal/journal.h"
+#include "core/log/settings.h"
+#include "tests/support/memory_disk.h"
+
+namespace weir {
+namespace {
+
+constexpr std::size_t kSector = 512;
+
+/// One segment, whose last record is the entry at offset 2.
+struct Segment {
+  /// If `first_bytes` is zero, that entry is the only one.
+  Segment(std::size_t first_bytes, std::size_t last_bytes, std::uint64_t secret = 42)
+      : Segment(first_bytes, std::string(last_bytes, 'b'), secret) {}
+  Segment(std::size_t first_bytes, const std::string& last_body, std::uint64_t secret = 42) {
+    MemoryDisk disk;
+    Context context;
+    context.settings[setting::flush_tick] = {};
+    Journal journal(context, disk, secret);
+    journal.load([](const Record&, Location) {});
+    if (first_bytes) journal.write({Record::Kind::entry, LogId{3}, 0, 1, 0, std::string(first_bytes, 'a')});
+    last = journal.write({Record::Kind::entry, LogId{3}, 1, 2, 1, last_body});
+    journal.work();
+    bytes = disk.files.at(1);
+  }
+
+  std::string bytes;
+  Location last;
+};
+
+/// Whether a start finds that the last entry was written whole, and damaged afterwards.
+bool is_found_spoiled(std::string bytes, std::uint64_t segment_bytes = 1 << 20) {
+  MemoryDisk disk;
+  disk.files[1] = std::move(bytes);
+  Context context;
+  context.settings[setting::segment_bytes] = segment_bytes;
+  Journal journal(context, disk);
+  journal.load([](const Record&, Location) {});
+  return std::ranges::any_of(journal.take_remains(), [](const Remains& remains) {
+    return remains.was_written_whole && remains.log == LogId{3} && remains.previous == 1 && remains.offset == 2;
+  });
+}
+
+std::string old_contents(std::size_t bytes, std::mt19937& random) {
+  std::string contents(bytes, 0);
+  std::ranges::generate(contents, [&] { return static_cast<char>(random()); });
+  return contents;
+}
+
+TEST(ABadLastEntry, IsKnownToBeDamagedWhicheverBitHasFlipped) {
+  for (const std::size_t first_bytes : {0, 400}) {
+    const Segment segment(first_bytes, 130);
+    for (std::size_t bit = 8 * segment.last.byte_offset; bit < 8 * segment.bytes.size(); ++bit) {
+      std::string bytes = segment.bytes + "the old contents of a reused file";
+      bytes[bit / 8] ^= static_cast<char>(1 << bit % 8);
+      // An interrupted write may leave a zero there.
+      EXPECT_EQ(is_found_spoiled(bytes), bytes[segment.bytes.size() - 1] != 0) << bit;
+    }
+  }
+}
+
+TEST(ABadLastEntry, IsKnownToBeDamagedIfItsBodyIsOverwrittenInANewFile) {
+  for (const std::size_t first_bytes : {0, 400}) {
+    std::string bytes = Segment(first_bytes, 100'000).bytes + std::string(5000, 0);
+    bytes.replace(50'000, 3000, 3000, '?');
+    EXPECT_TRUE(is_found_spoiled(bytes));
+  }
+}
+
+TEST(ABadLastEntry, IsNeverCalledDamagedIfOnlySomeOfItsSectorsWereWritten) {
+  std::mt19937 random(1);
+  // The record begins, and ends, at every place near the edge of a sector.
+  for (std::size_t first_bytes = 440; first_bytes < 500; ++first_bytes) {
+    const Segment segment(first_bytes, 2 * kSector - 24);
+    const std::size_t start = segment.last.byte_offset, size = segment.bytes.size(), sectors = size / kSector + 1;
+    for (const std::string& old : {std::string(5 * kSector, 0), old_contents(5 * kSector, random)}) {
+      for (unsigned written = 0; written < 1u << sectors; ++written) {
+        std::string bytes = old;
+        for (std::size_t at = 0; at < size; ++at)
+          if (at < start || written >> at / kSector & 1) bytes[at] = segment.bytes[at];
+        EXPECT_FALSE(is_found_spoiled(bytes)) << first_bytes << " " << written;
+      }
+    }
+  }
+}
+
+/// The file's earlier segment was left when a record of this size no longer fitted, so no old bytes follow the new.
+TEST(ABadLastEntry, IsNotCalledDamagedIfItIsTornWhereAReusedFilesOldContentsEnd) {
+  constexpr std::size_t kSegmentBytes = 100'000;
+  std::mt19937 random(1);
+  for (const auto& [first_bytes, last_bytes] : {std::pair(90'000, 8'000), {30'000, 35'000}, {0, 150'000}}) {
+    std::string bytes = Segment(first_bytes, last_bytes).bytes;
+    bytes.replace((bytes.size() / kSector - 4) * kSector, kSector, old_contents(kSector, random));
+    EXPECT_FALSE(is_found_spoiled(bytes + std::string(5000, 0), kSegmentBytes)) << first_bytes;
+  }
+}
+
+TEST(ABadLastEntry, IsNotCalledDamagedIfASectorWithASingleSetBitWasNotWritten) {
+  std::string body(4 * kSector, 0);
+  body[2 * kSector] = 1;
+  std::string bytes = Segment(0, body).bytes;
+  bytes.replace(2 * kSector, kSector, kSector, 0);
+  EXPECT_FALSE(is_found_spoiled(bytes));
+}
+
+TEST(ABadLastEntry, IsNeverCalledDamagedIfItsWriteStoppedAtAnyByte) {
+  for (std::uint64_t secret = 1; secret < 20; ++secret) {
+    const Segment segment(secret % 2 * 50, 50, secret);
+    for (std::size_t end = segment.last.byte_offset; end < segment.bytes.size(); ++end) {
+      EXPECT_FALSE(is_found_spoiled(segment.bytes.substr(0, end)));
+      EXPECT_FALSE(is_found_spoiled(segment.bytes.substr(0, end) + std::string(200, 0)));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace weir

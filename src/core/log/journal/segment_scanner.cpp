@@ -1,0 +1,142 @@
+#include "core/log/journal/segment_scanner.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+namespace weir {
+namespace {
+
+constexpr std::uint64_t kPieceBytes = 4 << 20;
+/// These bound the work on bytes that only look like records.
+constexpr std::uint64_t kLargestRecordToExamine = 32 << 20;
+constexpr int kMostBadRecordsInARow = 8;
+
+/// A segment's file may end with a gigabyte of zeros, so this compares many bytes at a time.
+std::size_t count_leading_zeros(Bytes bytes) {
+  static constexpr std::array<char, 1024> kZeros{};
+  std::size_t count = 0;
+  while (bytes.substr(count).starts_with(Bytes(kZeros.data(), kZeros.size()))) count += kZeros.size();
+  return std::min(bytes.find_first_not_of('\0', count), bytes.size());
+}
+
+}  // namespace
+
+std::optional<Record> SegmentScanner::next() {
+  const std::uint64_t expected = std::uint64_t{at_.byte_offset} + at_.length;
+  std::optional<Record> record = record_at(expected);
+  if (!record) {
+    const std::uint64_t end_of_bad = examine_from(expected);
+    record = search_from(expected);
+    if (!record && std::ranges::any_of(bad_entries_, &BadEntry::has_no_blank_sector))
+      may_have_old_contents_ |= !is_blank_from(end_of_bad);
+  }
+  if (!record) return std::nullopt;
+  nonce_ = record->nonce;
+  note_extent(at_.byte_offset, at_.length);
+  return record;
+}
+
+void SegmentScanner::note_extent(std::uint64_t byte_offset, std::uint64_t length) {
+  end_ = std::max(end_, byte_offset + length);
+  largest_ = std::max(largest_, length);
+}
+
+std::optional<BadEntry> SegmentScanner::bad_entry_at(std::uint64_t byte_offset) {
+  std::optional<BadEntry> likeliest;
+  for (const std::uint64_t length : likely_record_lengths(view(byte_offset, kRecordPrefixBytes))) {
+    if (length > kLargestRecordToExamine) continue;
+    const Bytes bytes = view(byte_offset, length).substr(0, length);
+    Location at{at_.segment, static_cast<std::uint32_t>(byte_offset)};
+    if (bytes.size() < length) continue;
+    if (parse_record(bytes, at)) return std::nullopt;
+    const std::optional<BadEntry> entry = examine_bad_record(bytes, at, nonce_);
+    if (entry && entry->remains.was_written_whole) return entry;
+    if (!likeliest) likeliest = entry;
+  }
+  return likeliest;
+}
+
+std::uint64_t SegmentScanner::examine_from(std::uint64_t byte_offset) {
+  for (int count = 0; count < kMostBadRecordsInARow; ++count) {
+    const std::optional<BadEntry> entry = bad_entry_at(byte_offset);
+    if (!entry) break;
+    bad_entries_.push_back(*entry);
+    note_extent(byte_offset, entry->length);
+    byte_offset += entry->length;
+    // Without the segment's nonce at its end, this may be one of a reused file's old records.
+    const bool is_ours = entry->remains.was_written_whole || (nonce_ != 0 ? ends_with_nonce(byte_offset) : count == 0);
+    may_have_old_contents_ |= !is_ours;
+  }
+  return byte_offset;
+}
+
+bool SegmentScanner::is_blank_from(std::uint64_t byte_offset) {
+  for (;; byte_offset += kPieceBytes) {
+    const std::string piece = read(byte_offset, kPieceBytes);
+    if (count_leading_zeros(piece) < piece.size()) return false;
+    if (piece.size() < kPieceBytes) return true;
+  }
+}
+
+std::vector<Remains> SegmentScanner::remains(std::uint64_t segment_bytes) const {
+  // A segment is left when its next record does not fit. So a reused file's old contents end near that size, and
+  // records that reach so far may have covered the last of them.
+  const bool is_new_file = !may_have_old_contents_ && end_ + largest_ + segment_bytes / 8 <= segment_bytes;
+  std::vector<Remains> all;
+  for (const BadEntry& entry : bad_entries_)
+    all.emplace_back(entry.remains).was_written_whole |= entry.has_no_blank_sector && is_new_file;
+  return all;
+}
+
+std::optional<Record> SegmentScanner::record_at(std::uint64_t byte_offset) {
+  const std::uint64_t claimed = claimed_record_bytes(view(byte_offset, kRecordHeaderBytes));
+  at_.byte_offset = static_cast<std::uint32_t>(byte_offset);
+  return parse_record(view(byte_offset, claimed), at_);
+}
+
+/// The damage may be in a length, or may cover many records, so every place is tried.
+std::optional<Record> SegmentScanner::search_from(std::uint64_t byte_offset) {
+  for (;; ++byte_offset) {
+    const Bytes bytes = view(byte_offset, kRecordPrefixBytes);
+    if (bytes.size() <= kRecordHeaderBytes) return std::nullopt;
+    // Most of what follows the last record is zeros, and no record's first field begins with one.
+    if (bytes[kRecordHeaderBytes] == 0) {
+      byte_offset += count_leading_zeros(bytes.substr(kRecordHeaderBytes)) - 1;
+      continue;
+    }
+    const std::optional<std::uint64_t> end_of_body = end_of_likely_body(bytes);
+    if (!end_of_body || (nonce_ != 0 && !ends_with_nonce(byte_offset + claimed_record_bytes(bytes)))) continue;
+    if (const auto record = record_at(byte_offset); record && (nonce_ == 0 || record->nonce == nonce_)) return record;
+    // Without a nonce to go by, stay out of the body, which a client may have written.
+    if (nonce_ == 0) byte_offset += *end_of_body - 1;
+  }
+}
+
+bool SegmentScanner::ends_with_nonce(std::uint64_t end) {
+  const std::string field = nonce_field(nonce_);
+  const std::uint64_t from = end - field.size();
+  if (from >= piece_offset_ && end <= piece_offset_ + piece_.size())
+    return Bytes(piece_).substr(from - piece_offset_).starts_with(field);
+  return !is_last_piece_ && read(from, field.size()) == field;
+}
+
+Bytes SegmentScanner::view(std::uint64_t byte_offset, std::uint64_t length) {
+  if (byte_offset < piece_offset_ || (!is_last_piece_ && byte_offset + length > piece_offset_ + piece_.size())) {
+    const std::uint64_t wanted = std::max(length, kPieceBytes);
+    piece_ = read(byte_offset, wanted);
+    piece_offset_ = byte_offset;
+    is_last_piece_ = piece_.size() < wanted;
+  }
+  return Bytes(piece_).substr(std::min<std::uint64_t>(byte_offset - piece_offset_, piece_.size()));
+}
+
+std::string SegmentScanner::read(std::uint64_t byte_offset, std::uint64_t length) {
+  if (byte_offset >= kLastByteOffset) return {};
+  auto bytes = disk_.read(at_.segment, byte_offset, std::min(length, kLastByteOffset - byte_offset));
+  if (!bytes) throw DiskError(fmt::format("journal segment {} cannot be read", at_.segment));
+  return std::move(*bytes);
+}
+
+}  // namespace weir

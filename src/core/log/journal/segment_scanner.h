@@ -1,0 +1,47 @@
+#pragma once
+
+#include "core/log/journal/bad_record.h"
+#include "ports/disk.h"
+
+namespace weir {
+
+/// Finds every intact record of one segment, in order, and reads on past whatever is damaged. Journal::load() uses one
+/// for each segment. It reads a piece at a time, since a segment may be far larger than the memory that a broker
+/// should use.
+class SegmentScanner {
+ public:
+  SegmentScanner(Disk& disk, std::uint64_t segment) : disk_(disk), at_{segment} {}
+
+  /// Returns nothing at the segment's end. The record's body is valid until the next call.
+  /// Throws DiskError if a read fails, and UnreadableRecord as parse_record() does.
+  std::optional<Record> next();
+  /// Where the record that next() has just returned lies.
+  Location location() const { return at_; }
+  /// What is left of the segment's bad entries. Call it once next() has returned nothing.
+  std::vector<Remains> remains(std::uint64_t segment_bytes) const;
+
+ private:
+  std::optional<Record> record_at(std::uint64_t byte_offset);
+  std::optional<Record> search_from(std::uint64_t byte_offset);
+  std::optional<BadEntry> bad_entry_at(std::uint64_t byte_offset);
+  /// Notes the bad entries that follow one another from there, and returns where they end.
+  std::uint64_t examine_from(std::uint64_t byte_offset);
+  void note_extent(std::uint64_t byte_offset, std::uint64_t length);
+  bool is_blank_from(std::uint64_t byte_offset);
+  bool ends_with_nonce(std::uint64_t end);
+  /// Returns the bytes from there on. There are at least `length`, unless the segment ends sooner.
+  Bytes view(std::uint64_t byte_offset, std::uint64_t length);
+  std::string read(std::uint64_t byte_offset, std::uint64_t length);
+
+  Disk& disk_;
+  Location at_;
+  std::uint32_t nonce_ = 0;  ///< That of the records so far. It is zero if there were none, or they have none.
+  std::string piece_;
+  std::uint64_t piece_offset_ = 0;
+  bool is_last_piece_ = false;
+  std::vector<BadEntry> bad_entries_;
+  std::uint64_t end_ = 0, largest_ = 0;  ///< Of the records so far, whether intact or bad.
+  bool may_have_old_contents_ = false;   ///< In a file that is not reused, only zeros follow the last record.
+};
+
+}  // namespace weir

@@ -1,0 +1,101 @@
+#include "core/log/placement/salvage.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace weir {
+
+std::vector<Offset> epoch_ends_of(const LocalLog& local_log, const std::vector<Offset>& listed) {
+  std::vector<Offset> ends{local_log.head()};
+  const Offset oldest = std::max(local_log.trimmed(), local_log.start());
+  while (ends.size() < kMostEpochEnds && ends.back() > oldest && epoch_of(ends.back()) > 0) {
+    const LocalLog::Iterator first_of_epoch = local_log.after(offset_at(epoch_of(ends.back()), 0) - 1);
+    WEIR_CHECK(first_of_epoch != local_log.end());
+    const Offset previous = first_of_epoch->previous;
+    if (previous <= local_log.trimmed() || epoch_of(previous) == epoch_of(ends.back())) break;
+    ends.push_back(previous);
+  }
+  if (!local_log.is_complete())
+    for (auto end = listed.rbegin(); end != listed.rend() && ends.size() < kMostEpochEnds; ++end)
+      if (*end > local_log.trimmed() && epoch_of(*end) < epoch_of(ends.back())) ends.push_back(*end);
+  std::ranges::reverse(ends);
+  return ends;
+}
+
+Salvage::Salvage(ReplicaStorage& storage, Placement placement, const std::map<BrokerId, replication::CopyState>& copies)
+    : storage_(storage), placement_(std::move(placement)), known_{0, placement_.saved} {
+  ends_.insert(placement_.epoch_ends.begin(), placement_.epoch_ends.end());
+  const Epoch oldest_listed = ends_.empty() ? 0 : epoch_of(*ends_.begin());
+  for (const auto& [holder, copy] : copies)
+    for (const Offset end : copy.epoch_ends)
+      if (epoch_of(end) < oldest_listed) ends_.insert(end);
+  // It is beyond the newest entry if it is only the start of a recovery that was never recorded.
+  if (const Offset applied = storage.local_log().saved_and_applied();
+      applied <= copies.at(storage.services().context.cluster.self).newest)
+    known_.insert(applied);
+  for (const auto& [holder, copy] : copies)
+    if (is_plausible(copy.saved) && is_plausible(copy.newest)) known_.insert(copy.saved);
+  is_placement_last_ = placement_.has_holders() && epoch_of(newest()) <= placement_.epoch;
+  bool has_entries = false;
+  for (const auto& [holder, copy] : copies) {
+    if (!is_plausible(copy.saved) || !is_plausible(copy.newest)) continue;
+    has_entries |= copy.newest != 0;
+    known_.insert(without_abandoned(copy.newest, holder));
+    if (copy.history_bytes <= largest_bytes_) continue;
+    largest_holder_ = holder;
+    largest_bytes_ = copy.history_bytes;
+  }
+  is_possible_ = has_entries && newest() != 0 && !storage.state_machine().placeholder().empty();
+}
+
+Offset Salvage::without_abandoned(Offset entry, BrokerId holder) const {
+  if (is_last_epoch_or_led_into_it(epoch_of(entry), holder)) return entry;
+  Offset newest = 0;
+  for (const Offset end : ends_)
+    if (epoch_of(end) <= epoch_of(entry)) newest = std::max(newest, std::min(end, entry));
+  return newest;
+}
+
+/// No later primary has abandoned an entry of the last epoch. The one before may have gone on beyond its listed end,
+/// while the directory decided. The last epoch then began after every entry that its own primary had, and if that
+/// broker led both, nobody has any other.
+bool Salvage::is_last_epoch_or_led_into_it(Epoch epoch, BrokerId holder) const {
+  if (!is_placement_last_) return false;
+  if (epoch == placement_.epoch) return true;
+  const BrokerId proposer = placement_.proposed_by_primary;
+  return proposer != kNoBroker && !placement_.epoch_ends.empty() && epoch == epoch_of(placement_.epoch_ends.back()) &&
+         (holder == placement_.primary || proposer == placement_.primary);
+}
+
+BrokerId Salvage::holder_of_more_than_fits() const {
+  const std::uint64_t lacking = largest_bytes_ - std::min(largest_bytes_, storage_.local_log().history_bytes());
+  return is_possible_ && lacking > storage_.services().journal.room_for_history() ? largest_holder_ : kNoBroker;
+}
+
+void Salvage::begin(Epoch epoch, bool is_end_lost) {
+  WEIR_CHECK(is_possible_ && epoch > epoch_of(newest()));
+  // A count of zero says that the log has been started afresh, and that nothing beyond is owed to its old readers.
+  const Offset head = offset_at(epoch, is_end_lost ? 0 : count_of(newest()) + 1);
+  LocalLog& local_log = storage_.local_log();
+  local_log.note_saved(head);
+  local_log.write_aside(newest(), head, is_end_lost ? storage_.state_machine().placeholder() : Bytes());
+  const bool is_readable = storage_.receive_snapshot(storage_.state_machine().snapshot_after_loss());
+  WEIR_CHECK(is_readable);
+  storage_.install_snapshot(head);
+}
+
+LocalLog::Hole Salvage::next_gap(const Backfill& backfill) const {
+  const LocalLog& local_log = storage_.local_log();
+  WEIR_CHECK(!local_log.is_complete() && backfill.has_asked_everyone());
+  const Offset missing = local_log.start();
+  std::map<BrokerId, Offset> nearest = backfill.newest_below_elsewhere();
+  nearest[storage_.services().context.cluster.self] = local_log.newest_below(missing);
+  Offset previous = std::max(*std::prev(known_.lower_bound(missing)), local_log.trimmed());
+  // An epoch has one primary, so all its entries lie on one branch.
+  for (const auto& [holder, entry] : nearest)
+    previous = std::max(previous, epoch_of(entry) == epoch_of(missing) ? entry : without_abandoned(entry, holder));
+  return {previous, missing};
+}
+
+}  // namespace weir

@@ -1,0 +1,105 @@
+#include "core/log/replication/replicator.h"
+
+#include "base/check.h"
+#include "core/cluster/settings.h"
+#include "core/log/settings.h"
+
+namespace weir {
+
+using namespace replication;
+
+Replicator::Replicator(ReplicaStorage& storage, Link link, const Placement& placement, bool forced,
+                       ReplicationId proposal_token)
+    : storage_(storage),
+      link_(link),
+      replication_id_(storage.services().context.random() | 1),
+      proposal_token_(proposal_token ? proposal_token : replication_id_),
+      invited_under_(placement.epoch),
+      generation_sent_(storage.services().peers.gossip().known_write().generation) {
+  WEIR_CHECK(link && link.peer != storage.services().context.cluster.self);  // Two copies must be on two brokers.
+  storage_.services().peers.send(
+      link_, Invite{storage_.id(), replication_id_, proposal_token_, placement, forced, generation_sent_ + 1});
+}
+
+void Replicator::on(const Accept& accept) {
+  if (begun_ || snapshot_) return;
+  LocalLog& local_log = storage_.local_log();
+  // A follower that lacks only the unsaved tail is sent that tail, so its copy stays complete. Any other is sent a
+  // snapshot, which brings it into sync quickly however far behind it is. An empty follower gets a snapshot too,
+  // because its journal may still hold a copy that it discarded, and only a snapshot makes a restart ignore that.
+  const Offset saved = std::max(local_log.saved(), local_log.start());
+  const bool is_close = accept.head != 0 && accept.head >= saved && local_log.passes_through(accept.head);
+  if (!is_close) {
+    snapshot_.emplace(storage_, link_, replication_id_);
+    return work();
+  }
+  begin(/*from_snapshot=*/false);
+  for (auto entry = local_log.after(accept.head); entry != local_log.end(); ++entry)
+    send(entry->previous, entry->offset, local_log.body(*entry));
+}
+
+void Replicator::on(const SnapshotAck& ack) {
+  if (snapshot_) snapshot_->on(ack);
+  slices_acknowledged_ = ack.slices;
+}
+
+bool Replicator::is_link_backed_up() const {
+  const LogServices& services = storage_.services();
+  return !is_gone() && services.peers.backlog(link_) > services.context.settings[setting::link_backlog_bytes];
+}
+
+bool Replicator::is_falling_behind() const {
+  return queued_bytes_ > storage_.services().context.settings[setting::unsaved_bytes] && is_link_backed_up();
+}
+
+void Replicator::work() {
+  if (!snapshot_ || is_gone() || !snapshot_->work()) return;
+  snapshot_->send_tail();
+  snapshot_.reset();
+  begin(/*from_snapshot=*/true);
+}
+
+void Replicator::begin(bool from_snapshot) {
+  const LocalLog& local_log = storage_.local_log();
+  WEIR_CHECK(!begun_);
+  begun_ = true;
+  const Offset saved = std::max(local_log.saved(), local_log.start());
+  storage_.services().peers.send(
+      link_, Begin{storage_.id(), replication_id_, from_snapshot, local_log.trimmed(), saved, local_log.head()});
+}
+
+void Replicator::send(Offset previous, Offset offset, Bytes body) {
+  WEIR_CHECK(previous < offset && offset <= storage_.local_log().head());
+  if (is_gone()) return;
+  queued_bytes_ = is_link_backed_up() ? queued_bytes_ + body.size() : 0;
+  if (snapshot_) snapshot_->add_entry(offset, body);
+  if (begun_)
+    storage_.services().peers.send(
+        link_, Append{storage_.id(), replication_id_, previous, offset, storage_.local_log().saved(), body});
+}
+
+void Replicator::probe(std::uint64_t round) {
+  const LocalLog& local_log = storage_.local_log();
+  const bool has_news = local_log.trimmed() > trimmed_sent_ || local_log.saved() > saved_sent_;
+  const std::uint64_t generation = storage_.services().peers.gossip().known_write().generation;
+  const bool has_been_rebuilt = generation > generation_sent_;
+  const bool has_changed =
+      round > round_sent_ || has_been_rebuilt || (storage_.services().context.clock.housekeeping && has_news);
+  if (!begun_ || unpaired_ || !has_changed) return;
+  WEIR_CHECK(round >= round_sent_ && local_log.trimmed() >= trimmed_sent_);
+  round_sent_ = round;
+  trimmed_sent_ = local_log.trimmed();
+  saved_sent_ = local_log.saved();
+  generation_sent_ = generation;
+  storage_.services().peers.send(link_, Probe{storage_.id(), replication_id_, round, local_log.trimmed(),
+                                              local_log.saved(), has_been_rebuilt ? generation + 1 : 0});
+}
+
+void Replicator::unpair(const Placement& placement) {
+  if (unpaired_) return;
+  unpaired_ = true;
+
+  storage_.services().peers.send(link_, Unpair{storage_.id(), replication_id_, placement});
+}
+
+}  // namespace weir

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+
+#include "core/log/journal/journal.h"
+#include "core/log/storage/state_machine.h"
+
+namespace weir {
+
+/// Sets room on the disk aside for a snapshot that is being written, so that no other is begun in the same room.
+class RoomClaim {
+ public:
+  RoomClaim(Journal& journal, std::uint64_t bytes) : journal_(journal), bytes_(bytes) { journal_.note_claim(0, bytes); }
+  RoomClaim(const RoomClaim&) = delete;
+  RoomClaim& operator=(const RoomClaim&) = delete;
+  ~RoomClaim() { use(bytes_); }
+
+  /// Says that so much more of the snapshot has been written.
+  void use(std::uint64_t bytes) {
+    const std::uint64_t left = bytes_ - std::min(bytes_, bytes);
+    journal_.note_claim(bytes_, left);
+    bytes_ = left;
+  }
+
+ private:
+  Journal& journal_;
+  std::uint64_t bytes_;
+};
+
+/// Finds out how large a snapshot would be, by making its parts and only counting their bytes. It does no I/O.
+class SizeMeter {
+ public:
+  /// Measures a little more, and returns the size if that was the last of it. It begins again once the head has moved.
+  std::optional<std::uint64_t> measure(const StateMachine& machine, Offset head) {
+    if (is_whole_ && head != head_) *this = {};
+    if (bytes_ == 0) head_ = head;
+    Buffer part;
+    for (const std::uint64_t end = bytes_ + kBytesInAStep; !is_whole_ && bytes_ < end; part.clear()) {
+      is_whole_ = machine.write_snapshot_part(part, cursor_);
+      bytes_ += part.size();
+    }
+    return is_whole_ ? std::optional(bytes_) : std::nullopt;
+  }
+
+ private:
+  static constexpr std::uint64_t kBytesInAStep = 4 << 20;
+
+  StateMachine::Cursor cursor_;
+  Offset head_ = 0;  ///< When this measurement began.
+  std::uint64_t bytes_ = 0;
+  bool is_whole_ = false;
+};
+
+}  // namespace weir
