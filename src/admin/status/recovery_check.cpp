@@ -17,7 +17,7 @@ Error check_recovery(const Health& health, std::string_view log, std::string_vie
       if (copy.fetching && copy.learner.empty())
         return refuse(Code::unavailable,
                       fmt::format("is still being fetched by {} from other brokers; try again later", other.name));
-      // Only the heir of a backup without room knows whether it can complete its copy, and it refuses if it can.
+      // Only the transferee of a backup without room knows whether it can complete its copy, and it refuses if it can.
       if (copy.fetching && copy.learner != broker)
         return refuse(Code::unavailable, fmt::format("is being passed to {0} by {1}, which has no room for it; if that "
                                                      "does not end, make room on {1}, or recover it on {0}",

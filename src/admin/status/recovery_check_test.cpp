@@ -51,7 +51,7 @@ TEST_F(RecoveryCheck, GivesNothingUpWhileAHolderIsStillFetching) {
   EXPECT_THAT(refusal("former", /*empty=*/true), HasSubstr("still being fetched"));
 }
 
-TEST_F(RecoveryCheck, LeavesItToTheHeirOfABackupWithoutRoom) {
+TEST_F(RecoveryCheck, LeavesItToTheTransfereeOfABackupWithoutRoom) {
   backup().recoverable = false;
   backup().fetching = true;
   backup().learner = "former";

@@ -53,7 +53,7 @@ void BindingAudit::take_step(Replica& replica, const std::shared_ptr<Pass>& pass
   };
   switch (pass->step) {
     case Step::read_streams:
-      // Replica::upsets() may not know of every stream's recoveries yet.
+      // Replica::record_resets() may not know of every stream's recoveries yet.
       if (replica.are_names_in_doubt() && context_.cluster.membership.is_stream(log))
         return directory_.catch_up(std::string(kStreamKeys), expect(pass, Step::read_key));
       [[fallthrough]];

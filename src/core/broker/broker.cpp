@@ -189,7 +189,7 @@ Instant Broker::end_turn() {
   context.clock.housekeeping = false;
   if (parts.roles) parts.roles->edge.end_turn();
   // Until this broker has enrolled, its data folder may yet turn out to be another cluster's.
-  if (parts.roles) parts.journal.probe_idle_disk();
+  if (parts.roles) parts.journal.test_idle_disk();
   if (parts.roles) parts.scrubber.work();
   parts.journal.work();
   return std::min(context.clock.next_turn, parts.next_housekeeping);

@@ -111,7 +111,7 @@ bool HealthCheck::begin(HealthProbe& probe) {
 
 void HealthCheck::probe_disk() {
   if (disk_.is_running() && services_.journal.flushed() >= disk_mark_) disk_.finish();
-  if (begin(disk_)) disk_mark_ = services_.journal.write_probe();
+  if (begin(disk_)) disk_mark_ = services_.journal.write_test_record();
 }
 
 void HealthCheck::probe_logs() {

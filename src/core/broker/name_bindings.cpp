@@ -25,7 +25,7 @@ directory::Entries bindings_in(const Replica& replica, const Membership& members
     // A publisher gets a second record only if its first was given up for lost, which takes a rebuild or a recovery.
     for (const auto& [name, publisher] : static_cast<const PublisherTable&>(replica.state_machine()).publishers())
       if (!publisher.has_moved_away())
-        bindings.push_back({key_of(wire::Role::publisher, name), {binding, 1 + publisher.upsets_before()}});
+        bindings.push_back({key_of(wire::Role::publisher, name), {binding, 1 + publisher.resets_before()}});
   } else {
     // An old copy may have a session that has since been deleted and made again in another group. The revision tells
     // which is the later.

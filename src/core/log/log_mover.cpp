@@ -39,8 +39,8 @@ void LogMover::rebalance() {
     return;
   const MovePlanner::Step step = planner_.next_step(state_.backup()->progress().intent);
   if (step.kind == Kind::stay) return;
-  // One slow answer must not prolong the rest, so the round trip is measured again meanwhile.
-  if (planner_.must_rest(state_.changed_at)) {
+  // One slow answer must not prolong the wait, so the round trip is measured again meanwhile.
+  if (planner_.must_wait(state_.changed_at)) {
     if (context_.clock.now - placements_.read_at(storage_.id()) > 2 * context_.settings[setting::heartbeat_timeout])
       placements_.refresh(storage_.id());
     return;

@@ -41,10 +41,10 @@ void Replica::work() {
 }
 
 /// After a rebuild of etcd the name may have had IDs from any stream, and those events may yet be delivered. So each
-/// upset begins a later series. It skips two, because the earlier IDs may have run on into the next.
-std::uint64_t Replica::least_unused_id(std::uint64_t upsets) const {
+/// reset begins a later series. It skips two, because the earlier IDs may have run on into the next.
+std::uint64_t Replica::least_unused_id(std::uint64_t resets) const {
   if (context_.names_listed_in == 0) return placement_.id_floor;
-  return placements_.highest_id_floor() + (2 * upsets << wire::kBitsWithinSeries);
+  return placements_.highest_id_floor() + (2 * resets << wire::kBitsWithinSeries);
 }
 
 /// Checks what must hold between one turn and the next.

@@ -57,12 +57,12 @@ class Replica {
   Shortage shortage() const;
   /// For a stream, a count of the recoveries and rebuilds of etcd in which a publisher's record could have been lost.
   /// Until etcd is first rebuilt, no publisher can have come from another stream.
-  std::uint64_t upsets() const {
+  std::uint64_t record_resets() const {
     return context_.names_listed_in == 0 ? placement_.reset_count
                                          : context_.names_listed_in + placements_.stream_resets();
   }
-  /// For a stream, what the IDs of a publisher's next process must exceed, if its record was made after so many upsets.
-  std::uint64_t least_unused_id(std::uint64_t upsets) const;
+  /// For a stream, what the IDs of a publisher's next process must exceed, if its record was made after so many resets.
+  std::uint64_t least_unused_id(std::uint64_t resets) const;
   /// Calls `saved` once the entry may be acknowledged, unless we stop leading first.
   void append(Bytes body, std::function<void()> saved = {}) { primary_.append(body, std::move(saved)); }
   /// Only the primary may call this or confirmed().

@@ -92,8 +92,8 @@ void Standby::take_over(const TakingOver& taking_over) {
       comparison_.send_copy_report(link);
   if (state_.is_passing_log_on() && backfill_.lacks_room() && !change_.has_learner() && context_.clock.housekeeping &&
       context_.clock.now >= state_.changed_at + context_.settings[setting::heartbeat_timeout]) {
-    change_.add_learner(selector_.choose_heir());
-    if (change_.has_learner()) state_.notice("heir_chosen", context_.cluster.name_of(change_.learner()));
+    change_.add_learner(selector_.choose_transferee());
+    if (change_.has_learner()) state_.notice("transferee_chosen", context_.cluster.name_of(change_.learner()));
   }
   // Wait until our copy is complete on disk, because our snapshot may replace the partner's copy, which may be the only
   // other complete one. The takeover could not be proposed before this flush anyway.
@@ -114,7 +114,7 @@ void Standby::found_log() {
       membership.first_generation_of(storage_.id()) < context_.listing.intact_since)
     return change_.drop_learner();
   const auto& choices = selector_.holders();
-  const auto rank = std::ranges::find(choices, context_.cluster.self) - choices.begin();
+  const auto position = std::ranges::find(choices, context_.cluster.self) - choices.begin();
   // If we have real entries but there is no placement, the directory has been lost, and an operator must decide what to
   // do.
   const bool is_new = placements_.read_at(storage_.id()) != Instant{} && local_log_.head() <= kFirstEntry;
@@ -128,12 +128,12 @@ void Standby::found_log() {
   if (std::ranges::any_of(founders, is_faster)) return change_.drop_learner();
   if (change_.has_learner() || !is_new ||
       !context_.clock.due(
-          std::max(change_.next_invite(), state_.changed_at + rank * context_.settings[setting::failback_delay])))
+          std::max(change_.next_invite(), state_.changed_at + position * context_.settings[setting::failback_delay])))
     return;
   if (!local_log_.is_complete()) storage_.discard();  // Another founder had sent us part of its copy.
   if (local_log_.head() == 0) storage_.append(kFirstEntry, {});
   // Brokers start at slightly different times. Waiting for the right backup saves moving it later.
-  if (rank == 0 && choices.size() > 1 &&
+  if (position == 0 && choices.size() > 1 &&
       context_.clock.now < state_.changed_at + context_.settings[setting::failback_delay])
     return change_.add_learner(choices[1]);
   change_.add_replacement_as_learner();

@@ -716,7 +716,7 @@ TEST_F(BackupWithoutHistory, HandsItToAThirdBrokerIfTheFormerBackupHasNoRoomForW
   EXPECT_EQ(holder(kStream, "primary").name(), "b2");
 }
 
-/// The history is far away, so the heir reports to its source long before it can learn whether that now fits.
+/// The history is far away, so the transferee reports to its source long before it can learn whether that now fits.
 TEST_F(BackupWithoutHistory, HandsItToABrokerThatLackedRoomWhenItWasLastInvited) {
   backup().host().distance = 20ms;
   publish_bulk(*pub, "red", 50);
@@ -737,8 +737,8 @@ TEST_F(BackupWithoutHistory, HandsItToABrokerThatLackedRoomWhenItWasLastInvited)
   EXPECT_EQ(holder(kStream, "primary").name(), "b2");
 }
 
-/// The only copy of an old event is damaged, so the heir can never complete its own.
-TEST_F(BackupWithoutHistory, LeavesTheOperatorToRecoverTheLogOnAnHeirThatLacksAnEntry) {
+/// The only copy of an old event is damaged, so the transferee can never complete its own.
+TEST_F(BackupWithoutHistory, LeavesTheOperatorToRecoverTheLogOnATransfereeThatLacksAnEntry) {
   absent->life().may_end_with = Code::data_lost;
   for (Publisher* open : {first_pub, pub}) open->app().kill();
   kill_for_good(primary());
@@ -757,15 +757,15 @@ TEST_F(BackupWithoutHistory, LeavesTheOperatorToRecoverTheLogOnAnHeirThatLacksAn
 }
 
 /// One of the two loses power, or the primary comes back, at each moment of the handover in turn.
-class InterruptedHeir : public BackupWithoutHistory, public testing::WithParamInterface<std::tuple<int, int>> {};
-INSTANTIATE_TEST_SUITE_P(, InterruptedHeir, testing::Combine(testing::Range(0, 3), testing::Range(0, 6)));
+class InterruptedTransferee : public BackupWithoutHistory, public testing::WithParamInterface<std::tuple<int, int>> {};
+INSTANTIATE_TEST_SUITE_P(, InterruptedTransferee, testing::Combine(testing::Range(0, 3), testing::Range(0, 6)));
 
-TEST_P(InterruptedHeir, LosesNothing) {
+TEST_P(InterruptedTransferee, LosesNothing) {
   const auto [victim, moment] = GetParam();
   primary().crash(Crash::power_cut);
   const Publication& event = pub->publish({"red"});
   backup().start();
-  until([this] { return world.counts().contains("broker.heir_chosen"); }, "an heir to be chosen");
+  until([this] { return world.counts().contains("broker.transferee_chosen"); }, "a transferee to be chosen");
   pass(moment * 600us);
   Machine& machine = *std::array{&primary(), &backup(), stand_in}[victim];
   if (machine.up()) machine.crash(Crash::power_cut);
@@ -778,10 +778,10 @@ TEST_P(InterruptedHeir, LosesNothing) {
 }
 
 /// The same with random faults in quick succession, while events flow. At most one disk is lost.
-class HarriedHeir : public BackupWithoutHistory, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(, HarriedHeir, testing::Range(0, 12));
+class HarriedTransferee : public BackupWithoutHistory, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(, HarriedTransferee, testing::Range(0, 12));
 
-TEST_P(HarriedHeir, LosesNothing) {
+TEST_P(HarriedTransferee, LosesNothing) {
   std::mt19937 random(GetParam());
   const std::array machines{&primary(), &backup(), stand_in, &broker("b2")};
   const auto any = [&] { return machines[random() % machines.size()]; };
@@ -799,7 +799,7 @@ TEST_P(HarriedHeir, LosesNothing) {
   if (loss == 2) restart_primary_after(Damage::emptied);
   if (loss == 3) restart_primary_after(Damage::rolled_back);
   backup().start();
-  world.run_until([this] { return world.counts().contains("broker.heir_chosen"); }, 5s, 100us);
+  world.run_until([this] { return world.counts().contains("broker.transferee_chosen"); }, 5s, 100us);
   for (int fault = 0; fault < 8; ++fault) {
     go_on(std::array<Duration, 3>{2ms, 20ms, 2s}[random() % 3]);
     Machine& machine = *any();

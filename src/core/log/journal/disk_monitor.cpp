@@ -8,7 +8,7 @@ namespace {
 using State = DiskHealth::State;
 
 // These two are multiples of the setting `slow_disk`.
-constexpr int kMostOverdue = 5, kBetweenProbes = 10;
+constexpr int kMostOverdue = 5, kBetweenTestWrites = 10;
 constexpr int kDrainsSlowerBy = 4;
 /// As a multiple of the first. A disk that stays healthy for this long starts again with a clean record.
 constexpr int kLongestProbation = 128;
@@ -41,8 +41,8 @@ void DiskMonitor::observe(Instant now, Request flush, Request read) {
 
   flushes_.switch_to(flush);
   reads_.switch_to(read);
-  // Probes keep the time of a flush up to date. Reads are rare, and an old one says nothing about the disk now.
-  if (reads_.idle > kBetweenProbes * slow_disk_) reads_.previous = {};
+  // Test writes keep the time of a flush up to date. Reads are rare, and an old one says nothing about the disk now.
+  if (reads_.idle > kBetweenTestWrites * slow_disk_) reads_.previous = {};
   judge(now);
 }
 
@@ -66,9 +66,9 @@ DiskHealth DiskMonitor::health() const {
   return {state_, static_cast<std::uint32_t>(std::min<std::int64_t>(latency / 1ms, most_ms))};
 }
 
-bool DiskMonitor::wants_probe() const {
+bool DiskMonitor::wants_test_write() const {
   // After an overdue request the disk is kept busy, or an idle one that crawls would never add up enough to be slow.
-  const Duration spacing = overdue_ > Duration{} ? slow_disk_ / 4 : kBetweenProbes * slow_disk_;
+  const Duration spacing = overdue_ > Duration{} ? slow_disk_ / 4 : kBetweenTestWrites * slow_disk_;
   return flushes_.current == 0 && flushes_.idle >= spacing;
 }
 

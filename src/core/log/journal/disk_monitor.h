@@ -26,7 +26,7 @@ class DiskMonitor {
 
   DiskHealth health() const;
   /// Whether the disk has been idle for so long that something should be written, only to see how long that takes.
-  bool wants_probe() const;
+  bool wants_test_write() const;
 
  private:
   /// Times one kind of request. The disk works on one of each kind at a time.

@@ -87,15 +87,15 @@ TEST_F(DiskMonitorTest, ProbationDoublesWithEachRelapseUntilALongSpellOfHealth) 
   EXPECT_EQ(probation_after_a_stall(), kProbation);
 }
 
-TEST_F(DiskMonitorTest, AnIdleDiskIsProbedAndSoonerAfterASlowFlush) {
+TEST_F(DiskMonitorTest, AnIdleDiskIsTestedAndSoonerAfterASlowFlush) {
   flush(kTurn);
   wait(1900ms);
-  EXPECT_FALSE(monitor.wants_probe());
+  EXPECT_FALSE(monitor.wants_test_write());
   wait(100ms);
-  EXPECT_TRUE(monitor.wants_probe());
+  EXPECT_TRUE(monitor.wants_test_write());
   flush(400ms);
   wait(50ms);
-  EXPECT_TRUE(monitor.wants_probe());
+  EXPECT_TRUE(monitor.wants_test_write());
 }
 
 TEST(DiskHealth, ASlowDiskIsLeftOnlyForAMuchFasterOne) {

@@ -31,7 +31,7 @@ void Journal::load_segment(const std::function<void(const Record&, Location)>& f
     ++live_records_[segment_];
     add_to_extents(at);
     budget_.add_record(segment_, at.length, /*is_growth=*/false);
-    if (record->kind == Record::Kind::probe)
+    if (record->kind == Record::Kind::test)
       release(at);
     else
       found(*record, at);
@@ -111,8 +111,8 @@ bool Journal::could_overtake(Mark mark) const {
   return mark > flushed_ && !shares_its_segment;
 }
 
-Journal::Mark Journal::write_probe() {
-  release(write({.kind = Record::Kind::probe}));
+Journal::Mark Journal::write_test_record() {
+  release(write({.kind = Record::Kind::test}));
   return written_;
 }
 
@@ -188,8 +188,8 @@ void Journal::on_flushed(Mark mark) {
   context_.telemetry.timings[metric::flush].record(context_.clock.now - flush_began_);
 }
 
-void Journal::probe_idle_disk() {
-  if (written_ == flushed_ && monitor_.wants_probe()) write_probe();
+void Journal::test_idle_disk() {
+  if (written_ == flushed_ && monitor_.wants_test_write()) write_test_record();
 }
 
 void Journal::work() {

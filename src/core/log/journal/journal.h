@@ -43,7 +43,7 @@ class Journal {
 
   Location write(Record record);
   /// Writes a record that belongs to no log and is never read, to see whether the disk works. Returns where it ends.
-  Mark write_probe();
+  Mark write_test_record();
   /// The body of a record that has been flushed. It points into `scratch`. If the record cannot be read, this returns
   /// nothing and notes that its segment is damaged.
   std::optional<Bytes> read(Location location, std::string& scratch);
@@ -117,9 +117,9 @@ class Journal {
   std::uint64_t index_percent() const { return budget_.index_percent(); }
   bool is_nearly_full() const { return spare_bytes() == 0; }
   DiskHealth disk_health() const { return monitor_.health(); }
-  /// Writes a probe record if nothing has been written for a while. That way a disk that hangs is noticed before a log
+  /// Writes a test record if nothing has been written for a while. That way a disk that hangs is noticed before a log
   /// needs it, and a disk whose logs have moved away can show that it has recovered.
-  void probe_idle_disk();
+  void test_idle_disk();
 
   /// Subscribers are waiting for what has been written, so the next flush should come sooner.
   void request_early_flush() { is_next_flush_urgent_ = true; }

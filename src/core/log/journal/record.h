@@ -12,7 +12,7 @@
 namespace weir {
 
 struct Record {
-  enum class Kind : std::uint8_t { entry, older_entry, snapshot, draft_part, draft_end, probe, trimmed };
+  enum class Kind : std::uint8_t { entry, older_entry, snapshot, draft_part, draft_end, test, trimmed };
   static constexpr Kind kLastKind = Kind::trimmed;
   static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
   Kind kind = Kind::entry;

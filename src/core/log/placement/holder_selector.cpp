@@ -211,7 +211,7 @@ BrokerId HolderSelector::find_roomier() {
 /// The former holder comes first, since it needs room only for what it has missed. We do not know how large the history
 /// is, so any other broker has to find out for itself whether that fits. The partner is left alone, because it may have
 /// the only complete copy, and can then take over by itself.
-Link HolderSelector::choose_heir() {
+Link HolderSelector::choose_transferee() {
   const auto reach_if_fit = [this](BrokerId broker) {
     const Membership& membership = context_.cluster.membership;
     const bool is_fit = membership.has(broker) && !membership[broker].retired && !placement_.names(broker) &&

@@ -38,7 +38,7 @@ class HolderSelector {
   BrokerId find_roomier();
   /// For a backup that has no room for the log's history and has lost its primary. Returns a link to the best broker to
   /// lead instead, if one is up.
-  Link choose_heir();
+  Link choose_transferee();
   /// A former holder has said that it still has so much of the history, which it therefore needs no room for.
   void note_copy(BrokerId broker, std::uint64_t history_bytes);
 

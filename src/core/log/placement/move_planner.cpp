@@ -30,15 +30,15 @@ MovePlanner::Step MovePlanner::next_step(Intent backups_intent) {
 
 /// A step takes about five round trips to the directory, and the log is unsettled for most of them. If the directory is
 /// far away, steps that followed each other at once would leave the cluster with no moment at which all is settled.
-bool MovePlanner::must_rest(Instant changed_at) const {
-  constexpr int kRoundTripsOfRest = 20;
+bool MovePlanner::must_wait(Instant changed_at) const {
+  constexpr int kRoundTripsBetweenMoves = 20;
   // A log that was founded elsewhere goes home at once, rather than disturb a new cluster that has just come into use.
   if (placement_.epoch == 1) return false;
   if (selector_.is_draining_a_holder() || selector_.shares_our_machine(placement_.backup) ||
       peers_.gossip().is_full(context_.cluster.self) || peers_.gossip().is_full(placement_.backup))
     return false;
   const Duration round_trip = std::min(storage_.services().placements.read_took(storage_.id()), kLongestRoundTrip);
-  return context_.clock.now < changed_at + kRoundTripsOfRest * round_trip;
+  return context_.clock.now < changed_at + kRoundTripsBetweenMoves * round_trip;
 }
 
 BrokerId MovePlanner::first_on_another_machine(const std::vector<BrokerId>& brokers) const {
@@ -110,7 +110,7 @@ bool MovePlanner::fits_in_reserve_of(BrokerId broker) const {
 
 /// A move takes many round trips, to brokers and to the directory, and the log is unsettled meanwhile. So if either
 /// path is long, a broker must have had room for several times as long as a move takes, or logs would follow it back
-/// and forth without rest.
+/// and forth for ever.
 bool MovePlanner::may_fill_again(BrokerId broker) const {
   constexpr int kRoundTripsOfRoom = 30;
   const auto round_trip_to = [this](BrokerId peer) {

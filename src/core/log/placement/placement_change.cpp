@@ -60,18 +60,18 @@ std::unique_ptr<Replicator> PlacementChange::release_learner() {
 
 void PlacementChange::watch_learner() {
   if (state_.is_passing_log_on()) {
-    if (learner_ && !proposal_) watch_heir();
+    if (learner_ && !proposal_) watch_transferee();
   } else {
     if (learner_ && !proposal_ && context_.clock.housekeeping) replace_slow_learner();
     if (learner_ && !proposal_ && !state_.is<Founding>()) replace_stalled_learner();
   }
 }
 
-/// Gives up an heir that has no room either, or that makes no progress. take_over() then chooses the next.
-void PlacementChange::watch_heir() {
-  const Replicator& heir = *learner_->replicator;
-  if (!heir.is_gone() && !heir.progress().lacks_room && !peers_.gossip().disk_of(learner()).is_slow() &&
-      !learner_watch_.has_stalled(heir, context_.clock.now, selector_.patience_with(heir.link())))
+/// Gives up a transferee that has no room either, or that makes no progress. take_over() then chooses the next.
+void PlacementChange::watch_transferee() {
+  const Replicator& transferee = *learner_->replicator;
+  if (!transferee.is_gone() && !transferee.progress().lacks_room && !peers_.gossip().disk_of(learner()).is_slow() &&
+      !learner_watch_.has_stalled(transferee, context_.clock.now, selector_.patience_with(transferee.link())))
     return;
   selector_.pass_over(learner());
   state_.notice("learner_passed_over", context_.cluster.name_of(learner()));
@@ -159,9 +159,9 @@ void PlacementChange::advance_learner() {
     return drop_learner();
   }
   const Progress& progress = learner_->replicator->progress();
-  const bool is_heir = state_.is_passing_log_on();
+  const bool is_transferee = state_.is_passing_log_on();
   // A working backup is replaced only by a learner that has a complete copy, and only such a one can lead.
-  bool is_ready = state_.backup() || is_heir ? progress.complete : learner_->replicator->is_in_sync();
+  bool is_ready = state_.backup() || is_transferee ? progress.complete : learner_->replicator->is_in_sync();
   if (state_.is_evacuating()) is_ready = may_evacuate_to(*learner_->replicator);
   const bool counted = learner_->counts;
   learner_->counts = directory_is_answering() && is_ready;
@@ -181,7 +181,7 @@ void PlacementChange::advance_learner() {
   // Flush our own copy first. The holder that leaves may be the only one with the log on disk, and a power cut would
   // then lose it.
   if (!state_.is_leading() && storage_.flushed() < local_log_.head()) return;
-  if (is_heir) return propose(learner(), *learner_->replicator);
+  if (is_transferee) return propose(learner(), *learner_->replicator);
   if (!state_.is_leading() && !storage_.is_complete_on_disk()) return;
   // The first placement records that a first entry is saved, so that two erased disks are never mistaken for a new log.
   if (!placement_.has_holders()) local_log_.note_saved(local_log_.head());

@@ -52,7 +52,7 @@ class PlacementChange {
 
  private:
   /// A broker that we are bringing up to date, so that we can propose it as the backup. If we have no room for the
-  /// log's history, it is our *heir*, and we propose it as the primary.
+  /// log's history, it is our *transferee*, and we propose it as the primary.
   struct Learner {
     std::unique_ptr<Replicator> replicator;
     bool counts = false;      ///< Commits wait for it too, since it is about to be proposed.
@@ -65,7 +65,7 @@ class PlacementChange {
     Epoch first_epoch;                   ///< A rebuild of etcd raises the epoch, but an earlier attempt may have won.
   };
 
-  void watch_heir();
+  void watch_transferee();
   void replace_slow_learner();
   void replace_stalled_learner();
   bool is_learner_leaving();

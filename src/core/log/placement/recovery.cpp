@@ -83,9 +83,9 @@ Error Recovery::objection_to(UnrecordedOrder& waiting) {
   if (is_stranded_learner()) waiting.copies.note_fetching_in_vain(state_.follower()->link().peer);
   Error objection = waiting.copies.judge(copy_.copy_state(), empty);
   if (objection.code == Code::unavailable && state_.is_passing_log_on() && change_.has_learner()) {
-    const std::string heir = context_.cluster.name_of(change_.learner());
-    objection.message = "this broker has no room for the history, and is passing the log to " + heir +
-                        "; if that does not end, make room here, or recover the log on " + heir;
+    const std::string transferee = context_.cluster.name_of(change_.learner());
+    objection.message = "this broker has no room for the history, and is passing the log to " + transferee +
+                        "; if that does not end, make room here, or recover the log on " + transferee;
   }
   if (objection.code != Code::ok) return objection;
 
@@ -107,8 +107,8 @@ Error Recovery::objection_to(UnrecordedOrder& waiting) {
   return {};
 }
 
-/// Whether we follow a source, and need an entry that neither it nor any other broker in reach has. An heir would wait
-/// for that for ever, and may be the only broker with room for what is left.
+/// Whether we follow a source, and need an entry that neither it nor any other broker in reach has. A transferee would
+/// wait for that for ever, and may be the only broker with room for what is left.
 bool Recovery::is_stranded_learner() const {
   return state_.follower() && !placement_.names(context_.cluster.self) && !local_log_.is_complete() &&
          backfill_.has_asked_everyone();

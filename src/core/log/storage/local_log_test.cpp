@@ -185,7 +185,7 @@ TEST_F(ARecoveredCopy, IsForgottenForGoodWhenItIsDiscarded) {
     begin_recovery(process.local_log, kMark);
     process.local_log.prepend(kFirst + 1, "three");
     process.local_log.prepend(kFirst, "lost");
-    process.journal.write({.kind = Record::Kind::probe});  // It is never released.
+    process.journal.write({.kind = Record::Kind::test});  // It is never released.
     process.context.settings[setting::segment_bytes] = 100;
     process.local_log.discard();
     process.local_log.add_to_draft(std::string(100, 's'));
@@ -220,7 +220,7 @@ TEST_F(ARecoveredCopy, IsForgottenIfARestartFollowsItsDiscard) {
     process.local_log.prepend(kFirst + 1, std::string(100, 'x'));
     process.local_log.prepend(kFirst, "lost");
     process.context.settings[setting::segment_bytes] = 1 << 20;
-    process.journal.write({.kind = Record::Kind::probe});  // It is never released.
+    process.journal.write({.kind = Record::Kind::test});  // It is never released.
     process.local_log.discard();
     process.flush();
   }

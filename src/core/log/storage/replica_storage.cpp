@@ -7,8 +7,8 @@
 
 namespace weir {
 
-/// A longer rest would delay the snapshot that frees the last segments, once the streams have been trimmed.
-constexpr int kMostTicksOfRest = 8;
+/// A longer wait would delay the snapshot that frees the last segments, once the streams have been trimmed.
+constexpr int kMostIntervalsOfBackoff = 8;
 
 ReplicaStorage::ReplicaStorage(LogServices& services, LogId id, std::unique_ptr<LocalLog> found,
                                std::unique_ptr<StateMachine> state_machine)
@@ -142,7 +142,7 @@ void ReplicaStorage::work() {
 bool ReplicaStorage::wants_snapshot() {
   const Context& context = services_.context;
   if (local_log_->needs_snapshot_for_repair() || has_many_entries_for_its_room()) return true;
-  if (!is_resting() && local_log_->wants_snapshot(context.settings[setting::segment_bytes])) return true;
+  if (!is_backing_off() && local_log_->wants_snapshot(context.settings[setting::segment_bytes])) return true;
   // Measuring takes time, so it is done only for a snapshot that is large beside the room that is left.
   constexpr std::uint64_t kShareOfRoom = 16;
   const std::size_t stored = local_log_->snapshot_bytes();
@@ -151,10 +151,10 @@ bool ReplicaStorage::wants_snapshot() {
 }
 
 /// On a full broker, each group's snapshot makes those of the others look old, so they would all write theirs for ever,
-/// and as fast as they can. So a group that has little new to say rests between them, for longer each time.
-bool ReplicaStorage::is_resting() {
-  if (!services_.journal.is_nearly_full()) rest_ = {};
-  return services_.context.clock.now < snapshot_ended_at_ + rest_ &&
+/// and as fast as they can. So a group that has little new to say waits between them, for longer each time.
+bool ReplicaStorage::is_backing_off() {
+  if (!services_.journal.is_nearly_full()) backoff_ = {};
+  return services_.context.clock.now < snapshot_ended_at_ + backoff_ &&
          local_log_->bytes_since_snapshot() < local_log_->snapshot_bytes() / 8;
 }
 
@@ -227,9 +227,9 @@ void ReplicaStorage::compact() {
   entry_bytes_in_snapshot_ = draft_->entry_bytes;
   snapshot_ended_at_ = context.clock.now;
   if (services_.journal.is_session_group(id_))
-    rest_ = std::clamp<Duration>(
-        2 * rest_, context.settings[setting::heartbeat],
-        kMostTicksOfRest * context.settings[setting::watermark_interval] + context.settings[setting::heartbeat]);
+    backoff_ = std::clamp<Duration>(
+        2 * backoff_, context.settings[setting::heartbeat],
+        kMostIntervalsOfBackoff * context.settings[setting::watermark_interval] + context.settings[setting::heartbeat]);
   draft_.reset();
 }
 

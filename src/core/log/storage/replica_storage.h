@@ -68,7 +68,7 @@ class ReplicaStorage {
   void apply_after(Offset offset);
   void clear_state();
   bool wants_snapshot();
-  bool is_resting();
+  bool is_backing_off();
   bool has_many_entries_for_its_room() const;
   void begin_draft_if_it_fits();
   bool is_draft_urgent() const;
@@ -98,7 +98,7 @@ class ReplicaStorage {
   std::unique_ptr<StateMachine> incoming_;     ///< What has been received so far of another holder's snapshot.
   std::uint64_t entry_bytes_in_snapshot_ = 0;  ///< The `entry_bytes` of the last draft that ended.
   Instant snapshot_ended_at_;
-  Duration rest_{};  ///< How long after that a snapshot of much the same state is put off, while the broker is full.
+  Duration backoff_{};  ///< How long after that a snapshot of much the same state is put off, while the broker is full.
   Offset flushed_;
   std::optional<Journal::Mark> complete_at_;
   std::deque<std::pair<Offset, Journal::Mark>> unflushed_;

@@ -128,17 +128,17 @@ void StreamWriter::charge_for_advertising(Account* account, Work work) const {
 }
 
 void StreamWriter::note_holder(Bytes name, const NameHolder& holder, const Account* account) {
-  const std::uint64_t least_id = replica_.least_unused_id(replica_.upsets());
+  const std::uint64_t least_id = replica_.least_unused_id(replica_.record_resets());
   const PublisherTable::Publisher* known = knows(name) ? publisher_table_.find(name) : nullptr;
   if (known && known->instance != holder.instance) {
     // A new process goes on from its predecessor's last request, so IDs are skipped by counting them as that one's.
-    const std::uint64_t last_id = replica_.least_unused_id(known->upsets_before());
+    const std::uint64_t last_id = replica_.least_unused_id(known->resets_before());
     if (known->id_base + known->outcomes.taken < last_id)
       wire::write(notes_, PublisherTable::RequestsTaken{name, last_id - known->id_base, last_id - known->id_base});
   }
-  wire::write(notes_,
-              PublisherTable::PublisherOpened{name, holder.instance, least_id, account ? Bytes(account->name) : Bytes(),
-                                              holder.stored_claim, holder.rank, /*edition=*/1 + replica_.upsets()});
+  wire::write(notes_, PublisherTable::PublisherOpened{name, holder.instance, least_id,
+                                                      account ? Bytes(account->name) : Bytes(), holder.stored_claim,
+                                                      holder.rank, /*edition=*/1 + replica_.record_resets()});
 }
 
 /// Until when the process that has the name open counts as still publishing.
