@@ -47,7 +47,6 @@ void Primary::append(Bytes body, std::function<void()> saved) {
   const Offset previous = local_log_.head(), offset = offset_at(placement_.epoch, count_of(previous) + 1);
   WEIR_CHECK(epoch_of(offset) == placement_.epoch && count_of(offset) != 0);  // Neither part has overflowed.
   storage_.append(offset, body);
-  if (context_.cluster.membership.is_stream(storage_.id())) storage_.services().journal.request_early_flush();
   for (Replicator* paired : {state_.backup(), change_.learners_replicator()})
     if (paired) paired->send(previous, offset, body);
   state_.leading().commits.on_appended(offset, body.size(), std::move(saved));

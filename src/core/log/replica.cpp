@@ -227,12 +227,14 @@ Replica::Status Replica::status() const {
 
 bool Replica::is_stuck_without_backup() const {
   if (!state_.is_leading()) return true;
-  // Wait longer if a learner is in sync. Then only the directory's answer is missing, which is often due to a short
-  // election in etcd.
+  // Wait longer if a learner is taking its snapshot, or is in sync. Then only the directory's answer is missing, which
+  // is often due to a short election in etcd.
   const Settings& settings = context_.settings;
-  const Duration patience = change_.has_learner() && change_.learners_replicator()->is_in_sync()
-                                ? 4 * settings[setting::heartbeat_timeout]
-                                : 2 * settings[setting::heartbeat];
+  const Duration moment = 2 * settings[setting::heartbeat];
+  const Replicator* learner = change_.learners_replicator();
+  const bool has_prospect =
+      learner && (learner->is_in_sync() || learner->has_advanced_since(context_.clock.now - moment));
+  const Duration patience = has_prospect ? 4 * settings[setting::heartbeat_timeout] : moment;
   return !state_.backup() && context_.clock.now - state_.leading().backup_changed_at > patience;
 }
 

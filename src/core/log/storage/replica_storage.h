@@ -11,6 +11,7 @@
 #include "core/log/storage/repairer.h"
 #include "core/log/storage/segment_cleaner.h"
 #include "core/log/storage/shrink_detector.h"
+#include "core/log/storage/snapshot_order.h"
 #include "core/log/storage/snapshot_room.h"
 #include "core/log/storage/state_machine.h"
 
@@ -23,6 +24,7 @@ struct LogServices {
   Placements& placements;
   Journal& journal;
   Directory& directory;
+  SnapshotOrder snapshot_order = {};
 };
 
 /// This broker's copy of one log: the entries, and the state machine to which they have been applied. A Replica owns
