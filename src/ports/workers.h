@@ -37,16 +37,26 @@ class Workers {
     live,        ///< Events are waiting for it. Its parts begin before those of any background job.
     background,  ///< Parsing, loading and replays. Such jobs take turns, part by part.
   };
+  /// How many parts a job has. Those of a second stage are numbered after the others, and begin when all of those have
+  /// ended. That spares the job a wait for the broker's thread.
+  struct Stages {
+    Stages(std::size_t first, std::size_t second = 0)  // NOLINT(google-explicit-constructor)
+        : first(first ? first : second), second(first ? second : 0) {}
+    std::size_t parts() const { return first + second; }
+
+    std::size_t first, second;
+  };
   using Task = std::function<void(std::size_t part, Worker worker)>;
 
   virtual ~Workers() = default;
 
   /// How many threads may run parts, the broker's own among them. It never changes.
   virtual std::size_t count() const = 0;
-  /// Calls `task` once for each part from 0 to `parts` - 1. The job may be done when this returns, and with a count()
-  /// of 1 it always is. No turn follows then, so ask is_done() in the same turn. Waking a thread takes 50 to 100 µs:
-  /// for less work than that, call the task yourself, with own_thread().
-  [[nodiscard]] virtual std::unique_ptr<Job> start(Priority priority, std::size_t parts, Task task) = 0;
+  /// Calls `task` once for each part, numbered from 0. The job may be done when this returns, and with a count() of 1
+  /// it always is. No turn follows then, so ask is_done() in the same turn.
+  [[nodiscard]] virtual std::unique_ptr<Job> start(Priority priority, Stages stages, Task task) = 0;
+  /// Less work than this is not worth waking a thread for, so call the task yourself, with own_thread().
+  virtual Duration least_part() const { return 100us; }
   virtual Worker own_thread() const = 0;
 };
 
@@ -61,8 +71,8 @@ class InlineWorkers final : public Workers {
   }
 
   std::size_t count() const override { return 1; }
-  std::unique_ptr<Job> start(Priority, std::size_t parts, Task task) override {
-    for (std::size_t part = 0; part < parts; ++part) task(part, own_thread());
+  std::unique_ptr<Job> start(Priority, Stages stages, Task task) override {
+    for (std::size_t part = 0; part < stages.parts(); ++part) task(part, own_thread());
     return std::make_unique<Done>();
   }
   Worker own_thread() const override { return {0, clock_}; }

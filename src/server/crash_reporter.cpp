@@ -17,9 +17,10 @@ constexpr int kTickSignal = SIGVTALRM;
 /// The interval, in processor time, at which progress is checked.
 constexpr Duration kTick = 10ms;
 constexpr Duration kSendTimeout = 5s;
-constexpr std::size_t kSignalStackBytes = 256 << 10;
 
 std::atomic<CrashReporter*> the_reporter;
+/// How many threads are in on_tick(). The reporter's destructor waits for them.
+std::atomic<int> ticks_being_handled;
 
 timespec timespec_of(Duration time) { return {time / 1s, time % 1s / 1ns}; }
 
@@ -45,7 +46,7 @@ void send_and_await_close(const os::Descriptor& socket, tls::Stream* tls, Buffer
 
 }  // namespace
 
-CrashReporter::CrashReporter(Options options) : options_(std::move(options)), signal_stack_(kSignalStackBytes) {
+CrashReporter::CrashReporter(Options options) : options_(std::move(options)), watched_(options_.threads.size()) {
   WEIR_CHECK(the_reporter.exchange(this) == nullptr);
   for (const std::string& target : options_.likely_targets) {
     const auto address = os::Address::parse(target);
@@ -54,8 +55,6 @@ CrashReporter::CrashReporter(Options options) : options_(std::move(options)), si
   sem_init(&wake_, 0, 0);
   sender_ = std::thread([this] { send_reports(); });
 
-  const stack_t stack{.ss_sp = signal_stack_.data(), .ss_size = signal_stack_.size()};
-  sigaltstack(&stack, &signal_stack_before_);
   struct sigaction fatal {};
   fatal.sa_sigaction = on_fatal_signal;
   fatal.sa_flags = SA_SIGINFO | SA_ONSTACK;
@@ -64,17 +63,21 @@ CrashReporter::CrashReporter(Options options) : options_(std::move(options)), si
     sigaction(kFatalSignals[index], &fatal, &actions_before_[index]);
   new_handler_before_ = std::set_new_handler(on_out_of_memory);
 
-  // The timer counts this thread's processor time, so an idle broker is never woken by it.
   struct sigaction tick {};
   tick.sa_handler = on_tick;
   tick.sa_flags = SA_RESTART;
   sigaction(kTickSignal, &tick, nullptr);
+  for (std::size_t thread = 0; thread < watched_.size(); ++thread) start_ticks(thread);
+}
+
+/// The timer counts the thread's processor time, so an idle thread is never woken by it.
+void CrashReporter::start_ticks(std::size_t thread) {
   sigevent event{};
   event.sigev_notify = SIGEV_THREAD_ID;
   event.sigev_signo = kTickSignal;
-  event._sigev_un._tid = broker_thread_;
-  if (timer_t timer; timer_create(CLOCK_THREAD_CPUTIME_ID, &event, &timer) == 0) {
-    timer_ = timer;
+  event._sigev_un._tid = options_.threads[thread].number;
+  if (timer_t timer; timer_create(options_.threads[thread].clock, &event, &timer) == 0) {
+    watched_[thread].timer = timer;
     const timespec period = timespec_of(kTick);
     const itimerspec schedule{period, period};
     timer_settime(timer, 0, &schedule, nullptr);
@@ -84,32 +87,42 @@ CrashReporter::CrashReporter(Options options) : options_(std::move(options)), si
 }
 
 CrashReporter::~CrashReporter() {
-  if (timer_) timer_delete(*timer_);
+  for (const Watched& watched : watched_)
+    if (watched.timer) timer_delete(*watched.timer);
   std::signal(kTickSignal, SIG_IGN);
   std::set_new_handler(new_handler_before_);
   for (std::size_t index = 0; index < kFatalSignals.size(); ++index)
     sigaction(kFatalSignals[index], &actions_before_[index], nullptr);
-  sigaltstack(&signal_stack_before_, nullptr);
+  the_reporter = nullptr;
+  while (ticks_being_handled > 0) std::this_thread::yield();
   is_stopping_ = true;
   sem_post(&wake_);
   sender_.join();
   sem_destroy(&wake_);
-  the_reporter = nullptr;
+}
+
+std::optional<std::size_t> CrashReporter::this_thread() const {
+  const auto found = std::ranges::find(options_.threads, gettid(), &os::ThreadId::number);
+  return found == options_.threads.end() ? std::nullopt : std::optional<std::size_t>(found - options_.threads.begin());
+}
+
+bool CrashReporter::has_hung(std::size_t thread) const {
+  return watched_[thread].ticks_without_progress.load() * kTick >= options_.hang;
 }
 
 void CrashReporter::on_fatal_signal(int number, siginfo_t* info, void*) {
   CrashReporter& self = *the_reporter;
   const bool is_a_fault = info->si_code > 0;
   const bool is_our_own = is_a_fault || (info->si_code == SI_TKILL && info->si_pid == getpid());
-  // A filter that happens to be running when memory runs out is not blamed, unless it has also hung.
-  const bool is_blameless =
-      self.is_out_of_memory_ && (self.ticks_without_progress_.load() * kTick < self.options_.hang ||
-                                 self.progress_at_tick_ != self.options_.progress());
-  if (is_our_own && gettid() == self.broker_thread_ && !is_blameless) {
-    self.post(self.crash_);
-    const Instant deadline = Instant::clock::now() + kSendTimeout;
-    while (self.crash_.is_pending && Instant::clock::now() < deadline) poll(nullptr, 0, 1);
+  if (const auto thread = self.this_thread(); thread && is_our_own) {
+    // A filter that happens to be running when memory runs out is not blamed, unless it has also hung.
+    const bool is_still_hung =
+        self.has_hung(*thread) && self.watched_[*thread].progress_at_tick == self.options_.progress(*thread);
+    if (!self.is_out_of_memory_ || is_still_hung) self.post(self.crash_, *thread);
   }
+  // The report may be that of another thread, which has met the same filter.
+  const Instant deadline = Instant::clock::now() + kSendTimeout;
+  while (self.crash_.is_taken && Instant::clock::now() < deadline) poll(nullptr, 0, 1);
   // Restore the previous handler and let the process die. A fault recurs when this returns, but any other signal must
   // be raised again.
   sigaction(number, &self.actions_before_[std::ranges::find(kFatalSignals, number) - kFatalSignals.begin()], nullptr);
@@ -117,16 +130,20 @@ void CrashReporter::on_fatal_signal(int number, siginfo_t* info, void*) {
 }
 
 void CrashReporter::on_tick(int) {
-  CrashReporter& self = *the_reporter;
   const int error = errno;
-  const std::uint64_t progress = self.options_.progress();
-  if (progress != self.progress_at_tick_) {
-    self.progress_at_tick_ = progress;
-    self.ticks_without_progress_ = 0;
-  } else {
-    ++self.ticks_without_progress_;
+  ++ticks_being_handled;
+  CrashReporter* const self = the_reporter;
+  if (const auto thread = self ? self->this_thread() : std::nullopt) {
+    Watched& watched = self->watched_[*thread];
+    const std::uint64_t progress = self->options_.progress(*thread);
+    if (std::exchange(watched.progress_at_tick, progress) != progress) {
+      watched.ticks_without_progress = 0;
+    } else {
+      ++watched.ticks_without_progress;
+      self->post(self->hang_, *thread);
+    }
   }
-  if (self.ticks_without_progress_ > 0) self.post(self.hang_);
+  --ticks_being_handled;
   errno = error;
 }
 
@@ -135,17 +152,18 @@ void CrashReporter::on_out_of_memory() {
   throw std::bad_alloc();
 }
 
-void CrashReporter::post(PendingReport& pending) {
-  const std::optional<Suspect> suspect = options_.suspect();
-  if (!suspect || pending.is_pending) return;
+void CrashReporter::post(PendingReport& pending, std::size_t thread) {
+  const std::optional<Suspect> suspect = options_.suspect(thread);
+  if (!suspect) return;
   const Bytes name = suspect->report.session, address = suspect->failover_target_address;
-  if (name.size() + address.size() > pending.text.size()) return;
+  if (name.size() + address.size() > pending.text.size() || pending.is_taken.exchange(true)) return;
   char* const middle = std::ranges::copy(name, pending.text.data()).out;
   std::ranges::copy(address, middle);
   pending.report = suspect->report;
   pending.report.session = Bytes(pending.text.data(), name.size());
   pending.address = Bytes(middle, address.size());
-  pending.progress = options_.progress();
+  pending.thread = thread;
+  pending.progress = options_.progress(thread);
   pending.is_pending = true;
   sem_post(&wake_);
 }
@@ -159,6 +177,7 @@ void CrashReporter::send_reports() {
     send(crash_, CrashReport::Kind::crashed);
     os::log_now("crashed_in_session", crash_.report.session);
     crash_.is_pending = false;
+    crash_.is_taken = false;
   }
 }
 
@@ -167,16 +186,17 @@ void CrashReporter::watch_hang() {
   constexpr Duration kBetweenStallReports = 250ms;
   bool has_reported = false;
   Instant next_report = Instant::clock::now() + options_.stall;
-  for (; options_.progress() == hang_.progress && !crash_.is_pending; std::this_thread::sleep_for(5ms)) {
+  for (; options_.progress(hang_.thread) == hang_.progress && !crash_.is_pending; std::this_thread::sleep_for(5ms)) {
     if (Instant::clock::now() < next_report) continue;
-    const bool has_hung = ticks_without_progress_.load() * kTick >= options_.hang;
-    send(hang_, has_hung ? CrashReport::Kind::hung : CrashReport::Kind::stalled);
-    if (has_hung) os::log("hung_in_session", hang_.report.session);
+    const bool is_hung = has_hung(hang_.thread);
+    send(hang_, is_hung ? CrashReport::Kind::hung : CrashReport::Kind::stalled);
+    if (is_hung) os::log("hung_in_session", hang_.report.session);
     has_reported = true;
-    next_report = has_hung ? kNever : Instant::clock::now() + kBetweenStallReports;
+    next_report = is_hung ? kNever : Instant::clock::now() + kBetweenStallReports;
   }
-  if (has_reported && options_.progress() != hang_.progress) send(hang_, CrashReport::Kind::recovered);
+  if (has_reported && options_.progress(hang_.thread) != hang_.progress) send(hang_, CrashReport::Kind::recovered);
   hang_.is_pending = false;
+  hang_.is_taken = false;
 }
 
 /// An earlier answer may be very old, so it is used only if no new one comes at once.

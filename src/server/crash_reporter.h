@@ -15,6 +15,8 @@
 #include "base/time.h"
 #include "core/cluster/crash_report.h"
 #include "runtime/os/resolver.h"
+#include "runtime/os/signal_stack.h"
+#include "runtime/os/thread_id.h"
 #include "runtime/tls/context.h"
 
 namespace weir::server {
@@ -23,17 +25,20 @@ namespace weir::server {
 /// same filter does not bring that broker down too. A crash anywhere else, or a signal from another process, is not
 /// reported.
 ///
-/// Signal handlers on the broker's thread only copy the report, and a separate thread sends it. A crashing process
-/// waits a few seconds at most for that, with its sockets still open, so the report arrives before failover begins.
+/// Signal handlers on the threads that run filters only copy the report, and a separate thread sends it. A crashing
+/// process waits a few seconds at most for that, with its sockets still open, so the report arrives before failover
+/// begins.
 ///
 /// The broker process owns it. It must be created and destroyed on the broker's thread, and there may be only one.
 class CrashReporter {
  public:
   struct Options {
-    /// Called in signal handlers on the broker's thread, so it must neither allocate nor lock.
-    std::function<std::optional<Suspect>()> suspect;
-    /// Rises whenever the broker begins or finishes a filter. Called in those handlers too, and on another thread.
-    std::function<std::uint64_t()> progress;
+    /// The threads that may run filters. The next two are given an index into this.
+    std::vector<os::ThreadId> threads = {os::ThreadId::of_this_thread()};
+    /// Called in signal handlers on that thread, so it must neither allocate nor lock.
+    std::function<std::optional<Suspect>(std::size_t thread)> suspect;
+    /// Rises whenever that thread begins or finishes a filter. Called in those handlers too, and on another thread.
+    std::function<std::uint64_t(std::size_t thread)> progress;
     /// A filter that uses this much processor time has hung. A process that is paused or starved uses none.
     Duration hang{};
     /// A filter that takes this long by the clock is reported as stalled, since failover may begin before it is known
@@ -51,20 +56,31 @@ class CrashReporter {
  private:
   static constexpr std::array kFatalSignals{SIGABRT, SIGSEGV, SIGBUS, SIGFPE, SIGILL};
 
+  struct Watched {
+    std::uint64_t progress_at_tick = 0;
+    std::atomic<std::int64_t> ticks_without_progress = 0;
+    std::optional<timer_t> timer;
+  };
   /// A copy of a Suspect that needs no heap.
   struct PendingReport {
     CrashReport report;  ///< The session's name in it is a view of `text`, and so is `address`.
     Bytes address;
     std::array<char, 2048> text;
+    std::size_t thread = 0;
     std::uint64_t progress = 0;
-    /// Set by a handler once the rest is filled in, and cleared by the sending thread when it is done with it.
-    std::atomic<bool> is_pending = false;
+    /// A handler sets the first, fills in the rest, and sets the second. The sending thread clears both when it is
+    /// done.
+    std::atomic<bool> is_taken = false, is_pending = false;
   };
 
   static void on_fatal_signal(int number, siginfo_t* info, void*);
   static void on_tick(int);
   static void on_out_of_memory();
-  void post(PendingReport& pending);
+  /// Returns nothing on a thread that is not watched.
+  std::optional<std::size_t> this_thread() const;
+  bool has_hung(std::size_t thread) const;
+  void start_ticks(std::size_t thread);
+  void post(PendingReport& pending, std::size_t thread);
   void send_reports();
   void watch_hang();
   void send(const PendingReport& pending, CrashReport::Kind kind);
@@ -72,17 +88,13 @@ class CrashReporter {
 
   const Options options_;
   os::Resolver resolver_;
-  const pid_t broker_thread_ = gettid();
+  std::vector<Watched> watched_;
   PendingReport crash_, hang_;
-  std::uint64_t progress_at_tick_ = 0;
-  std::atomic<std::int64_t> ticks_without_progress_ = 0;
   std::atomic<bool> is_out_of_memory_ = false, is_stopping_ = false;
 
   std::array<struct sigaction, kFatalSignals.size()> actions_before_{};
   std::new_handler new_handler_before_ = nullptr;
-  std::vector<char> signal_stack_;  ///< Handlers run on this, so that a stack overflow can be reported.
-  stack_t signal_stack_before_{};
-  std::optional<timer_t> timer_;
+  os::SignalStack signal_stack_;
   sem_t wake_;
   std::thread sender_;
 };

@@ -37,13 +37,13 @@ TEST(CrashReporter, UsesAnEarlierAnswerIfTheNameServerFails) {
   std::atomic<bool> is_in_a_filter = false;
   std::atomic<std::uint64_t> progress = 0;
   CrashReporter::Options options;
-  options.suspect = [&]() -> std::optional<Suspect> {
+  options.suspect = [&](std::size_t) -> std::optional<Suspect> {
     if (!is_in_a_filter) return std::nullopt;
     Suspect suspect;
     suspect.failover_target_address = backup;
     return suspect;
   };
-  options.progress = [&] { return progress.load(); };
+  options.progress = [&](std::size_t) { return progress.load(); };
   options.hang = 1h;
   options.likely_targets = {backup};
   const CrashReporter reporter(options);

@@ -79,7 +79,7 @@ net::TcpNetwork::Options network_options(const Settings& tuning, const os::Descr
           .linger = tuning[setting::linger],
           .peer_threads = threads > 1 ? std::min<std::size_t>((threads + 3) / 4, 4) : 0,
           .client_threads = threads > 1 ? std::min<std::size_t>(threads / 2, 8) : 0,
-          .offload = {getenv("IO_SHARE") ? atof(getenv("IO_SHARE")) : 0.15}, // TEMP
+          .offload = {getenv("IO_SHARE") ? atof(getenv("IO_SHARE")) : 0.15},  // TEMP
           .most_unread_bytes = 2 * tuning[setting::client_backlog_bytes],
           .tls = std::move(tls)};
 }
@@ -194,13 +194,14 @@ gateway::Options gateway_options(const Config& config, const net::TcpNetwork::Op
 /// Peers take a broker for dead `heartbeat_timeout` after its last heartbeat, so a stall has to be reported well before
 /// that.
 CrashReporter::Options reporter_options(const Config& config, const net::TcpNetwork::Options& network,
-                                        const Broker& broker) {
+                                        const Broker& broker, const workers::Pool& pool) {
   const Settings& tuning = config.tuning;
   std::vector<std::string> in_our_site;
   for (const Member& member : config.founders.members)
     if (member.site == config.broker.member().site) in_our_site.push_back(member.peer_address);
-  return {.suspect = [&broker] { return broker.suspect(); },
-          .progress = [&broker] { return broker.filter_progress(); },
+  return {.threads = pool.thread_ids(),
+          .suspect = std::bind_front(&Broker::suspect, &broker),
+          .progress = std::bind_front(&Broker::filter_progress, &broker),
           .hang = std::max<Duration>(tuning[setting::heartbeat_timeout], 500ms),
           .stall = tuning[setting::heartbeat_timeout] / 8,
           .source = network.source,
@@ -217,7 +218,8 @@ class BrokerProcess final : public loop::Protocol {
       : loop_(network, config.tuning[setting::strain_percent] / 100.0),
         pool_({.threads = threads_of(config.tuning) - 1,
                .own_clock = &loop_.work_clock(),
-               .wake_loop = [this] { eventfd_write(loop_.event_fd(), 1); }}),
+               .wake_loop = [this] { eventfd_write(loop_.event_fd(), 1); },
+               .longest_part = config.tuning[setting::heartbeat_timeout] / 4}),
         disk_(std::move(resources.folder), {.event_fd = loop_.event_fd(),
                                             .segment_bytes = config.tuning[setting::segment_bytes],
                                             .always_on_thread = config.tuning[setting::flush_on_thread],
@@ -230,7 +232,7 @@ class BrokerProcess final : public loop::Protocol {
                                std::bind_front(&BrokerProcess::check_gateway, this),
                                [this] { return memory_for_shedding(stomp_metrics_, acceptor_metrics_, http_); }),
                 loop_.network(), disk_, store_, Instant::clock::now()),
-        crash_reporter_(reporter_options(config, network, broker_)),
+        crash_reporter_(reporter_options(config, network, broker_, pool_)),
         endpoints_(std::bind_front(&Broker::ask, &broker_), std::bind_front(&Broker::authenticate, &broker_),
                    as_own_client(config, network, broker_)),
         web_policy_(web_policy_for(config)),
@@ -255,6 +257,7 @@ class BrokerProcess final : public loop::Protocol {
   bool must_restart() const { return must_restart_; }
 
   void begin_turn(Instant now) override {
+    pool_.wait_for_stuck_parts(now);
     broker_.begin_turn(now, loop_.strain().pressure());
     if (const auto token = disk_.take_flushed()) broker_.on_flushed(*token);
   }

@@ -3,16 +3,20 @@
 #include <algorithm>
 
 #include "runtime/os/control_groups.h"
+#include "runtime/os/memory.h"
 #include "server/settings.h"
 
 namespace weir::server {
 
 /// The setting `threads`, or else this broker's share of the cores, to the nearest whole one.
 inline std::size_t threads_of(const Settings& tuning) {
-  constexpr std::size_t kMostByDefault = 32;  // The broker's one loop cannot feed more.
+  constexpr std::size_t kMostByDefault = 32;           // The broker's one loop cannot feed more.
+  constexpr std::uint64_t kMemoryForEach = 256 << 20;  // Stacks and buffers then take a small part of it.
   if (tuning[setting::threads] > 0) return tuning[setting::threads];
   const std::size_t brokers = tuning[setting::brokers_on_host];
-  return std::clamp<std::size_t>((os::available_cores() + brokers / 2) / brokers, 1, kMostByDefault);
+  const std::size_t share =
+      std::min((os::available_cores() + brokers / 2) / brokers, os::available_memory() / kMemoryForEach);
+  return std::clamp<std::size_t>(share, 1, kMostByDefault);
 }
 
 }  // namespace weir::server

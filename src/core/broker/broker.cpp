@@ -108,7 +108,8 @@ struct Broker::Parts {
   CheckGateway check_gateway;
 
   Logs::Found found;
-  std::optional<Roles> roles;  ///< Set once this broker is in the membership.
+  std::optional<Roles> roles;               ///< Set once this broker is in the membership.
+  std::atomic<const Edge*> edge = nullptr;  ///< That of `roles`, for signal handlers on any thread.
   /// Clients that connected before that. Each is refused when its first frame arrives, because under TLS nothing can be
   /// sent to it sooner.
   std::set<ConnectionId> too_early;
@@ -159,6 +160,7 @@ Instant Broker::end_turn() {
         parts.services, parts.network, parts.directory, parts.membership_watcher, std::move(parts.found),
         [this](std::string_view json, auto reply) { ask(json, std::move(reply)); }, parts.inspect_directory,
         parts.check_gateway);
+    parts.edge = &parts.roles->edge;
   }
   context.clock.housekeeping = context.clock.now >= parts.next_housekeeping;
   if (context.clock.housekeeping) parts.next_housekeeping = context.clock.now + context.settings[setting::heartbeat];
@@ -203,9 +205,15 @@ bool Broker::holds_a_stream() const {
 
 bool Broker::awaits_the_disk() const { return parts_->journal.is_urgent_flush_pending(); }
 
-std::optional<Suspect> Broker::suspect() const { return parts_->roles ? parts_->roles->edge.suspect() : std::nullopt; }
+std::optional<Suspect> Broker::suspect(std::size_t worker) const {
+  const Edge* edge = parts_->edge;
+  return edge ? edge->suspect(worker) : std::nullopt;
+}
 
-std::uint64_t Broker::filter_progress() const { return parts_->roles ? parts_->roles->edge.filter_progress() : 0; }
+std::uint64_t Broker::filter_progress(std::size_t worker) const {
+  const Edge* edge = parts_->edge;
+  return edge ? edge->filter_progress(worker) : 0;
+}
 
 void Broker::begin_stopping() {
   parts_->is_stopping = true;

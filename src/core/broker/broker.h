@@ -98,11 +98,11 @@ class Broker {
   /// Gets a rank (see wire::Open) for a STOMP connection, in a later turn. Call it within a turn.
   void issue_rank(std::function<void(Result<std::uint64_t>)> done);
 
-  /// The session whose filter the broker is working on just now, if any. A signal handler on its thread may call this.
-  std::optional<Suspect> suspect() const;
+  /// The session whose filter that worker is working on just now, if any. A signal handler on its thread may call this.
+  std::optional<Suspect> suspect(std::size_t worker) const;
   /// Rises whenever it begins or finishes a filter. Such a handler may call this too, and once there has been a
   /// suspect, so may any thread.
-  std::uint64_t filter_progress() const;
+  std::uint64_t filter_progress(std::size_t worker) const;
 
  private:
   struct Parts;

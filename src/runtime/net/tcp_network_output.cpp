@@ -54,7 +54,8 @@ Duration TcpNetwork::unacknowledged_for(ConnectionId id) const {
   const Connection* connection = find(id);
   tcp_info info{};
   socklen_t size = sizeof info;
-  if (!connection || !connection->agent || ::getsockopt(connection->descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) != 0)
+  if (!connection || !connection->agent ||
+      ::getsockopt(connection->descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) != 0)
     return {};
   // While the receive window is closed, acknowledgements are rare but nothing is wrong, unless probes go unanswered.
   return info.tcpi_retransmits > 0 || info.tcpi_probes > 2 ? 1ms * info.tcpi_last_ack_recv : 0ms;

@@ -2,78 +2,88 @@
 
 #include <algorithm>
 #include <atomic>
+#include <boost/container/small_vector.hpp>
 
 #include "base/check.h"
 #include "runtime/loop/thread_work_clock.h"
 #include "runtime/os/process.h"
+#include "runtime/os/signal_stack.h"
 #include "runtime/os/try_thread.h"
 
 namespace weir::workers {
 
-/// The pool's lock guards all that changes in it. `unfinished` may also be read without.
+template <class Condition>
+void Pool::wait_on_own_thread(Lock& lock, Condition condition) {
+  is_own_thread_waiting_ = true;
+  part_ended_.wait(lock, condition);
+  is_own_thread_waiting_ = false;
+}
+
+/// The pool's lock guards all that changes in it. It is queued while `begun` is less than `ready`.
 class Pool::QueuedJob final : public Job {
  public:
-  QueuedJob(Pool& pool, Priority priority, std::size_t parts, Task task)
-      : priority(priority), parts(parts), task(std::move(task)), unfinished(parts), pool_(pool) {}
+  QueuedJob(Pool& pool, Priority priority, Stages stages, Task task)
+      : priority(priority), task(std::move(task)), parts(stages.parts()), ready(stages.first), pool_(pool) {}
 
   ~QueuedJob() override {
     if (is_done()) return;
-    std::unique_lock lock(pool_.mutex_);
+    Lock lock(pool_.mutex_);
     std::erase(pool_.queue_of(priority), this);
-    unfinished -= parts - begun;
-    await_running_parts(lock);
+    parts = ready = begun;
+    is_awaited = true;
+    pool_.wait_on_own_thread(lock, [this] { return ended == begun; });
   }
 
-  bool is_done() const override { return unfinished.load(std::memory_order_acquire) == 0; }
+  bool is_done() const override { return has_ended.load(std::memory_order_acquire); }
 
   void wait() override {
     if (is_done()) return;
-    std::unique_lock lock(pool_.mutex_);
-    while (begun < parts) {
+    Lock lock(pool_.mutex_);
+    is_awaited = true;
+    for (;;) {
+      pool_.wait_on_own_thread(lock, [this] { return begun < ready || is_done(); });
+      if (is_done()) return;
       const std::size_t part = take_part();
       lock.unlock();
       task(part, pool_.own_thread());
       lock.lock();
-      --unfinished;
+      pool_.end_part(lock, *this);
     }
-    await_running_parts(lock);
   }
 
   std::size_t take_part() {
-    if (++begun == parts) std::erase(pool_.queue_of(priority), this);
+    if (++begun == ready) std::erase(pool_.queue_of(priority), this);
     return begun - 1;
   }
 
   const Priority priority;
-  const std::size_t parts;
   const Task task;
-  std::size_t begun = 0;
+  std::size_t parts, ready, begun = 0, ended = 0;
   bool is_awaited = false;
-  /// The job may be destroyed as soon as this is zero.
-  std::atomic<std::size_t> unfinished;
+  /// It is read without the lock, and the job may be destroyed as soon as it is set.
+  std::atomic<bool> has_ended = false;
 
  private:
-  void await_running_parts(std::unique_lock<std::mutex>& lock) {
-    is_awaited = true;
-    pool_.part_ended_.wait(lock, [this] { return is_done(); });
-  }
-
   Pool& pool_;
 };
 
-Pool::Pool(Options options) : wake_loop_(std::move(options.wake_loop)), inline_(options.own_clock) {
-  const std::lock_guard lock(mutex_);
+Pool::Pool(Options options)
+    : wake_loop_(std::move(options.wake_loop)), longest_part_(options.longest_part), inline_(options.own_clock) {
+  Lock lock(mutex_);
   for (std::size_t index = 1; index <= options.threads; ++index) {
     auto next = std::make_unique<Thread>();
     if (!os::try_to_start_thread([&] { next->thread = std::thread(&Pool::work, this, std::ref(*next), index); })) break;
     threads_.push_back(std::move(next));
   }
   most_in_background_ = std::max<std::size_t>(threads_.size(), 2) - 1;
+  thread_ids_.resize(count());
+  thread_ids_.front() = os::ThreadId::of_this_thread();
+  wait_on_own_thread(lock, [this] { return asleep_.size() == threads_.size(); });
 }
 
 Pool::~Pool() {
   {
-    const std::lock_guard lock(mutex_);
+    const Lock lock(mutex_);
     WEIR_CHECK(live_.empty() && background_.empty());
     is_stopping_ = true;
   }
@@ -81,20 +91,34 @@ Pool::~Pool() {
   for (const auto& each : threads_) each->thread.join();
 }
 
-std::unique_ptr<Job> Pool::start(Priority priority, std::size_t parts, Task task) {
-  if (threads_.empty() || parts == 0) return inline_.start(priority, parts, std::move(task));
-  auto job = std::make_unique<QueuedJob>(*this, priority, parts, std::move(task));
-  {
-    const std::lock_guard lock(mutex_);
-    queue_of(priority).push_back(job.get());
-    const std::size_t wanted = priority == Priority::live ? parts : std::min(parts, room_for_background());
-    for (waking_.clear(); waking_.size() < wanted && !asleep_.empty(); asleep_.pop_back()) {
-      asleep_.back()->is_asleep = false;
-      waking_.push_back(asleep_.back());
-    }
-  }
-  for (Thread* thread : waking_) thread->wake.notify_one();
+std::unique_ptr<Job> Pool::start(Priority priority, Stages stages, Task task) {
+  if (threads_.empty() || stages.parts() == 0) return inline_.start(priority, stages, std::move(task));
+  auto job = std::make_unique<QueuedJob>(*this, priority, stages, std::move(task));
+  Lock lock(mutex_);
+  queue_of(priority).push_back(job.get());
+  wake_and_unlock(lock, priority, stages.first);
   return job;
+}
+
+void Pool::wait_for_stuck_parts(Instant now) {
+  if (now < next_check_) return;
+  next_check_ = now + longest_part_;
+  Lock lock(mutex_);
+  for (const auto& each : threads_) {
+    wait_on_own_thread(lock, [&] { return each->progress % 2 == 0 || each->progress != each->progress_at_check; });
+    each->progress_at_check = each->progress;
+  }
+}
+
+void Pool::wake_and_unlock(Lock& lock, Priority priority, std::size_t parts) {
+  if (priority == Priority::background) parts = std::min(parts, room_for_background());
+  boost::container::small_vector<Thread*, 32> waking;
+  for (; waking.size() < parts && !asleep_.empty(); asleep_.pop_back()) {
+    asleep_.back()->is_asleep = false;
+    waking.push_back(asleep_.back());
+  }
+  lock.unlock();
+  for (Thread* thread : waking) thread->wake.notify_one();
 }
 
 Pool::QueuedJob* Pool::next_job() {
@@ -105,10 +129,29 @@ Pool::QueuedJob* Pool::next_job() {
   return background_.back();
 }
 
+bool Pool::end_part(Lock& lock, QueuedJob& job) {
+  if (is_own_thread_waiting_) part_ended_.notify_one();
+  if (++job.ended == job.parts) {
+    job.has_ended.store(true, std::memory_order_release);
+    return true;
+  }
+  if (job.ended == job.ready) {
+    job.ready = job.parts;
+    queue_of(job.priority).push_front(&job);
+    wake_and_unlock(lock, job.priority, job.ready - job.begun - 1);  // This thread takes one part itself.
+    lock.lock();
+  }
+  return false;
+}
+
 void Pool::work(Thread& self, std::size_t index) {
   os::name_this_thread("weir-worker");
+  const os::SignalStack signal_stack;
   loop::ThreadWorkClock clock;
-  for (std::unique_lock lock(mutex_); !is_stopping_;) {
+  Lock lock(mutex_);
+  thread_ids_[index] = os::ThreadId::of_this_thread();
+  part_ended_.notify_one();  // The constructor waits for that.
+  while (!is_stopping_) {
     QueuedJob* const job = next_job();
     if (!job) {
       self.is_asleep = true;
@@ -119,18 +162,16 @@ void Pool::work(Thread& self, std::size_t index) {
     const std::size_t part = job->take_part();
     const bool is_background = job->priority == Priority::background;
     in_background_ += is_background;
+    ++self.progress;
     lock.unlock();
     job->task(part, {index, &clock});
     lock.lock();
+    ++self.progress;
     in_background_ -= is_background;
     const bool is_awaited = job->is_awaited;
-    if (--job->unfinished > 0) continue;
+    if (!end_part(lock, *job) || is_awaited) continue;
     lock.unlock();
-    if (is_awaited) {
-      part_ended_.notify_one();
-    } else {
-      wake_loop_();
-    }
+    wake_loop_();
     lock.lock();
   }
 }

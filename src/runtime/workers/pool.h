@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "ports/workers.h"
+#include "runtime/os/thread_id.h"
 
 namespace weir::workers {
 
@@ -20,41 +21,59 @@ class Pool final : public Workers {
     WorkClock* own_clock = nullptr;  ///< That of the broker's thread.
     /// Called on the pool's thread that ends a job, to cause a turn.
     std::function<void()> wake_loop;
+    Duration longest_part = 1h;  ///< See wait_for_stuck_parts().
   };
 
   explicit Pool(Options options);
   ~Pool() override;
 
   std::size_t count() const override { return 1 + threads_.size(); }
-  std::unique_ptr<Job> start(Priority priority, std::size_t parts, Task task) override;
+  std::unique_ptr<Job> start(Priority priority, Stages stages, Task task) override;
   Worker own_thread() const override { return inline_.own_thread(); }
+
+  /// Call it in each turn. It waits for any part that has run for between one and two times `longest_part`. A broker
+  /// with a hung worker then falls silent and is failed over, where its heartbeats would have kept its sessions stuck.
+  void wait_for_stuck_parts(Instant now);
+  /// By the workers' indexes.
+  const std::vector<os::ThreadId>& thread_ids() const { return thread_ids_; }
 
  private:
   class QueuedJob;
   struct Thread {
     std::condition_variable wake;
     bool is_asleep = false;
+    /// Rises when it begins a part and when it ends one.
+    std::uint64_t progress = 0, progress_at_check = 0;
     std::thread thread;
   };
+  using Lock = std::unique_lock<std::mutex>;
 
   void work(Thread& self, std::size_t index);
-  /// These need the lock.
+
+  // These are called with the lock held, and return with it held unless they say otherwise.
   std::deque<QueuedJob*>& queue_of(Priority priority) { return priority == Priority::live ? live_ : background_; }
   QueuedJob* next_job();
   /// One thread is kept for live jobs, unless it is the only one.
   std::size_t room_for_background() const { return most_in_background_ - in_background_; }
+  void wake_and_unlock(Lock& lock, Priority priority, std::size_t parts);
+  /// Returns whether that was the job's last part. The job may have been destroyed by then.
+  bool end_part(Lock& lock, QueuedJob& job);
+  template <class Condition>
+  void wait_on_own_thread(Lock& lock, Condition condition);
 
   const std::function<void()> wake_loop_;
+  const Duration longest_part_;
   InlineWorkers inline_;
   std::vector<std::unique_ptr<Thread>> threads_;
-  std::vector<Thread*> waking_;  ///< Only the broker's thread uses it.
+  std::vector<os::ThreadId> thread_ids_;
+  Instant next_check_;
 
   std::mutex mutex_;
   std::condition_variable part_ended_;
-  std::deque<QueuedJob*> live_, background_;  ///< The jobs with parts that have not begun.
+  std::deque<QueuedJob*> live_, background_;  ///< The jobs with parts that can begin.
   std::vector<Thread*> asleep_;               ///< The last to fall asleep is woken first, since its cache is warm.
   std::size_t in_background_ = 0, most_in_background_ = 0;
-  bool is_stopping_ = false;
+  bool is_own_thread_waiting_ = false, is_stopping_ = false;
 };
 
 }  // namespace weir::workers

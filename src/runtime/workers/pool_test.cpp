@@ -50,6 +50,36 @@ TEST(Pool, RunsEachPartOnceAndNeverTwoUnderOneIndex) {
   }
 }
 
+TEST(Pool, BeginsTheSecondStageWhenTheFirstHasEnded) {
+  Pool pool(with_threads(3));
+  for (std::size_t round = 0; round < 600; ++round) {
+    std::vector<int> firsts(1 + round % 5), sums(1 + round % 7);
+    const auto job = pool.start(live, {firsts.size(), sums.size()}, [&](std::size_t part, Worker) {
+      if (part < firsts.size())
+        firsts[part] = 1;
+      else
+        sums[part - firsts.size()] = std::ranges::count(firsts, 1);
+    });
+    if (round % 3 == 0) continue;
+    if (round % 3 == 1) job->wait();
+    poll_until_done(*job);
+    EXPECT_THAT(sums, Each(firsts.size()));
+  }
+}
+
+TEST(Pool, StopsItsOwnerForAPartThatHasRunTooLong) {
+  Pool pool({.threads = 1, .wake_loop = [] {}, .longest_part = 1s});
+  Blocker blocker(pool, background);
+  pool.wait_for_stuck_parts(Instant(1h));
+  pool.wait_for_stuck_parts(Instant(1h + 999ms));
+  const std::jthread opener([&] {
+    std::this_thread::sleep_for(20ms);
+    blocker.is_open.count_down();
+  });
+  pool.wait_for_stuck_parts(Instant(1h + 1s));
+  EXPECT_TRUE(blocker.job->is_done());
+}
+
 TEST(Pool, WithoutThreadsRunsAJobAtOnce) {
   Pool pool({});
   int runs = 0;

@@ -77,8 +77,11 @@ TEST_F(BrokerFile, ARetiredSettingIsIgnoredInAFileAndRefusedOnTheCommandLine) {
 
 TEST_F(BrokerFile, EveryNumberIsTakenUpToTheEndsOfTheRangeThatItsComplaintGivesAndNoFurther) {
   // Each of these leaves the most room for the settings that depend on it.
-  const Overrides roomy{{"heartbeat", "1ms"},    {"heartbeat_timeout", "10min"}, {"linger", "0s"},
-                        {"checkpoint", "1ms"},          {"segment_bytes", "1KiB"}};
+  const Overrides roomy{{"heartbeat", "1ms"},
+                        {"heartbeat_timeout", "10min"},
+                        {"linger", "0s"},
+                        {"checkpoint", "1ms"},
+                        {"segment_bytes", "1KiB"}};
   const auto complaint_of = [&](std::string_view name, const std::string& value) {
     Overrides overrides = roomy;
     overrides[std::string(name)] = value;
@@ -104,8 +107,7 @@ TEST_F(BrokerFile, EveryNumberIsTakenUpToTheEndsOfTheRangeThatItsComplaintGivesA
 TEST_F(BrokerFile, SettingsThatContradictEachOtherAreRefused) {
   EXPECT_THAT(complaint(kLeast + "[settings]\nheartbeat_timeout = '150ms'\nheartbeat = '50ms'\nlinger = '10ms'"),
               HasSubstr("'linger'"));
-  EXPECT_THAT(complaint(kLeast + "[settings]\nheartbeat = '5ms'\nheartbeat_timeout = '20ms'"),
-              HasSubstr("'linger'"));
+  EXPECT_THAT(complaint(kLeast + "[settings]\nheartbeat = '5ms'\nheartbeat_timeout = '20ms'"), HasSubstr("'linger'"));
   EXPECT_THAT(complaint(kLeast + "settings.session_limit = '100ms'"), HasSubstr("twice 'checkpoint'"));
   EXPECT_EQ(complaint(kLeast + "settings.session_limit = 'none'"), "accepted");
   EXPECT_THAT(complaint(kLeast + "settings.retention_bytes = '1MiB'"), HasSubstr("eight times 'segment_bytes'"));

@@ -12,16 +12,23 @@ class SimWorkers final : public Workers {
   struct Conditions {
     std::size_t count = 3;
     Duration longest_delay = 100us;
+    Duration least_part = 1ns;
   };
 
   SimWorkers(Process& process, Conditions conditions)
       : process_(process), conditions_(conditions), random_(process.world().random("workers").fork()) {}
 
   std::size_t count() const override { return conditions_.count; }
-  std::unique_ptr<Job> start(Priority priority, std::size_t parts, Task task) override;
+  std::unique_ptr<Job> start(Priority priority, Stages stages, Task task) override;
+  Duration least_part() const override { return conditions_.least_part; }
   Worker own_thread() const override { return {}; }
 
  private:
+  struct PartsLeft;
+  struct SimJob;
+
+  void schedule_stage(const std::shared_ptr<PartsLeft>& parts);
+
   Process& process_;
   Conditions conditions_;
   Random random_;

@@ -16,11 +16,11 @@ constexpr std::size_t kSliceBytes = 12 << 10;
 }  // namespace
 
 Dispatcher::Dispatcher(Context& context, Network& network, Summary& summary)
-    : context_(context), filters_(summary), writer_(context, network, overflows_) {}
+    : context_(context), filters_(summary, context.workers.count()), writer_(context, network, overflows_) {}
 
-const Session* Dispatcher::session_at_work() const {
-  if (const auto loading = filters_.load_marker().subject()) return *loading;
-  return matcher_.session_at_work();
+const Session* Dispatcher::session_at_work(std::size_t worker) const {
+  if (const auto loading = filters_.load_marker(worker).subject()) return (*loading)->is_active() ? *loading : nullptr;
+  return worker ? nullptr : matcher_.session_at_work();
 }
 
 template <class MustStop, class Deliver>

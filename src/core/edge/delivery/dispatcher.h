@@ -47,8 +47,10 @@ class Dispatcher {
   void end_turn();
 
   /// The session whose filter is being loaded or run just now, or null. A signal handler may call this and progress().
-  const Session* session_at_work() const;
-  std::uint64_t progress() const { return filters_.load_marker().progress() + matcher_.progress(); }
+  const Session* session_at_work(std::size_t worker) const;
+  std::uint64_t progress(std::size_t worker) const {
+    return filters_.load_marker(worker).progress() + (worker ? 0 : matcher_.progress());
+  }
 
  private:
   /// Calls deliver(event, session) for each session with a match, whose list in `matches_` is then ready. Returns the

@@ -38,7 +38,7 @@ class FilterTable {
   };
   static_assert(sizeof(Entry) == 32);
 
-  explicit FilterTable(Summary& summary) : summary_(summary) {}
+  explicit FilterTable(Summary& summary, std::size_t workers = 1) : summary_(summary), load_markers_(workers) {}
 
   /// Call it before the time and the blame for the next add_to_summary() begin to count. See Summary.
   void prepare_to_add() { summary_.prepare_to_add(); }
@@ -72,8 +72,9 @@ class FilterTable {
   /// The session's subscriptions in force that accept the event, for `weir explain`.
   std::vector<wire::SubscriptionId> accepting(const Session& session, Bytes event);
 
-  LoadMarker& load_marker() { return load_marker_; }
-  const LoadMarker& load_marker() const { return load_marker_; }
+  /// Each worker has its own, by its index. The session must outlive the step.
+  LoadMarker& load_marker(std::size_t worker = 0) { return load_markers_[worker]; }
+  const LoadMarker& load_marker(std::size_t worker = 0) const { return load_markers_[worker]; }
 
   // ---- For matching ----
 
@@ -107,7 +108,8 @@ class FilterTable {
   std::vector<Version> retired_;
   FormCounts forms_;  ///< Counts each tenant's versions until they are cleared from the index.
   KeyCounts keys_;    ///< Counts each tenant's versions until they are retired.
-  LoadMarker load_marker_;
+  struct alignas(64) SpacedMarker : LoadMarker {};
+  std::vector<SpacedMarker> load_markers_;
 };
 
 }  // namespace weir
