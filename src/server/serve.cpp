@@ -79,7 +79,7 @@ net::TcpNetwork::Options network_options(const Settings& tuning, const os::Descr
           .linger = tuning[setting::linger],
           .peer_threads = threads > 1 ? std::min<std::size_t>((threads + 3) / 4, 4) : 0,
           .client_threads = threads > 1 ? std::min<std::size_t>(threads / 2, 8) : 0,
-          .offload = {getenv("IO_SHARE") ? atof(getenv("IO_SHARE")) : 0.15},  // TEMP
+          .offload = {.least_share = tuning[setting::io_offload_percent] / 100.0},
           .most_unread_bytes = 2 * tuning[setting::client_backlog_bytes],
           .tls = std::move(tls)};
 }

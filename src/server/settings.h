@@ -4,6 +4,11 @@
 
 namespace weir::setting {
 
+inline const Count io_offload_percent(
+    "io_offload_percent", 25, {0, 1000},
+    "The peers' or the clients' sockets move to I/O threads when they take this much of one processor.",
+    Audience::tests);
+
 inline const Count strain_percent(
     "strain_percent", 70, {1, 1000},
     "A broker whose loop works for more of the time than this is short of CPU. From 100 on, it never is.");

@@ -203,16 +203,22 @@ def stopped_while_its_group_moves(cluster, workload, rng):
 
 
 def crowded_edge(cluster, workload, rng):
-    """So many connections that their edge writes to them from a second thread. Some fall behind, and some die in the
+    """Many connections, whose edge writes to them from I/O threads. Some fall behind, and some die in the
     middle of a write. Then a stream's primary dies while the slow ones catch up, and then the edge."""
     cluster.await_calm()
     _, primary, _ = any_stream(cluster, rng)
     edge = rng.choice([name for name in cluster.brokers() if name != primary])
+    usual_options = cluster.options
+    cluster.options = [*usual_options, "--set=threads=4", "--set=io_offload_percent=0"]
+    cluster.kill(edge, how=signal.SIGTERM)
+    cluster.start(edge)
+    cluster.options = usual_options
+    cluster.await_calm()
     names = [workload.name("zenith", f"throng{number:02}") for number in range(20)]
     throng = [workload.add(Subscriber, name, edge, standing=filters.EVERYTHING) for name in names]
     workload.await_progress(throng)
     workload.record.note("crowded", connections=sum(client.broker == edge for client in throng))
-    wait_until(lambda: "weir-writer" in cluster.threads(edge), f"{edge} to start its socket writer")
+    wait_until(lambda: "weir-io" in cluster.threads(edge), f"{edge} to start its I/O threads")
     slow, doomed = throng[:4], throng[4:7]
     for client in slow:
         client.send(signal.SIGSTOP)

@@ -7,6 +7,9 @@
 namespace weir::net {
 namespace {
 
+/// Sleeping, waking and waking the loop cost about as much as this many writes.
+constexpr std::size_t kWakeUpCost = 4;
+
 void move_reports(Reports& from, Reports& to) {
   move_all(from.list, to.list);
   to.counters += std::exchange(from.counters, {});
@@ -98,7 +101,7 @@ bool IoAgent::step(bool should_poll, bool should_read) {
 void IoAgent::run_thread() {
   os::name_this_thread("weir-io");
   while (wait_until_wanted()) {
-    linger_.on_batch(Instant::clock::now());
+    linger_.on_batch(Instant::clock::now(), kWakeUpCost);
     if (step(/*should_poll=*/true, /*should_read=*/true)) loop_.notify();
     if (!sockets_.has_work()) wait_for_work();
   }

@@ -13,7 +13,7 @@ namespace weir::net {
 class Offload {
  public:
   struct Options {
-    double least_share = 0.15;  ///< The part of one processor at which the work leaves the loop.
+    double least_share = 0.25;  ///< The part of one processor at which the work leaves the loop.
     Duration averaged_over = 20ms;
     Duration calm_time = 1s;  ///< It comes back when it has been below half of that share for this long.
   };
