@@ -40,15 +40,13 @@ Settings draw_settings(World& world) {
   settings[setting::failback_delay] = random("failback_delay").scaled(200ms, 1500ms);
   settings[setting::slow_disk] = random("slow_disk").scaled(20ms, 200ms);
   settings[setting::edge_tick] = random("edge_tick").scaled(100us, 20ms);
-  settings[setting::relay_tick] = random("relay_tick").scaled(100us, 10ms);
-  settings[setting::relay_pace] = 4 * settings[setting::relay_tick];
-  settings[setting::flush_tick] = random("flush_tick").scaled(100us, 20ms);
+  settings[setting::linger] = random("linger").scaled(25us, 2500us);
   settings[setting::checkpoint] = random("checkpoint").scaled(10ms, 300ms);
   settings[setting::watermark_interval] = random("watermark_interval").scaled(100ms, 1s);
   settings[setting::session_limit] =
       random("session_limit").percent(10) ? random("session_limit").scaled(300ms, 3s) : kNoTimeLimit;
 
-  settings[setting::summary_policy] = random("summary_policy").one_of({"merged", "merged", "exact", "flood"});
+  settings[setting::flood_sample_events] = random("flood_sample_events").one_of({1u, 1u, 10u, 4000u});
   settings[setting::relay_fanout] = random("relay_fanout").one_of({0, 2, 2, 3, 3, 40, 40});
 
   const auto shrink = [&](std::string_view name, std::uint64_t& bytes, std::int64_t least) {
@@ -131,13 +129,14 @@ Duration least_fault_for_expiry(const ClusterPlan& plan) {
 std::string describe(const ClusterPlan& plan) {
   const Settings& s = plan.settings;
   return fmt::format(
-      "brokers {}, {} streams, {} lanes, {} groups each, {} summaries, fan-out {}; silence {:.3}s, settle {:.3}s, "
+      "brokers {}, {} streams, {} lanes, {} groups each, floods by {} events, fan-out {}; silence {:.3}s, settle "
+      "{:.3}s, "
       "session limit {:.3}s; bytes: retention {}, disk {}, index {}, segment {}, cache {}, unsaved {}, "
       "chunk {}, "
       "link {}, client {}, edge {}, hold {}, "
       "window {}",
       fmt::join(plan.brokers_in_site, "+"), plan.shape.streams, plan.shape.lanes, plan.shape.groups_per_broker,
-      s[setting::summary_policy], s[setting::relay_fanout], seconds(s[setting::heartbeat_timeout]),
+      s[setting::flood_sample_events], s[setting::relay_fanout], seconds(s[setting::heartbeat_timeout]),
       seconds(s[setting::failback_delay]), seconds(s[setting::session_limit]), s[setting::retention_bytes],
       plan.disk_bytes.value_or(0), s[setting::log_index_bytes], s[setting::segment_bytes], s[setting::cache_bytes],
       s[setting::unsaved_bytes], s[setting::chunk_bytes], s[setting::link_backlog_bytes],
