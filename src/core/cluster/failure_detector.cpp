@@ -181,10 +181,11 @@ void FailureDetector::send_heartbeat(PeerPath path, bool is_answer) {
   const bool is_tested = links_.is_in_our_site(path.peer) || is_alone_in_site_ || state.is_alone_in_site;
   const bool is_padded = is_tested && context_.clock.now >= state.next_padding_at;
   if (is_padded) state.next_padding_at = context_.clock.now + kBetweenPaddedHeartbeats;
-  wire::write(gossip_.output(state),
-              Heartbeat{stamps, context_.clock.now - state.wanted_at < LinkTable::kIdleTimeout / 2, is_answer,
-                        gossip_.spare_bytes(context_.cluster.self), gossip_.disk_of(context_.cluster.self),
-                        is_padded ? kPadding : Bytes{}, is_alone_in_site_, links_.state_of(context_.cluster.self).load});
+  wire::write(
+      gossip_.output(state),
+      Heartbeat{stamps, context_.clock.now - state.wanted_at < LinkTable::kIdleTimeout / 2, is_answer,
+                gossip_.spare_bytes(context_.cluster.self), gossip_.disk_of(context_.cluster.self),
+                is_padded ? kPadding : Bytes{}, is_alone_in_site_, links_.state_of(context_.cluster.self).load});
 }
 
 void FailureDetector::on_heartbeat(PeerPath path, const Heartbeat& heartbeat) {

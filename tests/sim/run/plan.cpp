@@ -1,5 +1,6 @@
 #include "tests/sim/run/plan.h"
 
+#include "core/broker/clients/settings.h"
 #include "core/cluster/settings.h"
 #include "core/edge/sessions/settings.h"
 #include "core/flow/settings.h"
@@ -62,6 +63,7 @@ Settings draw_settings(World& world) {
   shrink("hold_bytes", settings[setting::hold_bytes], 128);
   shrink("catch_up_buffer_bytes", settings[setting::catch_up_buffer_bytes], 512);
   shrink("replay_cache_bytes", settings[setting::replay_cache_bytes], 256);
+  if (random("session_imbalance").percent(25)) settings[setting::session_imbalance] = 1;
   settings[setting::memory_limit] = 1 << 30;
   // A match counts as 30 ns and checks are sampled every 20 us, so turns run out of time at all sorts of places.
   if (random("matching_per_turn").percent(30))

@@ -1,5 +1,6 @@
 // A new backup is sent a large state a slice at a time, while that state goes on changing.
 
+#include "core/broker/clients/settings.h"
 #include "core/cluster/settings.h"
 #include "core/log/replication/messages.h"
 #include "core/log/settings.h"
@@ -16,6 +17,7 @@ class LargeSnapshot : public Story {
   void begin_with_many_sessions() {
     plan.settings[setting::chunk_bytes] = 1 << 10;
     plan.settings[setting::unsaved_bytes] = 8 << 10;
+    plan.settings[setting::session_imbalance] = kSessions;
     begin();
     App& app = app_near(edge().name());
     for (int number = 0; number < kSessions; ++number) {

@@ -1,5 +1,6 @@
 #include "tests/sim/stories/secure_cluster.h"
 
+#include "core/broker/clients/settings.h"
 #include "core/tenant/credential.h"
 
 namespace weir::sim {
@@ -58,6 +59,7 @@ void RawChannel::publish(const std::vector<Event>& events) {
 }
 
 SecureCluster::SecureCluster(Settings settings, std::uint32_t streams) {
+  settings[setting::session_imbalance] = 1'000'000;  // A RawConnection follows no redirect to another broker.
   cluster_.emplace(world_, ClusterPlan{.brokers_in_site = {3},
                                        .shape = {.sites = 1, .streams = streams, .lanes = 1, .groups_per_broker = 3},
                                        .settings = std::move(settings),

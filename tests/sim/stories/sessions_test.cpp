@@ -1,5 +1,6 @@
 // The life of a session or a publisher's name: absence, expiry, deletion, fencing, and bad neighbours.
 
+#include "core/broker/clients/settings.h"
 #include "core/edge/sessions/settings.h"
 #include "tests/sim/stories/story.h"
 
@@ -9,6 +10,21 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 using Session = Story;
+
+TEST_F(Story, SessionsThatAllDialOneBrokerAreSpreadOverItsSite) {
+  plan.settings[setting::session_imbalance] = 8;
+  begin();
+  App& app = app_near(edge().name());
+  std::vector<Subscriber*> subs;
+  for (int number = 0; number < 200; ++number)
+    subs.push_back(&app.subscriber(cluster->new_session(fmt::format("desk{}", number))));
+  for (Subscriber* sub : subs) acknowledged(sub->subscribe(1, topic_is("red")));
+  const Publication& event = publisher().publish({"red"});
+  for (Subscriber* sub : subs) until_received(*sub, event);
+  for (const char* name : {"b1", "b2", "b3", "b4", "b5"})
+    EXPECT_THAT(cluster->ask(broker(name), R"({"op":"report"})"), testing::ContainsRegex("\"sessions\":[2-6][0-9],"))
+        << name;
+}
 
 TEST_F(Session, GetsWhatItMissedWithoutSubscribingAgain) {
   begin();

@@ -7,8 +7,8 @@ namespace {
 
 /// So many deliveries a second weigh as much as one more session.
 constexpr std::uint64_t kDeliveriesOfASession = 1000;
-/// Smaller differences are not worth a second connection, or a stream's place in the rotation.
-constexpr std::uint64_t kFewSessions = 128, kFewEventsPerSecond = 10'000;
+/// A smaller difference does not cost a stream its place in the rotation.
+constexpr std::uint64_t kFewEventsPerSecond = 10'000;
 
 std::uint64_t weight_of(const BrokerLoad& load) {
   return load.sessions + load.deliveries_per_second / kDeliveriesOfASession;
@@ -60,7 +60,8 @@ BrokerId LoadBalancer::least_busy() const {
 
 bool LoadBalancer::is_clearly_busier_than(BrokerId other) const {
   const BrokerLoad* theirs = load_of(other);
-  return theirs && theirs->takes_sessions && weight_of(own_) > weight_of(*theirs) * 5 / 4 + kFewSessions;
+  return theirs && theirs->takes_sessions &&
+         weight_of(own_) > weight_of(*theirs) * 5 / 4 + settings_[setting::session_imbalance];
 }
 
 bool LoadBalancer::has_busier_streams(BrokerId broker, BrokerId other) const {

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/time.h"
+#include "core/broker/clients/settings.h"
 #include "core/cluster/broker_load.h"
 #include "core/cluster/cluster_view.h"
 
@@ -19,7 +20,7 @@ class LoadBalancer {
   };
   using Loads = std::map<BrokerId, BrokerLoad>;
 
-  explicit LoadBalancer(const ClusterView& cluster) : cluster_(cluster) {}
+  LoadBalancer(const Settings& settings, const ClusterView& cluster) : settings_(settings), cluster_(cluster) {}
 
   /// Call it at each heartbeat, with the loads of the linked brokers of this site. Returns this broker's own.
   BrokerLoad update(Reading own, Loads others, Instant now);
@@ -37,6 +38,7 @@ class LoadBalancer {
   bool is_clearly_busier_than(BrokerId other) const;
   const BrokerLoad* load_of(BrokerId broker) const;
 
+  const Settings& settings_;
   const ClusterView& cluster_;
   BrokerLoad own_;
   Loads others_;

@@ -9,7 +9,8 @@ struct LoadBalancerTest : testing::Test {
   static constexpr BrokerId kSelf{0}, kOne{1}, kTwo{2};
 
   ClusterView cluster{.self = kSelf};
-  LoadBalancer balancer{cluster};
+  Settings settings;
+  LoadBalancer balancer{settings, cluster};
   Instant now{1h};
 };
 

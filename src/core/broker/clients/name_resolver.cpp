@@ -147,8 +147,9 @@ bool NameResolver::is_log_for(wire::Role role, LogId log) const {
 void NameResolver::route(ChannelKey key, const wire::Open& open, bool is_rank_checked) {
   const LogId log = is_log_for(open.role, open.log) ? open.log : logs_.find(open.role, open.name);
   if (log != kNoLog && !logs_.leads(log)) {
-    const bool is_held = open.resuming && logs_.is_taking_over(log) &&
-                         hold({key, open, std::string(open.name), std::string(open.advertisement)}, awaiting_takeover_[log]);
+    const bool is_held =
+        open.resuming && logs_.is_taking_over(log) &&
+        hold({key, open, std::string(open.name), std::string(open.advertisement)}, awaiting_takeover_[log]);
     if (!is_held) redirect(key, log);
     return;
   }

@@ -165,7 +165,7 @@ class NameResolver {
   std::map<LogId, std::deque<HeldOpen>> awaiting_takeover_;
   /// The other brokers may be getting as many new sessions as this one, which only their next heartbeats will show.
   std::deque<HeldOpen> awaiting_loads_;
-  LoadBalancer balancer_{context_.cluster};
+  LoadBalancer balancer_{context_.settings, context_.cluster};
   std::map<const Account*, RoundRobin> round_robins_;
   Invitations invitations_{std::bind_front(&Logs::release_if_unused, &logs_)};
 };
