@@ -41,7 +41,8 @@ def deletions(first, count):
 class Tenants(SecureTest):
     def setUp(self):
         super().setUp()
-        self.up_secure(3, 1, "--streams", 1)
+        # A Connection follows no redirect to another broker.
+        self.up_secure(3, 1, "--streams", 1, "--set", "session_imbalance=1000000")
         self.await_health()
 
     def etcd_revision(self):
