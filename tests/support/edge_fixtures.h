@@ -66,6 +66,12 @@ class FakeClients : public NullPorts {
   std::vector<std::string> lines_;
 };
 
+inline CompiledFilter compiled_for(const Account* account, std::string_view selector) {
+  CompiledFilter compiled;
+  EXPECT_EQ(FilterCompiler(account).compile(selector, compiled).code, Code::ok);
+  return compiled;
+}
+
 /// A clock by which every piece of work takes the same time.
 struct FakeWorkClock : WorkClock {
   explicit FakeWorkClock(Duration each) : each(each) {}
@@ -224,10 +230,8 @@ class DeliveryFixture : public SessionsFixture, private BatchSink {
 
   Version add_filter(Session& session, wire::SubscriptionId id, std::string_view selector,
                      FilterTable::Phase phase = FilterTable::Phase::steady) {
-    const Filter filter = *Filter::parse(selector);
-    const Version version =
-        dispatcher.filters().add_to_summary(session, id, filter, filter.footprint().cost(selector.size()));
-    dispatcher.filters().index(version, filter, phase);
+    const Version version = dispatcher.filters().add_in_force(session, id, compiled_for(session.account, selector));
+    dispatcher.filters().set_phase(version, phase);
     return version;
   }
 

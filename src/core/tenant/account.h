@@ -29,7 +29,6 @@ struct Account {
   Instant matching_charged_at;      ///< When that slowing was last applied.
   Work prepaid_for_replays = 0;     ///< What it has already been charged for events that were left to a replay.
   RateLimiter advertising;  ///< Of this broker's time for compiling its advertisements, at the rate of `loading`.
-  RateLimiter indexing;     ///< Limits how fast changes are put into the index. It has the rate of `loading`.
   /// Both use the quota of lookups. They are separate so that a backlog of new names cannot slow the tenant's failover.
   RateLimiter lookups, placement_reads;
   RateLimiter reopening;                 ///< Of names that are held here. Other brokers are not told of it.
@@ -40,6 +39,7 @@ struct Account {
   /// The part of `here.filter_bytes` that is counted twice: in the records of sessions that have stopped, and in
   /// `summary_bytes` until their filters have all been retired.
   std::uint64_t departing_bytes = 0;
+  std::uint64_t form_terms = 0;  ///< Of the different forms among its filters here. See FormCounts.
   std::uint64_t publishers_bound = 0;  ///< How many bindings this process has written for its publishers.
 
   /// What counts against its quotas at this broker.
@@ -106,7 +106,7 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   /// More than one tenant is connected to the cluster, with sessions or publishers. A tenant that is alone can delay
   /// nobody else, so it is not held to a share of a broker's time.
   bool has_several_in_use = false;
-  SharedTime shared_time;             ///< `loading`, `indexing` and `advertising` are charged through it.
+  SharedTime shared_time;             ///< `loading` and `advertising` are charged through it.
   bool has_unreported_usage = false;  ///< Some quota or usage has changed since the other brokers were last told.
   std::uint64_t pending_bytes = 0, queued_event_bytes = 0,
                 checkpoint_bytes = 0;  ///< Used in a cluster without security.

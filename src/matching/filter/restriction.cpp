@@ -26,25 +26,25 @@ Result<Restriction> Restriction::parse(Bytes selector, SelectorOrigin origin) {
     if (origin == SelectorOrigin::stored) error = parse_both_readings(selector, program);
     if (error.code != Code::ok) return error;
   }
-  restriction.program_ = program.view();
-  restriction.filter_ = Filter::compile(program.view());
-  if (restriction.filter_.terms_are_exact()) restriction.exact_terms_ = restriction.filter_.terms();
+  Parts parts{Filter::compile(program.view()), std::string(program.view())};
+  if (parts.filter.terms_are_exact()) parts.exact_terms = parts.filter.terms();
+  restriction.parts_ = std::make_shared<const Parts>(std::move(parts));
   return restriction;
 }
 
 Result<Filter> Restriction::confine(Bytes selector, SelectorOrigin origin) const {
   auto alone = Filter::parse(selector, origin);
-  if (!alone || program_.empty()) return alone;
+  if (!alone || !parts_) return alone;
   // Most filters already lie within the restriction, and then need not carry a copy of it.
   const auto is_within = [&](const Term& term) {
-    return std::ranges::any_of(exact_terms_, [&](const Term& allowed) { return covers(allowed, term); });
+    return std::ranges::any_of(parts_->exact_terms, [&](const Term& allowed) { return covers(allowed, term); });
   };
   if (std::ranges::all_of(alone->terms(), is_within)) return alone;
 
   Buffer both;
   const std::size_t opened = Step{Op::all}.open(both);
   if (Error error = parse_selector(selector, both, origin); error.code != Code::ok) return error;
-  both.append(program_);
+  both.append(parts_->program);
   Step::close(both, opened);
   return Filter::compile(both.view());
 }

@@ -7,23 +7,27 @@
 namespace weir {
 
 /// A selector that limits what other filters may accept. A tenant's account holds its entitlement as one. It does not
-/// change once parsed, and a default one limits nothing.
+/// change once parsed, copies share their memory, and a default one limits nothing.
 class Restriction {
  public:
   /// An empty selector gives the default, which limits nothing. A stored one that has invisible characters accepts only
   /// what it would accept both with them and without.
   static Result<Restriction> parse(Bytes selector, SelectorOrigin origin = SelectorOrigin::offered);
 
-  bool accepts(EventView event) const { return program_.empty() || filter_.accepts(event); }
+  bool accepts(EventView event) const { return !parts_ || parts_->filter.accepts(event); }
 
   /// Compiles a filter that accepts only what both `selector` and this restriction do. The two are joined as programs
   /// and not as text, so that no selector can escape the restriction, and errors point into the caller's own text.
   Result<Filter> confine(Bytes selector, SelectorOrigin origin = SelectorOrigin::offered) const;
 
  private:
-  Filter filter_;
-  std::string program_;
-  std::vector<Term> exact_terms_;  ///< Empty if the terms accept more than the filter does.
+  struct Parts {
+    Filter filter;
+    std::string program;
+    std::vector<Term> exact_terms;  ///< Empty if the terms accept more than the filter does.
+  };
+
+  std::shared_ptr<const Parts> parts_;
 };
 
 }  // namespace weir

@@ -223,7 +223,7 @@ bool CatchUp::awaits_barrier(const Session& session) const {
   if (changes.wants_to_close || session.progress().has_gap) return true;
   const Context& context = flows_.context;
   return changes.admitted &&
-         context.clock.now - changes.pending.front().arrived >= 4 * context.settings[setting::checkpoint];
+         context.clock.now - changes.pending.front()->arrived >= 4 * context.settings[setting::checkpoint];
 }
 
 bool CatchUp::needs_barrier_check(const Session& session) const {

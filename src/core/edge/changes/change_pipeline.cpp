@@ -15,22 +15,25 @@ using State = Session::State;
 
 /// No more than this many changes are prefetched at once.
 constexpr std::size_t kMostArrivals = 256;
-constexpr std::size_t kArrivalsWorthTaking = 32;
-constexpr std::size_t kAdmissionsFetchedTogether = 32;
-/// Sessions take turns at admitting this many changes, so that one with thousands does not make the others wait.
-constexpr std::size_t kMostAdmissionsInARow = 128;
-/// A longer selector is counted against its tenant as soon as it arrives.
-constexpr std::size_t kLongSelectorBytes = 4096;
+constexpr std::size_t kArrivalsWorthTaking = 128;
+/// Waking a worker and being woken by it, and the fence that follows, cost about as much as this many writes.
+constexpr std::size_t kWritesOfAnAdmission = 16;
+/// Nothing more is compiled while the index has this much work waiting.
+constexpr Work kMostBacklogOfIndex = 8'000'000;
+/// Changes are kept for later use, unless there are this many or they have more memory than this.
+constexpr std::size_t kMostSpareChanges = 2048, kMostBytesOfASpareChange = 2048;
 /// A session that stops with more pending changes leaves them to be freed later, since a tenant may have millions.
 constexpr std::size_t kMostDroppedAtOnce = 64, kMostFreedInATurn = 32'768;
 constexpr std::size_t kMostChangesInABatch = 256;
 /// A batch is logged in one entry, which has to fit in a frame.
 constexpr std::size_t kMostBytesInABatch = 1 << 20;
-/// A batch is also indexed in one turn, so a filter that is large once compiled counts as if its text were long.
-constexpr std::size_t kBytesForAShareOfTheTurn = 1024;
 /// A record keeps each refusal until the client has heard it. A batch adds about this many bytes of them at most, and
 /// once the record has as many, the next batch waits for a checkpoint that proves that they were heard.
 constexpr std::size_t kMostRefusalBytes = 16 << 10;
+
+std::span<const ChangeRef> first_pending(const Session& session, std::size_t count) {
+  return {session.changes().pending.data(), count};
+}
 
 std::size_t refusal_bytes(const std::string& message) { return sizeof(Refusal) + message.size(); }
 
@@ -56,8 +59,8 @@ void redirect_those_slow_to_prove(SessionRegistry& sessions, Instant now) {
 
 /// A tenant is charged for the changes and subscriptions that it has, so the room of those that it had is given back.
 void release_spare_room(Session::Changes& changes) {
-  constexpr std::size_t kFewBuckets = 64;
-  if (changes.pending.capacity() > 4 * changes.pending.size()) changes.pending.shrink_to_fit();
+  constexpr std::size_t kFewBuckets = 64, kFewChanges = 16;
+  if (changes.pending.capacity() > kFewChanges + 4 * changes.pending.size()) changes.pending.shrink_to_fit();
   if (changes.versions.bucket_count() > kFewBuckets + 8 * changes.versions.size()) changes.versions.rehash(0);
 }
 
@@ -77,7 +80,9 @@ ChangePipeline::ChangePipeline(Context& context, Network& network, Upstream& ups
       checkpoints_(checkpoints),
       catch_up_(catch_up),
       quotas_(quotas),
-      load_pacer_(load_pacer) {}
+      load_pacer_(load_pacer),
+      arrivals_linger_(context.settings[setting::linger]),
+      compile_jobs_(context.workers, filters_.load_markers()) {}
 
 // ---- A session's beginning and end ----
 
@@ -93,11 +98,8 @@ void ChangePipeline::start(Session& session, std::uint64_t client_has) {
   changes.client_has = std::min(client_has, outcomes.taken);
 }
 
-Version ChangePipeline::add_stored_filter(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost) {
-  const Version version = filters_.add_to_summary(session, id, filter, cost);
-  session.changes.edit().versions[id] = version;
-  filters_.index(version, filter, Phase::steady);
-  return version;
+void ChangePipeline::add_stored_filter(Session& session, wire::SubscriptionId id, const CompiledFilter& compiled) {
+  session.changes.edit().versions[id] = filters_.add_in_force(session, id, compiled);
 }
 
 void ChangePipeline::close_gracefully(Session& session) {
@@ -129,8 +131,8 @@ void ChangePipeline::on_stopping(Session& session) {
   std::vector<Version> versions;
   versions.reserve(changes.versions.size() + changes.admitted);
   for (const auto& [id, version] : changes.versions) versions.push_back(version);
-  for (const Change& change : std::span(changes.pending).first(changes.admitted))
-    if (change.replaces != kNoVersion) versions.push_back(change.replaces);
+  for (const ChangeRef& change : first_pending(session, changes.admitted))
+    if (change->replaces != kNoVersion) versions.push_back(change->replaces);
   sweeper_.retire_all(session, std::move(versions));
   changes.versions.clear();
   if (changes.pending.size() > kMostDroppedAtOnce) {
@@ -152,35 +154,42 @@ void ChangePipeline::free_dropped() {
 
 // ---- Step 1: receive ----
 
-void ChangePipeline::receive(ChannelKey channel_key, const wire::Change& change) {
-  // One byte too many is enough for the parser to refuse the selector, so the rest need not be kept.
-  const Bytes selector = change.selector.substr(0, kMaxTranslatedBytes + 1);
-  arrivals_.push_back(
-      {channel_key, change.number, change.answered, {change.op, change.id, std::string(selector), context_.clock.now}});
-  if (arrivals_.size() == kMostArrivals || selector.size() > kLongSelectorBytes) take_arrivals();
+ChangeRef ChangePipeline::make_change() {
+  if (spare_.empty()) return new Change;
+  ChangeRef change = std::move(spare_.back());
+  spare_.pop_back();
+  return change;
 }
 
-/// Waiting delays no change, since none can get further before the next fence leaves.
-void ChangePipeline::take_arrivals_if_worthwhile() {
-  if (arrivals_.empty() || context_.puts_off()) return;
-  if (arrivals_.size() >= kArrivalsWorthTaking || upstream_.may_fence()) take_arrivals();
+void ChangePipeline::recycle(ChangeRef change) {
+  if (spare_.size() == kMostSpareChanges || change->bytes_held() > kMostBytesOfASpareChange) return;
+  if (change->use_count() > 1 || change->error.code != Code::ok) return;
+  change->reservation = {};
+  change->adds = change->replaces = kNoVersion;
+  change->record_growth = 0;
+  spare_.push_back(std::move(change));
+}
+
+void ChangePipeline::receive(ChannelKey channel_key, const wire::Change& request) {
+  ChangeRef change = make_change();
+  change->op = request.op;
+  change->id = request.id;
+  change->arrived = context_.clock.now;
+  // One byte too many is enough for the parser to refuse the selector, so the rest need not be kept.
+  change->selector = request.selector.substr(0, kMaxTranslatedBytes + 1);
+  // A long selector is counted against its tenant as soon as it arrives.
+  const bool is_long = CompileJobs::is_long(*change);
+  arrivals_.push_back({channel_key, request.number, request.answered, std::move(change)});
+  if (arrivals_.size() == kMostArrivals || is_long) take_arrivals();
 }
 
 void ChangePipeline::take_arrivals() {
-  for (Arrival& arrival : arrivals_) {
-    arrival.session = sessions_.find(arrival.channel_key);
-    if (arrival.session) arrival.session->prefetch();
-  }
+  for (Arrival& arrival : arrivals_) arrival.session = sessions_.find(arrival.channel_key);
   for (Arrival& arrival : arrivals_)
-    if (arrival.session) prefetch_current_version(*arrival.session, arrival.change.id);
+    if (arrival.session) arrival.session->prefetch();
   for (Arrival& arrival : arrivals_)
     if (arrival.session && arrival.session->is_active()) take(*arrival.session, arrival);
   arrivals_.clear();
-}
-
-void ChangePipeline::prefetch_current_version(const Session& session, wire::SubscriptionId id) const {
-  const auto& versions = session.changes().versions;
-  if (const auto found = versions.find(id); found != versions.end()) filters_.prefetch(found->second);
 }
 
 void ChangePipeline::take(Session& session, Arrival& arrival) {
@@ -191,7 +200,7 @@ void ChangePipeline::take(Session& session, Arrival& arrival) {
   changes.client_has = std::max(changes.client_has, arrival.answered);
   // An open batch keeps the figure that it was opened with, since that says what its confirmation proves.
   if (changes.client_has == changes.answered && !session.batch_size()) changes.unheard_refusal_bytes = 0;
-  if (Error error = quotas_.reserve(session, arrival.change); error.code != Code::ok)
+  if (Error error = quotas_.reserve(session, *arrival.change); error.code != Code::ok)
     return sessions_.end(session, std::move(error));
   changes.pending.push_back(std::move(arrival.change));
   queue_to_admit(session);
@@ -201,76 +210,125 @@ void ChangePipeline::take(Session& session, Arrival& arrival) {
 
 void ChangePipeline::queue_to_admit(Session& session) {
   Session::Changes& changes = session.changes.edit();
-  if (changes.admitted == changes.pending.size() || changes.is_queued_to_admit) return;
-  changes.is_queued_to_admit = true;
+  if (changes.admitted == changes.pending.size() || changes.is_on_its_way) return;
+  changes.is_on_its_way = true;
   to_admit_.push_back(&session);
 }
 
-/// If the queue is long it has been waiting, so what take_arrivals() prefetched has left the cache again.
-void ChangePipeline::prefetch_admissions() const {
-  if (to_admit_.size() <= kMostArrivals) return;
-  const auto first = to_admit_.begin(), last = first + kAdmissionsFetchedTogether;
-  std::for_each(first, last, [](const SessionRef& session) { session->prefetch(); });
-  std::for_each(first, last, [](const SessionRef& session) {
-    const Session::Changes& changes = session->changes();
-    if (changes.admitted < changes.pending.size()) prefetch(&changes.pending[changes.admitted], sizeof(Change));
-  });
-  std::for_each(first, last, [this](const SessionRef& session) {
-    const Session::Changes& changes = session->changes();
-    if (changes.admitted >= changes.pending.size()) return;
-    const Change& change = changes.pending[changes.admitted];
-    prefetch(change.selector.data(), std::min<std::size_t>(change.selector.size(), 256));
-    prefetch_current_version(*session, change.id);
-  });
+void ChangePipeline::admit(int& budget) {
+  if (!arrivals_.empty() && (arrivals_.size() >= kArrivalsWorthTaking || context_.clock.due(arrivals_linger_.next()))) {
+    arrivals_linger_.on_batch(context_.clock.now, kWritesOfAnAdmission);
+    take_arrivals();
+  }
+  charge_for_overruns();
+  while (budget > 0) {
+    if (const CompileJobs::Batch* batch = compile_jobs_.take_finished())
+      admit(*batch, budget);
+    else if (!start_compiling())
+      return;
+  }
+  context_.clock.wake_at(context_.clock.now);
 }
 
-void ChangePipeline::admit(int& budget) {
-  if (context_.puts_off()) return;
-  for (std::size_t done = 0; !to_admit_.empty() && budget > 0; ++done) {
-    if (done % kAdmissionsFetchedTogether == 0) prefetch_admissions();
-    const SessionRef session = std::move(to_admit_.front());
-    to_admit_.pop_front();
-    Session::Changes& changes = session->changes.edit();
-    changes.is_queued_to_admit = false;
-    if (!session->is_active() || !session->is_loaded() || changes.admitted == changes.pending.size()) continue;
-    if (load_pacer_.must_wait(*session, context_.clock.now)) {
-      changes.is_queued_to_admit = true;  // It comes back through resume_admitting().
-      load_pacer_.hold(session, context_.clock.now);
-      continue;
+void ChangePipeline::charge_for_overruns() {
+  for (const auto& [session, work] : filters_.take_overruns()) quotas_.charge_for_loading(*session, {}, work);
+}
+
+/// The end of a job, or of an update to the index, brings the turn in which the queues move on.
+bool ChangePipeline::start_compiling() {
+  if (filters_.backlog_of_index() > kMostBacklogOfIndex) return false;
+  const auto drain = [this](std::deque<SessionRef>& queue, bool may_be_long) {
+    while (!queue.empty() && !compile_jobs_.is_next_full() && compile_jobs_.has_room(may_be_long)) {
+      SessionRef session = std::move(queue.front());
+      queue.pop_front();
+      offer_for_compiling(std::move(session), may_be_long);
     }
-    ReserveAllowance& allowance = session->group->reserve_allowance();
-    if (!allowance.allows_more_than(changes.admitted_bytes)) continue;  // It comes back through acknowledge().
-    if (!allowance.allows_change()) {
-      changes.is_queued_to_admit = true;  // It comes back through release_those_with_room().
-      awaiting_allowance_.push_back(session);
-      continue;
-    }
-    // Sessions take turns at a small allowance.
-    const std::size_t in_a_row = allowance.is_pacing() ? 1 : kMostAdmissionsInARow;
-    const std::size_t last = std::min(changes.pending.size(), changes.admitted + in_a_row);
-    while (changes.admitted < last && budget > 0 && allowance.allows_more_than(changes.admitted_bytes)) {
-      Change& change = changes.pending[changes.admitted];
-      filters_.prepare_to_add();
-      Stopwatch stopwatch(context_.work_clock);
-      const auto [cost, must_await_room] = admit(*session, change);
-      budget -= quotas_.charge_for_loading(*session, cost, stopwatch.lap()) + change.selector.size() / 256;
-      if (must_await_room) {
-        changes.is_queued_to_admit = true;  // It comes back through release_those_with_room().
-        awaiting_room_.push_back(session);
-        allowance.note_room_awaited();
-        context_.telemetry.notice("change_awaits_room", session->name);
-        break;
-      }
-      allowance.charge_change(change.bytes_to_log());
-      changes.admitted_bytes += change.bytes_to_log();
-      ++changes.admitted;
-      ++context_.telemetry.counters[metric::changes];
-    }
-    awaiting_fence_.emplace_back(upstream_.request_fence(), session);
-    if (context_.settings.planted.acknowledge_covered_change_locally) wake(*session);
-    queue_to_admit(*session);
+    return compile_jobs_.start();
+  };
+  return drain(to_admit_, /*may_be_long=*/false) || drain(with_long_selectors_, /*may_be_long=*/true);
+}
+
+void ChangePipeline::offer_for_compiling(SessionRef session, bool may_be_long) {
+  Session::Changes& changes = session->changes.edit();
+  changes.is_on_its_way = false;
+  if (!session->is_active() || !session->is_loaded() || changes.admitted == changes.pending.size()) return;
+  if (load_pacer_.must_wait(*session, context_.clock.now)) {
+    changes.is_on_its_way = true;  // It comes back through resume_admitting().
+    return load_pacer_.hold(std::move(session), context_.clock.now);
   }
-  if (!to_admit_.empty()) context_.clock.wake_at(context_.clock.now);
+  if (!has_allowance(*session)) return;
+  changes.is_on_its_way = true;
+  const std::span<const ChangeRef> next = first_pending(*session, changes.pending.size()).subspan(changes.admitted);
+  if (CompileJobs::is_long(*next.front()) && !may_be_long) return with_long_selectors_.push_back(std::move(session));
+  // Sessions take turns at a small allowance.
+  const bool is_pacing = session->group->reserve_allowance().is_pacing();
+  compile_jobs_.add(std::move(session), is_pacing ? next.first(1) : next);
+}
+
+bool ChangePipeline::has_allowance(Session& session) {
+  Session::Changes& changes = session.changes.edit();
+  const ReserveAllowance& allowance = session.group->reserve_allowance();
+  if (!allowance.allows_more_than(changes.admitted_bytes)) return false;  // It comes back through acknowledge().
+  if (allowance.allows_change()) return true;
+  changes.is_on_its_way = true;  // It comes back through release_those_with_room().
+  awaiting_allowance_.push_back(&session);
+  return false;
+}
+
+void ChangePipeline::prefetch_admissions(const CompileJobs::Batch& batch) const {
+  for (const ChangeRef& change : batch.changes) prefetch(change.get(), sizeof(Change));
+  // The version may not be the one that is replaced in the end, so it is only noted for the next loop.
+  boost::container::small_vector<std::pair<const Change*, Version>, kMostArrivals> replacing;
+  for (const CompileJobs::Run& run : batch.runs) {
+    const auto& versions = run.session->changes().versions;
+    for (const ChangeRef& change : batch.compiled_of(run)) {
+      const auto found = versions.find(change->id);
+      replacing.emplace_back(change.get(), found == versions.end() ? kNoVersion : found->second);
+    }
+  }
+  for (const auto& [change, version] : replacing) filters_.prefetch(version);
+  for (const auto& [change, version] : replacing)
+    if (change->needs_compiling()) filters_.prefetch_counts(change->compiled, version);
+}
+
+/// A tenant pays for what was compiled, even if its session has ended or the change has to wait.
+void ChangePipeline::admit(const CompileJobs::Batch& batch, int& budget) {
+  prefetch_admissions(batch);
+  for (const CompileJobs::Run& run : batch.runs) {
+    const std::span<const ChangeRef> compiled = batch.compiled_of(run);
+    for (const ChangeRef& change : compiled)
+      budget -= quotas_.charge_for_loading(*run.session, change->compiled.cost, change->work_to_compile) +
+                change->selector.size() / 256;
+    run.session->changes.edit().is_on_its_way = false;
+    if (run.session->is_active() && has_allowance(*run.session)) admit(*run.session, compiled);
+    // Nobody is charged for the memory of a filter that was not admitted.
+    for (const ChangeRef& change : compiled) change->compiled.filter = {};
+  }
+}
+
+void ChangePipeline::admit(Session& session, std::span<const ChangeRef> compiled) {
+  Session::Changes& changes = session.changes.edit();
+  ReserveAllowance& allowance = session.group->reserve_allowance();
+  for (const ChangeRef& change : compiled) {
+    if (!allowance.allows_more_than(changes.admitted_bytes)) break;
+    WEIR_CHECK(change == changes.pending[changes.admitted]);
+    filters_.prepare_to_add();
+    if (!admit(session, *change)) {
+      changes.is_on_its_way = true;  // It comes back through release_those_with_room().
+      awaiting_room_.push_back(&session);
+      allowance.note_room_awaited();
+      context_.telemetry.notice("change_awaits_room", session.name);
+      break;
+    }
+    change->index_ticket = filters_.last_ticket();
+    allowance.charge_change(change->bytes_to_log());
+    changes.admitted_bytes += change->bytes_to_log();
+    ++changes.admitted;
+    ++context_.telemetry.counters[metric::changes];
+  }
+  if (!compiled.empty()) awaiting_fence_.push_back({upstream_.request_fence(), filters_.last_ticket(), &session});
+  if (context_.settings.planted.acknowledge_covered_change_locally) wake(session);
+  queue_to_admit(session);
 }
 
 /// No event tells us when a disk has room again, so the sessions that wait for it are polled.
@@ -289,7 +347,7 @@ void ChangePipeline::release_those_with_room() {
   }
 }
 
-ChangePipeline::Admission ChangePipeline::admit(Session& session, Change& change) {
+bool ChangePipeline::admit(Session& session, Change& change) {
   const PlantedBugs& planted = context_.settings.planted;
   const bool is_covered = change.op == wire::Op::unsubscribe;
   change.fence = planted.acknowledge_covered_change_locally && is_covered ? 0 : upstream_.request_fence();
@@ -300,31 +358,27 @@ ChangePipeline::Admission ChangePipeline::admit(Session& session, Change& change
   const Version current = exists ? found->second : kNoVersion;
   const auto refuse = [&](Code code, const char* why) {
     change.error = {code, "subscription " + std::to_string(change.id) + why};
-    return Admission{cost_of_text(0)};
+    return true;
   };
-  if (change.error.code != Code::ok) return {cost_of_text(0)};
+  if (change.error.code != Code::ok && !change.is_invalid) return true;
   if (change.op == wire::Op::ensure) change.op = exists ? wire::Op::modify : wire::Op::subscribe;
   if (change.op > wire::Op::unsubscribe) return refuse(Code::invalid_request, " was sent an unknown operation");
   if (change.op == wire::Op::subscribe && exists) return refuse(Code::duplicate_subscription, " already exists");
   if (change.op != wire::Op::subscribe && !exists) return refuse(Code::unknown_subscription, " does not exist");
+  if (change.is_invalid) return true;
 
-  Cost cost = cost_of_text(change.selector.size());
   if (change.op == wire::Op::unsubscribe) {
     ++session.changes.edit().unsaved_removals;
     versions.erase(found);
   } else {
-    if (exists) filters_.prefetch(current);  // Its cost is needed as soon as the selector is compiled.
     const LoadMarker::Step step(filters_.load_marker(), &session);
-    auto filter = session.compile(change.selector);
-    if (filter) cost = filter->footprint().cost(change.selector.size());
-    if (filter && quotas_.lacks_disk_room(session, *filter, cost, current))
-      return {.compiled = cost, .must_await_room = true};
-    change.error = filter ? quotas_.charge(session, change, *filter, cost, current) : filter.error();
-    if (change.error.code != Code::ok) return {cost};
+    if (quotas_.lacks_disk_room(session, change.compiled, current)) return false;
+    if (Error error = quotas_.charge(session, change, current); error.code != Code::ok) {
+      change.error = std::move(error);
+      return true;
+    }
     if (!exists && session.changes().unsaved_removals > 0) --session.changes.edit().unsaved_removals;
-    change.filter = std::move(*filter);
-    change.adds = filters_.add_to_summary(session, change.id, change.filter, cost, current);
-    quotas_.note_selector(session, change.adds, change.selector);
+    change.adds = filters_.add(session, change.id, change.compiled, current);
     session.changes.edit().record_growth += change.record_growth;
     if (exists)
       found->second = change.adds;
@@ -333,19 +387,27 @@ ChangePipeline::Admission ChangePipeline::admit(Session& session, Change& change
   }
   change.replaces = current;
   if (planted.narrow_before_swap && exists) filters_.remove_from_summary(current);
-  return {cost};
+  return true;
 }
 
 // ---- Step 3: open a batch ----
 
 void ChangePipeline::open_batches(int& budget) {
+  sweeper_.collect();
   if (context_.clock.housekeeping) release_those_with_room();
   if (context_.clock.housekeeping) redirect_those_slow_to_prove(sessions_, context_.clock.now);
   if (context_.clock.housekeeping && (catch_up_.has_waiting() || catch_up_.has_replay_groups())) wake_those_behind();
   const flow::FenceNumber passed = awaiting_fence_.empty() ? 0 : upstream_.passed();
-  for (; !awaiting_fence_.empty() && awaiting_fence_.front().first <= passed; awaiting_fence_.pop_front())
-    to_open_.emplace_back(std::move(awaiting_fence_.front().second))->prefetch();
-  prefetch_openings(passed);
+  for (; !awaiting_fence_.empty() && awaiting_fence_.front().fence <= passed; awaiting_fence_.pop_front()) {
+    if (!filters_.is_indexed(awaiting_fence_.front().ticket)) {
+      if (!filters_.is_updating_index()) context_.clock.wake_at(context_.clock.now);
+      break;
+    }
+    to_open_.emplace_back(std::move(awaiting_fence_.front().session))->prefetch();
+  }
+  const auto soon = to_open_.begin() + std::min(to_open_.size(), kMostArrivals);
+  std::for_each(to_open_.begin(), soon, [](const SessionRef& session) { session->prefetch_changes(); });
+  std::for_each(to_open_.begin(), soon, [this](const SessionRef& session) { prefetch_first_change(*session); });
   for (; !to_open_.empty() && budget > 0; to_open_.pop_front()) {
     Session& session = *to_open_.front();
     if (!session.is_active() || session.state == State::opening) continue;
@@ -354,30 +416,17 @@ void ChangePipeline::open_batches(int& budget) {
       if (session.is_behind()) end_after_gap(session);
       continue;
     }
-    const bool has_admitted = session.changes().admitted > 0;
-    if (has_admitted && batch_pacer_.must_wait(session, context_.clock.now)) {
-      batch_pacer_.hold(&session, context_.clock.now);
-      continue;
-    }
-    if (session.state == State::live && has_admitted)
+    if (session.state == State::live && session.changes().admitted > 0)
       open_batch(session, upstream_.passed(), offsets_.current(), budget);
     if (session.is_behind()) open_batch_behind(session, budget);
     close_if_finished(session);
   }
 }
 
-void ChangePipeline::prefetch_openings(flow::FenceNumber passed) {
-  const auto soon = to_open_.begin() + std::min(to_open_.size(), kMostArrivals);
-  std::for_each(to_open_.begin(), soon, [](const SessionRef& session) { session->prefetch_changes(); });
-  boost::container::small_vector<Version, kMostArrivals> replaced;
-  std::for_each(to_open_.begin(), soon, [&](const SessionRef& session) {
-    if (session->changes().admitted == 0) return;
-    const Change& change = session->changes().pending.front();
-    filters_.prefetch(change);
-    if (!session->batch_size() && change.fence <= passed && change.adds != kNoVersion && change.replaces != kNoVersion)
-      replaced.push_back(change.replaces);
-  });
-  filters_.prefetch_index({replaced.data(), replaced.size()});
+void ChangePipeline::prefetch_first_change(const Session& session) const {
+  if (session.changes().admitted == 0) return;
+  filters_.prefetch(session.changes().pending.front()->adds);
+  filters_.prefetch(session.changes().pending.front()->replaces);
 }
 
 /// No event tells us when a replay passes a session's barrier, so the sessions that are behind are polled.
@@ -392,8 +441,8 @@ void ChangePipeline::wake_those_behind() {
 /// session then goes on catching up from there, in a new replay group.
 void ChangePipeline::open_batch_behind(Session& session, int& budget) {
   const Session::Changes& changes = session.changes();
-  const OffsetVector at = catch_up_.check_barrier(session, changes.admitted ? changes.pending.front().fence : 0);
-  if (!at || !changes.admitted) return;
+  const OffsetVector at = catch_up_.check_barrier(session, changes.admitted ? changes.pending.front()->fence : 0);
+  if (!at || !changes.admitted || !filters_.is_indexed(changes.pending.front()->index_ticket)) return;
   catch_up_.fall_behind(session, at);
   open_batch(session, session.progress().barrier.fence, at, budget);
   context_.telemetry.notice("change_applied_in_catch_up", session.record().name);
@@ -404,32 +453,20 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
   std::uint16_t& batch_size = session.batch_size.edit();
   WEIR_CHECK(batch_size == 0 && changes.admitted <= changes.pending.size());
   WEIR_CHECK(session.state == State::live || session.state == State::behind);
-  const std::size_t most = std::min(changes.admitted, kMostChangesInABatch);
-  Work work = 0;
+  const std::size_t most = std::min<std::size_t>(changes.admitted, kMostChangesInABatch);
   std::size_t bytes = 0, refused_bytes = 0;
-  while (batch_size < most && bytes < kMostBytesInABatch && refused_bytes < kMostRefusalBytes &&
-         changes.pending[batch_size].fence <= passed) {
-    Change& change = changes.pending[batch_size];
+  while (batch_size < most && bytes < kMostBytesInABatch && refused_bytes < kMostRefusalBytes) {
+    Change& change = *changes.pending[batch_size];
+    if (change.fence > passed || !filters_.is_indexed(change.index_ticket)) break;
     ++batch_size;
     --budget;
     bytes += change.bytes_to_log();
     if (change.error.code != Code::ok) refused_bytes += refusal_bytes(change.error.message);
-    if (change.adds != kNoVersion) {
-      const LoadMarker::Step step(filters_.load_marker(), &session);
-      Stopwatch stopwatch(context_.work_clock);
-      filters_.index(change.adds, change.filter, Phase::entering, change.replaces);
-      change.filter = {};
-      const Work to_load =
-          std::max(filters_.forms().work_to_load(session.account, filters_.cost(change.adds)), stopwatch.lap());
-      const int extra = share_of_turn(to_load) - 1;
-      work += to_load;
-      budget -= extra;
-      bytes += extra * kBytesForAShareOfTheTurn;
-    }
+    if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::entering);
     if (change.replaces == kNoVersion) continue;
     // A batch is acknowledged all at once, so a version that is both added and replaced within it is never in force.
     if (filters_.phase(change.replaces) == Phase::entering) {
-      std::ranges::find(changes.pending, change.replaces, &Change::adds)->adds = kNoVersion;
+      (*std::ranges::find(changes.pending, change.replaces, &Change::adds))->adds = kNoVersion;
       retire(session, change.replaces);
       change.replaces = kNoVersion;
     } else {
@@ -437,8 +474,6 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
     }
   }
   if (batch_size == 0) return;
-  Accounts& accounts = context_.tenants.accounts;
-  if (accounts.has_several_in_use) batch_pacer_.charge(session, work, accounts.shared_time, context_.clock.now);
   if (!session.logged()) changes.first_batch_at = at;
   catch_up_.note_sent(session, at);
   checkpoints_.add(session, CheckpointItem::Kind::change_batch, at);
@@ -460,7 +495,8 @@ void ChangePipeline::on_batch_confirmed(Session& session, const OffsetVector& of
   group.write_offsets(session, offsets);
   std::uint64_t request = changes.answered;
   Cost cost = session.logged_cost();
-  for (const Change& change : std::span(changes.pending).first(session.batch_size())) {
+  for (const ChangeRef& logged : first_pending(session, session.batch_size())) {
+    const Change& change = *logged;
     ++request;
     if (change.adds != kNoVersion) cost += filters_.cost_to_log(change.adds);
     if (change.replaces != kNoVersion) cost -= filters_.cost_to_log(change.replaces);
@@ -487,8 +523,7 @@ void ChangePipeline::on_batches_saved(const std::vector<SessionRef>& sessions) {
 void ChangePipeline::acknowledge() {
   for (const SessionRef& session : to_acknowledge_) session->prefetch();
   for (const SessionRef& session : to_acknowledge_) session->prefetch_changes();
-  for (const SessionRef& session : to_acknowledge_)
-    if (session->batch_size()) filters_.prefetch(session->changes().pending.front());
+  for (const SessionRef& session : to_acknowledge_) prefetch_first_change(*session);
   for (const SessionRef& session : to_acknowledge_) acknowledge(*session);
   to_acknowledge_.clear();
 }
@@ -502,7 +537,8 @@ void ChangePipeline::acknowledge(Session& session) {
   changes.admitted -= count;
   const std::uint64_t answered_before = changes.answered;
   Outcomes outcomes;
-  for (const Change& change : std::span(changes.pending).first(count)) {
+  for (std::size_t index = 0; index < count; ++index) {
+    const Change& change = *changes.pending[index];
     const std::uint64_t request = ++changes.answered;
     changes.record_growth -= change.record_growth;
     changes.admitted_bytes -= change.bytes_to_log();
@@ -511,6 +547,7 @@ void ChangePipeline::acknowledge(Session& session) {
     context_.telemetry.timings[metric::change].record(context_.clock.now - change.arrived);
     if (change.replaces != kNoVersion) retire(session, change.replaces);
     if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::steady);
+    recycle(std::move(changes.pending[index]));
   }
   if (must_prove_refusals_heard(session)) changes.unheard_refusal_bytes = 0;
   for (const Refusal& refusal : outcomes.refusals) changes.unheard_refusal_bytes += refusal_bytes(refusal.message);
@@ -529,10 +566,10 @@ void ChangePipeline::refund_saved_removals(Session& session) {
   Session::Changes& changes = session.changes.edit();
   if (changes.unsaved_removals == 0) return;
   std::uint32_t still_unsaved = 0;
-  for (const Change& change : std::span(changes.pending).first(changes.admitted)) {
-    if (change.error.code != Code::ok) continue;
-    if (change.op == wire::Op::unsubscribe) ++still_unsaved;
-    if (change.op == wire::Op::subscribe && still_unsaved > 0) --still_unsaved;
+  for (const ChangeRef& change : first_pending(session, changes.admitted)) {
+    if (change->error.code != Code::ok) continue;
+    if (change->op == wire::Op::unsubscribe) ++still_unsaved;
+    if (change->op == wire::Op::subscribe && still_unsaved > 0) --still_unsaved;
   }
   for (; changes.unsaved_removals > still_unsaved; --changes.unsaved_removals) quotas_.refund_subscription(session);
 }
@@ -543,11 +580,6 @@ void ChangePipeline::wake(Session& session) {
   queue_to_admit(session);
   if (session.changes().admitted > 0 || session.changes().wants_to_close || session.progress().has_gap)
     to_open_.push_back(&session);
-}
-
-void ChangePipeline::release_paced() {
-  if (!context_.clock.due(batch_pacer_.next_release())) return;
-  for (SessionRef& session : batch_pacer_.release(context_.clock.now)) to_open_.push_back(std::move(session));
 }
 
 SessionRef ChangePipeline::mark_queues() {

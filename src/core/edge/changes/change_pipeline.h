@@ -1,6 +1,8 @@
 #pragma once
 
+#include "base/linger.h"
 #include "core/edge/catch_up/catch_up.h"
+#include "core/edge/changes/compile_jobs.h"
 #include "core/edge/delivery/checkpoints.h"
 #include "core/edge/quotas/quota_keeper.h"
 
@@ -11,9 +13,10 @@ namespace weir {
 /// A change goes through six steps, and waits in a queue before each of the later ones:
 ///
 ///     1. receive()             It is checked to be in sequence, and joins its session's pending changes.
-///     2. admit()               It is compiled and charged for, the summary is widened, and a fence is requested.
-///     3. open_batches()        The fence has passed. The new filter enters the index beside the old one, and a
-///                              checkpoint is sent. Events on which the two differ are held from here on.
+///     2. admit()               A worker compiles it. It is then charged for, the summary is widened, and a fence is
+///                              requested. Meanwhile a worker puts the new filter into the index, beside the old one.
+///     3. open_batches()        The fence has passed. The new filter begins to match, and a checkpoint is sent. Events
+///                              on which the two differ are held from here on.
 ///     4. Checkpoints::confirm  The client confirms that it has handled all that the old filter owed it.
 ///     5. on_batch_confirmed()  The change, and the offsets at which it takes effect, are logged in one entry.
 ///     6. acknowledge()         The entry is saved. The old filter is retired, and the answer is sent, followed by the
@@ -39,7 +42,7 @@ class ChangePipeline final : public Checkpoints::Listener {
   /// Goes on from the session's record, and repeats the answers after `client_has`, which the client has missed.
   void start(Session& session, std::uint64_t client_has);
   /// Puts into force a filter from the session's record.
-  Version add_stored_filter(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost);
+  void add_stored_filter(Session& session, wire::SubscriptionId id, const CompiledFilter& compiled);
   /// Closes the session once its changes have been answered and the client has confirmed all that it was sent.
   void close_gracefully(Session& session);
   /// Has all the session's filters retired, and drops its pending changes.
@@ -53,9 +56,7 @@ class ChangePipeline final : public Checkpoints::Listener {
   void receive(ChannelKey channel_key, const wire::Change& change);
   /// Hands the gathered requests to their sessions. Call it before anything that must not overtake them.
   void take_arrivals();
-  /// Does the same, but only if many have gathered or a fence could leave now.
-  void take_arrivals_if_worthwhile();
-  /// Step 2.
+  /// Step 2. It takes the gathered requests too, if they are many or have lingered.
   void admit(int& budget);
   /// Step 3. Every live batch so far must have been delivered.
   void open_batches(int& budget);
@@ -72,10 +73,6 @@ class ChangePipeline final : public Checkpoints::Listener {
   void wake(Session& session);
   /// Takes back a session that the LoadPacer held on its way to step 2.
   void resume_admitting(SessionRef session) { to_admit_.push_back(std::move(session)); }
-  /// Queues again the sessions that were held on their way to step 3, if their tenants have time again.
-  void release_paced();
-  Instant next_release() const { return batch_pacer_.next_release(); }
-  bool has_changes_to_admit() const { return !to_admit_.empty(); }
   bool has_batches_to_open() const { return !to_open_.empty(); }
 
   /// For the health check. It puts a session that has already ended at the back of the queues for steps 2, 3 and 6.
@@ -87,18 +84,31 @@ class ChangePipeline final : public Checkpoints::Listener {
   struct Arrival {
     ChannelKey channel_key;
     std::uint64_t number, answered;
-    Change change;
+    ChangeRef change;
     Session* session = nullptr;
   };
 
-  struct Admission {
-    Cost compiled;  ///< The cost of what was compiled, even if the change is refused or has to wait.
-    bool must_await_room = false;
+  /// A session whose admitted changes can go on once a fence has passed and their filters are indexed.
+  struct Admitted {
+    flow::FenceNumber fence;
+    IndexUpdater::Ticket ticket;
+    SessionRef session;
   };
 
+  ChangeRef make_change();
+  void recycle(ChangeRef change);
   void take(Session& session, Arrival& arrival);
   void queue_to_admit(Session& session);
-  Admission admit(Session& session, Change& change);
+  /// Returns whether it has started a job.
+  bool start_compiling();
+  void offer_for_compiling(SessionRef session, bool may_be_long);
+  /// If the session's disk has no allowance for its next change, it is left where it will be queued again.
+  bool has_allowance(Session& session);
+  void admit(const CompileJobs::Batch& batch, int& budget);
+  void admit(Session& session, std::span<const ChangeRef> compiled);
+  /// Returns false if the change must wait for room on the disk.
+  bool admit(Session& session, Change& change);
+  void charge_for_overruns();
   void release_those_with_room();
   void wake_those_behind();
   void open_batch_behind(Session& session, int& budget);
@@ -109,9 +119,8 @@ class ChangePipeline final : public Checkpoints::Listener {
   void acknowledge(Session& session);
   void refund_saved_removals(Session& session);
   void retire(Session& session, Version version);
-  void prefetch_current_version(const Session& session, wire::SubscriptionId id) const;
-  void prefetch_admissions() const;
-  void prefetch_openings(flow::FenceNumber passed);
+  void prefetch_admissions(const CompileJobs::Batch& batch) const;
+  void prefetch_first_change(const Session& session) const;
 
   Context& context_;
   Network& network_;
@@ -125,18 +134,19 @@ class ChangePipeline final : public Checkpoints::Listener {
   CatchUp& catch_up_;
   QuotaKeeper& quotas_;
   LoadPacer& load_pacer_;
-  /// Paces step 3. A client decides when its batches open, so it could save up changes and have all indexed at once.
-  LoadPacer batch_pacer_{&Account::indexing};
+  Linger arrivals_linger_;
 
   // The queues, in the order in which a change passes through them.
   std::vector<Arrival> arrivals_;
-  std::deque<SessionRef> to_admit_;
+  std::deque<SessionRef> to_admit_, with_long_selectors_;
+  CompileJobs compile_jobs_;
   std::vector<SessionRef> awaiting_allowance_, awaiting_room_;
-  std::deque<std::pair<flow::FenceNumber, SessionRef>> awaiting_fence_;
+  std::deque<Admitted> awaiting_fence_;
   std::deque<SessionRef> to_open_;
   std::vector<SessionRef> to_acknowledge_;
 
-  std::vector<std::vector<Change>> dropped_;
+  std::vector<decltype(Session::Changes::pending)> dropped_;
+  std::vector<ChangeRef> spare_;
 };
 
 }  // namespace weir

@@ -51,7 +51,6 @@ Checkpoints::Checkpoints(const Settings& settings, const TurnClock& clock, Netwo
       clock_(clock),
       network_(network),
       sessions_(sessions),
-      filters_(dispatcher.filters()),
       writer_(dispatcher.writer()),
       offsets_(offsets) {}
 
@@ -175,9 +174,6 @@ void Checkpoints::prefetch(const std::vector<CheckpointItem>& items) const {
   }
   for (const CheckpointItem& item : items)
     if (item.kind == Kind::change_batch) item.session->prefetch_changes();
-  for (const CheckpointItem& item : items)
-    if (item.kind == Kind::change_batch && item.session->batch_size())
-      filters_.prefetch(item.session->changes().pending.front());
 }
 
 void Checkpoints::act_on(const CheckpointItem& item, Listener& listener) {

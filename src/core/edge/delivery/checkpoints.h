@@ -56,7 +56,6 @@ class Checkpoints {
   const TurnClock& clock_;
   Network& network_;
   SessionRegistry& sessions_;
-  const FilterTable& filters_;
   DeliveryWriter& writer_;
   LiveOffsets& offsets_;
   std::vector<ConnectionId> to_send_;  ///< The connections that have new items.

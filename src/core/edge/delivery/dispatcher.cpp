@@ -16,7 +16,7 @@ constexpr std::size_t kSliceBytes = 12 << 10;
 }  // namespace
 
 Dispatcher::Dispatcher(Context& context, Network& network, Summary& summary)
-    : context_(context), filters_(summary), writer_(context, network, overflows_) {}
+    : context_(context), filters_(summary, context.workers), writer_(context, network, overflows_) {}
 
 const Session* Dispatcher::session_at_work() const {
   if (const auto loading = filters_.load_marker().subject()) return *loading;

@@ -134,9 +134,7 @@ struct ThePlacesOfClearedFilters : DispatcherTest {
 
   ThePlacesOfClearedFilters() {
     session->account = &tenant;
-    const Filter filter = *Filter::parse("x > 0");
-    for (Version version = 0; version < kVersions; ++version)
-      dispatcher.filters().add_to_summary(*session, version, filter, filter.footprint().cost(5));
+    for (Version version = 0; version < kVersions; ++version) add_filter(*session, version, "x > 0");
   }
   ~ThePlacesOfClearedFilters() override { session->account = nullptr; }
 
@@ -236,12 +234,8 @@ using LongFrames = DeliveryFixture;
 
 TEST_F(LongFrames, AnEventWithMoreRecipientsThanAFrameHoldsIsWrittenInParts) {
   const SessionRef session = add_session("s");
-  const Filter filter = *Filter::parse("x = 1");
-  for (std::size_t count = 0; count * kMaxVarintBytes <= wire::kMaxClientFrameBytes; ++count) {
-    const Version version =
-        dispatcher.filters().add_to_summary(*session, INT64_MAX - count, filter, filter.footprint().cost(5));
-    dispatcher.filters().index(version, filter, FilterTable::Phase::steady);
-  }
+  for (std::size_t count = 0; count * kMaxVarintBytes <= wire::kMaxClientFrameBytes; ++count)
+    add_filter(*session, INT64_MAX - count, "x = 1");
   publish(1);
   std::ignore = dispatcher.deliver_live();  // The turn may well run out of time after this one event.
   Bytes written = clients.output(kClient).view();

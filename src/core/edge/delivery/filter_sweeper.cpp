@@ -5,10 +5,8 @@
 
 namespace weir {
 namespace {
-/// Clearing gets at least this much work in a turn.
+/// Adding, removing and clearing each get at least this much work in a turn.
 constexpr Work kLeastWork = 2'000'000;
-/// So many versions are prefetched together.
-constexpr std::size_t kTogether = 16;
 }  // namespace
 
 void FilterSweeper::retire_all(Session& session, std::vector<Version> versions) {
@@ -32,7 +30,7 @@ void FilterSweeper::retire_departed(Work most) {
     versions.pop_back();
     out_of_index = std::min(out_of_index, versions.size());
     WEIR_CHECK(filters_[version].session == session && filters_[version].phase != FilterTable::Phase::retired);
-    if (session->account) session->account->departing_bytes -= filters_.keys().share(version);
+    if (session->account) session->account->departing_bytes -= filters_.summary_share(version);
     filters_.retire(version);
     if (versions.empty()) departures_.pop_front();
     work += std::max(filters_.cost(version).work_to_load() / 4, stopwatch.lap());
@@ -51,60 +49,53 @@ bool FilterSweeper::rests_from_clearing() {
          !context_.clock.due(next_clearing_);
 }
 
-bool FilterSweeper::take_out_of_index(std::span<const Version> versions, std::size_t& done, Work& work) {
-  const Work most = context_.settings[setting::matching_per_turn] / 1ns;
-  while (done < versions.size() && work <= most) {
-    Stopwatch stopwatch(context_.work_clock);
-    const std::span<const Version> some = versions.subspan(done, std::min(kTogether, versions.size() - done));
-    for (const Version version : some) filters_.prefetch(version);
-    filters_.prefetch_index(some);
-    for (const Version version : some) {
-      filters_.remove_from_index(version);
-      work += std::max(filters_.cost(version).work_to_load() / 4, stopwatch.lap());
-      ++done;
-      if (work > most) break;
-    }
-  }
-  return done == versions.size();
+bool FilterSweeper::remove_departed_from_index() {
+  constexpr std::size_t kMostInATurn = 65'536;
+  std::size_t count = 0;
+  for (auto& [session, versions, out_of_index] : departures_)
+    for (; out_of_index < versions.size() && count < kMostInATurn; ++count)
+      filters_.remove_from_index(versions[out_of_index++]);
+  return count > 0;
 }
 
-/// Every session is waiting for these versions to leave the index, so that comes before the rest of their clearing.
-bool FilterSweeper::clear_index_first() {
-  context_.clock.wake_at(context_.clock.now);
-  Work work = 0;
-  for (Departure& departure : departures_)
-    if (!take_out_of_index(departure.versions, departure.out_of_index, work)) return false;
-  return take_out_of_index(filters_.retired(), retired_out_of_index_, work);
-}
+void FilterSweeper::collect() { has_cleared_a_large_filter_ |= filters_.collect_index_updates() > 2 * kLeastWork; }
 
-/// Retired filters are still matched until they are cleared away, so clearing gets as much time as matching took.
+/// Retired filters are still matched until they leave the index, so removals get as much time as matching took. So do
+/// additions, or changes would starve while events are many.
 void FilterSweeper::sweep(const MatchingTime& time) {
   // The walk is only estimated, so it is compared with the other estimates and not with the time that was measured.
   const Work estimated_matching = time.total - std::min(time.total, time.missed_by_estimates);
   clears_index_first_ |= time.walk_of_retired > std::max(kLeastWork, estimated_matching / 2);
+  const Work per_turn = context_.settings[setting::matching_per_turn] / 1ns, most = std::max(kLeastWork, time.total);
+  collect();
   if (clears_index_first_) {
-    clears_index_first_ = !clear_index_first();
+    // Every session is waiting for these versions to leave the index, so that comes before the rest of their clearing.
+    const bool has_queued = remove_departed_from_index();
+    filters_.start_index_update({.additions = most, .removals = per_turn, .are_many = true});
+    collect();
+    clears_index_first_ = has_queued || filters_.has_index_removals();
+    if (!filters_.is_updating_index()) context_.clock.wake_at(context_.clock.now);
     return;
   }
-  const Work per_turn = context_.settings[setting::matching_per_turn] / 1ns;
   retire_departed(std::clamp(time.total, per_turn / 8, per_turn / 2));
-  if (time.total < kLeastWork && (rests_from_clearing() || context_.puts_off())) return;
-  clear_retired(std::max(kLeastWork, time.total));
+  const bool clears = time.total >= kLeastWork || !rests_from_clearing();
+  filters_.start_index_update({.additions = most, .removals = clears ? most : 0});
+  collect();
+  if (clears) clear_retired(most);
+  const bool has_more = filters_.backlog_of_index() > 0 || (clears && filters_.has_index_removals());
+  if (has_more && !filters_.is_updating_index()) context_.clock.wake_at(context_.clock.now);
 }
 
 void FilterSweeper::clear_retired(Work most) {
-  if (filters_.retired().empty()) return;
+  if (!filters_.has_versions_to_clear()) return;
   Work work = 0;
   Stopwatch stopwatch(context_.work_clock);
-  for (std::size_t done = 0; !filters_.retired().empty(); ++done) {
+  while (filters_.has_versions_to_clear()) {
     if (work > most) {
-      has_cleared_a_large_filter_ = work > 2 * kLeastWork;
+      has_cleared_a_large_filter_ |= work > 2 * kLeastWork;
       return context_.clock.wake_at(context_.clock.now);
     }
-    const std::span<const Version> retired = filters_.retired();
-    if (done % kTogether == 0) filters_.prefetch_index(retired.last(std::min(kTogether, retired.size())));
-    const Work estimated = filters_.clear_last_retired();
-    retired_out_of_index_ = std::min(retired_out_of_index_, filters_.retired().size());
+    const Work estimated = filters_.clear_one();
     work += std::max(estimated, stopwatch.lap());
   }
 }

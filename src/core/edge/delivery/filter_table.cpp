@@ -4,46 +4,66 @@
 
 namespace weir {
 
-static_assert(kNoVersion == KeyCounts::kNoFilter);
-
-Version FilterTable::add_to_summary(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost,
-                                    Version replaces) {
+Version FilterTable::create(Session& session, wire::SubscriptionId id, const CompiledFilter& compiled,
+                            Version replaces) {
   constexpr std::uint32_t kMostWork = (1 << 24) - 1;
-  WEIR_CHECK(cost.bytes <= UINT32_MAX);
+  WEIR_CHECK(compiled.cost.bytes <= UINT32_MAX);
   const Version version = versions_.reserve();
-  versions_[version] = {&session, id, kNone, summary_.add(filter), Phase::unindexed};
-  versions_[version].work = std::min<Work>(cost.work, kMostWork);
-  versions_[version].bytes = cost.bytes;
-  session.loaded.edit() += this->cost(version);
-  if (session.account) {
-    forms_.add(version, *session.account, form_of(filter.encoded_terms()));
-    keys_.add(version, *session.account, filter, replaces);
-    session.summary_share.edit() += keys_.share(version);
+  Entry& entry = versions_[version] = {&session, id, summary_.add(compiled.filter), Phase::waiting};
+  entry.work = std::min<Work>(compiled.cost.work, kMostWork);
+  entry.bytes = compiled.cost.bytes;
+  entry.text_bytes = compiled.text_bytes;
+  session.loaded.edit() += cost(version);
+  if (Account* const account = session.account) {
+    forms_.add(*account, compiled.form);
+    Charge& charge = charges_.occupy(version);
+    charge = {keys_.add(*account, compiled.keys, counted(replaces) ? &charges_[replaces].counted : nullptr),
+              compiled.form, account};
+    session.summary_share.edit() += charge.counted.share;
   }
   return version;
 }
 
-void FilterTable::index(Version version, const Filter& filter, Phase phase, Version similar) {
-  WEIR_CHECK(versions_[version].phase == Phase::unindexed && versions_[version].handle == kNone);
-  WEIR_CHECK(similar == kNoVersion || versions_[similar].handle != kNone);
-  versions_[version].handle = similar == kNoVersion ? index_.add(filter, version)
-                                                    : index_.add_beside(versions_[similar].handle, filter, version);
-  versions_[version].phase = phase;
+Version FilterTable::add(Session& session, wire::SubscriptionId id, CompiledFilter& compiled, Version replaces) {
+  const Version version = create(session, id, compiled, replaces);
+  updater_.add({std::exchange(compiled.filter, {}), version, replaces, &session,
+                FormCounts::work_to_load(session.account, compiled.cost)});
+  return version;
 }
 
-void FilterTable::prefetch_index(std::span<const Version> versions) {
-  boost::container::small_vector<Index::Handle, 64> handles;
-  for (const Version version : versions) handles.push_back(versions_[version].handle);
-  index_.prefetch({handles.data(), handles.size()});
+Version FilterTable::add_in_force(Session& session, wire::SubscriptionId id, const CompiledFilter& compiled) {
+  const Version version = create(session, id, compiled, kNoVersion);
+  updater_.add_now(compiled.filter, version);
+  set_phase(version, Phase::steady);
+  return version;
+}
+
+void FilterTable::prefetch_counts(const CompiledFilter& compiled, Version replaces) const {
+  if (!KeyCounts::has_same_keys(counted(replaces), compiled.keys)) keys_.prefetch(compiled.keys.hashes);
+}
+
+Work FilterTable::collect_index_updates() {
+  return updater_.collect(
+      [this](IndexUpdater::Addition& added) {
+        if (added.measured > added.estimated && added.session->account)
+          overruns_.push_back({std::move(added.session), added.measured - added.estimated});
+      },
+      [this](const IndexUpdater::Removal& removed) {
+        if (removed.is_retired) to_clear_.push_back(removed.version);
+      });
 }
 
 void FilterTable::retire(Version version) {
-  if (versions_[version].phase == Phase::retired) return;
-  versions_[version].phase = Phase::retired;
-  versions_[version].session->loaded.edit() -= cost(version);
-  versions_[version].session->summary_share.edit() -= keys_.share(version);
-  if (Account* account = versions_[version].session->account) keys_.remove(version, *account);
-  retired_.push_back(version);
+  Entry& entry = versions_[version];
+  if (entry.phase == Phase::retired) return;
+  entry.phase = Phase::retired;
+  entry.session->loaded.edit() -= cost(version);
+  if (counted(version)) {
+    Charge& charge = charges_[version];
+    entry.session->summary_share.edit() -= charge.counted.share;
+    keys_.remove(*charge.account, charge.counted);
+  }
+  updater_.remove({version, /*is_retired=*/true, FormCounts::work_to_load(entry.session->account, cost(version))});
 }
 
 void FilterTable::remove_from_summary(Version version) {
@@ -53,29 +73,31 @@ void FilterTable::remove_from_summary(Version version) {
 }
 
 void FilterTable::remove_from_index(Version version) {
-  Index::Handle& handle = versions_[version].handle;
-  if (handle != kNone) index_.remove_one_of_many(std::exchange(handle, kNone));
+  updater_.remove({version, /*is_retired=*/false, cost(version).work_to_load()});
 }
 
-Work FilterTable::clear_last_retired() {
-  const Version version = retired_.back();
+Work FilterTable::clear_one() {
+  const Version version = to_clear_.back();
+  to_clear_.pop_back();
   WEIR_CHECK(versions_[version].phase == Phase::retired);
-  const Work estimated = forms_.work_to_load(forms_.remove(version), cost(version));
+  const Work estimated = cost(version).work_to_load() / 2;
+  if (counted(version)) {
+    forms_.remove(*charges_[version].account, charges_[version].form);
+    charges_.vacate(version);
+  }
   remove_from_summary(version);
-  if (versions_[version].handle != kNone) index_.remove(versions_[version].handle);
   versions_.erase(version);
-  retired_.pop_back();
   return estimated;
 }
 
 std::size_t FilterTable::spare_bytes() const {
-  return index_.spare_bytes() + index_.vacant_bytes() + summary_.spare_bytes() + versions_.spare_bytes() +
-         forms_.spare_bytes() + keys_.spare_bytes() + (retired_.capacity() - retired_.size()) * sizeof(Version);
+  return updater_.spare_bytes() + summary_.spare_bytes() + versions_.spare_bytes() + charges_.spare_bytes() +
+         (to_clear_.capacity() - to_clear_.size()) * sizeof(Version);
 }
 
 std::vector<wire::SubscriptionId> FilterTable::accepting(const Session& session, Bytes event) {
   std::vector<Version> matches;
-  index_.match(event, matches);
+  updater_.index().match(event, matches);
   std::vector<wire::SubscriptionId> ids;
   for (const Version version : matches) {
     const Entry& entry = versions_[version];

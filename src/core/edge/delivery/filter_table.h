@@ -2,9 +2,8 @@
 
 #include "base/slots.h"
 #include "core/edge/delivery/form_counts.h"
+#include "core/edge/delivery/index_updater.h"
 #include "core/edge/delivery/key_counts.h"
-#include "core/edge/sessions/session.h"
-#include "matching/index/index.h"
 #include "matching/summary/summary.h"
 
 namespace weir {
@@ -17,7 +16,7 @@ class FilterTable {
  public:
   /// The stages of a version's life, in order. A stored filter skips `entering`, and any stage may lead to `retired`.
   enum class Phase : std::uint8_t {
-    unindexed,  ///< It is in the summary, so that its events start to arrive, but not yet in the index.
+    waiting,    ///< It is in the summary, so that its events start to arrive. If it is indexed, its matches are ignored.
     entering,   ///< An open change batch adds it. It is in force once the batch is acknowledged.
     steady,     ///< It is in force.
     leaving,    ///< An open change batch replaces it. It is in force until the batch is acknowledged.
@@ -28,52 +27,73 @@ class FilterTable {
   struct alignas(32) Entry {
     Session* session;
     wire::SubscriptionId id;
-    Index::Handle handle = kNone;
     Summary::Member member = kNone;
     Phase phase = Phase::retired;    ///< A replay may still ask about a version that has been cleared.
     std::uint32_t work : 24, bytes;  ///< Its Cost.
+    std::uint32_t text_bytes;
 
     /// Whether it is retired, or is waiting to be. Its session's `connection` may dangle if this is true.
     bool is_void() const { return phase == Phase::retired || !session->is_active(); }
+    bool may_match() const { return phase != Phase::waiting && !is_void(); }
   };
   static_assert(sizeof(Entry) == 32);
 
-  explicit FilterTable(Summary& summary) : summary_(summary) {}
+  /// An addition to the index that took longer than its estimate.
+  struct Overrun {
+    SessionRef session;
+    Work work;
+  };
 
-  /// Call it before the time and the blame for the next add_to_summary() begin to count. See Summary.
+  FilterTable(Summary& summary, Workers& workers)
+      : summary_(summary), load_markers_(workers.count()), updater_(workers, load_markers_) {}
+
+  /// Call it before the blame for the next addition begins to count. See Summary.
   void prepare_to_add() { summary_.prepare_to_add(); }
-  /// Creates a version in the phase `unindexed`.
-  Version add_to_summary(Session& session, wire::SubscriptionId id, const Filter& filter, Cost cost,
-                         Version replaces = kNoVersion);
-  /// Adds the version to the index. That is quicker if `similar` names an indexed version that resembles it.
-  void index(Version version, const Filter& filter, Phase phase, Version similar = kNoVersion);
-  void prefetch(Version version) const { weir::prefetch(&versions_[version], sizeof(Entry)); }
-  /// Prefetches the filter and the versions of a change that has been admitted.
-  void prefetch(const Change& change) const {
-    change.filter.prefetch();
-    for (const Version version : {change.adds, change.replaces})
-      if (version != kNoVersion) prefetch(version);
+  /// Creates a version in the phase `waiting`, and hands its filter over to be indexed. last_ticket() is then its own.
+  Version add(Session& session, wire::SubscriptionId id, CompiledFilter& compiled, Version replaces = kNoVersion);
+  /// Creates a version that is `steady` and indexed at once. Nothing may be matching.
+  Version add_in_force(Session& session, wire::SubscriptionId id, const CompiledFilter& compiled);
+  void prefetch(Version version) const {
+    if (version == kNoVersion) return;
+    weir::prefetch(&versions_[version]);
+    if (version < charges_.end()) weir::prefetch(&charges_[version]);
   }
-  /// Prefetches the places of these versions in the index. It reads their entries, so call prefetch() a little earlier.
-  void prefetch_index(std::span<const Version> versions);
+  /// Prefetches the counts that adding the filter will change. It reads what prefetch(replaces) fetches.
+  void prefetch_counts(const CompiledFilter& compiled, Version replaces) const;
   Phase phase(Version version) const { return versions_[version].phase; }
   Cost cost(Version version) const { return {versions_[version].bytes, versions_[version].work}; }
   void set_phase(Version version, Phase phase) { versions_[version].phase = phase; }
   /// The version matches nothing from now on. The FilterSweeper later clears it from the index and the summary.
   void retire(Version version);
   void remove_from_summary(Version version);
-  std::size_t size() const { return index_.size(); }
+  std::size_t size() const { return updater_.size(); }
   const FormCounts& forms() const { return forms_; }
-  const KeyCounts& keys() const { return keys_; }
+  /// See KeyCounts::growth() and KeyCounts::Counted::share.
+  std::int64_t growth_of_summaries(const CompiledFilter& compiled, Version replaces) const {
+    return keys_.growth(compiled.keys, counted(replaces));
+  }
+  std::uint64_t summary_share(Version version) const { return counted(version) ? counted(version)->share : 0; }
   /// What a version costs its tenant while its session is away.
-  Cost cost_to_log(Version version) const { return cost(version) += {.bytes = keys_.share(version)}; }
+  Cost cost_to_log(Version version) const { return cost(version) += {.bytes = summary_share(version)}; }
   /// The memory that filters have left behind for later ones, and that belongs to no tenant.
   std::size_t spare_bytes() const;
   /// The session's subscriptions in force that accept the event, for `weir explain`.
   std::vector<wire::SubscriptionId> accepting(const Session& session, Bytes event);
 
-  LoadMarker& load_marker() { return load_marker_; }
-  const LoadMarker& load_marker() const { return load_marker_; }
+  LoadMarkers& load_markers() { return load_markers_; }
+  LoadMarker& load_marker(std::size_t worker = 0) { return load_markers_[worker]; }
+  const LoadMarker& load_marker(std::size_t worker = 0) const { return load_markers_[worker]; }
+
+  // ---- Updating the index. See IndexUpdater. ----
+
+  /// The index is busy. Whatever else needs it waits until it is not.
+  bool is_updating_index() const { return updater_.is_running(); }
+  IndexUpdater::Ticket last_ticket() const { return updater_.last_queued(); }
+  bool is_indexed(IndexUpdater::Ticket ticket) const { return ticket <= updater_.last_added(); }
+  Work backlog_of_index() const { return updater_.backlog(); }
+  /// Takes note of the updates that have been applied. Returns the work that the removals among them took.
+  Work collect_index_updates();
+  std::vector<Overrun> take_overruns() { return std::exchange(overruns_, {}); }
 
   // ---- For matching ----
 
@@ -84,28 +104,45 @@ class FilterTable {
   }
   /// The tags of the matches are versions.
   void match(std::span<const Bytes> events, Matches& found, CheckObserver& observer) {
-    index_.match(events, found, &observer);
+    updater_.index().match(events, found, &observer);
   }
 
   // ---- For the FilterSweeper ----
 
-  /// The versions that have yet to be cleared, oldest first.
-  std::span<const Version> retired() const { return retired_; }
-  /// For a void version, when many leave the index together.
+  void start_index_update(IndexUpdater::Limits limits) { updater_.start(limits); }
+  bool has_index_removals() const { return updater_.has_removals(); }
+  /// For a void version that is not yet retired, and should not stay in the index until it is.
   void remove_from_index(Version version);
-  /// Takes the last of retired() out of the index and the summary, and frees its number. Returns the estimated work.
-  Work clear_last_retired();
+  /// The retired versions that have left the index, and have yet to be cleared.
+  bool has_versions_to_clear() const { return !to_clear_.empty(); }
+  /// Takes one of those out of the summary, and frees its number. Returns the estimated work.
+  Work clear_one();
 
  private:
   static constexpr std::uint32_t kNone = ~0u;
 
+  /// What a tenant's version is counted for: its keys until it is retired, and its form until it is cleared.
+  struct alignas(64) Charge {
+    KeyCounts::Counted counted;
+    Form form;
+    Account* account = nullptr;
+  };
+  static_assert(sizeof(Charge) == 64);
+
+  Version create(Session& session, wire::SubscriptionId id, const CompiledFilter& compiled, Version replaces);
+  const KeyCounts::Counted* counted(Version version) const {
+    return version < charges_.end() && charges_[version].account ? &charges_[version].counted : nullptr;
+  }
+
   Summary& summary_;
-  Index index_;
   Slots<Entry> versions_;
-  std::vector<Version> retired_;
-  FormCounts forms_;  ///< Counts each tenant's versions until they are cleared from the index.
-  KeyCounts keys_;    ///< Counts each tenant's versions until they are retired.
-  LoadMarker load_marker_;
+  SparseArray<Charge> charges_;  ///< By version. One that has no tenant has no place.
+  std::vector<Version> to_clear_;
+  std::vector<Overrun> overruns_;
+  FormCounts forms_;
+  KeyCounts keys_;
+  LoadMarkers load_markers_;
+  IndexUpdater updater_;
 };
 
 }  // namespace weir

@@ -1,11 +1,7 @@
 #pragma once
 
-#include <boost/container/small_vector.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
-
-#include "base/sparse_array.h"
-#include "core/tenant/account.h"
-#include "matching/filter/filter.h"
+#include "core/edge/delivery/use_counts.h"
+#include "core/edge/sessions/compiled_filter.h"
 
 namespace weir {
 
@@ -13,41 +9,42 @@ namespace weir {
 /// different value that filters name, and each entry is held again by every relay and primary upstream. So a value that
 /// one filter names costs ten times as much as a value that a thousand share, which a filter's own Cost cannot show.
 ///
-/// A *key* here is one value in terms of one form. A term with no set has its bounds as its key. Each tenant is counted
-/// as if it were alone, so that its charge tells it nothing of the others. The FilterTable owns this, and numbers the
-/// filters.
+/// Each tenant is counted as if it were alone, so that its charge tells it nothing of the others. The FilterTable owns
+/// this, and keeps a Counted for each filter.
 class KeyCounts {
  public:
   /// The memory for one entry at a broker that is the edge, a relay and a primary at once.
   /// journal/filter-costs.md has the measurements.
   static constexpr std::uint64_t kBytesOfAnEntry = 1536;
-  static constexpr std::uint32_t kNoFilter = UINT32_MAX;
-
-  /// By how much the tenant's charge would rise if `filter` took the place of the filter numbered `replaced`.
-  std::int64_t growth(const Account& account, const Filter& filter, std::uint32_t replaced = kNoFilter) const;
-
-  /// These two keep the account's `summary_bytes` and `here.filter_bytes` up to date.
-  void add(std::uint32_t number, Account& account, const Filter& filter, std::uint32_t replaced = kNoFilter);
-  void remove(std::uint32_t number, Account& account);
-
-  /// What a filter added to the charge when it came, or the share of the one that it replaced if their keys are the
-  /// same. A session that is away counts for the shares of its filters.
-  std::uint64_t share(std::uint32_t number) const { return number < filters_.end() ? filters_[number].share : 0; }
-  std::size_t spare_bytes() const { return filters_.spare_bytes(); }
-
- private:
-  using Keys = boost::container::small_vector<std::uint64_t, 1>;  ///< Hashes, ascending.
-  using Uses = boost::unordered_flat_map<std::uint64_t, std::uint32_t>;
 
   struct Counted {
-    Keys keys;
+    std::uint64_t digest = 0;
+    std::unique_ptr<std::uint64_t[]> several;  ///< Null if there is at most one key.
+    std::uint32_t count = 0;
+    /// What the filter added to the charge when it came, or the share of the one that it replaced if their keys are the
+    /// same. A session that is away counts for the shares of its filters.
     std::uint64_t share = 0;
+
+    std::span<const std::uint64_t> keys() const { return {several ? several.get() : &digest, count}; }
   };
 
-  static Keys keys_of(const Account& account, const Filter& filter);
+  /// By how much the tenant's charge would rise if a filter with those keys took the place of `replaced`, if any.
+  std::int64_t growth(const FilterKeys& coming, const Counted* replaced) const;
+  /// At least growth(), without reading any count.
+  static std::uint64_t most_growth(const FilterKeys& coming) { return kBytesOfAnEntry * coming.hashes.size(); }
 
-  boost::unordered_flat_map<const Account*, Uses> tenants_;
-  SparseArray<Counted> filters_;  ///< A filter without keys has no place.
+  /// These two keep the account's `summary_bytes` and `here.filter_bytes` up to date. Most modifies move only bounds.
+  /// The new filter then takes over the keys of the one that it replaces, and nothing is counted.
+  Counted add(Account& account, const FilterKeys& coming, Counted* replaced);
+  void remove(Account& account, Counted& counted);
+  void prefetch(std::span<const std::uint64_t> keys) const;
+
+  static bool has_same_keys(const Counted* replaced, const FilterKeys& coming) {
+    return replaced && replaced->digest == coming.digest;
+  }
+
+ private:
+  UseCounts uses_;
 };
 
 }  // namespace weir

@@ -56,7 +56,7 @@ bool Matcher::on_check(std::uint32_t version, Work work, std::size_t event) {
 /// Lets the index skip the filters of sessions that would not be sent the event. All sessions share the index, so every
 /// replay would otherwise pay for the most expensive tenant's filters.
 bool Matcher::wants(std::uint32_t version) const {
-  if (filters_[version].is_void()) return false;
+  if (!filters_[version].may_match()) return false;
   const Session& session = *filters_[version].session;
   const bool is_served =
       job_.replay ? session.progress().replayed == job_.replay->cursor : session.state == Session::State::live;

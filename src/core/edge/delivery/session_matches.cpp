@@ -9,7 +9,7 @@ void SessionMatches::sort(std::uint64_t event, Matches::Tags matches) {
   if (matches_.size() < matches.size()) matches_.resize(2 * matches.size());
   for (std::uint32_t match = 0; match < matches.size(); ++match) {
     const FilterTable::Entry& entry = filters_[matches[match]];
-    if (entry.is_void()) continue;
+    if (!entry.may_match()) continue;
     Session& session = *entry.session;
     const bool is_first = session.last_event() != event;
     session.last_event.edit() = event;

@@ -57,22 +57,21 @@ FilterLoader::Outcome FilterLoader::load(Session& session, int& budget) {
   const Selectors& selectors = session.record().selectors;
   const std::size_t already_loaded = session.changes().versions.size();
   WEIR_CHECK(session.changes().admitted == 0 && already_loaded <= selectors.size());
+  const FilterCompiler compiler(session.account);
+  CompiledFilter compiled;
   for (auto next = selectors.after(already_loaded); next != selectors.end(); ++next) {
     if (budget <= 0) return Outcome::out_of_budget;
     if (load_pacer_.must_wait(session, context_.clock.now)) return Outcome::paced;
     filters_.prepare_to_add();
     Stopwatch stopwatch(context_.work_clock);
     const LoadMarker::Step step(filters_.load_marker(), &session);
-    const auto filter = session.compile(next->selector, SelectorOrigin::stored);
-    if (!filter) {
+    if (const Error error = compiler.compile(next->selector, compiled, SelectorOrigin::stored); error.code != Code::ok) {
       context_.telemetry.notice("stored_filter_invalid", session.record().name);
-      sessions_.end(session, reason_for_bad_filter(next->id, filter.error()));
+      sessions_.end(session, reason_for_bad_filter(next->id, error));
       return Outcome::ended;
     }
-    const Cost cost = filter->footprint().cost(next->selector.size());
-    const Version version = changes_.add_stored_filter(session, next->id, *filter, cost);
-    quotas_.note_selector(session, version, next->selector);
-    budget -= quotas_.charge_for_loading(session, cost, stopwatch.lap());
+    changes_.add_stored_filter(session, next->id, compiled);
+    budget -= quotas_.charge_for_loading(session, compiled.cost, stopwatch.lap());
   }
   return Outcome::loaded;
 }

@@ -16,8 +16,7 @@ inline int share_of_turn(Work work) {
 
 /// Keeps each tenant to its share of an edge's time for compiling and indexing filters, whether they come as changes or
 /// are loaded for a session that has reconnected. A tenant that has used its share is not refused: its sessions wait
-/// here, out of the edge's queues, so that other tenants' sessions pass them. The Edge owns one for compiling
-/// changes and loading stored filters, and the ChangePipeline owns one for indexing changes.
+/// here, out of the edge's queues, so that other tenants' sessions pass them. The Edge owns it.
 ///
 /// A tenant has a share of each second, and also of each turn. The latter holds even on a machine that is much slower
 /// than the estimates assume. A filter that is too large for a turn cannot be divided, so its tenant rests afterwards,
@@ -25,11 +24,9 @@ inline int share_of_turn(Work work) {
 /// each.
 class LoadPacer {
  public:
-  explicit LoadPacer(RateLimiter Account::*meter = &Account::loading) : meter_(meter) {}
-
   void charge(const Session& session, Work work, SharedTime& shared_time, Instant now) {
     if (!session.account || !session.account->has_time_quota()) return;
-    shared_time.charge(*session.account, meter_, work * 1ns, now);
+    shared_time.charge(*session.account, &Account::loading, work * 1ns, now);
     if (turn_ != now) work_in_turn_.clear();
     turn_ = now;
     work_in_turn_[session.account] += work;
@@ -40,7 +37,7 @@ class LoadPacer {
 
   bool must_wait(const Session& session, Instant now) const {
     if (!session.account) return false;
-    if ((session.account->*meter_).allowed_at() > now) return true;
+    if (session.account->loading.allowed_at() > now) return true;
     if (!rests_.empty() && rests_.contains(session.account)) return true;
     const auto work = work_in_turn_.find(session.account);
     return turn_ == now && work != work_in_turn_.end() && work->second >= kMostWorkInATurn;
@@ -48,7 +45,7 @@ class LoadPacer {
 
   /// Keeps a session for which must_wait() is true, until release() returns it.
   void hold(SessionRef session, Instant now) {
-    const Instant allowed_at = (session->account->*meter_).allowed_at();
+    const Instant allowed_at = session->account->loading.allowed_at();
     if (allowed_at > now)
       next_release_ = std::min(next_release_, allowed_at + kLeastWait);
     else if (!rests_.contains(session->account))
@@ -85,7 +82,7 @@ class LoadPacer {
       if (rest.until == kNever && now != turn_) rest.until = now + rest.length;
     std::erase_if(rests_, [&](const auto& entry) {
       // A tenant that is out of time has to wait that long anyway.
-      return entry.second.until <= std::max(now, (entry.first->*meter_).allowed_at());
+      return entry.second.until <= std::max(now, entry.first->loading.allowed_at());
     });
     for (const auto& [account, rest] : rests_)
       next_release_ = std::min(next_release_, rest.until == kNever ? now : rest.until);
@@ -100,7 +97,6 @@ class LoadPacer {
   /// A tenant that is out of time waits this much longer, so that it comes back with enough for a few turns.
   static constexpr Duration kLeastWait = 10ms;
 
-  RateLimiter Account::*const meter_;
   std::vector<SessionRef> waiting_;
   Instant next_release_ = kNever;
   Instant turn_;

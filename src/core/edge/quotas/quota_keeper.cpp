@@ -124,44 +124,48 @@ Error QuotaKeeper::reserve(const Session& session, Change& change) {
     change.error = kTooMuch;
     std::string().swap(change.selector);
   }
-  change.reservation =
-      MemoryReservation(pending, sizeof(Change) + change.selector.size() + change.error.message.size());
+  change.reservation = MemoryReservation(pending, change.bytes_held());
   return {};
 }
 
-std::int64_t QuotaKeeper::growth_of_summaries(const Session& session, const Filter& filter, Version replaces) const {
-  return session.account ? filters_.keys().growth(*session.account, filter, replaces) : 0;
+bool QuotaKeeper::takes_more_bytes(const CompiledFilter& compiled, Version replaces) const {
+  const std::int64_t before = replaces == kNoVersion ? 0 : filters_.cost(replaces).bytes;
+  return std::int64_t(compiled.cost.bytes) + filters_.growth_of_summaries(compiled, replaces) > before;
 }
 
 std::uint32_t QuotaKeeper::growth_of_record(Bytes selector, Version replaces) const {
   constexpr std::uint32_t kBytesOfIdAndLength = 4;
   if (replaces == kNoVersion) return kBytesOfIdAndLength + selector.size();
-  const std::size_t before = replaces < selector_bytes_.size() ? selector_bytes_[replaces] : 0;
-  return selector.size() - std::min(selector.size(), before);
+  return selector.size() - std::min<std::size_t>(selector.size(), filters_[replaces].text_bytes);
 }
 
-void QuotaKeeper::note_selector(const Session& session, Version version, Bytes selector) {
-  if (!session.account) return;
-  if (version >= selector_bytes_.size()) selector_bytes_.resize(version + 1);
-  selector_bytes_[version] = selector.size();
+bool QuotaKeeper::lacks_disk_room(const Session& session, const CompiledFilter& compiled, Version replaces) const {
+  return session.group->reserve_allowance().lacks_room() && takes_more_bytes(compiled, replaces);
 }
 
-bool QuotaKeeper::lacks_disk_room(const Session& session, const Filter& filter, Cost cost, Version replaces) const {
-  if (!session.group->reserve_allowance().lacks_room()) return false;
-  const Cost before = replaces == kNoVersion ? Cost{} : filters_.cost(replaces);
-  return std::int64_t(cost.bytes) + growth_of_summaries(session, filter, replaces) > std::int64_t(before.bytes);
+/// A client that never confirms could pile up versions of one subscription. Beyond the quota they count as pending.
+Error QuotaKeeper::check_bytes(Account& account, Change& change, Version replaces) {
+  const CompiledFilter& compiled = change.compiled;
+  const std::uint64_t bytes = compiled.cost.bytes, at_most = bytes + KeyCounts::most_growth(compiled.keys);
+  if (context_.tenants.accounts.has_room(account, kFilterBytes, at_most, context_.clock.now)) return {};
+  const std::int64_t in_summaries = filters_.growth_of_summaries(compiled, replaces);
+  Error no_room = check_room(account, kFilterBytes, bytes + std::max<std::int64_t>(in_summaries, 0));
+  if (no_room.code == Code::ok || takes_more_bytes(compiled, replaces)) return no_room;
+  if (replaces == kNoVersion || filters_.phase(replaces) == FilterTable::Phase::steady) return {};
+  if (account.pending_bytes + bytes > context_.most_pending_bytes()) return no_room;
+  change.reservation = MemoryReservation(account.pending_bytes, sizeof(Change) + bytes);
+  return {};
 }
 
 /// A modify that raises no cost is allowed whatever the quota, since that is how a tenant gets back within it.
-Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& filter, Cost cost, Version replaces) {
+Error QuotaKeeper::charge(const Session& session, Change& change, Version replaces) {
+  const CompiledFilter& compiled = change.compiled;
+  const Cost cost = compiled.cost;
   const bool is_new = replaces == kNoVersion;
-  const Cost before = is_new ? Cost{} : filters_.cost(replaces);
-  const std::int64_t in_summaries = growth_of_summaries(session, filter, replaces);
-  const bool takes_more_bytes = std::int64_t(cost.bytes) + in_summaries > std::int64_t(before.bytes);
-  const bool takes_more_work = cost.work > before.work;
+  const bool takes_more_work = cost.work > (is_new ? 0 : filters_.cost(replaces).work);
   if (takes_more_work && cost.work > kMaxWorkOfAFilter) return too_expensive(cost.work);
-  if (const auto* shed = context_.tenants.shedder.find(tenant_of(session.account)); shed && takes_more_bytes)
-    return {Code::quota_exceeded, shed->reason()};
+  const auto* shed = context_.tenants.shedder.find(tenant_of(session.account));
+  if (shed && takes_more_bytes(compiled, replaces)) return {Code::quota_exceeded, shed->reason()};
   if (!session.account) return {};
 
   Account& account = *session.account;
@@ -170,13 +174,8 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& 
   const bool is_one_more = is_new && session.changes().unsaved_removals == 0;
   if (is_one_more)
     if (Error error = check_room(account, kSubscriptions, 1); error.code != Code::ok) return error;
-  if (account.has_time_quota() && !filters_.forms().has_room(account, filter)) return too_many_forms(account);
-  // A client that never confirms could pile up versions of one subscription. Beyond the quota they count as pending.
-  const bool piles_up = !is_new && filters_.phase(replaces) != FilterTable::Phase::steady;
-  const bool may_exceed = !piles_up || account.pending_bytes + cost.bytes <= context_.most_pending_bytes();
-  Error no_room = check_room(account, kFilterBytes, cost.bytes + std::max<std::int64_t>(in_summaries, 0));
-  const bool exceeds = no_room.code != Code::ok;
-  if (exceeds && (takes_more_bytes || !may_exceed)) return no_room;
+  if (account.has_time_quota() && !filters_.forms().has_room(account, compiled.form)) return too_many_forms(account);
+  if (Error error = check_bytes(account, change, replaces); error.code != Code::ok) return error;
   if (takes_more_work)
     if (Error error = check_room(account, kFilterWork, cost.work); error.code != Code::ok) return error;
   const std::uint32_t record_growth = growth_of_record(change.selector, replaces);
@@ -186,7 +185,6 @@ Error QuotaKeeper::charge(const Session& session, Change& change, const Filter& 
     const std::string most = std::to_string(account.tenant.quotas.changes_per_second);
     return {Code::quota_exceeded, account.name + " may make at most " + most + " changes a second"};
   }
-  if (exceeds && piles_up) change.reservation = MemoryReservation(account.pending_bytes, sizeof(Change) + cost.bytes);
   change.record_growth = record_growth;
   stored_.add(&account, record_growth);
   account.here += {.subscriptions = is_one_more, .filter_bytes = cost.bytes, .filter_work = cost.work};
@@ -217,7 +215,7 @@ void QuotaKeeper::refund_version(const Session& session, Version version) {
 
 int QuotaKeeper::charge_for_loading(const Session& session, Cost cost, Work measured) {
   bytes_loaded_ += cost.bytes;
-  const Work work = std::max(filters_.forms().work_to_load(session.account, cost), measured);
+  const Work work = std::max(FormCounts::work_to_load(session.account, cost), measured);
   Accounts& accounts = context_.tenants.accounts;
   if (accounts.has_several_in_use) load_pacer_.charge(session, work, accounts.shared_time, context_.clock.now);
   return share_of_turn(work);

@@ -31,13 +31,11 @@ class QuotaKeeper {
   /// Returns an error if there is no room even for a refusal, in which case the session must be ended.
   Error reserve(const Session& session, Change& change);
   /// Whether the filter would take more room than the one it replaces, on a disk that has none to give.
-  bool lacks_disk_room(const Session& session, const Filter& filter, Cost cost, Version replaces) const;
-  /// Charges for the filter of a change, or returns why it is refused. `replaces` is kNoVersion for a new subscription.
-  Error charge(const Session& session, Change& change, const Filter& filter, Cost cost, Version replaces);
+  bool lacks_disk_room(const Session& session, const CompiledFilter& compiled, Version replaces) const;
+  /// Charges for a change's compiled filter, or returns why it is refused. A new subscription replaces kNoVersion.
+  Error charge(const Session& session, Change& change, Version replaces);
   /// Returns false if a bookmark of that size would make the record larger, and its tenant has no room in the pool.
   bool charge_for_bookmark(const Session& session, std::size_t bytes);
-  /// Call it for each new version, so that charge() can tell whether a modify makes the session's record larger.
-  void note_selector(const Session& session, Version version, Bytes selector);
   void refund_subscription(const Session& session);
   /// A version counts against its tenant until it is retired, since until then it takes memory.
   void refund_version(const Session& session, Version version);
@@ -51,7 +49,8 @@ class QuotaKeeper {
   void on_loaded(const Session& session);
 
  private:
-  std::int64_t growth_of_summaries(const Session& session, const Filter& filter, Version replaces) const;
+  bool takes_more_bytes(const CompiledFilter& compiled, Version replaces) const;
+  Error check_bytes(Account& account, Change& change, Version replaces);
   std::uint32_t growth_of_record(Bytes selector, Version replaces) const;
 
   Context& context_;
@@ -59,7 +58,6 @@ class QuotaKeeper {
   const FilterTable& filters_;
   LoadPacer& load_pacer_;
   StoredBytes stored_;
-  std::vector<std::uint32_t> selector_bytes_;  ///< By version.
   Instant counted_at_;
   std::uint64_t turnover_at_count_ = 0;
   std::uint64_t bytes_loaded_ = 0;

@@ -5,10 +5,9 @@
 
 #include "base/step_marker.h"
 #include "base/time.h"
+#include "core/edge/sessions/change.h"
 #include "core/edge/sessions/owned_by.h"
 #include "core/edge/sessions/session_table.h"
-#include "core/tenant/account.h"
-#include "matching/filter/filter.h"
 
 namespace weir {
 
@@ -23,28 +22,6 @@ class Overflows;
 class SessionGroup;
 class SessionMatches;
 struct ClientConnection;
-
-/// One version of one subscription's filter, as the FilterTable numbers them.
-using Version = std::uint32_t;
-inline constexpr Version kNoVersion = ~0u;
-
-/// A change on its way from the client's request to its acknowledgement.
-struct Change {
-  wire::Op op;
-  wire::SubscriptionId id;
-  std::string selector;
-  Instant arrived;
-  MemoryReservation reservation;  ///< Counts the change against its tenant's limit on pending bytes.
-
-  // The rest is known once the change has been admitted.
-  std::uint64_t fence = 0;  ///< The fence that must pass before it takes effect.
-  Error error;              ///< Set if it is refused.
-  Filter filter;            ///< Kept only until it is in the index.
-  Version adds = kNoVersion, replaces = kNoVersion;
-  std::uint32_t record_growth = 0;  ///< How many bytes it will add to its session's record.
-
-  std::size_t bytes_to_log() const { return selector.size() + error.message.size(); }
-};
 
 /// A session while a client has it open at this edge. Its durable state is a SessionTable::Session, called its record.
 ///
@@ -67,8 +44,9 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   struct Changes {
     /// Its subscriptions as they will be when all admitted changes have taken effect.
     boost::unordered_flat_map<wire::SubscriptionId, Version, KeyedHash> versions;
-    std::vector<Change> pending;       ///< The unanswered changes, in the order of their numbers.
-    std::size_t admitted = 0;          ///< How many of the first `pending` have been admitted.
+    /// The unanswered changes, in the order of their numbers.
+    boost::container::small_vector<ChangeRef, 2> pending;
+    std::uint32_t admitted = 0;        ///< How many of the first `pending` have been admitted.
     std::uint64_t answered = 0;        ///< The number of the last change that has left `pending`.
     std::uint64_t client_has = 0;      ///< The number of the last change whose answer the client says it has.
     OffsetVector first_batch_at;       ///< Until `logged` is set, this is where its open change batch takes effect.
@@ -80,7 +58,7 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     /// The size of the refusals in its record that the client has not shown that it has heard.
     std::uint32_t unheard_refusal_bytes = 0;
     bool wants_to_close = false;
-    bool is_queued_to_admit = false;
+    bool is_on_its_way = false;  ///< It waits to have changes compiled or admitted, or a worker has them.
   };
   /// A fence that has passed, and the edge's offsets at that time. A session that is behind cannot have been sent any
   /// event beyond those offsets, except by its replay.
@@ -150,11 +128,7 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   const SessionTable::Session& record() const;
   void prefetch() const { weir::prefetch(this, sizeof *this); }
   void prefetch_changes() const {
-    weir::prefetch(changes().pending.data(), std::min<std::size_t>(changes().pending.size(), 2) * sizeof(Change));
-  }
-  /// Compiles a selector, and restricts it to what the session's tenant is entitled to.
-  Result<Filter> compile(Bytes selector, SelectorOrigin origin = SelectorOrigin::offered) const {
-    return account ? account->entitlement.confine(selector, origin) : Filter::parse(selector, origin);
+    if (!changes().pending.empty()) weir::prefetch(changes().pending.front().get(), sizeof(Change));
   }
 };
 
@@ -162,5 +136,6 @@ using SessionRef = boost::intrusive_ptr<Session>;
 
 /// Records which session's filter is being compiled, summarised or indexed, so that a crash can be blamed on it.
 using LoadMarker = StepMarker<const Session*>;
+using LoadMarkers = std::vector<LoadMarker>;  ///< One for each of the Workers.
 
 }  // namespace weir

@@ -1,0 +1,126 @@
+#include "core/edge/delivery/index_updater.h"
+
+#include "base/check.h"
+
+namespace weir {
+namespace {
+
+constexpr Index::Handle kNotIndexed = ~0u;
+constexpr std::size_t kUpdatesFetchedTogether = 16;
+/// Less is done sooner than a worker is woken.
+constexpr Work kWorkWorthAWorker = 20'000;
+
+}  // namespace
+
+template <class Update>
+Work IndexUpdater::Queue<Update>::take(Work enough) {
+  constexpr std::size_t kFew = 4096;
+  if (next == taken.size()) {
+    taken.clear();
+    if (taken.capacity() > kFew) taken.shrink_to_fit();
+    taken.swap(queued);
+    next = collected = 0;
+  }
+  Work work = 0;
+  for (std::size_t at = next; at < taken.size() && work <= enough; ++at) work += taken[at].estimated;
+  return work;
+}
+
+IndexUpdater::Ticket IndexUpdater::add(Addition addition) {
+  backlog_ += addition.estimated;
+  additions_.queued.push_back(std::move(addition));
+  return ++last_queued_;
+}
+
+void IndexUpdater::remove(Removal removal) {
+  removal.after = last_queued_;
+  removals_.queued.push_back(removal);
+}
+
+void IndexUpdater::add_now(const Filter& filter, Version version) {
+  const Index::Handle handle = index().add(filter, version);
+  handle_of(version) = handle;
+  read_sizes();
+}
+
+Index& IndexUpdater::index() {
+  if (job_) job_->wait();
+  return index_;
+}
+
+void IndexUpdater::read_sizes() {
+  size_ = index_.size();
+  spare_bytes_ = index_.spare_bytes() + index_.vacant_bytes() + (handles_.size() - size_) * sizeof(Index::Handle);
+}
+
+void IndexUpdater::start(Limits limits) {
+  if (is_uncollected_ || (additions_.empty() && (removals_.empty() || limits.removals == 0))) return;
+  is_uncollected_ = true;
+  if (additions_.take(kWorkWorthAWorker) + removals_.take(kWorkWorthAWorker) <= kWorkWorthAWorker)
+    return apply(limits, workers_.own_thread());
+  job_ = workers_.start(Workers::Priority::live, 1, [this, limits](std::size_t, Worker worker) { apply(limits, worker); });
+}
+
+void IndexUpdater::apply(Limits limits, Worker worker) {
+  apply_additions(limits.additions, worker);
+  apply_removals(limits, worker);
+}
+
+Index::Handle& IndexUpdater::handle_of(Version version) {
+  if (version >= handles_.size()) handles_.resize(version + 1, kNotIndexed);
+  return handles_[version];
+}
+
+/// An update is mostly a chain of cache misses, and this lets the chains of several overlap.
+template <class Update>
+void IndexUpdater::prefetch_from(const Queue<Update>& queue, Version Update::*version) {
+  boost::container::small_vector<Index::Handle, kUpdatesFetchedTogether> handles;
+  for (std::size_t at = queue.next; at < std::min(queue.taken.size(), queue.next + kUpdatesFetchedTogether); ++at) {
+    const Update& update = queue.taken[at];
+    if constexpr (std::is_same_v<Update, Addition>) update.filter.prefetch();
+    if (update.*version < handles_.size()) handles.push_back(handles_[update.*version]);
+  }
+  index_.prefetch({handles.data(), handles.size()});
+}
+
+void IndexUpdater::apply_additions(Work most, Worker worker) {
+  Stopwatch stopwatch(worker.clock);
+  Work work = 0;
+  for (std::size_t done = 0; additions_.next < additions_.taken.size() && work <= most; ++done) {
+    if (done % kUpdatesFetchedTogether == 0) {
+      prefetch_from(additions_, &Addition::similar);
+      stopwatch.lap();  // That was for several tenants.
+    }
+    Addition& addition = additions_.taken[additions_.next++];
+    const LoadMarker::Step step(markers_[worker.index], addition.session.get());
+    const Index::Handle like = addition.similar == kNoVersion ? kNotIndexed : handle_of(addition.similar);
+    WEIR_CHECK(handle_of(addition.version) == kNotIndexed);
+    handle_of(addition.version) = like == kNotIndexed ? index_.add(addition.filter, addition.version)
+                                                      : index_.add_beside(like, addition.filter, addition.version);
+    addition.filter = {};
+    addition.measured = stopwatch.lap();
+    work += std::max(addition.estimated, addition.measured);
+    ++last_applied_;
+  }
+}
+
+void IndexUpdater::apply_removals(Limits limits, Worker worker) {
+  work_of_removals_ = 0;
+  if (limits.removals == 0) return;
+  Stopwatch stopwatch(worker.clock);
+  for (std::size_t done = 0; removals_.next < removals_.taken.size() && work_of_removals_ <= limits.removals; ++done) {
+    const Removal& removal = removals_.taken[removals_.next];
+    if (removal.after > last_applied_) return;
+    if (done % kUpdatesFetchedTogether == 0) prefetch_from(removals_, &Removal::version);
+    ++removals_.next;
+    const Index::Handle handle = std::exchange(handle_of(removal.version), kNotIndexed);
+    if (handle == kNotIndexed) continue;
+    if (limits.are_many)
+      index_.remove_one_of_many(handle);
+    else
+      index_.remove(handle);
+    work_of_removals_ += std::max(limits.are_many ? removal.estimated / 4 : removal.estimated, stopwatch.lap());
+  }
+}
+
+}  // namespace weir
