@@ -8,8 +8,7 @@ namespace {
 
 constexpr std::size_t kMostChangesInAJob = 128, kMostBytesInAJob = 32 << 10;
 constexpr Work kMostWorkOfAJob = 1'000'000;
-/// Less text is compiled sooner than a worker is woken.
-constexpr std::size_t kBytesWorthAWorker = 768;
+constexpr Duration kTimeToCompileAByte = 25ns;
 
 bool is_finished(const CompileJobs::Batch& batch) { return !batch.job || batch.job->is_done(); }
 
@@ -49,7 +48,8 @@ bool CompileJobs::start() {
   running_.splice(running_.end(), next_);
   if (spare_.empty()) spare_.emplace_back();
   next_.splice(next_.end(), spare_, spare_.begin());
-  if (batch.text_bytes < kBytesWorthAWorker)
+  // The broker's thread does not wait for the job, so less work than usual is worth handing over.
+  if (batch.text_bytes * kTimeToCompileAByte < workers_.least_part() / 4)
     compile(batch, workers_.own_thread());
   else
     batch.job = workers_.start(Workers::Priority::background, 1,

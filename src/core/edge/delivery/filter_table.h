@@ -80,14 +80,16 @@ class FilterTable {
   /// The session's subscriptions in force that accept the event, for `weir explain`.
   std::vector<wire::SubscriptionId> accepting(const Session& session, Bytes event);
 
+  /// Each worker has its own, by its index. The session must outlive the step.
   LoadMarkers& load_markers() { return load_markers_; }
   LoadMarker& load_marker(std::size_t worker = 0) { return load_markers_[worker]; }
   const LoadMarker& load_marker(std::size_t worker = 0) const { return load_markers_[worker]; }
 
   // ---- Updating the index. See IndexUpdater. ----
 
-  /// The index is busy. Whatever else needs it waits until it is not.
+  /// The index is busy. Whatever else needs it must wait until it is not.
   bool is_updating_index() const { return updater_.is_running(); }
+  void await_index() { updater_.index(); }
   IndexUpdater::Ticket last_ticket() const { return updater_.last_queued(); }
   bool is_indexed(IndexUpdater::Ticket ticket) const { return ticket <= updater_.last_added(); }
   Work backlog_of_index() const { return updater_.backlog(); }
@@ -102,10 +104,12 @@ class FilterTable {
   Account* account_of(Version version) const {
     return versions_[version].is_void() ? nullptr : versions_[version].session->account;
   }
-  /// The tags of the matches are versions.
-  void match(std::span<const Bytes> events, Matches& found, CheckObserver& observer) {
-    updater_.index().match(events, found, &observer);
+  /// The tags of the matches are versions. The index must not be being updated.
+  void match(std::span<const Bytes> events, Matches& found, Index::Scratch& scratch, CheckObserver& observer) const {
+    updater_.idle_index().match(events, found, scratch, &observer);
   }
+  /// See Index::absorb().
+  void absorb(Index::Scratch& scratch) { updater_.index().absorb(scratch); }
 
   // ---- For the FilterSweeper ----
 

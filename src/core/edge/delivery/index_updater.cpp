@@ -7,8 +7,6 @@ namespace {
 
 constexpr Index::Handle kNotIndexed = ~0u;
 constexpr std::size_t kUpdatesFetchedTogether = 16;
-/// Less is done sooner than a worker is woken.
-constexpr Work kWorkWorthAWorker = 20'000;
 
 }  // namespace
 
@@ -56,7 +54,9 @@ void IndexUpdater::read_sizes() {
 void IndexUpdater::start(Limits limits) {
   if (is_uncollected_ || (additions_.empty() && (removals_.empty() || limits.removals == 0))) return;
   is_uncollected_ = true;
-  if (additions_.take(kWorkWorthAWorker) + removals_.take(kWorkWorthAWorker) <= kWorkWorthAWorker)
+  // The broker's thread does not wait for the job, so less work than usual is worth handing over.
+  const Work least = workers_.least_part() / 4ns;
+  if (additions_.take(least) + removals_.take(least) <= least)
     return apply(limits, workers_.own_thread());
   job_ = workers_.start(Workers::Priority::live, 1, [this, limits](std::size_t, Worker worker) { apply(limits, worker); });
 }

@@ -61,6 +61,8 @@ class IndexUpdater {
 
   /// It waits for the slice that is running, if any.
   Index& index();
+  /// For any thread, while no slice is running.
+  const Index& idle_index() const { return index_; }
   /// These are as the last slice left them.
   std::size_t size() const { return size_; }
   std::size_t spare_bytes() const { return spare_bytes_; }

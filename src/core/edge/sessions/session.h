@@ -136,6 +136,7 @@ using SessionRef = boost::intrusive_ptr<Session>;
 
 /// Records which session's filter is being compiled, summarised or indexed, so that a crash can be blamed on it.
 using LoadMarker = StepMarker<const Session*>;
-using LoadMarkers = std::vector<LoadMarker>;  ///< One for each of the Workers.
+struct alignas(64) SpacedLoadMarker : LoadMarker {};
+using LoadMarkers = std::vector<SpacedLoadMarker>;  ///< One for each of the Workers.
 
 }  // namespace weir
