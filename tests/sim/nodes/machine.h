@@ -21,7 +21,7 @@ class BrokerProcess final : public Process {
   /// Is called in the turn in which the broker stops because of a DiskError.
   std::function<void()> on_disk_error;
 
-  bool is_always_strained = false;
+  SimWorkers& workers() { return workers_; }
 
   void begin_stopping() {
     turn([this] { broker_->begin_stopping(); });
@@ -40,7 +40,7 @@ class BrokerProcess final : public Process {
   /// By its own clock, every broker is short of time for a fifth of each second, and crowded for one second in three.
   /// Neither must make any difference to what is delivered.
   void begin_turn(Instant now) override {
-    const bool is_strained = is_always_strained || now.time_since_epoch() % 1s < 200ms;
+    const bool is_strained = now.time_since_epoch() % 1s < 200ms;
     if (!has_stopped_) broker_->begin_turn(now, {is_strained, now.time_since_epoch() % 3s < 1s ? 2.25 : 1});
   }
   Instant end_turn() override;

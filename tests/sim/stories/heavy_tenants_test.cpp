@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/json.hpp>
+
 #include "core/cluster/settings.h"
 #include "tests/sim/stories/secure_cluster.h"
 
@@ -168,13 +170,20 @@ TEST_F(AHeavyTenant, CannotSaveUpLargeChangesAndHaveThemIndexedAheadOfAnothers) 
   for (RawChannel& sub : subs) sub.subscribe(large + ")");
   secure.world().run_for(10s);
   ASSERT_EQ(answered(2), 0);
+  const auto indexed = [&] {
+    std::int64_t filters = 0;
+    for (Machine* machine : secure.cluster().machines())
+      filters += boost::json::parse(secure.cluster().ask(*machine, R"({"op":"report"})")).at_pointer("/gauges/subscriptions").to_number<std::int64_t>();
+    return filters;
+  };
+  EXPECT_EQ(indexed(), 90) << "they were indexed as they came, at the tenant's pace";
 
   connection.resume_confirmations();
   secure.world().run_until([&] { return answered(2) == 30; }, 10s, 100us);
   honest.subscribe("n = 2");
   ASSERT_TRUE(secure.world().run_until([&] { return honest.is_answered(); }, 10s, 100us));
-  EXPECT_LE(answered(3), 2);
   secure.until([&] { return answered(3) == 30; }, "the large changes");
+  EXPECT_EQ(indexed(), 91);
 }
 
 TEST_F(AHeavyTenant, CanStillConnectAndPublishWhileItIsRefusedNewFilters) {

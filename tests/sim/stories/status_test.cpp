@@ -106,16 +106,14 @@ TEST_F(Status, NamesAReplayThatStallsWhileLiveEventsFlow) {
   until_healthy();
 }
 
-TEST_F(Status, NamesAnEdgeThatPutsOffChangesWhileAllElseFlows) {
-  plan.settings[setting::events_first] = 80s;
+TEST_F(Status, NamesAnEdgeWhoseChangesAreStuckWhileAllElseFlows) {
   begin_healthy();
   Subscriber& sub = subscriber();
-  pass(30s);  // After this idle time the edge may put changes off for half as long.
-  edge().process().is_always_strained = true;
+  edge().process().workers().holds_background_jobs = true;
   const Change& change = sub.subscribe(1, everything());
   EXPECT_THAT(problems(3s), Contains("b5: changes of filter are waiting in its queues"));
   EXPECT_EQ(change.answered, kNotYet);
-  edge().process().is_always_strained = false;
+  edge().process().workers().holds_background_jobs = false;
   until_healthy();
 }
 

@@ -23,11 +23,14 @@ class SimWorkers final : public Workers {
   Duration least_part() const override { return conditions_.least_part; }
   Worker own_thread() const override { return {}; }
 
+  bool holds_background_jobs = false;  ///< Their parts do not run until it is false again.
+
  private:
   struct PartsLeft;
   struct SimJob;
 
   void schedule_stage(const std::shared_ptr<PartsLeft>& parts);
+  void schedule(const std::shared_ptr<PartsLeft>& parts, std::size_t part, Duration delay);
 
   Process& process_;
   Conditions conditions_;

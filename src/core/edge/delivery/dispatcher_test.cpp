@@ -145,20 +145,21 @@ struct ThePlacesOfClearedFilters : DispatcherTest {
     ASSERT_EQ(upstream.summary().members(), kVersions / many);
     std::ignore = upstream.summary().entries();  // It applies the changes that it has queued.
   }
+  std::size_t spare_bytes() { return dispatcher.filters().spare_bytes() - dispatcher.filters().spare_bytes_of_index(); }
 
   Account tenant{.tenant = {.quotas = kDefaultQuotas}};
 };
 
 TEST_F(ThePlacesOfClearedFilters, AreFreed) {
   clear_all_but_one_in(kVersions);
-  EXPECT_THAT(dispatcher.filters().spare_bytes(),
+  EXPECT_THAT(spare_bytes(),
               testing::AllOf(testing::Gt(8 * kVersions), testing::Lt(32 * kVersions)))
       << "little is left but the lists of free numbers";
 }
 
 TEST_F(ThePlacesOfClearedFilters, CountAsSpareWhereFiltersThatStayKeepThemFromBeingFreed) {
   clear_all_but_one_in(128);
-  EXPECT_GT(dispatcher.filters().spare_bytes(), 150 * kVersions);
+  EXPECT_GT(spare_bytes(), 150 * kVersions);
 }
 
 TEST_F(DispatcherTest, ATenantIsChargedForABurstAboutWhatItsFiltersWouldTake) {

@@ -77,6 +77,8 @@ class FilterTable {
   Cost cost_to_log(Version version) const { return cost(version) += {.bytes = summary_share(version)}; }
   /// The memory that filters have left behind for later ones, and that belongs to no tenant.
   std::size_t spare_bytes() const;
+  /// The part of that which is in the index.
+  std::size_t spare_bytes_of_index() const { return updater_.spare_bytes(); }
   /// The session's subscriptions in force that accept the event, for `weir explain`.
   std::vector<wire::SubscriptionId> accepting(const Session& session, Bytes event);
 
