@@ -173,7 +173,9 @@ TEST_F(AHeavyTenant, CannotSaveUpLargeChangesAndHaveThemIndexedAheadOfAnothers) 
   const auto indexed = [&] {
     std::int64_t filters = 0;
     for (Machine* machine : secure.cluster().machines())
-      filters += boost::json::parse(secure.cluster().ask(*machine, R"({"op":"report"})")).at_pointer("/gauges/subscriptions").to_number<std::int64_t>();
+      filters += boost::json::parse(secure.cluster().ask(*machine, R"({"op":"report"})"))
+                     .at_pointer("/gauges/subscriptions")
+                     .to_number<std::int64_t>();
     return filters;
   };
   EXPECT_EQ(indexed(), 90) << "they were indexed as they came, at the tenant's pace";

@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 
-
 namespace weir {
 namespace {
 

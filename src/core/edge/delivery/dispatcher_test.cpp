@@ -152,8 +152,7 @@ struct ThePlacesOfClearedFilters : DispatcherTest {
 
 TEST_F(ThePlacesOfClearedFilters, AreFreed) {
   clear_all_but_one_in(kVersions);
-  EXPECT_THAT(spare_bytes(),
-              testing::AllOf(testing::Gt(8 * kVersions), testing::Lt(32 * kVersions)))
+  EXPECT_THAT(spare_bytes(), testing::AllOf(testing::Gt(8 * kVersions), testing::Lt(32 * kVersions)))
       << "little is left but the lists of free numbers";
 }
 

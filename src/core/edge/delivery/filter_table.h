@@ -16,11 +16,11 @@ class FilterTable {
  public:
   /// The stages of a version's life, in order. A stored filter skips `entering`, and any stage may lead to `retired`.
   enum class Phase : std::uint8_t {
-    waiting,    ///< It is in the summary, so that its events start to arrive. If it is indexed, its matches are ignored.
-    entering,   ///< An open change batch adds it. It is in force once the batch is acknowledged.
-    steady,     ///< It is in force.
-    leaving,    ///< An open change batch replaces it. It is in force until the batch is acknowledged.
-    retired,    ///< It matches nothing, and is waiting to be cleared from the index and the summary.
+    waiting,   ///< It is in the summary, so that its events start to arrive. If it is indexed, its matches are ignored.
+    entering,  ///< An open change batch adds it. It is in force once the batch is acknowledged.
+    steady,    ///< It is in force.
+    leaving,   ///< An open change batch replaces it. It is in force until the batch is acknowledged.
+    retired,   ///< It matches nothing, and is waiting to be cleared from the index and the summary.
   };
 
   /// One version. It is read for every match, so it is kept to half a cache line.

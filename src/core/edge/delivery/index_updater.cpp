@@ -56,9 +56,9 @@ void IndexUpdater::start(Limits limits) {
   is_uncollected_ = true;
   // The broker's thread does not wait for the job, so less work than usual is worth handing over.
   const Work least = workers_.least_part() / 4ns;
-  if (additions_.take(least) + removals_.take(least) <= least)
-    return apply(limits, workers_.own_thread());
-  job_ = workers_.start(Workers::Priority::live, 1, [this, limits](std::size_t, Worker worker) { apply(limits, worker); });
+  if (additions_.take(least) + removals_.take(least) <= least) return apply(limits, workers_.own_thread());
+  job_ =
+      workers_.start(Workers::Priority::live, 1, [this, limits](std::size_t, Worker worker) { apply(limits, worker); });
 }
 
 void IndexUpdater::apply(Limits limits, Worker worker) {

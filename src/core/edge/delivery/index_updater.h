@@ -34,7 +34,7 @@ class IndexUpdater {
   /// A slice ends each kind of update once it has taken more than this, by the estimates or by the clock.
   struct Limits {
     Work additions = 0;
-    Work removals = 0;       ///< With zero there are none.
+    Work removals = 0;      ///< With zero there are none.
     bool are_many = false;  ///< See Index::remove_one_of_many().
   };
 

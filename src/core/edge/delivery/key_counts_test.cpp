@@ -44,7 +44,8 @@ TEST_F(KeyCountsTest, AValueThatManyFiltersShareCountsLittleAndOnlyWithinTheTena
 TEST_F(KeyCountsTest, AModifyFromSharedValuesToNewOnesIsDearer) {
   for (int n = 0; n < 2000; ++n) add(acme, "x IN (1, 2) AND p > 0");
   EXPECT_EQ(counts.growth(keys_of(acme, "x IN (1, 2) AND p > 5"), &counted[0]), 0);
-  EXPECT_EQ(counts.growth(keys_of(acme, "x IN (1, 3) AND p > 0"), &counted[0]), std::int64_t{KeyCounts::kBytesOfAnEntry});
+  EXPECT_EQ(counts.growth(keys_of(acme, "x IN (1, 3) AND p > 0"), &counted[0]),
+            std::int64_t{KeyCounts::kBytesOfAnEntry});
 }
 
 TEST_F(KeyCountsTest, AModifyThatKeepsItsKeysTakesThemOver) {

@@ -31,7 +31,8 @@ std::uint32_t UseCounts::remove(std::uint64_t hash) {
   WEIR_CHECK(uses > 0);
   if (--uses > 0) return uses;
   shard.vacate(index);
-  if (shard.slots.size() > kFewestSlots && shard.occupied < shard.slots.size() / 8) shard.resize(shard.slots.size() / 2);
+  if (shard.slots.size() > kFewestSlots && shard.occupied < shard.slots.size() / 8)
+    shard.resize(shard.slots.size() / 2);
   return 0;
 }
 

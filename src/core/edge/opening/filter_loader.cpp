@@ -65,7 +65,8 @@ FilterLoader::Outcome FilterLoader::load(Session& session, int& budget) {
     filters_.prepare_to_add();
     Stopwatch stopwatch(context_.work_clock);
     const LoadMarker::Step step(filters_.load_marker(), &session);
-    if (const Error error = compiler.compile(next->selector, compiled, SelectorOrigin::stored); error.code != Code::ok) {
+    if (const Error error = compiler.compile(next->selector, compiled, SelectorOrigin::stored);
+        error.code != Code::ok) {
       context_.telemetry.notice("stored_filter_invalid", session.record().name);
       sessions_.end(session, reason_for_bad_filter(next->id, error));
       return Outcome::ended;

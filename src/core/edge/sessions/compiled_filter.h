@@ -12,7 +12,7 @@ namespace weir {
 /// bounds as its key. See KeyCounts.
 struct FilterKeys {
   std::vector<std::uint64_t> hashes;  ///< Ascending. No two tenants have one in common.
-  std::uint64_t digest = 0;                                 ///< It stands for all of them, and is the only one if there is just one.
+  std::uint64_t digest = 0;           ///< It stands for all of them, and is the only one if there is just one.
 };
 
 /// A filter, with all that an edge needs to know about it and that depends on nothing else.
