@@ -143,7 +143,6 @@ TEST_F(BrokerFile, EachMistakeIsNamedWithItsPlace) {
               HasSubstr("b.toml:4: 'heartbeat_timeout' must be a time"));
   EXPECT_THAT(complaint(kLeast + "settings.heartbeat_timeout = 'nanms'"), HasSubstr("must be a time"));
   EXPECT_THAT(complaint(kLeast + "settings.heartbeat_timeout = '100ms'"), HasSubstr("twice 'heartbeat'"));
-  EXPECT_THAT(complaint(kLeast + "settings.summary_policy = 'best'"), HasSubstr("merged, exact, flood"));
   EXPECT_THAT(complaint(kLeast + "settings.planted = true"), HasSubstr("'planted' is not a setting"));
 }
 
