@@ -16,7 +16,7 @@ constexpr std::size_t kSliceBytes = 12 << 10;
 }  // namespace
 
 Dispatcher::Dispatcher(Context& context, Network& network, Summary& summary)
-    : context_(context), filters_(summary, context.workers.count()), writer_(context, network, overflows_) {}
+    : context_(context), filters_(summary, context.workers), writer_(context, network, overflows_) {}
 
 const Session* Dispatcher::session_at_work(std::size_t worker) const {
   if (const auto loading = filters_.load_marker(worker).subject()) return (*loading)->is_active() ? *loading : nullptr;
@@ -26,6 +26,7 @@ const Session* Dispatcher::session_at_work(std::size_t worker) const {
 template <class MustStop, class Deliver>
 std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t first, std::size_t end, MatchingWork& work,
                                  MustStop&& must_stop, Deliver&& deliver) {
+  if (first < end) filters_.await_index();
   const Matches& found = matcher_.found();
   const bool has_tenants = !context_.tenants.operator_hash.empty();
   while (first < end && !must_stop()) {
