@@ -59,6 +59,28 @@ class Matches {
   /// The tags of all the events, in the order of the events.
   Tags all() const { return {tags_.begin(), tags_.end()}; }
 
+  /// Says that none of so many events has a match.
+  void clear(std::size_t events) {
+    events_ = events;
+    tags_.clear();
+    starts_.fill(0);
+  }
+  /// Takes the matches of both, for the events that both have. Each tag of `second` is replaced by its element of
+  /// `new_tags`, and is left out if that is UINT32_MAX.
+  void merge(const Matches& first, const Matches& second, std::span<const std::uint32_t> new_tags) {
+    clear(std::min(first.events_, second.events_));
+    std::uint32_t* end = tags_.room(first.tags_.size() + second.tags_.size());
+    for (std::size_t event = 0; event < events_; ++event) {
+      end = std::ranges::copy(first[event], end).out;
+      for (const std::uint32_t tag : second[event]) {
+        *end = new_tags[tag];
+        end += *end != UINT32_MAX;
+      }
+      starts_[event + 1] = end - tags_.begin();
+    }
+    tags_.commit_to(end);
+  }
+
  private:
   friend class match::Lookup;
 

@@ -128,6 +128,7 @@ bool SessionTable::adds_a_name(Bytes entry) const {
 }
 
 void SessionTable::apply(Offset, Bytes entry) {
+  if (const std::shared_ptr<Tap> tap = tap_.lock()) tap->entries.append(entry);
   unread_.append(entry);
   if (unread_.size() > kMostUnreadBytes) current();
 }

@@ -161,6 +161,20 @@ class SessionTable : public StateMachine {
   /// One more than the highest in use, or if there is no such number, the lowest that is free. It is never zero.
   Number unused_number() const;
 
+  /// Writes some of the session's filters, from the id `first` on. Returns the id to go on from, if any are left.
+  static std::optional<wire::SubscriptionId> restate_filters(Buffer& out, const Session& session,
+                                                             wire::SubscriptionId first);
+
+  /// What the table shares with a Standby.
+  struct Tap {
+    Buffer entries;           ///< The table appends each entry that it applies.
+    bool is_warming = false;  ///< The Standby will soon be better prepared for a handover.
+  };
+  /// It lasts for as long as the caller keeps it, or until the next call.
+  void set_tap(const std::shared_ptr<Tap>& tap) { tap_ = tap; }
+  bool has_tap(const Tap& tap) const { return tap_.lock().get() == &tap; }
+  bool is_warming() const override { return !tap_.expired() && tap_.lock()->is_warming; }
+
   std::unique_ptr<StateMachine> make_empty() const override { return std::make_unique<SessionTable>(); }
   bool can_read(Bytes entry) const override;
   bool adds_a_name(Bytes entry) const override;
@@ -176,9 +190,6 @@ class SessionTable : public StateMachine {
 
   /// Writes the notes that rebuild all of a session except its filters.
   static void restate(Buffer& out, const Session& session);
-  /// Writes some of its filters, from the id `first` on. Returns the id to go on from, if any are left.
-  static std::optional<wire::SubscriptionId> restate_filters(Buffer& out, const Session& session,
-                                                             wire::SubscriptionId first);
   const SessionTable& current() const;
   void read(Bytes notes);
   void prefetch_sessions(Bytes notes);
@@ -205,6 +216,7 @@ class SessionTable : public StateMachine {
   boost::unordered_flat_map<Number, Session*> by_number_;  ///< Every note looks here, and a tree is too slow.
   OffsetVector at_;
   Buffer unread_;
+  std::weak_ptr<Tap> tap_;
 };
 
 }  // namespace weir

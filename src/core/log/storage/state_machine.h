@@ -33,6 +33,8 @@ class StateMachine {
   /// Whether applying the entry would add a publisher or a session. The entry may be malformed.
   virtual bool adds_a_name(Bytes /*entry*/) const { return false; }
   virtual void apply(Offset offset, Bytes entry) = 0;
+  /// Whether this broker would take the log over much more quickly a little later. A planned handover then waits.
+  virtual bool is_warming() const { return false; }
   /// The entry that stands in the log's history for one that no copy can supply. It is empty if there can be none.
   virtual Bytes placeholder() const { return {}; }
   /// The snapshot that a log goes on from if it keeps its history, although entries that its state needs are lost. Only

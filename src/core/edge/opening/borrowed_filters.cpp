@@ -1,0 +1,86 @@
+#include "core/edge/opening/borrowed_filters.h"
+
+#include "base/check.h"
+#include "core/edge/sessions/session_group.h"
+
+namespace weir {
+
+void BorrowedFilters::on_leading(LogId group, std::unique_ptr<StandbyIndex> index) {
+  // Other primaries may have changed the group's filters since this broker last led it.
+  for (Lender& lender : lenders_)
+    if (lender.group == group) lender.open_until = {};
+  if (!index) return;
+  context_.telemetry.notice("backup_was_warm", context_.cluster.membership.name_of(group) + ": " +
+                                                   std::to_string(index->index().size()) + " filters");
+  lenders_.push_back({group, std::move(index), context_.clock.now + context_.settings[setting::failback_delay]});
+}
+
+std::size_t BorrowedFilters::lend_to(Session& session) {
+  const auto lender = std::ranges::find_if(lenders_, [&](const Lender& candidate) {
+    return candidate.group == session.group->id() && context_.clock.now < candidate.open_until;
+  });
+  if (lender == lenders_.end()) return 0;
+  StandbyIndex::Filters filters = lender->index->take(session.number());
+  // If its load has been logged, the CrashGuard suspects it, and its filters must not be run before they are loaded.
+  if (filters.empty() || filters.size() != session.record().selectors.size() || session.earlier_loads()) return 0;
+  if (lender->borrowers.empty() && !begin_lending(*lender)) return 0;
+  std::vector<Version>& versions = filters_.borrowed().by_source[lender->source].versions;
+  for (const auto& [id, place] : filters) versions[place.tag] = filters_.add_borrowed(session, id);
+  session.borrows_from.edit() = lender->source;
+  const std::size_t count = filters.size();
+  lender->borrowers.emplace(session.number(), Borrower{&session, std::move(filters)});
+  return count;
+}
+
+bool BorrowedFilters::begin_lending(Lender& lender) {
+  BorrowedIndexes& indexes = filters_.borrowed();
+  if (indexes.in_use == BorrowedIndexes::kAll) return false;
+  lender.source = std::countr_one(indexes.in_use);
+  indexes.in_use |= 1u << lender.source;
+  indexes.by_source[lender.source] = {&lender.index->index(), std::vector(lender.index->end_of_tags(), kNoVersion)};
+  lender.everything = summary_.add(Term{});
+  return true;
+}
+
+void BorrowedFilters::take_back(Session& session) {
+  if (!session.is_borrowing()) return;
+  const auto lender = std::ranges::find(lenders_, session.borrows_from(), &Lender::source);
+  WEIR_CHECK(lender != lenders_.end() && lender->borrowers.contains(session.number()));
+  take_back(*lender, session.number());
+}
+
+void BorrowedFilters::take_back(Lender& lender, SessionTable::Number number) {
+  BorrowedIndexes& indexes = filters_.borrowed();
+  const Borrower borrower = std::move(lender.borrowers.extract(number).mapped());
+  for (const auto& [id, place] : borrower.filters)
+    filters_.drop_borrowed(std::exchange(indexes.by_source[lender.source].versions[place.tag], kNoVersion));
+  borrower.session->borrows_from.edit() = 0;
+  if (!lender.borrowers.empty()) return;
+  summary_.remove(lender.everything);
+  indexes.by_source[lender.source] = {};
+  indexes.in_use &= ~(1u << std::exchange(lender.source, 0));
+}
+
+/// A shed tenant's filters cannot be taken out of a borrowed index, so everybody else has to leave it.
+std::vector<SessionRef> BorrowedFilters::work() {
+  if (!context_.clock.housekeeping) return {};
+  const bool has_shed = !context_.tenants.shedder.shed().empty();
+  std::vector<SessionRef> evicted;
+  for (Lender& lender : lenders_) {
+    if (has_shed) lender.open_until = {};
+    std::vector<SessionTable::Number> stopped;
+    for (const auto& [number, borrower] : lender.borrowers) {
+      if (!borrower.session->is_active())
+        stopped.push_back(number);
+      else if (has_shed)
+        evicted.push_back(borrower.session);
+    }
+    for (const SessionTable::Number number : stopped) take_back(lender, number);
+  }
+  lenders_.remove_if([this](const Lender& lender) {
+    return lender.borrowers.empty() && (context_.clock.now >= lender.open_until || lender.index->sessions() == 0);
+  });
+  return evicted;
+}
+
+}  // namespace weir

@@ -1,0 +1,1 @@
+weir_library(edge_standby USES weir_edge_sessions)

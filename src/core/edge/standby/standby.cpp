@@ -1,0 +1,155 @@
+#include "core/edge/standby/standby.h"
+
+#include "core/edge/sessions/settings.h"
+#include "core/edge/standby/settings.h"
+
+namespace weir {
+namespace {
+
+constexpr Work kWorkOfAJob = 300'000;
+/// This is about 200 ordinary changes.
+constexpr std::size_t kBytesWorthAJob = 32 << 10;
+/// A new primary reads so much on its own thread, which takes a few milliseconds.
+constexpr std::size_t kMostBytesToFinish = 512 << 10;
+constexpr std::size_t kMostBytesBehind = 16 << 20;
+/// With many connections, a session's offsets may be stored only every ten seconds or so.
+constexpr int kMostIdleReviews = 64;
+/// One group's index may take this fraction of `memory_limit`.
+constexpr std::uint64_t kShareOfMemory = 16;
+
+}  // namespace
+
+Standby::Standby(Context& context, SessionTable& table) : context_(context) { table.set_tap(tap_); }
+
+bool Standby::is_overwhelmed() const { return copied_.size() > kMostBytesBehind; }
+
+void Standby::work(const SessionTable& table, bool is_urgent) {
+  if (job_ && !job_->is_done()) return;
+  job_.reset();
+  if (context_.clock.now >= next_review_ && !is_urgent) {
+    next_review_ = context_.clock.now + 2 * context_.settings[setting::checkpoint];
+    note_activity(table);
+    choose_sessions(table);
+  }
+  tap_->is_warming =
+      awaits_activity_ || !to_restate_.empty() || reading_.size() + copied_.size() > kMostBytesToFinish / 2;
+  if (index_->sessions() == 0) {
+    reading_.release();
+    copied_.clear();
+  }
+  if (reading_.empty()) {
+    if (!is_urgent) restate_some(table);
+    if (copied_.size() >= kBytesWorthAJob || is_urgent || context_.clock.housekeeping) reading_.swap(copied_);
+  }
+  if (reading_.empty() && !index_->has_leftovers()) return;
+  job_ = context_.workers.start(Workers::Priority::background, 1, [this](std::size_t, Worker) {
+    reading_.consume(index_->read(reading_.view(), kWorkOfAJob));
+  });
+  if (job_->is_done() && (!reading_.empty() || !to_restate_.empty() || index_->has_leftovers()))
+    context_.clock.wake_at(context_.clock.now);
+}
+
+void Standby::note_activity(const SessionTable& table) {
+  const auto& records = table.sessions();
+  boost::unordered::erase_if(activity_, [&](const auto& entry) { return !records.contains(entry.first); });
+  bool has_any_moved = false;
+  std::uint64_t bytes = 0;
+  for (const auto& [number, record] : records) {
+    bytes += record.cost.bytes;
+    // At the first review nothing is known of any session.
+    const Activity unknown{has_reviewed_ ? nullptr : record.cursor, kMostIdleReviews};
+    Activity& activity = activity_.try_emplace(number, unknown).first->second;
+    if (activity.offsets == record.cursor) continue;
+    activity = {record.cursor, -1};
+    has_any_moved = true;
+  }
+  if (has_any_moved)
+    for (auto& [number, activity] : activity_)
+      activity.idle_reviews = std::min(activity.idle_reviews + 1, kMostIdleReviews);
+  awaits_activity_ = !has_reviewed_ && bytes > context_.settings[setting::warm_backup_bytes];
+  has_reviewed_ = true;
+}
+
+void Standby::choose_sessions(const SessionTable& table) {
+  const Settings& settings = context_.settings;
+  const std::uint64_t limit = settings[setting::memory_limit];
+  const std::uint64_t most_bytes = limit ? limit / kShareOfMemory : std::numeric_limits<std::uint64_t>::max();
+  std::vector<const SessionTable::Session*> wanted;
+  std::uint64_t bytes = 0;
+  for (const auto& [number, record] : table.sessions()) {
+    // The CrashGuard must see these being loaded.
+    const bool is_risky = record.cost.bytes >= settings[setting::heavy_session_bytes] || record.reported_by ||
+                          !record.unfinished_loads.empty();
+    const bool is_served = record.ended == Code::ok && activity_.at(number).idle_reviews < kMostIdleReviews;
+    if (is_served && !is_risky && bytes + record.cost.bytes <= most_bytes) {
+      bytes += record.cost.bytes;
+      wanted.push_back(&record);
+    } else {
+      index_->forget(number);
+    }
+  }
+  const bool is_worth_it = bytes >= settings[setting::warm_backup_bytes] / (index_->sessions() > 0 ? 2 : 1);
+  for (const SessionTable::Session* record : wanted) {
+    if (!is_worth_it)
+      index_->forget(record->number);
+    else if (!index_->follows(record->number) && follow(*record))
+      to_restate_.push_back({record->number});
+  }
+  std::erase_if(entitlements_, [](const auto& entry) { return entry.second.expired(); });
+}
+
+bool Standby::follow(const SessionTable::Session& record) {
+  std::shared_ptr<const Restriction> entitlement;
+  if (context_.tenants.is_secure()) {
+    const Account* account = context_.tenants.accounts.owner_of(record.name);
+    if (!account || account->tenant.entitlement_version != record.entitlement) return false;
+    std::weak_ptr<const Restriction>& shared = entitlements_[{account, record.entitlement}];
+    entitlement = shared.lock();
+    if (!entitlement) entitlement = std::make_shared<const Restriction>(account->entitlement);
+    shared = entitlement;
+  }
+  index_->follow(record.number, std::move(entitlement));
+  return true;
+}
+
+/// The table has applied every entry that has been copied, so these notes are right at this place among them.
+void Standby::restate_some(const SessionTable& table) {
+  while (!to_restate_.empty() && copied_.size() < kBytesWorthAJob) {
+    Restatement& restatement = to_restate_.front();
+    std::optional<wire::SubscriptionId> next;
+    if (const auto record = table.sessions().find(restatement.session); record != table.sessions().end())
+      next = SessionTable::restate_filters(copied_, record->second, restatement.next);
+    if (next)
+      restatement.next = *next;
+    else
+      to_restate_.pop_front();
+  }
+}
+
+std::unique_ptr<StandbyIndex> Standby::finish() {
+  job_.reset();
+  if (index_->sessions() == 0 || reading_.size() + copied_.size() > kMostBytesToFinish) return nullptr;
+  reading_.append(copied_.view());
+  const bool has_read_all = index_->read(reading_.view(), 32 * kWorkOfAJob) == reading_.size();
+  return has_read_all ? std::move(index_) : nullptr;
+}
+
+void Standbys::keep(LogId group, SessionTable& table, bool is_taking_over) {
+  const auto [used, limit] = context_.tenants.shedder.reading();
+  auto found = standbys_.find(group);
+  if (found != standbys_.end()) {
+    const bool is_memory_short = limit != 0 && used > limit / 10 * 7;
+    if (is_memory_short || !found->second.is_for(table) || found->second.is_overwhelmed()) return drop(group);
+  } else {
+    if (limit != 0 && used > limit / 10 * 4) return;
+    found = standbys_.try_emplace(group, context_, table).first;
+  }
+  found->second.work(table, is_taking_over);
+}
+
+std::unique_ptr<StandbyIndex> Standbys::take(LogId group, const SessionTable& table) {
+  auto standby = standbys_.extract(group);
+  return standby && standby.mapped().is_for(table) ? standby.mapped().finish() : nullptr;
+}
+
+}  // namespace weir

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <deque>
+
+#include "core/cluster/context.h"
+#include "core/edge/standby/standby_index.h"
+
+namespace weir {
+
+/// Keeps a StandbyIndex for one session group of which this broker is the backup, so that it need not compile and index
+/// the group's filters while their sessions wait. Standbys owns it. The loop only copies the log's entries, and workers
+/// do the rest.
+///
+/// It follows a session only once its stored offsets have been seen to move. So the primary has survived loading those
+/// filters, and a session that is away takes no more memory than its record.
+class Standby {
+ public:
+  Standby(Context& context, SessionTable& table);
+
+  /// False once the replica has another table, as it does after a snapshot. Every other call needs the same table.
+  bool is_for(const SessionTable& table) const { return table.has_tap(*tap_); }
+  /// With `is_urgent`, it does not wait until there is enough for a job of the usual size.
+  void work(const SessionTable& table, bool is_urgent);
+  /// Whether it has fallen so far behind the log that it is better to start again.
+  bool is_overwhelmed() const;
+  /// Returns the index as of the table's last entry, or null if it is empty or would take long to bring up to date.
+  std::unique_ptr<StandbyIndex> finish();
+
+ private:
+  using Number = SessionTable::Number;
+
+  struct Activity {
+    OffsetVector offsets;  ///< At the last review.
+    int idle_reviews = 0;  ///< Those in which other sessions' offsets moved, and its own did not.
+  };
+  struct Restatement {
+    Number session;
+    wire::SubscriptionId next = std::numeric_limits<wire::SubscriptionId>::min();
+  };
+
+  void note_activity(const SessionTable& table);
+  void choose_sessions(const SessionTable& table);
+  /// Returns false if it may not be followed.
+  bool follow(const SessionTable::Session& record);
+  void restate_some(const SessionTable& table);
+
+  Context& context_;
+  const std::shared_ptr<SessionTable::Tap> tap_ = std::make_shared<SessionTable::Tap>();
+  Buffer& copied_ = tap_->entries;  ///< The notes that come after `reading_`.
+  boost::unordered_flat_map<Number, Activity> activity_;
+  std::deque<Restatement> to_restate_;
+  /// Copies of the tenants' entitlements, by account and version, for as long as a followed session has them.
+  std::map<std::pair<const Account*, std::uint64_t>, std::weak_ptr<const Restriction>> entitlements_;
+  Instant next_review_;
+  bool has_reviewed_ = false;
+  bool awaits_activity_ = false;  ///< The group is large enough, but no offsets have had the time to move.
+
+  // These two belong to the job while there is one.
+  std::unique_ptr<StandbyIndex> index_ = std::make_unique<StandbyIndex>();
+  Buffer reading_;
+  std::unique_ptr<Job> job_;
+};
+
+/// The Standby of each session group that this broker may have to take over. The Edge owns it. They are a luxury, so
+/// they all go before memory is short enough for a tenant to be shed.
+class Standbys {
+ public:
+  explicit Standbys(Context& context) : context_(context) {}
+
+  /// Call one of these two in every turn, for each group that this broker has a copy of and does not lead.
+  void keep(LogId group, SessionTable& table, bool is_taking_over);
+  void drop(LogId group) { standbys_.erase(group); }
+  /// This broker has begun to lead the group. Returns null if it has no index for it.
+  std::unique_ptr<StandbyIndex> take(LogId group, const SessionTable& table);
+
+ private:
+  Context& context_;
+  std::map<LogId, Standby> standbys_;
+};
+
+}  // namespace weir
