@@ -231,11 +231,17 @@ class DeliveryFixture : public SessionsFixture, private BatchSink {
     return version;
   }
 
+  /// Runs a whole round. Returns whether it had time for all its events.
+  bool deliver_live() {
+    dispatcher.start_round();
+    return dispatcher.finish_round();
+  }
+
   /// Publishes an event, and has the Dispatcher deliver it.
   virtual void deliver(std::int64_t x) {
     publish(x);
-    EXPECT_TRUE(dispatcher.deliver_live());
-    dispatcher.end_turn();
+    EXPECT_TRUE(deliver_live());
+    dispatcher.sweep();
   }
 
   Upstream upstream{flows, *this};
@@ -266,8 +272,8 @@ class CatchUpFixture : public DeliveryFixture {
 
   void deliver(std::int64_t x) override {
     publish(x);
-    catch_up.after_live_delivery(dispatcher.deliver_live());
-    dispatcher.end_turn();
+    catch_up.after_live_delivery(deliver_live());
+    dispatcher.sweep();
   }
 
   CatchUp catch_up{flows,   upstream, sessions,    dispatcher,

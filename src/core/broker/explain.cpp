@@ -138,7 +138,7 @@ Result<json::object> explain_at_edge(Roles& roles, const ExplainQuery& query, st
   const Account* account = roles.services.context.tenants.accounts.owner_of(session);
   std::vector<wire::SubscriptionId> accepting = read_selectors(hop, *record, account, query);
   const bool is_indexed = attached && attached->is_active() && attached->state > Session::State::joining;
-  if (is_indexed) accepting = roles.edge.dispatcher().filters().accepting(*attached, event.bytes());
+  if (is_indexed) accepting = roles.edge.accepting(*attached, event.bytes());
   if (!is_indexed && accepting.empty() && hop.at("examined") != record->selectors.size())
     hop["next_selector"] = hop.at("examined").as_uint64();
   std::ranges::sort(accepting);

@@ -84,7 +84,7 @@ std::uint64_t LedLogs::bytes_loaded() const { return edge_.bytes_loaded(); }
 /// The tables keep some of the memory of filters and summary entries that have been removed, to reuse it. The journal's
 /// index has a limit of its own, and shedding a tenant would only make it grow.
 std::uint64_t LedLogs::unsheddable_bytes() const {
-  return edge_.dispatcher().filters().spare_bytes() + context_.tenants.downstream_spare_bytes + journal_.index_bytes();
+  return edge_.spare_filter_bytes() + context_.tenants.downstream_spare_bytes + journal_.index_bytes();
 }
 
 /// This takes in the groups that this broker holds without leading them. Each primary keeps within one pool, and a

@@ -151,6 +151,7 @@ void CatchUp::on_live_batch(const flow::Batch& batch) {
 void CatchUp::after_live_delivery(bool is_complete) {
   Telemetry& telemetry = flows_.context.telemetry;
   for (const SessionRef& session : dispatcher_.overflows().take()) {
+    if (!session->is_active()) continue;
     telemetry.notice(session->is_holding() ? "hold_overflowed" : "output_overflowed", session->record().name);
     fall_behind_live(*session);
   }
@@ -234,7 +235,7 @@ bool CatchUp::needs_barrier_check(const Session& session) const {
 OffsetVector CatchUp::check_barrier(Session& session, flow::FenceNumber fence) {
   Session::Progress& progress = session.progress.edit();
   Session::Barrier& barrier = progress.barrier;
-  if (!barrier.offsets || barrier.fence < fence) barrier = {upstream_.passed(), offsets_.current()};
+  if (!barrier.offsets || barrier.fence < fence) barrier = {offsets_.passed(), offsets_.current()};
   if (barrier.fence < fence || !awaits_barrier(session)) return nullptr;
   OffsetVector reached = offsets_.reached(session);
   if (is_short_of(*reached, *barrier.offsets) || may_gap_grow(progress, *barrier.offsets)) return nullptr;
@@ -540,7 +541,7 @@ bool CatchUp::read_log(ReplayGroup& replay_group, flow::Stream stream) {
       if (replay_group.waits_on(stream)) return false;
       // If the buffer drops its oldest events during this replay, the loop starts another for those.
       const Offset until =
-          std::max(replay_group.joined[stream], catch_up_buffer_.start(stream, upstream_.cursor(stream)));
+          std::max(replay_group.joined[stream], catch_up_buffer_.start(stream, offsets_.cursor(stream)));
       if (replay_group.cursor[stream] >= until) return true;
       replay = replay_for(replay_group, stream, until);
     }
@@ -645,7 +646,7 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
       replay_group.first_stream = stream + 1;
       return is_empty();
     }
-    has_caught_up &= replay_group.cursor[stream] == upstream_.cursor(stream);
+    has_caught_up &= replay_group.cursor[stream] == offsets_.cursor(stream);
   }
   if (replay_group.barrier && !is_short_of(replay_group.cursor, *replay_group.barrier)) {
     replay_group.barrier = nullptr;

@@ -37,6 +37,8 @@ class CatchUp {
 
   /// The session has been opened, and starts from its logged offsets. If it is resuming, its client may have more.
   void expect(Session& session, bool is_resuming);
+  /// See LiveOffsets::passed().
+  flow::FenceNumber fence_passed() const { return offsets_.passed(); }
   /// The session's stored filters have been through a fence. It becomes live if it is owed nothing, or else behind.
   void join(Session& session);
   void on_stopping(Session& session) { leave_replay_group(session); }
@@ -46,7 +48,7 @@ class CatchUp {
   /// Call it for each live batch. It buffers the batch if any session is behind. If the batch says that events were
   /// lost, the sessions that may have been owed them fall behind, and their replay finds the gap.
   void on_live_batch(const flow::Batch& batch);
-  /// Call it with the result of each Dispatcher::deliver_live(). The sessions that missed events fall behind.
+  /// Call it with the result of each Dispatcher::finish_round(). The sessions that missed events fall behind.
   void after_live_delivery(bool is_complete);
   /// The connection has too much unread. Its sessions fall behind, unless their replay group can wait for it.
   void on_connection_full(const ClientConnection& connection);

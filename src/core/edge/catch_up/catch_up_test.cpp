@@ -23,7 +23,7 @@ struct CatchUpTest : CatchUpFixture {
     context.clock.now += context.settings[setting::heartbeat];
     catch_up.start_replays();
     catch_up.work();
-    dispatcher.end_turn();
+    dispatcher.sweep();
   }
 
   const SessionRef session = add_session("s");
@@ -80,9 +80,9 @@ struct ASharedReplay : CatchUpTest {
     for (const SessionRef& member : {session, costly}) catch_up.fall_behind(*member, offsets.current());
     for (std::size_t event = 0; event < kEvents; ++event) {
       publish_event(Event().set("x", 1).set("s", std::string(250, 'b') + "aa"));
-      catch_up.after_live_delivery(dispatcher.deliver_live());
+      catch_up.after_live_delivery(deliver_live());
       dispatcher.charge_tenants();
-      dispatcher.end_turn();
+      dispatcher.sweep();
     }
   }
   void replay_until_live(const SessionRef& member) {
@@ -132,7 +132,7 @@ TEST_F(CatchUpTest, AReaderThatConfirmsPartOfAReplayedBatchHasThatPartSaved) {
     writer.add({head + (number + 2) / 3, publication, dictionary.of(publication)});
   }
   send_batch({.to = head + 2, .events = writer.view()});
-  catch_up.after_live_delivery(dispatcher.deliver_live());
+  catch_up.after_live_delivery(deliver_live());
   replay();
   EXPECT_THAT(clients.read(kClient), ElementsAre("event 1 to 1:7", "event 2 to 1:7", "event 3 to 1:7", "checkpoint 1",
                                                  "event 4 to 1:7", "event 5 to 1:7", "event 6 to 1:7", "checkpoint 2"));

@@ -342,7 +342,7 @@ void ChangePipeline::open_batches(int& budget) {
   if (context_.clock.housekeeping) release_those_with_room();
   if (context_.clock.housekeeping) redirect_those_slow_to_prove(sessions_, context_.clock.now);
   if (context_.clock.housekeeping && (catch_up_.has_waiting() || catch_up_.has_replay_groups())) wake_those_behind();
-  const flow::FenceNumber passed = awaiting_fence_.empty() ? 0 : upstream_.passed();
+  const flow::FenceNumber passed = awaiting_fence_.empty() ? 0 : offsets_.passed();
   for (; !awaiting_fence_.empty() && awaiting_fence_.front().first <= passed; awaiting_fence_.pop_front())
     to_open_.emplace_back(std::move(awaiting_fence_.front().second))->prefetch();
   prefetch_openings(passed);
@@ -360,7 +360,7 @@ void ChangePipeline::open_batches(int& budget) {
       continue;
     }
     if (session.state == State::live && has_admitted)
-      open_batch(session, upstream_.passed(), offsets_.current(), budget);
+      open_batch(session, offsets_.passed(), offsets_.current(), budget);
     if (session.is_behind()) open_batch_behind(session, budget);
     close_if_finished(session);
   }

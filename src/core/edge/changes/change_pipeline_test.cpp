@@ -25,7 +25,7 @@ struct ChangePipelineTest : ChangesFixture {
     changes.admit(budget);
     checkpoints.send(changes);
     sessions.flush_groups();
-    dispatcher.end_turn();
+    dispatcher.sweep();
   }
 
   /// Takes the requests through all the steps, if no event has been delivered that the client must confirm.
@@ -429,12 +429,12 @@ TEST_F(ALargeSession, IsRetiredOverManyTurnsThatFollowAtOnce) {
   sessions.remove(*large);
   for (std::uint64_t left = kFilters; left > 0;) {
     context.clock.next_turn = kNever;
-    dispatcher.end_turn();
+    dispatcher.sweep();
     const std::uint64_t before = std::exchange(left, large->loaded().bytes / one_filter);
     ASSERT_THAT(before - left, testing::AllOf(testing::Gt(0u), testing::Le(12u)));
     EXPECT_TRUE(left == 0 || context.clock.next_turn == context.clock.now);
   }
-  for (int turn = 0; turn < kFilters; ++turn) dispatcher.end_turn();
+  for (int turn = 0; turn < kFilters; ++turn) dispatcher.sweep();
   EXPECT_EQ(dispatcher.filters().size(), 0u);
   EXPECT_EQ(large->use_count(), 1u);
 }
@@ -463,12 +463,12 @@ TEST_F(ALargeSession, LeavesTheIndexBeforeItIsRetiredIfItsTenantWasShedForItsMat
   context.tenants.shedder.on_matching_overload("t", context.clock.now);
   const Cost loaded = large->loaded();
   sessions.remove(*large);
-  for (int turn = 0; turn < 3; ++turn) dispatcher.end_turn();
+  for (int turn = 0; turn < 3; ++turn) dispatcher.sweep();
   EXPECT_THAT(dispatcher.filters().size(), testing::AllOf(testing::Gt(0u), testing::Lt(100u)));
-  dispatcher.end_turn();
+  dispatcher.sweep();
   EXPECT_EQ(dispatcher.filters().size(), 0u);
   EXPECT_EQ(large->loaded(), loaded);
-  for (int turn = 0; turn < kFilters; ++turn) dispatcher.end_turn();
+  for (int turn = 0; turn < kFilters; ++turn) dispatcher.sweep();
   EXPECT_EQ(upstream.summary().members(), 0u);
 }
 
@@ -479,7 +479,7 @@ TEST_F(ALargeSession, CountsTheSameAgainstItsTenantWhileItIsRetired) {
   for (int turn = 0; turn < kFilters; ++turn) {
     ASSERT_EQ(account.usage_here(), before) << turn;
     if (turn % 7 == 3) quotas.count_usage();
-    dispatcher.end_turn();
+    dispatcher.sweep();
   }
   EXPECT_EQ(account.here, before);
   EXPECT_EQ(account.summary_bytes, 0u);

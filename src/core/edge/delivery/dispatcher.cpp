@@ -1,18 +1,12 @@
 #include "core/edge/delivery/dispatcher.h"
 
 #include "base/check.h"
-#include "base/prefetch.h"
 #include "core/edge/sessions/metrics.h"
 #include "core/edge/sessions/settings.h"
 
 namespace weir {
 namespace {
-
-using Phase = FilterTable::Phase;
-
-/// Events are decoded about this many bytes at a time, so that they stay in the first-level cache while being matched.
-constexpr std::size_t kSliceBytes = 12 << 10;
-
+std::uint64_t left_of(std::uint64_t limit, std::uint64_t used) { return limit - std::min(limit, used); }
 }  // namespace
 
 Dispatcher::Dispatcher(Context& context, Network& network, Summary& summary)
@@ -20,90 +14,75 @@ Dispatcher::Dispatcher(Context& context, Network& network, Summary& summary)
 
 const Session* Dispatcher::session_at_work(std::size_t worker) const {
   if (const auto loading = filters_.load_marker(worker).subject()) return (*loading)->is_active() ? *loading : nullptr;
-  return worker ? nullptr : matcher_.session_at_work();
+  return round_.matcher(worker).session_at_work();
 }
 
-template <class MustStop, class Deliver>
-std::size_t Dispatcher::dispatch(const flow::EventList& events, std::size_t first, std::size_t end, MatchingWork& work,
-                                 MustStop&& must_stop, Deliver&& deliver) {
-  const Matches& found = matcher_.found();
-  const bool has_tenants = !context_.tenants.operator_hash.empty();
-  while (first < end && !must_stop()) {
-    const std::size_t matched = matcher_.match(events, first, end);
-    if (matched == 0) break;
-    for (const Version version : found.all()) weir::prefetch(&filters_[version]);
-    for (const Version version : found.all()) weir::prefetch(filters_[version].session);
-    for (std::size_t at = 0; at < matched; ++at) {
-      ++first;
-      const Matches::Tags matches = found[at];
-      if (matches.empty()) continue;
-      ++events_matched_;
-      work.add_matches(matches.size(), [&](std::size_t index) { return filters_.account_of(matches[index]); });
-      matches_.sort(writer_.next_event(), matches);
-      if (has_tenants) matches_.hide_order();
-      const flow::Event event = events[first - 1];
-      for (Session* session : matches_.sessions()) deliver(event, *session);
-      if (must_stop()) {
-        work.count_undelivered(matched - at - 1);
-        return first;
-      }
+std::size_t Dispatcher::bytes_per_round() const { return context_.settings[setting::edge_backlog_bytes] / 8; }
+
+Dispatcher::Outcome Dispatcher::collect(MatchingCosts& costs, RoundSizer& sizer) {
+  round_.wait();
+  Outcome outcome;
+  const std::size_t delivered_slices = round_.delivered_slices().size();
+  for (std::size_t index = 0; const Slice& slice : round_.slices()) {
+    costs.add(slice.costs());
+    outcome.arrived += slice.size();
+    outcome.longest_slice = std::max(outcome.longest_slice, slice.costs().work.total());
+    if (index++ >= delivered_slices) {
+      costs.work.count_undelivered(slice.matched());
+      continue;
     }
+    outcome.delivered += slice.matched();
+    outcome.wanted += slice.wanted();
+    for (Session* session : slice.costs().dropped) overflows_.add_for_long_searches(*session);
   }
-  return first;
+  for (const Shard& shard : round_.shards()) {
+    writer_.write(shard.output());
+    if (shard.output().frames) outcome.bytes += shard.output().frames->size();
+  }
+  round_.report_to(sizer);
+  round_.clear();
+  return outcome;
 }
 
-[[gnu::always_inline]] inline void Dispatcher::deliver_live(Session& session, const flow::Event& event) {
-  if (session.state != Session::State::live || session.has_overflowed()) return;
-  const SessionMatches::Match& first = matches_.first_of(session);
-  if (first.is_sole_and_steady && !session.is_holding()) [[likely]] {
-    const wire::SubscriptionId id = first.id;
-    return writer_.send(session, event, {&id, 1});
+void Dispatcher::start_round() {
+  WEIR_CHECK(state_ == State::between_rounds && in_round_.empty());
+  if (gathered_.events() == 0) {
+    gathered_.clear();
+    state_ = State::written;
+    return;
   }
-  if (!matches_.collect(session, Phase::leaving, ids_) && !session.is_holding()) {
-    // After a crash the open change batch may or may not be in force, so an event is sent now only if both outcomes
-    // agree on it. The first on which they differ is held, and so are all later ones, to keep their order.
-    matches_.collect(session, Phase::entering, ids_before_);
-    if (ids_ != ids_before_) writer_.start_holding(session);
-  }
-  if (ids_.empty()) return;
-  if (session.is_holding())
-    writer_.hold(session, event, collected());
-  else
-    writer_.send(session, event, collected());
-}
-
-void Dispatcher::gather_live(const flow::Batch& batch) {
-  if (batch.events.empty()) return;
-  gathered_.append_fixed(batch.from);
-  encode(gathered_, batch.events);
-}
-
-bool Dispatcher::deliver_live() {
+  std::swap(gathered_, in_round_);
+  state_ = State::started;
+  const Workers& workers = context_.workers;
+  const RoundSizer::Size size = live_sizer_.size_of(in_round_.events(), workers.count() - 1, workers.least_part());
   const Work per_turn = context_.settings[setting::matching_per_turn] / 1ns;
-  MatchingCosts& costs = charges_.live();
-  matcher_.begin({.costs = &costs,
-                  .work_limit = per_turn / (sweeper_.is_clearing_for_a_shed_tenant() ? 16 : 1),
-                  .long_search_share = per_turn / LongSearchShares::kShares});
-  writer_.begin(writer_.bytes_per_turn() - live_bytes_);
-  const auto must_stop = [this] { return matcher_.is_out_of_time(); };
-  const auto deliver = [this](const flow::Event& event, Session& session) { deliver_live(session, event); };
+  const Work limit = per_turn / (sweeper_.is_clearing_for_a_shed_tenant() ? 16 : 1);
+  // Slices run side by side, so each has all the time. Their matches take memory, so they share a limit on those.
+  const Slice::Plan plan{.live = &in_round_,
+                         .job = {.costs = &charges_.live(),
+                                 .work_limit = left_of(limit, live_time_),
+                                 .long_search_share = per_turn / LongSearchShares::kShares},
+                         .most_matches = 2 * per_turn / kWorkOfAMatch / size.slices};
+  round_.start(plan, 0, in_round_.events(), size, bytes_per_round());
+}
 
-  const std::uint64_t matched_before = events_matched_;
-  std::size_t arrived = 0, dispatched = 0;
-  for (Reader in(gathered_.view()); !in.empty(); events_.clear_within_run()) {
-    while (!in.empty() && events_.bytes() < kSliceBytes)
-      events_.add({.from = in.fixed<Offset>(), .events = in.sized_bytes()});
-    arrived += events_.size();
-    dispatched += dispatch(events_, 0, events_.size(), costs.work, must_stop, deliver);
-  }
-  writer_.end();
-  events_.clear();
-  gathered_.clear();
-  live_bytes_ = writer_.bytes_per_turn() - writer_.bytes_left();
-  costs.work.count_events(dispatched, arrived);
-  context_.telemetry.counters[metric::events_pulled] += dispatched;
-  context_.telemetry.counters[metric::events_wanted] += events_matched_ - matched_before;
-  return dispatched == arrived;
+void Dispatcher::write_round() {
+  if (state_ != State::started) return;
+  state_ = State::written;
+  const Outcome outcome = collect(charges_.live(), live_sizer_);
+  in_round_.clear();
+  live_time_ += outcome.longest_slice;
+  was_complete_ = outcome.delivered == outcome.arrived;
+  charges_.live().work.count_events(outcome.delivered, outcome.arrived);
+  context_.telemetry.counters[metric::events_pulled] += outcome.delivered;
+  context_.telemetry.counters[metric::events_wanted] += outcome.wanted;
+}
+
+bool Dispatcher::finish_round() {
+  WEIR_CHECK(is_in_round());
+  write_round();
+  state_ = State::between_rounds;
+  return std::exchange(was_complete_, true);
 }
 
 void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared) {
@@ -115,48 +94,51 @@ void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared) {
   replay_limits_ = {.is_shared = is_shared,
                     .long_search_share = std::max<Work>(per_turn / 8 / replay_groups, 1),
                     .work = costs.work.total() + (sweeper_.is_clearing_for_a_shed_tenant() ? 0 : work),
-                    .bytes = replay_bytes_ + writer_.bytes_per_turn() / 4 / std::int64_t(replay_groups)};
+                    .bytes = replay_bytes_ + bytes_per_round() / 4 / replay_groups};
 }
 
 std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
                                          const Offsets& cursor, LongSearchResults& results, std::size_t end) {
-  WEIR_CHECK(gathered_.empty());
+  WEIR_CHECK(!is_in_round());
   MatchingCosts& costs = charges_.replays();
+  const Workers& workers = context_.workers;
   // A replay may consist of any number of short batches, so not even one event of each is certain.
   constexpr Work kMostWorkBeyondLimit = 10'000'000;
-  const Matcher::Replay replay{.cursor = &cursor,
-                               .results = &results,
-                               .is_shared = replay_limits_.is_shared,
-                               .must_match_one = costs.work.total() <= replay_limits_.work + kMostWorkBeyondLimit,
-                               .most_work_of_a_tenant = charges_.most_work_of_a_replay()};
-  matcher_.begin({&costs, replay_limits_.work, replay_limits_.long_search_share, replay});
-  writer_.begin(writer_.bytes_per_turn());
-  const auto bytes_written = [this] { return replay_bytes_ + writer_.bytes_per_turn() - writer_.bytes_left(); };
-  const auto must_stop = [&] {
-    return !matcher_.must_match_one() && (matcher_.is_out_of_time() || bytes_written() > replay_limits_.bytes);
-  };
-  const auto deliver = [&](const flow::Event& event, Session& session) {
-    if (session.progress().replayed != &cursor || session.has_overflowed() ||
-        event.offset <= (*session.progress().sent)[stream])
-      return;
-    matches_.collect(session, Phase::leaving, ids_);
-    writer_.send(session, event, collected());
-  };
-
-  const std::size_t next = dispatch(events, first, std::min(end, events.size()), costs.work, must_stop, deliver);
-  writer_.end();
-  replay_bytes_ = bytes_written();
-  context_.telemetry.counters[metric::events_replayed] += next - first;
-  return next;
+  Matcher::Replay replay{.cursor = &cursor,
+                         .results = &results,
+                         .is_shared = replay_limits_.is_shared,
+                         .must_match_one = costs.work.total() <= replay_limits_.work + kMostWorkBeyondLimit,
+                         .most_work_of_a_tenant = charges_.most_work_of_a_replay()};
+  for (end = std::min(end, events.size()); first < end; replay.must_match_one = false) {
+    const Work work = left_of(replay_limits_.work, costs.work.total());
+    // The work of slices after one that stops early is wasted, so a round takes only what should fit with ease.
+    const std::size_t count = std::clamp<std::size_t>(replay_sizer_.events_within(work / 2), 1, end - first);
+    RoundSizer::Size size = replay_sizer_.size_of(count, workers.count(), workers.least_part());
+    if (size.slices == 1) size = {};  // This thread would only wait.
+    const Slice::Plan plan{.replayed = &events,
+                           .stream = stream,
+                           .job = {&costs, work / size.slices, replay_limits_.long_search_share, replay},
+                           .most_bytes = left_of(replay_limits_.bytes, replay_bytes_) / size.slices};
+    const std::size_t last = size.is_inline ? end : first + count;
+    round_.start(plan, first, last, size, bytes_per_round());
+    const Outcome outcome = collect(costs, replay_sizer_);
+    context_.telemetry.counters[metric::events_replayed] += outcome.delivered;
+    replay_bytes_ += outcome.bytes;
+    first += outcome.delivered;
+    // A session that has overflowed must leave its group before it is sent more.
+    if (first < last || !overflows_.empty()) break;
+  }
+  return first;
 }
 
 void Dispatcher::charge_tenants() {
+  WEIR_CHECK(!is_in_round());
   charges_.charge_tenants();
-  live_bytes_ = replay_bytes_ = 0;
+  live_time_ = replay_bytes_ = 0;
 }
 
-void Dispatcher::end_turn() {
-  writer_.end_turn();
+void Dispatcher::sweep() {
+  WEIR_CHECK(!is_in_round());
   sweeper_.sweep(charges_.take_time());
 }
 

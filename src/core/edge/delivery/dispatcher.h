@@ -2,21 +2,22 @@
 
 #include "core/edge/delivery/delivery_writer.h"
 #include "core/edge/delivery/filter_sweeper.h"
-#include "core/edge/delivery/matcher.h"
-#include "core/edge/delivery/session_matches.h"
+#include "core/edge/delivery/round.h"
 
 namespace weir {
 
-/// The edge's hot path. It takes events through three steps, and gives live events and replays their shares of a turn.
-/// The Edge owns it.
+/// The edge's hot path. It gathers live events, has each Round match and encode them, gives the results to the
+/// DeliveryWriter, and shares the time between live events and replays. The Edge owns it.
 ///
-///     Matcher          finds the versions in the FilterTable that accept each event
-///     SessionMatches   sorts those by session
-///     DeliveryWriter   writes the event to those sessions' connections
+/// A live round goes through three steps, and the broker's thread is free for other work between the first two:
 ///
-/// A turn is bounded both in work and in bytes written. A replay that reaches a bound goes on in the next
-/// turn. Live events cannot wait, so they are dropped, and the caller must make the sessions that missed them fall
-/// behind.
+///     start_round()    The workers begin.
+///     write_round()    They have ended, and their frames are in the connections' output. A session may stop now.
+///     finish_round()   The caller learns who missed events. Filters, phases and sessions' states may change again.
+///
+/// Matching is bounded from one charge_tenants() to the next, and so are the bytes of a round. A replay that reaches a
+/// bound goes on later. Live events cannot wait, so they are dropped, and the caller must make the sessions that missed
+/// them fall behind.
 class Dispatcher {
  public:
   Dispatcher(Context& context, Network& network, Summary& summary);
@@ -27,61 +28,84 @@ class Dispatcher {
   Overflows& overflows() { return overflows_; }
   DeliveryWriter& writer() { return writer_; }
 
-  /// A batch holds only a few events, so the batches of a beat are gathered and then matched together.
-  void gather_live(const flow::Batch& batch);
-  std::size_t gathered_bytes() const { return gathered_.size(); }
-  /// Delivers the gathered events. Returns false if the turn's work ran out, so that any session may have missed some.
-  [[nodiscard]] bool deliver_live();
+  // ---- Live events ----
+
+  void gather_live(const flow::Batch& batch) { gathered_.add(batch); }
+  /// The batches for the next round.
+  const GatheredBatches& gathered() const { return gathered_; }
+
+  void start_round();
+  bool is_in_round() const { return state_ != State::between_rounds; }
+  /// Whether write_round() and finish_round() would not wait. If not, there will be a turn when that changes.
+  bool is_round_done() const { return round_.is_done(); }
+  /// Waits for the workers, and helps them. It does nothing unless a round has been started and not yet written.
+  void write_round();
+  /// Returns false if the time for matching ran out, so that any session may have missed some events.
+  [[nodiscard]] bool finish_round();
+  /// For an owner that is about to destroy what the workers read.
+  void cancel_round() { round_.cancel(); }
+
+  // ---- Replays, between live rounds ----
+
   /// Call it before a replay group's deliveries in a turn. That group gets an equal share of the turn with the others
   /// of `replay_groups`. `is_shared` says that it has sessions of several tenants.
   void begin_replay(std::size_t replay_groups, bool is_shared);
   /// Sends one stream's events, from the one with the index `first`, to the sessions whose `replayed` is `cursor`.
-  /// It stops before the index `end`. Returns the index of the first that is left for a later call.
+  /// It stops before the index `end`. Returns the index of the first that is left for a later call. The workers help
+  /// if there are many.
   std::size_t deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
                                const Offsets& cursor, LongSearchResults& results, std::size_t end = SIZE_MAX);
   /// What all replay groups have done so far in this turn.
   const MatchingWork& work_of_replays() { return charges_.replays().work; }
-  /// Charges tenants for the matching since the last call, and starts the limits on work and bytes afresh.
-  void charge_tenants();
-  /// Ends the use of the output buffers, and clears some retired versions away.
-  void end_turn();
 
-  /// The session whose filter is being loaded or run just now, or null. A signal handler may call this and progress().
+  // ---- Between live rounds ----
+
+  /// Charges tenants for the matching since the last call, and starts the limits on it afresh.
+  void charge_tenants();
+  /// Clears some retired versions away.
+  void sweep();
+
+  /// The session whose filter that worker is loading or running just now, or null. A signal handler on its thread may
+  /// call this and progress().
   const Session* session_at_work(std::size_t worker) const;
   std::uint64_t progress(std::size_t worker) const {
-    return filters_.load_marker(worker).progress() + (worker ? 0 : matcher_.progress());
+    return filters_.load_marker(worker).progress() + round_.matcher(worker).progress();
   }
 
  private:
-  /// Calls deliver(event, session) for each session with a match, whose list in `matches_` is then ready. Returns the
-  /// index of the first event that there was no time or room for.
-  template <class MustStop, class Deliver>
-  std::size_t dispatch(const flow::EventList& events, std::size_t first, std::size_t end, MatchingWork& work,
-                       MustStop&& must_stop, Deliver&& deliver);
-  void deliver_live(Session& session, const flow::Event& event);
-  DeliveryWriter::Ids collected() const { return {ids_.data(), ids_.size()}; }
+  enum class State { between_rounds, started, written };
+  struct Outcome {
+    std::size_t arrived = 0, delivered = 0, wanted = 0, bytes = 0;
+    Work longest_slice = 0;
+  };
+
+  /// Waits for the round, writes its frames, and adds to `costs`.
+  Outcome collect(MatchingCosts& costs, RoundSizer& sizer);
+  std::size_t bytes_per_round() const;
 
   Context& context_;
   FilterTable filters_;
   FilterSweeper sweeper_{context_, filters_};
   MatchingCharges charges_{context_};
   Overflows overflows_;
-  Matcher matcher_{context_, filters_, overflows_};
-  SessionMatches matches_{filters_};
   DeliveryWriter writer_;
 
-  std::uint64_t events_matched_ = 0;                ///< How many events some filter has accepted.
-  std::int64_t live_bytes_ = 0, replay_bytes_ = 0;  ///< What has been written since charge_tenants().
+  GatheredBatches gathered_, in_round_;
+  State state_ = State::between_rounds;
+  bool was_complete_ = true;
+  RoundSizer live_sizer_, replay_sizer_;
+
+  // Since charge_tenants().
+  Work live_time_ = 0;  ///< The sum of the work of each round's longest slice.
+  std::size_t replay_bytes_ = 0;
   /// The limits of the replay group that is being delivered to.
   struct ReplayLimits {
     bool is_shared = false;
     Work long_search_share = 0, work = 0;
-    std::int64_t bytes = 0;
+    std::size_t bytes = 0;
   } replay_limits_;
 
-  Buffer gathered_;  ///< For each batch, where it starts and its events.
-  flow::EventList events_ = flow::EventList::for_clients();
-  SessionMatches::Ids ids_, ids_before_;
+  Round round_{context_, filters_};  ///< Last, since its workers read the others.
 };
 
 }  // namespace weir

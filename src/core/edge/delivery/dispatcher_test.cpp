@@ -58,8 +58,8 @@ TEST_F(DispatcherTest, TimeThatNoEstimateCoversStillEndsTheTurn) {
   context.work_clock = &slow;
   add_filter(*session, 7, "x > 5");
   for (int n = 0; n < 1000; ++n) publish(0);
-  EXPECT_FALSE(dispatcher.deliver_live());
-  dispatcher.end_turn();
+  EXPECT_FALSE(deliver_live());
+  dispatcher.sweep();
 }
 
 TEST_F(DispatcherTest, FiltersThatJustMissEndTheTurnAndAreChargedToTheirTenant) {
@@ -71,20 +71,20 @@ TEST_F(DispatcherTest, FiltersThatJustMissEndTheTurnAndAreChargedToTheirTenant) 
   for (int id = 0; id < 20'000; ++id) add_filter(*session, id, "x > 100");
   for (int id = 0; id < 1000; ++id) add_filter(*other, id, "x > 200");
   for (int n = 0; n < 128; ++n) publish(100);
-  EXPECT_FALSE(dispatcher.deliver_live()) << "even one group of events is too much";
+  EXPECT_FALSE(deliver_live()) << "even one group of events is too much";
   dispatcher.charge_tenants();
   EXPECT_GT(heavy.pays_for_replays_until, context.clock.now);
   EXPECT_LT(light.pays_for_replays_until, context.clock.now);
-  dispatcher.end_turn();
+  dispatcher.sweep();
 
   for (Version version = 0; version < 20'000; ++version) dispatcher.filters().retire(version);
   for (int n = 0; n < 128; ++n) publish(100);
-  EXPECT_FALSE(dispatcher.deliver_live());
+  EXPECT_FALSE(deliver_live());
   dispatcher.charge_tenants();
-  dispatcher.end_turn();
+  dispatcher.sweep();
   EXPECT_LT(dispatcher.filters().size(), 11'000u)
       << "once they are retired, they leave the index before anything else is done";
-  while (dispatcher.filters().size() > 1000) dispatcher.end_turn();
+  while (dispatcher.filters().size() > 1000) dispatcher.sweep();
   session->account = other->account = nullptr;
 }
 
@@ -98,9 +98,9 @@ TEST_F(DispatcherTest, ATenantPaysForTheTimeThatALongWalkReallyTakes) {
     heavy.matching = {};
     heavy.matching.charge(0s, context.clock.now);
     publish(x);
-    EXPECT_TRUE(dispatcher.deliver_live());
+    EXPECT_TRUE(deliver_live());
     dispatcher.charge_tenants();
-    dispatcher.end_turn();
+    dispatcher.sweep();
     context.work_clock = nullptr;
     return heavy.matching.allowed_at(0s) - context.clock.now;
   };
@@ -120,10 +120,10 @@ TEST_F(DispatcherTest, RetiredFiltersLeaveTheIndexFirstAlsoOnAMachineThatIsSlowe
   FakeWorkClock slow(20ms);
   context.work_clock = &slow;
   for (int n = 0; n < 1000; ++n) publish(100);
-  EXPECT_FALSE(dispatcher.deliver_live());
+  EXPECT_FALSE(deliver_live());
   dispatcher.charge_tenants();
   context.work_clock = nullptr;
-  dispatcher.end_turn();
+  dispatcher.sweep();
   EXPECT_EQ(dispatcher.filters().size(), 0u);
   EXPECT_EQ(add_filter(*session, 0, "x > 0"), 20'000u) << "no time has gone on freeing their versions";
   session->account = nullptr;
@@ -143,7 +143,7 @@ struct ThePlacesOfClearedFilters : DispatcherTest {
   void clear_all_but_one_in(Version many) {
     for (Version version = 0; version < kVersions; ++version)
       if (version % many != 0) dispatcher.filters().retire(version);
-    for (int turn = 0; turn < 1000; ++turn) dispatcher.end_turn();
+    for (int turn = 0; turn < 1000; ++turn) dispatcher.sweep();
     ASSERT_EQ(upstream.summary().members(), kVersions / many);
     std::ignore = upstream.summary().entries();  // It applies the changes that it has queued.
   }
@@ -172,9 +172,9 @@ TEST_F(DispatcherTest, ATenantIsChargedForABurstAboutWhatItsFiltersWouldTake) {
     context.settings[setting::matching_per_turn] = per_turn;
     tenant.matching = {};
     for (int event = 0; event < 128; ++event) publish_event(Event().set("x", 1).set("s", "ab"));
-    EXPECT_EQ(dispatcher.deliver_live(), is_all_delivered);
+    EXPECT_EQ(deliver_live(), is_all_delivered);
     dispatcher.charge_tenants();
-    dispatcher.end_turn();
+    dispatcher.sweep();
     return tenant.matching.allowed_at(0s) - context.clock.now;
   };
   const Duration in_full = charge_for_burst(1s, /*is_all_delivered=*/true);
@@ -208,7 +208,7 @@ TEST_F(DispatcherTest, OneFiltersSearchesOfALongStringAreSpreadOverTheTurnsOfARe
   add_filter(*session, 7, patterns + " OR s LIKE '%a_a%'");
   const std::string event(Event().set("s", std::string(50'000, 'a')).bytes());
   publish_event(Event().set("s", std::string(50'000, 'a')));
-  EXPECT_TRUE(dispatcher.deliver_live());
+  EXPECT_TRUE(deliver_live());
   ASSERT_THAT(dispatcher.overflows().take(), ElementsAre(session));
 
   const wire::Publication publication{"publisher", head, event};
@@ -225,7 +225,7 @@ TEST_F(DispatcherTest, OneFiltersSearchesOfALongStringAreSpreadOverTheTurnsOfARe
     dispatcher.begin_replay(1, /*is_shared=*/false);
     next = dispatcher.deliver_replayed(events, 0, 0, cursor, results);
     dispatcher.charge_tenants();
-    dispatcher.end_turn();
+    dispatcher.sweep();
   }
   EXPECT_THAT(turns, testing::AllOf(testing::Gt(10), testing::Lt(100)));
   EXPECT_THAT(clients.read(kClient), ElementsAre("event 101 to 1:7"));
@@ -243,7 +243,7 @@ TEST_F(LongFrames, AnEventWithMoreRecipientsThanAFrameHoldsIsWrittenInParts) {
     dispatcher.filters().index(version, filter, FilterTable::Phase::steady);
   }
   publish(1);
-  std::ignore = dispatcher.deliver_live();  // The turn may well run out of time after this one event.
+  std::ignore = deliver_live();  // The turn may well run out of time after this one event.
   Bytes written = clients.output(kClient).view();
   ASSERT_GT(written.size(), wire::kMaxClientFrameBytes);
   for (Bytes frame; !written.empty();)

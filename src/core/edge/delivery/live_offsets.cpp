@@ -4,15 +4,29 @@
 
 namespace weir {
 
+void LiveOffsets::on_batch(const flow::Batch& batch) {
+  if (std::exchange(cursors_[batch.stream], batch.to) != batch.to) current_ = nullptr;
+  markers_[batch.stream] = batch.marker;
+}
+
 const OffsetVector& LiveOffsets::current() {
-  if (current_) return current_;
-  Offsets offsets(streams_);
-  for (flow::Stream stream = 0; stream < offsets.size(); ++stream) offsets[stream] = upstream_.cursor(stream);
-  current_ = offset_vector_at(std::move(offsets));
+  WEIR_CHECK(!is_in_round_);
+  if (!current_) current_ = offset_vector_at(cursors_);
   return current_;
 }
 
+Offset LiveOffsets::cursor(flow::Stream stream) const {
+  WEIR_CHECK(!is_in_round_);
+  return cursors_[stream];
+}
+
+flow::FenceNumber LiveOffsets::passed() const {
+  WEIR_CHECK(!is_in_round_);
+  return std::min(std::ranges::min(markers_), upstream_.passed());
+}
+
 OffsetVector LiveOffsets::reached(const Session& session) {
+  WEIR_CHECK(!is_in_round_);
   if (session.state == Session::State::live && !session.is_holding()) return current();
   const Session::Progress& progress = session.progress();
   if (!progress.replayed) return progress.sent;

@@ -5,27 +5,33 @@
 
 namespace weir {
 
-/// Says how far the edge has got in every stream, and how far any session has. The Edge owns it, and must tell it of
-/// every live batch.
+/// Says how far the edge has delivered every stream, and how far any session has got. The Upstream is ahead of this by
+/// the batches that are gathered for the next round, so the edge's parts must not ask that. The Edge owns it.
 ///
-/// Between a batch's arrival and Dispatcher::deliver_live(), these offsets are ahead of what sessions have been sent.
+/// During a round nobody can say what a session has been sent, so nobody may ask.
 class LiveOffsets {
  public:
-  LiveOffsets(const Upstream& upstream, std::size_t streams) : upstream_(upstream), streams_(streams) {}
+  LiveOffsets(const Upstream& upstream, std::size_t streams)
+      : upstream_(upstream), cursors_(streams), markers_(streams) {}
 
-  void on_batch(const flow::Batch& batch) {
-    if (current_ && (*current_)[batch.stream] != batch.to) current_ = nullptr;
-  }
+  /// Call it for each batch of a round that is about to start.
+  void on_batch(const flow::Batch& batch);
+  void set_in_round(bool is_in_round) { is_in_round_ = is_in_round; }
 
   /// The end of the last batch of each stream. All callers get the same object until a stream moves on.
   const OffsetVector& current();
+  Offset cursor(flow::Stream stream) const;
+  /// The latest fence that had passed on every stream at current(). See Upstream::passed().
+  flow::FenceNumber passed() const;
   /// The offsets up to which the session has been sent all that it is owed.
   OffsetVector reached(const Session& session);
 
  private:
   const Upstream& upstream_;
-  const std::size_t streams_;
+  Offsets cursors_;
+  std::vector<flow::FenceNumber> markers_;
   OffsetVector current_;  ///< Null if a stream has moved on since it was made.
+  bool is_in_round_ = false;
 };
 
 }  // namespace weir

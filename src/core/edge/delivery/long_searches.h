@@ -24,6 +24,11 @@ class LongSearchShares {
     work_[tenant] += work;
     total_ += work;
   }
+  /// Takes in what another thread has done meanwhile, starting from a copy of this. The time was the same time.
+  void raise_to(const LongSearchShares& other) {
+    for (const auto& [tenant, work] : other.work_) work_[tenant] = std::max(work_[tenant], work);
+    total_ = std::max(total_, other.total_);
+  }
   void clear() {
     work_.clear();
     total_ = 0;

@@ -22,13 +22,12 @@ std::size_t Matcher::match_group(std::span<const Bytes> events) {
   const Work before = work.total();
   measured_long_checks_ = 0;
   walks_.clear();
-  Stopwatch stopwatch(context_.work_clock);
+  Stopwatch stopwatch(clock_);
   filters_.match(events, found_, scratch_, *this);
   const Work measured = stopwatch.lap() - measured_long_checks_, estimated = work.total() - before;
   charge_for_slow_walks(std::max<std::size_t>(found_.events(), 1), measured, estimated);
   work.add(nullptr, measured / 2 - std::min(measured / 2, work.total() - before));
   job_.costs->missed_by_estimates += work.total() - before - estimated;
-  filters_.absorb(scratch_);
   return has_deferred_ ? 0 : found_.events();
 }
 
@@ -61,7 +60,7 @@ bool Matcher::wants(std::uint32_t version) const {
   const Session& session = *filters_[version].session;
   const bool is_served =
       job_.replay ? session.progress().replayed == job_.replay->cursor : session.state == Session::State::live;
-  return is_served && !session.has_overflowed();
+  return is_served && !dropped_.contains(&session);
 }
 
 void Matcher::on_walk(std::uint32_t version, Work work) {
@@ -93,7 +92,7 @@ Matcher::Verdict Matcher::run_long_check(std::uint32_t version, const LongCheck&
     has_deferred_ = true;
     return Verdict::reject;  // match_group() discards this group's matches.
   }
-  overflows_.add_for_long_searches(*filters_[version].session);
+  dropped_.insert(job_.costs->dropped.emplace_back(filters_[version].session));
   return Verdict::reject;
 }
 
@@ -101,7 +100,7 @@ bool Matcher::advance(Version version, const LongCheck& check, LongCheck::Progre
   constexpr Work kWorkOfASlice = 500'000;
   const Account* account = filters_[version].session->account;
   LongSearchShares& shares = job_.costs->long_searches;
-  Stopwatch stopwatch(context_.work_clock);
+  Stopwatch stopwatch(clock_);
   while (!progress.accepts && !shares.is_used_up(account, job_.long_search_share)) {
     const Marker::Step step(check_marker, version);
     const Work estimated = check.advance(progress, kWorkOfASlice), measured = stopwatch.lap();

@@ -1,14 +1,15 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "core/edge/delivery/filter_table.h"
 #include "core/edge/delivery/matching_charges.h"
-#include "core/edge/delivery/overflows.h"
 #include "core/flow/events.h"
 
 namespace weir {
 
-/// Matches groups of events against a FilterTable. A Job goes in, and matches and costs come out. It writes to no
-/// connection and charges no tenant. The Dispatcher owns it.
+/// Matches groups of events against a FilterTable. A Job goes in, and matches and costs come out. It writes only to
+/// itself and to what the Job points at. The Round owns one for each worker.
 class Matcher final : private CheckObserver {
  public:
   /// The replay group that events are matched for.
@@ -20,18 +21,22 @@ class Matcher final : private CheckObserver {
     Work most_work_of_a_tenant = 0;  ///< Beyond this, even that event is abandoned.
   };
   struct Job {
-    MatchingCosts* costs = nullptr;  ///< What the turn has cost so far. Matching adds to it.
-    Work work_limit = 0;             ///< Matching stops once the work in `costs` is beyond this.
+    MatchingCosts* costs = nullptr;  ///< Matching adds to it.
+    Work work_limit = 0;             ///< Matching stops once the work in `costs` has reached this.
     Work long_search_share = 0;      ///< How much each tenant may spend on long searches.
     std::optional<Replay> replay;    ///< Without it the events are live.
   };
 
-  Matcher(const Context& context, FilterTable& filters, Overflows& overflows)
-      : context_(context), filters_(filters), overflows_(overflows) {}
+  explicit Matcher(const FilterTable& filters) : filters_(filters) {}
+
+  const FilterTable& filters() const { return filters_; }
+  Index::Scratch& scratch() { return scratch_; }
 
   /// The job holds for every match() until the next call.
-  void begin(const Job& job) {
+  void begin(const Job& job, WorkClock* clock) {
     job_ = job;
+    clock_ = clock;
+    dropped_.clear();
     must_match_one_ = job.replay && job.replay->must_match_one;
     // Nearly every session wants live events, so there it is not worth asking.
     wants_only_some = job.replay.has_value();
@@ -43,7 +48,7 @@ class Matcher final : private CheckObserver {
   const Matches& found() const { return found_; }
 
   bool must_match_one() const { return must_match_one_; }
-  bool is_out_of_time() const { return job_.costs->work.total() > job_.work_limit; }
+  bool is_out_of_time() const { return job_.costs->work.total() >= job_.work_limit; }
 
   /// The session whose filter is being run just now, or null. A signal handler may call this and progress().
   const Session* session_at_work() const;
@@ -62,10 +67,10 @@ class Matcher final : private CheckObserver {
   std::size_t match_group(std::span<const Bytes> events);
   void charge_for_slow_walks(std::size_t events, Work measured, Work estimated);
 
-  const Context& context_;
-  FilterTable& filters_;
-  Overflows& overflows_;
+  const FilterTable& filters_;
   Job job_;
+  WorkClock* clock_ = nullptr;
+  boost::unordered_flat_set<const Session*> dropped_;  ///< The same as those in the costs of the job.
   bool must_match_one_ = false;
 
   std::array<Bytes, Matches::kMaxEvents> bodies_;

@@ -4,6 +4,20 @@
 
 namespace weir {
 
+void MatchingCosts::add(const MatchingCosts& of_a_slice) {
+  work.add(of_a_slice.work);
+  long_searches.raise_to(of_a_slice.long_searches);
+  walk_of_retired += of_a_slice.walk_of_retired;
+  missed_by_estimates += of_a_slice.missed_by_estimates;
+}
+
+void MatchingCosts::clear() {
+  work.clear();
+  long_searches.clear();
+  walk_of_retired = missed_by_estimates = 0;
+  dropped.clear();
+}
+
 Work MatchingCharges::most_work_of_a_replay() const {
   return std::max<Duration>(2 * context_.settings[setting::matching_per_turn], 160ms) / 1ns;
 }

@@ -6,12 +6,17 @@
 
 namespace weir {
 
-/// What one turn's matching has cost, either for live events or for replays. The Matcher adds to it.
+/// What some matching has cost: that of one slice, to which a Matcher adds, or all of a turn's live events or replays.
 struct MatchingCosts {
   MatchingWork work;
   LongSearchShares long_searches;
   Work walk_of_retired = 0;      ///< The part of `work` that went on walking past retired versions.
   Work missed_by_estimates = 0;  ///< The part of it that only the clock has shown.
+  /// A slice's sessions whose long searches there was no time for. They must be sent nothing of its round.
+  std::vector<Session*> dropped;
+
+  void add(const MatchingCosts& of_a_slice);
+  void clear();
 };
 
 /// The same for live events and replays together, whichever tenants caused it.

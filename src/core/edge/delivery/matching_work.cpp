@@ -9,8 +9,18 @@ void MatchingWork::add(Account* account, Work work) {
   attribute(account, work);
 }
 
+void MatchingWork::add(const MatchingWork& other) {
+  total_ += other.total_;
+  undelivered_ += other.undelivered_;
+  for (const auto& [account, work] : other.parts_) attribute(account, work);
+}
+
+void MatchingWork::forget_those_without_quota() {
+  std::erase_if(parts_, [](const auto& part) { return !part.first->has_time_quota(); });
+}
+
 void MatchingWork::attribute(Account* account, Work work) {
-  if (!account || !account->has_time_quota()) return;
+  if (!account) return;
   const auto part = std::ranges::find(parts_, account, &std::pair<Account*, Work>::first);
   if (part == parts_.end())
     parts_.emplace_back(account, work);
@@ -25,10 +35,11 @@ void MatchingWork::count_events(std::size_t matched, std::size_t arrived) {
 
 Work MatchingWork::part_of(const Account* account) const {
   const auto part = std::ranges::find(parts_, account, &std::pair<Account*, Work>::first);
-  return part == parts_.end() ? 0 : part->second;
+  return part == parts_.end() || !account->has_time_quota() ? 0 : part->second;
 }
 
 std::vector<Account*> MatchingWork::charge_tenants(Instant now) {
+  forget_those_without_quota();
   const std::size_t events = matched_ + undelivered_ + 1;
   const auto is_costly = [events](Work work) { return work >= kLeastEvidence && work / events > kMostOrdinaryWork; };
   Work costly_total = 0, costly_most = 0;
@@ -63,6 +74,7 @@ std::vector<Account*> MatchingWork::charge_tenants(Instant now) {
 }
 
 std::vector<Account*> MatchingWork::charge_for_replays(Work most, bool is_broker_shared, Instant now) {
+  forget_those_without_quota();
   std::vector<Account*> to_blame;
   for (const auto& [account, work] : parts_) {
     const bool pays = is_broker_shared && now < account->pays_for_replays_until;

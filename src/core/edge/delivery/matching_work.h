@@ -10,7 +10,7 @@ namespace weir {
 
 /// Adds up the estimated work of matching in one turn, and which tenants' filters caused it. MatchingCharges owns it,
 /// and matching stops when the turn's work is done. The total is exact. The tenants' parts are sampled, so that an
-/// event with few matches costs only an addition.
+/// event with few matches costs only an addition. Adding reads no Account, so it is safe on any thread.
 class MatchingWork {
  public:
   /// A tenant's filters at one edge count as cheap if they take no more than this for one event. It is enough for over
@@ -31,6 +31,8 @@ class MatchingWork {
       attribute(account_of(random_.next() % matches), kWorkOfASample);
   }
   void add(Account* account, Work work);
+  void add(const MatchingWork& other);
+  void clear();
   /// Of some events that arrived, only the first `matched` were matched before the turn's work was done.
   void count_events(std::size_t matched, std::size_t arrived);
   /// Events are matched in groups, so the turn may end after the work for a few more has been done. They are not among
@@ -57,7 +59,7 @@ class MatchingWork {
   /// Charges the tenant, and returns whether that took it beyond its share.
   static bool charge_beyond_share(Account& account, Work work, Instant now);
   void attribute(Account* account, Work work);
-  void clear();
+  void forget_those_without_quota();
 
   Work total_ = 0;
   std::size_t matched_ = 0, undelivered_ = 0, arrived_ = 0;

@@ -18,6 +18,7 @@ class Overflows {
     add(session);
   }
 
+  bool empty() const { return sessions_.empty(); }
   /// Call it after each delivery, and make those sessions fall behind.
   std::vector<SessionRef> take() {
     for (const SessionRef& session : sessions_) session->has_overflowed.edit() = false;

@@ -94,7 +94,7 @@ void FilterLoader::request_fence(Session& session) {
 }
 
 void FilterLoader::finish_joining() {
-  const flow::FenceNumber passed = awaiting_fence_.empty() ? 0 : upstream_.passed();
+  const flow::FenceNumber passed = awaiting_fence_.empty() ? 0 : catch_up_.fence_passed();
   for (; !awaiting_fence_.empty() && awaiting_fence_.front()->join_fence() <= passed; awaiting_fence_.pop_front()) {
     Session& session = *awaiting_fence_.front();
     if (session.state != State::joining) continue;

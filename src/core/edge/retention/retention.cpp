@@ -100,7 +100,7 @@ void Retention::review(SessionGroup& group, GroupState& state, const OffsetVecto
   if (awaits_directory) placements_.refresh(group.id());
   const bool is_worth_waiting =
       awaits_directory && context_.clock.now - state.began < 3 * settings[setting::heartbeat_timeout];
-  if (upstream_.passed() >= state.fence && group.log().saved() >= state.head && !is_worth_waiting) {
+  if (offsets_.passed() >= state.fence && group.log().saved() >= state.head && !is_worth_waiting) {
     end_round(group, state, edge);
     group.flush();
     begin_round(group, state);

@@ -4,7 +4,6 @@
 #include <deque>
 
 #include "core/edge/sessions/session.h"
-#include "protocol/delta_encoding.h"
 
 namespace weir {
 
@@ -30,18 +29,12 @@ struct CheckpointItem {
 /// A client's connection to this edge, with the sessions that share it. The SessionRegistry creates it for its first
 /// session and destroys it when the client disconnects. As in Session, each field names the class that may change it.
 struct alignas(64) ClientConnection {
-  static constexpr std::size_t kNoFrame = ~std::size_t{0};
-
   struct Output {
-    Buffer* buffer = nullptr;            ///< Null unless events have been written to it in this turn.
-    std::uint64_t last_event = 0;        ///< The DeliveryWriter's number for the last event that was written.
-    std::size_t frame_start = kNoFrame;  ///< Where in `buffer` the frame begins that events are being added to.
-    wire::DeltaEncoder delta_encoder;
+    bool is_listed = false;                 ///< It is in DeliveryWriter::written().
     bool has_unconfirmed = false;           ///< Something has been delivered since the last checkpoint.
     std::uint32_t bytes_since_routine = 0;  ///< How much has been delivered since the last routine checkpoint.
     Instant written_at;
   };
-  static_assert(sizeof(Output) == 64);
 
   struct Backlog {
     std::size_t bytes = 0;                  ///< What the client had left unread when that was last measured.
@@ -67,14 +60,15 @@ struct alignas(64) ClientConnection {
     std::uint64_t last_after_events = 0;  ///< The latest checkpoint that has events between it and the one before.
   };
 
-  explicit ClientConnection(ConnectionId id) : id(id) {}
+  ClientConnection(ConnectionId id, std::uint32_t slot) : id(id), slot(slot) {}
 
-  // The first cache line holds all that a delivery touches.
-  OwnedBy<DeliveryWriter, Output> output;
-
+  // The first cache line holds all that a round touches.
   const ConnectionId id;
-  OwnedBy<SessionRegistry, boost::container::flat_map<wire::Channel, SessionRef>> sessions;
+  OwnedBy<DeliveryWriter, Output> output;
   OwnedBy<Backlogs, Backlog> backlog;
+
+  const std::uint32_t slot;  ///< A small number that no other connection has while this one exists.
+  OwnedBy<SessionRegistry, boost::container::flat_map<wire::Channel, SessionRef>> sessions;
   OwnedBy<Checkpoints, CheckpointQueue> checkpoints;
   /// When the broker was last seen not to be reading from the connection.
   OwnedBy<Retention, Instant> unread_at{Instant::min()};

@@ -21,7 +21,6 @@ class FilterLoader;
 class FilterTable;
 class Overflows;
 class SessionGroup;
-class SessionMatches;
 struct ClientConnection;
 
 /// One version of one subscription's filter, as the FilterTable numbers them.
@@ -112,9 +111,7 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   OwnedBy<SessionGroup, SessionTable::Number> number;
   ClientConnection* connection = nullptr;
   SessionGroup* group = nullptr;
-  /// The number of the last event that matched one of its filters, and the head of its list of matches for that event.
-  OwnedBy<SessionMatches, std::uint64_t> last_event;
-  OwnedBy<SessionMatches, std::uint32_t> first_match;
+  std::uint32_t connection_slot = 0;  ///< A copy of that of `connection`.
   /// Live events go to `held` until the open change batch is acknowledged.
   OwnedBy<DeliveryWriter, bool> is_holding;
   /// An event for it was dropped, so it is about to fall behind.

@@ -89,15 +89,19 @@ const ClientConnection* SessionRegistry::find(ConnectionId connection) const {
 void SessionRegistry::disconnect(ClientConnection& connection) {
   while (!connection.sessions().empty()) remove(*connection.sessions().rbegin()->second);
   const ConnectionId id = connection.id;
+  slots_.erase(connection.slot);
   connections_.erase(id);
 }
 
 Session& SessionRegistry::add(SessionGroup& group, ChannelKey channel_key, std::string_view name) {
   WEIR_CHECK(!find(channel_key));
-  ClientConnection& connection = connections_.try_emplace(channel_key.connection, channel_key.connection).first->second;
+  const ConnectionId id = channel_key.connection;
+  if (!find(id)) connections_.try_emplace(id, id, slots_.insert(id));
+  ClientConnection& connection = *find(id);
   const SessionRef session = new Session;
   session->channel = channel_key.channel;
   session->connection = &connection;
+  session->connection_slot = connection.slot;
   session->group = &group;
   session->account = tenants_.accounts.owner_of(name);
   session->name = name;
@@ -141,6 +145,7 @@ void SessionRegistry::remove(Session& session) {
 }
 
 void SessionRegistry::redirect(Session& session, wire::Claim claim) {
+  stop(session);  // No delivery may follow the redirect.
   wire::write(network_.output(session.connection->id), wire::Redirect{session.channel, session.group->id(), {}, claim});
   remove(session);
 }

@@ -1,0 +1,91 @@
+#include "core/edge/delivery/round.h"
+
+namespace weir {
+
+/// Each part gets twice the least that is worth a thread, so that most of its time is not the waking.
+RoundSizer::Size RoundSizer::size_of(std::size_t events, std::size_t threads, Duration least_part) const {
+  const double least = least_part / 1ns;
+  if (threads == 0 || events * (matching_ + encoding_) < least) return {};
+  const auto parts = [&](double for_each_event) {
+    return static_cast<std::size_t>(std::clamp<double>(events * for_each_event / (2 * least), 1, threads));
+  };
+  return {std::min(parts(matching_), events), parts(encoding_), /*is_inline=*/false};
+}
+
+/// A round counts by its events, so that the fixed costs of tiny ones do not make the next look large.
+void RoundSizer::learn(std::size_t events, Work matching, Work encoding) {
+  constexpr double kEventsRemembered = 256, kLeastWorkOfAnEvent = 20;
+  const auto blend = [events](double& average, Work work) {
+    average = std::max((average * kEventsRemembered + work) / (kEventsRemembered + events), kLeastWorkOfAnEvent);
+  };
+  blend(matching_, matching);
+  blend(encoding_, encoding);
+}
+
+Round::Round(Context& context, FilterTable& filters)
+    : context_(context), filters_(filters), slices_(context.workers.count()), shards_(context.workers.count()) {
+  while (matchers_.size() < context.workers.count()) matchers_.push_back(std::make_unique<Matcher>(filters));
+}
+
+void Round::start(const Slice::Plan& plan, std::size_t first, std::size_t end, RoundSizer::Size size,
+                  std::size_t most_bytes) {
+  WEIR_CHECK(parts_.empty());
+  plan_ = plan;
+  plan_.shards = size.shards;
+  first_ = first;
+  events_ = end - first;
+  size_ = size;
+  most_bytes_ = most_bytes;
+  parts_.resize(size.slices + size.shards);
+  if (size.is_inline) {
+    for (std::size_t part = 0; part < parts_.size(); ++part) run(part, {0, context_.work_clock});
+  } else {
+    job_ =
+        context_.workers.start(Workers::Priority::live, {size.slices, size.shards}, std::bind_front(&Round::run, this));
+  }
+}
+
+void Round::run(std::size_t part, Worker worker) {
+  Stopwatch stopwatch(worker.clock);
+  if (part < size_.slices) {
+    const auto cut = [this](std::size_t slice) { return first_ + events_ * slice / size_.slices; };
+    slices_[part].run(plan_, cut(part), cut(part + 1), part == 0, *matchers_[worker.index], worker.clock);
+  } else {
+    shards_[part - size_.slices].run(delivered_slices(), part - size_.slices, most_bytes_ / size_.shards);
+  }
+  parts_[part] = {worker.index, stopwatch.lap()};
+}
+
+void Round::wait() {
+  if (job_) job_->wait();
+  job_.reset();
+}
+
+std::span<const Slice> Round::delivered_slices() const {
+  std::size_t count = 1;
+  while (count < size_.slices && slices_[count - 1].matched() == slices_[count - 1].size()) ++count;
+  return slices().first(count);
+}
+
+void Round::report_to(RoundSizer& sizer) const {
+  std::size_t events = 0;
+  Work matching = 0, encoding = 0;
+  for (std::size_t slice = 0; slice < size_.slices; ++slice) {
+    events += slices_[slice].matched();
+    matching += std::max(parts_[slice].measured, slices_[slice].costs().work.total());
+  }
+  for (std::size_t shard = 0; shard < size_.shards; ++shard) encoding += parts_[size_.slices + shard].measured;
+  sizer.learn(events, matching, encoding);
+}
+
+void Round::clear() {
+  WEIR_CHECK(!job_);
+  for (std::size_t slice = 0; slice < size_.slices; ++slice) {
+    filters_.absorb(matchers_[parts_[slice].worker]->scratch());
+    slices_[slice].clear();
+  }
+  for (std::size_t shard = 0; shard < size_.shards; ++shard) shards_[shard].clear();
+  parts_.clear();
+}
+
+}  // namespace weir

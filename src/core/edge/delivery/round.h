@@ -1,0 +1,75 @@
+#pragma once
+
+#include "core/edge/delivery/shard.h"
+
+namespace weir {
+
+/// Chooses how many parts each stage of a round has, from what recent rounds took for each event.
+class RoundSizer {
+ public:
+  struct Size {
+    std::size_t slices = 1, shards = 1;
+    bool is_inline = true;  ///< It is too little work to hand over.
+  };
+
+  Size size_of(std::size_t events, std::size_t threads, Duration least_part) const;
+  /// About how many events can be matched with that much work.
+  std::size_t events_within(Work work) const { return work / matching_; }
+  void learn(std::size_t events, Work matching, Work encoding);
+
+ private:
+  double matching_ = 1000, encoding_ = 1000;
+};
+
+/// Turns a run of events into frames for clients, on the workers. The Dispatcher owns it, and uses it again and again.
+///
+///     Slice   by events        decodes and matches, with its worker's Matcher
+///     Shard   by connections   sorts the matches of all slices, and encodes them
+///
+/// From start() until it is done, it reads the FilterTable and the sessions that have filters in the index. Nothing
+/// that it reads of those may change meanwhile. It writes only to itself.
+class Round {
+ public:
+  Round(Context& context, FilterTable& filters);
+
+  /// Its events are those from the index `first` and before `end`, of what the plan names. The plan's limits are for
+  /// each slice. `most_bytes` is for all shards together.
+  void start(const Slice::Plan& plan, std::size_t first, std::size_t end, RoundSizer::Size size,
+             std::size_t most_bytes);
+  bool is_done() const { return !job_ || job_->is_done(); }
+  /// Waits for it, and helps. The results may then be read until clear().
+  void wait();
+  void clear();
+  void cancel() { job_.reset(); }
+
+  std::span<const Slice> slices() const { return std::span(slices_).first(size_.slices); }
+  /// The slices up to the first that ran out of time. The events of later ones cannot be delivered without a gap.
+  std::span<const Slice> delivered_slices() const;
+  std::span<const Shard> shards() const { return std::span(shards_).first(size_.shards); }
+  /// Tells the sizer what the round took.
+  void report_to(RoundSizer& sizer) const;
+
+  /// A signal handler on that worker's thread may use it.
+  const Matcher& matcher(std::size_t worker) const { return *matchers_[worker]; }
+
+ private:
+  void run(std::size_t part, Worker worker);
+
+  Context& context_;
+  FilterTable& filters_;
+  std::vector<std::unique_ptr<Matcher>> matchers_;  ///< By worker.
+  std::vector<Slice> slices_;
+  std::vector<Shard> shards_;
+
+  Slice::Plan plan_;
+  std::size_t first_ = 0, events_ = 0, most_bytes_ = 0;
+  RoundSizer::Size size_;
+  struct Part {
+    std::size_t worker = 0;
+    Work measured = 0;
+  };
+  std::vector<Part> parts_;
+  std::unique_ptr<Job> job_;
+};
+
+}  // namespace weir

@@ -1,0 +1,211 @@
+#include "core/edge/delivery/shard.h"
+
+#include "protocol/client_messages.h"
+
+namespace weir {
+namespace {
+
+/// A new frame is begun after this many bytes, since a client handles nothing of a frame until all of it has come.
+constexpr std::size_t kLongFrameBytes = 32 << 10;
+
+/// The first matches, as far as they have the same value of that field.
+template <class Field>
+std::span<Match> first_run(std::span<Match> matches, Field Match::*field) {
+  std::size_t count = 1;
+  while (count < matches.size() && matches[count].*field == matches.front().*field) ++count;
+  return matches.first(count);
+}
+
+constexpr std::size_t most_recipient_bytes(std::size_t matches) { return 3 * matches * kMaxVarintBytes + 1; }
+
+/// Writes an event's list of recipients from its sorted matches. Returns the end, and counts the sessions.
+[[gnu::always_inline]] inline char* write_recipients(char* to, std::span<Match> matches, std::uint64_t& sessions) {
+  while (!matches.empty()) {
+    const std::span<Match> of_a_session = first_run(matches, &Match::channel);
+    to = store_varint(store_varint(to, of_a_session.front().channel), of_a_session.size());
+    for (const Match& match : of_a_session) to = store_varint(to, zigzag(match.id));
+    matches = matches.subspan(of_a_session.size());
+    ++sessions;
+  }
+  *to = 0;
+  return to + 1;
+}
+
+}  // namespace
+
+/// A counting sort, which keeps each connection's matches in the order of their events.
+void Shard::sort_by_connection(std::span<const Slice> slices, std::size_t index) {
+  for (const Slice& slice : slices) {
+    for (const Match& match : slice.matches_of(index)) {
+      if (match.connection >= ends_.size()) ends_.resize(2 * match.connection + 1);
+      if (ends_[match.connection]++ == 0) connections_.push_back(match.connection);
+    }
+  }
+  std::uint32_t total = 0;
+  for (const std::uint32_t connection : connections_) total += std::exchange(ends_[connection], total);
+  sorted_.resize(total);
+
+  for (const Slice& slice : slices) {
+    Translation publishers, shapes;
+    std::optional<std::uint32_t> last;
+    for (const Match& match : slice.matches_of(index)) {
+      if (std::exchange(last, match.event) != match.event) {
+        flow::Event& event = events_.emplace_back(slice.events()[match.event]);
+        prefetch(event.publication.event.data(), std::min<std::size_t>(event.publication.event.size(), 256));
+        wire::DictionaryIds& ids = event.dictionary_ids;
+        ids.publisher = publishers.of(ids.publisher, [&] {
+          dictionary_.note_publisher(event.publication.publisher);
+          return dictionary_.last().publisher;
+        });
+        ids.shape = shapes.of(ids.shape, [&] {
+          dictionary_.note_shape(event.publication.event.substr(0, ids.shape_bytes));
+          return dictionary_.last().shape;
+        });
+      }
+      Match& placed = sorted_[ends_[match.connection]++];
+      placed = match;
+      placed.event = events_.size() - 1;
+    }
+  }
+}
+
+template <class Visit>
+void Shard::for_each_connection(Visit visit) {
+  std::uint32_t start = 0;
+  for (const std::uint32_t connection : connections_) {
+    visit(Matches(sorted_).subspan(start, ends_[connection] - start));
+    start = ends_[connection];
+  }
+}
+
+/// The largest share such that all connections fit if none gets more.
+std::size_t Shard::share_of_each_connection(std::size_t most_bytes) {
+  std::vector<std::size_t> needs;
+  for_each_connection([&](Matches matches) {
+    std::size_t& bytes = needs.emplace_back(matches.size() * Slice::kBytesOfAMatch);
+    for (; !matches.empty(); matches = matches.subspan(first_run(matches, &Match::event).size()))
+      bytes += events_[matches.front().event].publication.size();
+  });
+  std::ranges::sort(needs);
+  for (std::size_t served = 0; served < needs.size(); most_bytes -= needs[served++])
+    if (const std::size_t share = most_bytes / (needs.size() - served); needs[served] > share) return share;
+  return SIZE_MAX;
+}
+
+void Shard::run(std::span<const Slice> slices, std::size_t index, std::size_t most_bytes) {
+  sort_by_connection(slices, index);
+  if (sorted_.empty()) return;
+  std::size_t unshared_bytes = 0;
+  boost::unordered_flat_set<const Session*> dropped;
+  for (const Slice& slice : slices) {
+    unshared_bytes += slice.bytes();
+    dropped.insert(slice.costs().dropped.begin(), slice.costs().dropped.end());
+  }
+  const std::size_t share = unshared_bytes <= most_bytes ? SIZE_MAX : share_of_each_connection(most_bytes);
+  output_.frames = std::make_shared<Buffer>();
+  output_.frames->room(std::min(last_bytes_ + last_bytes_ / 2, unshared_bytes));
+  for_each_connection([&](Matches matches) {
+    const auto is_dropped = [&](const Match& match) { return dropped.contains(match.session); };
+    if (!dropped.empty()) matches = {matches.begin(), std::ranges::remove_if(matches, is_dropped).begin()};
+    if (!matches.empty()) encode(matches, share, most_bytes);
+  });
+  last_bytes_ = output_.frames->size();
+}
+
+void Shard::encode(Matches matches, std::size_t share, std::size_t most_bytes) {
+  Buffer& out = *output_.frames;
+  Session* const any_session = matches.front().session;
+  const std::size_t start = out.size(), used_before = start + output_.held_frames.size();
+  std::optional<std::size_t> frame_start;
+  wire::DeltaEncoder delta_encoder;
+  std::uint64_t deliveries = 0;
+  holding_.clear();
+  while (!matches.empty()) {
+    Matches recipients = first_run(matches, &Match::event);
+    const flow::Event& event = events_[recipients.front().event];
+    if (share != SIZE_MAX) [[unlikely]] {
+      // Its first event is written if there is any room at all, or one that is larger than a share would never be.
+      const std::size_t used = out.size() + output_.held_frames.size() - used_before;
+      if (used + event.publication.size() > share && (used > 0 || used_before > most_bytes)) break;
+    }
+    matches = matches.subspan(recipients.size());
+    if (recipients.size() > 1)
+      std::ranges::sort(recipients, {}, [](const Match& match) { return std::pair(match.channel, match.id); });
+    if (!holding_.empty() || !std::ranges::all_of(recipients, &Match::is_plain)) {
+      recipients = set_aside_held(recipients);
+      if (recipients.empty()) continue;
+    }
+    if (!frame_start || out.size() - *frame_start > kLongFrameBytes) {
+      if (frame_start) wire::end_frame(out, *frame_start, wire::ClientType::deliveries);
+      frame_start = wire::begin_frame(out, wire::ClientType::deliveries);
+      delta_encoder = {};
+    }
+    char* to = out.room(wire::DeltaEncoder::most_bytes(event.publication) + most_recipient_bytes(recipients.size()));
+    to = delta_encoder.write(to, event.publication, event.dictionary_ids);
+    out.commit_to(write_recipients(to, recipients, deliveries));
+  }
+  for (const Match& match : matches)
+    if (output_.overflowed.empty() || output_.overflowed.back() != match.session)
+      output_.overflowed.push_back(match.session);
+  output_.deliveries += deliveries;
+  if (!frame_start) return;
+  wire::end_frame(out, *frame_start, wire::ClientType::deliveries);
+  output_.sent.push_back({any_session, start, out.size() - start});
+}
+
+/// After a crash a session's open change batch may or may not be in force, so an event is sent now only if both
+/// outcomes agree on it. The first on which they differ is held, and so are all later ones, to keep their order.
+/// Returns the matches to be sent now, which it has moved to the front.
+Shard::Matches Shard::set_aside_held(const Matches of_an_event) {
+  using Phase = FilterTable::Phase;
+  std::size_t kept = 0;
+  for (Matches rest = of_an_event; !rest.empty();) {
+    const Matches of_a_session = first_run(rest, &Match::channel);
+    rest = rest.subspan(of_a_session.size());
+    const Match first = of_a_session.front();
+    const std::size_t kept_before = kept;
+    ids_before_.clear();
+    for (const Match match : of_a_session) {
+      if (match.phase != Phase::entering) ids_before_.push_back(match.id);
+      if (match.phase != Phase::leaving) of_an_event[kept++] = match;
+    }
+    const Matches after = of_an_event.subspan(kept_before, kept - kept_before);
+    if (!first.is_holding && !holding_.contains(first.channel)) {
+      if (std::ranges::equal(after, ids_before_, {}, &Match::id)) continue;
+      holding_.insert(first.channel);
+    }
+    hold(first.session, events_[first.event], after);
+    kept = kept_before;
+  }
+  return of_an_event.first(kept);
+}
+
+void Shard::hold(Session* session, const flow::Event& event, Matches in_force) {
+  Buffer& out = output_.held_frames;
+  const std::size_t start = out.size();
+  if (!in_force.empty()) {
+    wire::begin_frame(out, wire::ClientType::deliveries);
+    wire::DeltaEncoder::write_alone(out, event.publication);
+    std::uint64_t sessions = 0;
+    out.commit_to(write_recipients(out.room(most_recipient_bytes(in_force.size())), in_force, sessions));
+    wire::end_frame(out, start, wire::ClientType::deliveries);
+  }
+  output_.held.push_back({session, start, out.size() - start});
+}
+
+void Shard::clear() {
+  for (const std::uint32_t connection : connections_) ends_[connection] = 0;
+  connections_.clear();
+  clear_for_next_round(events_);
+  clear_for_next_round(sorted_);
+  dictionary_.forget_if_many();
+  output_.frames.reset();
+  output_.sent.clear();
+  output_.held_frames.clear();
+  output_.held_frames.release_spare();
+  clear_for_next_round(output_.held);
+  clear_for_next_round(output_.overflowed);
+  output_.deliveries = 0;
+}
+
+}  // namespace weir
