@@ -14,7 +14,8 @@ class AHeavyTenant : public testing::Test {
  protected:
   static constexpr std::uint64_t kMemoryLimit = 1 << 30;
 
-  AHeavyTenant() : secure(Settings().with(setting::memory_limit, kMemoryLimit)) {
+  explicit AHeavyTenant(SimWorkers::Conditions workers = {})
+      : secure(Settings().with(setting::memory_limit, kMemoryLimit), /*streams=*/1, workers) {
     for (const char* tenant : {"acme", "rival"}) secure.add_tenant(tenant);
     secure.cluster().on_notice = [this](Machine&, std::string_view what) { ++notices[std::string(what)]; };
   }
@@ -69,14 +70,20 @@ TEST_F(AHeavyTenant, IsUnloadedIfItsFiltersHoldAnotherUp) {
 
 /// The first burst uses up a turn but is within the tenant's share, so nobody is blamed. The second begins to
 /// arrive while the sessions are being replayed to. The tenant must be unloaded then, and not only if they catch up.
-TEST_F(AHeavyTenant, IsUnloadedIfItsFiltersHoldUpTheReplayThatTheyCaused) {
+/// The parameter is how many threads match live events. Each has the whole time for matching.
+struct AHeavyTenantOnThreads : AHeavyTenant, testing::WithParamInterface<std::size_t> {
+  AHeavyTenantOnThreads() : AHeavyTenant({.count = GetParam() == 1 ? 1 : GetParam() + 1}) {}
+};
+INSTANTIATE_TEST_SUITE_P(, AHeavyTenantOnThreads, testing::Values(1, 2));
+
+TEST_P(AHeavyTenantOnThreads, IsUnloadedIfItsFiltersHoldUpTheReplayThatTheyCaused) {
   subscribe_to_patterns(500);
   RawChannel sub = open("rival", Role::subscriber, "desk"), pub = open("rival", Role::publisher, "feed");
   sub.subscribe("n > 0");
   secure.world().run_for(2s);
   Event event;
   event.set("n", std::int64_t{1}).set("s", std::string(kAssumedStringBytes, 'a'));
-  pub.publish(std::vector(600, event));
+  pub.publish(std::vector(600 * GetParam(), event));
   secure.until([&] { return notices["matching_budget_exceeded"] > 0; }, "every session to fall behind");
   ASSERT_EQ(notices["tenant_unloaded"], 0);
   pub.publish(std::vector(4000, event));

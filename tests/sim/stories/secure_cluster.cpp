@@ -57,11 +57,12 @@ void RawChannel::publish(const std::vector<Event>& events) {
   requests += events.size();
 }
 
-SecureCluster::SecureCluster(Settings settings, std::uint32_t streams) {
+SecureCluster::SecureCluster(Settings settings, std::uint32_t streams, SimWorkers::Conditions workers) {
   cluster_.emplace(world_, ClusterPlan{.brokers_in_site = {3},
                                        .shape = {.sites = 1, .streams = streams, .lanes = 1, .groups_per_broker = 3},
                                        .settings = std::move(settings),
-                                       .operator_hash = hash_of(credential_of(kOperator))});
+                                       .operator_hash = hash_of(credential_of(kOperator)),
+                                       .workers = workers});
   if (!world_.run_until([&] { return cluster_->report().why_not_replicated().empty(); }, 30s, 100ms))
     throw std::runtime_error("the cluster did not become fully replicated");
 }

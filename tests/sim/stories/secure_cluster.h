@@ -68,7 +68,7 @@ struct RawChannel {
 /// A tenant's credential and pseudonyms depend only on its name.
 class SecureCluster {
  public:
-  explicit SecureCluster(Settings settings = {}, std::uint32_t streams = 1);
+  explicit SecureCluster(Settings settings = {}, std::uint32_t streams = 1, SimWorkers::Conditions workers = {});
 
   World& world() { return world_; }
   Cluster& cluster() { return *cluster_; }

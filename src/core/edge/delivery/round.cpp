@@ -14,7 +14,7 @@ RoundSizer::Size RoundSizer::size_of(std::size_t events, std::size_t threads, Du
 
 /// A round counts by its events, so that the fixed costs of tiny ones do not make the next look large.
 void RoundSizer::learn(std::size_t events, Work matching, Work encoding) {
-  constexpr double kEventsRemembered = 256, kLeastWorkOfAnEvent = 20;
+  static constexpr double kEventsRemembered = 256, kLeastWorkOfAnEvent = 20;
   const auto blend = [events](double& average, Work work) {
     average = std::max((average * kEventsRemembered + work) / (kEventsRemembered + events), kLeastWorkOfAnEvent);
   };
@@ -51,7 +51,7 @@ void Round::run(std::size_t part, Worker worker) {
     const auto cut = [this](std::size_t slice) { return first_ + events_ * slice / size_.slices; };
     slices_[part].run(plan_, cut(part), cut(part + 1), part == 0, *matchers_[worker.index], worker.clock);
   } else {
-    shards_[part - size_.slices].run(delivered_slices(), part - size_.slices, most_bytes_ / size_.shards);
+    shards_[part - size_.slices].run(delivered_slices(), part - size_.slices, size_.shards, most_bytes_);
   }
   parts_[part] = {worker.index, stopwatch.lap()};
 }
@@ -63,7 +63,7 @@ void Round::wait() {
 
 std::span<const Slice> Round::delivered_slices() const {
   std::size_t count = 1;
-  while (count < size_.slices && slices_[count - 1].matched() == slices_[count - 1].size()) ++count;
+  while (count < size_.slices && !slices_[count - 1].has_stopped()) ++count;
   return slices().first(count);
 }
 

@@ -43,7 +43,7 @@ class Round {
   void cancel() { job_.reset(); }
 
   std::span<const Slice> slices() const { return std::span(slices_).first(size_.slices); }
-  /// The slices up to the first that ran out of time. The events of later ones cannot be delivered without a gap.
+  /// The slices up to the first that stopped. The events of later ones cannot be delivered without a gap.
   std::span<const Slice> delivered_slices() const;
   std::span<const Shard> shards() const { return std::span(shards_).first(size_.shards); }
   /// Tells the sizer what the round took.

@@ -92,16 +92,19 @@ std::size_t Shard::share_of_each_connection(std::size_t most_bytes) {
   return SIZE_MAX;
 }
 
-void Shard::run(std::span<const Slice> slices, std::size_t index, std::size_t most_bytes) {
+void Shard::run(std::span<const Slice> slices, std::size_t index, std::size_t shards, std::size_t bytes_for_all) {
   sort_by_connection(slices, index);
   if (sorted_.empty()) return;
-  std::size_t unshared_bytes = 0;
+  std::size_t unshared_bytes = 0, all_matches = 0;
   boost::unordered_flat_set<const Session*> dropped;
   for (const Slice& slice : slices) {
     unshared_bytes += slice.bytes();
+    all_matches += slice.matches();
     dropped.insert(slice.costs().dropped.begin(), slice.costs().dropped.end());
   }
-  const std::size_t share = unshared_bytes <= most_bytes ? SIZE_MAX : share_of_each_connection(most_bytes);
+  // No shard knows what the others need. This gives them twice the bytes at most, and a lone connection all of them.
+  const std::size_t most_bytes = bytes_for_all * std::max(1.0 / shards, double(sorted_.size()) / all_matches);
+  const std::size_t share = unshared_bytes <= bytes_for_all ? SIZE_MAX : share_of_each_connection(most_bytes);
   output_.frames = std::make_shared<Buffer>();
   output_.frames->room(std::min(last_bytes_ + last_bytes_ / 2, unshared_bytes));
   for_each_connection([&](Matches matches) {
@@ -124,9 +127,9 @@ void Shard::encode(Matches matches, std::size_t share, std::size_t most_bytes) {
     Matches recipients = first_run(matches, &Match::event);
     const flow::Event& event = events_[recipients.front().event];
     if (share != SIZE_MAX) [[unlikely]] {
-      // Its first event is written if there is any room at all, or one that is larger than a share would never be.
-      const std::size_t used = out.size() + output_.held_frames.size() - used_before;
-      if (used + event.publication.size() > share && (used > 0 || used_before > most_bytes)) break;
+      // While there is room, one event may go beyond the share. Otherwise one that is larger would never be written.
+      const std::size_t total = out.size() + output_.held_frames.size(), used = total - used_before;
+      if (used + (total > most_bytes ? event.publication.size() : 0) > share) break;
     }
     matches = matches.subspan(recipients.size());
     if (recipients.size() > 1)

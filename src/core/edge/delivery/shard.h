@@ -29,10 +29,9 @@ class alignas(64) Shard {
     std::uint64_t deliveries = 0;
   };
 
-  /// If its connections together would take over `most_bytes`, those that would take the most are cut short.
-  void run(std::span<const Slice> slices, std::size_t index, std::size_t most_bytes);
+  /// If the connections of all shards would take over `bytes_for_all`, those that would take the most are cut short.
+  void run(std::span<const Slice> slices, std::size_t index, std::size_t shards, std::size_t bytes_for_all);
   const Output& output() const { return output_; }
-  std::size_t matches() const { return sorted_.size(); }
   void clear();
 
  private:

@@ -10,10 +10,8 @@ void Slice::match(const Plan& plan, std::size_t first, Matcher& matcher, IsServe
   const FilterTable& filters = matcher.filters();
   const Matches& found = matcher.found();
   const bool is_replay = plan.job.replay.has_value();
-  std::size_t kept = 0;
   const auto must_stop = [&] {
-    return !matcher.must_match_one() &&
-           (matcher.is_out_of_time() || kept > plan.most_matches || bytes_ > plan.most_bytes);
+    return !matcher.must_match_one() && (matcher.is_out_of_time() || kept_ > plan.most_matches || is_out_of_bytes_);
   };
   while (matched_ < size_ && !must_stop()) {
     const std::size_t group = matcher.match(*events_, first + matched_, first + size_);
@@ -27,7 +25,7 @@ void Slice::match(const Plan& plan, std::size_t first, Matcher& matcher, IsServe
       ++wanted_;
       costs_.work.add_matches(versions.size(), [&](std::size_t one) { return filters.account_of(versions[one]); });
       const flow::Event event = (*events_)[index];
-      const std::size_t kept_before = kept;
+      const std::size_t kept_before = kept_;
       for (const Version version : versions) {
         const FilterTable::Entry& entry = filters[version];
         if (entry.phase == Phase::unindexed || entry.phase == Phase::retired || !is_served(*entry.session, event))
@@ -38,9 +36,10 @@ void Slice::match(const Plan& plan, std::size_t first, Matcher& matcher, IsServe
         matches_[shard_of(session.connection_slot, plan.shards)].push_back(
             {entry.id, &session, index, session.channel, session.connection_slot,
              is_replay ? Phase::steady : entry.phase, session.is_holding()});
-        ++kept;
+        ++kept_;
       }
-      bytes_ += (kept - kept_before) * (event.publication.size() + kBytesOfAMatch);
+      bytes_ += (kept_ - kept_before) * (event.publication.size() + kBytesOfAMatch);
+      is_out_of_bytes_ = bytes_ > plan.most_bytes;
       if (must_stop()) return costs_.work.count_undelivered(group - at - 1);
     }
   }
@@ -78,7 +77,8 @@ void Slice::clear() {
   for (std::vector<Match>& of_a_shard : matches_) clear_for_next_round(of_a_shard);
   costs_.clear();
   long_searches_.clear();
-  size_ = matched_ = wanted_ = bytes_ = 0;
+  size_ = matched_ = wanted_ = kept_ = bytes_ = 0;
+  is_out_of_bytes_ = false;
 }
 
 }  // namespace weir

@@ -59,6 +59,9 @@ class alignas(64) Slice {
   std::size_t size() const { return size_; }
   std::size_t matched() const { return matched_; }
   std::size_t wanted() const { return wanted_; }
+  std::size_t matches() const { return kept_; }
+  /// It has left events unmatched, or has used up its bytes.
+  bool has_stopped() const { return matched_ < size_ || is_out_of_bytes_; }
   /// What its deliveries would take if no two of them shared a connection.
   std::size_t bytes() const { return bytes_; }
   const MatchingCosts& costs() const { return costs_; }
@@ -72,7 +75,8 @@ class alignas(64) Slice {
   std::vector<std::vector<Match>> matches_;  ///< By shard.
   MatchingCosts costs_;
   LongSearchResults long_searches_;
-  std::size_t size_ = 0, matched_ = 0, wanted_ = 0, bytes_ = 0;
+  std::size_t size_ = 0, matched_ = 0, wanted_ = 0, kept_ = 0, bytes_ = 0;
+  bool is_out_of_bytes_ = false;
 };
 
 }  // namespace weir

@@ -1,0 +1,190 @@
+#include "core/edge/delivery/round.h"
+
+#include "core/edge/sessions/settings.h"
+#include "tests/support/edge_fixtures.h"
+
+namespace weir {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+using Phase = FilterTable::Phase;
+
+/// Cuts every job into as many parts as it can, and runs those of each stage backwards, when the job is waited for.
+struct BackwardWorkers final : Workers {
+  struct LateJob final : Job {
+    bool is_done() const override { return !run; }
+    void wait() override {
+      if (run) std::exchange(run, nullptr)();
+    }
+    std::function<void()> run;
+  };
+
+  std::size_t count() const override { return 5; }
+  Duration least_part() const override { return least; }
+  Worker own_thread() const override { return {}; }
+  std::unique_ptr<Job> start(Priority, Stages stages, Task task) override {
+    most_parts = std::max(most_parts, stages.parts());
+    auto job = std::make_unique<LateJob>();
+    job->run = [=, this] {
+      for (std::size_t part = stages.first; part-- > 0;) task(part, {part % count()});
+      for (std::size_t part = stages.parts(); part-- > stages.first;) task(part, {part % count()});
+    };
+    return job;
+  }
+
+  Duration least = 1ns;
+  std::size_t most_parts = 0;
+};
+
+struct RoundTest : SessionsFixture {
+  void add_filter(Session& session, wire::SubscriptionId id, std::string_view selector, Phase phase = Phase::steady) {
+    const Filter filter = *Filter::parse(selector);
+    FilterTable& filters = dispatcher.filters();
+    filters.index(filters.add_to_summary(session, id, filter, filter.footprint().cost(selector.size())), filter, phase);
+  }
+
+  /// The events are numbered from 1. Their publishers and shapes change now and then.
+  static flow::EventWriter events_with(const std::vector<std::int64_t>& values) {
+    flow::EventWriter writer;
+    wire::Dictionary dictionary;
+    for (Offset number = 0; const std::int64_t x : values) {
+      Event event;
+      event.set("x", x);
+      if (++number % 7 == 0) event.set("y", x);
+      const std::string bytes(event.bytes());
+      const wire::Publication publication{x % 5 == 4 ? "other" : "publisher", number, bytes};
+      writer.add({number, publication, dictionary.of(publication)});
+    }
+    return writer;
+  }
+  bool deliver(const std::vector<std::int64_t>& values) {
+    const flow::EventWriter events = events_with(values);
+    dispatcher.gather_live({.to = values.size(), .events = events.view(), .count = events.count()});
+    dispatcher.start_round();
+    return dispatcher.finish_round();
+  }
+
+  BackwardWorkers workers;
+  Context on_workers{.workers = workers};
+  const std::unique_ptr<Summary> summary = make_summary("exact");
+  Dispatcher dispatcher{on_workers, clients, *summary};
+  const SessionRef session = add_session("s");
+};
+
+TEST_F(RoundTest, AClientGetsTheSameBytesHoweverTheRoundIsCut) {
+  constexpr std::uint32_t kConnections = 9;
+  for (std::uint32_t n = 0; n < 60; ++n) {
+    Session& next = *add_session(fmt::format("s{}", n), {ConnectionId{10 + n % kConnections}, 100 - n});
+    for (int id = 0; id < 3; ++id) add_filter(next, -id, fmt::format("x BETWEEN {} AND {}", n + id, n + 20));
+  }
+  std::vector<std::int64_t> values;
+  for (int n = 0; n < 500; ++n) values.push_back(n * 37 % 100);
+  const auto bytes_sent = [&](Duration least_part) {
+    workers.least = least_part;
+    EXPECT_TRUE(deliver(values));
+    std::vector<std::string> all;
+    for (std::uint32_t n = 0; n < kConnections; ++n) {
+      all.emplace_back(clients.output(ConnectionId{10 + n}).view());
+      EXPECT_GT(clients.read(ConnectionId{10 + n}).size(), 300u);
+    }
+    return all;
+  };
+  const std::vector<std::string> uncut = bytes_sent(1s);
+  ASSERT_EQ(workers.most_parts, 0u);
+  EXPECT_EQ(bytes_sent(1ns), uncut);
+  EXPECT_EQ(workers.most_parts, 8u);
+}
+
+TEST_F(RoundTest, NothingIsWrittenUntilTheWorkersHaveEnded) {
+  add_filter(*session, 7, "x > 0");
+  const flow::EventWriter events = events_with({1});
+  dispatcher.gather_live({.to = 1, .events = events.view(), .count = 1});
+  dispatcher.start_round();
+  EXPECT_FALSE(dispatcher.is_round_done());
+  EXPECT_THAT(clients.read(kClient), IsEmpty());
+  dispatcher.write_round();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 1 to 1:7"));
+  EXPECT_TRUE(dispatcher.finish_round());
+  EXPECT_THAT(clients.read(kClient), IsEmpty());
+}
+
+TEST_F(RoundTest, ASessionThatBeginsToHoldInOneSliceHoldsInTheLaterOnes) {
+  add_filter(*session, 7, "x > 0", Phase::leaving);
+  add_filter(*session, 7, "x > 5", Phase::entering);
+  add_filter(*session, 8, "x = -1");
+  add_filter(*add_session("beside", {kClient, 2}), 1, "x = -1");
+  EXPECT_TRUE(deliver({9, 3, -1, 9}));
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 1 to 1:7", "event 3 to 2:1"));
+  dispatcher.writer().release(*session);
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 3 to 1:8", "event 4 to 1:7"));
+}
+
+TEST_F(RoundTest, NoEventIsDeliveredAfterOneThatThereWasNoTimeFor) {
+  on_workers.settings[setting::matching_per_turn] = 100us;
+  add_filter(*session, 7, "x = 1");
+  Session& heavy = *add_session("heavy", {kOtherClient, 1});
+  for (int id = 0; id < 5000; ++id) add_filter(heavy, id, "x = 2");
+  EXPECT_FALSE(deliver({1, 1, 2, 1, 1, 1, 1, 1}));
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 1 to 1:7", "event 2 to 1:7"));
+}
+
+TEST_F(RoundTest, ASessionWhoseLongSearchIsLeftOutGetsNothingOfLaterSlices) {
+  on_workers.settings[setting::matching_per_turn] = 4ms;
+  std::string patterns = "s LIKE '%a_b%'";
+  for (int n = 0; n < 100; ++n) patterns += fmt::format(" OR s LIKE '%a_{}%'", n);
+  add_filter(*session, 7, patterns);
+  add_filter(*session, 8, "x = 1");
+  add_filter(*add_session("beside", {kClient, 2}), 1, "x = 1");
+  flow::EventWriter events;
+  wire::Dictionary dictionary;
+  for (const Event& event : {Event().set("s", std::string(50'000, 'a')), Event().set("x", 1)}) {
+    const std::string bytes(event.bytes());
+    const wire::Publication publication{"publisher", events.count() + 1, bytes};
+    events.add({publication.number, publication, dictionary.of(publication)});
+  }
+  dispatcher.gather_live({.to = 2, .events = events.view(), .count = 2});
+  dispatcher.start_round();
+  EXPECT_TRUE(dispatcher.finish_round());
+  EXPECT_THAT(dispatcher.overflows().take(), ElementsAre(session));
+  EXPECT_THAT(clients.read(kClient), ElementsAre("event 2 to 2:1"));
+}
+
+TEST_F(RoundTest, OnlyTheConnectionThatWouldTakeTheMostIsCutShort) {
+  on_workers.settings[setting::edge_backlog_bytes] = 8 * 2000;
+  add_filter(*session, 7, "x >= 0");
+  add_filter(*add_session("light", {kOtherClient, 1}), 1, "x = 1");
+  std::vector<std::int64_t> values(1000);
+  values.back() = 1;
+  EXPECT_TRUE(deliver(values));
+  EXPECT_THAT(dispatcher.overflows().take(), ElementsAre(session));
+  EXPECT_LT(clients.output(kClient).size(), 2100u);
+  EXPECT_THAT(clients.read(kOtherClient), ElementsAre("event 1000 to 1:1"));
+}
+
+TEST_F(RoundTest, AReplayOnSeveralWorkersKeepsItsOrderAndItsLimitOnBytes) {
+  on_workers.settings[setting::edge_backlog_bytes] = 8 * 2000;
+  add_filter(*session, 7, "x >= 0");
+  const Offsets cursor{0};
+  as_owner(session->progress).replayed = &cursor;
+  as_owner(session->progress).sent = offset_vector_at({10});
+  flow::EventList events = flow::EventList::for_clients();
+  events.add({.to = 200, .events = events_with(std::vector<std::int64_t>(200)).view()});
+  LongSearchResults results;
+  std::vector<std::string> got, expected;
+  for (std::size_t next = 0; next < events.size(); dispatcher.charge_tenants()) {
+    dispatcher.begin_replay(1, /*is_shared=*/false);
+    next = dispatcher.deliver_replayed(events, next, 0, cursor, results);
+    ASSERT_THAT(dispatcher.overflows().take(), IsEmpty());
+    ASSERT_LT(clients.output(kClient).size(), 700u);
+    std::ranges::copy(clients.read(kClient), std::back_inserter(got));
+  }
+  for (int number = 11; number <= 200; ++number) expected.push_back(fmt::format("event {} to 1:7", number));
+  EXPECT_EQ(got, expected);
+  EXPECT_GT(workers.most_parts, 5u);
+  as_owner(session->progress).replayed = nullptr;
+}
+
+}  // namespace
+}  // namespace weir
