@@ -10,7 +10,7 @@ std::uint64_t left_of(std::uint64_t limit, std::uint64_t used) { return limit - 
 }  // namespace
 
 Dispatcher::Dispatcher(Context& context, Network& network, Summary& summary)
-    : context_(context), filters_(summary, context.workers.count()), writer_(context, network, overflows_) {}
+    : context_(context), filters_(summary, context.workers), writer_(context, network, overflows_) {}
 
 const Session* Dispatcher::session_at_work(std::size_t worker) const {
   if (const auto loading = filters_.load_marker(worker).subject()) return (*loading)->is_active() ? *loading : nullptr;

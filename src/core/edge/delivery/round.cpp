@@ -30,6 +30,7 @@ Round::Round(Context& context, FilterTable& filters)
 void Round::start(const Slice::Plan& plan, std::size_t first, std::size_t end, RoundSizer::Size size,
                   std::size_t most_bytes) {
   WEIR_CHECK(parts_.empty());
+  filters_.freeze();
   plan_ = plan;
   plan_.shards = size.shards;
   first_ = first;
@@ -80,6 +81,7 @@ void Round::report_to(RoundSizer& sizer) const {
 
 void Round::clear() {
   WEIR_CHECK(!job_);
+  filters_.thaw();
   for (std::size_t slice = 0; slice < size_.slices; ++slice) {
     filters_.absorb(matchers_[parts_[slice].worker]->scratch());
     slices_[slice].clear();

@@ -40,9 +40,8 @@ struct BackwardWorkers final : Workers {
 
 struct RoundTest : SessionsFixture {
   void add_filter(Session& session, wire::SubscriptionId id, std::string_view selector, Phase phase = Phase::steady) {
-    const Filter filter = *Filter::parse(selector);
     FilterTable& filters = dispatcher.filters();
-    filters.index(filters.add_to_summary(session, id, filter, filter.footprint().cost(selector.size())), filter, phase);
+    filters.set_phase(filters.add_in_force(session, id, compiled_for(nullptr, selector)), phase);
   }
 
   /// The events are numbered from 1. Their publishers and shapes change now and then.

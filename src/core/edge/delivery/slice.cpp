@@ -28,7 +28,7 @@ void Slice::match(const Plan& plan, std::size_t first, Matcher& matcher, IsServe
       const std::size_t kept_before = kept_;
       for (const Version version : versions) {
         const FilterTable::Entry& entry = filters[version];
-        if (entry.phase == Phase::unindexed || entry.phase == Phase::retired || !is_served(*entry.session, event))
+        if (entry.phase == Phase::waiting || entry.phase == Phase::retired || !is_served(*entry.session, event))
           continue;
         // A session that is behind has its change batch opened at the cursor of its replay.
         if (is_replay && entry.phase == Phase::leaving) continue;

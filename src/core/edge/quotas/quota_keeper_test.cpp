@@ -9,9 +9,9 @@ using testing::IsEmpty;
 
 struct QuotaKeeperTest : DeliveryFixture {
   Error charge(std::string_view selector, Version replaces = kNoVersion) {
-    Change change{};
-    const Filter filter = *Filter::parse(selector);
-    return quotas.charge(*session, change, filter, filter.footprint().cost(selector.size()), replaces);
+    Change change;
+    change.compiled = compiled_for(&account, selector);
+    return quotas.charge(*session, change, replaces);
   }
 
   Account& account = context.tenants.accounts["t"];
@@ -56,7 +56,8 @@ TEST_F(QuotaKeeperTest, CountsAfreshBeforeItRefusesIfSessionsHaveGone) {
 
 TEST_F(QuotaKeeperTest, WithTooManyBytesPendingOnlyASessionsOnlyChangeIsTaken) {
   account.pending_bytes = context.most_pending_bytes();
-  Change first{.selector = "x > 1"}, second{.selector = "x > 2"}, third{.selector = "x > 3"};
+  Change first, second, third;
+  first.selector = second.selector = third.selector = "x > 1";
   EXPECT_EQ(quotas.reserve(*session, first).code, Code::ok);
   EXPECT_EQ(first.error.code, Code::ok);
 
