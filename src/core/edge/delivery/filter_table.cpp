@@ -7,7 +7,7 @@ namespace weir {
 Version FilterTable::create(Session& session, wire::SubscriptionId id, const CompiledFilter& compiled,
                             Version replaces) {
   constexpr std::uint32_t kMostWork = (1 << 24) - 1;
-  WEIR_CHECK(compiled.cost.bytes <= UINT32_MAX);
+  WEIR_CHECK(compiled.cost.bytes <= UINT32_MAX && (!is_frozen_ || versions_.has_room_for(1)));
   const Version version = versions_.reserve();
   Entry& entry = versions_[version] = {&session, id, summary_.add(compiled.filter), Phase::waiting};
   entry.work = std::min<Work>(compiled.cost.work, kMostWork);
@@ -53,7 +53,14 @@ Work FilterTable::collect_index_updates() {
       });
 }
 
+void FilterTable::freeze() {
+  await_index();
+  versions_.make_room_for(2 * kVersionsOfATurn);
+  is_frozen_ = true;
+}
+
 void FilterTable::retire(Version version) {
+  WEIR_CHECK(!is_frozen_);
   Entry& entry = versions_[version];
   if (entry.phase == Phase::retired) return;
   entry.phase = Phase::retired;
@@ -79,7 +86,7 @@ void FilterTable::remove_from_index(Version version) {
 Work FilterTable::clear_one() {
   const Version version = to_clear_.back();
   to_clear_.pop_back();
-  WEIR_CHECK(versions_[version].phase == Phase::retired);
+  WEIR_CHECK(versions_[version].phase == Phase::retired && !is_frozen_);
   const Work estimated = cost(version).work_to_load() / 2;
   if (counted(version)) {
     forms_.remove(*charges_[version].account, charges_[version].form);
