@@ -77,11 +77,23 @@ MarkWriter::Offsets Logs::saved_offsets_of_led() const {
   return offsets;
 }
 
+void Logs::keep_warm_backups() {
+  for (const auto& [log, replica] : replicas_) {
+    if (services_.context.cluster.membership.is_stream(log) || replica->is_leading()) continue;
+    const bool is_taking_over = replica->learner() != kNoBroker;
+    if (replica->is_trusted())
+      edge_.warm_backups().keep(log, static_cast<SessionTable&>(replica->state_machine()), is_taking_over);
+    else
+      edge_.warm_backups().drop(log);
+  }
+}
+
 void Logs::work() {
   create_own_replicas();
   for (auto& [log, stream] : streams_) stream.stream_writer.work();
   for (const auto& [log, replica] : replicas_) replica->work();
   for (auto& [log, stream] : streams_) stream.stream_sender.work();
+  keep_warm_backups();
   if (!services_.context.clock.housekeeping) return;
   for (const LogId log : services_.placements.take_unanswered()) ask_holders(log);
   std::erase_if(replicas_, [this](const auto& held) {

@@ -35,6 +35,7 @@ class Logs {
  private:
   void create_own_replicas();
   void ask_holders(LogId log);
+  void keep_warm_backups();
   void on_leading(LogId log, bool leading);
 
   LogServices& services_;

@@ -46,6 +46,8 @@ void LogMover::rebalance() {
     return;
   }
   if (step.kind == Kind::add_learner) return change_.add_learner(step.learner);
+  const Instant patience_ends = state_.changed_at + 3 * context_.settings[setting::failback_delay];
+  if (state_.backup()->progress().is_warming && context_.clock.now < patience_ends) return;
   if (!planner_.is_backup_ready_to_lead() || !change_.directory_is_answering()) return;
   state_.leading().handover.emplace();
   if (step.kind == Kind::make_way) planner_.on_making_way();

@@ -2,6 +2,7 @@
 
 #include "core/broker/clients/settings.h"
 #include "core/cluster/settings.h"
+#include "core/edge/backup/settings.h"
 #include "core/edge/sessions/settings.h"
 #include "core/flow/settings.h"
 #include "core/log/journal/space_budget.h"
@@ -64,6 +65,7 @@ Settings draw_settings(World& world) {
   shrink("catch_up_buffer_bytes", settings[setting::catch_up_buffer_bytes], 512);
   shrink("replay_cache_bytes", settings[setting::replay_cache_bytes], 256);
   if (random("session_imbalance").percent(25)) settings[setting::session_imbalance] = 1;
+  if (random("warm_backup_bytes").percent(60)) settings[setting::warm_backup_bytes] = 0;
   settings[setting::memory_limit] = 1 << 30;
   // A match counts as 30 ns and checks are sampled every 20 us, so turns run out of time at all sorts of places.
   if (random("matching_per_turn").percent(30))

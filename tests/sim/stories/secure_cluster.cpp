@@ -58,9 +58,8 @@ void RawChannel::publish(const std::vector<Event>& events) {
   requests += events.size();
 }
 
-SecureCluster::SecureCluster(Settings settings, std::uint32_t streams) {
-  settings[setting::session_imbalance] = 1'000'000;  // A RawConnection follows no redirect to another broker.
 SecureCluster::SecureCluster(Settings settings, std::uint32_t streams, SimWorkers::Conditions workers) {
+  settings[setting::session_imbalance] = 1'000'000;  // A RawConnection follows no redirect to another broker.
   cluster_.emplace(world_, ClusterPlan{.brokers_in_site = {3},
                                        .shape = {.sites = 1, .streams = streams, .lanes = 1, .groups_per_broker = 3},
                                        .settings = std::move(settings),

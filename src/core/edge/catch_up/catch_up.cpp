@@ -98,7 +98,7 @@ void CatchUp::expect(Session& session, bool is_resuming) {
 }
 
 void CatchUp::join(Session& session) {
-  WEIR_CHECK(session.state == State::joining && session.is_loaded() && session.batch_size() == 0);
+  WEIR_CHECK(session.state == State::joining && session.join_fence() != 0 && session.batch_size() == 0);
   Session::Progress& progress = session.progress.edit();
   progress.joined = offsets_.current();
   if (progress.has_gap || (progress.sent && !session.record().selectors.empty()))
@@ -181,7 +181,7 @@ void CatchUp::on_connection_full(const ClientConnection& connection) {
 }
 
 void CatchUp::fall_behind(Session& session, OffsetVector sent) {
-  WEIR_CHECK(sent && session.is_active() && session.is_loaded());
+  WEIR_CHECK(sent && session.is_active() && session.join_fence() != 0);
   dispatcher_.writer().discard_held(session);
   Session::Progress& progress = session.progress.edit();
   progress.sent = std::move(sent);
@@ -409,7 +409,9 @@ bool CatchUp::has_failed_over(const Session& session) const {
 /// and only that broker's few failover targets want it, so a relay would fetch all events with nobody to share them.
 bool CatchUp::should_read_primaries(const ReplayGroup& replay_group, const Offsets& now) const {
   const Context& context = flows_.context;
-  return context.clock.now - context.clock.started > context.settings[setting::failback_delay] &&
+  // An edge that floods, as it does for borrowed filters, is sent every event anyway.
+  return !upstream_.is_flooding() && replay_group.sources() == BorrowedIndexes::kOwn &&
+         context.clock.now - context.clock.started > context.settings[setting::failback_delay] &&
          std::ranges::all_of(replay_group.members,
                              [&](const SessionRef& member) { return has_failed_over(*member); }) &&
          replay_group.bytes_of_filters() <=
@@ -435,6 +437,13 @@ std::uint64_t CatchUp::ReplayGroup::bytes_of_filters() const {
   for (const SessionRef& member : members)
     if (has(member)) bytes += member->loaded().bytes;
   return bytes;
+}
+
+BorrowedIndexes::Sources CatchUp::ReplayGroup::sources() const {
+  BorrowedIndexes::Sources sources = 0;
+  for (const SessionRef& member : members)
+    if (has(member)) sources |= 1u << member->borrows_from();
+  return sources;
 }
 
 bool CatchUp::ReplayGroup::has_several_tenants() const {
@@ -683,7 +692,7 @@ void CatchUp::work() {
       std::max<std::size_t>(std::ranges::count(replay_groups_, false, &ReplayGroup::is_paused), 1);
   replay_groups_.remove_if([&](ReplayGroup& replay_group) {
     const bool is_shared = replay_group.has_several_tenants();
-    dispatcher_.begin_replay(sharing, is_shared);
+    dispatcher_.begin_replay(sharing, is_shared, replay_group.sources());
     if (!is_shared) return advance(replay_group);
     const MatchingWork before = dispatcher_.work_of_replays();
     if (advance(replay_group)) return true;

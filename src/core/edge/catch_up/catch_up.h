@@ -116,6 +116,7 @@ class CatchUp {
     bool has_at_most(std::size_t filters) const;
     std::uint64_t bytes_of_filters() const;
     bool has_several_tenants() const;
+    BorrowedIndexes::Sources sources() const;
     std::unique_ptr<Summary> summarise(LoadMarker& marker) const;
     bool waits_on(flow::Stream stream) const { return barrier && cursor[stream] >= (*barrier)[stream]; }
     bool has(const SessionRef& session) const { return session->progress().replayed == &cursor; }

@@ -98,8 +98,9 @@ void ChangePipeline::start(Session& session, std::uint64_t client_has) {
   changes.client_has = std::min(client_has, outcomes.taken);
 }
 
-void ChangePipeline::add_stored_filter(Session& session, wire::SubscriptionId id, const CompiledFilter& compiled) {
-  session.changes.edit().versions[id] = filters_.add_in_force(session, id, compiled);
+void ChangePipeline::add_stored_filter(Session& session, wire::SubscriptionId id, CompiledFilter& compiled) {
+  const Version version = session.changes.edit().versions[id] = filters_.add(session, id, compiled);
+  if (!session.is_borrowing()) filters_.set_phase(version, Phase::steady);
 }
 
 void ChangePipeline::close_gracefully(Session& session) {

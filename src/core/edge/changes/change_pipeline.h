@@ -41,8 +41,8 @@ class ChangePipeline final : public Checkpoints::Listener {
 
   /// Goes on from the session's record, and repeats the answers after `client_has`, which the client has missed.
   void start(Session& session, std::uint64_t client_has);
-  /// Puts into force a filter from the session's record.
-  void add_stored_filter(Session& session, wire::SubscriptionId id, const CompiledFilter& compiled);
+  /// Has a filter from the session's record indexed. It is in force from then on, unless the session is borrowing.
+  void add_stored_filter(Session& session, wire::SubscriptionId id, CompiledFilter& compiled);
   /// Closes the session once its changes have been answered and the client has confirmed all that it was sent.
   void close_gracefully(Session& session);
   /// Has all the session's filters retired, and drops its pending changes.

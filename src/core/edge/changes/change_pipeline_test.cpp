@@ -448,7 +448,8 @@ TEST_F(ALargeSession, MatchesNothingWhileItIsRetiredThoughItsConnectionIsGoneAnd
   Session& back = sessions.add(*group, {kOtherClient, 1}, "t/large");
   group->attach(back, number);
   back.state = Session::State::live;
-  changes.add_stored_filter(back, 1000, compiled_for(back.account, "x >= 0"));
+  CompiledFilter stored = compiled_for(back.account, "x >= 0");
+  changes.add_stored_filter(back, 1000, stored);
   for (int x = 0; x < kFilters; ++x) {
     deliver(x);
     dispatcher.charge_tenants();

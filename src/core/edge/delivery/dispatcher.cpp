@@ -85,7 +85,7 @@ bool Dispatcher::finish_round() {
   return std::exchange(was_complete_, true);
 }
 
-void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared) {
+void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared, BorrowedIndexes::Sources sources) {
   const Work per_turn = context_.settings[setting::matching_per_turn] / 1ns;
   MatchingCosts& costs = charges_.replays();
   costs.long_searches.clear();
@@ -94,7 +94,8 @@ void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared) {
   replay_limits_ = {.is_shared = is_shared,
                     .long_search_share = std::max<Work>(per_turn / 8 / replay_groups, 1),
                     .work = costs.work.total() + (sweeper_.is_clearing_for_a_shed_tenant() ? 0 : work),
-                    .bytes = replay_bytes_ + bytes_per_round() / 4 / replay_groups};
+                    .bytes = replay_bytes_ + bytes_per_round() / 4 / replay_groups,
+                    .sources = sources};
 }
 
 std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
@@ -108,7 +109,8 @@ std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::siz
                          .results = &results,
                          .is_shared = replay_limits_.is_shared,
                          .must_match_one = costs.work.total() <= replay_limits_.work + kMostWorkBeyondLimit,
-                         .most_work_of_a_tenant = charges_.most_work_of_a_replay()};
+                         .most_work_of_a_tenant = charges_.most_work_of_a_replay(),
+                         .sources = replay_limits_.sources};
   for (end = std::min(end, events.size()); first < end; replay.must_match_one = false) {
     const Work work = left_of(replay_limits_.work, costs.work.total());
     // The work of slices after one that stops early is wasted, so a round takes only what should fit with ease.

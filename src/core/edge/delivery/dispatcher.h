@@ -48,8 +48,10 @@ class Dispatcher {
   // ---- Replays, between live rounds ----
 
   /// Call it before a replay group's deliveries in a turn. That group gets an equal share of the turn with the others
-  /// of `replay_groups`. `is_shared` says that it has sessions of several tenants.
-  void begin_replay(std::size_t replay_groups, bool is_shared);
+  /// of `replay_groups`. `is_shared` says that it has sessions of several tenants, and `sources` where their filters
+  /// are.
+  void begin_replay(std::size_t replay_groups, bool is_shared,
+                    BorrowedIndexes::Sources sources = BorrowedIndexes::kAll);
   /// Sends one stream's events, from the one with the index `first`, to the sessions whose `replayed` is `cursor`.
   /// It stops before the index `end`. Returns the index of the first that is left for a later call. The workers help
   /// if there are many.
@@ -103,6 +105,7 @@ class Dispatcher {
     bool is_shared = false;
     Work long_search_share = 0, work = 0;
     std::size_t bytes = 0;
+    BorrowedIndexes::Sources sources = BorrowedIndexes::kAll;
   } replay_limits_;
 
   Round round_{context_, filters_};  ///< Last, since its workers read the others.

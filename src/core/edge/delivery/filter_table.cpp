@@ -38,6 +38,16 @@ Version FilterTable::add_in_force(Session& session, wire::SubscriptionId id, con
   return version;
 }
 
+Version FilterTable::add_borrowed(Session& session, wire::SubscriptionId id) {
+  WEIR_CHECK(!is_frozen_);
+  return versions_.insert({&session, id, kNone, Phase::steady});
+}
+
+void FilterTable::drop_borrowed(Version version) {
+  set_phase(version, Phase::retired);
+  versions_.erase(version);
+}
+
 void FilterTable::prefetch_counts(const CompiledFilter& compiled, Version replaces) const {
   if (!KeyCounts::has_same_keys(counted(replaces), compiled.keys)) keys_.prefetch(compiled.keys.hashes);
 }
@@ -105,6 +115,14 @@ std::size_t FilterTable::spare_bytes() const {
 std::vector<wire::SubscriptionId> FilterTable::accepting(const Session& session, Bytes event) {
   std::vector<Version> matches;
   updater_.index().match(event, matches);
+  if (session.is_borrowing()) {
+    const BorrowedIndexes::Borrowed& borrowed = borrowed_.by_source[session.borrows_from()];
+    Matches tags;
+    Index::Scratch scratch;
+    borrowed.index->match({&event, 1}, tags, scratch);
+    for (const std::uint32_t tag : tags.all())
+      if (borrowed.versions[tag] != kNoVersion) matches.push_back(borrowed.versions[tag]);
+  }
   std::vector<wire::SubscriptionId> ids;
   for (const Version version : matches) {
     const Entry& entry = versions_[version];

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/slots.h"
+#include "core/edge/delivery/borrowed_indexes.h"
 #include "core/edge/delivery/form_counts.h"
 #include "core/edge/delivery/index_updater.h"
 #include "core/edge/delivery/key_counts.h"
@@ -103,6 +104,14 @@ class FilterTable {
   Work collect_index_updates();
   std::vector<Overrun> take_overruns() { return std::exchange(overruns_, {}); }
 
+  // ---- For BorrowedFilters, while nothing is being matched ----
+
+  BorrowedIndexes& borrowed() { return borrowed_; }
+  const BorrowedIndexes& borrowed() const { return borrowed_; }
+  /// Creates a `steady` version for a filter in one of those. It is in no summary, costs nothing, and is never retired.
+  Version add_borrowed(Session& session, wire::SubscriptionId id);
+  void drop_borrowed(Version version);
+
   // ---- For matching ----
 
   /// Between these two, other threads read the index and the entries of its versions, so none of that may change.
@@ -159,6 +168,7 @@ class FilterTable {
   SparseArray<Charge> charges_;  ///< By version. One that has no tenant has no place.
   std::vector<Version> to_clear_;
   std::vector<Overrun> overruns_;
+  BorrowedIndexes borrowed_;
   FormCounts forms_;
   KeyCounts keys_;
   bool is_frozen_ = false;

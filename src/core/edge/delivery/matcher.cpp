@@ -23,7 +23,12 @@ std::size_t Matcher::match_group(std::span<const Bytes> events) {
   measured_long_checks_ = 0;
   walks_.clear();
   Stopwatch stopwatch(clock_);
-  filters_.match(events, found_, scratch_, *this);
+  const BorrowedIndexes::Sources sources = job_.replay ? job_.replay->sources : BorrowedIndexes::kAll;
+  if (sources & BorrowedIndexes::kOwn)
+    filters_.match(events, found_, scratch_, *this);
+  else
+    found_.clear(events.size());
+  borrowed_.add_matches(sources, events, found_);
   const Work measured = stopwatch.lap() - measured_long_checks_, estimated = work.total() - before;
   charge_for_slow_walks(std::max<std::size_t>(found_.events(), 1), measured, estimated);
   work.add(nullptr, measured / 2 - std::min(measured / 2, work.total() - before));
@@ -120,7 +125,8 @@ bool Matcher::finish_deferred_checks(Bytes event) {
 }
 
 const Session* Matcher::session_at_work() const {
-  const auto version = check_marker.subject();
+  std::optional<Version> version = check_marker.subject();
+  if (!version) version = borrowed_.version_at_work();
   return version && !filters_[*version].is_void() ? filters_[*version].session : nullptr;
 }
 

@@ -19,6 +19,7 @@ class Matcher final : private CheckObserver {
     bool is_shared = false;          ///< It has sessions of several tenants.
     bool must_match_one = false;     ///< The first event is matched whatever the limit, so that it makes progress.
     Work most_work_of_a_tenant = 0;  ///< Beyond this, even that event is abandoned.
+    BorrowedIndexes::Sources sources = BorrowedIndexes::kAll;  ///< The indexes that have its sessions' filters.
   };
   struct Job {
     MatchingCosts* costs = nullptr;  ///< Matching adds to it.
@@ -52,7 +53,7 @@ class Matcher final : private CheckObserver {
 
   /// The session whose filter is being run just now, or null. A signal handler may call this and progress().
   const Session* session_at_work() const;
-  std::uint64_t progress() const { return check_marker.progress(); }
+  std::uint64_t progress() const { return check_marker.progress() + borrowed_.progress(); }
 
  private:
   bool on_check(std::uint32_t version, Work work, std::size_t event) override;
@@ -77,6 +78,7 @@ class Matcher final : private CheckObserver {
   std::size_t group_size_ = Matches::kMaxEvents;  ///< It shrinks while events have very many matches.
   Matches found_;
   Index::Scratch scratch_;
+  BorrowedMatcher borrowed_{filters_.borrowed(), *this};
   std::size_t first_ = 0;          ///< The index of the first event of the group that is being matched.
   Work measured_long_checks_ = 0;  ///< In that group.
   bool has_deferred_ = false;      ///< Some check of that group's first event is unfinished.

@@ -1,1 +1,1 @@
-weir_library(edge_opening USES weir_edge_changes weir_edge_standby)
+weir_library(edge_opening USES weir_edge_changes weir_edge_backup)

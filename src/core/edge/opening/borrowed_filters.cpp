@@ -5,7 +5,7 @@
 
 namespace weir {
 
-void BorrowedFilters::on_leading(LogId group, std::unique_ptr<StandbyIndex> index) {
+void BorrowedFilters::on_leading(LogId group, std::unique_ptr<BackupIndex> index) {
   // Other primaries may have changed the group's filters since this broker last led it.
   for (Lender& lender : lenders_)
     if (lender.group == group) lender.open_until = {};
@@ -20,7 +20,7 @@ std::size_t BorrowedFilters::lend_to(Session& session) {
     return candidate.group == session.group->id() && context_.clock.now < candidate.open_until;
   });
   if (lender == lenders_.end()) return 0;
-  StandbyIndex::Filters filters = lender->index->take(session.number());
+  BackupIndex::Filters filters = lender->index->take(session.number());
   // If its load has been logged, the CrashGuard suspects it, and its filters must not be run before they are loaded.
   if (filters.empty() || filters.size() != session.record().selectors.size() || session.earlier_loads()) return 0;
   if (lender->borrowers.empty() && !begin_lending(*lender)) return 0;

@@ -3,8 +3,8 @@
 #include <list>
 
 #include "core/cluster/context.h"
+#include "core/edge/backup/backup_index.h"
 #include "core/edge/delivery/filter_table.h"
-#include "core/edge/standby/standby_index.h"
 
 namespace weir {
 
@@ -19,12 +19,12 @@ class BorrowedFilters {
       : context_(context), filters_(filters), summary_(summary) {}
 
   /// Call it whenever this broker begins to lead a group. The index may be null.
-  void on_leading(LogId group, std::unique_ptr<StandbyIndex> index);
+  void on_leading(LogId group, std::unique_ptr<BackupIndex> index);
 
   // Nothing may be matching during the rest.
 
-  /// Call it for every session that is opened, before its filters can change. Returns how many filters it has been lent,
-  /// which are either all of its own or none.
+  /// Call it for every session that is opened, before its filters can change. Returns how many filters it has been
+  /// lent, which are either all of its own or none.
   std::size_t lend_to(Session& session);
   /// Does nothing if the session has borrowed nothing.
   void take_back(Session& session);
@@ -34,11 +34,11 @@ class BorrowedFilters {
  private:
   struct Borrower {
     SessionRef session;
-    StandbyIndex::Filters filters;
+    BackupIndex::Filters filters;
   };
   struct Lender {
     LogId group;
-    std::unique_ptr<StandbyIndex> index;
+    std::unique_ptr<BackupIndex> index;
     Instant open_until;  ///< A session that is opened later borrows nothing.
     // These two are set only while it has borrowers.
     BorrowedIndexes::Source source = 0;

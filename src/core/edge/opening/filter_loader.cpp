@@ -8,6 +8,11 @@ namespace {
 
 using State = Session::State;
 
+/// Borrowing so many takes a millisecond or two.
+constexpr std::ptrdiff_t kMostBorrowedInATurn = 32'768;
+/// Loading pauses while the index has this much work waiting, so that changes never wait long behind it.
+constexpr Work kMostBacklogOfIndex = 2'000'000;
+
 /// The session's record is left as it is, so that a broker that does accept the filter can resume it with nothing lost.
 Error reason_for_bad_filter(wire::SubscriptionId id, const Error& error) {
   return {Code::invalid_filter,
@@ -36,20 +41,68 @@ void FilterLoader::start(Session& session, std::uint64_t client_has, bool is_res
   changes_.start(session, client_has);
   catch_up_.expect(session, is_resuming);
   session.state = State::joining;
-  to_load_.push_back(&session);
+  started_.push_back(&session);
+  context_.clock.wake_at(context_.clock.now);
+}
+
+void FilterLoader::resume(SessionRef session) {
+  if (session->is_borrowing())
+    borrowers_.push_back({std::move(session), {}});
+  else
+    to_load_.push_back(std::move(session));
+}
+
+bool FilterLoader::has_room_in_index() const { return filters_.backlog_of_index() <= kMostBacklogOfIndex; }
+
+bool FilterLoader::is_borrower_due() const {
+  if (borrowers_.empty()) return false;
+  const auto& [session, load_by] = borrowers_.front();
+  return session->state == State::live || !session->is_active() || context_.clock.due(load_by);
+}
+
+/// The end of an update to the index brings a turn too.
+bool FilterLoader::has_filters_to_load() const {
+  if (!started_.empty() || (!indexing_.empty() && filters_.is_indexed(indexing_.front().ticket))) return true;
+  return has_room_in_index() && (!to_load_.empty() || is_borrower_due());
 }
 
 void FilterLoader::work(int& budget) {
-  for (; !to_load_.empty() && budget > 0; to_load_.pop_front()) {
-    Session& session = *to_load_.front();
-    if (session.state != State::joining) continue;
-    const Outcome outcome = load(session, budget);
-    if (outcome == Outcome::out_of_budget) return;
-    if (outcome == Outcome::paced) postpone(session);
-    if (outcome == Outcome::loaded) request_fence(session);
-  }
+  for (const SessionRef& session : borrowed_.work()) sessions_.redirect(*session);
+  try_to_borrow();
+  while (!to_load_.empty() && advance(*to_load_.front(), budget)) to_load_.pop_front();
+  while (to_load_.empty() && is_borrower_due() && advance(*borrowers_.front().session, budget)) borrowers_.pop_front();
+  finish_indexing();
   finish_joining();
   if (join_batch_) update_join_batch();
+}
+
+void FilterLoader::try_to_borrow() {
+  for (std::ptrdiff_t budget = kMostBorrowedInATurn; !started_.empty() && budget > 0; started_.pop_front()) {
+    Session& session = *started_.front();
+    if (session.state != State::joining) continue;
+    const std::size_t borrowed = borrowed_.lend_to(session);
+    budget -= borrowed + 1;
+    if (borrowed == 0) {
+      to_load_.push_back(&session);
+      continue;
+    }
+    request_fence(session);
+    borrowers_.push_back({&session, context_.clock.now + 2 * context_.settings[setting::heartbeat]});
+  }
+}
+
+bool FilterLoader::advance(Session& session, int& budget) {
+  if (!session.is_active()) return true;
+  const Outcome outcome = load(session, budget);
+  if (outcome == Outcome::paced) postpone(session);
+  if (outcome == Outcome::loaded) {
+    // Most sessions that have no filters are new, and need not wait for the filters of others.
+    if (session.changes().versions.empty())
+      finish_loading(session);
+    else
+      indexing_.push_back({&session, filters_.last_ticket()});
+  }
+  return outcome != Outcome::out_of_budget;
 }
 
 FilterLoader::Outcome FilterLoader::load(Session& session, int& budget) {
@@ -60,7 +113,7 @@ FilterLoader::Outcome FilterLoader::load(Session& session, int& budget) {
   const FilterCompiler compiler(session.account);
   CompiledFilter compiled;
   for (auto next = selectors.after(already_loaded); next != selectors.end(); ++next) {
-    if (budget <= 0) return Outcome::out_of_budget;
+    if (budget <= 0 || !has_room_in_index()) return Outcome::out_of_budget;
     if (load_pacer_.must_wait(session, context_.clock.now)) return Outcome::paced;
     filters_.prepare_to_add();
     Stopwatch stopwatch(context_.work_clock);
@@ -83,14 +136,35 @@ void FilterLoader::postpone(Session& session) {
   load_pacer_.hold(&session, context_.clock.now);
 }
 
-void FilterLoader::request_fence(Session& session) {
-  session.join_fence.edit() = upstream_.request_fence();
+void FilterLoader::finish_indexing() {
+  for (; !indexing_.empty() && filters_.is_indexed(indexing_.front().ticket); indexing_.pop_front())
+    indexed_.push_back(std::move(indexing_.front().session));
+  std::erase_if(indexed_, [this](const SessionRef& session) {
+    if (!session->is_active()) return true;
+    if (session->progress().is_within_batch) return false;  // Its replay may be in the middle of a borrowed filter.
+    finish_loading(*session);
+    return true;
+  });
+}
+
+void FilterLoader::finish_loading(Session& session) {
+  if (session.is_borrowing()) {
+    borrowed_.take_back(session);
+    for (const auto& [id, version] : session.changes().versions)
+      filters_.set_phase(version, FilterTable::Phase::steady);
+  } else {
+    request_fence(session);
+  }
   crash_guard_.on_load_ended(session, /*is_finished=*/true);
   quotas_.on_loaded(session);
   // The stored cost may differ, since a session's share of the summaries depends on which filters were here before it.
   session.group->write_cost(session, {session.loaded().bytes + session.summary_share(), session.loaded().work});
-  awaiting_fence_.push_back(&session);
   changes_.wake(session);
+}
+
+void FilterLoader::request_fence(Session& session) {
+  session.join_fence.edit() = upstream_.request_fence();
+  awaiting_fence_.push_back(&session);
 }
 
 void FilterLoader::finish_joining() {
@@ -103,15 +177,20 @@ void FilterLoader::finish_joining() {
   }
 }
 
+SessionRef FilterLoader::last_to_join() const {
+  if (!started_.empty()) return started_.back();
+  if (!to_load_.empty()) return to_load_.back();
+  if (!indexing_.empty() && indexing_.back().session->state == State::joining) return indexing_.back().session;
+  return awaiting_fence_.empty() ? nullptr : awaiting_fence_.back();
+}
+
 /// One replay costs about as much for many sessions as for a few, so sessions that arrive together should share one.
 /// After an outage their fences pass over several seconds. The batch therefore takes in every session that starts
 /// joining within `heartbeat_timeout` of the first, and ends when the last of those has joined, or has taken far too
 /// long.
 void FilterLoader::update_join_batch() {
   const Duration age = context_.clock.now - join_batch_->since;
-  const auto& last_queue = to_load_.empty() ? awaiting_fence_ : to_load_;
-  if (age < context_.settings[setting::heartbeat_timeout])
-    join_batch_->last = last_queue.empty() ? nullptr : last_queue.back();
+  if (age < context_.settings[setting::heartbeat_timeout]) join_batch_->last = last_to_join();
   const bool is_complete = !join_batch_->last || join_batch_->last->state != State::joining;
   if (is_complete || age > 4 * context_.settings[setting::failback_delay]) join_batch_.reset();
 }

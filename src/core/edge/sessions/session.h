@@ -11,6 +11,7 @@
 
 namespace weir {
 
+class BorrowedFilters;
 class CatchUp;
 class ChangePipeline;
 class Checkpoints;
@@ -100,8 +101,10 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   Account* account = nullptr;  ///< Null in a cluster without security.
   std::string name;            ///< A copy of the name in its record, which a signal handler cannot read.
   OwnedBy<ChangePipeline, Changes> changes;
-  /// The fence that was requested when its stored filters had all been indexed. Zero until then.
+  /// The fence that was requested when its stored filters had all been indexed or borrowed. Zero until then.
   OwnedBy<FilterLoader, std::uint64_t> join_fence;
+  /// Which of the BorrowedIndexes serves it while its stored filters are being loaded, or zero.
+  OwnedBy<BorrowedFilters, std::uint8_t> borrows_from;
   /// The cost of its filters as last written to the group's log.
   OwnedBy<SessionGroup, Cost> logged_cost;
   /// The cost of all its versions that are not retired, and what they count for in summaries. See KeyCounts::share().
@@ -118,7 +121,8 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
 
   bool is_active() const { return state != State::ending && state != State::gone; }
   bool is_behind() const { return state == State::behind || state == State::catching_up; }
-  bool is_loaded() const { return join_fence() != 0; }
+  bool is_borrowing() const { return borrows_from() != 0; }
+  bool is_loaded() const { return join_fence() != 0 && !is_borrowing(); }
   /// False if it has had no filter since it was opened, in which case it cannot miss an event.
   bool may_be_owed_events() const { return logged() || batch_size(); }
   /// The session must be attached. This is too slow to call for every change, since it brings the table up to date.

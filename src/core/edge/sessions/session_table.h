@@ -165,10 +165,10 @@ class SessionTable : public StateMachine {
   static std::optional<wire::SubscriptionId> restate_filters(Buffer& out, const Session& session,
                                                              wire::SubscriptionId first);
 
-  /// What the table shares with a Standby.
+  /// What the table shares with a WarmBackup.
   struct Tap {
     Buffer entries;           ///< The table appends each entry that it applies.
-    bool is_warming = false;  ///< The Standby will soon be better prepared for a handover.
+    bool is_warming = false;  ///< The WarmBackup will soon be better prepared for a handover.
   };
   /// It lasts for as long as the caller keeps it, or until the next call.
   void set_tap(const std::shared_ptr<Tap>& tap) { tap_ = tap; }

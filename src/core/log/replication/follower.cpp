@@ -114,7 +114,8 @@ void Follower::work() {
                           storage_.shortage(),
                           intent_,
                           services.journal.is_exhausted(),
-                          lacks_room_};
+                          lacks_room_,
+                          storage_.state_machine().is_warming()};
   if (progress == reported_) return;
   // The source commits and acknowledges on this report, so it must not claim more than we hold, or less than the last.
   WEIR_CHECK(progress.flushed <= progress.head);

@@ -104,7 +104,7 @@ enum class Intent : std::uint8_t {
 /// Sent only by a follower that is in sync.
 struct Progress {
   static constexpr auto kType = PeerType::progress;
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 20, 21};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 20, 21, 23};
   LogId log;
   ReplicationId replication_id;
   Offset head, flushed;
@@ -114,6 +114,7 @@ struct Progress {
   Intent intent;
   bool disk_exhausted = false;  ///< It has no room even for refusals.
   bool lacks_room = false;      ///< It has stopped fetching the log's history, which would not fit.
+  bool is_warming = false;      ///< See StateMachine::is_warming().
 
   friend bool operator==(const Progress&, const Progress&) = default;
 };

@@ -1,7 +1,7 @@
-#include "core/edge/standby/standby.h"
+#include "core/edge/backup/warm_backup.h"
 
+#include "core/edge/backup/settings.h"
 #include "core/edge/sessions/settings.h"
-#include "core/edge/standby/settings.h"
 
 namespace weir {
 namespace {
@@ -19,11 +19,11 @@ constexpr std::uint64_t kShareOfMemory = 16;
 
 }  // namespace
 
-Standby::Standby(Context& context, SessionTable& table) : context_(context) { table.set_tap(tap_); }
+WarmBackup::WarmBackup(Context& context, SessionTable& table) : context_(context) { table.set_tap(tap_); }
 
-bool Standby::is_overwhelmed() const { return copied_.size() > kMostBytesBehind; }
+bool WarmBackup::is_overwhelmed() const { return copied_.size() > kMostBytesBehind; }
 
-void Standby::work(const SessionTable& table, bool is_urgent) {
+void WarmBackup::work(const SessionTable& table, bool is_urgent) {
   if (job_ && !job_->is_done()) return;
   job_.reset();
   if (context_.clock.now >= next_review_ && !is_urgent) {
@@ -49,7 +49,7 @@ void Standby::work(const SessionTable& table, bool is_urgent) {
     context_.clock.wake_at(context_.clock.now);
 }
 
-void Standby::note_activity(const SessionTable& table) {
+void WarmBackup::note_activity(const SessionTable& table) {
   const auto& records = table.sessions();
   boost::unordered::erase_if(activity_, [&](const auto& entry) { return !records.contains(entry.first); });
   bool has_any_moved = false;
@@ -70,7 +70,7 @@ void Standby::note_activity(const SessionTable& table) {
   has_reviewed_ = true;
 }
 
-void Standby::choose_sessions(const SessionTable& table) {
+void WarmBackup::choose_sessions(const SessionTable& table) {
   const Settings& settings = context_.settings;
   const std::uint64_t limit = settings[setting::memory_limit];
   const std::uint64_t most_bytes = limit ? limit / kShareOfMemory : std::numeric_limits<std::uint64_t>::max();
@@ -98,7 +98,7 @@ void Standby::choose_sessions(const SessionTable& table) {
   std::erase_if(entitlements_, [](const auto& entry) { return entry.second.expired(); });
 }
 
-bool Standby::follow(const SessionTable::Session& record) {
+bool WarmBackup::follow(const SessionTable::Session& record) {
   std::shared_ptr<const Restriction> entitlement;
   if (context_.tenants.is_secure()) {
     const Account* account = context_.tenants.accounts.owner_of(record.name);
@@ -113,7 +113,7 @@ bool Standby::follow(const SessionTable::Session& record) {
 }
 
 /// The table has applied every entry that has been copied, so these notes are right at this place among them.
-void Standby::restate_some(const SessionTable& table) {
+void WarmBackup::restate_some(const SessionTable& table) {
   while (!to_restate_.empty() && copied_.size() < kBytesWorthAJob) {
     Restatement& restatement = to_restate_.front();
     std::optional<wire::SubscriptionId> next;
@@ -126,7 +126,7 @@ void Standby::restate_some(const SessionTable& table) {
   }
 }
 
-std::unique_ptr<StandbyIndex> Standby::finish() {
+std::unique_ptr<BackupIndex> WarmBackup::finish() {
   job_.reset();
   if (index_->sessions() == 0 || reading_.size() + copied_.size() > kMostBytesToFinish) return nullptr;
   reading_.append(copied_.view());
@@ -134,22 +134,22 @@ std::unique_ptr<StandbyIndex> Standby::finish() {
   return has_read_all ? std::move(index_) : nullptr;
 }
 
-void Standbys::keep(LogId group, SessionTable& table, bool is_taking_over) {
+void WarmBackups::keep(LogId group, SessionTable& table, bool is_taking_over) {
   const auto [used, limit] = context_.tenants.shedder.reading();
-  auto found = standbys_.find(group);
-  if (found != standbys_.end()) {
+  auto found = warm_backups_.find(group);
+  if (found != warm_backups_.end()) {
     const bool is_memory_short = limit != 0 && used > limit / 10 * 7;
     if (is_memory_short || !found->second.is_for(table) || found->second.is_overwhelmed()) return drop(group);
   } else {
     if (limit != 0 && used > limit / 10 * 4) return;
-    found = standbys_.try_emplace(group, context_, table).first;
+    found = warm_backups_.try_emplace(group, context_, table).first;
   }
   found->second.work(table, is_taking_over);
 }
 
-std::unique_ptr<StandbyIndex> Standbys::take(LogId group, const SessionTable& table) {
-  auto standby = standbys_.extract(group);
-  return standby && standby.mapped().is_for(table) ? standby.mapped().finish() : nullptr;
+std::unique_ptr<BackupIndex> WarmBackups::take(LogId group, const SessionTable& table) {
+  auto backup = warm_backups_.extract(group);
+  return backup && backup.mapped().is_for(table) ? backup.mapped().finish() : nullptr;
 }
 
 }  // namespace weir

@@ -3,19 +3,19 @@
 #include <deque>
 
 #include "core/cluster/context.h"
-#include "core/edge/standby/standby_index.h"
+#include "core/edge/backup/backup_index.h"
 
 namespace weir {
 
-/// Keeps a StandbyIndex for one session group of which this broker is the backup, so that it need not compile and index
-/// the group's filters while their sessions wait. Standbys owns it. The loop only copies the log's entries, and workers
-/// do the rest.
+/// Keeps a BackupIndex for one session group of which this broker is the backup, so that it need not compile and index
+/// the group's filters while their sessions wait. WarmBackups owns it. The loop only copies the log's entries, and
+/// workers do the rest.
 ///
 /// It follows a session only once its stored offsets have been seen to move. So the primary has survived loading those
 /// filters, and a session that is away takes no more memory than its record.
-class Standby {
+class WarmBackup {
  public:
-  Standby(Context& context, SessionTable& table);
+  WarmBackup(Context& context, SessionTable& table);
 
   /// False once the replica has another table, as it does after a snapshot. Every other call needs the same table.
   bool is_for(const SessionTable& table) const { return table.has_tap(*tap_); }
@@ -24,7 +24,7 @@ class Standby {
   /// Whether it has fallen so far behind the log that it is better to start again.
   bool is_overwhelmed() const;
   /// Returns the index as of the table's last entry, or null if it is empty or would take long to bring up to date.
-  std::unique_ptr<StandbyIndex> finish();
+  std::unique_ptr<BackupIndex> finish();
 
  private:
   using Number = SessionTable::Number;
@@ -56,26 +56,26 @@ class Standby {
   bool awaits_activity_ = false;  ///< The group is large enough, but no offsets have had the time to move.
 
   // These two belong to the job while there is one.
-  std::unique_ptr<StandbyIndex> index_ = std::make_unique<StandbyIndex>();
+  std::unique_ptr<BackupIndex> index_ = std::make_unique<BackupIndex>();
   Buffer reading_;
   std::unique_ptr<Job> job_;
 };
 
-/// The Standby of each session group that this broker may have to take over. The Edge owns it. They are a luxury, so
+/// The WarmBackup of each session group that this broker may have to take over. The Edge owns it. They are a luxury, so
 /// they all go before memory is short enough for a tenant to be shed.
-class Standbys {
+class WarmBackups {
  public:
-  explicit Standbys(Context& context) : context_(context) {}
+  explicit WarmBackups(Context& context) : context_(context) {}
 
   /// Call one of these two in every turn, for each group that this broker has a copy of and does not lead.
   void keep(LogId group, SessionTable& table, bool is_taking_over);
-  void drop(LogId group) { standbys_.erase(group); }
+  void drop(LogId group) { warm_backups_.erase(group); }
   /// This broker has begun to lead the group. Returns null if it has no index for it.
-  std::unique_ptr<StandbyIndex> take(LogId group, const SessionTable& table);
+  std::unique_ptr<BackupIndex> take(LogId group, const SessionTable& table);
 
  private:
   Context& context_;
-  std::map<LogId, Standby> standbys_;
+  std::map<LogId, WarmBackup> warm_backups_;
 };
 
 }  // namespace weir

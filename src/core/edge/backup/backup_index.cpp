@@ -1,19 +1,19 @@
-#include "core/edge/standby/standby_index.h"
+#include "core/edge/backup/backup_index.h"
 
 namespace weir {
 namespace {
 constexpr Work kWorkOfANote = 50, kWorkOfARemoval = 1000;
 }  // namespace
 
-void StandbyIndex::follow(Number session, std::shared_ptr<const Restriction> entitlement) {
+void BackupIndex::follow(Number session, std::shared_ptr<const Restriction> entitlement) {
   sessions_.emplace(session, Followed{std::move(entitlement), {}});
 }
 
-void StandbyIndex::forget(Number session) {
+void BackupIndex::forget(Number session) {
   for (const auto& [id, place] : take(session)) leftovers_.push_back(place);
 }
 
-StandbyIndex::Filters StandbyIndex::take(Number session) {
+BackupIndex::Filters BackupIndex::take(Number session) {
   const auto found = sessions_.find(session);
   if (found == sessions_.end()) return {};
   Filters filters = std::move(found->second.filters);
@@ -21,7 +21,7 @@ StandbyIndex::Filters StandbyIndex::take(Number session) {
   return filters;
 }
 
-std::size_t StandbyIndex::read(Bytes notes, Work most) {
+std::size_t BackupIndex::read(Bytes notes, Work most) {
   Work work = 0;
   for (; !leftovers_.empty() && work < most / 2; leftovers_.pop_back()) work += remove(leftovers_.back());
   Bytes rest = notes;
@@ -34,7 +34,7 @@ std::size_t StandbyIndex::read(Bytes notes, Work most) {
   return notes.size() - rest.size();
 }
 
-Work StandbyIndex::apply(const SessionTable::FilterPut& note) {
+Work BackupIndex::apply(const SessionTable::FilterPut& note) {
   const auto session = sessions_.find(note.session);
   if (session == sessions_.end()) return 0;
   const SessionTable::FilterRemoved removal{note.session, note.id};
@@ -52,7 +52,7 @@ Work StandbyIndex::apply(const SessionTable::FilterPut& note) {
   return filter->footprint().cost(note.selector.size()).work_to_load();
 }
 
-Work StandbyIndex::apply(const SessionTable::FilterRemoved& note) {
+Work BackupIndex::apply(const SessionTable::FilterRemoved& note) {
   const auto session = sessions_.find(note.session);
   if (session == sessions_.end()) return 0;
   Filters& filters = session->second.filters;
@@ -63,13 +63,13 @@ Work StandbyIndex::apply(const SessionTable::FilterRemoved& note) {
   return remove(place);
 }
 
-Work StandbyIndex::remove(Place place) {
+Work BackupIndex::remove(Place place) {
   index_.remove(place.handle);
   free_tags_.push_back(place.tag);
   return kWorkOfARemoval;
 }
 
-StandbyIndex::Tag StandbyIndex::unused_tag() {
+BackupIndex::Tag BackupIndex::unused_tag() {
   if (free_tags_.empty()) return end_of_tags_++;
   const Tag tag = free_tags_.back();
   free_tags_.pop_back();

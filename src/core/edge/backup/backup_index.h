@@ -9,11 +9,11 @@
 namespace weir {
 
 /// An index of the filters of some of a group's sessions, which is kept up to date from the notes of the group's log.
-/// A Standby owns it until the broker leads the group. It shares nothing that changes, so any one thread may use it.
+/// A WarmBackup owns it until the broker leads the group. It shares nothing that changes, so any one thread may use it.
 ///
 /// Once it has read every note, each filter that it has for a session is one that the session's record has. So if it
 /// has as many as the record, it has exactly those.
-class StandbyIndex {
+class BackupIndex {
  public:
   using Number = SessionTable::Number;
   /// What index() reports for a filter. Tags are small, and are reused.

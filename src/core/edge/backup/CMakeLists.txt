@@ -1,0 +1,1 @@
+weir_library(edge_backup USES weir_edge_sessions)

@@ -1,1 +1,0 @@
-weir_library(edge_standby USES weir_edge_sessions)
