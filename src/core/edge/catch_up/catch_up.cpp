@@ -110,7 +110,7 @@ void CatchUp::join(Session& session) {
 void CatchUp::make_live(Session& session) {
   Session::Progress& progress = session.progress.edit();
   WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
-  WEIR_CHECK(!progress.has_gap && !progress.replayed && !session.is_holding() && session.batch_size() == 0);
+  WEIR_CHECK(!progress.has_gap && !progress.replayed);
   session.state = State::live;
   progress.is_ahead_of_sent = false;
   progress.joined = nullptr;
@@ -241,6 +241,19 @@ OffsetVector CatchUp::check_barrier(Session& session, flow::FenceNumber fence) {
   if (progress.is_ahead_of_sent) flows_.context.telemetry.notice("barrier_reached", session.record().name);
   progress.is_ahead_of_sent = false;
   return reached;
+}
+
+/// The edge's summary has covered the new filters since the barrier. A replay that was asked for before that ends
+/// before it, so only the group's own summary could leave out what they need.
+void CatchUp::prepare_for_change(Session& session) {
+  for (ReplayGroup& replay_group : replay_groups_) {
+    if (!replay_group.has(&session)) continue;
+    replay_group.has_changed_filters = true;
+    if (!replay_group.summary && !replay_group.encoded_summary) return;
+    for (std::unique_ptr<Replay>& replay : replay_group.replays) replay.reset();
+    replay_group.summary.reset();
+    replay_group.encoded_summary.reset();
+  }
 }
 
 // ---- Replaying ----
@@ -466,7 +479,7 @@ std::unique_ptr<Summary> CatchUp::ReplayGroup::summarise(LoadMarker& marker) con
 }
 
 const Summary& CatchUp::summary_of(ReplayGroup& replay_group) {
-  if (!replay_group.summary && replay_group.has_at_most(kMostFiltersToSummarise))
+  if (!replay_group.summary && !replay_group.has_changed_filters && replay_group.has_at_most(kMostFiltersToSummarise))
     replay_group.summary = replay_group.summarise(dispatcher_.filters().load_marker());
   return replay_group.summary ? *replay_group.summary : upstream_.summary();
 }
@@ -482,9 +495,16 @@ std::unique_ptr<Replay> CatchUp::replay_for(ReplayGroup& replay_group, flow::Str
 void CatchUp::deliver(ReplayGroup& replay_group, const flow::Batch& batch) {
   // A gap here would be a silent loss, and a step back would repeat events.
   WEIR_CHECK(batch.from <= replay_group.cursor[batch.stream] && replay_group.cursor[batch.stream] < batch.to);
-  if (batch.lost)
-    for (const SessionRef& member : replay_group.members)
-      if (replay_group.has(member)) stop_at_gap(*member, batch);
+  if (batch.lost) {
+    for (const SessionRef& member : replay_group.members) {
+      if (!replay_group.has(member)) continue;
+      // What it holds from before the gap may yet be discarded, so it meets the gap once its change has been answered.
+      if (member->batch_size())
+        drop_from_replay(*member);
+      else
+        stop_at_gap(*member, batch);
+    }
+  }
   if (replay_group.next_review == kNever) schedule_review(replay_group);
   replay_group.batch.stream = batch.stream;
   replay_group.batch.to = batch.to;
@@ -498,7 +518,8 @@ void CatchUp::deliver(ReplayGroup& replay_group, const flow::Batch& batch) {
 /// A checkpoint can stand only between two entries, since all the events of an entry have the same offset.
 bool CatchUp::deliver_entries(ReplayGroup& replay_group) {
   ReplayGroup::Batch& batch = replay_group.batch;
-  const std::size_t end = end_of_entries(batch.events, batch.next, checkpoints_.spacing_bytes());
+  const std::size_t spacing = checkpoints_.spacing_bytes();
+  const std::size_t end = end_of_entries(batch.events, batch.next, std::max(replay_group.step_bytes, spacing));
   const std::size_t first = batch.next;
   batch.next =
       dispatcher_.deliver_replayed(batch.events, first, batch.stream, replay_group.cursor, batch.long_searches, end);
@@ -507,8 +528,14 @@ bool CatchUp::deliver_entries(ReplayGroup& replay_group) {
   if (batch.next < end) return false;
   Offset& cursor = replay_group.cursor[batch.stream];
   cursor = end == batch.events.size() ? batch.to : std::max(cursor, batch.events[end - 1].offset);
-  for (ClientConnection* connection : dispatcher_.writer().written())
+  bool has_checkpoint = false;
+  for (ClientConnection* connection : dispatcher_.writer().written()) {
+    const std::uint64_t last = connection->checkpoints().last_number;
     checkpoints_.send_if_much_was_delivered(*connection);
+    has_checkpoint |= connection->checkpoints().last_number != last;
+  }
+  const std::size_t longer = std::min(2 * std::max(replay_group.step_bytes, spacing), 16 * spacing);
+  replay_group.step_bytes = has_checkpoint ? replay_group.step_bytes / 2 : longer;
   return true;
 }
 
@@ -670,7 +697,7 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
       continue;
     }
     member->progress.edit().replayed = nullptr;
-    member->progress.edit().sent = reached;
+    if (!member->batch_size()) member->progress.edit().sent = reached;
     make_live(*member);
   }
   flows_.context.telemetry.notice("caught_up", std::to_string(replay_group.members.size()) + " sessions");

@@ -67,6 +67,9 @@ class CatchUp {
   /// The client then has nothing from beyond those. Otherwise it returns null.
   OffsetVector check_barrier(Session& session, flow::FenceNumber fence);
 
+  /// A change batch is about to open at those offsets. The session keeps its place in its replay group.
+  void prepare_for_change(Session& session);
+
   // ---- Replaying ----
 
   /// Whether any session is waiting for a replay group.
@@ -88,6 +91,8 @@ class CatchUp {
     /// Up to here the catch-up buffer may lack what some member is owed.
     Offsets joined;
     std::vector<SessionRef> members;  ///< It still lists those that have left. See has().
+    /// Its members' records no longer say what they need, so it must go by the edge's summary.
+    bool has_changed_filters = false;
     std::unique_ptr<Summary> summary;
     std::optional<EncodedSummary> encoded_summary;  ///< Set only if should_read_primaries().
     std::vector<std::unique_ptr<Replay>> replays;   ///< By stream. Null while it is not reading that log.
@@ -101,6 +106,8 @@ class CatchUp {
     Instant next_review = kNever;
     Offsets reviewed;
     ReplayCosts costs;
+    /// How many bytes of events it matches between two chances of a checkpoint. Many are quicker to match together.
+    std::size_t step_bytes = 0;
 
     /// The batch that is being delivered. One that is too much for a turn takes several, and `cursor` moves at its end.
     struct Batch {

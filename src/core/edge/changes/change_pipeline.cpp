@@ -439,12 +439,12 @@ void ChangePipeline::wake_those_behind() {
 
 /// A client that reads more slowly than its events arrive will never be live, yet it must be able to narrow its
 /// filters. Once its replay has passed its barrier, the batch opens at the offsets that the replay has reached. The
-/// session then goes on catching up from there, in a new replay group.
+/// replay goes on meanwhile, as live events would.
 void ChangePipeline::open_batch_behind(Session& session, int& budget) {
   const Session::Changes& changes = session.changes();
   const OffsetVector at = catch_up_.check_barrier(session, changes.admitted ? changes.pending.front()->fence : 0);
   if (!at || !changes.admitted || !filters_.is_indexed(changes.pending.front()->index_ticket)) return;
-  catch_up_.fall_behind(session, at);
+  catch_up_.prepare_for_change(session);
   open_batch(session, session.progress().barrier.fence, at, budget);
   context_.telemetry.notice("change_applied_in_catch_up", session.record().name);
 }
@@ -453,7 +453,7 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
   Session::Changes& changes = session.changes.edit();
   std::uint16_t& batch_size = session.batch_size.edit();
   WEIR_CHECK(batch_size == 0 && changes.admitted <= changes.pending.size());
-  WEIR_CHECK(session.state == State::live || session.state == State::behind);
+  WEIR_CHECK(session.state == State::live || session.is_behind());
   const std::size_t most = std::min<std::size_t>(changes.admitted, kMostChangesInABatch);
   std::size_t bytes = 0, refused_bytes = 0;
   while (batch_size < most && bytes < kMostBytesInABatch && refused_bytes < kMostRefusalBytes) {

@@ -29,7 +29,7 @@ OffsetVector LiveOffsets::reached(const Session& session) {
   WEIR_CHECK(!is_in_round_);
   if (session.state == Session::State::live && !session.is_holding()) return current();
   const Session::Progress& progress = session.progress();
-  if (!progress.replayed) return progress.sent;
+  if (!progress.replayed || session.is_holding()) return progress.sent;
   WEIR_CHECK(session.state == Session::State::catching_up && progress.sent);
   Offsets offsets = *progress.sent;
   raise(offsets, *progress.replayed);

@@ -9,7 +9,6 @@ void Slice::match(const Plan& plan, std::size_t first, Matcher& matcher, IsServe
   using Phase = FilterTable::Phase;
   const FilterTable& filters = matcher.filters();
   const Matches& found = matcher.found();
-  const bool is_replay = plan.job.replay.has_value();
   const auto must_stop = [&] {
     return !matcher.must_match_one() && (matcher.is_out_of_time() || kept_ > plan.most_matches || is_out_of_bytes_);
   };
@@ -30,12 +29,9 @@ void Slice::match(const Plan& plan, std::size_t first, Matcher& matcher, IsServe
         const FilterTable::Entry& entry = filters[version];
         if (entry.phase == Phase::waiting || entry.phase == Phase::retired || !is_served(*entry.session, event))
           continue;
-        // A session that is behind has its change batch opened at the cursor of its replay.
-        if (is_replay && entry.phase == Phase::leaving) continue;
         Session& session = *entry.session;
         matches_[shard_of(session.connection_slot, plan.shards)].push_back(
-            {entry.id, &session, index, session.channel, session.connection_slot,
-             is_replay ? Phase::steady : entry.phase, session.is_holding()});
+            {entry.id, &session, index, session.channel, session.connection_slot, entry.phase, session.is_holding()});
         ++kept_;
       }
       bytes_ += (kept_ - kept_before) * (event.publication.size() + kBytesOfAMatch);
