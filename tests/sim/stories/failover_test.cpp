@@ -1,6 +1,7 @@
 // Tests which brokers take over from one that is lost, and how soon links return. journal/failover.md has the reasons.
 
 #include "core/cluster/settings.h"
+#include "core/edge/backup/settings.h"
 #include "tests/sim/stories/story.h"
 
 namespace weir::sim {
@@ -63,6 +64,24 @@ TEST_F(Failover, AFailoverTargetHasItsSessionsReplayedByThePrimaryAndSparesTheRe
   EXPECT_EQ(count("replay_bytes_fetched"), 0);
   EXPECT_GT(count("replay_events_sent"), 50);
   EXPECT_LT(count("replay_events_sent"), 100) << "nothing should have been sent before the summary was in";
+}
+
+TEST_F(Failover, AWarmBackupTakesOverAndSoDoesTheBrokerThatGetsTheGroupBack) {
+  plan.settings[setting::warm_backup_bytes] = 100 << 10;
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& sub = large_subscriber("b5");
+  keep_busy(pub, sub);
+  pass(2s);
+
+  edge().crash();
+  until_received(sub, pub.publish({"topic77"}));
+  EXPECT_EQ(count_at(broker("b1"), "backup_was_warm"), 1);
+
+  edge().start();
+  until([&] { return count_at(edge(), "took_over") > 0; }, "the group to go back");
+  EXPECT_EQ(count_at(edge(), "backup_was_warm"), 1);
+  until_received(sub, pub.publish({"topic78"}));
 }
 
 TEST_F(Failover, ALinkReturnsWithinASecondOrSoHoweverLongTheCut) {

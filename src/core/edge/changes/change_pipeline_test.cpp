@@ -47,6 +47,30 @@ struct ChangePipelineTest : ChangesFixture {
   std::uint64_t requests = 0;
 };
 
+TEST_F(ChangePipelineTest, ASessionThatIsCatchingUpChangesItsFilterWithoutLeavingItsReplay) {
+  subscribe(7, "x = 1");
+  catch_up.after_live_delivery(true);
+  catch_up.fall_behind(*session, offsets.current());
+  catch_up.start_replays();
+  request(Op::modify, 7, "x = 2");
+  work();
+  context.clock.now += 2s;
+  pass_fences();
+  work();
+  ASSERT_EQ(session->batch_size(), 1);
+  EXPECT_EQ(session->state, Session::State::catching_up);
+
+  deliver(1);
+  deliver(2);
+  catch_up.work();
+  EXPECT_EQ(session->state, Session::State::live);
+  EXPECT_THAT(*offsets.reached(*session), ElementsAre(kFirstHead)) << "what is held has not been sent";
+  EXPECT_THAT(clients.read(kClient), IsEmpty());
+  save();
+  work();
+  EXPECT_THAT(clients.read(kClient), ElementsAre("answered 2", "event 102 to 1:7"));
+}
+
 TEST_F(ChangePipelineTest, AChangeWaitsForItsFenceThenForTheClientThenForTheLog) {
   subscribe(7, "x = 1");
   request(Op::modify, 7, "x = 2");

@@ -45,6 +45,9 @@ struct OpeningTest : ChangesFixture {
 
   void load(int budget = 100) {
     loader.work(budget);
+    dispatcher.sweep();
+    int nothing = 0;
+    loader.work(nothing);
     sessions.flush_groups();
   }
 
@@ -73,6 +76,66 @@ TEST_F(OpeningTest, ANewSessionIsOpenedOnceTheLogIsSavedAndIsLiveAfterAFence) {
   pass_fences();
   load();
   EXPECT_EQ(session->state, State::live);
+}
+
+/// The backup's index has these of the session's two filters.
+struct AWarmTakeover : OpeningTest {
+  SessionRef resume(const std::vector<std::string>& indexed) {
+    store({"x = 1", "x = 2"});
+    auto index = std::make_unique<BackupIndex>();
+    index->follow(1, nullptr);
+    Buffer notes;
+    for (wire::SubscriptionId id = 0; id < std::ssize(indexed); ++id)
+      wire::write(notes, SessionTable::FilterPut{1, id, indexed[id]});
+    index->read(notes.view(), /*most=*/1'000'000);
+    loader.on_leading(group->id(), std::move(index));
+    const SessionRef session = open(kClient, {.instance = 1, .resuming = true, .answered = 2});
+    save();
+    load(/*budget=*/0);
+    pass_fences();
+    load(/*budget=*/0);
+    catch_up.start_replays();
+    catch_up.work();
+    clients.read(kClient);
+    return session;
+  }
+};
+
+TEST_F(AWarmTakeover, DeliversEachEventOnceBeforeWhileAndAfterTheFiltersAreLoaded) {
+  const SessionRef session = resume({"x = 1", "x = 2"});
+  ASSERT_EQ(session->state, State::live);
+  for (const int loaded : {0, 1, 2}) {
+    EXPECT_EQ(dispatcher.filters().size(), loaded);
+    EXPECT_EQ(session->is_loaded(), loaded == 2);
+    deliver(1);
+    deliver(3);
+    EXPECT_THAT(clients.read(kClient), ElementsAre(fmt::format("event {} to 1:0", head - 1)));
+    load(/*budget=*/1);
+  }
+  EXPECT_EQ(upstream.summary().members(), 2u) << "the edge no longer asks for every event";
+}
+
+TEST_F(AWarmTakeover, LendsNothingToASessionOfWhichItLacksAFilter) {
+  EXPECT_EQ(resume({"x = 1"})->state, State::joining);
+}
+
+TEST_F(AWarmTakeover, TakesBackTheFiltersOfASessionThatHasGone) {
+  sessions.remove(*resume({"x = 1", "x = 2"}));
+  deliver(1);
+  EXPECT_THAT(clients.read(kClient), IsEmpty());
+  context.clock.housekeeping = true;
+  load();
+  EXPECT_EQ(dispatcher.filters().borrowed().in_use, BorrowedIndexes::kOwn);
+  EXPECT_EQ(upstream.summary().members(), 0u);
+}
+
+TEST_F(AWarmTakeover, EndsWhenATenantIsShed) {
+  const SessionRef session = resume({"x = 1", "x = 2"});
+  context.tenants.shedder.on_matching_overload("another", context.clock.now);
+  context.clock.housekeeping = true;
+  load(/*budget=*/0);
+  EXPECT_THAT(clients.read(kClient), ElementsAre("redirect"));
+  EXPECT_EQ(dispatcher.filters().borrowed().in_use, BorrowedIndexes::kOwn);
 }
 
 TEST_F(OpeningTest, AfterATakeoverOnlyResumingNeedNotWaitForTheFence) {
