@@ -38,6 +38,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} finds that one more failure is not safe; weir status says why"}
 
+      - alert: WeirCertificateExpiring
+        expr: weir_certificate_validity_seconds < 14 * 86400
+        labels: {severity: critical}
+        annotations: {summary: "A certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"}
+
       - alert: WeirDiskNearlyFull
         expr: weir_disk_nearly_full == 1
         labels: {severity: critical}

@@ -116,12 +116,13 @@ Bytes Driver::pass_frames(Connection& connection, Bytes input) {
 
 /// Returns the TLS error that made the connection fail, if any. A bad certificate is final only if no broker has been
 /// trusted yet, since one such broker must not end the sessions of a client that has reached others.
+/// One that is out of date says nothing about the other brokers.
 std::optional<Error> Driver::tls_error_of(const Connection& connection) const {
   if (!tls_) return tls_.error();
   const tls::Stream* tls = connection.socket.tls();
   if (!tls || tls->failure().empty()) return std::nullopt;
-  return Error{tls->distrusts_peer() && !has_trusted_ ? Code::unauthenticated : Code::unavailable,
-               "TLS with the broker failed: " + tls->failure()};
+  const bool is_final = tls->distrusts_peer() && !tls->is_peer_out_of_date() && !has_trusted_;
+  return Error{is_final ? Code::unauthenticated : Code::unavailable, "TLS with the broker failed: " + tls->failure()};
 }
 
 void Driver::fail(Connection& connection) {

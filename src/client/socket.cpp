@@ -71,6 +71,7 @@ void Socket::connect_if_resolved() {
   const auto& [host, port, source_host, context, lookup] = *destination;
   const Candidates target = parse(lookup.address(), port);
   if (!target) return;
+  unanswered_ = lookup;
   fd_ = ::socket(target->ai_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (fd_ < 0) return;
   tune_for_latency(fd_);
@@ -83,6 +84,7 @@ void Socket::connect_if_resolved() {
 }
 
 Socket::~Socket() {
+  if (unanswered_) unanswered_->pass_over();
   if (fd_ < 0) return;
   // Closing does not end the connection if a forked child has the descriptor too. The child itself must not end it.
   if (fork_depth_ == fork_depth()) ::shutdown(fd_, SHUT_WR);
@@ -109,6 +111,7 @@ Socket::Received Socket::receive(Buffer& scratch) {
   constexpr std::size_t kMost = 256 << 10;
   scratch.clear();
   const ssize_t count = tls_ ? tls_->receive(fd_, scratch, kMost) : ::recv(fd_, scratch.room(kMost), kMost, 0);
+  if (count > 0) unanswered_.reset();
   if (count > 0 && !tls_) scratch.commit(count);
   if (count > 0) return {.bytes = scratch.view(), .more = static_cast<std::size_t>(count) == kMost};
   return {.closed = count == 0 || !try_later(), .more = errno == EINTR};

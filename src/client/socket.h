@@ -5,6 +5,7 @@
 #include "base/buffer.h"
 #include "base/time.h"
 #include "client/forks.h"
+#include "client/host_lookup.h"
 #include "runtime/tls/stream.h"
 
 namespace weir::client {
@@ -51,6 +52,7 @@ class Socket {
   struct Destination;
 
   std::unique_ptr<Destination> destination_;
+  std::optional<HostLookup> unanswered_;  ///< From when its address is tried until something is received.
   int fd_ = -1;
   unsigned fork_depth_ = fork_depth();
   std::unique_ptr<tls::Stream> tls_;

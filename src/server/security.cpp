@@ -1,5 +1,7 @@
 #include "server/security.h"
 
+#include "runtime/os/process.h"
+
 namespace weir::server {
 namespace {
 
@@ -29,6 +31,13 @@ Result<net::TlsContexts> tls_for_network(const Config& config) {
 }
 
 }  // namespace
+
+void Tls::reload() const {
+  // The first reads every file that the next two do, so a bad one changes none of them.
+  for (const tls::Context* context : {&network.as_client, &network.for_peers, &network.for_clients, &etcd})
+    if (const auto error = context->reload()) return os::log("certificates_not_reloaded", error->message);
+  os::log("certificates_reloaded", "");
+}
 
 Result<Tls> prepare_security(const Config& config) {
   const auto network = tls_for_network(config);

@@ -8,6 +8,9 @@ namespace weir::server {
 struct Tls {
   net::TlsContexts network;
   tls::Context etcd;
+
+  /// Reads the certificates again, for later connections, and logs the outcome.
+  void reload() const;
 };
 
 /// Loads the TLS contexts. Fails if a broker without security would listen beyond loopback, unless `insecure` is set.

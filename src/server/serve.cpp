@@ -41,11 +41,12 @@ Result<Resources> acquire_resources(const Config& config) {
   auto folder = os::lock_folder(config.data);
   if (!folder) return folder.error();
   Resources resources{std::move(*folder)};
+  const std::string host = os::listen_host_for(config.listen_host, config.broker.address);
   for (const auto& [service, socket] : {std::pair(Service::client, &resources.client),
                                         {Service::peer, &resources.peer},
                                         {Service::http, &resources.http},
                                         {Service::stomp, &resources.stomp}}) {
-    auto listener = os::listen_on(address_of(service, {config.listen_host, config.broker.address.port}));
+    auto listener = os::listen_on(address_of(service, {host, config.broker.address.port}));
     if (!listener) return listener.error();
     *socket = std::move(*listener);
   }
@@ -209,13 +210,16 @@ CrashReporter::Options reporter_options(const Config& config, const net::TcpNetw
           .likely_targets = std::move(in_our_site)};
 }
 
+std::atomic<bool> has_had_sighup;
+
 /// Connects a Broker to real sockets, files and etcd, and owns them all. The loop is declared first, and so is
 /// destroyed last, because the other members' threads post to it.
 class BrokerProcess final : public loop::Protocol {
  public:
-  BrokerProcess(const Config& config, Resources resources, const net::TcpNetwork::Options& network,
-                const tls::Context& etcd_tls, std::optional<std::uint64_t> cluster)
-      : loop_(network, config.tuning[setting::strain_percent] / 100.0),
+  BrokerProcess(const Config& config, Resources resources, const net::TcpNetwork::Options& network, const Tls& tls,
+                std::optional<std::uint64_t> cluster)
+      : tls_(tls),
+        loop_(network, config.tuning[setting::strain_percent] / 100.0),
         pool_({.threads = threads_of(config.tuning) - 1,
                .own_clock = &loop_.work_clock(),
                .wake_loop = [this] { eventfd_write(loop_.event_fd(), 1); },
@@ -225,10 +229,10 @@ class BrokerProcess final : public loop::Protocol {
                                             .always_on_thread = config.tuning[setting::flush_on_thread],
                                             .reserve_bytes = config.tuning[setting::disk_reserve_bytes]}),
         store_({config.etcd, config.etcd_prefix(), network.source, std::bind_front(&loop::EventLoop::post, &loop_),
-                os::log, etcd_tls, random_number()}),
+                os::log, tls.etcd, random_number()}),
         broker_(broker_options(config, loop_, pool_, acceptor_metrics_, stomp_metrics_,
                                runtime_for_directory(config, cluster), store_,
-                               config.security ? network.tls.as_client : etcd_tls,
+                               config.security ? network.tls.as_client : tls.etcd,
                                std::bind_front(&BrokerProcess::check_gateway, this),
                                [this] { return memory_for_shedding(stomp_metrics_, acceptor_metrics_, http_); }),
                 loop_.network(), disk_, store_, Instant::clock::now()),
@@ -257,6 +261,7 @@ class BrokerProcess final : public loop::Protocol {
   bool must_restart() const { return must_restart_; }
 
   void begin_turn(Instant now) override {
+    if (has_had_sighup && has_had_sighup.exchange(false)) tls_.reload();
     pool_.wait_for_stuck_parts(now);
     broker_.begin_turn(now, loop_.strain().pressure());
     if (const auto token = disk_.take_flushed()) broker_.on_flushed(*token);
@@ -334,6 +339,7 @@ class BrokerProcess final : public loop::Protocol {
     return {labelled, label, refuse, restart, give_way};
   }
 
+  const Tls& tls_;
   loop::EventLoop loop_;
   workers::Pool pool_;
   std::optional<Error> failure_;
@@ -374,7 +380,7 @@ Result<ExitReason> run_broker(const Config& config, const Tls& tls) {
   const net::TcpNetwork::Options network = network_options(config.tuning, resources->peer, tls.network);
   // It keeps the folder locked until any write in progress has ended.
   const os::ExitHelper exit_helper(*resources->folder);
-  BrokerProcess process(config, std::move(*resources), network, tls.etcd, *cluster);
+  BrokerProcess process(config, std::move(*resources), network, tls, *cluster);
   os::log("started", fmt::format("{} in site {}, for up to {} connections at {}", config.broker.name,
                                  config.broker.site, network.most_connections, config.broker.address.text()));
   if (const std::uint64_t limit = with_memory_limit(config.tuning)[setting::memory_limit];
@@ -421,6 +427,7 @@ Result<ExitReason> run_broker_with_retries(const Config& config, const Tls& tls)
 
 std::optional<Error> serve(const Config& config) {
   for (const int number : {SIGINT, SIGTERM, SIGALRM}) std::signal(number, on_stop_signal);
+  std::signal(SIGHUP, [](int) { has_had_sighup = true; });
   // Otherwise a native client that acts for a STOMP client without a credential would use the process's own.
   for (const char* variable : {"WEIR_CREDENTIAL", "WEIR_CA"}) unsetenv(variable);
   heap::limit_spare(memory_for_spare(config.tuning));

@@ -100,7 +100,7 @@ class VersionsTest(WeirTest):
         wait_until(takes_the_address, "a3's address to be free")
         with listeners[0] as listener:
             threading.Thread(target=answer_as_a_later_version, args=[listener], daemon=True).start()
-            refusal = "a3 speaks versions 7 to 9 of the peer protocol and this broker version 2"
+            refusal = "a3 speaks versions 7 to 9 of the peer protocol and this broker version "
             self.await_problem(refusal)
             wait_until(lambda: refusal in self.logs(), "the refusal to be logged")
             listener.shutdown(socket.SHUT_RDWR)

@@ -10,12 +10,14 @@ namespace {
 /// A transaction may be lost in an election, so members are asked again. A late answer to any round still counts.
 constexpr int kRounds = 5;
 constexpr Duration kBetweenRounds = 1s, kInspectionTimeout = kRounds * kBetweenRounds;
+/// The page that has the quota is long, so it is not read for a member that holds less than this.
+constexpr std::uint64_t kLeastQuota = 8 << 20;
 
 }  // namespace
 
 void judge_certificate(DirectoryMember& member, std::chrono::seconds left) {
   constexpr std::chrono::days kNotice{30};
-  const std::string advice = "; renew it with weir plan, and restart the member";
+  const std::string advice = "; renew it with weir plan";
   if (left <= 0s) {
     member.trouble = "has a certificate that has expired, so no broker can connect to it again" + advice;
   } else if (left <= kNotice) {
@@ -59,9 +61,23 @@ void Inspection::ask_status(std::size_t member) {
       return;
     }
     finding.trouble = "answers, but commits nothing: it lags, its disk is stalled, or it is cut off from the others";
+    if (const std::uint64_t in_use = bytes_in_use(body); in_use >= kLeastQuota)
+      return self->ask_for_quota(member, in_use);
     self->ask_to_commit(member);
   };
   http_.send({members_[member], "/v3/maintenance/status", "{}", kInspectionTimeout}, on_response);
+}
+
+void Inspection::ask_for_quota(std::size_t member, std::uint64_t in_use) {
+  const auto on_page = [self = shared_from_this(), member, in_use](int, std::string_view page) {
+    if (const double quota = quota_in(page); quota > 0 && in_use > 0.8 * quota) {
+      self->findings_[member].warning =
+          "has used " + std::to_string(static_cast<int>(100 * in_use / quota)) +
+          "% of its space, and failover stops when that is full; raise --quota-backend-bytes";
+    }
+    self->ask_to_commit(member);
+  };
+  http_.send({members_[member], "/metrics", "", kBetweenRounds}, on_page);
 }
 
 void Inspection::ask_to_commit(std::size_t member) {
@@ -79,7 +95,7 @@ void Inspection::conclude(std::size_t member, std::string trouble) {
   if (!std::ranges::all_of(findings_, &Finding::is_final)) return;
   std::vector<DirectoryMember> members;
   for (std::size_t index = 0; index < findings_.size(); ++index) {
-    members.push_back({members_[index].text(), findings_[index].trouble});
+    members.push_back({members_[index].text(), findings_[index].trouble, findings_[index].warning});
     // A member that does not answer may have been given another certificate since it last did.
     const auto left = http_.validity_left_at(members_[index]);
     if (left && members.back().trouble.empty()) judge_certificate(members.back(), *left);

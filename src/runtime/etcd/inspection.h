@@ -27,12 +27,14 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
  private:
   struct Finding {
     std::string trouble = "does not answer";  ///< This is reported if the member sends nothing more.
+    std::string warning;
     int failed_calls = 0;
     bool is_final = false;
   };
 
   void ask_all(int rounds_left);
   void ask_status(std::size_t member);
+  void ask_for_quota(std::size_t member, std::uint64_t in_use);
   void ask_to_commit(std::size_t member);
   void conclude(std::size_t member, std::string trouble);
 

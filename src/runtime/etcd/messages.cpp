@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
+#include <charconv>
 #include <map>
 
 #include "runtime/http/base64.h"
@@ -188,6 +189,16 @@ std::string alarm_in(std::string_view response) {
     return std::string(rest.substr(0, rest.find(' ')));
   }
   return {};
+}
+
+std::uint64_t bytes_in_use(std::string_view response) { return number(field(parse(response), "dbSizeInUse")); }
+
+double quota_in(std::string_view page) {
+  constexpr std::string_view kLabel = "\netcd_server_quota_backend_bytes ";
+  const std::size_t label = page.find(kLabel);
+  double bytes = 0;
+  if (label != page.npos) std::from_chars(page.data() + label + kLabel.size(), page.data() + page.size(), bytes);
+  return bytes;
 }
 
 std::string range_request(const std::string& prefix) { return fmt::format("{{{}}}", keys_under(prefix)); }

@@ -51,6 +51,10 @@ bool has_leader(std::string_view response);
 Store::Revision applied_revision(std::string_view response);
 /// Reads the same response. Returns the name of an alarm, such as "NOSPACE", or nothing if there is none.
 std::string alarm_in(std::string_view response);
+/// Reads the same response.
+std::uint64_t bytes_in_use(std::string_view response);
+/// Reads the page /metrics. Returns zero if that does not give the quota.
+double quota_in(std::string_view page);
 
 struct Changes {
   std::vector<std::pair<std::string, Store::Value>> values;

@@ -20,7 +20,7 @@ std::uint64_t available_memory(const std::filesystem::path& root) {
     if (rlimit limit{}; getrlimit(resource, &limit) == 0) bytes = std::min<std::uint64_t>(bytes, limit.rlim_cur);
   // A group without a limit has no such file, or has "max" in it.
   for (const auto& folder : control_group_folders(root, "memory"))
-    for (const char* file : {"memory.max", "memory.limit_in_bytes"})
+    for (const char* file : {"memory.max", "memory.high", "memory.limit_in_bytes"})
       if (std::uint64_t limit = 0; std::ifstream(folder / file) >> limit) bytes = std::min(bytes, limit);
   return bytes;
 }

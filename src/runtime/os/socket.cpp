@@ -85,6 +85,12 @@ Address Endpoint::address() const {
   return {host, static_cast<std::uint16_t>(std::atoi(port))};
 }
 
+std::string listen_host_for(const std::string& configured, const Address& own) {
+  if (configured != "0.0.0.0") return configured;
+  const auto endpoint = Endpoint::resolve(own);
+  return endpoint && endpoint->family() == AF_INET6 ? "::" : configured;
+}
+
 Result<Descriptor> listen_on(const Address& address) {
   const auto endpoint = Endpoint::resolve(address);
   if (!endpoint) return endpoint.error();

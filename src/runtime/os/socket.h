@@ -40,6 +40,10 @@ struct Endpoint {
 
 // All these sockets are non-blocking, send without delay, and notice a machine that has vanished.
 
+/// 0.0.0.0 stands for every address of the machine, so it becomes :: if the name in `own` has only IPv6 addresses. It
+/// may wait for DNS.
+std::string listen_host_for(const std::string& configured, const Address& own);
+
 /// Accepted sockets inherit the listener's options.
 Result<Descriptor> listen_on(const Address& address);
 

@@ -4,6 +4,8 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <mutex>
+
 #include "base/check.h"
 #include "runtime/tls/handshake_limit.h"
 
@@ -25,7 +27,48 @@ void choose_protocols(SSL_CTX* native) {
   SSL_CTX_set_mode(native, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
 }
 
+using Native = std::shared_ptr<SSL_CTX>;
+
+Result<Native> load_native(Context::Side side, const Files& files) {
+  OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);  // Other threads may be using it while the process exits.
+  using Side = Context::Side;
+  const Native context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* native = context.get();
+  if (!native) return Error{Code::invalid_config, "cannot start OpenSSL: " + take_error()};
+  choose_protocols(native);
+  // In TLS 1.3 a caller's certificates are encrypted, so the HandshakeLimit cannot see their length.
+  if (side != Side::client) SSL_CTX_set_max_cert_list(native, HandshakeLimit::kMostMessageBytes);
+  if (side != Side::server) {
+    if (SSL_CTX_load_verify_file(native, files.authority.c_str()) != 1) return unusable(files.authority);
+    // The authority may be an intermediate, whose root has certified much else.
+    X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(native), X509_V_FLAG_PARTIAL_CHAIN);
+    SSL_CTX_set_verify(native, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  }
+  if (side == Side::client && files.certificate.empty()) return context;
+  if (SSL_CTX_use_certificate_chain_file(native, files.certificate.c_str()) != 1) return unusable(files.certificate);
+  if (SSL_CTX_use_PrivateKey_file(native, files.key.c_str(), SSL_FILETYPE_PEM) != 1) return unusable(files.key);
+  if (SSL_CTX_check_private_key(native) != 1) {
+    ERR_clear_error();
+    return Error{Code::invalid_config, files.key.string() + " is not the key of " + files.certificate.string()};
+  }
+  return context;
+}
+
 }  // namespace
+
+struct Context::Loaded {
+  Loaded(Side side, Files files) : side(side), files(std::move(files)) {}
+
+  Native native() {
+    const std::lock_guard lock(mutex);
+    return latest;
+  }
+
+  const Side side;
+  const Files files;
+  std::mutex mutex;
+  Native latest;
+};
 
 std::string take_error() {
   const unsigned long first = ERR_get_error();
@@ -36,23 +79,19 @@ std::string take_error() {
 }
 
 Result<Context> Context::load(Side side, const Files& files) {
-  OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);  // Other threads may be using it while the process exits.
   Context context;
-  context.side_ = side;
-  context.native_.reset(SSL_CTX_new(TLS_method()), SSL_CTX_free);
-  SSL_CTX* native = context.native_.get();
-  if (!native) return Error{Code::invalid_config, "cannot start OpenSSL: " + take_error()};
-  choose_protocols(native);
-  // In TLS 1.3 a caller's certificates are encrypted, so the HandshakeLimit cannot see their length.
-  if (side != Side::client) SSL_CTX_set_max_cert_list(native, HandshakeLimit::kMostMessageBytes);
-  if (side != Side::server) {
-    if (SSL_CTX_load_verify_file(native, files.authority.c_str()) != 1) return unusable(files.authority);
-    SSL_CTX_set_verify(native, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
-  }
-  if (side == Side::client && files.certificate.empty()) return context;
-  if (SSL_CTX_use_certificate_chain_file(native, files.certificate.c_str()) != 1) return unusable(files.certificate);
-  if (SSL_CTX_use_PrivateKey_file(native, files.key.c_str(), SSL_FILETYPE_PEM) != 1) return unusable(files.key);
+  context.loaded_ = std::make_shared<Loaded>(side, files);
+  if (auto error = context.reload()) return *error;
   return context;
+}
+
+std::optional<Error> Context::reload() const {
+  if (!loaded_) return std::nullopt;
+  const Result<Native> native = load_native(loaded_->side, loaded_->files);
+  if (!native) return native.error();
+  const std::lock_guard lock(loaded_->mutex);
+  loaded_->latest = *native;
+  return std::nullopt;
 }
 
 static std::optional<std::chrono::seconds> validity_left_of(const X509* certificate) {
@@ -71,9 +110,13 @@ std::chrono::seconds Context::validity_left() const {
   const auto consider = [&least](const X509* certificate) {
     least = std::min(least, validity_left_of(certificate).value_or(least));
   };
-  consider(SSL_CTX_get0_certificate(native_.get()));
+  const Native native = loaded_->native();
+  consider(SSL_CTX_get0_certificate(native.get()));
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(native.get(), &chain);
+  for (int index = 0; index < sk_X509_num(chain); ++index) consider(sk_X509_value(chain, index));
   // While authorities are being changed the file has several, and the one that lasts longest is the one that counts.
-  STACK_OF(X509)* const authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(native_.get()));
+  STACK_OF(X509)* const authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(native.get()));
   const X509* latest = nullptr;
   for (int index = 0; index < sk_X509_num(authorities); ++index) {
     const X509* authority = sk_X509_value(authorities, index);
@@ -85,9 +128,9 @@ std::chrono::seconds Context::validity_left() const {
 }
 
 SSL* Context::begin(const std::string& host) const {
-  SSL* ssl = SSL_new(native_.get());
+  SSL* ssl = SSL_new(loaded_->native().get());
   WEIR_CHECK(ssl);
-  if (side_ != Side::client) {
+  if (loaded_->side != Side::client) {
     SSL_set_accept_state(ssl);
     return ssl;
   }

@@ -30,17 +30,21 @@ class Context {
   Context() = default;
   static Result<Context> load(Side side, const Files& files);
 
-  explicit operator bool() const { return native_ != nullptr; }
+  explicit operator bool() const { return loaded_ != nullptr; }
 
-  /// How long is left until the first of our own certificate and those of the authority expires. It may be negative.
+  /// Reads the files again, for the later connections of this and all its copies. If that fails, nothing changes.
+  [[nodiscard]] std::optional<Error> reload() const;
+
+  /// How long is left until the first of our own chain's certificates and those of the authority expires. It may be
+  /// negative.
   std::chrono::seconds validity_left() const;
 
   /// Creates OpenSSL's state for one connection, which the caller must free. A client names the `host` that it expects.
   ssl_st* begin(const std::string& host = {}) const;
 
  private:
-  std::shared_ptr<ssl_ctx_st> native_;
-  Side side_ = Side::client;
+  struct Loaded;
+  std::shared_ptr<Loaded> loaded_;
 };
 
 /// How long is left until the certificate that the other side showed expires. It may be negative.

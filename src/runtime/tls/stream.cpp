@@ -67,6 +67,11 @@ Stream::~Stream() { SSL_free(ssl_); }
 
 bool Stream::distrusts_peer() const { return SSL_get_verify_result(ssl_) != X509_V_OK; }
 
+bool Stream::is_peer_out_of_date() const {
+  const long result = SSL_get_verify_result(ssl_);
+  return result == X509_V_ERR_CERT_HAS_EXPIRED || result == X509_V_ERR_CERT_NOT_YET_VALID;
+}
+
 void Stream::on_ssl_error(int result) {
   const int why = SSL_get_error(ssl_, result);
   if (why == SSL_ERROR_WANT_READ) return;

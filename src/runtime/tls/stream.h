@@ -51,6 +51,8 @@ class Stream {
   const std::string& failure() const { return failure_; }
   /// The other side's certificate is not from our authority, or not for the host that we meant.
   bool distrusts_peer() const;
+  /// Whether that is only because a certificate has expired, or is not valid yet.
+  bool is_peer_out_of_date() const;
   /// The first bytes from the other side were not TLS at all.
   bool peer_is_plain() const { return peer_is_plain_; }
 

@@ -42,9 +42,13 @@ std::string describe(int status) {
 
 }  // namespace
 
-Children::Children() {
+Children::Children(OnHangUp on_hang_up) : on_hang_up_(on_hang_up) {
   sigemptyset(&signals_);
   for (const int number : {SIGINT, SIGTERM, SIGCHLD}) sigaddset(&signals_, number);
+  // Under nohup it is ignored, and must stay so.
+  if (struct sigaction action{};
+      on_hang_up == OnHangUp::pass_on || (sigaction(SIGHUP, nullptr, &action) == 0 && action.sa_handler != SIG_IGN))
+    sigaddset(&signals_, SIGHUP);
   std::signal(SIGCHLD, SIG_DFL);  // If whoever started us ignored it, no child would be reported.
   pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
 }
@@ -86,7 +90,11 @@ std::optional<Error> Children::start(const std::string& name, const std::vector<
 std::vector<Children::Exit> Children::wait(Duration longest) {
   const timespec timeout{longest / 1s, longest % 1s / 1ns};
   const int number = sigtimedwait(&signals_, nullptr, &timeout);
-  if (number == SIGINT || number == SIGTERM) told_to_stop_ = true;
+  if (number == SIGHUP && on_hang_up_ == OnHangUp::pass_on) {
+    for (const auto& [name, pid] : pids_) kill(pid, SIGHUP);
+  } else if (number == SIGINT || number == SIGTERM || number == SIGHUP) {
+    told_to_stop_ = true;
+  }
   std::vector<Exit> exits;
   while (true) {
     int status = 0;

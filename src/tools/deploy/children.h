@@ -12,7 +12,7 @@
 namespace weir::deploy {
 
 /// Starts and watches the child processes of `weir up` and `weir node`. They never outlive this object or this process.
-/// It takes over SIGINT, SIGTERM and SIGCHLD, so make it on the main thread before any other thread starts.
+/// It takes over SIGINT, SIGTERM, SIGHUP and SIGCHLD, so make it on the main thread before any other thread starts.
 class Children {
  public:
   struct Exit {
@@ -23,7 +23,10 @@ class Children {
   /// Brokers write to etcd as they stop, so its members are stopped last.
   enum class Stopped { first, last };
 
-  Children();
+  /// What SIGHUP does. Whoever runs in a terminal must not outlive it.
+  enum class OnHangUp { stop, pass_on };
+
+  explicit Children(OnHangUp on_hang_up = OnHangUp::stop);
   /// Asks each of the two kinds of children in turn to stop, and gives it a second. Then it kills those that are left.
   ~Children();
 
@@ -41,6 +44,7 @@ class Children {
  private:
   void stop(Stopped kind);
 
+  const OnHangUp on_hang_up_;
   sigset_t signals_;
   std::map<std::string, int> pids_;
   std::map<std::string, Stopped> kinds_;

@@ -159,7 +159,7 @@ std::optional<Error> run_node(const HostFolder& folder, const HostFolder::Conten
   if (auto error = check_exposure(contents.options.security, jobs)) return error;
   if (auto error = check_ports(jobs)) return error;
 
-  Children children;
+  Children children(Children::OnHangUp::pass_on);
   std::map<std::string, Instant> start_at;
   for (const Job& job : jobs) start_at[job.name] = Instant();
   while (!children.told_to_stop()) {

@@ -36,13 +36,12 @@ std::optional<Error> issue(const tls::Identity& issuer, const std::string& name,
 }
 
 /// etcd checks that a peer calls from an address in its certificate. A machine may call from any address that it has,
-/// and within one machine all call from 127.0.0.1.
+/// and calls a loopback address from 127.0.0.1. Debian gives a machine's own name such an address.
 std::vector<std::string> addresses_of_etcd(const Inventory& inventory, const os::Address& address) {
   std::vector<std::string> hosts{address.host};
   for (const auto& [host, machine] : inventory.machines)
     if (machine == inventory.machine_of(address) && host != address.host) hosts.push_back(host);
-  const auto endpoint = os::Endpoint::numeric(address);
-  if (address.host == "localhost" || (endpoint && endpoint->is_loopback())) hosts.push_back("127.0.0.1");
+  hosts.push_back("127.0.0.1");
   return hosts;
 }
 

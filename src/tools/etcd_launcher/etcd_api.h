@@ -54,6 +54,10 @@ class EtcdApi {
   /// outcome.
   void record_home(const Member& asked, const Member& member, const Home& read);
 
+  /// If etcd has run out of space, gives back what this member no longer uses, and withdraws its alarm. etcd raises
+  /// that again if the member is still full. Returns whether it did.
+  bool reclaim_space();
+
   // Each of these returns the reason if etcd refuses, and nothing if it succeeds.
   std::optional<std::string> remove(const Leader& leader, std::uint64_t member);
   std::optional<std::string> add_self_as_learner(const Leader& leader);

@@ -18,10 +18,12 @@ namespace weir::launcher {
 namespace {
 
 /// etcd cannot read a PEM file that begins with a byte order mark. So it is given the plain text, in a file in memory
-/// that it inherits. A file that cannot be copied is left for etcd to report.
+/// that it inherits. A file that is plain already is named, so that etcd sees when it is renewed. One that cannot be
+/// copied is left for etcd to report.
 std::string plain_copy_of(const std::filesystem::path& file) {
   static std::map<std::filesystem::path, os::Descriptor> copies;
   const auto text = os::read_text_file(file);
+  if (const auto bytes = os::read_file(file); text && bytes && *bytes == *text) return file;
   os::Descriptor& copy = copies[file];
   if (!copy) copy = os::Descriptor(memfd_create(file.filename().c_str(), 0));
   if (!text || ftruncate(*copy, 0) != 0 || pwrite(*copy, text->data(), text->size(), 0) != std::ssize(*text))

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sys/stat.h>
 
+#include <csignal>
 #include <limits>
 #include <mutex>
 #include <random>
@@ -522,6 +523,10 @@ Error launch(Config config) {
   const auto program = os::find_program(config.program);
   if (!program) return {Code::invalid_config, fmt::format("cannot find the program '{}'", config.program)};
   config.program = *program;
+  config.listen_host = os::listen_host_for(config.listen_host, config.self.client);
+  // etcd would call the other members through a web proxy.
+  for (const char* variable : {"http_proxy", "https_proxy", "HTTP_PROXY", "HTTPS_PROXY"}) unsetenv(variable);
+  std::signal(SIGHUP, SIG_IGN);  // etcd reads its certificate for each connection, and so needs no signal.
   const Result<Bootstrap> bootstrap = prepare(config);
   if (!bootstrap) return bootstrap.error();
   if (!config.others.empty()) {

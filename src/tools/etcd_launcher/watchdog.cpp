@@ -97,6 +97,15 @@ void record_homes(const Config& config, const tls::Context& tls) {
   }
 }
 
+/// This has a thread of its own, since defragmenting may take long.
+[[noreturn]] void maintain(const Config& config, const tls::Context& tls) {
+  for (EtcdApi api(config, tls);;) {
+    std::this_thread::sleep_for(3 * kWatchdogInterval);
+    std::ignore = tls.reload();  // The certificate may have been renewed. If it cannot be read, etcd will say so.
+    if (api.reclaim_space()) os::log("etcd_defragmented", config.self.name + ", because etcd had run out of space");
+  }
+}
+
 /// Turns the member back into the launcher that it began as. This process is a copy of that, so it has the same program
 /// and arguments, even if the program's file has been replaced since.
 void relaunch(pid_t member, const Config& config) {
@@ -125,6 +134,7 @@ void start_watchdog(const Config& config, const tls::Context& tls, bool is_found
   EtcdApi api(config, tls);
   std::thread(answer_starting_members, std::cref(config), std::cref(tls)).detach();
   if (config.moves > 0) std::thread(record_homes, std::cref(config), std::cref(tls)).detach();
+  std::thread(maintain, std::cref(config), std::cref(tls)).detach();
   StallWatch stall_watch;
   while (getppid() == member) {
     std::this_thread::sleep_for(kWatchdogInterval);

@@ -11,7 +11,8 @@ namespace weir::launcher {
 /// entries, as happens when the others go back to old disks while it runs.
 ///
 /// The child also speaks for this member when another one starts and wants to compare logs (comparison.h). And once any
-/// member has been moved, it writes where they all run into an etcd that lacks those records.
+/// member has been moved, it writes where they all run into an etcd that lacks those records. It also gives back
+/// the space of deleted keys if etcd has run out.
 ///
 /// Call it just before become_etcd(), with no other thread running. The child ends with this process.
 void start_watchdog(const Config& config, const tls::Context& tls, bool is_founding);

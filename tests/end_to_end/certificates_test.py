@@ -1,0 +1,107 @@
+"""Certificates are renewed while the cluster runs, and a bad one costs only its own broker."""
+
+import json
+import signal
+import ssl
+import subprocess
+import unittest
+
+from harness import WEIR, connect, wait_until, weir
+from secure_harness import SecureTest
+
+HOSTS = ["127.5.0.1", "127.5.0.2", "127.5.0.3"]
+
+
+def openssl(*arguments, stdin=b""):
+    return subprocess.run(["openssl", *map(str, arguments)], input=stdin, check=True, capture_output=True).stdout
+
+
+class Certificates(SecureTest):
+    def setUp(self):
+        super().setUp()
+        (self.folder / "sites.toml").write_text(f'site = [{{name = "a", brokers = {HOSTS}}}]')
+        self.make_plan()
+        self.trust(self.folder / "plan")
+        self.adopt(self.plan / "cluster.json")
+        self.files = self.plan / "hosts" / HOSTS[0] / "tls"
+
+    def make_plan(self):
+        result = weir("plan", self.folder / "sites.toml", "--out", self.folder / "plan", "--base-port", self.port, "--data", self.folder / "data")
+        self.assertEqual(result.returncode, 0, result.stderr)
+
+    def start(self):
+        self.nodes = [self.spawn(WEIR, "node", "--plan", self.plan, "--host", host) for host in HOSTS]
+        self.init(self.plan)
+        self.await_health()
+
+    def reload(self, outcome):
+        def count():
+            return (self.folder / "processes.log").read_text().count(outcome)
+        before = count()
+        self.nodes[0].send_signal(signal.SIGHUP)
+        wait_until(lambda: count() > before, outcome)
+
+    def shown_at(self, address):
+        context = ssl.create_default_context(cafile=self.ca)
+        context.load_cert_chain(self.files / "etcd-1.pem", self.files / "etcd-1.key")
+        with context.wrap_socket(connect(address), server_hostname=HOSTS[0]) as wire:
+            return wire.getpeercert(binary_form=True)
+
+    def stored(self, name):
+        return ssl.PEM_cert_to_DER_cert((self.files / f"{name}.pem").read_text())
+
+    def sign_again(self, certificate, days, authority=None):
+        authority = authority or self.plan / "private" / "ca"
+        request = openssl("x509", "-in", certificate, "-x509toreq", "-copy_extensions", "copy", "-key", certificate.with_suffix(".key"))
+        certificate.write_bytes(openssl("x509", "-req", "-copy_extensions", "copy", "-days", days, "-CA", f"{authority}.pem",
+                                        "-CAkey", f"{authority}.key", stdin=request))
+
+    def test_sighup_takes_up_renewed_certificates_and_ends_nothing(self):
+        self.start()
+        subscriber = self.subscribe("a1", "desk", "n > 0")
+        old = self.stored("a1")
+        self.make_plan()
+        self.assertEqual(self.shown_at(self.brokers["a1"]["client"]), old)
+        self.reload("certificates_reloaded")
+        self.assertNotEqual(self.stored("a1"), old)
+        for port in ("client", "http", "stomp"):
+            self.assertEqual(self.shown_at(self.brokers["a1"][port]), self.stored("a1"))
+        self.assertEqual(self.shown_at(self.etcd[0]["client"]), self.stored("etcd-1"))
+        self.publish("a1", [{"n": 1}])
+        self.assertEqual(subscriber.events(1), [{"n": 1}])
+        self.assertNotIn(" ended ", (self.folder / "processes.log").read_text())
+
+    def test_a_key_that_does_not_fit_is_refused_at_a_check_and_at_a_reload(self):
+        self.start()
+        openssl("genrsa", "-out", self.files / "a1.key", 2048)
+        self.assert_refused(weir("broker", "--config", self.files.parent / "brokers" / "a1.toml", "--check"), "is not the key of")
+        self.reload("certificates_not_reloaded")
+        self.assertEqual(self.shown_at(self.brokers["a1"]["client"]), self.stored("a1"))
+
+    def test_a_new_client_passes_over_a_broker_whose_certificate_has_expired(self):
+        self.start()
+        self.publish("a2", [{"n": 1}], name="feed")
+        self.sign_again(self.files / "a1.pem", -1)
+        self.reload("certificates_reloaded")
+        result = weir("tenant", "list", "--server", ",".join(broker["client"] for broker in self.brokers.values()))
+        self.assertEqual(result.returncode, 0, result.stdout + result.stderr)
+
+    def test_an_intermediate_may_be_the_authority_and_its_end_is_watched(self):
+        middle = self.folder / "middle"
+        request = openssl("req", "-new", "-newkey", "rsa:2048", "-nodes", "-keyout", f"{middle}.key", "-subj", "/CN=middle",
+                          "-addext", "basicConstraints=CA:TRUE")
+        certificate = openssl("x509", "-req", "-copy_extensions", "copy", "-days", 3, "-CA", self.plan / "private" / "ca.pem",
+                              "-CAkey", self.plan / "private" / "ca.key", stdin=request)
+        middle.with_suffix(".pem").write_bytes(certificate)
+        for file in self.plan.glob("**/tls/*.pem"):
+            if file.name == "ca.pem":
+                file.write_bytes(certificate)
+            else:
+                self.sign_again(file, 100, middle)
+        self.start()
+        status = json.loads(weir("status", "--json", "--server", self.brokers["a1"]["client"]).stdout)
+        self.assertLessEqual(status["brokers"][0]["report"]["certificates"]["seconds_left"], 3 * 86400)
+
+
+if __name__ == "__main__":
+    unittest.main()
