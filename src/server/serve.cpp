@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <csignal>
+#include <future>
 #include <random>
 #include <thread>
 
@@ -261,7 +262,7 @@ class BrokerProcess final : public loop::Protocol {
   bool must_restart() const { return must_restart_; }
 
   void begin_turn(Instant now) override {
-    if (has_had_sighup && has_had_sighup.exchange(false)) tls_.reload();
+    if (has_had_sighup && has_had_sighup.exchange(false)) reload_ = std::async(std::launch::async, &Tls::reload, &tls_);
     pool_.wait_for_stuck_parts(now);
     broker_.begin_turn(now, loop_.strain().pressure());
     if (const auto token = disk_.take_flushed()) broker_.on_flushed(*token);
@@ -340,6 +341,7 @@ class BrokerProcess final : public loop::Protocol {
   }
 
   const Tls& tls_;
+  std::future<void> reload_;
   loop::EventLoop loop_;
   workers::Pool pool_;
   std::optional<Error> failure_;

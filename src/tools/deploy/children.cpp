@@ -23,6 +23,7 @@ constexpr Duration kGrace = 1s;
   if (getppid() != parent) _exit(1);
   // Ctrl-C goes to a whole process group, and would stop it too early.
   if (stopped == Children::Stopped::last) setpgid(0, 0);
+  std::signal(SIGHUP, SIG_IGN);  // Until it has a handler of its own.
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);

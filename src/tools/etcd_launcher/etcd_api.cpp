@@ -238,17 +238,23 @@ std::optional<std::string> EtcdApi::change_members(const Leader& leader, const s
   return reply.status == 0 ? member.name + " did not answer" : text(at(parse(reply.body), "/message"));
 }
 
-bool EtcdApi::reclaim_space() {
-  const auto call = [this](const std::string& name, const std::string& body, Duration timeout = kMaxTimeout) {
-    return ask({config_.self.client, "/v3/maintenance/" + name, body, timeout});
-  };
-  const json::value status = parse(call("status", "{}").body);
-  const bool has_much_unused = number(at(status, "/dbSizeInUse")) < number(at(status, "/dbSize")) / 10 * 9;
-  if (!has_much_unused || json::serialize(at(status, "/errors")).find("NOSPACE") == std::string::npos) return false;
-  if (call("defragment", "{}", 10min).status != 200) return false;
-  call("alarm", fmt::format(R"({{"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": "{}"}})",
-                            number(at(status, "/header/member_id"))));
-  return true;
+std::optional<Space> EtcdApi::own_space() {
+  const Reply reply = ask({config_.self.client, "/v3/maintenance/status", "{}", kMaxTimeout});
+  if (reply.status != 200) return std::nullopt;
+  const json::value status = parse(reply.body);
+  return Space{.member = number(at(status, "/header/member_id")),
+               .bytes = number(at(status, "/dbSize")),
+               .bytes_in_use = number(at(status, "/dbSizeInUse")),
+               .has_alarm = json::serialize(at(status, "/errors")).find("NOSPACE") != std::string::npos};
+}
+
+bool EtcdApi::defragment() {
+  return ask({config_.self.client, "/v3/maintenance/defragment", "{}", 10min}).status == 200;
+}
+
+void EtcdApi::withdraw_space_alarm(std::uint64_t member) {
+  ask({config_.self.client, "/v3/maintenance/alarm",
+       fmt::format(R"({{"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": "{}"}})", member), kMaxTimeout});
 }
 
 std::optional<std::string> EtcdApi::remove(const Leader& leader, std::uint64_t member) {

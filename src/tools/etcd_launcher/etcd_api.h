@@ -28,6 +28,12 @@ struct Home {
   std::string peer_url;
 };
 
+/// One member's database file.
+struct Space {
+  std::uint64_t member = 0, bytes = 0, bytes_in_use = 0;
+  bool has_alarm = false;  ///< Some member has run out, so all refuse writes.
+};
+
 /// Makes the launcher's requests to etcd's members. The launcher owns it. Every call blocks, for a few seconds at most
 /// for each request. Queries go to peer ports where they can, since a member serves clients only once it has reached a
 /// majority.
@@ -54,9 +60,10 @@ class EtcdApi {
   /// outcome.
   void record_home(const Member& asked, const Member& member, const Home& read);
 
-  /// If etcd has run out of space, gives back what this member no longer uses, and withdraws its alarm. etcd raises
-  /// that again if the member is still full. Returns whether it did.
-  bool reclaim_space();
+  std::optional<Space> own_space();
+  /// Gives back the space that this member does not use. It applies nothing meanwhile. Returns whether it succeeded.
+  bool defragment();
+  void withdraw_space_alarm(std::uint64_t member);
 
   // Each of these returns the reason if etcd refuses, and nothing if it succeeds.
   std::optional<std::string> remove(const Leader& leader, std::uint64_t member);

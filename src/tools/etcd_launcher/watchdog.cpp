@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <fstream>
 #include <thread>
@@ -97,12 +98,31 @@ void record_homes(const Config& config, const tls::Context& tls) {
   }
 }
 
+/// Zero if the member's options leave the quota to etcd.
+std::uint64_t quota_of(const Config& config) {
+  constexpr std::string_view kOption = "--quota-backend-bytes=";
+  std::uint64_t quota = 0;
+  for (const std::string& option : config.options)
+    if (option.starts_with(kOption)) quota = std::strtoull(option.c_str() + kOption.size(), nullptr, 10);
+  return quota;
+}
+
 /// This has a thread of its own, since defragmenting may take long.
-[[noreturn]] void maintain(const Config& config, const tls::Context& tls) {
+[[noreturn]] void maintain(const Config& config, const tls::Context& tls, std::atomic<bool>& is_defragmenting) {
+  constexpr std::uint64_t kDefaultQuota = 2ull << 30;
+  const std::uint64_t quota = quota_of(config) ? quota_of(config) : kDefaultQuota;
   for (EtcdApi api(config, tls);;) {
     std::this_thread::sleep_for(3 * kWatchdogInterval);
     std::ignore = tls.reload();  // The certificate may have been renewed. If it cannot be read, etcd will say so.
-    if (api.reclaim_space()) os::log("etcd_defragmented", config.self.name + ", because etcd had run out of space");
+    const std::optional<Space> space = api.own_space();
+    if (!space || !space->has_alarm) continue;
+    if (space->bytes < quota / 10 * 9) {
+      api.withdraw_space_alarm(space->member);
+    } else if (space->bytes_in_use < space->bytes / 10 * 9) {
+      is_defragmenting = true;
+      if (api.defragment()) os::log("etcd_defragmented", config.self.name + ", because etcd had run out of space");
+      is_defragmenting = false;
+    }
   }
 }
 
@@ -134,13 +154,14 @@ void start_watchdog(const Config& config, const tls::Context& tls, bool is_found
   EtcdApi api(config, tls);
   std::thread(answer_starting_members, std::cref(config), std::cref(tls)).detach();
   if (config.moves > 0) std::thread(record_homes, std::cref(config), std::cref(tls)).detach();
-  std::thread(maintain, std::cref(config), std::cref(tls)).detach();
+  std::atomic<bool> is_defragmenting = false;
+  std::thread(maintain, std::cref(config), std::cref(tls), std::ref(is_defragmenting)).detach();
   StallWatch stall_watch;
   while (getppid() == member) {
     std::this_thread::sleep_for(kWatchdogInterval);
     if (is_shut_out(api, config, is_founding))
       os::log("etcd_shut_out", config.self.name + " starts again, because the others have founded a new etcd");
-    else if (stall_watch.is_stalled(api, config))
+    else if (!is_defragmenting && stall_watch.is_stalled(api, config))
       os::log("etcd_stalled", config.self.name + " starts again, because it takes no entries from the leader");
     else
       continue;
