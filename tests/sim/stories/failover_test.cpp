@@ -71,6 +71,7 @@ TEST_F(Failover, AWarmBackupTakesOverAndSoDoesTheBrokerThatGetsTheGroupBack) {
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = large_subscriber("b5");
+  acknowledged(sub.unsubscribe(100));  // keep_busy() uses that id.
   keep_busy(pub, sub);
   pass(2s);
 

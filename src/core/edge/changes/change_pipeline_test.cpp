@@ -474,6 +474,7 @@ TEST_F(ALargeSession, MatchesNothingWhileItIsRetiredThoughItsConnectionIsGoneAnd
   back.state = Session::State::live;
   CompiledFilter stored = compiled_for(back.account, "x >= 0");
   changes.add_stored_filter(back, 1000, stored);
+  dispatcher.sweep();
   for (int x = 0; x < kFilters; ++x) {
     deliver(x);
     dispatcher.charge_tenants();
