@@ -845,7 +845,11 @@ TEST_P(AnAbandonedEvent, IsNotDeliveredAfterARecovery) {
     ASSERT_FALSE(record.log == LogId{0} && record.offset == branch);
   publish_three_more();
   begin_epochs(GetParam());
-  if (GetParam() > 0) spoil_snapshots();  // During any restart, a learner may have become the backup.
+  if (GetParam() > 0) {
+    // During any restart a learner may have become the backup. The broker that it replaced must discard its copy.
+    pass(1s);
+    spoil_snapshots();
+  }
   Machine& last_primary = lose_entries([=](Offset offset) { return count_of(offset) - count_of(branch) <= 1; });
   primary().gone = false;
   primary().start();
