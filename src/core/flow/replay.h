@@ -48,6 +48,7 @@ class Replay : public ChildEnd {
   std::optional<flow::OwnedBatch> next();
   /// Like next(), but ignores the allowance. It is for a caller that limits its own work in a turn.
   std::optional<flow::OwnedBatch> take();
+  bool has_batch() const { return !arrived_.empty(); }
   bool is_done() const { return received_ >= until_ && arrived_.empty(); }
   Offset until() const { return until_; }
   flow::Stream stream() const { return stream_; }

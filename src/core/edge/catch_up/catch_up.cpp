@@ -568,31 +568,43 @@ void CatchUp::resume_batch(ReplayGroup& replay_group) {
   if (!replay_group.is_paused) deliver_slice(replay_group);
 }
 
-bool CatchUp::read_log(ReplayGroup& replay_group, flow::Stream stream) {
+bool CatchUp::read_batch(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget) {
   std::unique_ptr<Replay>& replay = replay_group.replays[stream];
-  for (;; replay.reset()) {
-    if (!replay) {
-      if (replay_group.waits_on(stream)) return false;
-      // If the buffer drops its oldest events during this replay, the loop starts another for those.
-      const Offset until =
-          std::max(replay_group.joined[stream], catch_up_buffer_.start(stream, offsets_.cursor(stream)));
-      if (replay_group.cursor[stream] >= until) return true;
-      replay = replay_for(replay_group, stream, until);
-    }
-    while (const auto batch = replay->next()) {
-      deliver(replay_group, batch->get());
-      if (replay_group.is_within_batch) return false;
-    }
-    if (!replay->is_done()) return false;
+  const Offset cursor = replay_group.cursor[stream];
+  if (!replay) {
+    if (replay_group.waits_on(stream)) return false;
+    // If the buffer drops its oldest events during this replay, another is started for those.
+    const Offset until = std::max(replay_group.joined[stream], catch_up_buffer_.start(stream, offsets_.cursor(stream)));
+    if (cursor < until) replay = replay_for(replay_group, stream, until);
   }
+  std::optional<flow::Batch> batch = replay ? std::nullopt : catch_up_buffer_.after(stream, cursor);
+  if (budget <= 0 && (batch || (replay && replay->has_batch()))) {
+    flows_.context.clock.wake_at(flows_.context.clock.now);
+    return false;
+  }
+  const std::optional<flow::OwnedBatch> from_log = replay ? replay->take() : std::nullopt;
+  if (from_log) batch = from_log->get();
+  if (!batch) return false;
+  if (replay && replay->is_done()) replay.reset();
+  budget -= batch->events.size() + 1;
+  deliver(replay_group, *batch);
+  return true;
 }
 
-void CatchUp::read_catch_up_buffer(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget) {
-  while (const auto batch = catch_up_buffer_.after(stream, replay_group.cursor[stream])) {
-    if (replay_group.waits_on(stream) || replay_group.is_within_batch) return;
-    if (budget <= 0) return flows_.context.clock.wake_at(flows_.context.clock.now);
-    budget -= batch->events.size();
-    deliver(replay_group, *batch);
+/// The streams take turns, a batch at a time, so that the oldest events of all come before the newest of any.
+void CatchUp::read_streams(ReplayGroup& replay_group) {
+  // The group reads far more than has just arrived, so that it gains however long the edge's turns are.
+  constexpr std::size_t kForEachLiveByte = 4, kMostWorkers = 4;
+  const Context& context = flows_.context;
+  const std::size_t chunks = 2 * std::min(context.workers.count(), kMostWorkers) - 1;
+  std::ptrdiff_t budget = chunks * context.settings[setting::chunk_bytes] + kForEachLiveByte * newly_buffered_bytes_;
+  const flow::Stream streams = replay_group.cursor.size();
+  for (flow::Stream stream = replay_group.first_stream, without_a_batch = 0;
+       without_a_batch < streams && !replay_group.is_within_batch; stream = (stream + 1) % streams) {
+    ++without_a_batch;
+    if (!read_batch(replay_group, stream, budget)) continue;
+    without_a_batch = 0;
+    replay_group.first_stream = (stream + 1) % streams;
   }
 }
 
@@ -668,25 +680,13 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
   const bool is_stalled =
       flows_.context.clock.now - replay_group.last_delivery > flows_.context.settings[setting::heartbeat_timeout];
   if (is_stalled) replay_group.barrier = nullptr;
-  // The group reads more than has just arrived, so that it gains however long the edge's turns are.
-  std::ptrdiff_t budget = flows_.context.settings[setting::chunk_bytes] + 2 * newly_buffered_bytes_;
-  bool has_caught_up = true;
-  // It begins after the stream at which it last ran out of time, so that none is starved.
-  const flow::Stream streams = replay_group.cursor.size(), first = replay_group.first_stream;
-  for (flow::Stream step = 0; step < streams; ++step) {
-    const flow::Stream stream = (first + step) % streams;
-    if (read_log(replay_group, stream)) read_catch_up_buffer(replay_group, stream, budget);
-    if (replay_group.is_within_batch) {
-      replay_group.first_stream = stream + 1;
-      return is_empty();
-    }
-    has_caught_up &= replay_group.cursor[stream] == offsets_.cursor(stream);
-  }
+  read_streams(replay_group);
+  if (replay_group.is_within_batch) return is_empty();
   if (replay_group.barrier && !is_short_of(replay_group.cursor, *replay_group.barrier)) {
     replay_group.barrier = nullptr;
     flows_.context.clock.wake_at(flows_.context.clock.now);
   }
-  if (!has_caught_up) return is_empty();
+  if (replay_group.cursor != *offsets_.current()) return is_empty();
   const OffsetVector reached = offset_vector_at(replay_group.cursor);
   for (const SessionRef& member : replay_group.members) {
     if (!replay_group.has(member)) continue;

@@ -162,9 +162,9 @@ class CatchUp {
   std::unique_ptr<Replay> replay_for(ReplayGroup& replay_group, flow::Stream stream, Offset until);
   /// Returns true if the replay group has caught up, or has no members left.
   bool advance(ReplayGroup& replay_group);
-  /// Returns true if it has no more to read of that log, for now.
-  bool read_log(ReplayGroup& replay_group, flow::Stream stream);
-  void read_catch_up_buffer(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget);
+  void read_streams(ReplayGroup& replay_group);
+  /// Delivers the stream's next batch, from its log or from the buffer. Returns false if it cannot just now.
+  bool read_batch(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget);
   void deliver(ReplayGroup& replay_group, const flow::Batch& batch);
   void deliver_slice(ReplayGroup& replay_group);
   /// Delivers the next few whole entries of the batch. Returns false if the turn's time ran out first.

@@ -64,9 +64,10 @@ bool Replicator::is_falling_behind() const {
 
 /// The wait has a limit, since the other snapshot may be large, or its follower slow.
 bool Replicator::gives_way() const {
+  if (!place_ || !place_->is_behind_another()) return false;
   Context& context = storage_.services().context;
-  return place_ && place_->is_behind_another() &&
-         !context.clock.due(invited_at_ + context.settings[setting::heartbeat] / 2);
+  const bool is_takeover = place_->urgency() == SnapshotOrder::Urgency::takeover;
+  return !context.clock.due(invited_at_ + context.settings[setting::heartbeat] / (is_takeover ? 16 : 2));
 }
 
 void Replicator::work() {

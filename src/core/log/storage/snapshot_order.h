@@ -28,6 +28,7 @@ class SnapshotOrder {
     Place(const Place&) = delete;
     ~Place() { --counts_[rank_]; }
 
+    Urgency urgency() const { return static_cast<Urgency>(rank_); }
     bool is_behind_another() const {
       return std::ranges::any_of(counts_.first(rank_), [](int count) { return count > 0; });
     }
