@@ -69,6 +69,10 @@ void BrokerFinder::expect_answers(Channel& channel) {
   schedule(channel, now_ + kLeastHedgeDelay);
 }
 
+void BrokerFinder::on_dialled(Link& link) {
+  for (const auto& [number, channel] : link.channels) await_answer(*channel, link);
+}
+
 void BrokerFinder::on_welcome(Link& link) {
   for (const auto& [number, channel] : link.channels) schedule(*channel, now_ + hedge_delay(channel->search));
 }
@@ -208,6 +212,8 @@ void BrokerFinder::check_progress(Channel& channel) {
 
 void BrokerFinder::try_next_broker(Channel& channel) {
   Search& search = channel.search;
+  // Asking more brokers would only lengthen the queue. on_dialled() starts the timer again.
+  if (std::ranges::any_of(search.pending, [](const Attempt& at) { return at.link->is_waiting_to_dial; })) return;
   search.hops = 0;
   const std::string address = choose_broker(search).address;
   if (address.empty()) return schedule(channel, now_ + hedge_delay(search));
@@ -251,9 +257,12 @@ void BrokerFinder::attempt(Channel& channel, const std::string& address, bool wa
     search.pending.pop_back();
   }
   search.pending.push_back(send_open(channel, address, was_redirected));
-  const Link& link = *search.pending.back().link;
+  await_answer(channel, *search.pending.back().link);
+}
 
-  const bool hedge = !link.welcomed && !search.open() && (is_bound(search) || book_.failed_last_time(address));
+void BrokerFinder::await_answer(Channel& channel, const Link& link) {
+  const Search& search = channel.search;
+  const bool hedge = !link.welcomed && !search.open() && (is_bound(search) || book_.failed_last_time(link.address));
   schedule(channel, now_ + (hedge ? std::max(welcome_hedge_delay(search), backoff(search)) : hedge_delay(search)));
 }
 

@@ -24,6 +24,7 @@ class BrokerFinder {
   /// Call when an open channel has sent requests, to start the timer for their answers.
   void expect_answers(Channel& channel);
 
+  void on_dialled(Link& link);
   void on_welcome(Link& link);
   void on_overdue(Link& link);
   void on_opened(Channel& channel, Link& link, const wire::Opened& opened);
@@ -46,6 +47,7 @@ class BrokerFinder {
   void retry_lost_broker(Channel& channel);
   Attempt send_open(Channel& channel, const std::string& address, bool was_redirected);
   void abandon(const Attempt& attempt);
+  void await_answer(Channel& channel, const Link& link);
   void abandon_pending(Search& search);
   void report_loss(Channel& channel, const Link& link, std::string_view reason);
 

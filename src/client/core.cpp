@@ -339,6 +339,7 @@ Instant Core::end_turn() {
   const Instant now = parts.now;
   // Pause first, so that no broker is taken for silent in a turn in which its socket was not read.
   if (parts.pause_wanted) parts.links.pause(true, now);
+  while (Link* link = parts.links.find_dialled(now)) parts.finder.on_dialled(*link);
   while (Link* link = parts.links.find_silent(now)) {
     parts.on_link_failed(*link, {Code::unavailable, link->welcomed ? "the broker went silent" : "no answer"},
                          Parts::Loss::timed_out);

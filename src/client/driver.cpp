@@ -49,9 +49,9 @@ Instant Driver::turn(Instant now, int readable_fd) {
   const bool may_read = !may_read_ || may_read_();
   for (std::size_t index = 0; index < connections_.size(); ++index) {  // The core may dial meanwhile.
     Connection& connection = *connections_[index];
-    if (connection.closed) continue;
+    if (connection.closed || connection.ticket.is_waiting()) continue;
     connection.socket.connect_if_resolved();
-    if (connection.socket.is_resolving()) continue;
+    if (connection.socket.is_pending()) continue;
     if (connection.socket.fd() < 0) {
       fail(connection);
     } else if (may_read && (overdue || connection.socket.fd() == readable_fd) && !connection.paused) {
@@ -64,7 +64,7 @@ Instant Driver::turn(Instant now, int readable_fd) {
       std::remove_if(connections_.begin(), connections_.end(), [](const auto& one) { return one->closed; }),
       connections_.end());
   discarded_.release();
-  const auto is_resolving = [](const auto& connection) { return connection->socket.is_resolving(); };
+  const auto is_resolving = [](const auto& connection) { return connection->socket.is_pending() && !connection->ticket.is_waiting(); };
   return std::ranges::any_of(connections_, is_resolving) ? std::min(due_, now + kLookUpPollInterval) : due_;
 }
 
@@ -84,6 +84,7 @@ void Driver::read(Connection& connection) {
   if (received.more) reactor_.report_again(connection.socket.fd());
   connection.has_plaintext |= !received.bytes.empty();
   has_trusted_ |= connection.has_plaintext;
+  if (connection.has_plaintext) connection.ticket.finish();
   const Bytes rest = pass_frames(connection, complete_partial(connection, received.bytes));
   connection.partial.append(rest);
   trim(connection.partial);
@@ -132,7 +133,7 @@ void Driver::fail(Connection& connection) {
 
 void Driver::flush(Connection& connection) {
   if (connection.socket.fd() < 0) {
-    if (!connection.closed && !connection.socket.is_resolving()) wake();  // The next turn reports it.
+    if (!connection.closed && !connection.socket.is_pending()) wake();  // The next turn reports it.
     return;
   }
   if (connection.socket.has_to_send(connection.output)) connection.socket.send(connection.output);
@@ -181,7 +182,17 @@ ConnectionId Driver::dial(std::string_view address) {
   ++last_id_;
   auto made = std::make_unique<Connection>(ConnectionId{last_id_}, tls_ ? address : "", tls_ ? *tls_ : tls::Context(),
                                            source_host_);
+  if (tls_ && *tls_) {
+    const bool is_connected = std::ranges::any_of(connections_, [](const auto& one) { return one->has_plaintext && !one->closed; });
+    reactor_.dial_queue().add(made->ticket, *this, /*goes_first=*/is_connected, Instant::clock::now());
+  }
+  if (!made->ticket.is_waiting()) made->socket.connect_if_resolved();
   return connections_.emplace_back(std::move(made))->id;
+}
+
+bool Driver::is_waiting_to_dial(ConnectionId id) const {
+  const Connection* connection = find(id);
+  return connection && connection->ticket.is_waiting();
 }
 
 Buffer& Driver::output(ConnectionId id) {

@@ -43,6 +43,7 @@ class Driver final : public Reactor::Actor, private Network {
 
     ConnectionId id;
     Socket socket;
+    DialQueue<Reactor::Actor>::Ticket ticket;
     std::uint32_t watched = 0;
     bool paused = false, closed = false;
     bool has_plaintext = false;  ///< Whether anything has come after the handshake.
@@ -65,6 +66,7 @@ class Driver final : public Reactor::Actor, private Network {
   Connection* find(ConnectionId id) const;
 
   ConnectionId dial(std::string_view address) override;
+  bool is_waiting_to_dial(ConnectionId id) const override;
   Buffer& output(ConnectionId id) override;
   std::size_t backlog(ConnectionId id) const override;
   std::size_t partial_bytes(ConnectionId id) const override;

@@ -30,9 +30,23 @@ Link* Links::in_use(std::string_view address) const {
 
 Link& Links::to(const std::string& address, Instant now) {
   if (Link* link = in_use(address)) return *link;
-  Link& link = dial(address, /*via=*/{}, /*is_trial=*/false, now);
-  link.overdue_at = now + kWelcomeOverdueAfter;
-  return link;
+  return dial(address, /*via=*/{}, /*is_trial=*/false, now);
+}
+
+void Links::start_timers(Link& link, Instant now) {
+  link.dialled_at = now;
+  link.liveness_timer.restart(now, link.is_waiting_to_dial ? 1h : kWelcomeTimeout);
+  if (!link.is_trial && !link.is_waiting_to_dial) link.overdue_at = now + kWelcomeOverdueAfter;
+}
+
+Link* Links::find_dialled(Instant now) {
+  for (const auto& link : links_) {
+    if (!link->is_waiting_to_dial || network_.is_waiting_to_dial(link->connection)) continue;
+    link->is_waiting_to_dial = false;
+    start_timers(*link, now);
+    return link.get();
+  }
+  return nullptr;
 }
 
 Link& Links::dial(std::string_view address, std::string_view via, bool is_trial, Instant now) {
@@ -41,8 +55,8 @@ Link& Links::dial(std::string_view address, std::string_view via, bool is_trial,
   link.via = via;
   link.is_trial = is_trial;
   link.connection = network_.dial(via.empty() ? address : via);
-  link.dialled_at = now;
-  link.liveness_timer.restart(now, kWelcomeTimeout);
+  link.is_waiting_to_dial = network_.is_waiting_to_dial(link.connection);
+  start_timers(link, now);
   if (paused_) network_.pause_input(link.connection, true);
   const auto hello = wire::Hello::offering(wire::kClientVersions, credential_);
   if (is_trial || book_.failed_last_time(address)) {
@@ -71,7 +85,7 @@ void Links::send_padded(Link& link, wire::Hello hello) {
 
 void Links::note_needed(std::string_view address, Instant now) {
   const Link* link = in_use(address);
-  if (link && link->welcomed) return;
+  if (link && (link->welcomed || link->is_waiting_to_dial)) return;
   const auto earlier_attempts = proxy_policy_.need(address, /*is_connected=*/link && round_trip(*link) > 0s, now);
   if (!earlier_attempts || count_trials(address) >= kMostTrials) return;
   // Each attempt uses the next broker as the proxy, since any one may be dead, full, or unable to reach the target
@@ -250,7 +264,7 @@ Instant Links::end_turn(Instant now) {
           {due, close_at, link.waiting_until, paused_ ? kNever : std::min(link.liveness_timer.due(), link.overdue_at)});
     }
   }
-  if (!links_.empty() && !paused_ && std::ranges::none_of(links_, &Link::welcomed))
+  if (!links_.empty() && !paused_ && std::ranges::none_of(links_, &Link::welcomed) && !std::ranges::all_of(links_, &Link::is_waiting_to_dial))
     due = std::min(due, proxy_policy_.note_outage(book_.given(0), now));
   return due;
 }

@@ -57,6 +57,7 @@ struct Link {
   ConnectionId connection{};
   LivenessTimer liveness_timer;
   bool welcomed = false;
+  bool is_waiting_to_dial = false;  ///< See Network. Its timers do not run yet, since the broker is not to blame.
   /// Welcome has not come as soon as a nearby broker would have sent it. The broker may be dead, overloaded or far
   /// away, so the connection stays open while others are tried too.
   bool is_overdue = false;
@@ -133,6 +134,8 @@ class Links {
   std::unique_ptr<Link> remove(Link& link);
 
   Duration round_trip(const Link& link) const { return network_.round_trip(link.connection); }
+  /// A link that was waiting to dial and has now begun, if there is one.
+  Link* find_dialled(Instant now);
   /// A link that has just become overdue, if there is one.
   Link* find_overdue(Instant now);
   /// A link whose broker has been quiet for too long, if there is one.
@@ -149,6 +152,7 @@ class Links {
  private:
   Link* in_use(std::string_view address) const;
   Link& dial(std::string_view address, std::string_view via, bool is_trial, Instant now);
+  static void start_timers(Link& link, Instant now);
   void send_padded(Link& link, wire::Hello hello);
   std::size_t count_trials(std::string_view address) const;
   void end_trials(std::string_view address);

@@ -142,8 +142,8 @@ bool Reactor::wait(Lock& lock, Duration timeout, const std::function<bool()>& do
 
 Duration Reactor::idle_for() const {
   if (!awake_.empty()) return 0s;
-  if (alarms_.empty()) return kLongestSleep;
-  return std::clamp<Duration>(alarms_.begin()->alarm_ - now(), 0s, kLongestSleep);
+  const Instant due = std::min(alarms_.empty() ? kNever : alarms_.begin()->alarm_, dial_queue_.due()), time = now();
+  return std::clamp(due, time, time + kLongestSleep) - time;
 }
 
 void Reactor::poll(Duration timeout) {
@@ -173,6 +173,7 @@ void Reactor::poll(Duration timeout) {
       wake_to_read(*actor, event.data.fd);
   }
   wake_alarmed();
+  for (const Instant time = now(); Actor* admitted = dial_queue_.admit(time);) wake(*admitted);
   run_awake();
   if (!awake_.empty()) run_awake();  // Callbacks may have queued work for other actors.
 }

@@ -14,6 +14,7 @@
 
 #include "base/buffer.h"
 #include "base/time.h"
+#include "client/dial_queue.h"
 #include "client/forks.h"
 #include "client/wait_graph.h"
 
@@ -123,6 +124,8 @@ class Reactor {
   void watch(int fd, Actor& actor, std::uint32_t before, std::uint32_t after);
   /// Makes epoll report an edge-triggered socket again. Call it if the socket has not been read to its end.
   void report_again(int fd);
+  /// The reactor wakes an actor whose ticket has been admitted.
+  DialQueue<Actor>& dial_queue() { return dial_queue_; }
   /// The buffer that all actors clear and read into, so that an idle connection needs none of its own.
   Buffer& input() { return input_; }
 
@@ -160,6 +163,7 @@ class Reactor {
   Buffer input_;
   std::vector<Watcher> watchers_;  ///< By file descriptor.
   ActorList awake_;
+  DialQueue<Actor> dial_queue_;
   boost::intrusive::multiset<Actor, Uncounted> alarms_;
   std::vector<std::unique_ptr<Actor>> retired_;
   bool in_turn_ = false;

@@ -62,7 +62,6 @@ Socket::Socket(std::string_view address, const tls::Context& context, const std:
   if (colon == std::string_view::npos) return;
   destination_ = std::make_unique<Destination>(
       Destination{host_of(address), std::string(address.substr(colon + 1)), source_host, context});
-  connect_if_resolved();
 }
 
 void Socket::connect_if_resolved() {
@@ -79,7 +78,7 @@ void Socket::connect_if_resolved() {
     ::close(fd_);
     fd_ = -1;
   }
-  if (context && fd_ >= 0) tls_ = std::make_unique<tls::Stream>(context, host);
+  if (context && fd_ >= 0) tls_ = std::make_unique<tls::Stream>(context, host, port);
 }
 
 Socket::~Socket() {

@@ -12,18 +12,19 @@ namespace weir::client {
 /// A non-blocking TCP connection, which uses TLS unless the context is empty. The Driver owns it.
 class Socket {
  public:
-  /// Starts connecting to HOST:PORT or [IPV6]:PORT. It never blocks. The connection comes
+  /// Prepares to connect to HOST:PORT or [IPV6]:PORT. It never blocks. The connection comes
   /// from `source_host`, if that is given and the address can be reached from there.
   Socket(std::string_view address, const tls::Context& context, const std::string& source_host = {});
   ~Socket();
   Socket(const Socket&) = delete;
   Socket& operator=(const Socket&) = delete;
 
-  /// Whether the host's name is still being looked up. Call connect_if_resolved() now and then until it is not.
-  bool is_resolving() const { return destination_ != nullptr; }
+  /// Whether it has yet to begin connecting. Call connect_if_resolved() now and then until it has, since the host's
+  /// name may have to be looked up.
+  bool is_pending() const { return destination_ != nullptr; }
   void connect_if_resolved();
 
-  /// Negative while it is resolving, or if connecting failed at once.
+  /// Negative while it is pending, or if connecting failed at once.
   int fd() const { return fd_; }
 
   /// As the kernel has measured it. Zero until it is connected.

@@ -36,6 +36,10 @@ class Network {
   /// As dial(), for a connection that carries a client's traffic. It gets a client's priority and limits.
   virtual ConnectionId dial_for_client(std::string_view address) { return dial(address); }
 
+  /// Whether dial() has yet to begin, because this process has too many handshakes under way. A turn follows when it
+  /// does.
+  virtual bool is_waiting_to_dial(ConnectionId) const { return false; }
+
   /// The connection's unsent bytes, to append frames to. They leave when the turn ends. The reference is good until
   /// the turn ends or the connection closes. For a closed connection it is a buffer that is thrown away.
   virtual Buffer& output(ConnectionId connection) = 0;

@@ -5,7 +5,9 @@
 #include <openssl/x509v3.h>
 
 #include "base/check.h"
+#include "base/time.h"
 #include "runtime/tls/handshake_limit.h"
+#include "runtime/tls/session_cache.h"
 
 namespace weir::tls {
 namespace {
@@ -18,11 +20,25 @@ void choose_protocols(SSL_CTX* native) {
   SSL_CTX_set_min_proto_version(native, TLS1_2_VERSION);  // etcd 3.4 has nothing newer. Weir's own connections use 1.3.
   SSL_CTX_set_cipher_list(native, "ECDHE+AESGCM:ECDHE+CHACHA20");
   SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256:TLS_AES_256_GCM_SHA384");
-  // Connections last for hours, so resumption would save nothing.
   SSL_CTX_set_options(native, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_NO_COMPRESSION);
   SSL_CTX_set_session_cache_mode(native, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(native, 0);
   SSL_CTX_set_mode(native, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+}
+
+/// Thousands of clients in one process may connect together, and all but the first can then resume its session. The
+/// tickets' key is made for this context, so no other process takes them. Peers always show their certificates.
+void give_tickets(SSL_CTX* native) {
+  constexpr std::chrono::seconds kLifetime = 10min;  // A certificate that has expired is trusted for so much longer.
+  SSL_CTX_clear_options(native, SSL_OP_NO_TICKET);
+  SSL_CTX_set_num_tickets(native, 1);
+  SSL_CTX_set_timeout(native, kLifetime.count());
+  const auto use_without_renewing = [](SSL*, SSL_SESSION*, const unsigned char*, std::size_t, SSL_TICKET_STATUS status,
+                                       void*) -> SSL_TICKET_RETURN {
+    const bool is_valid = status == SSL_TICKET_SUCCESS || status == SSL_TICKET_SUCCESS_RENEW;
+    return is_valid ? SSL_TICKET_RETURN_USE : SSL_TICKET_RETURN_IGNORE_RENEW;
+  };
+  SSL_CTX_set_session_ticket_cb(native, nullptr, use_without_renewing, nullptr);
 }
 
 }  // namespace
@@ -43,6 +59,8 @@ Result<Context> Context::load(Side side, const Files& files) {
   SSL_CTX* native = context.native_.get();
   if (!native) return Error{Code::invalid_config, "cannot start OpenSSL: " + take_error()};
   choose_protocols(native);
+  if (side == Side::server) give_tickets(native);
+  if (side == Side::client) context.sessions_ = std::make_shared<SessionCache>();
   // In TLS 1.3 a caller's certificates are encrypted, so the HandshakeLimit cannot see their length.
   if (side != Side::client) SSL_CTX_set_max_cert_list(native, HandshakeLimit::kMostMessageBytes);
   if (side != Side::server) {

@@ -12,6 +12,8 @@ struct ssl_ctx_st;
 
 namespace weir::tls {
 
+class SessionCache;
+
 /// Paths of PEM files. A client may leave the certificate and the key empty.
 struct Files {
   std::filesystem::path authority, certificate, key;
@@ -38,7 +40,11 @@ class Context {
   /// Creates OpenSSL's state for one connection, which the caller must free. A client names the `host` that it expects.
   ssl_st* begin(const std::string& host = {}) const;
 
+  /// Only a client has one.
+  const std::shared_ptr<SessionCache>& sessions() const { return sessions_; }
+
  private:
+  std::shared_ptr<SessionCache> sessions_;
   std::shared_ptr<ssl_ctx_st> native_;
   Side side_ = Side::client;
 };

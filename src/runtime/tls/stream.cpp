@@ -6,6 +6,8 @@
 
 #include <cerrno>
 
+#include "runtime/tls/session_cache.h"
+
 namespace weir::tls {
 namespace {
 
@@ -57,13 +59,20 @@ int Stream::read_incoming(char* into, int most) {
   return static_cast<int>(bytes.copy(into, most));
 }
 
-Stream::Stream(const Context& context, const std::string& host) : ssl_(context.begin(host)) {
+Stream::Stream(const Context& context, const std::string& host, const std::string& port) : ssl_(context.begin(host)) {
+  if (!port.empty()) sessions_ = context.sessions();
+  if (sessions_) {
+    server_ = host + ' ' + port;
+    sessions_->offer(server_, ssl_);
+  }
   BIO* bio = make_bio(*this);
   SSL_set_bio(ssl_, bio, bio);
   if (!SSL_is_server(ssl_)) on_ssl_error(SSL_do_handshake(ssl_));
 }
 
 Stream::~Stream() { SSL_free(ssl_); }
+
+bool Stream::was_resumed() const { return SSL_session_reused(ssl_); }
 
 bool Stream::distrusts_peer() const { return SSL_get_verify_result(ssl_) != X509_V_OK; }
 
@@ -90,6 +99,7 @@ bool Stream::decrypt(Bytes encrypted, Buffer& plain) {
     if (count > 0) {
       plain.commit(count);
       unfinished_bytes_ = incoming_.size();
+      if (sessions_) std::exchange(sessions_, nullptr)->keep(server_, ssl_);  // The ticket precedes any plaintext.
     } else {
       on_ssl_error(count);
     }

@@ -14,7 +14,8 @@ namespace weir::tls {
 /// so an event loop needs to watch only the socket. The handshake happens within the ordinary calls.
 class Stream {
  public:
-  explicit Stream(const Context& context, const std::string& host = {});
+  /// A client names the `host` that it expects. If it names the `port` too, it may resume an earlier session there.
+  explicit Stream(const Context& context, const std::string& host = {}, const std::string& port = {});
   ~Stream();
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
@@ -43,6 +44,7 @@ class Stream {
   /// Whether send() would have anything to do.
   bool has_to_send(const Buffer& plain) const { return !outgoing_.empty() || (established_ && !plain.empty()); }
   bool is_established() const { return established_; }
+  bool was_resumed() const;
   /// How much has arrived since the last plaintext, and cannot be decrypted until its record is whole.
   std::size_t unfinished_bytes() const { return unfinished_bytes_; }
   /// Hands OpenSSL's state to the caller, which must free it. The stream cannot be used afterwards.
@@ -60,6 +62,8 @@ class Stream {
   void on_ssl_error(int result);
 
   ssl_st* ssl_;
+  std::shared_ptr<SessionCache> sessions_;  ///< Null unless it is waiting for a session to keep.
+  std::string server_;
   Bytes incoming_;
   std::size_t unfinished_bytes_ = 0;
   HandshakeLimit handshake_limit_;

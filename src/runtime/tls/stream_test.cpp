@@ -62,6 +62,23 @@ TEST_F(TlsTest, CarriesEveryByteHoweverTheRecordsAreSplit) {
   }
 }
 
+TEST_F(TlsTest, ASessionIsResumedOnlyWithTheServerAndUnderTheNameThatItWasCheckedFor) {
+  const Context clients = context(Side::client, nullptr), first = context(Side::server, &ours_);
+  const auto call = [&](const Context& servers, const std::string& host) -> std::string {
+    Stream client(clients, host, "7400"), server(servers);
+    if (transfer(client, server, "hello") != "hello" || transfer(server, client, "welcome") != "welcome") return "refused";
+    return client.was_resumed() ? "resumed" : "checked";
+  };
+  EXPECT_EQ(call(first, "10.0.0.1"), "checked");
+  EXPECT_EQ(call(first, "10.0.0.1"), "resumed");
+  EXPECT_EQ(call(first, "10.0.0.1"), "resumed");
+  EXPECT_EQ(call(first, "10.0.0.2"), "refused");
+  EXPECT_EQ(call(context(Side::server, &theirs_), "10.0.0.1"), "refused");
+  const Context restarted = context(Side::server, &ours_);
+  EXPECT_EQ(call(restarted, "10.0.0.1"), "checked");
+  EXPECT_EQ(call(restarted, "10.0.0.1"), "resumed");
+}
+
 TEST_F(TlsTest, AServerRefusesAHelloThatAnnouncesAGreatLengthHoweverItIsSplit) {
   using namespace std::string_literals;
   const std::string header = "\x01\x01\xff\xb8"s;
