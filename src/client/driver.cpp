@@ -64,7 +64,9 @@ Instant Driver::turn(Instant now, int readable_fd) {
       std::remove_if(connections_.begin(), connections_.end(), [](const auto& one) { return one->closed; }),
       connections_.end());
   discarded_.release();
-  const auto is_resolving = [](const auto& connection) { return connection->socket.is_pending() && !connection->ticket.is_waiting(); };
+  const auto is_resolving = [](const auto& connection) {
+    return connection->socket.is_pending() && !connection->ticket.is_waiting();
+  };
   return std::ranges::any_of(connections_, is_resolving) ? std::min(due_, now + kLookUpPollInterval) : due_;
 }
 
@@ -183,7 +185,8 @@ ConnectionId Driver::dial(std::string_view address) {
   auto made = std::make_unique<Connection>(ConnectionId{last_id_}, tls_ ? address : "", tls_ ? *tls_ : tls::Context(),
                                            source_host_);
   if (tls_ && *tls_) {
-    const bool is_connected = std::ranges::any_of(connections_, [](const auto& one) { return one->has_plaintext && !one->closed; });
+    const bool is_connected =
+        std::ranges::any_of(connections_, [](const auto& one) { return one->has_plaintext && !one->closed; });
     reactor_.dial_queue().add(made->ticket, *this, /*goes_first=*/is_connected, Instant::clock::now());
   }
   if (!made->ticket.is_waiting()) made->socket.connect_if_resolved();

@@ -264,7 +264,8 @@ Instant Links::end_turn(Instant now) {
           {due, close_at, link.waiting_until, paused_ ? kNever : std::min(link.liveness_timer.due(), link.overdue_at)});
     }
   }
-  if (!links_.empty() && !paused_ && std::ranges::none_of(links_, &Link::welcomed) && !std::ranges::all_of(links_, &Link::is_waiting_to_dial))
+  if (!links_.empty() && !paused_ && std::ranges::none_of(links_, &Link::welcomed) &&
+      !std::ranges::all_of(links_, &Link::is_waiting_to_dial))
     due = std::min(due, proxy_policy_.note_outage(book_.given(0), now));
   return due;
 }

@@ -20,6 +20,9 @@ void choose_protocols(SSL_CTX* native) {
   SSL_CTX_set_min_proto_version(native, TLS1_2_VERSION);  // etcd 3.4 has nothing newer. Weir's own connections use 1.3.
   SSL_CTX_set_cipher_list(native, "ECDHE+AESGCM:ECDHE+CHACHA20");
   SSL_CTX_set_ciphersuites(native, "TLS_AES_128_GCM_SHA256:TLS_CHACHA20_POLY1305_SHA256:TLS_AES_256_GCM_SHA384");
+  // A client's first choice decides. With P-384, which some systems put first, a handshake takes over ten times as
+  // long. If OpenSSL lacks one of these, as in FIPS mode, the system's list stays.
+  if (SSL_CTX_set1_groups_list(native, "X25519:P-256:P-384:P-521") != 1) ERR_clear_error();
   SSL_CTX_set_options(native, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET | SSL_OP_NO_COMPRESSION);
   SSL_CTX_set_session_cache_mode(native, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_num_tickets(native, 0);

@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t kRecordBytes = 16 << 10;
 /// This much is encrypted at a time. It fills a socket in few calls, and is still in the cache when it is sent.
 constexpr std::size_t kBatchBytes = 256 << 10;
+/// What padding and the tag may add to the use of a key by a short record.
+constexpr std::size_t kBlocksAddedBytes = 32;
 /// An empty buffer keeps no more memory than this.
 constexpr std::size_t kKeptBytes = 32 << 10;
 
@@ -112,6 +114,10 @@ bool Stream::decrypt(Bytes encrypted, Buffer& plain) {
 void Stream::encrypt(Buffer& plain, std::size_t most) {
   if (!established_ || plain.empty()) return;
   const std::size_t bytes = std::min(plain.size(), most);
+  if (bytes_under_key_ >= bytes_per_key_ && SSL_version(ssl_) == TLS1_3_VERSION &&
+      SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) == 1)
+    bytes_under_key_ = 0;
+  bytes_under_key_ += bytes + kBlocksAddedBytes;
   outgoing_.room(bytes + 64 * (1 + bytes / kRecordBytes));
   if (const int count = SSL_write(ssl_, plain.data(), bytes); count > 0) return plain.consume(count);
   over_ = true;

@@ -28,6 +28,8 @@ class Stream {
   void encrypt(Buffer& plain, std::size_t most);
   /// From now on no record holds more plaintext than this, which must be between 512 bytes and 16 KiB.
   void limit_records(std::size_t bytes);
+  /// The key for sending is replaced whenever it has encrypted this much. Only tests need to change that.
+  void limit_key_use(std::uint64_t bytes) { bytes_per_key_ = bytes; }
   /// Adds close_notify to outgoing(), once, unless the stream has failed. Nothing can be encrypted afterwards.
   void close();
   /// What is ready for the other side. decrypt() may add to it too.
@@ -66,6 +68,8 @@ class Stream {
   std::string server_;
   Bytes incoming_;
   std::size_t unfinished_bytes_ = 0;
+  /// RFC 8446, section 5.5, allows AES-GCM about 2^38.5 bytes.
+  std::uint64_t bytes_per_key_ = std::uint64_t{1} << 36, bytes_under_key_ = 0;
   HandshakeLimit handshake_limit_;
   Buffer outgoing_;
   bool has_received_ = false, established_ = false, over_ = false, peer_is_plain_ = false;

@@ -66,7 +66,8 @@ TEST_F(TlsTest, ASessionIsResumedOnlyWithTheServerAndUnderTheNameThatItWasChecke
   const Context clients = context(Side::client, nullptr), first = context(Side::server, &ours_);
   const auto call = [&](const Context& servers, const std::string& host) -> std::string {
     Stream client(clients, host, "7400"), server(servers);
-    if (transfer(client, server, "hello") != "hello" || transfer(server, client, "welcome") != "welcome") return "refused";
+    if (transfer(client, server, "hello") != "hello" || transfer(server, client, "welcome") != "welcome")
+      return "refused";
     return client.was_resumed() ? "resumed" : "checked";
   };
   EXPECT_EQ(call(first, "10.0.0.1"), "checked");
@@ -77,6 +78,24 @@ TEST_F(TlsTest, ASessionIsResumedOnlyWithTheServerAndUnderTheNameThatItWasChecke
   const Context restarted = context(Side::server, &ours_);
   EXPECT_EQ(call(restarted, "10.0.0.1"), "checked");
   EXPECT_EQ(call(restarted, "10.0.0.1"), "resumed");
+}
+
+TEST_F(TlsTest, AKeyIsReplacedBeforeItIsWornOut) {
+  Stream client(context(Side::client, nullptr), "10.0.0.1"), server(context(Side::server, &ours_));
+  ASSERT_EQ(transfer(client, server, "hello"), "hello");
+  client.limit_key_use(10'000);
+  int updates = 0;
+  for (int record = 0; record < 35; ++record) {
+    const std::string text(1000, 'a' + record % 26);
+    Buffer unsent, received;
+    unsent.append(text);
+    client.encrypt(unsent, unsent.size());
+    updates += client.outgoing().size() > text.size() + 22;  // A KeyUpdate is a record of its own.
+    ASSERT_TRUE(server.decrypt(client.outgoing().view(), received));
+    client.outgoing().clear();
+    ASSERT_EQ(received.view(), text);
+  }
+  EXPECT_EQ(updates, 3);
 }
 
 TEST_F(TlsTest, AServerRefusesAHelloThatAnnouncesAGreatLengthHoweverItIsSplit) {
