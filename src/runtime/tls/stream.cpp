@@ -6,12 +6,16 @@
 
 #include <cerrno>
 
+#include "runtime/tls/session_cache.h"
+
 namespace weir::tls {
 namespace {
 
 constexpr std::size_t kRecordBytes = 16 << 10;
 /// This much is encrypted at a time. It fills a socket in few calls, and is still in the cache when it is sent.
 constexpr std::size_t kBatchBytes = 256 << 10;
+/// What padding and the tag may add to the use of a key by a short record.
+constexpr std::size_t kBlocksAddedBytes = 32;
 /// An empty buffer keeps no more memory than this.
 constexpr std::size_t kKeptBytes = 32 << 10;
 
@@ -57,13 +61,20 @@ int Stream::read_incoming(char* into, int most) {
   return static_cast<int>(bytes.copy(into, most));
 }
 
-Stream::Stream(const Context& context, const std::string& host) : ssl_(context.begin(host)) {
+Stream::Stream(const Context& context, const std::string& host, const std::string& port) : ssl_(context.begin(host)) {
+  if (!port.empty()) sessions_ = context.sessions();
+  if (sessions_) {
+    server_ = host + ' ' + port;
+    sessions_->offer(server_, ssl_);
+  }
   BIO* bio = make_bio(*this);
   SSL_set_bio(ssl_, bio, bio);
   if (!SSL_is_server(ssl_)) on_ssl_error(SSL_do_handshake(ssl_));
 }
 
 Stream::~Stream() { SSL_free(ssl_); }
+
+bool Stream::was_resumed() const { return SSL_session_reused(ssl_); }
 
 bool Stream::distrusts_peer() const { return SSL_get_verify_result(ssl_) != X509_V_OK; }
 
@@ -95,6 +106,7 @@ bool Stream::decrypt(Bytes encrypted, Buffer& plain) {
     if (count > 0) {
       plain.commit(count);
       unfinished_bytes_ = incoming_.size();
+      if (sessions_) std::exchange(sessions_, nullptr)->keep(server_, ssl_);  // The ticket precedes any plaintext.
     } else {
       on_ssl_error(count);
     }
@@ -107,6 +119,10 @@ bool Stream::decrypt(Bytes encrypted, Buffer& plain) {
 void Stream::encrypt(Buffer& plain, std::size_t most) {
   if (!established_ || plain.empty()) return;
   const std::size_t bytes = std::min(plain.size(), most);
+  if (bytes_under_key_ >= bytes_per_key_ && SSL_version(ssl_) == TLS1_3_VERSION &&
+      SSL_key_update(ssl_, SSL_KEY_UPDATE_NOT_REQUESTED) == 1)
+    bytes_under_key_ = 0;
+  bytes_under_key_ += bytes + kBlocksAddedBytes;
   outgoing_.room(bytes + 64 * (1 + bytes / kRecordBytes));
   if (const int count = SSL_write(ssl_, plain.data(), bytes); count > 0) return plain.consume(count);
   over_ = true;
