@@ -48,6 +48,7 @@ json::object describe(const ClusterView& cluster) {
                        {"http", member.http_address},
                        {"draining", member.draining},
                        {"retired", member.retired},
+                       {"asks_for_two_sites", member.asks_for_two_sites},
                        {"stopped", member.is_stopped}});
   }
   json::array log_names;
@@ -56,6 +57,7 @@ json::object describe(const ClusterView& cluster) {
   return {{"revision", cluster.membership_revision},
           {"logs", membership.log_count()},
           {"names_lost", membership.names_lost_in != 0},
+          {"copies", cluster.layout.keeps_copies_in_two_sites() ? "two-sites" : "one-site"},
           {"log_names", std::move(log_names)},
           {"members", std::move(members)},
           {"former_machines", std::move(former_machines)}};

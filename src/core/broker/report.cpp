@@ -222,9 +222,9 @@ void add_refusing_streams(Roles& roles, Findings& findings) {
   }
 }
 
-/// Copies that share a machine are a risk where that could be otherwise. Where it could not, the operator has chosen
-/// so, and one broker gives a warning for all.
-void note_shared_machines(Roles& roles, Findings& findings) {
+/// Copies that share a failure domain are a risk where that could be otherwise. Where it could not, the operator has
+/// chosen so, and one broker gives a warning for all.
+void note_shared_domains(Roles& roles, Findings& findings) {
   const Context& context = roles.services.context;
   const std::string& machine = context.cluster.membership[context.cluster.self].machine;
   if (!context.cluster.layout.can_keep_copies_apart()) {
@@ -239,11 +239,14 @@ void note_shared_machines(Roles& roles, Findings& findings) {
   for (const auto& [log, replica] : roles.logs.replicas()) {
     const Placement& placement = replica->placement();
     if (placement.primary == context.cluster.self &&
-        context.cluster.layout.share_a_machine(placement.primary, placement.backup))
+        context.cluster.layout.may_fail_together(placement.primary, placement.backup))
       logs += (logs.empty() ? "" : ", ") + context.cluster.membership.name_of(log);
   }
+  const std::string domain = context.cluster.layout.keeps_copies_in_two_sites()
+                                 ? fmt::format("site {}", context.cluster.membership[context.cluster.self].site)
+                                 : "the host " + machine;
   if (!logs.empty())
-    findings.risks.push_back("losing the host " + machine + " would be unsafe, since it has both copies of " + logs);
+    findings.risks.push_back("losing " + domain + " would be unsafe, since it has both copies of " + logs);
 }
 
 /// See journal/etcd-going-back.md for why two hosts cannot do better.
@@ -270,7 +273,7 @@ void note_logs_without_room(Roles& roles, Findings& findings) {
 
 Findings findings_of(Roles& roles) {
   Findings findings;
-  note_shared_machines(roles, findings);
+  note_shared_domains(roles, findings);
   note_two_hosts(roles.services.context.cluster, findings);
   note_logs_without_room(roles, findings);
   for (std::string& refusal : roles.services.peers.handshakes().incompatible_peers())

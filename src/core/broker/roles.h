@@ -6,6 +6,7 @@
 #include "core/broker/health_check.h"
 #include "core/broker/listing_watcher.h"
 #include "core/broker/usage_aggregator.h"
+#include "core/cluster/site_survey.h"
 #include "core/directory/guard.h"
 #include "core/transit/relay/relay.h"
 
@@ -30,6 +31,7 @@ struct Roles {
   HealthCheck health_check;
   BindingAudit binding_audit;
   ListingWatcher listing_watcher;
+  SiteSurvey site_survey;
   UsageAggregator usage_aggregator{services.context, services.peers, services.placements};
   RankIssuer rank_issuer{directory, services.context.cluster.membership[services.context.cluster.self].name,
                          services.context.clock.now};

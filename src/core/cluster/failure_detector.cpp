@@ -177,8 +177,10 @@ void FailureDetector::send_heartbeat(PeerPath path, bool is_answer) {
   const RoundTrip::Stamps stamps =
       must_queue ? RoundTrip::Stamps{} : state.round_trip.stamps_to_send(context_.clock.now);
   // A primary that gets no large packets from publishers sends none to its backup either, so only this shows the fault.
-  // Bandwidth between sites is dear, and a log is held across them only by a broker that is alone in its own.
-  const bool is_tested = links_.is_in_our_site(path.peer) || is_alone_in_site_ || state.is_alone_in_site;
+  // Bandwidth between sites is dear, and a log is held across them only if that was asked for, or by a broker that is
+  // alone in its own.
+  const bool is_tested = context_.cluster.layout.keeps_copies_in_two_sites() || links_.is_in_our_site(path.peer) ||
+                         is_alone_in_site_ || state.is_alone_in_site;
   const bool is_padded = is_tested && context_.clock.now >= state.next_padding_at;
   if (is_padded) state.next_padding_at = context_.clock.now + kBetweenPaddedHeartbeats;
   wire::write(gossip_.output(state),

@@ -1,121 +1,112 @@
 #include "core/cluster/layout.h"
 
 #include <algorithm>
-#include <map>
-#include <optional>
 #include <set>
 
-// Within a site, the busiest roles take consecutive slots on the ring of its brokers: first the streams' primaries,
-// then their backups, then the relays, then the standbys. No broker gets two until every broker has one. The ring has
-// the first broker of every machine, then the second of every machine, and so on, so that those roles spread over
-// machines too.
-
 namespace weir {
-namespace {
-constexpr std::size_t kLocalChoices = 5, kChoicesInEachOtherSite = 2;
-}
 
 Layout::Layout(Membership membership, std::uint32_t relay_fanout)
-    : membership_(std::move(membership)),
-      relay_fanout_(relay_fanout == 1 ? 2 : relay_fanout),
-      sites_(membership_.shape.sites) {
-  const std::uint32_t count = membership_.members.size();
-  std::map<std::string_view, std::uint32_t> first_on_machine;
-  std::vector<std::uint32_t> brokers_on_machine(count), nth_on_machine(count);
+    : rings_(std::move(membership)), distances_(rings_.membership()), relay_fanout_(relay_fanout) {
+  keeps_copies_in_two_sites_ = rings_.membership().asks_for_two_sites() && distances_.sites().size() > 1;
   std::set<std::uint32_t> machines_in_service;
-  for (std::uint32_t id = 0; id < count; ++id) {
-    const Member& member = membership_.members[id];
-    const std::uint32_t machine =
-        member.machine.empty() ? id : first_on_machine.try_emplace(member.machine, id).first->second;
-    machines_.push_back(machine);
-    nth_on_machine[id] = brokers_on_machine[machine]++;
-    sites_[member.site % sites_.size()].push_back(BrokerId{id});
-    if (may_take_roles(BrokerId{id})) machines_in_service.insert(machine);
-  }
-  can_keep_copies_apart_ = machines_in_service.size() > 1;
-
-  ranks_.resize(count);
-  for (std::vector<BrokerId>& ring : sites_) {
-    std::ranges::sort(ring, {},
-                      [&](BrokerId broker) { return std::pair(nth_on_machine[raw(broker)], machine_of(broker)); });
-    for (std::uint32_t rank = 0; rank < ring.size(); ++rank) ranks_[raw(ring[rank])] = rank;
-  }
+  for (std::uint32_t id = 0; id < rings_.membership().members.size(); ++id)
+    if (rings_.membership().members[id].is_in_service()) machines_in_service.insert(rings_.machine_of(BrokerId{id}));
+  can_keep_copies_apart_ = keeps_copies_in_two_sites_ || machines_in_service.size() > 1;
 }
 
-std::uint32_t Layout::streams_in_site() const {
-  return std::max(1u, membership_.shape.streams / membership_.shape.sites);
-}
-
-/// Adds up to `count` brokers that may take roles and are not on the list yet. Each is the first, going round `ring`
-/// from `start`, of those whose machine has the fewest on the list.
-void Layout::extend(std::vector<BrokerId>& list, const std::vector<BrokerId>& ring, std::size_t start,
-                    std::size_t count) const {
-  for (; count > 0; --count) {
-    std::optional<BrokerId> best;
-    std::ptrdiff_t fewest = std::ssize(list) + 1;
-    for (std::size_t step = 0; step < ring.size() && fewest > 0; ++step) {
-      const BrokerId broker = ring[(start + step) % ring.size()];
-      if (!may_take_roles(broker) || std::ranges::count(list, broker)) continue;
-      const auto beside = std::ranges::count_if(list, [&](BrokerId listed) { return share_a_machine(listed, broker); });
-      if (beside >= fewest) continue;
-      best = broker;
-      fewest = beside;
-    }
-    if (!best) return;
-    list.push_back(*best);
-  }
-}
-
-void Layout::add_other_sites(std::vector<BrokerId>& list, std::uint32_t site, std::size_t start) const {
-  for (std::size_t step = 1; step < sites_.size(); ++step)
-    extend(list, sites_[(site + step) % sites_.size()], start, kChoicesInEachOtherSite);
+bool Layout::may_fail_together(BrokerId one, BrokerId other) const {
+  if (!keeps_copies_in_two_sites_) return rings_.share_a_machine(one, other);
+  return one != other && rings_.membership().has(one) && rings_.membership().has(other) &&
+         rings_.site_of(one) == rings_.site_of(other);
 }
 
 BrokerId Layout::home_of(LogId group) const {
-  return BrokerId{(raw(group) - membership_.shape.streams) / membership_.shape.groups_per_broker};
+  return BrokerId{(raw(group) - rings_.membership().shape.streams) / rings_.membership().shape.groups_per_broker};
 }
 
 /// The brokers that may take over this one's sessions. Relays are left out if they are few: when one fails, the others
 /// have its lane to carry.
 std::vector<BrokerId> Layout::failover_targets_in_site(BrokerId broker) const {
-  std::vector<BrokerId> ring = site_of(broker);
-  const std::size_t first_relay = 2 * streams_in_site(), relays = membership_.shape.lanes;
+  std::vector<BrokerId> ring = rings_.ring_of(broker);
+  const std::size_t first_relay = 2 * rings_.streams_in_site(), relays = rings_.membership().shape.lanes;
   if (ring.size() >= std::max(first_relay + relays, 5 * relays))
     ring.erase(ring.begin() + first_relay, ring.begin() + first_relay + relays);
   return ring;
 }
 
 std::vector<BrokerId> Layout::holders(LogId log) const {
-  std::vector<BrokerId> list = membership_.is_stream(log) ? stream_holders(log) : group_holders(log);
-  put_backup_on_another_machine(list);
+  const bool is_stream = rings_.membership().is_stream(log);
+  std::vector<BrokerId> list;
+  if (keeps_copies_in_two_sites_)
+    list = is_stream ? stream_holders_in_two_sites(log) : group_holders_in_two_sites(log);
+  else
+    list = is_stream ? stream_holders(log) : group_holders(log);
+  put_backup_in_another_domain(list);
   return list;
 }
 
 std::vector<BrokerId> Layout::stream_holders(LogId stream) const {
-  const Shape& shape = membership_.shape;
-  const std::uint32_t site = raw(stream) % shape.sites, slot = raw(stream) / shape.sites, streams = streams_in_site();
-  const auto& ring = sites_[site];
+  const Shape& shape = rings_.membership().shape;
+  const std::uint32_t site = raw(stream) % shape.sites, slot = raw(stream) / shape.sites,
+                      streams = rings_.streams_in_site();
+  const auto& ring = rings_.ring(site);
   std::vector<BrokerId> list;
-  extend(list, ring, slot, 1);
+  rings_.extend(list, ring, slot, 1);
   // If the backup's slot is on the primary's machine, the streams trade slots, so that no relay gets a backup as well.
   std::size_t backup = streams + slot;
-  for (std::uint32_t step = 1; step < streams && !list.empty() && share_a_machine(list[0], ring[backup % ring.size()]);
-       ++step)
+  for (std::uint32_t step = 1;
+       step < streams && !list.empty() && rings_.share_a_machine(list[0], ring[backup % ring.size()]); ++step)
     backup = streams + (slot + step) % streams;
-  extend(list, ring, backup, 1);
-  extend(list, ring, 2 * streams + shape.lanes + slot, kLocalChoices - 2);
-  add_other_sites(list, site, slot);
+  rings_.extend(list, ring, backup, 1);
+  rings_.extend(list, ring, 2 * streams + shape.lanes + slot, SiteRings::kLocalChoices - 2);
+  rings_.add_other_sites(list, site, slot);
+  return list;
+}
+
+/// Every event waits for both holders, and so does every change of filter anywhere. So the streams of a far site are
+/// kept in the sites that are near each other, in the slots of those sites' standbys.
+std::vector<BrokerId> Layout::stream_holders_in_two_sites(LogId stream) const {
+  const Shape& shape = rings_.membership().shape;
+  const std::uint32_t served = raw(stream) % shape.sites, slot = raw(stream) / shape.sites;
+  const std::uint32_t streams = rings_.streams_in_site(), standby = 2 * streams + shape.lanes + slot;
+  const std::vector<std::uint32_t>& central = distances_.central();
+  const bool is_guest = std::ranges::count(central, served) == 0;
+  const std::uint32_t site = is_guest ? central[(served + slot) % central.size()] : served;
+  const std::vector<std::uint32_t>& nearest = distances_.nearest_to(site);
+  const std::uint32_t backups_site = nearest[slot % nearest.size()];
+  std::vector<BrokerId> list;
+  rings_.extend(list, rings_.ring(site), is_guest ? standby : slot, 1);
+  rings_.extend(list, rings_.ring(backups_site), is_guest ? standby : streams + slot, 1);
+  for (const std::uint32_t holders_site : {site, backups_site})
+    rings_.extend(list, rings_.ring(holders_site), standby + streams, 2);
+  rings_.add_other_sites(list, site, raw(stream));
+  return list;
+}
+
+/// The primary stays with its clients. A site's groups have their backups on all brokers of the nearest sites.
+std::vector<BrokerId> Layout::group_holders_in_two_sites(LogId group) const {
+  const Shape& shape = rings_.membership().shape;
+  const BrokerId home = home_of(group);
+  const std::uint32_t site = rings_.site_of(home), nth = (raw(group) - shape.streams) % shape.groups_per_broker;
+  const std::size_t number = rings_.slot_of(home) * shape.groups_per_broker + nth;
+  // If the site has no broker in service, its groups spread over all others.
+  const auto& nearest = distances_.nearest_to(site).empty() ? distances_.sites() : distances_.nearest_to(site);
+  std::vector<BrokerId> list;
+  rings_.extend(list, {home}, 0, 1);
+  rings_.extend(list, rings_.ring(site), rings_.slot_of(home) + 1 + nth, 2);
+  rings_.extend(list, rings_.ring(nearest[number % nearest.size()]), number / nearest.size(), 3);
+  rings_.add_other_sites(list, site, number);
   return list;
 }
 
 /// Each of a broker's groups has a different backup, so that its crash spreads over several.
 std::vector<BrokerId> Layout::group_holders(LogId group) const {
-  const Shape& shape = membership_.shape;
+  const Shape& shape = rings_.membership().shape;
   const BrokerId home = home_of(group);
   const std::vector<BrokerId> ring = failover_targets_in_site(home);
-  const std::size_t rank = rank_in_site(home), nth = (raw(group) - shape.streams) % shape.groups_per_broker;
+  const std::size_t slot = rings_.slot_of(home), nth = (raw(group) - shape.streams) % shape.groups_per_broker;
   const auto own_place = std::ranges::find(ring, home);
-  const std::size_t next = (own_place == ring.end() ? rank : own_place - ring.begin()) + 1;
+  const std::size_t next = (own_place == ring.end() ? slot : own_place - ring.begin()) + 1;
 
   // Collect the places on the ring of the brokers on other machines, from the next one on. Where several brokers of one
   // machine stand in a row, as they do if it has more than the others, each starts further along, so that they do not
@@ -124,66 +115,41 @@ std::vector<BrokerId> Layout::group_holders(LogId group) const {
   std::size_t own_in_a_row = 0;
   for (std::size_t place = next; place < next + ring.size(); ++place) {
     const BrokerId broker = ring[place % ring.size()];
-    if (machine_of(broker) != machine_of(home)) places.push_back(place);
+    if (rings_.machine_of(broker) != rings_.machine_of(home)) places.push_back(place);
     if (places.empty() && broker != home) ++own_in_a_row;
   }
   const std::size_t backup = places.empty() ? next + nth % std::max<std::size_t>(1, ring.size() - 1)
                                             : places[(own_in_a_row * shape.groups_per_broker + nth) % places.size()];
   std::vector<BrokerId> list;
-  extend(list, {home}, 0, 1);
-  extend(list, ring, backup, kLocalChoices - 1);
+  rings_.extend(list, {home}, 0, 1);
+  rings_.extend(list, ring, backup, SiteRings::kLocalChoices - 1);
   // The only brokers on a second machine may be relays.
-  if (list.size() > 1 && share_a_machine(list[0], list[1])) extend(list, site_of(home), rank + nth, 1);
-  add_other_sites(list, membership_[home].site, rank + nth);
+  if (list.size() > 1 && rings_.share_a_machine(list[0], list[1]))
+    rings_.extend(list, rings_.ring_of(home), slot + nth, 1);
+  rings_.add_other_sites(list, rings_.membership()[home].site, slot + nth);
   return list;
 }
 
-/// This matters for a site with a single machine. A backup in another site is slower, but survives the loss of that
-/// machine.
-void Layout::put_backup_on_another_machine(std::vector<BrokerId>& holders) const {
+/// With copies in one site, this matters for a site with a single machine. A backup in another site is slower, but
+/// survives the loss of that machine.
+void Layout::put_backup_in_another_domain(std::vector<BrokerId>& holders) const {
   if (holders.size() < 2) return;
   const auto backup = std::find_if(holders.begin() + 1, holders.end(),
-                                   [&](BrokerId holder) { return !share_a_machine(holders[0], holder); });
+                                   [&](BrokerId holder) { return !may_fail_together(holders[0], holder); });
   if (backup != holders.end()) std::rotate(holders.begin() + 1, backup, backup + 1);
 }
 
-std::uint32_t Layout::relay_tiers(BrokerId broker) const {
-  if (relay_fanout_ == 0) return 0;
-  return site_of(broker).size() > relay_fanout_ ? 2 : 1;
-}
-
-std::vector<BrokerId> Layout::relays(BrokerId child, std::uint32_t lane, std::uint32_t tier) const {
-  const auto& ring = site_of(child);
-  const std::size_t lanes = membership_.shape.lanes, first_slot = 2 * streams_in_site();
-  std::vector<BrokerId> list;
-  if (tier == 1 || relay_fanout_ == 0) {
-    extend(list, ring, first_slot + lane, 1);
-    extend(list, ring, first_slot + lanes + streams_in_site() + lane, kLocalChoices - 2);
-  } else {
-    // The site's brokers are divided round-robin into blocks. A block's relays are taken from its end, because the
-    // busiest roles have the slots at its start.
-    const std::size_t blocks = (ring.size() + relay_fanout_ - 1) / relay_fanout_;
-    std::vector<BrokerId> block;
-    for (std::size_t rank = rank_in_site(child) % blocks; rank < ring.size(); rank += blocks)
-      block.push_back(ring[rank]);
-    std::ranges::reverse(block);
-    extend(list, block, lane, 1);
-    extend(list, block, lanes + lane, kLocalChoices - 2);
-  }
-  if (!std::ranges::count(list, child)) list.push_back(child);
-  return list;
-}
-
 LogId Layout::stream_for(BrokerId broker, std::uint32_t nth) const {
-  const std::uint32_t slot = (rank_in_site(broker) + nth) % streams_in_site();
-  return LogId{(slot * membership_.shape.sites + membership_[broker].site % membership_.shape.sites) %
-               membership_.shape.streams};
+  const std::uint32_t slot = (rings_.slot_of(broker) + nth) % rings_.streams_in_site();
+  return LogId{
+      (slot * rings_.membership().shape.sites + rings_.membership()[broker].site % rings_.membership().shape.sites) %
+      rings_.membership().shape.streams};
 }
 
 std::vector<BrokerId> Layout::neighbours(BrokerId broker) const {
   std::vector<BrokerId> list{broker};
-  extend(list, site_of(broker), rank_in_site(broker), kLocalChoices - 1);
-  add_other_sites(list, membership_[broker].site, rank_in_site(broker));
+  rings_.extend(list, rings_.ring_of(broker), rings_.slot_of(broker), SiteRings::kLocalChoices - 1);
+  rings_.add_other_sites(list, rings_.membership()[broker].site, rings_.slot_of(broker));
   list.erase(list.begin());
   return list;
 }

@@ -18,6 +18,13 @@ BrokerId Membership::find(std::string_view name) const {
   return found == members.end() ? kNoBroker : BrokerId(found - members.begin());
 }
 
+bool Membership::asks_for_two_sites() const {
+  int lead = 0;
+  for (const Member& member : members)
+    if (!member.retired) lead += member.asks_for_two_sites ? 1 : -1;
+  return lead > 0;
+}
+
 std::string Membership::name_of(LogId log) const {
   if (is_stream(log)) return "stream-" + std::to_string(raw(log));
   const std::uint32_t group = raw(log) - shape.streams;

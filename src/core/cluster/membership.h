@@ -9,7 +9,7 @@
 namespace weir {
 
 struct Member {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16};
   std::string name;
   std::uint32_t site = 0;
   std::string peer_address;    ///< HOST:PORT at which other brokers reach it.
@@ -30,6 +30,11 @@ struct Member {
   /// runs under the name clears this before it admits anybody.
   bool is_stopped = false;
   std::vector<std::string> stopped_addresses;  ///< Those of `former_addresses` whose process is recorded as stopped.
+  bool asks_for_two_sites = false;             ///< Its setting `copies` is two-sites.
+  /// To each site, or zero where it is not known. Only the one broker of a site that measures them has any.
+  std::vector<std::uint32_t> round_trips_us = {};
+
+  bool is_in_service() const { return !draining && !retired; }
 };
 
 /// The tenure in which a broker last enrolled, as its disk records it.
@@ -48,7 +53,7 @@ struct Enrolment {
 struct Shape {
   static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   std::uint32_t sites = 1;
-  std::uint32_t streams = 1;  ///< Stream s lives in site s % sites.
+  std::uint32_t streams = 1;  ///< Stream s serves the publishers of site s % sites.
   std::uint32_t lanes = 1;    ///< Stream s travels in lane s % lanes.
   std::uint32_t groups_per_broker = 4;
 
@@ -78,6 +83,9 @@ struct Membership {
   const Member& operator[](BrokerId id) const { return members[raw(id)]; }
   bool has(BrokerId id) const { return raw(id) < members.size(); }
   BrokerId find(std::string_view name) const;
+
+  /// Whether more than half of the brokers that are not retired do.
+  bool asks_for_two_sites() const;
 
   std::uint32_t log_count() const { return shape.streams + members.size() * shape.groups_per_broker; }
   bool is_stream(LogId log) const { return raw(log) < shape.streams; }

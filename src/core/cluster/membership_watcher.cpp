@@ -13,7 +13,8 @@ bool is_listed(const Membership& membership, const Member& self) {
   const BrokerId id = membership.find(self.name);
   return id != kNoBroker && membership[id].peer_address == self.peer_address &&
          membership[id].client_address == self.client_address && membership[id].http_address == self.http_address &&
-         membership[id].machine == self.machine && !membership[id].is_stopped;
+         membership[id].machine == self.machine && !membership[id].is_stopped &&
+         membership[id].asks_for_two_sites == self.asks_for_two_sites;
 }
 
 }  // namespace
@@ -25,6 +26,9 @@ MembershipWatcher::MembershipWatcher(Context& context, Directory& directory, Mem
       self_(std::move(self)),
       founders_(std::move(founders)),
       probe_(context, network) {
+  self_.asks_for_two_sites = asks_for_two_sites(context.settings);
+  // The founders were planned together, and would otherwise found every log in one mode and then move it.
+  for (Member& founder : founders_.members) founder.asks_for_two_sites = self_.asks_for_two_sites;
   directory_.watch(Membership::kKey, [this](const std::string&, const Directory::Value& value) { apply(value); });
 }
 
@@ -68,6 +72,7 @@ void MembershipWatcher::enrol(const Directory::Value& current) {
     listed.client_address = self_.client_address;
     listed.http_address = self_.http_address;
     listed.machine = self_.machine;
+    listed.asks_for_two_sites = self_.asks_for_two_sites;
   }
   write(*membership, current);
 }

@@ -64,8 +64,8 @@ class MembershipWatcher {
 
   Context& context_;
   Directory& directory_;
-  const Member self_;
-  const Membership founders_;
+  Member self_;
+  Membership founders_;
   HolderProbe probe_;
   bool enrolling_ = false, is_answering_ = false, has_won_ = false, has_reported_wait_ = false;
   Directory::Revision flag_set_at_ = 0;         ///< The write with which this process challenged the holder, if it has.

@@ -17,6 +17,12 @@ inline const Time heartbeat_timeout(
 inline const Time failback_delay("failback_delay", 3s, {10ms, 1h},
                                  "A broker must be up for this long before its logs and other roles move back to it.");
 
+/// two-sites lets the cluster lose a site with nothing lost. It is off because every event then waits for another
+/// site's disk: turn it on where that delay is worth it. See journal/two-sites.md.
+inline const Choice copies("copies", {"one-site", "two-sites"},
+                           "Where a log's two copies are kept. With two-sites the cluster carries on without any one "
+                           "site of three or more. What most brokers are given is in force.");
+
 /// See base/linger.h.
 inline const Time linger("linger", 250us, {0s, 10ms},
                          "How long a busy broker waits to fill a batch. More saves CPU, and less saves latency. The "
@@ -53,6 +59,8 @@ inline const Size link_backlog_bytes("link_backlog_bytes", 8 * kMiB, {kKiB, kMax
 }  // namespace weir::setting
 
 namespace weir {
+
+inline bool asks_for_two_sites(const Settings& settings) { return settings[setting::copies] == "two-sites"; }
 
 /// Whether there is room to leave out every other heartbeat.
 inline bool has_heartbeats_to_spare(const Settings& settings) {

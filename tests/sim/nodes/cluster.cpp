@@ -1,6 +1,7 @@
 #include "tests/sim/nodes/cluster.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 #include "core/directory/keys.h"
 #include "protocol/directory_value.h"
 
@@ -152,7 +153,8 @@ ClusterReport Cluster::report() {
   const std::size_t members = std::ranges::count(machines_, false, &Machine::is_replaced);
   ClusterReport report{.expected_logs = plan_.shape.streams + members * plan_.shape.groups_per_broker};
   for (Machine* machine : machines()) {
-    report.host_of[machine->name()] = machine->member().machine;
+    report.host_of[machine->name()] =
+        asks_for_two_sites(plan_.settings) ? fmt::format("site {}", machine->member().site) : machine->member().machine;
     const auto reply = reports->find(machine->name());
     if (reply == reports->end()) {
       report.unready.push_back(machine->name());

@@ -26,7 +26,7 @@ struct ClusterReport {
   std::set<std::uint64_t> membership_revisions;
   std::vector<std::string> warnings;
   /// The host of each broker that is not gone. This comes from the simulator, not from the reports.
-  std::map<std::string, std::string> host_of;
+  std::map<std::string, std::string> host_of;   ///< The site instead, if copies are kept in two.
   std::map<std::string, std::uint64_t> totals;  ///< The sum of each counter and gauge.
   std::size_t expected_logs = 0;
   std::uint64_t largest_directory_copy = 0;  ///< In bytes. The journal compacts it as it does a log.

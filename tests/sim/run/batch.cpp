@@ -45,7 +45,8 @@ std::string take(int file) {
   const RunOptions run_options{.seed = job.seed,
                                .planted = options.planted,
                                .has_small_disks = options.has_small_disks,
-                               .forks_etcd = options.forks_etcd};
+                               .forks_etcd = options.forks_etcd,
+                               .loses_sites = options.loses_sites};
   const Outcome outcome = run(run_options);
   Report report{outcome.violations};
   if (options.twice && run(run_options).digest != outcome.digest)

@@ -10,7 +10,12 @@
 namespace weir::sim {
 namespace {
 
-std::vector<std::uint32_t> draw_sites(Random& random) {
+std::vector<std::uint32_t> draw_sites(Random& random, bool has_three_sites) {
+  if (has_three_sites) {
+    std::vector<std::uint32_t> sites(3);
+    for (std::uint32_t& brokers : sites) brokers = random.between(1, 3);
+    return sites;
+  }
   const auto brokers = random.percent(85) ? random.between(2, 6) : random.between(7, 12);
   std::vector<std::uint32_t> sites(random.between(1, std::min<std::int64_t>(3, brokers)), 1);
   for (auto placed = std::ssize(sites); placed < brokers; ++placed) ++random.pick(sites);
@@ -71,13 +76,14 @@ Settings draw_settings(World& world) {
 
 }  // namespace
 
-ClusterPlan draw_plan(World& world) {
+ClusterPlan draw_plan(World& world, bool has_three_sites) {
   const auto random = [&world](std::string_view choice) -> Random& {
     return world.random(fmt::format("plan.{}", choice));
   };
-  ClusterPlan plan{draw_sites(random("sites"))};
+  ClusterPlan plan{draw_sites(random("sites"), has_three_sites)};
   plan.shape = draw_shape(world, plan.brokers_in_site.size());
   plan.settings = draw_settings(world);
+  if (has_three_sites && random("two_sites").percent(80)) plan.settings[setting::copies] = "two-sites";
   plan.network.in_site = random("in_site").scaled(20us, 1ms);
   plan.network.between_sites = random("between_sites").scaled(1ms, 15ms);
   plan.network.jitter = random("jitter").scaled(10us, 5ms);
@@ -129,17 +135,18 @@ Duration least_fault_for_expiry(const ClusterPlan& plan) {
 std::string describe(const ClusterPlan& plan) {
   const Settings& s = plan.settings;
   return fmt::format(
-      "brokers {}, {} streams, {} lanes, {} groups each, floods by {} events, fan-out {}; silence {:.3}s, settle "
+      "brokers {}, copies {}, {} streams, {} lanes, {} groups each, floods by {} events, fan-out {}; silence {:.3}s, "
+      "settle "
       "{:.3}s, "
       "session limit {:.3}s; bytes: retention {}, disk {}, index {}, segment {}, cache {}, unsaved {}, "
       "chunk {}, "
       "link {}, client {}, edge {}, hold {}, "
       "window {}",
-      fmt::join(plan.brokers_in_site, "+"), plan.shape.streams, plan.shape.lanes, plan.shape.groups_per_broker,
-      s[setting::flood_sample_events], s[setting::relay_fanout], seconds(s[setting::heartbeat_timeout]),
-      seconds(s[setting::failback_delay]), seconds(s[setting::session_limit]), s[setting::retention_bytes],
-      plan.disk_bytes.value_or(0), s[setting::log_index_bytes], s[setting::segment_bytes], s[setting::cache_bytes],
-      s[setting::unsaved_bytes], s[setting::chunk_bytes], s[setting::link_backlog_bytes],
+      fmt::join(plan.brokers_in_site, "+"), s[setting::copies], plan.shape.streams, plan.shape.lanes,
+      plan.shape.groups_per_broker, s[setting::flood_sample_events], s[setting::relay_fanout],
+      seconds(s[setting::heartbeat_timeout]), seconds(s[setting::failback_delay]), seconds(s[setting::session_limit]),
+      s[setting::retention_bytes], plan.disk_bytes.value_or(0), s[setting::log_index_bytes], s[setting::segment_bytes],
+      s[setting::cache_bytes], s[setting::unsaved_bytes], s[setting::chunk_bytes], s[setting::link_backlog_bytes],
       s[setting::client_backlog_bytes], s[setting::edge_backlog_bytes], s[setting::hold_bytes],
       plan.network.window_bytes);
 }

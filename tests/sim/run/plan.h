@@ -4,8 +4,9 @@
 
 namespace weir::sim {
 
-/// Draws a cluster of any shape, with limits so small that what is rare in production is common.
-ClusterPlan draw_plan(World& world);
+/// Draws a cluster of any shape, with limits so small that what is rare in production is common. Most of those
+/// that are told to have three sites keep their copies in two.
+ClusterPlan draw_plan(World& world, bool has_three_sites);
 /// Makes the disks so small that they really fill, as they do for a tenth of the seeds anyway.
 void shrink_disks(World& world, ClusterPlan& plan);
 

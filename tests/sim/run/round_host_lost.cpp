@@ -9,7 +9,8 @@ bool lose_host(Run& run) {
   if (!run.await_copies_apart()) return false;
   run.begin("host_lost");
   const std::vector<Machine*> lost = run.cluster.on_host_of(run.any_machine());
-  const bool is_for_good = run.cluster.machines().size() >= lost.size() + 2 && random.percent(40);
+  const bool is_for_good =
+      run.cluster.machines().size() >= lost.size() + 2 && run.has_spare_broker() && random.percent(40);
   std::set<std::string> hosts;
   for (const Machine* machine : run.cluster.machines()) hosts.insert(machine->member().machine);
   run.has_lost_one_of_two_hosts |= is_for_good && hosts.size() == 2;

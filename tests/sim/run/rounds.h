@@ -16,6 +16,7 @@ void cut_power_in_turn(Run& run);
 void kill_for_good(Run& run);
 void replace_broker(Run& run);
 bool lose_host(Run& run);
+bool lose_site(Run& run);
 void outage(Run& run);
 void failing_disk(Run& run);
 void broken_link(Run& run);

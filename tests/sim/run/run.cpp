@@ -18,7 +18,7 @@ void play_round(Run& run) {
   }
   if (run.world.random("run.takeovers_lost").percent(6) && run.cluster.machines().size() >= 4)
     return lose_takeovers(run);
-  const bool spare_broker = run.cluster.machines().size() >= 3;
+  const bool spare_broker = run.has_spare_broker();
   if (run.world.random("run.broken_link").percent(8) && spare_broker) return broken_link(run);
   if (run.world.random("run.long_path").percent(6)) return long_path(run);
   if (!run.cluster.plan().brokers_on_host.empty() && run.world.random("run.host_lost").percent(30) && lose_host(run))
@@ -72,7 +72,7 @@ void play_round(Run& run) {
   run.nemesis.fault_burst(true);
 }
 
-Violations play(Run& run, bool forks_etcd) {
+Violations play(Run& run, const RunOptions& options) {
   run.cluster.history().disk_was_full = has_little_room(run.cluster.plan());
   run.workload.set_running(true);
   // Some clusters get faults while they are still forming.
@@ -90,9 +90,9 @@ Violations play(Run& run, bool forks_etcd) {
             .percent(run.cluster.plan().settings[setting::session_limit] != kNoTimeLimit ? 25 : 1) &&
         !play_silent_client(run))
       break;
-    if (forks_etcd)
+    if (options.forks_etcd)
       fork_etcd(run);
-    else
+    else if (!options.loses_sites || run.world.random("run.site_lost").percent(50) || !lose_site(run))
       play_round(run);
     // Half of the runs end with no traffic, so that no later event can reveal a gap that a broker has missed.
     if (rounds == 1 && run.world.random("run.ends_quietly").percent(50)) run.workload.set_running(false);
@@ -100,7 +100,7 @@ Violations play(Run& run, bool forks_etcd) {
   }
   // Summaries must drain and logs be trimmed in spite of a broken link, too.
   const bool breaks_link =
-      run.world.random("run.ends_with_broken_link").percent(10) && run.cluster.machines().size() >= 3 && run.recover();
+      run.world.random("run.ends_with_broken_link").percent(10) && run.has_spare_broker() && run.recover();
   if (breaks_link) broken_link(run);
   if (!run.stuck && run.recover()) finish(run, breaks_link);
 
@@ -117,14 +117,14 @@ Violations play(Run& run, bool forks_etcd) {
 
 Outcome run(const RunOptions& options) {
   World world(options.seed, options.trace);
-  ClusterPlan plan = draw_plan(world);
+  ClusterPlan plan = draw_plan(world, /*has_three_sites=*/options.loses_sites);
   plan.settings.planted = options.planted;
   if (options.has_small_disks) shrink_disks(world, plan);
   world.note("plan", "{}", describe(plan));
   for (const auto& sizes : plan.brokers_on_host)
     world.note("plan", "a site's hosts have {} brokers in turn", fmt::join(sizes, ", "));
   Run state(world, std::move(plan));
-  Violations violations = play(state, options.forks_etcd);
+  Violations violations = play(state, options);
   return {std::move(violations), world.counts(), world.digest()};
 }
 

@@ -11,7 +11,8 @@ struct RunOptions {
   Trace trace = Trace::nothing;
   PlantedBugs planted;
   bool has_small_disks = false;
-  bool forks_etcd = false;  ///< In every round.
+  bool forks_etcd = false;   ///< In every round.
+  bool loses_sites = false;  ///< In half of the rounds.
 };
 
 struct Outcome {

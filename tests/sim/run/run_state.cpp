@@ -4,6 +4,12 @@
 
 namespace weir::sim {
 
+std::size_t Run::sites_left() {
+  std::set<std::uint32_t> sites;
+  for (const Machine* machine : cluster.machines()) sites.insert(machine->member().site);
+  return sites.size();
+}
+
 void Run::begin(std::string_view round) {
   world.count(fmt::format("round.{}", round));
   world.note("nemesis", "ROUND {}", round);
@@ -124,7 +130,7 @@ bool Run::filters_keep_copies_together(const ClusterReport& report) {
     if (host != report.host_of.at(primary->partner)) continue;
     if (primary->snapshot_bytes <= room / 2 && !filters_fill_a_broker(report)) return false;
     for (Machine* machine : cluster.machines())
-      if (machine->member().machine != host && machine->drive().used_bytes() + primary->snapshot_bytes < room)
+      if (report.host_of.at(machine->name()) != host && machine->drive().used_bytes() + primary->snapshot_bytes < room)
         return false;
   }
   return true;

@@ -19,6 +19,13 @@ class Run {
   Machine& any_machine() { return *world.random("run.machine").pick(cluster.machines()); }
   Crash any_crash() { return world.random("run.crash").one_of({Crash::killed, Crash::power_cut}); }
 
+  /// How many sites have a broker that is not gone.
+  std::size_t sites_left();
+  /// Whether every log can have two holders without any one broker.
+  bool has_spare_broker() {
+    return asks_for_two_sites(cluster.plan().settings) ? sites_left() >= 3 : cluster.machines().size() >= 3;
+  }
+
   void begin(std::string_view round);
   /// Waits until `obstacle` returns an empty string. Returns false if this wait, or an earlier one, timed out.
   bool await(std::string_view promise, const std::function<std::string()>& obstacle);

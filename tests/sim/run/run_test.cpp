@@ -26,6 +26,12 @@ TEST(Simulation, KeepsEveryPromiseWhileEtcdIsForked) {
   EXPECT_GT(run_batch(options, fail).counts.at("round.etcd_forks").times, 40);
 }
 
+TEST(Simulation, KeepsEveryPromiseWhileSitesAreLost) {
+  BatchOptions options = seeds(1, 80);
+  options.loses_sites = true;
+  EXPECT_GT(run_batch(options, fail).counts.at("round.site_lost.two_sites").times, 40);
+}
+
 TEST(Simulation, RepeatsItselfToTheByte) {
   BatchOptions options = seeds(201, 220);
   options.twice = true;

@@ -9,8 +9,8 @@ namespace weir {
 namespace {
 /// This limits the search for a better disk, which would link every broker to every other if all were full or slow.
 constexpr std::size_t kMostPassedOver = 6;
-/// This limits the search for another machine in the same way, in case there is none.
-constexpr std::size_t kMostLinksOnOurMachine = 2;
+/// This limits the search for another domain in the same way, in case there is none.
+constexpr std::size_t kMostLinksInOurDomain = 2;
 /// This limits the search for a faster disk in the same way.
 constexpr std::size_t kMostCandidates = 8;
 }  // namespace
@@ -31,13 +31,14 @@ const std::vector<BrokerId>& HolderSelector::holders() {
 /// A failover is quick only if the link to the replacement is already up.
 void HolderSelector::keep_links_open() {
   peers_.reach(placement_.partner_of(context_.cluster.self));
-  std::size_t wanted = 3, passed_over = 0, on_our_machine = 0;
+  if (context_.cluster.layout.keeps_copies_in_two_sites()) keep_link_to_a_third_site();
+  std::size_t wanted = 3, passed_over = 0, in_our_domain = 0;
   for (const BrokerId holder : holders()) {
-    if (shares_our_machine(holder) && on_our_machine == kMostLinksOnOurMachine) continue;
+    if (shares_our_domain(holder) && in_our_domain == kMostLinksInOurDomain) continue;
     peers_.reach(holder);
     if (peers_.detector().is_down(holder)) continue;
-    if (shares_our_machine(holder)) {  // The log may move there, but only as a last resort after a failure.
-      ++on_our_machine;
+    if (shares_our_domain(holder)) {  // The log may move there, but only as a last resort after a failure.
+      ++in_our_domain;
       continue;
     }
     if (is_last_resort(holder) || is_too_small(holder) || was_passed_over(holder, context_.clock.now))
@@ -48,19 +49,32 @@ void HolderSelector::keep_links_open() {
   }
 }
 
+/// The partner's whole site may go with it.
+void HolderSelector::keep_link_to_a_third_site() {
+  const Layout& layout = context_.cluster.layout;
+  for (const BrokerId holder : holders()) {
+    if (placement_.names(holder) || layout.may_fail_together(holder, placement_.primary) ||
+        layout.may_fail_together(holder, placement_.backup))
+      continue;
+    peers_.reach(holder);
+    if (!peers_.detector().is_down(holder)) return;
+  }
+}
+
 Link HolderSelector::choose_replacement(Instant missing_since) {
-  std::vector<BrokerId> elsewhere, on_our_machine;
+  std::vector<BrokerId> elsewhere, in_our_domain;
   for (const BrokerId holder : holders())
-    if (holder != context_.cluster.self) (shares_our_machine(holder) ? on_our_machine : elsewhere).push_back(holder);
+    if (holder != context_.cluster.self && may_pair_with(holder))
+      (shares_our_domain(holder) ? in_our_domain : elsewhere).push_back(holder);
   Link link = first_replacement(elsewhere, missing_since);
-  // Fall back on our own machine, so that the log can go on. The MovePlanner separates the copies again as soon as it
+  // Fall back on our own domain, so that the log can go on. The MovePlanner separates the copies again as soon as it
   // can.
-  if (!link && (!can_reach_a_machine_besides(context_.cluster.self) ||
+  if (!link && (!can_reach_a_domain_besides(context_.cluster.self) ||
                 context_.clock.due(missing_since + 2 * context_.settings[setting::heartbeat_timeout])))
-    link = first_replacement(on_our_machine, missing_since);
+    link = first_replacement(in_our_domain, missing_since);
   // holders() leaves out draining brokers, but one of those is better than no partner at all.
   const auto is_down = [this](BrokerId holder) {
-    return holder == context_.cluster.self || peers_.detector().is_down(holder);
+    return holder == context_.cluster.self || !may_pair_with(holder) || peers_.detector().is_down(holder);
   };
   if (!std::ranges::all_of(holders(), is_down) &&
       !context_.clock.due(missing_since + context_.settings[setting::heartbeat]))
@@ -68,7 +82,7 @@ Link HolderSelector::choose_replacement(Instant missing_since) {
   for (std::uint32_t id = 0; id < context_.cluster.membership.members.size() && !link; ++id)
     if (const BrokerId broker{id}; broker != context_.cluster.self && context_.cluster.membership[broker].draining &&
                                    !context_.cluster.membership[broker].retired)
-      link = was_passed_over(broker, missing_since) ? Link{} : peers_.reach(broker);
+      link = was_passed_over(broker, missing_since) ? Link{} : reach_as_partner(broker);
   return link ? link : longest_passed_over(missing_since);
 }
 
@@ -77,7 +91,7 @@ Link HolderSelector::longest_passed_over(Instant missing_since) {
   Link link;
   for (const auto& [broker, failures] : failures_) {
     if (!was_passed_over(broker, missing_since) || context_.cluster.membership[broker].retired) continue;
-    if (peers_.reach(broker) && (!link || failures.latest < failures_.at(link.peer).latest))
+    if (reach_as_partner(broker) && (!link || failures.latest < failures_.at(link.peer).latest))
       link = peers_.reach(broker);
   }
   return link;
@@ -136,19 +150,19 @@ BrokerId HolderSelector::find_faster_than(BrokerId slow, BrokerId except) {
     if (const Member& member = context_.cluster.membership[BrokerId{id}]; member.draining && !member.retired)
       candidates.push_back(BrokerId{id});
 
-  std::vector<BrokerId> elsewhere, on_our_machine;
+  std::vector<BrokerId> elsewhere, in_our_domain;
   for (const BrokerId candidate : candidates) {
     if (candidate == context_.cluster.self || candidate == slow || candidate == except) continue;
-    if (was_passed_over(candidate, context_.clock.now)) continue;
-    (shares_our_machine(candidate) ? on_our_machine : elsewhere).push_back(candidate);
+    if (was_passed_over(candidate, context_.clock.now) || !may_pair_with(candidate)) continue;
+    (shares_our_domain(candidate) ? in_our_domain : elsewhere).push_back(candidate);
   }
   if (const BrokerId faster = first_faster_than(slow, elsewhere); faster != kNoBroker) return faster;
 
-  // As after a crash, both copies go on one machine only when no other machine will do, now or in a moment.
+  // As after a crash, both copies go in one domain only when no other domain will do, now or in a moment.
   const auto may_yet_do = [this](BrokerId candidate) {
     return !peers_.detector().is_down(candidate) && !peers_.gossip().disk_of(candidate).is_slow();
   };
-  return std::ranges::any_of(elsewhere, may_yet_do) ? kNoBroker : first_faster_than(slow, on_our_machine);
+  return std::ranges::any_of(elsewhere, may_yet_do) ? kNoBroker : first_faster_than(slow, in_our_domain);
 }
 
 /// Returns the first candidate with a much faster disk. It prefers a healthy disk, then one that has lately been slow,
@@ -192,12 +206,13 @@ bool HolderSelector::is_too_small(BrokerId broker) const {
 
 BrokerId HolderSelector::find_roomier() {
   const std::uint64_t history_bytes = storage_.local_log().history_bytes();
-  const bool may_share = !can_reach_a_machine_besides(context_.cluster.self);
+  const bool may_share = !can_reach_a_domain_besides(context_.cluster.self);
   BrokerId nearly_complete = kNoBroker;
   for (const BrokerId holder : holders()) {
-    if (placement_.names(holder) || (shares_our_machine(holder) && !may_share)) continue;
+    if (placement_.names(holder) || (shares_our_domain(holder) && !may_share)) continue;
     if (was_passed_over(holder, context_.clock.now)) continue;
-    if (!peers_.reach(holder) || !peers_.detector().is_steady(holder) || !peers_.gossip().disk_of(holder).is_healthy())
+    if (!reach_as_partner(holder) || !peers_.detector().is_steady(holder) ||
+        !peers_.gossip().disk_of(holder).is_healthy())
       continue;
     if (!is_too_small(holder)) return holder;
     // A former holder that lacks only a little may use its reserve for that.
@@ -216,20 +231,20 @@ Link HolderSelector::choose_transferee() {
     const Membership& membership = context_.cluster.membership;
     const bool is_fit = membership.has(broker) && !membership[broker].retired && !placement_.names(broker) &&
                         !was_passed_over(broker, context_.clock.now) && !peers_.gossip().disk_of(broker).is_slow();
-    return is_fit ? peers_.reach(broker) : Link{};
+    return is_fit ? reach_as_partner(broker) : Link{};
   };
   if (const Link link = reach_if_fit(placement_.former)) return link;
   for (const bool may_share : {false, true})
     for (const BrokerId holder : holders()) {
-      if (shares_our_machine(holder) != may_share || peers_.gossip().is_full(holder) || is_too_small(holder)) continue;
+      if (shares_our_domain(holder) != may_share || peers_.gossip().is_full(holder) || is_too_small(holder)) continue;
       if (const Link link = reach_if_fit(holder)) return link;
     }
   return {};
 }
 
-bool HolderSelector::can_reach_a_machine_besides(BrokerId broker) {
+bool HolderSelector::can_reach_a_domain_besides(BrokerId broker) {
   return std::ranges::any_of(holders(), [&](BrokerId holder) {
-    if (holder == broker || context_.cluster.layout.share_a_machine(broker, holder)) return false;
+    if (holder == broker || context_.cluster.layout.may_fail_together(broker, holder)) return false;
     return holder == context_.cluster.self || peers_.reach(holder) || !peers_.detector().is_down(holder);
   });
 }

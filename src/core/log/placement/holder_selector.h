@@ -50,11 +50,18 @@ class HolderSelector {
   /// How long a learner may go on declining. It grows each time, so that one that is merely slow succeeds in the end.
   Duration patience_with(Link learner) const;
 
-  bool shares_our_machine(BrokerId broker) const {
-    return context_.cluster.layout.share_a_machine(context_.cluster.self, broker);
+  /// Whether the log may have us and that broker as its holders. See Layout::may_pair(). Two that hold it already may
+  /// go on together, as they must just after `copies` has been changed.
+  bool may_pair_with(BrokerId broker) const {
+    const BrokerId self = context_.cluster.self;
+    return context_.cluster.layout.may_pair(self, broker) || (placement_.names(self) && placement_.names(broker));
   }
-  /// Whether some broker that may hold the log, and is not on that one's machine, is up or has yet to be found down.
-  bool can_reach_a_machine_besides(BrokerId broker);
+  /// Whether it is another broker of our failure domain.
+  bool shares_our_domain(BrokerId broker) const {
+    return context_.cluster.layout.may_fail_together(context_.cluster.self, broker);
+  }
+  /// Whether some broker that may hold the log, and is not in that one's domain, is up or has yet to be found down.
+  bool can_reach_a_domain_besides(BrokerId broker);
   /// Whether that broker's disk is full, or is or has lately been slow.
   bool is_last_resort(BrokerId broker) const;
   /// Whether the holder's disk is slow, and the candidate's is much faster.
@@ -72,6 +79,9 @@ class HolderSelector {
     Instant heard_at;
   };
 
+  void keep_link_to_a_third_site();
+  /// Links only to a broker that we may pair with.
+  Link reach_as_partner(BrokerId broker) { return may_pair_with(broker) ? peers_.reach(broker) : Link{}; }
   std::uint64_t bytes_kept_by(BrokerId broker) const;
   /// Whether that broker, which is not a holder, is known to have too little room for a copy.
   bool is_too_small(BrokerId broker) const;

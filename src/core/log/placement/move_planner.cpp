@@ -12,17 +12,17 @@ using replication::Intent;
 MovePlanner::Step MovePlanner::next_step(Intent backups_intent) {
   const std::vector<BrokerId> best = best_holders();
   if (best.empty()) return {};
-  const bool is_together = selector_.shares_our_machine(placement_.backup);
-  // A broken link may keep us, but not our backup, from the only broker on another machine.
+  const bool is_together = selector_.shares_our_domain(placement_.backup);
+  // A broken link may keep us, but not our backup, from the only broker in another domain.
   const bool only_backup_can_separate = is_together && backups_intent == Intent::separate_copies &&
-                                        !selector_.can_reach_a_machine_besides(context_.cluster.self);
-  // Getting the copies onto separate machines comes before any other step.
-  if (const BrokerId elsewhere = first_on_another_machine(best); is_together && elsewhere != kNoBroker)
+                                        !selector_.can_reach_a_domain_besides(context_.cluster.self);
+  // Getting the copies into separate domains comes before any other step.
+  if (const BrokerId elsewhere = first_in_another_domain(best); is_together && elsewhere != kNoBroker)
     return {Step::Kind::add_learner, elsewhere};
   if (only_backup_can_separate) return {Step::Kind::hand_over};
   if (best[0] == placement_.backup) return would_soon_be_handed_back() ? Step{} : Step{Step::Kind::hand_over};
-  if (selector_.shares_our_machine(best[0]) && !is_together &&
-      selector_.can_reach_a_machine_besides(context_.cluster.self))
+  if (selector_.shares_our_domain(best[0]) && !is_together &&
+      selector_.can_reach_a_domain_besides(context_.cluster.self))
     return make_way_for(best, backups_intent);
   const BrokerId newcomer = best[0] == context_.cluster.self ? best.back() : best[0];
   return placement_.names(newcomer) ? Step{} : Step{Step::Kind::add_learner, newcomer};
@@ -34,16 +34,16 @@ bool MovePlanner::must_wait(Instant changed_at) const {
   constexpr int kRoundTripsBetweenMoves = 20;
   // A log that was founded elsewhere goes home at once, rather than disturb a new cluster that has just come into use.
   if (placement_.epoch == 1) return false;
-  if (selector_.is_draining_a_holder() || selector_.shares_our_machine(placement_.backup) ||
+  if (selector_.is_draining_a_holder() || selector_.shares_our_domain(placement_.backup) ||
       peers_.gossip().is_full(context_.cluster.self) || peers_.gossip().is_full(placement_.backup))
     return false;
   const Duration round_trip = std::min(storage_.services().placements.read_took(storage_.id()), kLongestRoundTrip);
   return context_.clock.now < changed_at + kRoundTripsBetweenMoves * round_trip;
 }
 
-BrokerId MovePlanner::first_on_another_machine(const std::vector<BrokerId>& brokers) const {
+BrokerId MovePlanner::first_in_another_domain(const std::vector<BrokerId>& brokers) const {
   const auto found = std::ranges::find_if(brokers, [this](BrokerId broker) {
-    return broker != context_.cluster.self && !selector_.shares_our_machine(broker);
+    return broker != context_.cluster.self && !selector_.shares_our_domain(broker);
   });
   return found == brokers.end() ? kNoBroker : *found;
 }
@@ -51,8 +51,8 @@ BrokerId MovePlanner::first_on_another_machine(const std::vector<BrokerId>& brok
 Intent MovePlanner::intent_if_leading() {
   if (placement_.backup != context_.cluster.self) return Intent::none;
   const std::vector<BrokerId> best = best_holders();
-  if (selector_.shares_our_machine(placement_.primary))
-    return first_on_another_machine(best) != kNoBroker ? Intent::separate_copies : Intent::none;
+  if (selector_.shares_our_domain(placement_.primary))
+    return first_in_another_domain(best) != kNoBroker ? Intent::separate_copies : Intent::none;
   return !best.empty() && best[0] != placement_.primary ? Intent::keep_log : Intent::none;
 }
 
@@ -69,10 +69,10 @@ bool MovePlanner::is_backup_ready_to_lead() const {
   return has_room && is_fit_to_lead(backup) && peers_.detector().is_steady(backup);
 }
 
-/// The best primary is on our machine, so it must not become our backup. We hand the log to the best backup instead,
+/// The best primary is in our domain, so it must not become our backup. We hand the log to the best backup instead,
 /// which then takes it on in our place.
 MovePlanner::Step MovePlanner::make_way_for(const std::vector<BrokerId>& best, Intent backups_intent) const {
-  if (best.size() < 2 || best[1] == context_.cluster.self || selector_.shares_our_machine(best[1])) return {};
+  if (best.size() < 2 || best[1] == context_.cluster.self || selector_.shares_our_domain(best[1])) return {};
   if (best[1] != placement_.backup) return {Step::Kind::add_learner, best[1]};
   // A backup that cannot reach that broker, or finds too little room there, would hand the log back unless we are full.
   // It may still do so if things change meanwhile, and we must not then keep passing the log to and fro.
@@ -90,8 +90,8 @@ void MovePlanner::on_making_way() {
 MovePlanner::RoomNeeded MovePlanner::room_needed() const {
   const std::uint64_t bytes = storage_.local_log().bytes();
   // A new holder without room for the log's traffic would soon be full, and pass the log on. That is worth it only to
-  // get the copies onto separate machines.
-  if (selector_.shares_our_machine(placement_.partner_of(context_.cluster.self)))
+  // get the copies into separate domains.
+  if (selector_.shares_our_domain(placement_.partner_of(context_.cluster.self)))
     return {.least = bytes, .ample = 2 * bytes};
   // A broker that the log has left has room again for that very reason, so the log's size alone is not enough to move
   // it back. Our other logs may be moving there too, and a broker that is almost full would soon end absent sessions.
@@ -99,12 +99,12 @@ MovePlanner::RoomNeeded MovePlanner::room_needed() const {
   return {.least = bytes + journal.recent_growth_of(storage_.id()), .ample = 2 * bytes + journal.recent_growth()};
 }
 
-/// Refusing publishes loses nothing, but losing the machine with both copies would. So a small log goes to a full
-/// broker on another machine, as it would after a failure.
+/// Refusing publishes loses nothing, but losing the domain with both copies would. So a small log goes to a full
+/// broker in another domain, as it would after a failure.
 bool MovePlanner::fits_in_reserve_of(BrokerId broker) const {
   constexpr std::uint64_t kShareOfReserve = 64;
   if (context_.clock.now < next_try_of_reserve_) return false;
-  return !selector_.shares_our_machine(broker) && peers_.gossip().disk_of(broker).is_healthy() &&
+  return !selector_.shares_our_domain(broker) && peers_.gossip().disk_of(broker).is_healthy() &&
          storage_.local_log().bytes() <= context_.settings[setting::disk_reserve_bytes] / kShareOfReserve;
 }
 
@@ -123,14 +123,14 @@ bool MovePlanner::may_fill_again(BrokerId broker) const {
 }
 
 std::optional<std::uint64_t> MovePlanner::bytes_of_blocked_move() {
-  const bool is_together = selector_.shares_our_machine(placement_.backup);
+  const bool is_together = selector_.shares_our_domain(placement_.backup);
   if (!is_together && !peers_.gossip().is_full(context_.cluster.self) && !peers_.gossip().is_full(placement_.backup))
     return std::nullopt;
   const std::uint64_t needed = room_needed().least;
   bool has_a_candidate = false;
   for (const BrokerId holder : selector_.holders()) {
     if (placement_.names(holder) || !peers_.detector().is_steady(holder) ||
-        (is_together && selector_.shares_our_machine(holder)))
+        (is_together && selector_.shares_our_domain(holder)))
       continue;
     if (peers_.gossip().spare_bytes(holder) > needed) return std::nullopt;
     has_a_candidate = true;
@@ -145,7 +145,7 @@ std::vector<BrokerId> MovePlanner::best_holders() {
     std::vector<BrokerId> best;
     for (const BrokerId holder : selector_.holders()) {
       if (best.size() == 2) break;
-      if (!best.empty() && !may_share && context_.cluster.layout.share_a_machine(best[0], holder)) continue;
+      if (!best.empty() && !may_share && context_.cluster.layout.may_fail_together(best[0], holder)) continue;
       const bool may_join =
           peers_.detector().is_steady(holder) && !selector_.was_passed_over(holder, context_.clock.now);
       if ((placement_.names(holder) || may_join) && is_fit(holder)) best.push_back(holder);
@@ -170,8 +170,8 @@ std::vector<BrokerId> MovePlanner::best_holders() {
     if (!selector_.is_draining_a_holder()) {
       return first_two([&](BrokerId holder) {
         return placement_.names(holder) ||
-               (selector_.shares_our_machine(partner) ? has_room(holder) || fits_in_reserve_of(holder)
-                                                      : has_ample_room(holder));
+               (selector_.shares_our_domain(partner) ? has_room(holder) || fits_in_reserve_of(holder)
+                                                     : has_ample_room(holder));
       });
     }
     // A drain must go somewhere: to healthy disks if there are any, or else to any that are not far worse than ours.
@@ -182,9 +182,9 @@ std::vector<BrokerId> MovePlanner::best_holders() {
   std::vector<BrokerId> apart = choose();
   if (apart.size() != 1) return apart;
   // Refusing publishes loses nothing, so a full disk is no reason to bring the copies together. An order to drain is,
-  // if no other machine is left.
-  may_share = selector_.shares_our_machine(partner) ||
-              (selector_.is_draining_a_holder() && !selector_.can_reach_a_machine_besides(apart[0]));
+  // if no other domain is left.
+  may_share = selector_.shares_our_domain(partner) ||
+              (selector_.is_draining_a_holder() && !selector_.can_reach_a_domain_besides(apart[0]));
   return may_share ? choose() : apart;
 }
 

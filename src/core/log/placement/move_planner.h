@@ -13,7 +13,7 @@ namespace weir {
 /// Plans the moves of a log that is working: toward the layout's choice of holders, and away from brokers that are
 /// draining or whose disks are full. A Replica owns it, and carries out the steps.
 ///
-/// There are two complete copies throughout a move. No move puts both on one machine while a broker on another machine
+/// There are two complete copies throughout a move. No move puts both in one domain while a broker in another domain
 /// could hold one.
 class MovePlanner {
  public:
@@ -22,7 +22,7 @@ class MovePlanner {
       stay,
       add_learner,  ///< Bring `learner` up to date, so that it replaces the backup.
       hand_over,    ///< Swap roles with the backup.
-      make_way,     ///< The same, but only so that the backup can then pass the log to a broker on our machine.
+      make_way,     ///< The same, but only so that the backup can then pass the log to a broker in our domain.
     };
     Kind kind = Kind::stay;
     BrokerId learner = kNoBroker;
@@ -70,7 +70,7 @@ class MovePlanner {
 
   /// The primary and the backup that the log should have now. There are fewer than two if too few brokers are fit.
   std::vector<BrokerId> best_holders();
-  BrokerId first_on_another_machine(const std::vector<BrokerId>& brokers) const;
+  BrokerId first_in_another_domain(const std::vector<BrokerId>& brokers) const;
   /// Whether the backup keeps filling up, while nothing but the layout asks us to hand the log to it.
   bool would_soon_be_handed_back() const;
   Step make_way_for(const std::vector<BrokerId>& best, replication::Intent backups_intent) const;
@@ -83,7 +83,7 @@ class MovePlanner {
   const ReplicaStorage& storage_;
   const Placement& placement_;
   HolderSelector& selector_;
-  Instant next_making_way_;  ///< Until then we do not again hand over just to make way for a broker on our machine.
+  Instant next_making_way_;  ///< Until then we do not again hand over just to make way for a broker in our domain.
   Backoff<5> making_way_backoff_;
   /// Until then we do not again ask a full broker to take the log.
   Instant next_try_of_reserve_;

@@ -29,7 +29,7 @@ void PlacementChange::add_learner(Link link) {
   // Only a broker that holds every committed entry may pass its copy on, or else the founder of a new log.
   WEIR_CHECK(state_.is<Leading>() || state_.is<TakingOver>() || state_.is<Founding>());
   WEIR_CHECK(!learner_ && !proposal_);
-  if (!link) return;
+  if (!link || !selector_.may_pair_with(link.peer)) return;
   placements_.expect_change();
   learner_ = Learner{std::make_unique<Replicator>(storage_, link, placement_, state_.forced_reset_count().has_value())};
   // Only the first attempt is timed. A proposal needs a read of the directory that began after this time, and two
@@ -96,7 +96,7 @@ void PlacementChange::replace_stalled_learner() {
   const Link link = learner_->replicator->link();
   if (learner_->replicator->is_gone() && !peers_.is_alive(link)) return;  // It is replaced as any dead broker is.
   const bool is_move_optional = state_.backup() && !state_.is_evacuating() && !selector_.is_draining_a_holder() &&
-                                !state_.is_disk_nearly_full() && !selector_.shares_our_machine(placement_.backup);
+                                !state_.is_disk_nearly_full() && !selector_.shares_our_domain(placement_.backup);
   if (!learner_watch_.has_stalled(*learner_->replicator, context_.clock.now, selector_.patience_with(link)) &&
       !(is_move_optional && learner_->replicator->is_falling_behind()))
     return;
@@ -148,12 +148,12 @@ void PlacementChange::advance_learner() {
   }
   bool may_be_full = !state_.backup() || state_.is_evacuating() || selector_.is_draining_a_holder() ||
                      state_.backup()->progress().lacks_room;
-  // It is also worth some of the learner's reserve to get the copies onto separate machines, while it has any to give.
-  if (!may_be_full && selector_.shares_our_machine(placement_.backup) && !selector_.shares_our_machine(learner())) {
+  // It is also worth some of the learner's reserve to get the copies into separate domains, while it has any to give.
+  if (!may_be_full && selector_.shares_our_domain(placement_.backup) && !selector_.shares_our_domain(learner())) {
     may_be_full = !learner_->replicator->progress().disk_exhausted;
     if (!may_be_full) planner_.on_reserve_exhausted();
   }
-  if (learner_->replicator->is_gone() || is_learner_leaving() ||
+  if (learner_->replicator->is_gone() || is_learner_leaving() || !selector_.may_pair_with(learner()) ||
       (learner_->replicator->progress().disk_nearly_full && !may_be_full)) {
     next_invite_ = context_.clock.now + context_.settings[setting::heartbeat] / 4;
     return drop_learner();
@@ -191,7 +191,7 @@ void PlacementChange::advance_learner() {
 void PlacementChange::propose(BrokerId primary, const Replicator& partner) {
   const BrokerId self = context_.cluster.self, other = partner.link().peer;
   WEIR_CHECK(state_.is<Leading>() || state_.is<TakingOver>() || state_.is<Founding>());
-  WEIR_CHECK(!proposal_);
+  WEIR_CHECK(!proposal_ && selector_.may_pair_with(other));
   WEIR_CHECK(placement_.recovery.is_pending == state_.forced_reset_count().has_value());
   WEIR_CHECK(primary == self ? local_log_.is_complete() : primary == other && partner.progress().complete);
   // The partner has all that has been committed, and from now on nothing commits without it.

@@ -21,7 +21,7 @@ class PlacementChange {
   /// Whether commits must wait for the learner too.
   bool does_learner_count() const { return learner_ && learner_->counts; }
   void add_learner(BrokerId candidate) { add_learner(peers_.reach(candidate)); }
-  /// Does nothing if there is no link.
+  /// Does nothing if there is no link, or we may not pair with that broker.
   void add_learner(Link link);
   void add_replacement_as_learner();
   void make_backup_a_learner();
