@@ -6,6 +6,7 @@
 
 #include "admin/status/fields.h"
 #include "admin/status/room_to_fail_over.h"
+#include "admin/status/site_loss.h"
 
 namespace weir::admin {
 namespace {
@@ -168,6 +169,7 @@ Health Health::from_membership(const Result<json::value>& reply) {
   health.logs = number(*reply, "logs");
   health.log_names = sentences(*reply, "log_names");
   health.membership_revision = number(*reply, "revision");
+  health.has_copies_in_two_sites = text(*reply, "copies") == "two-sites";
   if (flag(*reply, "names_lost"))
     health.warnings.emplace_back(
         "names_lost: sessions have been lost along with their names, so an unknown name is told data_lost unless it is "
@@ -176,7 +178,7 @@ Health Health::from_membership(const Result<json::value>& reply) {
   for (const json::value& member : list(*reply, "members")) {
     health.brokers.push_back({text(member, "name"), text(member, "client"), text(member, "http"),
                               number(member, "site"), flag(member, "draining"), flag(member, "retired"),
-                              flag(member, "stopped")});
+                              flag(member, "stopped"), flag(member, "asks_for_two_sites")});
   }
   for (const json::value& machine : list(*reply, "former_machines"))
     health.former_machines.push_back({text(machine, "name"), text(machine, "peer")});
@@ -200,6 +202,7 @@ void Health::judge() {
     problems.push_back({Problem::About::risk, broker, text});
   for (const auto& [broker, text] : statements(brokers, "warnings")) warnings.push_back(text);
   judge_room_to_fail_over(*this);
+  judge_copies(*this);
   if (has_outdated_membership())
     problems.push_back({Problem::About::membership, "", "the membership changed during this check"});
   for (const auto& [log, its_claims] : claims) {
@@ -283,6 +286,7 @@ json::value Health::to_json() const {
   return {{"healthy", healthy()},
           {"logs", logs},
           {"logs_in_sync", logs_in_sync},
+          {"copies", has_copies_in_two_sites ? "two-sites" : "one-site"},
           {"problems", std::move(problem_list)},
           {"warnings", json::array(warnings.begin(), warnings.end())},
           {"brokers", std::move(broker_list)}};

@@ -29,6 +29,7 @@ struct BrokerHealth {
   std::uint64_t site = 0;
   bool draining = false, retired = false;
   bool stopped = false;  ///< It is retired, and an operator has recorded that it does not run.
+  bool asks_for_two_sites = false;
 
   bool up = false, ready = false;
   std::string trouble;  ///< Why it is not up.
@@ -63,6 +64,7 @@ struct Health {
   std::vector<std::string> log_names;
   std::uint64_t logs_in_sync = 0;
   std::uint64_t membership_revision = 0;
+  bool has_copies_in_two_sites = false;
   std::vector<FormerMachine> former_machines;
   std::vector<BrokerHealth> brokers;
   std::vector<Problem> problems;

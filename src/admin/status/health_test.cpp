@@ -42,6 +42,20 @@ class ClusterHealth : public testing::Test {
                                               {"c", report("c", {})}};
 };
 
+TEST_F(ClusterHealth, SaysWhyCopiesAreNotKeptAsSomeBrokersAsk) {
+  const auto ask_for_two_sites = [this](int member) {
+    membership.at("members").at(member).as_object()["asks_for_two_sites"] = true;
+  };
+  EXPECT_THAT(judged().warnings, testing::IsEmpty());
+  ask_for_two_sites(0);
+  EXPECT_THAT(judged().warnings, testing::ElementsAre(HasSubstr("was given only to a")));
+  ask_for_two_sites(1);
+  EXPECT_THAT(judged().warnings, testing::ElementsAre(HasSubstr("only one site has a broker in service")));
+  membership.as_object()["copies"] = "two-sites";
+  EXPECT_THAT(judged().warnings, testing::ElementsAre(HasSubstr("copies=one-site is not in force")));
+  EXPECT_TRUE(judged().healthy());
+}
+
 TEST_F(ClusterHealth, TwoCompleteCopiesInSyncAreHealthy) {
   reports["c"] = report("c", {copy("spare", 9, "")});
   EXPECT_TRUE(judged().healthy());

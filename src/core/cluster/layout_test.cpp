@@ -27,6 +27,79 @@ TEST(Layout, BothCopiesOfEveryLogAreInOneSite) {
   }
 }
 
+/// Sites 0 and 2 are the near pair, if the round trips have been measured.
+Membership in_two_sites(std::uint32_t brokers, bool is_measured) {
+  Membership membership = membership_of(brokers);
+  for (Member& member : membership.members) member.asks_for_two_sites = true;
+  if (is_measured) {
+    membership.members[0].round_trips_us = {0, 16'000, 2000};
+    membership.members[1].round_trips_us = {16'100, 0, 18'000};
+  }
+  return membership;
+}
+
+/// How many streams, or session groups, have their primary in one site and their backup in another.
+std::map<std::pair<int, int>, int> pairs_of_sites(const Membership& membership, bool of_streams) {
+  const Layout layout(membership, 40);
+  std::map<std::pair<int, int>, int> pairs;
+  for (std::uint32_t log = 0; log < membership.log_count(); ++log) {
+    const auto holders = layout.holders(LogId{log});
+    if (membership.is_stream(LogId{log}) == of_streams)
+      ++pairs[{membership[holders[0]].site, membership[holders[1]].site}];
+  }
+  return pairs;
+}
+
+TEST(TwoSites, EveryLogHasHoldersInTwoAndAStandbyInTheThird) {
+  for (const std::uint32_t brokers : {3, 4, 9, 80, 800}) {
+    for (const bool is_measured : {false, true}) {
+      const Membership membership = in_two_sites(brokers, is_measured);
+      const Layout layout(membership, 40);
+      for (std::uint32_t log = 0; log < membership.log_count(); ++log) {
+        const auto holders = layout.holders(LogId{log});
+        EXPECT_NE(membership[holders[0]].site, membership[holders[1]].site);
+        std::set<std::uint32_t> sites;
+        for (const BrokerId holder : holders) sites.insert(membership[holder].site);
+        EXPECT_EQ(sites.size(), 3u);
+        EXPECT_EQ(std::set(holders.begin(), holders.end()).size(), holders.size());
+      }
+    }
+  }
+}
+
+TEST(TwoSites, StreamsAreInTheNearPairAndGroupsWithTheirClients) {
+  using Pairs = std::map<std::pair<int, int>, int>;
+  const Membership membership = in_two_sites(81, /*is_measured=*/true);
+  EXPECT_EQ(pairs_of_sites(membership, /*of_streams=*/true), (Pairs{{{0, 2}, 6}, {{2, 0}, 6}}));
+  EXPECT_EQ(pairs_of_sites(membership, /*of_streams=*/false),
+            (Pairs{{{0, 2}, 54}, {{2, 0}, 54}, {{1, 0}, 27}, {{1, 2}, 27}}));
+}
+
+TEST(TwoSites, NoneOfEightyBrokersHoldsTwoStreams) {
+  for (const bool is_measured : {false, true}) {
+    const Membership membership = in_two_sites(80, is_measured);
+    const Layout layout(membership, 40);
+    std::set<BrokerId> holders;
+    for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream)
+      for (const int copy : {0, 1}) EXPECT_TRUE(holders.insert(layout.holders(LogId{stream})[copy]).second);
+  }
+}
+
+TEST(TwoSites, AreInForceWhileMostAskAndASecondSiteIsInService) {
+  Membership membership = in_two_sites(6, /*is_measured=*/false);
+  const BrokerId one{0}, neighbour{3};
+  const auto may_pair = [&] { return Layout(membership, 40).may_pair(one, neighbour); };
+  for (const int id : {0, 1}) membership.members[id].asks_for_two_sites = false;
+  EXPECT_FALSE(may_pair());
+  membership.members[2].asks_for_two_sites = false;
+  EXPECT_TRUE(may_pair());
+  for (Member& member : membership.members) {
+    member.asks_for_two_sites = true;
+    member.draining = member.site != 0;
+  }
+  EXPECT_TRUE(may_pair());
+}
+
 TEST(Layout, WithAFanoutOfZeroEdgesAttachToTheStreams) {
   EXPECT_EQ(Layout(membership_of(80), 0).relay_tiers(BrokerId{7}), 0u);
   EXPECT_EQ(Layout(membership_of(80), 40).relay_tiers(BrokerId{7}), 1u);

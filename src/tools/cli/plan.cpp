@@ -1,4 +1,5 @@
 #include "tools/deploy/plan.h"
+#include "admin/status/site_loss.h"
 
 #include <fmt/format.h>
 
@@ -39,6 +40,7 @@ int run(const Arguments& arguments) {
     processes.insert(processes.end(), contents.etcd.begin(), contents.etcd.end());
     fmt::print("{:<24} {}\n", machine, fmt::join(processes, " "));
   }
+  fmt::print("\n{}\n", admin::describe_copies(inventory->asks_for_two_sites(), inventory->sites.size()));
   if (!inventory->etcd_tls) fmt::print(stderr, "warning: {}\n", deploy::kEtcdWithoutTls);
   for (const std::string& warning : deploy::warnings_about(*inventory)) fmt::print(stderr, "warning: {}\n", warning);
   fmt::print(

@@ -3,6 +3,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "admin/status/observer.h"
+#include "admin/status/site_loss.h"
 #include "tools/cli/client_flags.h"
 #include "tools/cli/tables.h"
 
@@ -41,6 +42,7 @@ void print_for_people(const admin::Health& health) {
     if (!table.empty()) fmt::print("{}\n", table);
   for (const std::string& warning : health.warnings) fmt::print("Warning: {}\n", warning);
   if (health.healthy()) {
+    fmt::print("{}\n", admin::describe_copies(health));
     return fmt::print("Healthy: {} brokers are up and making progress, and all {} logs have two complete copies.\n",
                       serving, health.logs);
   }

@@ -40,6 +40,7 @@ struct Inventory {
 
   /// The name of the machine that has this address: the one that the operator gave, or else the address's host.
   std::string machine_of(const os::Address& address) const;
+  bool asks_for_two_sites() const { return settings.contains("copies") && settings.at("copies") == "two-sites"; }
 
   /// Adds a broker to the last site, and names it after that: a1, a2... or east-1, east-2...
   void add_broker(os::Address address);

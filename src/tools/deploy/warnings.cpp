@@ -25,7 +25,7 @@ std::vector<std::string> warnings_about(const Inventory& inventory) {
         "that it is gone. It takes brokers on three hosts to fail over unaided.");
   }
   for (std::size_t site = 0; site < inventory.sites.size(); ++site) {
-    if (machines_in_site[site].size() > 1) continue;
+    if (machines_in_site[site].size() > 1 || inventory.asks_for_two_sites()) continue;
     warnings.push_back(
         fmt::format("site {} has only the host {}, so its logs keep their second copy in another site, and "
                     "their acknowledgements wait for that round trip.",
@@ -33,6 +33,14 @@ std::vector<std::string> warnings_about(const Inventory& inventory) {
   }
   std::map<std::string, std::size_t> members_on;
   for (const Inventory::EtcdMember& member : inventory.etcd) ++members_on[inventory.machine_of(member.client)];
+  if (inventory.asks_for_two_sites()) {
+    for (std::size_t site = 0; site < inventory.sites.size(); ++site)
+      if (2 * std::ranges::count(inventory.etcd, site, &Inventory::EtcdMember::site) >= std::ssize(inventory.etcd))
+        warnings.push_back(
+            fmt::format("etcd has no majority without site {}, so the others cannot carry on while that is down. That "
+                        "takes etcd members in three sites.",
+                        inventory.sites[site]));
+  }
   for (const auto& [machine, members] : members_on) {
     if (2 * members < inventory.etcd.size()) continue;
     warnings.push_back(

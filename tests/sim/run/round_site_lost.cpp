@@ -36,11 +36,13 @@ std::function<void()> take_away(Run& run, const std::vector<Machine*>& lost, boo
 
 /// All brokers of one site go at once, with their witnesses, and etcd holds an election. If copies are kept in two
 /// sites, the others must carry on unaided, and the site may lose its disks or never return. Its clients stay, and must
-/// move. Does nothing, and returns false, unless three sites have brokers.
+/// move. Does nothing, and returns false, unless three sites are in service.
 bool lose_site(Run& run) {
   Random& random = run.world.random("round.site_lost");
   const bool must_carry_on = asks_for_two_sites(run.cluster.plan().settings);
   if (run.sites_left() < 3 || (must_carry_on && !run.await_copies_apart())) return false;
+  // A brief drain may not have ended yet, and may have taken the last broker of a site out of service.
+  if (!run.cluster.report().draining.empty()) return false;
   run.begin(must_carry_on ? "site_lost.two_sites" : "site_lost.one_site");
   std::vector<Machine*> lost = run.cluster.machines();
   std::erase_if(lost, [site = run.any_machine().member().site](Machine* one) { return one->member().site != site; });

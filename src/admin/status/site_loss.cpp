@@ -1,0 +1,46 @@
+#include "admin/status/site_loss.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+namespace weir::admin {
+
+std::string describe_copies(bool are_in_two_sites, std::size_t sites) {
+  if (sites < 2) return "Copies are in one site, and there is no other. Losing it would lose everything.";
+  if (!are_in_two_sites)
+    return "Copies are in one site (copies=one-site). While a site is down, changes of filter wait everywhere. Losing "
+           "it "
+           "for good would lose its sessions, and its events that have not been delivered.";
+  if (sites == 2)
+    return "Copies are in two sites (copies=two-sites). Losing a site would lose nothing, but with no third site all "
+           "would wait until it returns or is given up.";
+  return "Copies are in two sites (copies=two-sites). Losing any one site would lose nothing, and the others would "
+         "carry "
+         "on by themselves.";
+}
+
+std::string describe_copies(const Health& health) {
+  std::set<std::uint64_t> sites;
+  for (const BrokerHealth& broker : health.brokers)
+    if (broker.up && !broker.draining && !broker.retired) sites.insert(broker.site);
+  return describe_copies(health.has_copies_in_two_sites, sites.size());
+}
+
+void judge_copies(Health& health) {
+  std::vector<std::string_view> dissenters;
+  std::size_t brokers = 0;
+  for (const BrokerHealth& broker : health.brokers) {
+    if (broker.retired) continue;
+    ++brokers;
+    if (broker.asks_for_two_sites != health.has_copies_in_two_sites) dissenters.push_back(broker.name);
+  }
+  if (dissenters.empty()) return;
+  if (2 * dissenters.size() > brokers)
+    return health.warnings.push_back("copies=two-sites is not in force, because only one site has a broker in service");
+  health.warnings.push_back(
+      fmt::format("copies={} is not in force, because it takes most brokers, and was given only to {}",
+                  health.has_copies_in_two_sites ? "one-site" : "two-sites", fmt::join(dissenters, ", ")));
+}
+
+}  // namespace weir::admin
