@@ -14,6 +14,10 @@ delivery with TLS and 59.8 ms in a burst. It took four to seven turns of two bus
 | Put the takeover in each batch | A few bytes, and code in replays, relay caches, gaps and proxies | Correct, but in five places |
 | **Log the takeover in every stream, and carry it on links** | One comparison for each frame | Chosen |
 
+**Gain by itself.** Tidewater on 9 brokers with TLS, three alternating runs of 10 s on a quiet machine: p50 fell from 19-24 ms to 12.8-14.3, and
+p99 from 117-139 to 76-100. That is less than the trial's 52 ms. The changes' p99 hardly moved (193-229 to 184-205), since queues for the broker's one thread
+were the rest.
+
 **Why it works.** The deposed edge needs the streams for anything new, so they can tell it. A new process is answered only after every
 stream has saved the takeover. Any later event is therefore sent by a broker that knows of it, and a link sends what it has not yet
 carried ahead of its next frame. That rule is in one place, `PeerGossip::output`, and so covers replays, caches and proxies alike.

@@ -2,7 +2,7 @@
 
 import unittest
 
-from harness import WeirTest, weir
+from harness import PATIENCE, WeirTest, weir
 
 
 class TwoSites(WeirTest):
@@ -15,11 +15,12 @@ class TwoSites(WeirTest):
         absent.process.kill()
         self.publish("a1", [{"n": 1}])
 
-        for name in ("a1", "a2", "etcd1"):
-            self.kill(name)
+        for name, node in self.launcher.nodes.items():
+            if node["site"] == 0:
+                self.assertTrue(self.launcher.kill(name, limit=PATIENCE, step=0.05), f"{name} did not die")
         self.publish("b1", [{"n": 2}])
         resumed = self.resume("c1", "desk")
-        self.assertEqual([event["attrs"]["n"] for event in resumed.events(2)], [1, 2])
+        self.assertEqual(resumed.events(2), [{"n": 1}, {"n": 2}])
         self.assertEqual(resumed.change("modify", 1, "n > 5"), {"type": "ack", "op": "modify", "id": 1})
 
 

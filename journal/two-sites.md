@@ -1,0 +1,48 @@
+# Copies in two sites
+
+**Problem.** Both copies of every log were in one site. With a site cut off, no filter could change anywhere, since a fence must pass every
+stream. Losing the site for good lost its sessions and events, and ended every other session with `data_lost`.
+
+## Where the copies go
+
+Network time alone, in ms, for round trips of 2 (A-B), 16 (A-C) and 18 (B-C). These are computed, and only the chosen row was built.
+
+| Scheme | An event from C to C | From C to B | A change in A, B, C | Verdict |
+|---|--:|--:|---|---|
+| One site | 0 | 9 | 16, 18, 18 | Stays a mode |
+| Each stream in its own site, its backup in the nearest other | 16 | 25 | 34, 36, 36 | C's streams slow every fence |
+| The same, and the backup forwards | 16 | 9 | 18, 20, 34 | Needs a second sender, and fences that ask both holders |
+| **All streams in the near pair** | 18 | 11 | 6, 6, 36 | Within 2 ms of the best, and changes only placement |
+
+A session group's primary stays with its clients, and its backup is in the nearest other site.
+
+## One rule
+
+`Layout`, `HolderSelector` and `MovePlanner` already kept copies on different machines, separated them when they were together, and moved a primary
+within a machine by way of its backup. All of that is right for sites too, so "machine" became "failure domain", and switching modes needed no code.
+The one difference is that a machine may be shared as a last resort, and a site may not. `Layout::may_pair` says so. `PlacementChange` refuses a
+learner that fails it, drops one if the mode changes meanwhile, and asserts it in `propose`. So a site that is cut off finds no learner.
+
+## How brokers agree on the mode
+
+| Option | Verdict |
+|---|---|
+| Each broker goes by its own setting | During a rolling restart two holders would pull a log opposite ways |
+| The setting counts at founding, and a command changes it | A plan that says one thing and a cluster that does another |
+| Each records its setting in the membership, and all must agree | One dead broker blocks a switch |
+| **The same, and the majority decides** | Chosen. A broker with a stale file changes nothing, and status names it |
+
+## Which sites are near
+
+The first broker of each site records its round trips in the membership, so the layout stays a pure function of that. Writing them once was simpler,
+but a cluster founded during a network fault would keep a bad layout for ever. They are measured all the time, and replaced only if the shortest of 30 s
+differs by a quarter and 2 ms. The same margin makes 16 and 18 ms equal, so C's backups spread over A and B. On one machine all sites are equal, and streams stay at home.
+
+## Results
+
+- One of three sites frozen for good at half of Tidewater's load, on 9 brokers with TLS, in one run on a busy machine: the longest delay was 1.6 s, with nothing wrong.
+- `weir_sim --sites` passed 2,499 of its first 2,500 seeds. In the other, a drain had left two sites in service, and no set of witnesses survives the loss of either.
+  The round now requires three, and `weir status` says what a loss would cost with two.
+
+**Not done.** Logs that go home after a site returns are not paced, beyond the order in which a broker sends snapshots. Status does not check that
+the remaining sites have room for the lost one's sessions.
