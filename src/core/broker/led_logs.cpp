@@ -77,9 +77,16 @@ Error LedLogs::check_quota(const Account& account, const Resource& resource) {
   return edge_.check_room(account, resource, 1);
 }
 
+/// Changes of filter keep the accounts exact, except for the memory of records. So they bring a new count only once they
+/// have logged a small share of the memory.
 std::uint64_t LedLogs::fingerprint(std::uint64_t seed) const {
-  std::uint64_t hash = seed;
-  for (const auto& [log, group] : edge_.groups()) hash = hash * 31 + raw(log) + group.log().head();
+  const std::uint64_t bytes_between_counts = context_.settings[setting::memory_limit] / 256;
+  std::uint64_t hash = seed * 31 + edge_.turnover();
+  for (const auto& [log, group] : edge_.groups()) {
+    const SessionTable& table = group.session_table();
+    hash = hash * 31 + raw(log) + table.turnover();
+    if (bytes_between_counts) hash += table.bytes_applied() / bytes_between_counts;
+  }
   for (const auto& [log, stream] : streams_)
     hash = hash * 31 + raw(log) + stream.stream_writer.publisher_table().size();
   return hash;

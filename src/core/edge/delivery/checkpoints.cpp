@@ -14,6 +14,7 @@ constexpr Duration kLeastBetweenRoutineCheckpoints = 3ms;
 constexpr std::size_t kRefusalsNotWorthACheckpoint = 32;
 /// A connection with more sessions gets fewer checkpoints for its bytes, since each has an item for every session.
 constexpr std::size_t kFewSessions = 8;
+constexpr std::size_t kFewItems = 4;
 /// These bound the memory of a client that reads and never confirms. They cover a backlog of 32 MiB.
 constexpr std::size_t kMostUnconfirmed = 1000, kMostUnconfirmedItems = 8192;
 
@@ -57,9 +58,10 @@ Checkpoints::Checkpoints(const Settings& settings, const TurnClock& clock, Netwo
 void Checkpoints::add(Session& session, Kind kind, OffsetVector offsets) {
   ClientConnection::CheckpointQueue& queue = session.connection->checkpoints.edit();
   if (queue.next.empty()) to_send_.push_back(session.connection->id);
+  if (queue.next.capacity() == 0) queue.next.reserve(kFewItems);
   if (queue.items_until_sweep > 0) --queue.items_until_sweep;
   // The item may be the only one of its checkpoint, and the last to refer to its session and its offsets.
-  const std::size_t bytes = 2 * sizeof(CheckpointItem) + sizeof(ClientConnection::SentCheckpoint) + sizeof(Session) +
+  const std::size_t bytes = kFewItems * sizeof(CheckpointItem) + sizeof(ClientConnection::SentCheckpoint) + sizeof(Session) +
                             (offsets ? offsets->size() * sizeof(Offset) : 0);
   queue.next.push_back({kind, &session, std::move(offsets), 0, {sessions_.checkpoint_bytes_of(session), bytes}});
 }
@@ -126,7 +128,7 @@ void Checkpoints::write(ClientConnection& connection) {
   queue.must_send = false;
   ++queue.last_number;
   if (writer_.take_unconfirmed(connection)) queue.last_after_events = queue.last_number;
-  if (queue.next.capacity() > 2 * queue.next.size()) queue.next.shrink_to_fit();
+  if (queue.next.capacity() > std::max(kFewItems, 2 * queue.next.size())) queue.next.shrink_to_fit();
   queue.unconfirmed.push_back({queue.last_number, std::exchange(queue.next, {}), clock_.now});
   wire::write(network_.output(connection.id), wire::Checkpoint{queue.last_number});
   if (queue.items_until_sweep == 0) sweep(queue);

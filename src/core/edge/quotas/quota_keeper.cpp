@@ -59,9 +59,9 @@ void QuotaKeeper::count_usage() {
   if (is_exact) stored_.clear();
   for (const auto& [id, group] : sessions_.groups()) {
     for (const auto& [number, record] : group.session_table().sessions()) {
-      Account* const account = context_.tenants.accounts.owner_of(record.name);
-      if (!account) continue;
       const Session* const session = group.attached(number);
+      Account* const account = session ? session->account : context_.tenants.accounts.owner_of(record.name);
+      if (!account) continue;
       account->here += usage_of(record, session);
       if (is_exact) stored_.add(account, record.bytes_held() + (session ? session->changes().record_growth : 0));
     }
@@ -128,6 +128,14 @@ Error QuotaKeeper::reserve(const Session& session, Change& change) {
   return {};
 }
 
+/// Records that shrink are refunded only by a new count.
+bool QuotaKeeper::has_room_to_store(const Account* account) {
+  const auto has_room = [&] { return stored_.has_room(account, context_.settings[setting::memory_limit]); };
+  if (has_room()) return true;
+  if (context_.clock.now - counted_at_ >= context_.settings[setting::heartbeat]) count_usage();
+  return has_room();
+}
+
 bool QuotaKeeper::takes_more_bytes(const CompiledFilter& compiled, Version replaces) const {
   const std::int64_t before = replaces == kNoVersion ? 0 : filters_.cost(replaces).bytes;
   return std::int64_t(compiled.cost.bytes) + filters_.growth_of_summaries(compiled, replaces) > before;
@@ -179,8 +187,7 @@ Error QuotaKeeper::charge(const Session& session, Change& change, Version replac
   if (takes_more_work)
     if (Error error = check_room(account, kFilterWork, cost.work); error.code != Code::ok) return error;
   const std::uint32_t record_growth = growth_of_record(change.selector, replaces);
-  if (record_growth > 0 && !stored_.has_room(&account, context_.settings[setting::memory_limit]))
-    return too_much_stored(account);
+  if (record_growth > 0 && !has_room_to_store(&account)) return too_much_stored(account);
   if (!account.spend_change(context_.clock.now)) {
     const std::string most = std::to_string(account.tenant.quotas.changes_per_second);
     return {Code::quota_exceeded, account.name + " may make at most " + most + " changes a second"};
@@ -194,7 +201,7 @@ Error QuotaKeeper::charge(const Session& session, Change& change, Version replac
 bool QuotaKeeper::charge_for_bookmark(const Session& session, std::size_t bytes) {
   const std::size_t before = session.record().bookmark.size();
   if (bytes <= before) return true;
-  if (!stored_.has_room(session.account, context_.settings[setting::memory_limit])) return false;
+  if (!has_room_to_store(session.account)) return false;
   stored_.add(session.account, bytes - before);
   return true;
 }

@@ -49,6 +49,7 @@ class QuotaKeeper {
   void on_loaded(const Session& session);
 
  private:
+  bool has_room_to_store(const Account* account);
   bool takes_more_bytes(const CompiledFilter& compiled, Version replaces) const;
   Error check_bytes(Account& account, Change& change, Version replaces);
   std::uint32_t growth_of_record(Bytes selector, Version replaces) const;

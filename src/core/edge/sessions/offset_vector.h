@@ -1,9 +1,8 @@
 #pragma once
 
 #include <algorithm>
-#include <boost/smart_ptr/local_shared_ptr.hpp>
-#include <boost/smart_ptr/make_local_shared.hpp>
 #include <limits>
+#include <memory>
 #include <vector>
 
 #include "base/offset.h"
@@ -12,11 +11,10 @@ namespace weir {
 
 using Offsets = std::vector<Offset>;
 
-/// One offset for each stream. It is immutable, since many sessions share one. Its reference count is not atomic, so
-/// it must stay on one thread.
-using OffsetVector = boost::local_shared_ptr<const Offsets>;
+/// One offset for each stream. It is immutable, since many sessions share one.
+using OffsetVector = std::shared_ptr<const Offsets>;
 
-inline OffsetVector offset_vector_at(Offsets offsets) { return boost::make_local_shared<Offsets>(std::move(offsets)); }
+inline OffsetVector offset_vector_at(Offsets offsets) { return std::make_shared<Offsets>(std::move(offsets)); }
 
 /// Stands in a session's offsets for a stream that has lost events which the session may have been owed. It is beyond
 /// every event, so the session is sent nothing from after the gap. It is never logged, but older records may have it.

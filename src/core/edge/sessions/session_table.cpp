@@ -5,8 +5,9 @@
 
 namespace weir {
 namespace {
-/// This is a few hundred changes, which take a fraction of a millisecond to read.
-constexpr std::size_t kMostUnreadBytes = 48 << 10;
+constexpr Duration kTimeToReadAByte = 4ns;
+/// If the workers are too busy, the broker's thread does not let more than this pile up.
+constexpr std::size_t kMostUnreadBytes = 128 << 10;
 }  // namespace
 
 std::size_t SessionTable::Session::bytes_held() const {
@@ -27,6 +28,7 @@ void SessionTable::apply(const SessionOpened& note) {
                                                                      .entitlement = note.entitlement});
   Session& session = found->second;
   if (is_new) by_name_.emplace(session.name, by_number_[note.session] = &session);
+  ++turnover_;
   session.is_stopped_at_gap = false;
   session.claim = note.claim;
   session.rank = note.rank;
@@ -59,6 +61,7 @@ void SessionTable::apply(Session& session, const FilterCost& note) {
 }
 
 void SessionTable::apply(Session& session, const Ended& note) {
+  ++turnover_;
   session.ended = note.code;
   session.cursor = nullptr;
   session.outcomes = {};
@@ -68,6 +71,7 @@ void SessionTable::apply(Session& session, const Ended& note) {
 }
 
 void SessionTable::apply(Session& session, const Erased&) {
+  ++turnover_;
   by_number_.erase(session.number);
   by_name_.erase(session.name);
   sessions_.erase(Number{session.number});
@@ -99,16 +103,45 @@ void SessionTable::read(Bytes notes) {
 /// The const_cast is safe: applying the queued entries changes nothing that a caller could tell, and no session table
 /// is defined as const.
 const SessionTable& SessionTable::current() const {
-  if (unread_.empty()) return *this;
   SessionTable& self = const_cast<SessionTable&>(*this);
-  self.prefetch_sessions(unread_.view());
-  self.read(unread_.view());
-  WEIR_CHECK(by_number_.size() == sessions_.size());
-  if (unread_.capacity() > 4 * kMostUnreadBytes)
-    self.unread_.release();
-  else
-    self.unread_.clear();
+  self.finish_job();
+  if (!unread_.empty()) self.read_and_clear(self.unread_);
   return *this;
+}
+
+void SessionTable::read_and_clear(Buffer& notes) {
+  prefetch_sessions(notes.view());
+  read(notes.view());
+  WEIR_CHECK(by_number_.size() == sessions_.size());
+  if (notes.capacity() > 2 * kMostUnreadBytes)
+    notes.release();
+  else
+    notes.clear();
+}
+
+void SessionTable::finish_job() {
+  if (!job_) return;
+  job_->wait();
+  job_.reset();
+  if (failure_) std::rethrow_exception(failure_);
+}
+
+void SessionTable::work(Workers& workers) {
+  if (unread_.size() * kTimeToReadAByte < workers.least_part() || (job_ && !job_->is_done())) return;
+  finish_job();
+  std::swap(unread_, being_read_);
+  job_ = workers.start(Workers::Priority::background, 1, [this](std::size_t, Worker) {
+    try {
+      read_and_clear(being_read_);
+    } catch (const UnreadableRecord&) {
+      failure_ = std::current_exception();
+    }
+  });
+}
+
+void SessionTable::read_snapshot(Bytes parts) {
+  current();
+  read(parts);
 }
 
 bool SessionTable::can_read(Bytes entry) const {
@@ -129,6 +162,7 @@ bool SessionTable::adds_a_name(Bytes entry) const {
 
 void SessionTable::apply(Offset, Bytes entry) {
   unread_.append(entry);
+  bytes_applied_ += entry.size();
   if (unread_.size() > kMostUnreadBytes) current();
 }
 

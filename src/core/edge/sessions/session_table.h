@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <exception>
 #include <map>
 
 #include "core/cluster/incarnation.h"
@@ -19,8 +20,8 @@ namespace weir {
 /// effect together, and a snapshot is the notes that would rebuild the table.
 ///
 /// Entries are small, and by the time one arrives all that it touches has left the cache. They are therefore queued,
-/// and applied many at a time or when the table is read. A record is up to date when it is returned, but not for
-/// longer.
+/// and a worker applies many at a time. Whoever reads the table waits for that, and applies the rest. A record is up to
+/// date when it is returned, and must not be read after the next work().
 class SessionTable : public StateMachine {
  public:
   using Number = std::uint32_t;
@@ -160,14 +161,18 @@ class SessionTable : public StateMachine {
   const Session* find(std::string_view name) const;
   /// One more than the highest in use, or if there is no such number, the lowest that is free. It is never zero.
   Number unused_number() const;
+  /// How often a session has been opened, ended or erased.
+  std::uint64_t turnover() const { return current().turnover_; }
+  std::uint64_t bytes_applied() const { return bytes_applied_; }
 
   std::unique_ptr<StateMachine> make_empty() const override { return std::make_unique<SessionTable>(); }
   bool can_read(Bytes entry) const override;
   bool adds_a_name(Bytes entry) const override;
   void apply(Offset, Bytes entry) override;
+  void work(Workers& workers) override;
   bool write_snapshot_part(Buffer& out, Cursor& cursor) const override;
   void write_snapshot_entry(Buffer& out, Offset, Bytes entry) const override { out.append(entry); }
-  void read_snapshot(Bytes parts) override { read(parts); }
+  void read_snapshot(Bytes parts) override;
   std::size_t divide_snapshot(Bytes parts, std::size_t bytes) const override;
 
  private:
@@ -180,6 +185,8 @@ class SessionTable : public StateMachine {
   static std::optional<wire::SubscriptionId> restate_filters(Buffer& out, const Session& session,
                                                              wire::SubscriptionId first);
   const SessionTable& current() const;
+  void finish_job();
+  void read_and_clear(Buffer& notes);
   void read(Bytes notes);
   void prefetch_sessions(Bytes notes);
   void apply(const SessionOpened& note);
@@ -200,11 +207,18 @@ class SessionTable : public StateMachine {
   void apply(Session& session, const Ended& note);
   void apply(Session& session, const Erased&);
 
+  Buffer unread_;
+  std::uint64_t bytes_applied_ = 0;
+
+  // A job has these to itself.
   std::map<Number, Session> sessions_;
   std::map<std::string_view, Session*> by_name_;
   boost::unordered_flat_map<Number, Session*> by_number_;  ///< Every note looks here, and a tree is too slow.
   OffsetVector at_;
-  Buffer unread_;
+  std::uint64_t turnover_ = 0;
+  Buffer being_read_;
+  std::exception_ptr failure_;
+  std::unique_ptr<Job> job_;
 };
 
 }  // namespace weir

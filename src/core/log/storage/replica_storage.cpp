@@ -128,8 +128,8 @@ void ReplicaStorage::work() {
   local_log_->evict(context.cluster.membership.is_stream(id_) ? context.settings[setting::cache_bytes] : 0,
                     2 * context.settings[setting::unsaved_bytes]);
   if (context.cluster.membership.is_stream(id_)) assess_shortage();
+  if (incoming_) return;
   // A draft's first part must be written in the turn that begins it, before any entry joins it.
-  if ((context.clock.priority.events_first() && !is_draft_urgent()) || incoming_) return;
   // A snapshot at the head would make a restart ignore the entries beyond it.
   if (local_log_->furthest() == local_log_->head()) {
     if (context.clock.housekeeping && !draft_ && wants_snapshot()) begin_draft_if_it_fits();
@@ -137,6 +137,7 @@ void ReplicaStorage::work() {
   }
   repairer_.work();
   cleaner_.work();
+  state_machine_->work(context.workers);
 }
 
 bool ReplicaStorage::wants_snapshot() {

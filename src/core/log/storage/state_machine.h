@@ -6,6 +6,7 @@
 
 #include "base/buffer.h"
 #include "base/offset.h"
+#include "ports/workers.h"
 
 namespace weir {
 
@@ -33,6 +34,8 @@ class StateMachine {
   /// Whether applying the entry would add a publisher or a session. The entry may be malformed.
   virtual bool adds_a_name(Bytes /*entry*/) const { return false; }
   virtual void apply(Offset offset, Bytes entry) = 0;
+  /// It is called in every turn, while nobody holds a reference into the state. A worker may then apply entries.
+  virtual void work(Workers&) {}
   /// The entry that stands in the log's history for one that no copy can supply. It is empty if there can be none.
   virtual Bytes placeholder() const { return {}; }
   /// The snapshot that a log goes on from if it keeps its history, although entries that its state needs are lost. Only
