@@ -78,7 +78,7 @@ struct Core::Parts {
 
   void advance_dirty_channels();
   void advance(Channel& channel);
-  Buffer& output_for(Channel& channel);
+  void send_requests(Channel& channel, Link& link, wire::Channel number);
   void finish_closing(Channel& channel);
   void leave_unless_listening(Channel& channel);
   void destroy(Channel& channel);
@@ -156,6 +156,7 @@ bool Core::Parts::handle(Link& link, const wire::Redirect& redirect) {
 }
 
 bool Core::Parts::handle(Link& link, const wire::Answered& answered) {
+  links.on_answered(link, answered.channel, answered.through, now);
   Channel* channel = channel_at(link, answered.channel);
   if (!channel || !channel->listening()) return true;
   channel->search.is_awaited |= answered.is_awaited;
@@ -163,6 +164,7 @@ bool Core::Parts::handle(Link& link, const wire::Answered& answered) {
 }
 
 bool Core::Parts::handle(Link& link, const wire::Refused& refused) {
+  links.on_answered(link, refused.channel, refused.last, now);
   Channel* channel = channel_at(link, refused.channel);
   if (!channel || !channel->listening()) return true;
   const bool is_valid = channel->search.current.link == &link && refused.code != Code::ok && refused.first > 0 &&
@@ -249,7 +251,7 @@ void Core::Parts::advance(Channel& channel) {
   if (channel.ended()) return;
 
   if (const Attempt& current = channel.search.current; current.link) {
-    if (channel.has_to_send()) channel.send(output_for(channel), current.number);
+    if (channel.has_to_send()) send_requests(channel, *current.link, current.number);
     finder.expect_answers(channel);
   } else if (channel.search.idle()) {
     if (book.given_count() == 0) return end(channel, {Code::invalid_config, "no server was given"});
@@ -258,15 +260,16 @@ void Core::Parts::advance(Channel& channel) {
   }
 }
 
-/// Requests may linger so that several share a packet. That would gain nothing for an application that waits for each
-/// answer before its next request, so its requests are written at once.
-Buffer& Core::Parts::output_for(Channel& channel) {
-  Link& link = *channel.search.current.link;
-  const wire::Channel number = channel.search.current.number;
-  const bool alone = link.last_to_request == number && !channel.outbox().awaits_broker();
-  link.last_to_request = number;
-  if (alone || channel.intent() != Intent::run) return links.output(link);
-  return links.paced_output(link, channel.role() == wire::Role::publisher ? link.events : link.changes, now);
+void Core::Parts::send_requests(Channel& channel, Link& link, wire::Channel number) {
+  if (channel.intent() != Intent::run) return channel.send(links.output(link), number);
+  if (channel.role() == wire::Role::publisher) {
+    // An application that waits for each answer before its next event gains nothing from lingering.
+    const bool is_alone = std::exchange(link.last_to_publish, number) == number && !channel.outbox().awaits_broker();
+    return channel.send(is_alone ? links.output(link) : links.output_for_events(link, now), number);
+  }
+  const bool fills_its_window = channel.unanswered() >= wire::kMaxUnansweredChanges;
+  channel.send(fills_its_window ? links.output(link) : links.output_for_changes(link, now), number);
+  links.on_changes_added(link, {number, channel.outbox().ever_sent(), now});
 }
 
 void Core::Parts::finish_closing(Channel& channel) {

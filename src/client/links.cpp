@@ -17,6 +17,8 @@ constexpr Duration kBetweenDirectTrials = 3s, kSteadyAfter = 3s;
 constexpr std::size_t kMostTrials = 3;  ///< For one address at a time.
 constexpr Duration kLeastSilence = 10ms;
 constexpr std::size_t kMostWaitingBytes = 16 << 10;
+/// A change whose answer is slow to come holds up no others beyond this.
+constexpr Duration kLongestWaitForAnAnswer = 10ms;
 constexpr std::size_t kPaddedHelloBytes = 4000;  ///< A first frame may have 4 KiB.
 /// How long TCP may resend in vain on a short path, and how often it is asked.
 constexpr Duration kStalledAfter = 1s, kBetweenStallChecks = 500ms;
@@ -143,6 +145,7 @@ Buffer& Links::output(Link& link) {
   Buffer& output = network_.output(link.connection);
   if (link.waiting_until == kNever) return output;
   link.waiting_until = kNever;
+  if (link.waiting_change.channel) link.unanswered_change = std::exchange(link.waiting_change, {});
   output.append(link.waiting.view());
   if (link.waiting.capacity() > 4 * kMostWaitingBytes)
     link.waiting.release();
@@ -151,12 +154,34 @@ Buffer& Links::output(Link& link) {
   return output;
 }
 
-Buffer& Links::paced_output(Link& link, Pace& pace, Instant now) {
-  if (!network_.output(link.connection).empty()) return output(link);
-  const Duration wait = pace.wait(now);
-  if (wait == Duration{}) return output(link);
-  link.waiting_until = std::min(link.waiting_until, now + wait);
+Buffer& Links::output_by(Link& link, Instant deadline, Instant now) {
+  if (deadline <= now || !network_.output(link.connection).empty()) return output(link);
+  link.waiting_until = std::min(link.waiting_until, deadline);
   return link.waiting;
+}
+
+Buffer& Links::output_for_events(Link& link, Instant now) {
+  if (!network_.output(link.connection).empty()) return output(link);
+  const Instant deadline = std::max(link.events.next(), now);
+  if (link.waiting_until > deadline) link.events.on_batch(deadline);  // These events begin a packet.
+  return output_by(link, deadline, now);
+}
+
+/// An unanswered change is about to bring a checkpoint, and later ones can leave with its confirmation. So a link makes
+/// about one packet for each round of changes, however long the broker's load makes those.
+Buffer& Links::output_for_changes(Link& link, Instant now) {
+  return output_by(link, link.unanswered_change.channel ? link.unanswered_change.at + kLongestWaitForAnAnswer : now,
+                   now);
+}
+
+void Links::on_changes_added(Link& link, Link::SentChange last) {
+  (link.waiting_until == kNever ? link.unanswered_change : link.waiting_change) = last;
+}
+
+void Links::on_answered(Link& link, wire::Channel channel, std::uint64_t through, Instant now) {
+  if (channel != link.unanswered_change.channel || through < link.unanswered_change.number) return;
+  link.unanswered_change = {};
+  if (link.waiting_change.channel) link.waiting_until = now;
 }
 
 void Links::on_welcome(Link& link, const wire::Welcome& welcome, Instant now) {

@@ -6,8 +6,8 @@
 #include <set>
 #include <vector>
 
+#include "base/linger.h"
 #include "client/address_book.h"
-#include "client/pace.h"
 #include "client/proxy_policy.h"
 #include "client/routes.h"
 #include "ports/network.h"
@@ -54,6 +54,12 @@ struct Link {
     std::uint64_t number;   ///< What the broker calls it.
   };
 
+  struct SentChange {
+    wire::Channel channel = 0;  ///< Zero if there is none.
+    std::uint64_t number = 0;
+    Instant at;  ///< When it was added.
+  };
+
   ConnectionId connection{};
   LivenessTimer liveness_timer;
   bool welcomed = false;
@@ -75,9 +81,10 @@ struct Link {
 
   Buffer waiting;  ///< Lingering requests. They go with whatever is written next, or else at `waiting_until`.
   Instant waiting_until = kNever;
-  wire::Channel last_to_request = 0;
-  /// A busy link's changes mostly leave with its next confirmation, which it has to send anyway.
-  Pace events{200us, 200us}, changes{8ms, 6ms};
+  Linger events{250us};
+  wire::Channel last_to_publish = 0;
+  /// The last change that has been written, until it is answered, and the last that is in `waiting`.
+  SentChange unanswered_change, waiting_change;
 
   std::string address, broker;
   std::string via;  ///< The address of the broker that proxies it. Empty if it is direct.
@@ -120,8 +127,12 @@ class Links {
   void send(Link& link, const Message& message) {
     wire::write(output(link), message);
   }
-  /// Returns the buffer for requests that may linger. They do so only if `pace` finds the link busy.
-  Buffer& paced_output(Link& link, Pace& pace, Instant now);
+  /// These return the buffer for requests that linger if the link is busy, so that several share a packet.
+  Buffer& output_for_events(Link& link, Instant now);
+  Buffer& output_for_changes(Link& link, Instant now);
+  /// Call it after adding changes to that buffer, with the last of them.
+  void on_changes_added(Link& link, Link::SentChange last);
+  void on_answered(Link& link, wire::Channel channel, std::uint64_t through, Instant now);
 
   void on_welcome(Link& link, const wire::Welcome& welcome, Instant now);
   /// Call when a link has failed. `was_refused` means that the broker ended it with an Ended.
@@ -147,6 +158,7 @@ class Links {
   void pause(bool paused, Instant now);
 
  private:
+  Buffer& output_by(Link& link, Instant deadline, Instant now);
   Link* in_use(std::string_view address) const;
   Link& dial(std::string_view address, std::string_view via, bool is_trial, Instant now);
   void send_padded(Link& link, wire::Hello hello);

@@ -215,7 +215,7 @@ class BrokerProcess final : public loop::Protocol {
  public:
   BrokerProcess(const Config& config, Resources resources, const net::TcpNetwork::Options& network,
                 const tls::Context& etcd_tls, std::optional<std::uint64_t> cluster)
-      : loop_(network, config.tuning[setting::strain_percent] / 100.0),
+      : loop_(network),
         pool_({.threads = threads_of(config.tuning) - 1,
                .own_clock = &loop_.work_clock(),
                .wake_loop = [this] { eventfd_write(loop_.event_fd(), 1); },
@@ -258,7 +258,7 @@ class BrokerProcess final : public loop::Protocol {
 
   void begin_turn(Instant now) override {
     pool_.wait_for_stuck_parts(now);
-    broker_.begin_turn(now, loop_.strain().pressure());
+    broker_.begin_turn(now);
     if (const auto token = disk_.take_flushed()) broker_.on_flushed(*token);
   }
   Instant end_turn() override { return broker_.end_turn(); }

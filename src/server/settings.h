@@ -9,10 +9,6 @@ inline const Count io_offload_percent(
     "The peers' or the clients' sockets move to I/O threads when they take this much of one processor.",
     Audience::tests);
 
-inline const Count strain_percent(
-    "strain_percent", 70, {1, 1000},
-    "A broker whose loop works for more of the time than this is short of CPU. From 100 on, it never is.");
-
 inline const Size stomp_bytes("stomp_bytes", kGiB, {32 * kMiB, kMaxMemory},
                               "Memory for STOMP connections, subscriptions and buffers, which tenants share. It is "
                               "besides `memory_limit`, and is lowered to a quarter of that, but not below 32MiB.");

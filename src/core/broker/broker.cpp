@@ -136,11 +136,8 @@ Broker::Broker(BrokerOptions options, Network& network, Disk& disk, Store& store
 
 Broker::~Broker() = default;
 
-void Broker::begin_turn(Instant now, Pressure pressure) {
+void Broker::begin_turn(Instant now) {
   Context& context = parts_->context;
-  if (context.clock.priority.events_first())
-    context.telemetry.counters[metric::events_first_us] += (now - context.clock.now) / 1us;
-  context.clock.priority.on_turn(now, pressure, context.settings[setting::events_first]);
   context.clock.now = now;
   if (now > parts_->next_housekeeping) parts_->peers.detector().discount_own_delay(now - parts_->next_housekeeping);
   context.clock.next_turn = kNever;

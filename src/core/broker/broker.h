@@ -6,7 +6,6 @@
 #include <stdexcept>
 
 #include "core/cluster/crash_report.h"
-#include "core/cluster/priority.h"
 #include "core/directory/guard.h"
 #include "core/tenant/load_shedder.h"
 #include "core/tenant/tenant.h"
@@ -65,7 +64,7 @@ class Broker {
   Broker(BrokerOptions options, Network& network, Disk& disk, Store& store, Instant now);
   ~Broker();
 
-  void begin_turn(Instant now, Pressure pressure = {});
+  void begin_turn(Instant now);
   /// Returns when the next turn is due even if nothing happens. That may be at once, for work done in slices.
   Instant end_turn();
   /// Whether it has a copy of a stream. If not, events that arrive only wait for a beat, so it needs fewer turns.

@@ -77,8 +77,8 @@ Error LedLogs::check_quota(const Account& account, const Resource& resource) {
   return edge_.check_room(account, resource, 1);
 }
 
-/// Changes of filter keep the accounts exact, except for the memory of records. So they bring a new count only once they
-/// have logged a small share of the memory.
+/// Changes of filter keep the accounts exact, except for the memory of records. So they bring a new count only once
+/// they have logged a small share of the memory.
 std::uint64_t LedLogs::fingerprint(std::uint64_t seed) const {
   const std::uint64_t bytes_between_counts = context_.settings[setting::memory_limit] / 256;
   std::uint64_t hash = seed * 31 + edge_.turnover();

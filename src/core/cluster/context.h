@@ -31,12 +31,6 @@ struct Context {
   std::uint64_t names_listed_in = 0;
   NameListing listing = {};
 
-  /// Returns whether work that can wait should do so. If it should, there will soon be another turn.
-  bool puts_off() {
-    if (clock.priority.events_first()) clock.wake_at(clock.now + settings[setting::edge_tick]);
-    return clock.priority.events_first();
-  }
-
   /// Without security all clients count as one tenant, so that tenant is allowed more.
   std::uint64_t most_pending_bytes() const { return settings[setting::pending_bytes] * (tenants.is_secure() ? 1 : 8); }
 };

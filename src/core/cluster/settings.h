@@ -26,10 +26,6 @@ inline const Time edge_tick("edge_tick", 2ms, {0s, 1s},
                             "The least time between a busy edge's rounds of deliveries. More saves CPU, and less saves "
                             "latency. A broker that has to queue for a processor waits up to 4.5 times as long.");
 
-inline const Time events_first("events_first", 150ms, {0s, 10s},
-                               "How long changes and housekeeping may wait while a broker is short of CPU, so that "
-                               "events need not. 0s treats them alike.");
-
 inline const Count relay_fanout("relay_fanout", 40, {0, 100'000},
                                 "A site with more brokers gets a second tier of relays. With 0 there are no relays, "
                                 "which suits only one small site.");

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/time.h"
-#include "core/cluster/priority.h"
 
 namespace weir {
 
@@ -14,7 +13,6 @@ struct TurnClock {
   Instant next_turn = kNever;
   /// True for one turn in each heartbeat interval, in which work that is never urgent is done.
   bool housekeeping = false;
-  Priority priority;
 
   /// Asks for a turn no later than `when`. The request lasts only until the next turn, so it must be made in each.
   void wake_at(Instant when) { next_turn = std::min(next_turn, when); }

@@ -103,7 +103,6 @@ void Upstream::narrow() {
     return send_changes();
   }
   if (summary_->is_flooding()) return;
-  if (context.puts_off()) return;
   if (summary_->has_lost_a_wide_member()) narrowing_.suspect_uncovering(context.clock.now, summary_->members());
   const bool was_resting = summary_->is_between_sweeps();
   if (was_resting && !narrowing_.is_worthwhile(context.clock.now, summary_->members())) return;

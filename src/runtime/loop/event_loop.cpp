@@ -14,8 +14,7 @@ constexpr Duration kStall = 200ms;
 
 }  // namespace
 
-EventLoop::EventLoop(const net::TcpNetwork::Options& network, double strain_limit)
-    : network_(inbox_, network), linger_(network.linger), strain_(strain_limit) {}
+EventLoop::EventLoop(const net::TcpNetwork::Options& network) : network_(inbox_, network), linger_(network.linger) {}
 
 void EventLoop::stop() {
   stopping_ = true;
@@ -42,7 +41,6 @@ Instant EventLoop::turn(Protocol& protocol, Instant due) {
   network_.send_output(worked);
   const Instant end = Instant::clock::now();
   const Duration taken = end - start;
-  strain_.on_turn(end - last_turn_ended_, taken);
   last_turn_ended_ = end;
   linger_.on_batch(start);
   turns_.record(taken);

@@ -4,7 +4,6 @@
 
 #include "base/duration_histogram.h"
 #include "base/linger.h"
-#include "runtime/loop/strain.h"
 #include "runtime/loop/thread_work_clock.h"
 #include "runtime/net/tcp_network.h"
 
@@ -22,13 +21,12 @@ class Protocol : public net::Receiver {
 /// thread that calls run() is the only one that touches the broker's state. Its turns are batches (base/linger.h).
 class EventLoop {
  public:
-  explicit EventLoop(const net::TcpNetwork::Options& network, double strain_limit = 1);
+  explicit EventLoop(const net::TcpNetwork::Options& network);
 
   net::TcpNetwork& network() { return network_; }
   const net::TcpNetwork& network() const { return network_; }
   /// Only the loop's thread may read it.
   WorkClock& work_clock() { return work_clock_; }
-  const Strain& strain() const { return strain_; }
   const DurationHistogram& turns() const { return turns_; }
 
   /// Any thread may call this. The task runs within a turn.
@@ -46,7 +44,6 @@ class EventLoop {
   os::Inbox inbox_;
   net::TcpNetwork network_;
   Linger linger_;
-  Strain strain_;
   ThreadWorkClock work_clock_;
   Instant last_turn_ended_ = Instant::clock::now();
   DurationHistogram turns_;

@@ -37,11 +37,8 @@ class BrokerProcess final : public Process {
   void ask(std::string request, std::function<void(std::string)> done);
 
  private:
-  /// By its own clock, every broker is short of time for a fifth of each second, and crowded for one second in three.
-  /// Neither must make any difference to what is delivered.
   void begin_turn(Instant now) override {
-    const bool is_strained = now.time_since_epoch() % 1s < 200ms;
-    if (!has_stopped_) broker_->begin_turn(now, {is_strained, now.time_since_epoch() % 3s < 1s ? 2.25 : 1});
+    if (!has_stopped_) broker_->begin_turn(now);
   }
   Instant end_turn() override;
   void on_accepted(ConnectionId connection, std::string_view address) override;

@@ -61,8 +61,8 @@ void Checkpoints::add(Session& session, Kind kind, OffsetVector offsets) {
   if (queue.next.capacity() == 0) queue.next.reserve(kFewItems);
   if (queue.items_until_sweep > 0) --queue.items_until_sweep;
   // The item may be the only one of its checkpoint, and the last to refer to its session and its offsets.
-  const std::size_t bytes = kFewItems * sizeof(CheckpointItem) + sizeof(ClientConnection::SentCheckpoint) + sizeof(Session) +
-                            (offsets ? offsets->size() * sizeof(Offset) : 0);
+  const std::size_t bytes = kFewItems * sizeof(CheckpointItem) + sizeof(ClientConnection::SentCheckpoint) +
+                            sizeof(Session) + (offsets ? offsets->size() * sizeof(Offset) : 0);
   queue.next.push_back({kind, &session, std::move(offsets), 0, {sessions_.checkpoint_bytes_of(session), bytes}});
 }
 

@@ -201,7 +201,7 @@ Error QuotaKeeper::charge(const Session& session, Change& change, Version replac
 bool QuotaKeeper::charge_for_bookmark(const Session& session, std::size_t bytes) {
   const std::size_t before = session.record().bookmark.size();
   if (bytes <= before) return true;
-  if (!has_room_to_store(session.account)) return false;
+  if (!stored_.has_room(session.account, context_.settings[setting::memory_limit])) return false;
   stored_.add(session.account, bytes - before);
   return true;
 }
