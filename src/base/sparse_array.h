@@ -46,6 +46,11 @@ class SparseArray {
   std::size_t size() const { return size_; }
   /// Every index below this may be read.
   std::size_t end() const { return chunks_.size() * kChunk; }
+  /// While places below this are being occupied, other threads may read those that are occupied already.
+  std::size_t capacity() const { return chunks_.capacity() * kChunk; }
+  void reserve(std::size_t places) {
+    if (places > capacity()) chunks_.reserve(2 * (places / kChunk + 1));
+  }
   /// The memory of the vacant places that share a chunk with occupied ones, beyond the one chunk that it needs to grow.
   std::size_t spare_bytes() const { return (std::max(allocated_ - size_, std::size_t{kChunk}) - kChunk) * sizeof(T); }
 

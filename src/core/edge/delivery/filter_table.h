@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/check.h"
 #include "base/slots.h"
 #include "core/edge/delivery/form_counts.h"
 #include "core/edge/delivery/index_updater.h"
@@ -62,7 +63,10 @@ class FilterTable {
   void prefetch_counts(const CompiledFilter& compiled, Version replaces) const;
   Phase phase(Version version) const { return versions_[version].phase; }
   Cost cost(Version version) const { return {versions_[version].bytes, versions_[version].work}; }
-  void set_phase(Version version, Phase phase) { versions_[version].phase = phase; }
+  void set_phase(Version version, Phase phase) {
+    WEIR_CHECK(!is_frozen_);
+    versions_[version].phase = phase;
+  }
   /// The version matches nothing from now on. The FilterSweeper later clears it from the index and the summary.
   void retire(Version version);
   void remove_from_summary(Version version);
@@ -101,6 +105,12 @@ class FilterTable {
 
   // ---- For matching ----
 
+  /// Between these two, other threads read the index and the entries of its versions, so none of that may change.
+  void freeze();
+  void thaw() { is_frozen_ = false; }
+  /// Whether there is room for a turn's worth of add(). While it is frozen, no more can be made.
+  bool can_add() const { return !is_frozen_ || versions_.has_room_for(kVersionsOfATurn); }
+
   const Entry& operator[](Version version) const { return versions_[version]; }
   /// Null if the version is void.
   Account* account_of(Version version) const {
@@ -115,7 +125,10 @@ class FilterTable {
 
   // ---- For the FilterSweeper ----
 
-  void start_index_update(IndexUpdater::Limits limits) { updater_.start(limits); }
+  void start_index_update(IndexUpdater::Limits limits) {
+    WEIR_CHECK(!is_frozen_);
+    updater_.start(limits);
+  }
   bool has_index_removals() const { return updater_.has_removals(); }
   /// For a void version that is not yet retired, and should not stay in the index until it is.
   void remove_from_index(Version version);
@@ -126,6 +139,7 @@ class FilterTable {
 
  private:
   static constexpr std::uint32_t kNone = ~0u;
+  static constexpr std::size_t kVersionsOfATurn = 16'384;
 
   /// What a tenant's version is counted for: its keys until it is retired, and its form until it is cleared.
   struct alignas(64) Charge {
@@ -147,6 +161,7 @@ class FilterTable {
   std::vector<Overrun> overruns_;
   FormCounts forms_;
   KeyCounts keys_;
+  bool is_frozen_ = false;
   LoadMarkers load_markers_;
   IndexUpdater updater_;
 };
