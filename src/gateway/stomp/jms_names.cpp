@@ -9,12 +9,11 @@ namespace weir::stomp {
 namespace {
 
 struct Field {
-  Bytes name, header;
-  std::optional<std::int64_t> if_absent;
+  Bytes name, header, if_absent;
 };
 
-constexpr Field kFields[] = {{"JMSPriority", "priority", 4},
-                             {"JMSExpiration", "expires", 0},
+constexpr Field kFields[] = {{"JMSPriority", "priority", "4"},
+                             {"JMSExpiration", "expires", "0"},
                              {"JMSType", "type"},
                              {"JMSCorrelationID", "\"correlation-id\""},
                              {"JMSTimestamp", "timestamp"}};
@@ -25,75 +24,97 @@ constexpr Bytes kUnsupported[] = {"JMSMessageID", "JMSRedelivered",  "JMSXDelive
                                   "AMQDurable",   "AMQTimestamp",    "AMQSize",           "AMQUserID",
                                   "AMQAddress",   "AMQGroupID"};
 
-/// The text of one test, such as `5 < JMSPriority`, in three parts. `name` is empty if the name is in quotes.
+/// Empty unless the lexer stands at a name that is not in quotes.
+Bytes plain_name_at(const Lexer& lexer, Bytes text) {
+  return lexer.token() == Token::name && text[lexer.place()] != '"' ? lexer.value().text : Bytes{};
+}
+
+/// The text of one test, such as `5 < JMSPriority`, and the name of a field in it.
 struct Test {
-  Bytes before, name, after;
+  Bytes text, field;
 
-  std::string on(Bytes other_name) const { return fmt::format("{} {} {}", before, other_name, after); }
-
-  /// What the test says of an attribute with that value: true, false or, if it is of another kind, nothing.
-  std::optional<bool> verdict_on(const Value& value) const {
-    Event event;
-    event.set("x", value);
-    for (const bool verdict : {true, false}) {
-      Buffer program;
-      const Error error = parse_selector((verdict ? "" : "NOT ") + on("x"), program);
-      if (error.code == Code::ok && run_program(program.view(), event.view())) return verdict;
+  /// The test with `replacement` wherever the field's name stands outside quotes.
+  std::string on(Bytes replacement) const {
+    std::string replaced;
+    std::size_t copied = 0;
+    for (Lexer lexer(text); lexer.token() != Token::end; lexer.advance()) {
+      if (plain_name_at(lexer, text) != field) continue;
+      replaced.append(text.substr(copied, lexer.place() - copied)).append(replacement);
+      copied = lexer.place() + field.size();
     }
-    return std::nullopt;
+    return replaced.append(text.substr(copied));
   }
 };
 
-/// Takes the test at which the lexer stands. A lone TRUE or FALSE is a test without a name.
-Test take_test(Lexer& lexer, Bytes selector) {
-  const std::size_t start = lexer.place();
-  std::size_t name_start = start, name_size = 0;
-  for (bool in_range = false, in_list = false; lexer.token() != Token::end; lexer.advance()) {
-    const Token token = lexer.token();
-    if (token == Token::or_) break;
-    if (token == Token::and_ && !in_range) break;
-    if (token == Token::close && !in_list) break;
-    if (token == Token::and_) in_range = false;
-    if (token == Token::close) in_list = false;
-    in_range |= token == Token::between;
-    in_list |= token == Token::open;
-    if (token == Token::name && selector[lexer.place()] != '"') {
-      name_start = lexer.place();
-      name_size = lexer.value().text.size();
-    }
+bool has_token(Bytes test, Token token) {
+  Lexer lexer(test);
+  while (lexer.token() != Token::end && lexer.token() != token) lexer.advance();
+  return lexer.token() == token;
+}
+
+bool has_names(Bytes test) { return has_token(test, Token::name); }
+
+/// What a test says, if it has no names: true, false or, if its values are of different kinds, nothing.
+std::optional<bool> verdict_of(const std::string& test) {
+  if (has_names(test)) return std::nullopt;
+  for (const bool verdict : {true, false}) {
+    Buffer program;
+    const Error error = parse_selector((verdict ? "" : "NOT ") + test, program);
+    if (error.code == Code::ok && run_program(program.view(), EventView())) return verdict;
   }
-  const std::size_t name_end = name_start + name_size;
-  return {selector.substr(start, name_start - start), selector.substr(name_start, name_size),
-          selector.substr(name_end, lexer.place() - name_end)};
+  return std::nullopt;
+}
+
+Result<std::string> translate(Bytes test);
+
+/// `condition` is never unknown, so the result is also right under a NOT.
+Result<std::string> either(Bytes condition, Bytes if_true, Bytes if_false) {
+  const Result<std::string> first = translate(if_true), second = translate(if_false);
+  if (!first || !second) return first ? second : first;
+  return fmt::format("({0} AND {1} OR NOT {0} AND {2})", condition, *first, *second);
 }
 
 /// Where the header is absent its test is unknown. What is joined to the test here makes the whole true or false
 /// instead, so the result is also right under a NOT.
-std::string test_on_header(const Test& test, const Field& field) {
-  const std::optional<bool> if_absent = field.if_absent ? test.verdict_on(*field.if_absent) : std::nullopt;
-  if (!if_absent) return test.on(field.header);
-  return fmt::format("({} {} {} IS {})", test.on(field.header), *if_absent ? "OR" : "AND", field.header,
-                     *if_absent ? "NULL" : "NOT NULL");
+Result<std::string> test_on_header(const Test& test, const Field& field) {
+  const std::string if_present = test.on(field.header);
+  if (field.if_absent.empty()) return translate(if_present);
+  const std::string if_absent = test.on(field.if_absent);
+  const std::optional<bool> verdict = verdict_of(if_absent);
+  // In `(JMSPriority > 4) IS NULL`, what is true or false of an absent header would decide the whole.
+  const bool is_simple = if_present.find('(') == Bytes::npos || !has_token(if_present, Token::is);
+  if (verdict && is_simple)
+    return fmt::format("({} {} {} IS {})", if_present, *verdict ? "OR" : "AND", field.header,
+                       *verdict ? "NULL" : "NOT NULL");
+  if (!verdict && !has_names(if_absent) && is_simple) return if_present;
+  return either(fmt::format("{} IS NOT NULL", field.header), if_present, if_absent);
 }
 
 /// The field is one of two words, and the header is a boolean that is false if absent.
 Result<std::string> test_on_persistent(const Test& test) {
-  const std::optional<bool> if_true = test.verdict_on("PERSISTENT"), if_false = test.verdict_on("NON_PERSISTENT");
+  constexpr Bytes kIsPersistent = "(persistent = TRUE AND persistent IS NOT NULL)";
+  const std::string on_true = test.on("'PERSISTENT'"), on_false = test.on("'NON_PERSISTENT'");
+  if (has_names(on_true)) return either(kIsPersistent, on_true, on_false);
+  const std::optional<bool> if_true = verdict_of(on_true), if_false = verdict_of(on_false);
   if (!if_true || !if_false)
     return Error{Code::invalid_filter, "JMSDeliveryMode is a string: 'PERSISTENT' or 'NON_PERSISTENT'"};
   if (*if_true == *if_false) return std::string(*if_true ? "TRUE" : "FALSE");
-  return fmt::format("{}(persistent = TRUE AND persistent IS NOT NULL)", *if_true ? "" : "NOT ");
+  return fmt::format("{}{}", *if_true ? "" : "NOT ", kIsPersistent);
 }
 
-Result<std::string> translate(const Test& test) {
-  if (const Field* field = std::ranges::find(kFields, test.name, &Field::name); field != std::end(kFields))
-    return test_on_header(test, *field);
-  if (test.name == kDeliveryMode) return test_on_persistent(test);
-  if (std::ranges::count(kUnsupported, test.name) > 0) {
-    return Error{Code::invalid_filter,
-                 fmt::format("a selector cannot test {}; it can test any header of a SEND by its name", test.name)};
+/// Translates the first field in the test, and through that the others.
+Result<std::string> translate(Bytes test) {
+  for (Lexer lexer(test); lexer.token() != Token::end; lexer.advance()) {
+    const Bytes name = plain_name_at(lexer, test);
+    if (const Field* field = std::ranges::find(kFields, name, &Field::name); field != std::end(kFields))
+      return test_on_header({test, name}, *field);
+    if (name == kDeliveryMode) return test_on_persistent({test, name});
+    if (std::ranges::count(kUnsupported, name) > 0) {
+      return Error{Code::invalid_filter,
+                   fmt::format("a selector cannot test {}; it can test any header of a SEND by its name", name)};
+    }
   }
-  return fmt::format("{}{}{}", test.before, test.name, test.after);
+  return std::string(test);
 }
 
 }  // namespace
@@ -101,18 +122,15 @@ Result<std::string> translate(const Test& test) {
 Result<std::string> translate_jms_names(Bytes selector) {
   if (selector.find("JMS") == Bytes::npos && selector.find("AMQ") == Bytes::npos) return std::string(selector);
   std::string text;
-  for (Lexer lexer(selector); lexer.token() != Token::end;) {
-    if (lexer.token() == Token::name || lexer.token() == Token::literal) {
-      Result<std::string> test = translate(take_test(lexer, selector));
-      if (!test) return test;
-      text += ' ' + *test + ' ';
-    } else {
-      const std::size_t start = lexer.place();
-      lexer.advance();
-      text += selector.substr(start, lexer.place() - start);
-    }
+  std::size_t copied = 0;
+  for (const Bytes test : tests_in(selector)) {
+    const Result<std::string> translated = translate(test);
+    if (!translated) return translated;
+    const std::size_t start = test.data() - selector.data();
+    text.append(selector.substr(copied, start - copied)).append(" ").append(*translated).append(" ");
+    copied = start + test.size();
   }
-  return text;
+  return text.append(selector.substr(copied));
 }
 
 }  // namespace weir::stomp

@@ -5,6 +5,7 @@
 
 #include "base/keyed_hash.h"
 #include "matching/filter/constraint_view.h"
+#include "matching/filter/expression.h"
 #include "matching/filter/like.h"
 #include "matching/filter/program.h"
 
@@ -33,6 +34,15 @@ constexpr Work kWorkOfAConstraint = 5, kWorkOfAStep = 15, kWorkToPrepareASearch 
 /// Few events reach any one selective filter, so its quota counts only a fraction of an ordinary amount of work. If a
 /// tenant's filters are not as selective as they look, the edge notices as it matches them.
 constexpr Work kOrdinaryWork = 1024, kSelectiveDiscount = 64;
+
+/// Each name in an expression is looked up by itself, and the remainder of two doubles can take hundreds of steps.
+Work work_of_node(ExpressionNode node) {
+  constexpr Work kWorkOfAModulo = 100;
+  if (node.has_name()) return kWorkOfAStep;
+  if (node.is_constant()) return 1;
+  return (node.opcode() == Opcode::modulo ? kWorkOfAModulo : kWorkOfAConstraint) + work_of_node(node.left()) +
+         (node.opcode() == Opcode::negate ? 0 : work_of_node(node.right()));
+}
 
 bool rules_events_out(const ConstraintView& constraint) {
   if (constraint.facet == Facet::presence || constraint.facet == Facet::boolean) return false;
@@ -69,6 +79,17 @@ Form form_of(Bytes encoded_terms) {
   return form;
 }
 
+std::vector<std::uint64_t> expressions_in(Bytes encoded_terms) {
+  std::vector<std::uint64_t> hashes;
+  for (Reader in(encoded_terms); !in.empty();)
+    for (std::uint64_t left = in.varint(); left > 0; --left)
+      if (const Bytes attribute = ConstraintView::read(in).attribute; is_expression(attribute))
+        hashes.push_back(keyed_hash(attribute));
+  std::ranges::sort(hashes);
+  hashes.erase(std::unique(hashes.begin(), hashes.end()), hashes.end());
+  return hashes;
+}
+
 Footprint::Footprint(Bytes encoded_terms, Bytes remainder, std::size_t handled)
     : bytes_(encoded_terms.size() + remainder.size()), check_work_(kWorkToStartACheck), is_exact_(remainder.empty()) {
   for (Reader in(encoded_terms); !in.empty();) add_term(in);
@@ -86,6 +107,7 @@ void Footprint::add_term(Reader& in) {
     rows = std::min(rows * keys, kMaxRows);
     is_selective |= rules_events_out(constraint);
     bytes_ += kBytesOfAConstraint;
+    if (is_expression(constraint.attribute)) add_expression(constraint.attribute);
     check_work_ += kWorkOfAConstraint * std::bit_width(keys);
     if (constraint.facet == Facet::infix) scans_ += std::bit_width(keys);
   }
@@ -104,6 +126,7 @@ void Footprint::add_steps(Bytes steps) {
       continue;
     }
     check_work_ += kWorkOfAStep;
+    if (is_expression(step.attribute)) add_expression(step.attribute);
     if (step.op == Op::like) {
       add_pattern(step.operand);
     } else if (step.op == Op::member) {
@@ -115,6 +138,8 @@ void Footprint::add_steps(Bytes steps) {
     }
   }
 }
+
+void Footprint::add_expression(Bytes expression) { check_work_ += work_of_node(ExpressionNode::root_of(expression)); }
 
 void Footprint::add_pattern(Bytes pattern) {
   check_work_ += pattern.size();

@@ -5,6 +5,7 @@
 // every machine. docs/selectors.md explains them to users, and journal/filter-costs.md compares them with measurements.
 
 #include <cstdint>
+#include <vector>
 
 #include "base/buffer.h"
 
@@ -58,6 +59,7 @@ class Footprint {
  private:
   void add_term(Reader& in);
   void add_steps(Bytes steps);
+  void add_expression(Bytes expression);
   void add_pattern(Bytes pattern);
 
   std::uint32_t bytes_ = 0;
@@ -75,6 +77,8 @@ struct Form {
   std::uint32_t terms = 0;
 };
 Form form_of(Bytes encoded_terms);
+/// A hash of each different expression that the terms test. The index computes every one of them for every event.
+std::vector<std::uint64_t> expressions_in(Bytes encoded_terms);
 
 /// The cost of a selector that is not compiled, such as a malformed one.
 Cost cost_of_text(std::size_t text_bytes);

@@ -39,7 +39,7 @@ inline bool can_have_value(Type type, Facet facet) {
 /// One view of one attribute. An event that lacks the attribute, or holds another type, has no value there.
 /// One attribute can have a value both as a string and as a number or boolean (weir/event.h).
 struct Dimension {
-  std::string attribute;
+  std::string attribute;  ///< A name, or an expression (expression.h).
   Facet facet = Facet::number;
   std::uint8_t length = 0;
 

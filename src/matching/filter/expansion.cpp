@@ -4,8 +4,10 @@
 #include <cmath>
 
 #include "matching/filter/constraint_view.h"
+#include "matching/filter/expression.h"
 #include "matching/filter/filter.h"
 #include "matching/filter/like.h"
+#include "matching/filter/loosening.h"
 #include "matching/filter/program.h"
 
 namespace weir {
@@ -51,6 +53,28 @@ bool is_one_step(Bytes steps) {
   return steps.empty();
 }
 
+/// Whether the step tests an expression that cannot be a dimension.
+bool needs_loosening(const Step& step) {
+  if (step.op != Op::all && step.op != Op::any)
+    return is_expression(step.attribute) && !is_shared_expression(step.attribute);
+  for (Bytes rest = step.operand; !rest.empty();)
+    if (needs_loosening(Step::take(rest))) return true;
+  return false;
+}
+
+/// The nearest doubles of all the numbers that pass a test are in this.
+Interval reach_of(const Step& test) {
+  Interval reach;
+  if (test.op == Op::range) {
+    const Range range = Range::read(test);
+    if (range.low_end != Range::End::none) reach.low = range.low.nearest;
+    if (range.high_end != Range::End::none) reach.high = range.high.nearest;
+  } else if (const Members members(test); test.op == Op::member && !test.negated) {
+    reach = {members[0].nearest, members[members.size() - 1].nearest};
+  }
+  return reach;
+}
+
 /// Performs one attempt of expand(), within limits on the number of terms, their size and the work done.
 class Expander {
  public:
@@ -65,6 +89,7 @@ class Expander {
     Expansion expansion{Terms(1)};
     expansion.terms[0].constraints.reserve(4);
     narrow_by_each(expansion, program_);
+    if (!loosened_.empty()) narrow_by_loosened(expansion.terms);
     expansion.handled = std::min(work_, max_work_);
     return expansion;
   }
@@ -82,14 +107,48 @@ class Expander {
         narrow_by_each(expansion, step.operand);
         continue;
       }
-      exact_ = true;
-      narrow(expansion.terms, step);
+      exact_ = !needs_loosening(step);
+      if (exact_)
+        narrow(expansion.terms, step);
+      else
+        loosened_.push_back(step);
       if (!exact_) expansion.remainder.append(from.substr(0, from.size() - steps.size()));
+    }
+  }
+
+  /// These steps come last and together, so that each exception adds one alternative and does not double the terms.
+  void narrow_by_loosened(Terms& terms) {
+    Terms choices(1);
+    for (const Step& step : loosened_) narrow(choices, step);
+    for (Constraint& exception : exceptions_) add_choice(choices, Term{{std::move(exception)}});
+    multiply(terms, std::move(choices));
+  }
+
+  void narrow_loosely(Terms& terms, const Step& test) {
+    const Interval reach = reach_of(test);
+    if (reach == Interval{} || exceptions_.size() >= kMaxTerms || !charge_work(test.attribute.size())) return;
+    auto [bounds, exceptions] = loosen(test.attribute, reach);
+    for (Constraint& bound : bounds) require(terms, std::move(bound));
+    for (Constraint& added : exceptions) {
+      const auto held = std::ranges::find(exceptions_, added.dimension, &Constraint::dimension);
+      if (held == exceptions_.end())
+        exceptions_.push_back(std::move(added));
+      else
+        held->interval = {std::min(held->interval.low, added.interval.low),
+                          std::max(held->interval.high, added.interval.high)};
     }
   }
 
   /// Leaves in `terms` what also passes the step. Doing less than that is always safe, if the result is marked inexact.
   void narrow(Terms& terms, const Step& step) {
+    if (is_expression(step.attribute)) {
+      if (!is_shared_expression(step.attribute)) return narrow_loosely(terms, step);
+      if (step.op == Op::present) {
+        exact_ &= !step.negated;
+        if (!step.negated) require(terms, {{std::string(step.attribute), Facet::number}});
+        return;
+      }
+    }
     switch (step.op) {
       case Op::all:
         for (Bytes rest = step.operand; !rest.empty();) narrow(terms, Step::take(rest));
@@ -282,6 +341,8 @@ class Expander {
   std::size_t terms_that_fit_;
   bool exact_ = true;
   std::size_t work_ = 0;
+  std::vector<Step> loosened_;
+  std::vector<Constraint> exceptions_;  ///< Of all those steps. See Loosening.
 };
 
 }  // namespace

@@ -18,6 +18,8 @@ inline constexpr std::size_t kMaxSelectorDepth = 64;
 inline constexpr std::size_t kMaxSelectorComparisons = 4096;
 inline constexpr std::size_t kMaxPatternBytes = 1024;
 inline constexpr std::size_t kMaxSelectorMembers = 32'768;  ///< In all of a selector's IN lists together.
+inline constexpr std::size_t kMaxTestOperators = 128;
+inline constexpr std::size_t kMaxArithmeticBytes = 8 << 10;  ///< Of one operand, as expression.h encodes it.
 inline constexpr std::size_t kMaxTerms = 32;
 
 /// The STOMP gateway adds tests on the destination to a client's selector, and may turn a test on a JMS field into two.

@@ -31,6 +31,19 @@ constexpr std::uint64_t folded(Bytes word) {
   return word.size() <= sizeof number ? number : 0;
 }
 
+/// Java lets underscores stand between digits. Returns false if one stands elsewhere.
+bool remove_underscores(std::string& number, int radix) {
+  const auto is_digit_at = [&](std::size_t at) {
+    return is_digit(number[at]) || (radix == 16 && (number[at] | 0x20) >= 'a' && (number[at] | 0x20) <= 'f');
+  };
+  for (std::size_t first = 0, end = 0; (first = number.find('_', end)) != number.npos;) {
+    end = std::min(number.find_first_not_of('_', first), number.size());
+    if (first == 0 || !is_digit_at(first - 1) || !is_digit_at(end)) return false;
+  }
+  std::erase(number, '_');
+  return true;
+}
+
 /// The selector around `place`, and a line with a caret under it.
 std::string excerpt(Bytes text, std::size_t place) {
   constexpr std::size_t kContextBytes = 60;
@@ -63,12 +76,20 @@ void Lexer::advance() {
     token_ = Token::end;
   else if (starts_name(first))
     read_word();
-  else if (is_digit(first) || first == '.' || first == '-' || first == '+')
+  else if (is_digit(first) || is_at_number())
     read_number();
   else if (first == '\'' || first == '"')
     read_quoted(first);
   else
     read_symbol();
+}
+
+/// A sign belongs to the number after it, unless it follows an operand. The least integer could not be written otherwise.
+bool Lexer::is_at_number() const {
+  const bool follows_operand =
+      token_ == Token::name || token_ == Token::literal || token_ == Token::close || token_ == Token::null;
+  const std::size_t sign = !follows_operand && (peek() == '-' || peek() == '+');
+  return is_digit(peek(sign + (peek(sign) == '.')));
 }
 
 void Lexer::read_word() {
@@ -118,7 +139,8 @@ bool Lexer::read_short_number() {
   std::size_t length = 0;
   for (; is_digit(peek(length)) && length < kMaxDigits; ++length) digits = digits * 10 + (peek(length) - '0');
   if (length == 0) return false;
-  if (peek(length) == '.')
+  is_integer_ = peek(length) != '.';
+  if (!is_integer_)
     for (++length; is_digit(peek(length)) && length <= kMaxDigits; ++length, scale *= 10)
       digits = digits * 10 + (peek(length) - '0');
   if (continues_name(peek(length))) return false;
@@ -128,32 +150,65 @@ bool Lexer::read_short_number() {
   return true;
 }
 
+/// Reads any of Java's numeric literals but an octal one.
 void Lexer::read_number() {
   if (read_short_number()) return;
-  if (peek() == '+' && peek(1) != '-') ++at_;
-  const std::size_t sign = peek() == '-';
-  if (!is_digit(peek(sign)) && !(peek(sign) == '.' && is_digit(peek(sign + 1))))
-    return fail_as_number("expected a number");
-  const char *first = text_.data() + at_, *last = text_.data() + text_.size();
-  token_ = Token::literal;
-
-  std::int64_t integer;
-  std::from_chars_result read = std::from_chars(first, last, integer);
-  const bool is_whole = read.ptr != first && (read.ptr == last || (*read.ptr != '.' && (*read.ptr | 0x20) != 'e'));
-  if (is_whole && read.ec == std::errc{}) {
-    value_ = Literal::of(integer);
-  } else if (is_whole && origin_ == SelectorOrigin::offered) {
-    return fail(start_, "this number does not fit a 64-bit integer: write an identifier in single quotes, as a string");
-  } else {
-    value_ = {Facet::number};
-    read = std::from_chars(first, last, value_.nearest);
-    if (read.ec != std::errc{}) return fail(start_, "this number is out of range");
-    if (origin_ == SelectorOrigin::offered && loses_digits({first, read.ptr}, value_.nearest))
-      return fail(start_,
-                  fmt::format("this number has more digits than a double keeps: the nearest is {}", value_.nearest));
+  const bool is_negative = peek() == '-';
+  if (is_negative || peek() == '+') ++at_;
+  const int radix = peek() != '0' ? 10 : (peek(1) | 0x20) == 'x' ? 16 : (peek(1) | 0x20) == 'b' ? 2 : 10;
+  if (radix != 10) at_ += 2;
+  const std::size_t first = at_;
+  const char exponent = radix == 16 ? 'p' : 'e';
+  bool has_exponent = false;
+  for (; continues_name(peek()); ++at_) {
+    if ((peek() | 0x20) != exponent) continue;
+    has_exponent = true;
+    if (peek(1) == '+' || peek(1) == '-') ++at_;
   }
-  at_ = read.ptr - text_.data();
-  if (continues_name(peek())) fail_as_number("this is not a number");
+  const Bytes written = text_.substr(first, at_ - first);
+  std::string digits(written);
+  if (digits.empty() || !remove_underscores(digits, radix)) return fail_as_number("this is not a number");
+  const char last = digits.back() | 0x20;
+  const bool has_real_suffix = (last == 'f' || last == 'd') && (radix == 10 || has_exponent);
+  is_integer_ = !has_exponent && !has_real_suffix && digits.find('.') == digits.npos;
+  if (has_real_suffix || (is_integer_ && last == 'l')) digits.pop_back();
+
+  token_ = Token::literal;
+  if (digits.empty() || (!is_integer_ && (radix == 2 || (radix == 16 && !has_exponent))))
+    fail_as_number("this is not a number");
+  else if (!is_integer_)
+    read_real(digits, radix, is_negative);
+  else if (radix == 10 && digits.size() > 1 && digits[0] == '0' && digits.size() != written.size())
+    fail(start_, "octal numbers are not supported");  // Digits alone have always been decimal here.
+  else
+    read_whole(digits, radix, is_negative);
+}
+
+/// As in Java, a hexadecimal or binary literal gives all 64 bits, so that 0xFFFFFFFFFFFFFFFF is -1.
+void Lexer::read_whole(Bytes digits, int radix, bool is_negative) {
+  std::uint64_t bits = 0;
+  const auto read = std::from_chars(digits.begin(), digits.end(), bits, radix);
+  if (read.ptr != digits.end()) return fail_as_number("this is not a number");
+  if (read.ec == std::errc{} && (radix != 10 || bits <= std::uint64_t{INT64_MAX} + is_negative)) {
+    value_ = Literal::of(static_cast<std::int64_t>(is_negative ? 0 - bits : bits));
+  } else if (origin_ == SelectorOrigin::stored && radix == 10) {
+    is_integer_ = false;
+    read_real(digits, radix, is_negative);
+  } else {
+    fail(start_, "this number does not fit a 64-bit integer: write an identifier in single quotes, as a string");
+  }
+}
+
+/// Events have no floats, so a literal that Java would round to one is a double here.
+void Lexer::read_real(Bytes digits, int radix, bool is_negative) {
+  double number = 0;
+  const auto read = std::from_chars(digits.begin(), digits.end(), number,
+                                    radix == 16 ? std::chars_format::hex : std::chars_format::general);
+  if (read.ptr != digits.end()) return fail_as_number("this is not a number");
+  if (read.ec != std::errc{}) return fail(start_, "this number is out of range");
+  value_ = {Facet::number, is_negative ? -number : number};
+  if (origin_ == SelectorOrigin::offered && radix == 10 && loses_digits(digits, number))
+    fail(start_, fmt::format("this number has more digits than a double keeps: the nearest is {}", value_.nearest));
 }
 
 // Single quotes make a string and double quotes a name. Inside either, the quote is written twice.
@@ -186,8 +241,9 @@ void Lexer::read_symbol() {
   };
   if (!(is(",", Token::comma) || is("(", Token::open) || is(")", Token::close) || is("=", Token::equal) ||
         is("<>", Token::unequal) || is("<=", Token::at_most) || is("<", Token::less) || is(">=", Token::at_least) ||
-        is(">", Token::greater)))
-    fail(start_, peek() == '!' && peek(1) == '=' ? "write <> for \"not equal\"" : "unexpected character");
+        is(">", Token::greater) || is("!=", Token::unequal) || is("+", Token::plus) || is("-", Token::minus) ||
+        is("*", Token::times) || is("/", Token::slash) || is("%", Token::percent)))
+    fail(start_, "unexpected character");
 }
 
 }  // namespace weir

@@ -32,6 +32,11 @@ enum class Token : std::uint8_t {
   escape,
   is,
   null,
+  plus,
+  minus,
+  times,  ///< This and those that follow bind more tightly than the two before.
+  slash,
+  percent,
 };
 
 /// Splits a selector into tokens, and keeps the first error. After an error it yields only Token::end, so a parser
@@ -47,6 +52,8 @@ class Lexer {
   std::size_t place() const { return start_; }
   /// The value of a literal token. For a name token, its `text` is the name. Strings last as long as the lexer.
   const Literal& value() const { return value_; }
+  /// Whether a number was written as an integer, which matters to arithmetic.
+  bool is_integer() const { return is_integer_; }
 
   void advance();
   bool take(Token token) {
@@ -56,11 +63,15 @@ class Lexer {
   }
 
   void fail(std::size_t place, std::string_view problem, Code code = Code::invalid_filter);
+  bool is_ok() const { return error_.code == Code::ok; }
   const Error& error() const { return error_; }
 
  private:
   void read_word();
+  bool is_at_number() const;
   void read_number();
+  void read_whole(Bytes digits, int radix, bool is_negative);
+  void read_real(Bytes digits, int radix, bool is_negative);
   bool read_short_number();
   void read_quoted(char quote);
   void read_symbol();
@@ -73,6 +84,7 @@ class Lexer {
   std::size_t start_ = 0, at_ = 0;
   Token token_ = Token::end;
   Literal value_;
+  bool is_integer_ = false;
   std::forward_list<std::string> unescaped_;
   Error error_;
 };

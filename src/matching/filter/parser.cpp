@@ -7,19 +7,16 @@
 #include "matching/filter/filter.h"
 #include "matching/filter/lexer.h"
 #include "matching/filter/like.h"
-#include "matching/filter/program.h"
+#include "matching/filter/negation.h"
+#include "matching/filter/test_writer.h"
 
 namespace weir {
 namespace {
 
 bool is_comparison(Token token) { return token >= Token::equal && token <= Token::at_least; }
-
-/// The comparison that says the same with its sides swapped.
-Token mirrored(Token comparison) {
-  if (comparison == Token::less) return Token::greater;
-  if (comparison == Token::greater) return Token::less;
-  if (comparison == Token::at_most) return Token::at_least;
-  return comparison == Token::at_least ? Token::at_most : comparison;
+bool begins_test(Token token) {
+  return is_comparison(token) || token == Token::is || token == Token::not_ || token == Token::between ||
+         token == Token::in || token == Token::like;
 }
 
 struct Limits {
@@ -33,113 +30,145 @@ Limits limits_for(Bytes selector) {
 }
 
 /// Recursive descent, one function for each rule in docs/selectors.md. `negated` carries NOT down to the tests.
+///
+/// A parenthesis may open a condition or arithmetic, so every rule returns an Operand. A condition is written to the
+/// program as it is read, and is taken out again in the rare case that it turns out to be an operand.
 class Parser {
  public:
-  Parser(Bytes selector, Buffer& out, SelectorOrigin origin)
-      : lexer_(selector, origin), out_(out), limits_(limits_for(selector)) {}
+  Parser(Bytes selector, Buffer& out, SelectorOrigin origin, std::vector<Bytes>* tests)
+      : selector_(selector),
+        lexer_(selector, origin),
+        out_(out),
+        writer_(lexer_, out, kProgramBytesForAny + kProgramBytesForAByte * selector.size()),
+        limits_(limits_for(selector)),
+        tests_(tests) {}
 
   Error parse() {
-    disjunction(false);
+    if (lexer_.token() == Token::end)
+      Step{Op::all}.write(out_, [] {});
+    else
+      make_condition(disjunction(false), false);
     if (lexer_.token() != Token::end) fail("expected AND, OR or the end of the selector");
     return lexer_.error();
   }
 
  private:
-  void disjunction(bool negated) {
-    const std::size_t opened = Step{negated ? Op::all : Op::any}.open(out_);
-    do conjunction(negated);
-    while (lexer_.take(Token::or_));
+  using Kind = Operand::Kind;
+  static constexpr std::size_t kProgramBytesForAny = 16 << 10, kProgramBytesForAByte = 32;
+
+  Operand disjunction(bool negated) { return series<Token::or_, &Parser::conjunction>(negated); }
+  Operand conjunction(bool negated) { return series<Token::and_, &Parser::factor>(negated); }
+
+  template <Token kSeparator, Operand (Parser::*kPart)(bool)>
+  Operand series(bool negated) {
+    const std::size_t opened = Step{negated == (kSeparator == Token::or_) ? Op::all : Op::any}.open(out_);
+    Operand first = (this->*kPart)(negated);
+    if (first.kind != Kind::condition && lexer_.token() != kSeparator) {
+      out_.shrink_to(opened);
+      return first;
+    }
+    make_condition(first, negated);
+    while (lexer_.take(kSeparator)) make_condition((this->*kPart)(negated), negated);
     Step::close(out_, opened);
+    first.kind = Kind::condition;
+    return first;
   }
 
-  void conjunction(bool negated) {
-    const std::size_t opened = Step{negated ? Op::any : Op::all}.open(out_);
-    do factor(negated);
-    while (lexer_.take(Token::and_));
-    Step::close(out_, opened);
-  }
-
-  void factor(bool negated) {
+  Operand factor(bool negated) {
+    const bool has_not = lexer_.token() == Token::not_;
     while (lexer_.take(Token::not_)) negated = !negated;
-    if (lexer_.token() == Token::open) {
-      if (exceeds(++depth_, limits_.depth, "levels of parentheses")) return;
-      lexer_.advance();
-      disjunction(negated);
-      expect(Token::close, "expected AND, OR or )");
-      --depth_;
-      return;
-    }
-    if (exceeds(++comparisons_, limits_.comparisons, "comparisons")) return;
-    if (lexer_.token() == Token::literal) return literal_first(negated);
-    if (lexer_.token() != Token::name) return fail("expected a comparison, such as size > 10");
-    test(name(), negated);
-  }
-
-  void literal_first(bool negated) {
-    const Literal value = literal();
-    const Token comparison = lexer_.token();
-    if (is_comparison(comparison)) {
-      lexer_.advance();
-      compare(name(), mirrored(comparison), value, negated);
-    } else if (value.type == Facet::boolean) {
-      emit({(value.nearest != 0) != negated ? Op::all : Op::any}, [] {});  // All of nothing is true, any of it false.
+    test_place_ = lexer_.place();
+    operators_ = 0;
+    const std::size_t written = out_.size();
+    Operand subject = sum(negated);
+    if (begins_test(lexer_.token())) {
+      take_out(subject, written, negated);
+      test(subject, negated);
+      count_test(subject.place);
+    } else if (has_not) {
+      make_condition(subject, negated);
     } else {
-      fail("expected =, <>, <, <=, > or >=");
+      return subject;
     }
+    subject.kind = Kind::condition;
+    return subject;
   }
 
-  void test(Bytes attribute, bool negated) {
+  void make_condition(const Operand& operand, bool negated) {
+    if (operand.kind == Kind::condition) return;
+    writer_.is_true(operand, negated);
+    count_test(operand.place);
+  }
+
+  /// If the operand is a condition, moves it out of the program, which had `written` bytes before it.
+  void take_out(Operand& operand, std::size_t written, bool was_negated) {
+    if (operand.kind != Kind::condition) return;
+    if (!lexer_.is_ok()) {
+      operand.kind = Kind::unknown;
+    } else if (Buffer positive; was_negated) {
+      write_negation(out_.view().substr(written), positive);
+      operand.code = positive.view();
+    } else {
+      operand.code = out_.view().substr(written);
+    }
+    out_.shrink_to(written);
+  }
+
+  void count_test(std::size_t place) {
+    if (exceeds(++comparisons_, limits_.comparisons, "comparisons") || !tests_) return;
+    const Bytes test = selector_.substr(place, lexer_.place() - place);
+    while (!tests_->empty() && tests_->back().data() >= test.data()) tests_->pop_back();
+    tests_->push_back(test);
+  }
+
+  void test(const Operand& subject, bool negated) {
     if (const Token comparison = lexer_.token(); is_comparison(comparison)) {
       lexer_.advance();
-      return compare(attribute, comparison, literal(), negated);
+      return writer_.compare(subject, comparison, operand(), negated);
     }
     if (lexer_.take(Token::is)) {
       const bool present = lexer_.take(Token::not_);
       expect(Token::null, "expected NULL");
-      return emit({Op::present, negated == present, Facet::presence, attribute}, [] {});
+      // `reply-to IS NULL` would always be true.
+      if (subject.kind == Kind::arithmetic && selector_[subject.place] != '(')
+        lexer_.fail(subject.place, "write a name that has a hyphen in double quotes, and arithmetic in parentheses");
+      return writer_.is_null(subject, negated != present);
     }
-    const bool inverted = lexer_.take(Token::not_);
-    if (lexer_.take(Token::between)) return between(attribute, negated != inverted);
-    if (lexer_.take(Token::in)) return in(attribute, negated != inverted);
-    if (lexer_.take(Token::like)) return like(attribute, negated != inverted);
-    fail(inverted ? "expected BETWEEN, IN or LIKE" : "expected =, <>, <, <=, >, >=, BETWEEN, IN, LIKE or IS");
+    negated = negated != lexer_.take(Token::not_);
+    if (lexer_.take(Token::between)) return between(subject, negated);
+    if (lexer_.take(Token::in)) return in(subject, negated);
+    if (lexer_.take(Token::like)) return like(subject, negated);
+    fail("expected BETWEEN, IN or LIKE");
   }
 
-  void compare(Bytes attribute, Token comparison, Literal value, bool negated) {
-    if (comparison == Token::equal || comparison == Token::unequal)
-      return members(attribute, {&value, 1}, negated != (comparison == Token::unequal));
-    const bool below = (comparison == Token::less || comparison == Token::at_most) != negated;
-    const bool closed = (comparison == Token::at_most || comparison == Token::at_least) != negated;
-    Range range{.low = value, .high = value};
-    Range::End& end = below ? range.high_end : range.low_end;
-    end = closed ? Range::End::closed : Range::End::open;
-    within(attribute, range);
-  }
-
-  void between(Bytes attribute, bool negated) {
-    const Literal low = literal();
+  void between(const Operand& subject, bool negated) {
+    const Operand low = operand();
     expect(Token::and_, "expected AND");
-    const Literal high = literal_like(low);
-    if (!negated) return within(attribute, {Range::End::closed, Range::End::closed, low, high});
-    emit({Op::any}, [&] {
-      compare(attribute, Token::less, low, false);
-      compare(attribute, Token::greater, high, false);
-    });
+    writer_.between(subject, low, operand(), negated);
   }
 
-  void in(Bytes attribute, bool negated) {
-    expect(Token::open, "expected (");
-    boost::container::small_vector<Literal, 16> list{literal()};
-    while (!exceeds(++members_, kMaxSelectorMembers, "members of IN lists") && lexer_.take(Token::comma))
-      list.push_back(literal_like(list.front()));
-    expect(Token::close, "expected a comma or )");
-    members(attribute, {list.data(), list.size()}, negated);
+  void in(const Operand& subject, bool negated) {
+    if (!expect(Token::open, "expected (")) return;
+    boost::container::small_vector<Literal, 16> constants;
+    std::vector<Operand> others;
+    std::size_t place = 0;
+    do {
+      operators_ = 0;
+      Operand member = operand();
+      place = member.place;
+      if (member.kind == Kind::constant)
+        constants.push_back(member.value);
+      else if (!exceeds(++comparisons_, limits_.comparisons, "comparisons"))
+        others.push_back(std::move(member));
+    } while (!exceeds(++members_, kMaxSelectorMembers, "members of IN lists") && lexer_.take(Token::comma));
+    if (expect(Token::close, "expected a comma or )"))
+      writer_.in(subject, {constants.data(), constants.size()}, others, place, negated);
   }
 
-  void like(Bytes attribute, bool negated) {
+  void like(const Operand& subject, bool negated) {
     if (exceeds(lexer_.value().text.size(), kMaxPatternBytes, "bytes in a pattern")) return;
+    const std::size_t place = lexer_.place();
     const Bytes written = string("expected a pattern in single quotes");
-    const std::size_t place = literal_place_;
     if (written.find_first_of(kWildcards) != Bytes::npos) return lexer_.fail(place, "this pattern is not UTF-8");
     const Bytes escape = lexer_.take(Token::escape) ? escape_character() : Bytes{};
 
@@ -153,63 +182,126 @@ class Parser {
         pattern += rest.front() == '%' ? kAnyRun : rest.front() == '_' ? kAnyCharacter : rest.front();
       }
     }
-    if (Literal whole{.text = pattern}; pattern.find_first_of(kWildcards) == Bytes::npos)
-      return members(attribute, {&whole, 1}, negated);
-    emit({Op::like, negated, Facet::text, attribute}, [&] { out_.append(pattern); });
+    writer_.like(subject, pattern, negated);
   }
 
   Bytes escape_character() {
+    const std::size_t place = lexer_.place();
     const Bytes escape = string("expected a character in single quotes");
     if (std::ranges::count_if(escape, [](char byte) { return (byte & 0xc0) != 0x80; }) != 1)
-      lexer_.fail(literal_place_, "ESCAPE takes exactly one character");
+      lexer_.fail(place, "ESCAPE takes exactly one character");
     return escape;
   }
 
-  Bytes name() {
-    const Bytes text = lexer_.value().text;
-    if (lexer_.token() == Token::name && (text.empty() || text.size() > kMaxAttributeNameBytes))
-      fail(fmt::format("an attribute's name must have 1 to {} bytes", kMaxAttributeNameBytes));
-    return expect(Token::name, "expected an attribute's name") ? text : Bytes{};
-  }
-
-  Literal literal() {
-    const Literal value = lexer_.value();
-    literal_place_ = lexer_.place();
-    const char* problem = lexer_.token() == Token::null ? "to test for an absent attribute, write IS NULL"
-                                                        : "expected a number, a string in single quotes, TRUE or FALSE";
-    return expect(Token::literal, problem) ? value : Literal{};
-  }
-
-  Literal literal_like(const Literal& first) {
-    const Literal value = literal();
-    if (value.type != first.type) lexer_.fail(literal_place_, "this value is not of the same type as the first");
-    return value;
-  }
-
   Bytes string(std::string_view problem) {
-    if (lexer_.token() != Token::literal || lexer_.value().type != Facet::text) fail(problem);
-    return literal().text;
+    const Literal value = lexer_.value();
+    if (value.type != Facet::text) fail(problem);
+    return expect(Token::literal, problem) ? value.text : Bytes{};
   }
 
-  void members(Bytes attribute, std::span<Literal> list, bool negated) {
-    if (lexer_.origin() == SelectorOrigin::offered &&
-        std::ranges::any_of(list, stands_for_many_identifiers, &Literal::nearest))
-      lexer_.fail(literal_place_,
-                  "a number beyond a 64-bit integer would equal its neighbours too: write an identifier in single "
-                  "quotes, as a string");
-    emit({Op::member, negated, list.front().type, attribute}, [&] { Members::write(out_, list); });
+  Operand operand() {
+    const std::size_t written = out_.size();
+    Operand read = sum(false);
+    take_out(read, written, false);
+    return read;
   }
 
-  void within(Bytes attribute, const Range& range) {
-    if (range.low.type == Facet::boolean) lexer_.fail(literal_place_, "booleans have no order: use = or <>");
-    emit({Op::range, false, range.low.type, attribute}, [&] { range.write(out_); });
+  Operand sum(bool negated) {
+    Operand left = product(negated);
+    while (lexer_.token() == Token::plus || lexer_.token() == Token::minus) {
+      const Opcode opcode = lexer_.token() == Token::plus ? Opcode::add : Opcode::subtract;
+      lexer_.advance();
+      apply(opcode, left, product(false));
+    }
+    return left;
   }
 
-  template <class WriteOperand>
-  void emit(const Step& step, WriteOperand write_operand) {
-    const std::size_t opened = step.open(out_);
-    write_operand();
-    Step::close(out_, opened);
+  Operand product(bool negated) {
+    Operand left = signed_primary(negated);
+    while (lexer_.token() >= Token::times) {
+      const Token sign = lexer_.token();
+      lexer_.advance();
+      apply(sign == Token::times   ? Opcode::multiply
+            : sign == Token::slash ? Opcode::divide
+                                   : Opcode::modulo,
+            left, signed_primary(false));
+    }
+    return left;
+  }
+
+  Operand signed_primary(bool negated) {
+    const std::size_t place = lexer_.place();
+    int negations = 0;
+    // A plus sign is two negations, because it too needs a number.
+    for (; lexer_.token() == Token::minus || lexer_.token() == Token::plus; lexer_.advance())
+      negations += lexer_.token() == Token::minus ? 1 : 2;
+    Operand read = primary(negated);
+    read.place = place;
+    for (; negations > 0 && lexer_.is_ok(); --negations) apply(Opcode::negate, read, read);
+    return read;
+  }
+
+  Operand primary(bool negated) {
+    if (lexer_.token() == Token::open) return parenthesised(negated);
+    Operand read{.place = lexer_.place(), .value = lexer_.value(), .is_integer = lexer_.is_integer()};
+    if (lexer_.take(Token::literal)) {
+      read.kind = Kind::constant;
+    } else if (lexer_.take(Token::name)) {
+      read.kind = Kind::attribute;
+      check_name(read);
+    } else if (!lexer_.take(Token::null)) {
+      fail(read.place == test_place_ ? "expected a comparison, such as size > 10"
+                                     : "expected a number, a string in single quotes, TRUE, FALSE or a name");
+    }
+    return read;
+  }
+
+  Operand parenthesised(bool negated) {
+    if (exceeds(++depth_, limits_.depth, "levels of parentheses")) return {};
+    lexer_.advance();
+    const std::size_t operators = operators_;
+    Operand inner = disjunction(negated);
+    operators_ = operators + (inner.kind == Kind::arithmetic ? operators_ : 0);
+    expect(Token::close, "expected AND, OR or )");
+    --depth_;
+    return inner;
+  }
+
+  void check_name(Operand& attribute) {
+    const Bytes name = attribute.value.text;
+    const auto is = [&](Bytes word) { return std::ranges::equal(name, word, {}, [](char c) { return c & ~0x20; }); };
+    if (name.empty() || name.size() > kMaxAttributeNameBytes)
+      lexer_.fail(attribute.place, fmt::format("an attribute's name must have 1 to {} bytes", kMaxAttributeNameBytes));
+    else if (is_expression(name))
+      lexer_.fail(attribute.place, "this name is not UTF-8");
+    else if (lexer_.token() == Token::open)
+      lexer_.fail(attribute.place, "functions are not supported");
+    else if (lexer_.token() == Token::literal && (is("XPATH") || is("XQUERY")))
+      lexer_.fail(attribute.place, "XPath and XQuery are not supported");
+    else
+      return;
+    attribute.kind = Kind::unknown;
+  }
+
+  /// Replaces `left` with the result. Negation has it as `right` too.
+  void apply(Opcode opcode, Operand& left, const Operand& right) {
+    if (!left.may_be_number() || !right.may_be_number())
+      lexer_.fail((left.may_be_number() ? right : left).place, "arithmetic needs numbers");
+    exceeds(++operators_, kMaxTestOperators, "arithmetic operators in one test");
+    if (!lexer_.is_ok() || left.kind == Kind::unknown || right.kind == Kind::unknown) {
+      left.kind = Kind::unknown;
+      return;
+    }
+    left.code = ExpressionNode::of(opcode, node_of(left), opcode == Opcode::negate ? "" : node_of(right));
+    if (left.is_variable() || right.is_variable()) {
+      left.kind = exceeds(left.code.size(), kMaxArithmeticBytes, "bytes of compiled arithmetic") ? Kind::unknown
+                                                                                                 : Kind::arithmetic;
+    } else if (const std::optional<Value> result = evaluate_expression(expression_of(left.code), EventView())) {
+      left.value = Literal::of(*result);
+      left.is_integer = type_of(*result) == Type::integer;
+    } else {
+      left.kind = Kind::unknown;
+    }
   }
 
   bool expect(Token token, std::string_view problem) {
@@ -223,10 +315,13 @@ class Parser {
     return count > limit;
   }
 
+  const Bytes selector_;
   Lexer lexer_;
   Buffer& out_;
+  TestWriter writer_;
   const Limits limits_;
-  std::size_t depth_ = 0, comparisons_ = 0, members_ = 0, literal_place_ = 0;
+  std::vector<Bytes>* const tests_;
+  std::size_t depth_ = 0, comparisons_ = 0, members_ = 0, operators_ = 0, test_place_ = 0;
 };
 
 }  // namespace
@@ -234,7 +329,14 @@ class Parser {
 Error parse_selector(Bytes selector, Buffer& program, SelectorOrigin origin) {
   if (const std::size_t limit = limits_for(selector).bytes; selector.size() > limit)
     return {Code::filter_too_large, fmt::format("the selector has {} bytes; the limit is {}", selector.size(), limit)};
-  return Parser(selector, program, origin).parse();
+  return Parser(selector, program, origin, nullptr).parse();
+}
+
+std::vector<Bytes> tests_in(Bytes selector) {
+  std::vector<Bytes> tests;
+  Buffer program;
+  Parser(selector, program, SelectorOrigin::offered, &tests).parse();
+  return tests;
 }
 
 }  // namespace weir

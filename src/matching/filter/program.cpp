@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/same_bytes.h"
+#include "matching/filter/expression.h"
 #include "matching/filter/like.h"
 
 namespace weir {
@@ -12,9 +13,9 @@ namespace {
 /// Followed by the attribute's name and the operand.
 struct StepHeader {
   Op op;
-  bool negated;
   Facet type;
-  std::uint8_t attribute_bytes;
+  std::uint16_t attribute_bytes : 15;
+  std::uint16_t negated : 1;
   std::uint32_t operand_bytes;
 };
 
@@ -46,7 +47,15 @@ bool holds(const Step& step, const Literal& value) {
   return step.op == Op::range ? Range::read(step).contains(value) : like(value.text, step.operand);
 }
 
+[[gnu::noinline]] bool expression_passes(Step step, const EventView& event) {
+  const std::optional<Value> value = evaluate_expression(step.attribute, event);
+  if (step.op == Op::present) return value.has_value() != step.negated;
+  return value && holds(step, Literal::of(*value)) != step.negated;
+}
+
 bool passes_test(const Step& step, const EventView& event) {
+  if (is_expression(step.attribute)) [[unlikely]]
+    return expression_passes(step, event);
   for (auto at = event.begin_values(); at != event.end(); ++at) {
     if (!same_bytes(at.name(), step.attribute)) continue;
     if (step.op == Op::present) return !step.negated;
@@ -76,12 +85,12 @@ Step Step::take(Bytes& steps) {
   const Bytes attribute(steps.data() + sizeof header, header.attribute_bytes);
   const Bytes operand(attribute.data() + attribute.size(), header.operand_bytes);
   steps.remove_prefix(sizeof header + attribute.size() + operand.size());
-  return {header.op, header.negated, header.type, attribute, operand};
+  return {header.op, header.negated != 0, header.type, attribute, operand};
 }
 
 std::size_t Step::open(Buffer& out) const {
   const std::size_t opened = out.size();
-  out.append_fixed(StepHeader{op, negated, type, static_cast<std::uint8_t>(attribute.size()), 0});
+  out.append_fixed(StepHeader{op, type, static_cast<std::uint16_t>(attribute.size()), negated, 0});
   out.append(attribute);
   return opened;
 }
@@ -102,6 +111,10 @@ Literal Literal::of(const Value& value) {
   const std::int64_t residual =
       nearest < 0x1p63 ? integer - static_cast<std::int64_t>(nearest) : integer - INT64_MAX - 1;
   return {Facet::number, nearest, static_cast<std::int32_t>(residual)};
+}
+
+std::int64_t Literal::integer() const {
+  return nearest < 0x1p63 ? static_cast<std::int64_t>(nearest) + residual : INT64_MAX + (residual + 1);
 }
 
 Key Literal::key() const {

@@ -27,7 +27,7 @@ struct Step {
   Op op;
   bool negated = false;
   Facet type = Facet::text;  ///< What a test's literals are: number, text or boolean.
-  Bytes attribute;
+  Bytes attribute;  ///< A name, or an expression (expression.h).
   Bytes operand;
 
   /// Takes the first step off `steps`.
@@ -35,6 +35,16 @@ struct Step {
   /// Writes all but the operand, which the caller appends before passing the result to close().
   std::size_t open(Buffer& out) const;
   static void close(Buffer& out, std::size_t opened);
+  template <class AppendOperand>
+  void write(Buffer& out, AppendOperand append_operand) const {
+    const std::size_t opened = open(out);
+    append_operand();
+    close(out, opened);
+  }
+
+  /// A condition that is never true and never false. It runs as any of nothing.
+  static Step unknown() { return {Op::any, /*negated=*/true}; }
+  bool is_unknown() const { return op == Op::any && negated; }
 };
 
 /// A value in a form that compares exactly, even an integer with a double.
@@ -45,6 +55,8 @@ struct Literal {
   Bytes text;
 
   static Literal of(const Value& value);
+  /// The value of one that was made from an integer.
+  std::int64_t integer() const;
   Key key() const;
   /// Whether no other value has the same key.
   bool has_own_key() const;

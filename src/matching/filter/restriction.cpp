@@ -21,6 +21,8 @@ Error parse_both_readings(Bytes selector, Buffer& program) {
 Result<Restriction> Restriction::parse(Bytes selector, SelectorOrigin origin) {
   Restriction restriction;
   if (selector.empty()) return restriction;
+  if (selector.find_first_not_of(" \t\n\v\f\r") == Bytes::npos)
+    return Error{Code::invalid_filter, "a blank entitlement would limit nothing: write TRUE if that is meant"};
   Buffer program;
   if (Error error = parse_selector(selector, program); error.code != Code::ok) {
     if (origin == SelectorOrigin::stored) error = parse_both_readings(selector, program);

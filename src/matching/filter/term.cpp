@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "matching/filter/constraint_view.h"
+#include "matching/filter/expression.h"
 
 namespace weir {
 
@@ -33,6 +34,8 @@ bool ConstraintView::holds(const std::optional<Value>& value) const {
 }
 
 std::optional<Value> ConstraintView::value_in(const EventView& event) const {
+  if (is_expression(attribute)) [[unlikely]]
+    return evaluate_expression(attribute, event);
   for (auto at = event.begin_values(); at != event.end(); ++at)
     if (at.name() == attribute && can_have_value(at.type(), facet)) return (*at).value;
   return std::nullopt;

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "matching/filter/constraint_view.h"
+#include "matching/filter/expression.h"
 #include "matching/filter/term.h"
 
 namespace weir {
@@ -29,6 +30,7 @@ bool is_valid(const Constraint& constraint) {
   const auto& [attribute, facet, length] = constraint.dimension;
   const Keys& keys = constraint.keys;
   if (attribute.empty()) return false;
+  if (is_expression(attribute) && (facet != Facet::number || !is_well_formed(attribute))) return false;
   if (!constraint.is_set())
     return (facet == Facet::number || facet == Facet::order) && constraint.interval.low <= constraint.interval.high;
   if (std::adjacent_find(keys.begin(), keys.end(), std::greater_equal{}) != keys.end()) return false;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "matching/filter/expression.h"
 #include "matching/filter/term.h"
 
 namespace weir {
@@ -33,7 +34,8 @@ std::string key_text(Facet facet, const Key& key) {
 }
 
 std::string set_text(const Constraint& constraint) {
-  const auto& [attribute, facet, length] = constraint.dimension;
+  const std::string attribute = attribute_text(constraint.dimension.attribute);
+  const Facet facet = constraint.dimension.facet;
   const std::size_t count = constraint.keys.size();
   std::vector<std::string> shown;
   for (std::size_t i = 0; i < std::min(count, kMaxKeysShown); ++i) shown.push_back(key_text(facet, constraint.keys[i]));
@@ -53,10 +55,10 @@ std::string bound_text(const Dimension& dimension, char sign, double bound) {
     return fmt::format("{} {}= '{}{}...'", dimension.attribute, sign, std::string(dimension.length, '_'),
                        escaped(text));
   }
-  const std::string closed = fmt::to_string(bound);
+  const std::string attribute = attribute_text(dimension.attribute), closed = fmt::to_string(bound);
   const std::string open = fmt::to_string(std::nextafter(bound, sign == '>' ? -INFINITY : INFINITY) + 0.0);
-  return open.size() + 3 < closed.size() ? fmt::format("{} {} {}", dimension.attribute, sign, open)
-                                         : fmt::format("{} {}= {}", dimension.attribute, sign, closed);
+  return open.size() + 3 < closed.size() ? fmt::format("{} {} {}", attribute, sign, open)
+                                         : fmt::format("{} {}= {}", attribute, sign, closed);
 }
 
 }  // namespace
@@ -68,7 +70,7 @@ std::string to_text(const Term& term) {
     if (constraint.is_set()) {
       parts.push_back(set_text(constraint));
     } else if (interval == Interval{}) {
-      parts.push_back(dimension.attribute + (dimension.facet == Facet::number ? " IS NUMBER" : " IS STRING"));
+      parts.push_back(attribute_text(dimension.attribute) + (dimension.facet == Facet::number ? " IS NUMBER" : " IS STRING"));
     } else {
       if (interval.low != Interval{}.low) parts.push_back(bound_text(dimension, '>', interval.low));
       if (interval.high != Interval{}.high) parts.push_back(bound_text(dimension, '<', interval.high));

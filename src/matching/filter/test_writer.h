@@ -1,0 +1,49 @@
+#pragma once
+
+#include <span>
+
+#include "matching/filter/lexer.h"
+#include "matching/filter/operand.h"
+
+namespace weir {
+
+/// Writes the steps of the tests that the parser has read, whatever their operands are. A test on constants becomes its
+/// result, and a comparison of two variables a test on an expression. `negated` asks for the steps that pass where the
+/// test is false. Operands that do not suit the test are reported to the lexer.
+class TestWriter {
+ public:
+  /// Some tests repeat their operands, so the program's size has a limit of its own.
+  TestWriter(Lexer& lexer, Buffer& out, std::size_t most_bytes)
+      : lexer_(lexer), out_(out), most_bytes_(out.size() + most_bytes) {}
+
+  void compare(const Operand& left, Token comparison, const Operand& right, bool negated);
+  void between(const Operand& subject, const Operand& low, const Operand& high, bool negated);
+  /// Sorts `constants`. The last of them was at `place`.
+  void in(const Operand& subject, std::span<Literal> constants, std::span<const Operand> others, std::size_t place,
+          bool negated);
+  /// The pattern is compiled (like.h).
+  void like(const Operand& subject, Bytes pattern, bool negated);
+  void is_null(const Operand& subject, bool negated);
+  void is_true(const Operand& subject, bool negated);
+
+ private:
+  /// True, false or unknown.
+  void result(std::optional<bool> truth, bool negated);
+  void compare_variable(Bytes attribute, Token comparison, const Operand& constant, bool negated);
+  void compare_conditions(const Operand& left, const Operand& right, bool negated);
+  void members(Bytes attribute, std::span<Literal> list, std::size_t place, bool negated);
+  void within(Bytes attribute, const Range& range, std::size_t place);
+  /// The name of a variable that is to be compared with that type. It lasts until the next call.
+  Bytes attribute_of(const Operand& variable, Facet type);
+  void check_size(std::size_t place);
+
+  Lexer& lexer_;
+  Buffer& out_;
+  const std::size_t most_bytes_;
+  std::string expression_;
+};
+
+/// The expression node of an operand that may be a number, and is not unknown.
+std::string node_of(const Operand& operand);
+
+}  // namespace weir
