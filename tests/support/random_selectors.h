@@ -5,6 +5,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <functional>
 #include <random>
 #include <string>
@@ -36,7 +37,7 @@ class RandomSelectors {
 
   Selector selector(int depth = 3) {
     const std::size_t shape = depth == 0 ? 0 : below(8);
-    if (shape < 2) return test();
+    if (shape < 2) return below(5) ? test() : test_of_operands(depth);
     if (shape == 2) {
       const Selector inner = selector(depth - 1);
       return {"NOT (" + inner.text + ")", negation(inner.truth)};
@@ -46,16 +47,18 @@ class RandomSelectors {
     for (std::size_t more = 1 + below(3); more > 0; --more) {
       const Selector next = selector(depth - 1);
       all.text = fmt::format("({} {} {})", all.text, is_or ? "OR" : "and", next.text);
-      all.truth = [is_or, left = all.truth, right = next.truth](EventView event) -> Truth {
-        const Truth a = left(event), b = right(event);
-        return a == is_or || b == is_or ? Truth(is_or) : a && b ? Truth(!is_or) : std::nullopt;
-      };
+      all.truth = joined(is_or, all.truth, next.truth);
     }
     return all;
   }
 
  private:
   using Test = std::function<Truth(EventView)>;
+  using Maybe = std::optional<Value>;
+  struct Operand {
+    std::string text;
+    std::function<Maybe(EventView)> value;
+  };
   enum Kind { kText, kNumber, kBoolean };
   static constexpr std::size_t kAttributes = 7;
 
@@ -124,6 +127,13 @@ class RandomSelectors {
     };
   }
 
+  static Test joined(bool is_or, Test left, Test right) {
+    return [=](EventView event) -> Truth {
+      const Truth a = left(event), b = right(event);
+      return a == is_or || b == is_or ? Truth(is_or) : a && b ? Truth(!is_or) : std::nullopt;
+    };
+  }
+
   static Test typed(std::string name, Kind kind, std::function<bool(const Value&)> holds) {
     return [=](EventView event) -> Truth {
       const std::optional<Value> found = event.find(name);
@@ -189,6 +199,97 @@ class RandomSelectors {
           one_of<const char*>({"%", "%", "%", "%", "_", "a", "b", "ab", "c", "!%", "abcdefgh", "bcdefghijklmnopqrst"});
     return {"LIKE '" + pattern + "' ESCAPE '!'",
             typed(subject, kText, [=](const Value& found) { return fits(std::get<0>(found), pattern); })};
+  }
+
+  static Maybe calculate(char sign, const Maybe& left, const Maybe& right) {
+    if (!left || !right || kind_of(*left) != kNumber || kind_of(*right) != kNumber) return std::nullopt;
+    if (left->index() == 1 && right->index() == 1) {
+      const __int128 a = std::get<1>(*left), b = std::get<1>(*right);
+      if (b == 0 && (sign == '/' || sign == '%')) return std::nullopt;
+      const __int128 exact = sign == '+'   ? a + b
+                             : sign == '-' ? a - b
+                             : sign == '*' ? a * b
+                             : sign == '/' ? a / b
+                                           : a % b;
+      return exact == static_cast<std::int64_t>(exact) ? Maybe(static_cast<std::int64_t>(exact)) : std::nullopt;
+    }
+    const auto real = [](const Value& v) {
+      return v.index() == 1 ? static_cast<double>(std::get<1>(v)) : std::get<2>(v);
+    };
+    const double a = real(*left), b = real(*right);
+    const double result = sign == '+'   ? a + b
+                          : sign == '-' ? a - b
+                          : sign == '*' ? a * b
+                          : sign == '/' ? a / b
+                                        : std::fmod(a, b);
+    return std::isfinite(a) && std::isfinite(b) && std::isfinite(result) ? Maybe(result) : std::nullopt;
+  }
+
+  static Operand attribute(std::size_t number) {
+    return {name(number), [subject = name(number)](EventView event) { return event.find(subject); }};
+  }
+
+  /// Only the small constants are safe everywhere: = refuses some large ones, and constants alone must have a result.
+  Operand small_constant() {
+    const Value number = below(2) ? Value(std::int64_t(below(7)) - 2) : Value(double(below(16)) / 2 - 2);
+    return {text_of(number), [=](EventView) { return number; }};
+  }
+
+  /// It always has an attribute in it.
+  Operand arithmetic(int depth) {
+    if (depth == 0 || below(4) == 0) return attribute(2 * below(3));
+    Operand left = arithmetic(depth - 1), right = below(2) ? arithmetic(depth - 1) : small_constant();
+    if (below(10) == 0)
+      return {"-(" + left.text + ")",
+              [of = left.value](EventView e) { return calculate('-', std::int64_t{0}, of(e)); }};
+    if (const Value number = value(kNumber); below(6) == 0)
+      right = {text_of(number), [=](EventView) { return number; }};
+    if (below(4) == 0) std::swap(left, right);
+    const char sign = one_of({'+', '-', '-', '*', '*', '/', '/', '%'});
+    return {fmt::format("({}{}{})", left.text, sign, right.text),
+            [sign, a = left.value, b = right.value](EventView e) { return calculate(sign, a(e), b(e)); }};
+  }
+
+  Operand condition(int depth) {
+    const Selector inner = selector(std::max(depth - 1, 0));
+    return {"(" + inner.text + ")", [truth = inner.truth](EventView event) -> Maybe {
+              const Truth result = truth(event);
+              return result ? Maybe(*result) : std::nullopt;
+            }};
+  }
+
+  static Selector compared(const Operand& left, const std::string& sign, const Operand& right) {
+    return {left.text + sign + right.text, [sign, of_a = left.value, of_b = right.value](EventView event) -> Truth {
+              const Maybe a = of_a(event), b = of_b(event);
+              const bool is_equality = sign == "=" || sign == "<>" || sign == "!=";
+              if (!a || !b || kind_of(*a) != kind_of(*b) || (kind_of(*a) == kBoolean && !is_equality))
+                return std::nullopt;
+              const auto order = compare(*a, *b);
+              return sign == "!=" ? order != 0 : sign.find(order < 0 ? '<' : order > 0 ? '>' : '=') != sign.npos;
+            }};
+  }
+
+  /// A test that is more than an attribute and literals.
+  Selector test_of_operands(int depth) {
+    const auto sign = one_of<std::string>({"=", "<>", "!=", "<", "<=", ">", ">=", "<", ">"});
+    const std::size_t shape = below(12);
+    const Operand yes{"TRUE", [](EventView) { return true; }};
+    if (shape == 0) return {name(6), compared(attribute(6), "=", yes).truth};
+    if (shape == 1) return compared(attribute(below(kAttributes)), sign, attribute(below(kAttributes)));
+    if (shape == 2) return compared(small_constant(), sign, small_constant());
+    if (shape == 3 && depth > 0)
+      return compared(condition(depth), below(2) ? "=" : "<>", below(2) ? attribute(6) : below(2) ? yes : condition(0));
+    const Operand subject = shape == 4 && depth > 0 ? condition(depth) : arithmetic(2);
+    if (shape == 4)
+      return {"(" + subject.text + ") IS NULL", [of = subject.value](EventView event) { return !of(event); }};
+    const auto bound = [&] { return below(2) ? arithmetic(1) : small_constant(); };
+    const Operand first = bound(), second = bound();
+    if (shape > 7) return compared(subject, sign, first);
+    const bool is_list = shape == 5;
+    return {is_list ? fmt::format("{} IN ({}, {})", subject.text, first.text, second.text)
+                    : fmt::format("{} BETWEEN {} AND {}", subject.text, first.text, second.text),
+            joined(is_list, compared(subject, is_list ? "=" : ">=", first).truth,
+                   compared(subject, is_list ? "=" : "<=", second).truth)};
   }
 
   std::mt19937_64 random_;

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 
 #include "bench/generator/oracle/predicate.h"
 #include "bench/generator/oracle/program.h"
@@ -83,6 +84,46 @@ Truth combine(const Word* node, Row event);
   return header.op >= Op::is_null ? test(node, event[header.column]) : combine(node, event);
 }
 
+Datum calculate(Op op, const Datum& left, const Datum& right) {
+  if (!left.is_number() || !right.is_number()) return {};
+  if (left.kind == Datum::Kind::integer && right.kind == Datum::Kind::integer) {
+    const __int128 a = left.integer(), b = right.integer();
+    if (op >= Op::divide && b == 0) return {};
+    const __int128 exact = op == Op::add        ? a + b
+                           : op == Op::subtract ? a - b
+                           : op == Op::multiply ? a * b
+                           : op == Op::divide   ? a / b
+                                                : a % b;
+    return exact >= INT64_MIN && exact <= INT64_MAX ? Datum::of_integer(static_cast<std::int64_t>(exact)) : Datum{};
+  }
+  const double a = left.rounded(), b = right.rounded();
+  if (std::isinf(a) || std::isinf(b)) return {};
+  const double result = op == Op::add        ? a + b
+                        : op == Op::subtract ? a - b
+                        : op == Op::multiply ? a * b
+                        : op == Op::divide   ? a / b
+                                             : std::fmod(a, b);
+  return std::isfinite(result) ? Datum::of_real(result) : Datum{};
+}
+
+Datum value_of(const Word* node, Row event) {
+  const Header header = header_of(node);
+  if (header.op == Op::column) return event[header.column];
+  if (header.op == Op::literal) return literal_of(node);
+  if (header.op >= Op::add && header.op <= Op::modulo)
+    return calculate(header.op, value_of(node + 1, event), value_of(end_of(node + 1), event));
+  const Truth result = evaluate(node, event);
+  return result == Truth::unknown ? Datum{} : Datum::of_boolean(result == Truth::yes);
+}
+
+Truth compare(const Datum& left, std::uint8_t relation, const Datum& right) {
+  if (left.is_number() && right.is_number()) return relate(left.exact(), relation, right.exact());
+  if (left.kind != right.kind || left.kind == Datum::Kind::absent) return Truth::unknown;
+  if (left.kind == Datum::Kind::text) return relate(left.text(), relation, right.text());
+  const bool asks_for_order = !(relation & kLess) != !(relation & kGreater);
+  return asks_for_order ? Truth::unknown : relate(left.bits, relation, right.bits);
+}
+
 Truth combine(const Word* node, Row event) {
   const Header header = header_of(node);
   switch (header.op) {
@@ -102,8 +143,19 @@ Truth combine(const Word* node, Row event) {
       const Truth inner = evaluate(node + 1, event);
       return inner == Truth::unknown ? inner : truth(inner == Truth::no);
     }
-    default:
+    case Op::constant:
       return Truth{header.detail};
+    case Op::compare:
+      return compare(value_of(node + 1, event), header.detail, value_of(end_of(node + 1), event));
+    case Op::lacks:
+      return truth(value_of(node + 1, event).kind == Datum::Kind::absent);
+    case Op::is_like: {
+      const Datum value = value_of(node + 1, event), pattern = literal_of(end_of(node + 1));
+      if (value.kind != Datum::Kind::text) return Truth::unknown;
+      return truth(is_like(value.text(), pattern.text(), static_cast<char>(header.detail)));
+    }
+    default:
+      return compare(value_of(node, event), kEqual, Datum::of_boolean(true));
   }
 }
 

@@ -37,6 +37,8 @@ class Parser {
   }
 
  private:
+  using Node = boost::container::small_vector<Word, 8>;
+
   void disjunction(int depth) {
     const std::size_t start = out_.size();
     int terms = 0;
@@ -65,80 +67,151 @@ class Parser {
 
   void factor(int depth) {
     const std::size_t start = out_.size();
-    if (depth > kDeepest) return fail();
+    if (depth > kDeepest) fail();
     if (keyword("not")) {
       factor(depth + 1);
       return wrap(start, Op::negation);
     }
-    if (sign("(")) {
-      disjunction(depth + 1);
-      return expect(sign(")"));
+    sum(depth);
+    if (const std::uint8_t wanted = relation()) {
+      const std::size_t middle = out_.size();
+      sum(depth);
+      return join(start, middle, wanted);
     }
-    if (const auto first = literal()) return reversed_comparison(*first);
-    attribute();
     const bool is = keyword("is"), negated = keyword("not");
     if (is)
-      null_test();
+      null_test(start);
+    else if (keyword("between"))
+      between(start, depth);
+    else if (keyword("in"))
+      members(start, depth);
+    else if (keyword("like"))
+      like(start);
     else
-      condition();
+      expect(!negated);
     if (negated) wrap(start, Op::negation);
   }
 
-  void null_test() {
-    expect(keyword("null"));
-    if (column_)
-      leaf(Op::is_null, 0);
-    else
-      leaf(Op::constant, std::uint8_t(Truth::yes));
-  }
-
-  void condition() {
+  void sum(int depth) {
     const std::size_t start = out_.size();
-    if (const auto wanted = relation()) {
-      compare(wanted, required_literal());
-    } else if (keyword("between")) {
-      compare(kGreater | kEqual, required_literal());
-      expect(keyword("and"));
-      compare(kLess | kEqual, required_literal());
-      wrap(start, Op::all);
-    } else if (keyword("in")) {
-      members();
-    } else if (keyword("like")) {
-      const std::string pattern(required_literal().text());
-      const std::string_view escape = keyword("escape") ? required_literal().text() : "";
-      text_leaf(Op::like, escape.empty() ? 0 : escape.front(), pattern);
-    } else {
-      compare(kEqual, Datum::of_boolean(true));
+    product(depth);
+    for (bool adds; (adds = sign("+")) || sign("-");) {
+      product(++depth);
+      wrap(start, adds ? Op::add : Op::subtract);
     }
-    if (!column_) make_unknown(start);
   }
 
-  void reversed_comparison(Datum first) {
+  void product(int depth) {
     const std::size_t start = out_.size();
-    const std::uint8_t wanted = relation();
-    if (!wanted && first.kind == Datum::Kind::boolean)
-      return leaf(Op::constant, std::uint8_t(first.bits ? Truth::yes : Truth::no));
-    expect(wanted);
-    attribute();
-    compare((wanted & kEqual) | (wanted & kLess ? kGreater : 0) | (wanted & kGreater ? kLess : 0), first);
-    if (!column_) make_unknown(start);
+    primary(depth);
+    for (Op op; (op = sign("*")   ? Op::multiply
+                      : sign("/") ? Op::divide
+                      : sign("%") ? Op::modulo
+                                  : Op::all) != Op::all;) {
+      primary(++depth);
+      wrap(start, op);
+    }
   }
 
-  void members() {
+  /// Always writes one node.
+  void primary(int depth) {
     const std::size_t start = out_.size();
+    if (depth > kDeepest) fail();
+    if (const auto value = literal()) {
+      literal_node(*value);
+    } else if (sign("(")) {
+      disjunction(depth + 1);
+      expect(sign(")"));
+    } else if (const bool is_plus = sign("+"); is_plus || sign("-")) {
+      literal_node(Datum::of_integer(0));
+      primary(depth + 1);
+      wrap(start, is_plus ? Op::add : Op::subtract);
+    } else if (keyword("null") || !attribute()) {
+      literal_node({});
+    } else {
+      leaf(Op::column, 0);
+    }
+  }
+
+  /// Takes the node at `start` off the output.
+  Node take(std::size_t start) {
+    Node node(out_.begin() + start, out_.end());
+    out_.resize(start);
+    return node;
+  }
+
+  /// If the node at `start` is an attribute, it becomes the one that the next leaves test.
+  bool is_attribute(std::size_t start) {
+    column_ = header_of(&out_[start]).column;
+    return header_of(&out_[start]).op == Op::column;
+  }
+
+  /// Makes a comparison of the last two nodes. That of an attribute with a literal is a leaf, which is quicker.
+  void join(std::size_t left, std::size_t right, std::uint8_t wanted) {
+    const auto is_literal = [&](std::size_t at) {
+      return header_of(&out_[at]).op == Op::literal && literal_of(&out_[at]).kind != Datum::Kind::absent;
+    };
+    if (is_literal(right) && is_attribute(left)) {
+      compare(wanted, literal_of(&take(left)[right - left]));
+    } else if (is_literal(left) && is_attribute(right)) {
+      compare((wanted & kEqual) | (wanted & kLess ? kGreater : 0) | (wanted & kGreater ? kLess : 0),
+              literal_of(take(left).data()));
+    } else {
+      wrap(left, Op::compare, wanted);
+    }
+  }
+
+  void compare_with_next(const Node& subject, std::uint8_t wanted, int depth) {
+    const std::size_t start = out_.size();
+    out_.insert(out_.end(), subject.begin(), subject.end());
+    sum(depth);
+    join(start, start + subject.size(), wanted);
+  }
+
+  void null_test(std::size_t start) {
+    expect(keyword("null"));
+    if (!is_attribute(start)) return wrap(start, Op::lacks);
+    take(start);
+    leaf(Op::is_null, 0);
+  }
+
+  void between(std::size_t start, int depth) {
+    const Node subject = take(start);
+    compare_with_next(subject, kGreater | kEqual, depth);
+    expect(keyword("and"));
+    compare_with_next(subject, kLess | kEqual, depth);
+    wrap(start, Op::all);
+  }
+
+  void like(std::size_t start) {
+    const std::string pattern(required_literal().text());
+    const std::string_view escape = keyword("escape") ? required_literal().text() : "";
+    const std::uint8_t detail = escape.empty() ? 0 : escape.front();
+    if (is_attribute(start)) {
+      take(start);
+      text_leaf(Op::like, detail, pattern);
+    } else {
+      literal_node(Datum::of_text(pattern));
+      wrap(start, Op::is_like, detail);
+    }
+  }
+
+  void members(std::size_t start, int depth) {
+    const bool is_plain = is_attribute(start);
+    const Node subject = take(start);
     boost::container::small_vector<Word, 64> hashes;
     expect(sign("("));
     do {
-      const Datum member = required_literal();
-      if (member.kind == Datum::Kind::text)
-        hashes.push_back(member.bits);
+      if (is_plain && rest_.starts_with('\''))
+        hashes.push_back(quoted().bits);
       else
-        compare(kEqual, member);
+        compare_with_next(subject, kEqual, depth);
     } while (sign(","));
     expect(sign(")"));
     const bool only_texts = out_.size() == start;
     std::ranges::sort(hashes);
     hashes.erase(std::unique(hashes.begin(), hashes.end()), hashes.end());
+    column_ = header_of(subject.data()).column;
     if (!hashes.empty()) leaf(Op::among_texts, 0, {hashes.data(), hashes.size()});
     if (!only_texts) wrap(start, Op::any);
   }
@@ -167,25 +240,32 @@ class Parser {
     leaf(op, detail, operand);
   }
 
-  /// Makes everything written since `start` the children of a new node.
-  void wrap(std::size_t start, Op op) {
-    out_.insert(out_.begin() + start, std::bit_cast<Word>(Header{op, 0, 0, std::uint32_t(1 + out_.size() - start)}));
+  void literal_node(const Datum& value) {
+    const std::size_t start = out_.size();
+    leaf(Op::literal, std::uint8_t(value.kind), {&value.bits, 1});
+    if (value.kind != Datum::Kind::text) return;
+    out_.push_back(value.length);
+    out_.resize(out_.size() + 1 + value.length / sizeof(Word));
+    std::memcpy(&out_[start + 3], value.characters, value.length);
+    out_[start] =
+        std::bit_cast<Word>(Header{Op::literal, std::uint8_t(value.kind), 0, std::uint32_t(out_.size() - start)});
   }
 
-  void make_unknown(std::size_t start) {
-    out_.resize(start);
-    leaf(Op::constant, std::uint8_t(Truth::unknown));
+  /// Makes everything written since `start` the children of a new node.
+  void wrap(std::size_t start, Op op, std::uint8_t detail = 0) {
+    out_.insert(out_.begin() + start,
+                std::bit_cast<Word>(Header{op, detail, 0, std::uint32_t(1 + out_.size() - start)}));
   }
 
   // ---- Input ----
 
-  void attribute() {
+  /// Whether some event may have the attribute.
+  bool attribute() {
     const std::size_t length = std::ranges::find_if_not(rest_, is_in_name) - rest_.begin();
-    column_ = find_column(columns_, rest_.substr(0, length));
-    if (length > 0)
-      advance(length);
-    else
-      fail();
+    if (length == 0 && !rest_.starts_with('"')) fail();
+    column_ = find_column(columns_, rest_.starts_with('"') ? quoted().text() : rest_.substr(0, length));
+    advance(length);
+    return column_.has_value();
   }
 
   std::uint8_t relation() {
@@ -199,7 +279,7 @@ class Parser {
   std::optional<Datum> literal() {
     const char first = rest_.empty() ? 0 : rest_.front();
     if (first == '\'') return quoted();
-    if (is_digit(first) || first == '-' || first == '+' || first == '.') return number();
+    if (is_at_number()) return number();
     if (keyword("true")) return Datum::of_boolean(true);
     if (keyword("false")) return Datum::of_boolean(false);
     return std::nullopt;
@@ -212,9 +292,10 @@ class Parser {
   }
 
   Datum quoted() {
+    const char quote = rest_.front();
     text_.clear();
     for (std::size_t i = 1; i < rest_.size(); text_ += rest_[i++])
-      if (rest_[i] == '\'' && (++i == rest_.size() || rest_[i] != '\'')) {
+      if (rest_[i] == quote && (++i == rest_.size() || rest_[i] != quote)) {
         advance(i);
         return Datum::of_text(text_);
       }
@@ -222,22 +303,39 @@ class Parser {
     return Datum{};
   }
 
+  bool is_at_number() const {
+    std::string_view digits = rest_.substr(rest_.starts_with('-') || rest_.starts_with('+'));
+    digits.remove_prefix(digits.starts_with('.'));
+    return !digits.empty() && is_digit(digits.front());
+  }
+
   Datum number() {
-    if (rest_.front() == '+') rest_.remove_prefix(1);
-    const char *begin = rest_.data(), *end = begin + rest_.size();
-    std::int64_t integer = 0;
-    const auto whole = std::from_chars(begin, end, integer);
-    if (whole.ec == std::errc{} && (whole.ptr == end || (*whole.ptr != '.' && (*whole.ptr | 32) != 'e'))) {
-      advance(whole.ptr - begin);
-      return Datum::of_integer(integer);
+    const bool is_hex = rest_.substr(0, 3).find_first_of("xX") != rest_.npos;
+    std::string text(1, rest_.front());
+    std::size_t length = 1;
+    for (; length < rest_.size(); ++length) {
+      const char next = rest_[length];
+      if (!is_in_name(next) && !((next == '+' || next == '-') && text.back() == (is_hex ? 'p' : 'e'))) break;
+      if (next != '_') text += static_cast<char>(next | 32);
     }
+    const bool is_negative = text.front() == '-';
+    if (is_negative || text.front() == '+') text.erase(0, 1);
+    const int base = text.starts_with("0x") ? 16 : text.starts_with("0b") ? 2 : 10;
+    if (base != 10) text.erase(0, 2);
+    const bool is_real = text.find_first_of(base == 16 ? "p" : ".edf") != text.npos;
+    if (is_real ? text.ends_with('d') || text.ends_with('f') : text.ends_with('l')) text.pop_back();
+
+    const char *begin = text.data(), *end = begin + text.size();
+    std::uint64_t whole = 0;
     double real = 0;
-    const auto fractional = std::from_chars(begin, end, real);
-    if (fractional.ec == std::errc{})
-      advance(fractional.ptr - begin);
+    const auto read =
+        is_real ? std::from_chars(begin, end, real, base == 16 ? std::chars_format::hex : std::chars_format::general)
+                : std::from_chars(begin, end, whole, base);
+    if (read.ec == std::errc{} && read.ptr == end && (base != 10 || whole <= (1ULL << 63) - !is_negative))
+      advance(length);
     else
       fail();
-    return Datum::of_real(real);
+    return is_real ? Datum::of_real(is_negative ? -real : real) : Datum::of_integer(is_negative ? 0 - whole : whole);
   }
 
   bool keyword(std::string_view lower_case) {
@@ -272,7 +370,7 @@ class Parser {
   std::string_view rest_;
   const ColumnNames& columns_;
   std::vector<Word>& out_;
-  std::optional<Column> column_;  ///< The attribute of the condition being read, unless no event has it.
+  std::optional<Column> column_;  ///< The attribute that leaves test.
   std::string text_;
   std::optional<std::string_view> mistake_;
 };

@@ -20,7 +20,17 @@ enum class Op : std::uint8_t {
   all,
   any,
   negation,
-  constant,         ///< The detail is a Truth.
+  constant,  ///< The detail is a Truth.
+  compare,   ///< The detail is the Relation, and the two children are any nodes. A condition's value is a boolean.
+  lacks,     ///< Whether its child has no value.
+  is_like,   ///< As `like`, but the children are the value and the pattern.
+  column,    ///< This and those up to `modulo` yield a value, which as a condition must be a boolean.
+  literal,   ///< The detail is the Datum's kind. The operands are its bits, and for a text what text_of() reads.
+  add,
+  subtract,
+  multiply,
+  divide,
+  modulo,
   is_null,          ///< This and all that follow test one attribute.
   compare_integer,  ///< For each comparison, the detail is the Relation and the operand is the literal.
   compare_real,
@@ -44,5 +54,10 @@ inline Header header_of(const Word* node) { return std::bit_cast<Header>(*node);
 inline const Word* end_of(const Word* node) { return node + header_of(node).words; }
 /// A text operand is its length, then its bytes.
 inline std::string_view text_of(const Word* node) { return {reinterpret_cast<const char*>(node + 2), node[1]}; }
+inline Datum literal_of(const Word* node) {
+  const auto kind = Datum::Kind{header_of(node).detail};
+  const std::string_view text = kind == Datum::Kind::text ? text_of(node + 1) : "";
+  return {node[1], text.data(), static_cast<std::uint32_t>(text.size()), kind};
+}
 
 }  // namespace weir::bench::program

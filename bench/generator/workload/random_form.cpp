@@ -77,6 +77,11 @@ class ConjunctionDrawer {
     const RandomAttribute& attribute = attributes_[part.column];
     if (is_mild && attribute.presence < 1 && random_.chance(0.2)) {
       part.kind = PartKind::presence;
+    } else if (is_mild && attribute.kind == Kind::key && attribute.key.text_bytes == 0 && random_.chance(0.15)) {
+      part.kind = PartKind::shard;
+    } else if (is_mild && attribute.relation != Relation::none && attribute.relation != Relation::product &&
+               attribute.measure.curve == MeasureAttribute::Curve::bell) {
+      part.kind = PartKind::against_base;
     } else if (attribute.kind == Kind::key) {
       part.kind = attribute.key.has_groups() && random_.chance(taste_.patterns) ? PartKind::pattern : PartKind::among;
       part.is_negated |= is_mild && attribute.key.popularity.count() > 300;
@@ -140,6 +145,7 @@ RandomForm::RandomForm(const RandomSchema& schema, const FormTaste& taste, Rando
   const int tests = random.between(1, taste.most_tests);
   const int alternatives = random.chance(taste.top_or) ? std::min(tests, random.between(2, 4)) : 1;
   root_ = {.kind = PartKind::any, .spelling = 1};
+  begins_with_tautology_ = random.chance(0.03);
   for (int i = 0; i < alternatives; ++i)
     root_.children.push_back(ConjunctionDrawer(schema, taste, random).draw((tests + i) / alternatives));
 }

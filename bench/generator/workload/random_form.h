@@ -14,6 +14,8 @@ struct FormPart {
     presence,
     flag,
     since,
+    against_base,  ///< A related measure is above or below its base.
+    shard,         ///< An integer key leaves a certain remainder.
     among,
     pattern,
     band,
@@ -66,8 +68,9 @@ class RandomForm {
   const RandomSchema* schema_;
   FormPart root_;
   Modify modify_;
-  double variety_;        ///< By what factor one filter's test may be looser or tighter than another's.
-  int distinct_filters_;  ///< If not zero, many subscribers have the very same filter.
+  double variety_;                      ///< By what factor one filter's test may be looser or tighter than another's.
+  int distinct_filters_;                ///< If not zero, many subscribers have the very same filter.
+  bool begins_with_tautology_ = false;  ///< As those do that a program joins from optional parts.
   double tightness_ = 0, selectivity_ = 1;
 };
 

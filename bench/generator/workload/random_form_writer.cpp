@@ -41,6 +41,14 @@ class RandomForm::Writer {
     double start = 0, width = 1;
   };
 
+  /// How the range that is being written shows its measure and its bounds.
+  struct Sides {
+    const MeasureAttribute* measure = nullptr;
+    std::string subject, before_bound;
+    std::int64_t origin = 0;
+    bool has_arithmetic = false;
+  };
+
   const RandomAttribute& attribute_of(const FormPart& part) const { return form_.schema_->attributes()[part.column]; }
 
   template <class... Pieces>
@@ -108,6 +116,13 @@ class RandomForm::Writer {
       chance = flag(part);
     } else if (part.kind == Kind::since) {
       put(attribute.name, " >= ", std::to_string(clock_reading(when_ - nudges_.below(kSecond))));
+    } else if (part.kind == Kind::against_base) {
+      put(attribute.name, keys_.chance(0.5) ? " < " : " >= ", form_.schema_->attributes()[attribute.base].name);
+      chance = 0.5;
+    } else if (part.kind == Kind::shard) {
+      const int shards = 2 << part.spelling % 3;
+      put(attribute.name, " % ", std::to_string(shards), " = ", std::to_string(keys_.below(shards)));
+      chance = 1.0 / shards;
     } else if (part.kind == Kind::among) {
       chance = among(part, tightness);
     } else if (part.kind == Kind::pattern) {
@@ -123,6 +138,8 @@ class RandomForm::Writer {
     const bool wanted = keys_.chance(0.5);
     if (part.spelling % 4 == 0)
       put(attribute.name, wanted ? " <> FALSE" : " <> TRUE");
+    else if (part.spelling % 4 == 1)
+      put(wanted ? "" : "NOT ", attribute.name);
     else
       put(attribute.name, wanted ? " = TRUE" : " = FALSE");
     return wanted ? attribute.truth : 1 - attribute.truth;
@@ -151,7 +168,7 @@ class RandomForm::Writer {
     if (part.longest_list > 1) put('(');
     for (const int& value : values) {
       if (&value != values.data()) put(is_list ? ", " : part.is_negated ? " AND " : " OR ");
-      if (!is_list) put(attribute.name, part.is_negated ? " <> " : " = ");
+      if (!is_list) put(attribute.name, !part.is_negated ? " = " : part.spelling & 0x10 ? " <> " : " != ");
       literal(attribute.key, value);
     }
     if (part.longest_list > 1) put(')');
@@ -192,6 +209,7 @@ class RandomForm::Writer {
     }
     const std::int64_t least = measure.step_at(window.start + from * window.width);
     const std::int64_t most = measure.step_at(window.start + to * window.width);
+    choose_sides(part);
     if (is_tail)
       tail(part, is_upper, is_upper ? least : most);
     else
@@ -202,45 +220,75 @@ class RandomForm::Writer {
     return share_below(most + 1) - share_below(least);
   }
 
-  void compare(const FormPart& part, std::string_view comparison, std::int64_t step) {
-    put(attribute_of(part).name, comparison);
-    attribute_of(part).measure.write(step, out_);
+  void choose_sides(const FormPart& part) {
+    const RandomAttribute& attribute = attribute_of(part);
+    const MeasureAttribute& measure = attribute.measure;
+    const std::string& base = form_.schema_->attributes()[attribute.base].name;
+    const unsigned spelling = part.spelling >> 8 & 15;
+    sides_ = {&measure, attribute.name, "", measure.origin, attribute.relation != Relation::none || spelling == 0};
+    if (attribute.relation == Relation::product) {
+      sides_.subject += " * " + base;
+    } else if (attribute.relation != Relation::none && spelling < 8) {
+      sides_.before_bound = base + (attribute.relation == Relation::ratio ? " * " : " + ");
+    } else if (attribute.relation == Relation::difference) {
+      sides_.subject += " - " + base;
+    } else if (attribute.relation == Relation::ratio && spelling < 13) {
+      sides_.subject += " / " + base;
+    } else if (attribute.relation == Relation::ratio) {
+      sides_.subject = fmt::format("({0} - {1}) / {1}", attribute.name, base);
+      sides_.origin = 0;
+    } else if (sides_.has_arithmetic) {
+      sides_.origin = -measure.step_at(keys_.uniform());
+      measure.write(measure.origin - sides_.origin, 0, sides_.subject += " - ");
+    }
+  }
+
+  /// Arithmetic on doubles rounds, so its bounds lie half a step off the values, on the `side` that means the same.
+  void bound(std::int64_t step, int side) {
+    put(sides_.before_bound);
+    sides_.measure->write(sides_.origin + step, sides_.has_arithmetic ? side : 0, out_);
+  }
+
+  void compare(std::string_view comparison, std::int64_t step, int side) {
+    put(sides_.subject, comparison);
+    bound(step, side);
   }
 
   void tail(const FormPart& part, bool is_upper, std::int64_t last) {
-    const std::int64_t beyond = is_upper ? last - 1 : last + 1;
+    const int inward = is_upper ? 1 : -1;
     if (part.is_negated) put("NOT ");
     if (part.spelling % 8 == 0) {
-      attribute_of(part).measure.write(beyond, out_);
-      put(is_upper ? " < " : " > ", attribute_of(part).name);
+      bound(last - inward, inward);
+      put(is_upper ? " < " : " > ", sides_.subject);
     } else if (part.spelling % 2) {
-      compare(part, is_upper ? " > " : " < ", beyond);
+      compare(is_upper ? " > " : " < ", last - inward, inward);
     } else {
-      compare(part, is_upper ? " >= " : " <= ", last);
+      compare(is_upper ? " >= " : " <= ", last, -inward);
     }
   }
 
   void band(const FormPart& part, std::int64_t least, std::int64_t most) {
     if (part.spelling % 4 != 0) {
-      compare(part, part.is_negated ? " NOT BETWEEN " : " BETWEEN ", least);
+      compare(part.is_negated ? " NOT BETWEEN " : " BETWEEN ", least, -1);
       put(" AND ");
-      attribute_of(part).measure.write(most, out_);
+      bound(most, 1);
     } else if (part.is_negated) {
       put('(');
-      compare(part, " < ", least);
+      compare(" < ", least, -1);
       put(" OR ");
-      compare(part, " > ", most);
+      compare(" > ", most, 1);
       put(')');
     } else {
-      compare(part, " >= ", least);
+      compare(" >= ", least, -1);
       put(" AND ");
-      compare(part, " < ", most + 1);
+      compare(" < ", most + 1, -1);
     }
   }
 
   const RandomForm& form_;
   Random keys_, places_, nudges_;
   Micros when_;
+  Sides sides_;
   std::string& out_;
 };
 
@@ -249,6 +297,7 @@ double RandomForm::write(Random identity, Micros when, std::string& out) const {
     identity = Random(distinct_filters_, identity.below(distinct_filters_));
     when -= when % (10 * kSecond);
   }
+  if (begins_with_tautology_) out += "1 = 1 AND ";
   return Writer(*this, identity, when, out).write(root_, tightness_);
 }
 

@@ -68,6 +68,12 @@ MeasureAttribute draw_measure(Random& random) {
   return measure;
 }
 
+Datum related(const Datum& base, Relation relation, const Datum& drawn) {
+  if (drawn.kind == Datum::Kind::integer) return Datum::of_integer(base.integer() + drawn.integer());
+  if (relation == Relation::difference) return Datum::of_real(base.rounded() + drawn.real());
+  return Datum::of_real(relation == Relation::ratio ? base.rounded() * drawn.real() : drawn.real() / base.rounded());
+}
+
 std::string describe_attribute(const RandomAttribute& attribute, const std::vector<RandomAttribute>& all) {
   constexpr std::string_view kStyles[] = {"integer", "code", "identifier", "path", "host", "sentence"};
   constexpr std::string_view kCurves[] = {"uniform", "exponential", "bell-shaped", "long-tailed"};
@@ -79,6 +85,9 @@ std::string describe_attribute(const RandomAttribute& attribute, const std::vect
   const MeasureAttribute& measure = attribute.measure;
   std::string text = fmt::format("{} {}, about {:.0f} values", kCurves[static_cast<int>(measure.curve)],
                                  measure.decimals ? "double" : "integer", measure.steps);
+  constexpr std::string_view kRelations[] = {"", "difference from", "ratio to", "product with"};
+  if (attribute.relation != Relation::none)
+    text += fmt::format(", in its {} {}", kRelations[static_cast<int>(attribute.relation)], all[attribute.base].name);
   if (measure.anchor)
     text += fmt::format(", {:.2g}% of them for each {}{}", 100 * measure.spread,
                         measure.anchor == kClusters ? "cluster" : all[*measure.anchor].name,
@@ -197,11 +206,13 @@ double MeasureAttribute::start_for(int anchor_value, Micros when) const {
   return start + spread * kDriftShare * std::abs(2 * (phase - std::floor(phase)) - 1);
 }
 
-void MeasureAttribute::write(std::int64_t step, std::string& out) const {
-  if (origin + step < 0) out += '-';
-  const fmt::format_int digits(std::abs(origin + step));
-  out.append(std::max(0, decimals + 1 - static_cast<int>(digits.size())), '0').append(digits.data(), digits.size());
-  if (decimals > 0) out.insert(out.end() - decimals, '.');
+void MeasureAttribute::write(std::int64_t count, int half, std::string& out) const {
+  const int places = decimals + (decimals > 0 && half != 0);
+  if (places > decimals) count = 10 * count + 5 * half;
+  if (count < 0) out += '-';
+  const fmt::format_int digits(std::abs(count));
+  out.append(std::max(0, places + 1 - static_cast<int>(digits.size())), '0').append(digits.data(), digits.size());
+  if (places > 0) out.insert(out.end() - places, '.');
 }
 
 Datum MeasureAttribute::datum(std::int64_t step) const {
@@ -228,6 +239,7 @@ RandomSchema::RandomSchema(Random random) : clusters_(random, log_between(random
     }
   }
   anchor_measures(random);
+  relate_measures(random);
   least_payload_ = log_between(random, 16, 200);
   most_payload_ = random.chance(0.5) ? least_payload_ : log_between(random, least_payload_, 500);
   if (random.chance(0.2)) large_share_ = random.log_uniform(1e-4, 3e-3);
@@ -245,6 +257,36 @@ void RandomSchema::anchor_measures(Random& random) {
     measure.spread = random.log_uniform(0.002, 0.3);
     measure.steps = std::max(measure.steps, 100 / measure.spread);
     if (random.chance(0.7)) measure.drift_per_second = random.log_uniform(0.005, 0.1);
+  }
+}
+
+void RandomSchema::relate_measures(Random& random) {
+  const double related_share = random.chance(0.5) ? 0 : random.uniform(0.2, 0.8);
+  RandomAttribute* base = nullptr;
+  for (RandomAttribute& attribute : attributes_) {
+    if (attribute.kind != AttributeKind::measure) continue;
+    if (!base || !random.chance(related_share)) {
+      base = &attribute;
+      continue;
+    }
+    attribute.relation = static_cast<Relation>(Weighted{0, 3, 3, 1}(random));
+    attribute.base = static_cast<int>(base - attributes_.data());
+    base->presence = 1;
+    MeasureAttribute &of_base = base->measure, &measure = attribute.measure;
+    measure = draw_measure(random);
+    if (attribute.relation == Relation::difference) {
+      measure.decimals = of_base.decimals;
+      measure.origin = 0;
+    } else {
+      of_base.origin = std::max(of_base.origin, 1 - of_base.step_at(0));
+      measure.decimals = std::max(measure.decimals, 1);
+    }
+    if (attribute.relation == Relation::ratio) {
+      measure.decimals = random.between(3, 8);
+      measure.origin = std::llround(std::pow(10, measure.decimals));
+      measure.steps = measure.origin * random.log_uniform(0.02, 0.4);
+    }
+    measure.steps_in_one = std::round(std::pow(10, measure.decimals));
   }
 }
 
@@ -272,6 +314,8 @@ std::uint32_t RandomSchema::write_event(Random& random, Micros when, std::span<D
       if (measure.anchor)
         quantile += measure.start_for(measure.anchor == kClusters ? cluster : values[*measure.anchor], when);
       row[column] = measure.datum(measure.step_at(quantile));
+      if (attribute.relation != Relation::none)
+        row[column] = related(row[attribute.base], attribute.relation, row[column]);
     } else if (attribute.kind == AttributeKind::flag) {
       row[column] = Datum::of_boolean(random.chance(attribute.truth));
     } else {

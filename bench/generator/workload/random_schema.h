@@ -65,7 +65,8 @@ struct MeasureAttribute {
   double quantile_of(std::int64_t step) const;
   /// If it has an anchor, the events with that value of the anchor lie between this quantile and `spread` more.
   double start_for(int anchor_value, Micros when) const;
-  void write(std::int64_t step, std::string& out) const;
+  /// Writes that many steps as a number, without the origin. A `half` of 1 or -1 adds half a step to a double.
+  void write(std::int64_t count, int half, std::string& out) const;
   Datum datum(std::int64_t step) const;
 
   Curve curve = Curve::uniform;
@@ -82,6 +83,10 @@ struct MeasureAttribute {
 /// The anchor of measures that crowd together at places that no attribute names.
 inline constexpr int kClusters = -1;
 
+/// How a measure follows another, as an ask does a bid. The measure's own distribution is then that of the two's
+/// difference, ratio or product, and filters test it by arithmetic.
+enum class Relation : std::uint8_t { none, difference, ratio, product };
+
 struct RandomAttribute {
   enum class Kind : std::uint8_t { key, measure, flag, clock };
 
@@ -90,6 +95,8 @@ struct RandomAttribute {
   double presence = 1;
   KeyAttribute key;
   MeasureAttribute measure;
+  Relation relation = Relation::none;
+  int base = 0;        ///< The column that it is related to, which comes before it and is never absent.
   double truth = 0.5;  ///< How often a flag is true.
 };
 
@@ -115,6 +122,7 @@ class RandomSchema {
 
  private:
   void anchor_measures(Random& random);
+  void relate_measures(Random& random);
 
   std::vector<RandomAttribute> attributes_;
   Popularity clusters_;

@@ -73,8 +73,23 @@ TEST(Selector, JmsFieldsHaveTheirDefaultsUnderNotToo) {
   EXPECT_FALSE(takes("JMSType = 'a' OR NOT JMSType = 'a'", {}));
 }
 
+TEST(Selector, JmsFieldsMayStandInArithmeticAndBesideOtherNames) {
+  const std::vector<Header> with{{"priority", "7"}, {"persistent", "true"}, {"x", "5"}, {"mode", "PERSISTENT"}};
+  const std::vector<Header> without{{"x", "5"}, {"mode", "PERSISTENT"}};
+  for (const std::string selector :
+       {"JMSPriority > x", "(JMSPriority + 1) * 2 = 16", "x BETWEEN JMSExpiration AND JMSPriority",
+        "JMSDeliveryMode = mode", "(JMSPriority > 4) = TRUE", "(JMSPriority / (JMSPriority - 4) > 0) IS NOT NULL",
+        "7 IN (1, JMSPriority)"}) {
+    EXPECT_TRUE(takes(selector, with)) << selector;
+    EXPECT_FALSE(takes("NOT (" + selector + ")", with)) << selector;
+    EXPECT_FALSE(takes(selector, without)) << selector;
+    EXPECT_TRUE(takes("NOT (" + selector + ")", without)) << selector;
+  }
+}
+
 TEST(Selector, JmsFieldsThatNoHeaderCarriesAreRefused) {
-  for (const Bytes selector : {"JMSMessageID = 'a'", "x = 1 OR JMSRedelivered = TRUE", "JMSDeliveryMode = 2"})
+  for (const Bytes selector : {"JMSMessageID = 'a'", "x = 1 OR JMSRedelivered = TRUE", "JMSDeliveryMode = 2",
+                               "NOT (JMSRedelivered)", "1 + JMSXDeliveryCount > 2"})
     EXPECT_EQ(filter_for("*", selector).error().code, Code::invalid_filter) << selector;
 }
 

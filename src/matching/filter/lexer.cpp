@@ -84,7 +84,8 @@ void Lexer::advance() {
     read_symbol();
 }
 
-/// A sign belongs to the number after it, unless it follows an operand. The least integer could not be written otherwise.
+/// A sign belongs to the number after it, unless it follows an operand. The least integer could not be written
+/// otherwise.
 bool Lexer::is_at_number() const {
   const bool follows_operand =
       token_ == Token::name || token_ == Token::literal || token_ == Token::close || token_ == Token::null;

@@ -118,7 +118,8 @@ std::optional<Sum> sum_of(Node node) {
   if (node.is_constant()) {
     if (std::abs(node.number()) > kMostFactor) return std::nullopt;
     const bool is_real = opcode == Opcode::real;
-    return Sum{.constant = {{}, node.number(), std::abs(node.number())}, .is_real = is_real, .keeps_integers = !is_real};
+    return Sum{
+        .constant = {{}, node.number(), std::abs(node.number())}, .is_real = is_real, .keeps_integers = !is_real};
   }
   if (opcode == Opcode::attribute || is_shared(node)) return Sum{.variables = {{node.bytes(), 1, 1}}};
   if (opcode == Opcode::negate) {

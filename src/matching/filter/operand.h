@@ -26,7 +26,9 @@ struct Operand {
   bool is_constant(Facet type) const { return kind == Kind::constant && value.type == type; }
   bool is_variable() const { return kind == Kind::attribute || kind == Kind::arithmetic; }
   bool may_be_number() const { return kind == Kind::constant ? value.type == Facet::number : kind != Kind::condition; }
-  bool may_be_boolean() const { return kind == Kind::constant ? value.type == Facet::boolean : kind != Kind::arithmetic; }
+  bool may_be_boolean() const {
+    return kind == Kind::constant ? value.type == Facet::boolean : kind != Kind::arithmetic;
+  }
 };
 
 }  // namespace weir

@@ -27,7 +27,7 @@ struct Step {
   Op op;
   bool negated = false;
   Facet type = Facet::text;  ///< What a test's literals are: number, text or boolean.
-  Bytes attribute;  ///< A name, or an expression (expression.h).
+  Bytes attribute;           ///< A name, or an expression (expression.h).
   Bytes operand;
 
   /// Takes the first step off `steps`.

@@ -70,7 +70,8 @@ std::string to_text(const Term& term) {
     if (constraint.is_set()) {
       parts.push_back(set_text(constraint));
     } else if (interval == Interval{}) {
-      parts.push_back(attribute_text(dimension.attribute) + (dimension.facet == Facet::number ? " IS NUMBER" : " IS STRING"));
+      parts.push_back(attribute_text(dimension.attribute) +
+                      (dimension.facet == Facet::number ? " IS NUMBER" : " IS STRING"));
     } else {
       if (interval.low != Interval{}.low) parts.push_back(bound_text(dimension, '>', interval.low));
       if (interval.high != Interval{}.high) parts.push_back(bound_text(dimension, '<', interval.high));

@@ -22,8 +22,7 @@ Token mirrored(Token comparison) {
 
 std::optional<bool> compare_constants(const Literal& left, Token comparison, const Literal& right) {
   if (left.type != right.type) return std::nullopt;
-  if (left == right)
-    return comparison == Token::equal || comparison == Token::at_most || comparison == Token::at_least;
+  if (left == right) return comparison == Token::equal || comparison == Token::at_most || comparison == Token::at_least;
   if (is_equality(comparison)) return comparison == Token::unequal;
   return (left < right) == (comparison == Token::less || comparison == Token::at_most);
 }
@@ -39,7 +38,8 @@ constexpr std::string_view kBooleansHaveNoOrder = "booleans have no order: use =
 std::string node_of(const Operand& operand) {
   if (operand.kind == OperandKind::arithmetic) return operand.code;
   if (operand.kind == OperandKind::attribute) return ExpressionNode::of_name(operand.value.text);
-  return ExpressionNode::of_constant(operand.is_integer ? Value(operand.value.integer()) : Value(operand.value.nearest));
+  return ExpressionNode::of_constant(operand.is_integer ? Value(operand.value.integer())
+                                                        : Value(operand.value.nearest));
 }
 
 void TestWriter::compare(const Operand& left, Token comparison, const Operand& right, bool negated) {
@@ -61,7 +61,8 @@ void TestWriter::compare(const Operand& left, Token comparison, const Operand& r
   } else {
     const Opcode opcode = is_equality(comparison) ? Opcode::equality : Opcode::order;
     const Operand zero{OperandKind::constant, right.place, {Facet::number}};
-    compare_variable(expression_of(ExpressionNode::of(opcode, node_of(left), node_of(right))), comparison, zero, negated);
+    compare_variable(expression_of(ExpressionNode::of(opcode, node_of(left), node_of(right))), comparison, zero,
+                     negated);
     check_size(right.place);
   }
 }
@@ -98,8 +99,8 @@ void TestWriter::between(const Operand& subject, const Operand& low, const Opera
   if (are_constants && subject.is_variable() && low.value.type != high.value.type)
     return lexer_.fail(high.place, "this value is not of the same type as the first");
   if (are_constants && subject.is_variable() && !negated)
-    return within(attribute_of(subject, low.value.type), {Range::End::closed, Range::End::closed, low.value, high.value},
-                  high.place);
+    return within(attribute_of(subject, low.value.type),
+                  {Range::End::closed, Range::End::closed, low.value, high.value}, high.place);
   Step{negated ? Op::any : Op::all}.write(out_, [&] {
     compare(subject, Token::at_least, low, negated);
     compare(subject, Token::at_most, high, negated);
@@ -155,7 +156,8 @@ void TestWriter::is_null(const Operand& subject, bool negated) {
 }
 
 void TestWriter::is_true(const Operand& subject, bool negated) {
-  if (!subject.may_be_boolean()) return lexer_.fail(lexer_.place(), "expected =, <>, <, <=, >, >=, BETWEEN, IN, LIKE or IS");
+  if (!subject.may_be_boolean())
+    return lexer_.fail(lexer_.place(), "expected =, <>, <, <=, >, >=, BETWEEN, IN, LIKE or IS");
   if (subject.kind == OperandKind::unknown) return result(std::nullopt, negated);
   if (subject.kind == OperandKind::constant) return result(subject.value.nearest != 0, negated);
   if (Literal yes = Literal::of(true); subject.kind == OperandKind::attribute)

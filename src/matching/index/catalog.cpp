@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "matching/filter/expression.h"
+
 namespace weir::match {
 namespace {
 
@@ -152,11 +154,11 @@ void Catalog::forget(Layout& layout) {
 
 Attribute* Catalog::attribute(Bytes name) const {
   const auto found = attributes_.find(name);
-  return found == attributes_.end() ? nullptr : found->second.get();
+  return found == attributes_.end() || is_expression(name) ? nullptr : found->second.get();
 }
 
 std::span<const std::unique_ptr<Axis>> Catalog::axes_of(Bytes name) const {
-  if (const Attribute* found = attribute(name)) return found->axes;
+  if (const auto found = attributes_.find(name); found != attributes_.end()) return found->second->axes;
   return {};
 }
 
@@ -189,6 +191,7 @@ Axis& Catalog::acquire(const Use& use) {
     if (!attribute) {
       attribute = std::make_unique<Attribute>();
       attribute->serial = ++version_;
+      if (is_expression(use.dimension->attribute)) expressions_.push_back(attribute.get());
     }
     axis = attribute->axes.emplace_back(std::make_unique<Axis>(*use.dimension, use.origin, pool_)).get();
     if (free_axis_ids_.empty()) {
@@ -231,7 +234,9 @@ void Catalog::release(Axis& axis, Role role) {
   if (axis.screen_index) free_screen_indexes_.push_back(axis.screen_index);
   const auto attribute = attributes_.find(axis.dimension.attribute);
   std::erase_if(attribute->second->axes, [gone = &axis](const auto& sibling) { return sibling.get() == gone; });
-  if (attribute->second->axes.empty()) attributes_.erase(attribute);
+  if (!attribute->second->axes.empty()) return;
+  std::erase(expressions_, attribute->second.get());
+  attributes_.erase(attribute);
 }
 
 }  // namespace weir::match

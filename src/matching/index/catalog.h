@@ -145,7 +145,9 @@ class Catalog {
   /// For a layout that has no trees left.
   void forget(Layout& layout);
 
+  /// Null for an expression, since no event holds one.
   Attribute* attribute(Bytes name) const;
+  std::span<const Attribute* const> expressions() const { return expressions_; }
   Axis* find(const Dimension& dimension, double origin = 0) const;
 
   /// Floats cannot tell apart narrow bands far from zero, such as spans of time. Those get an axis of their own that
@@ -191,6 +193,7 @@ class Catalog {
   std::vector<Axis*> axes_{nullptr, nullptr};
   std::vector<AxisId> free_axis_ids_;
   std::vector<Axis*> balloted_;
+  std::vector<const Attribute*> expressions_;
   Layout* latest_ = nullptr;
   Bucket everywhere_;
   Buffer signature_;

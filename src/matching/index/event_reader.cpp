@@ -1,8 +1,10 @@
 #include "matching/index/event_reader.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/same_bytes.h"
+#include "matching/filter/expression.h"
 
 namespace weir::match {
 namespace {
@@ -19,6 +21,7 @@ void EventReader::read(std::span<const EventView> events) {
     ticks_.resize(by_axis_.size());
   }
   find_attributes();
+  compute_expressions();
   const std::span<Found> attributes = std::span(found_).first(std::exchange(found_count_, 0));
   std::ranges::sort(attributes, {}, [](const Found& found) { return found.attribute->serial; });
   for (const Axis* axis : catalog_.balloted()) ticks_[axis->id].assign(events.size(), Ballot::kAbsent);
@@ -31,6 +34,7 @@ void EventReader::read(std::span<const EventView> events) {
     for (const auto& axis : found.attribute->axes)
       if (!axis->keyed.empty()) start_key_lookups(*axis, found);
     found.occurrences.clear();
+    found.computed.clear();
   }
 }
 
@@ -70,6 +74,16 @@ void EventReader::find_attributes() {
   }
 }
 
+void EventReader::compute_expressions() {
+  for (const Attribute* expression : catalog_.expressions()) {
+    if (found_count_ == found_.size()) found_.emplace_back();
+    Found& found = found_[found_count_++];
+    found.attribute = expression;
+    found.computed.resize(events_.size());
+    evaluate_expression(expression->axes.front()->dimension.attribute, events_, found.computed);
+  }
+}
+
 Positions& EventReader::lend_positions(Axis& axis) {
   if (positions_.size() == axes_.size()) positions_.push_back(std::make_unique<Positions>());
   Positions& positions = *positions_[axes_.size()];
@@ -94,6 +108,9 @@ template <class Visit>
   };
   const Dimension& dimension = axis.dimension;
   if (dimension.facet == Facet::number) {
+    for (std::size_t event = 0; event < attribute.computed.size(); ++event)
+      if (const double value = attribute.computed[event]; !std::isnan(value) && (!among || among->has(event)))
+        visit(event, Facet::number, number_key(value));
     for_each_value(Facet::number, [](const EventView& event, Occurrence at, Key& key) {
       const std::uint64_t cell = event.cell(at.index);
       key = number_key(at.type == Type::real ? number_of(cell) : static_cast<std::int64_t>(cell));

@@ -47,10 +47,12 @@ class EventReader {
   struct Found {
     const Attribute* attribute;
     Scratch<Occurrence> occurrences;
+    std::vector<double> computed;  ///< For an expression, each event's value or NaN.
   };
 
   void note(const Trial& trial);
   void find_attributes();
+  void compute_expressions();
   template <class Visit>
   void for_each_key(const Axis& axis, const Found& attribute, const EventSet* among, Visit visit);
   void place(Axis& axis, const Found& attribute);

@@ -1,0 +1,152 @@
+#include "matching/filter/loosening.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <numeric>
+#include <random>
+#include <set>
+
+#include "matching/filter/filter.h"
+#include "matching/filter/parser.h"
+#include "matching/filter/program.h"
+
+namespace weir {
+namespace {
+
+bool reaches(const Filter& filter, Value a, Value b) {
+  const Event event = Event().set("a", a).set("b", b);
+  return std::ranges::any_of(filter.terms(), [&](const Term& term) { return term.accepts(event.view()); });
+}
+
+TEST(Loosening, IsNotNeededWithoutConstantsOfOnesOwn) {
+  for (const Bytes selector : {"a - b < 0.03", "a / b BETWEEN 0.99 AND 1.01", "a > b", "a = b", "(a + b) / 2 > 17",
+                               "100 * (a - b) / b > 1.5", "a % 16 IN (3, 4)", "a * b > 2 * 500"}) {
+    const Filter filter = *Filter::parse(selector);
+    EXPECT_TRUE(filter.terms_are_exact()) << selector;
+    EXPECT_EQ(filter.terms().size(), 1u) << selector;
+  }
+  EXPECT_EQ(to_text(Filter::parse("a - b < 0.03")->terms()[0]), "(a - b) < 0.03");
+}
+
+TEST(Loosening, GivesFiltersWithTheirOwnConstantsOneForm) {
+  for (const char* form : {"a BETWEEN b * {0} AND b * ({0} + 1)", "a > b + {0}", "a * {0} + 3 > 10",
+                           "(a - b) / b * {0} < 5", "(a - {0}) * (a - {0}) + (b - 3) * (b - 3) < 9"}) {
+    std::set<std::uint64_t> forms;
+    for (int constant = 17; constant < 90; ++constant)
+      forms.insert(form_of(Filter::parse(fmt::format(fmt::runtime(form), constant / 4.0))->encoded_terms()).hash);
+    EXPECT_EQ(forms.size(), 1u) << form;
+  }
+}
+
+TEST(Loosening, StillRulesOutWhatNarrowlyFails) {
+  struct Case {
+    Bytes selector;
+    Value a_inside, a_outside, b;
+  };
+  constexpr std::int64_t kNow = 1'800'000'000'000'000'000;
+  const Case cases[] = {{"a BETWEEN b * 0.99 AND b * 1.01", 101.0, 101.0001, 100},
+                        {"0.99 * b < a", 99.0001, 98.9999, 100},
+                        {"a - b * 1.5 > 0", 151, 149, 100},
+                        {"a BETWEEN b + 0.5 AND b + 0.6", 100.5, 100.499, 100.0},
+                        {"a > b + 1000", kNow + 1001, kNow + 998, kNow},
+                        {"5 - a * 3 > 2", 0.9999, 1.0001, 0},
+                        {"(a - b) / b * 250 >= 5", 102.0, 101.999, 100},
+                        {"(a - 17) * (a - 17) + (b - 5) * (b - 5) <= 9", 20, 20.001, 5}};
+  for (const auto& [selector, inside, outside, b] : cases) {
+    const Filter filter = *Filter::parse(selector);
+    EXPECT_TRUE(filter.accepts(Event().set("a", inside).set("b", b).view())) << selector;
+    EXPECT_FALSE(reaches(filter, outside, b)) << selector;
+    EXPECT_LE(filter.terms().size(), 2u) << selector;
+  }
+}
+
+/// Integers and doubles of every size, with those at which arithmetic changes its ways among them.
+class AwkwardNumbers {
+ public:
+  Value any() {
+    constexpr double kSpecial[] = {0, 5e-324, 1e-310, 1e-100, 0x1p53, 0x1p62, 0x1p63, 1.7e308, HUGE_VAL};
+    const int sign = random_() % 4 ? 1 : -1;
+    switch (random_() % 6) {
+      case 0:
+        return sign * kSpecial[random_() % std::size(kSpecial)];
+      case 1:
+        return sign * std::ldexp(fraction(), static_cast<int>(random_() % 2090) - 1070);
+      case 2:
+        return sign * static_cast<std::int64_t>(random_() >> (1 + random_() % 63));
+      default:
+        return sign * std::ldexp(fraction(), static_cast<int>(random_() % 80) - 15);
+    }
+  }
+
+  std::string constant() {
+    for (;;)
+      if (const Value value = any(); value.index() == 1)
+        return fmt::format("({})", std::get<1>(value) >> random_() % 50);
+      else if (std::isfinite(std::get<2>(value)))
+        return fmt::format("({:.17e})", std::get<2>(value));
+  }
+
+ private:
+  double fraction() { return 1 + static_cast<double>(random_() >> 12) * 0x1p-52; }
+  std::mt19937_64 random_{1};
+};
+
+// Bisection finds the very last value of `a` that a filter accepts, which is where a bound that is too tight shows.
+TEST(Loosening, NeverMissesAtTheEdgeOfAFilter) {
+  const char* const forms[] = {"a >= b * {0}",
+                               "a * {0} <= b",
+                               "a * {0} >= b * {1}",
+                               "a / {0} <= b",
+                               "a <= b + b * {0}",
+                               "a >= b + {0}",
+                               "a - {0} <= b + {1}",
+                               "{0} + a - b >= {1}",
+                               "(a + {0}) * {1} <= b * {1}",
+                               "a * {0} + {1} >= {2}",
+                               "({0} - a) / {1} >= {2}",
+                               "(a - b) * {0} <= {1}",
+                               "a / {0} - a >= {1}",
+                               "-(a + {0}) / {1} <= {2}",
+                               "(a - {0}) * (a - {0}) + (b - {1}) * (b - {1}) <= {2}",
+                               "a / 7 <= b / 7 + {0}"};
+  const auto as_double = [](std::int64_t rank) { return std::bit_cast<double>(rank < 0 ? INT64_MIN - rank : rank); };
+  AwkwardNumbers numbers;
+  int edges = 0, bounded = 0;
+  for (int round = 0; round < 8'000; ++round) {
+    const std::string selector = fmt::format(fmt::runtime(forms[round % std::size(forms)]), numbers.constant(),
+                                             numbers.constant(), numbers.constant());
+    Buffer program;
+    ASSERT_EQ(parse_selector(selector, program).code, Code::ok) << selector;
+    const Filter filter = *Filter::parse(selector);
+    bounded += filter.terms().empty() || !filter.terms()[0].constraints.empty();
+    for (int attempt = 0; attempt < 12; ++attempt) {
+      const Value b = numbers.any(), first = numbers.any(), second = attempt % 3 ? numbers.any() : b;
+      const auto accepts = [&](Value a) { return run_program(program.view(), Event().set("a", a).set("b", b).view()); };
+      if (accepts(first)) {
+        ASSERT_TRUE(reaches(filter, first, b)) << selector;
+      }
+      const bool is_whole = attempt % 2;
+      const auto rank_of = [&](const Value& value) {
+        const double real = Literal::of(value).nearest;
+        if (is_whole) return static_cast<std::int64_t>(std::clamp(real, -9e18, 9e18));
+        return std::bit_cast<std::int64_t>(std::abs(real)) * (real < 0 ? -1 : 1);
+      };
+      const auto at = [&](std::int64_t rank) { return is_whole ? Value(rank) : Value(as_double(rank)); };
+      std::int64_t inside = rank_of(first), outside = rank_of(second);
+      if (accepts(at(outside))) std::swap(inside, outside);
+      if (!accepts(at(inside)) || accepts(at(outside))) continue;
+      for (std::int64_t middle; (middle = std::midpoint(inside, outside)) != inside;)
+        (accepts(at(middle)) ? inside : outside) = middle;
+      ++edges;
+      ASSERT_TRUE(reaches(filter, at(inside), b))
+          << selector << fmt::format(" at {} and {}", Literal::of(at(inside)).nearest, Literal::of(b).nearest);
+    }
+  }
+  EXPECT_GT(edges, 15'000);
+  EXPECT_GT(bounded, 4'000);
+}
+
+}  // namespace
+}  // namespace weir
