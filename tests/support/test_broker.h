@@ -23,6 +23,7 @@ struct NullPorts : Network, Directory {
 struct TestBroker {
   TestBroker() {
     context.cluster.membership.members.resize(1);
+    context.cluster.layout = Layout(context.cluster.membership, 0);
     context.cluster.self = BrokerId{0};
     self = peers.reach(context.cluster.self);
   }
