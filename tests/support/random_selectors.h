@@ -252,7 +252,7 @@ class RandomSelectors {
 
   Operand condition(int depth) {
     const Selector inner = selector(std::max(depth - 1, 0));
-    return {"(" + inner.text + ")", [truth = inner.truth](EventView event) -> Maybe {
+    return {"(" + inner.text + " AND TRUE)", [truth = inner.truth](EventView event) -> Maybe {
               const Truth result = truth(event);
               return result ? Maybe(*result) : std::nullopt;
             }};

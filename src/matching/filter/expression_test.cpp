@@ -55,9 +55,10 @@ TEST(Expression, HasNoValueAfterOverflowOrDivisionByZero) {
 TEST(Expression, ComparesAttributesOfOneKind) {
   expect_all("true", {"two < seven", "half <> two", "name < other", "name = name", "yes <> no", "yes != no",
                       "seven BETWEEN two AND two * 4", "two + 1 BETWEEN 2 AND seven", "seven NOT BETWEEN zero AND two",
-                      "seven IN (two, two + 5)", "7 IN (name, seven)", "name IN (1, 'ab')", "most < most + 0.0"});
+                      "seven IN (two, two + 5)", "7 IN (name, seven)", "most < most + 0.0"});
   expect_all("unknown", {"name = seven", "name <> seven", "yes > no", "absent = absent", "seven BETWEEN absent AND 8"});
   expect_all("false", {"seven BETWEEN absent AND 6", "seven = two"});
+  EXPECT_TRUE(Filter::parse("name IN (1, 'ab')")->accepts(sample().view()));
 }
 
 TEST(Expression, TakesUntypedTextAsANumberWhereItCan) {

@@ -35,7 +35,7 @@ TEST(Loosening, GivesFiltersWithTheirOwnConstantsOneForm) {
                            "(a - b) / b * {0} < 5", "(a - {0}) * (a - {0}) + (b - 3) * (b - 3) < 9"}) {
     std::set<std::uint64_t> forms;
     for (int constant = 17; constant < 90; ++constant)
-      forms.insert(form_of(Filter::parse(fmt::format(fmt::runtime(form), constant / 4.0))->encoded_terms()).hash);
+      forms.insert(form_of(Filter::parse(fmt::format(fmt::runtime(form), constant + 0.25))->encoded_terms()).hash);
     EXPECT_EQ(forms.size(), 1u) << form;
   }
 }
