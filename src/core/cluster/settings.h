@@ -17,6 +17,12 @@ inline const Time heartbeat_timeout(
 inline const Time failback_delay("failback_delay", 3s, {10ms, 1h},
                                  "A broker must be up for this long before its logs and other roles move back to it.");
 
+/// two-sites lets the cluster lose a site with nothing lost. It is off because every event then waits for another
+/// site's disk: turn it on where that delay is worth it. See journal/two-sites.md.
+inline const Choice copies("copies", {"one-site", "two-sites"},
+                           "Where a log's two copies are kept. With two-sites the cluster carries on without any one "
+                           "site of three or more. What most brokers are given is in force.");
+
 /// See base/linger.h.
 inline const Time linger("linger", 250us, {0s, 10ms},
                          "How long a busy broker waits to fill a batch. More saves CPU, and less saves latency. The "
@@ -25,10 +31,6 @@ inline const Time linger("linger", 250us, {0s, 10ms},
 inline const Time edge_tick("edge_tick", 2ms, {0s, 1s},
                             "The least time between a busy edge's rounds of deliveries. More saves CPU, and less saves "
                             "latency. A broker that has to queue for a processor waits up to 4.5 times as long.");
-
-inline const Time events_first("events_first", 150ms, {0s, 10s},
-                               "How long changes and housekeeping may wait while a broker is short of CPU, so that "
-                               "events need not. 0s treats them alike.");
 
 inline const Count relay_fanout("relay_fanout", 40, {0, 100'000},
                                 "A site with more brokers gets a second tier of relays. With 0 there are no relays, "
@@ -53,6 +55,8 @@ inline const Size link_backlog_bytes("link_backlog_bytes", 8 * kMiB, {kKiB, kMax
 }  // namespace weir::setting
 
 namespace weir {
+
+inline bool asks_for_two_sites(const Settings& settings) { return settings[setting::copies] == "two-sites"; }
 
 /// Whether there is room to leave out every other heartbeat.
 inline bool has_heartbeats_to_spare(const Settings& settings) {
