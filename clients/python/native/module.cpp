@@ -65,14 +65,15 @@ std::string_view text_of(py::handle text) {
   return {bytes, static_cast<std::size_t>(size)};
 }
 
-Value value_of(py::handle value) {
+/// Returns nothing for a value that weir._values.flattened() has to convert.
+std::optional<Value> value_of(py::handle value) {
   if (PyBool_Check(value.ptr())) return value.ptr() == Py_True;
   if (PyFloat_Check(value.ptr())) return PyFloat_AS_DOUBLE(value.ptr());
   if (PyUnicode_Check(value.ptr())) return text_of(value);
-  if (!PyIndex_Check(value.ptr())) throw py::type_error("an attribute must be a str, int, float or bool");
-  const std::int64_t integer = PyLong_AsLongLong(value.ptr());
-  if (PyErr_Occurred()) throw py::error_already_set();
-  return integer;
+  if (!PyLong_Check(value.ptr())) return std::nullopt;
+  int overflow = 0;
+  const std::int64_t integer = PyLong_AsLongLongAndOverflow(value.ptr(), &overflow);
+  return overflow ? std::nullopt : std::optional<Value>(integer);
 }
 
 // ---- The two kinds of channel, each with a client to itself ----
@@ -132,10 +133,15 @@ class PublisherChannel : public Channel {
 
   const std::string& name() const { return publisher_.name(); }
 
-  /// The event and its receipt are queued in one step, which no exception can cut in half.
-  bool try_publish(const py::dict& attributes, std::string_view payload, py::object receipt) {
+  /// The event and its receipt are queued in one step, which no exception can cut in half. Returns None if an
+  /// attribute has to be converted first.
+  std::optional<bool> try_publish(const py::dict& attributes, std::string_view payload, py::object receipt) {
     event_.clear().set_payload(payload);
-    for (const auto& [name, value] : attributes) event_.set(text_of(name), value_of(value));
+    for (const auto& [name, given] : attributes) {
+      const std::optional<Value> value = value_of(given);
+      if (!value) return std::nullopt;
+      event_.set(text_of(name), *value);
+    }
     if (!count(publisher_.try_publish(event_))) return false;
     receipts_.push_back(std::move(receipt));
     return true;

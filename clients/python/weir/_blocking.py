@@ -9,8 +9,9 @@ from types import TracebackType
 from typing import Self, TypeVar, cast
 
 from . import _native
+from ._attributes import Attributes
 from ._channels import Channel, Native, PublisherChannel, SessionChannel, connection_args
-from ._values import Answer, Cluster, Ended, Event, Receipt, Value, WeirError
+from ._values import Answer, Cluster, Ended, Event, Receipt, WeirError
 
 T = TypeVar("T")
 Handler = Callable[[Event], object]
@@ -42,7 +43,7 @@ def delete_session(cluster: Cluster | str, name: str, *, timeout: float = 10) ->
 class Publisher(PublisherChannel):
     """A named source of events, which every subscriber sees in the order published. For one thread at a time."""
 
-    def publish(self, attributes: Mapping[str, Value], payload: bytes | str = b"", *,
+    def publish(self, attributes: Attributes, payload: bytes | str = b"", *,
                 timeout: float | None = None) -> Receipt:
         """Queues an event. It waits only if very many are unanswered."""
         return _wait(self, lambda: self._try_publish(attributes, payload), _deadline(timeout))

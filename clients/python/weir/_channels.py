@@ -9,13 +9,13 @@ moved, and makes no call between that check and its assignments: Python runs no 
 
 import logging
 import os
-from collections.abc import Mapping
 from typing import Any, Generic, TypeVar, cast
 from weakref import WeakSet, ref
 
 from . import _native
+from ._attributes import Attributes, flattened
 from ._refusals import Refusals
-from ._values import Answer, Cluster, Ended, Event, Op, OpenMode, Receipt, Refused, Value
+from ._values import Answer, Cluster, Ended, Event, Op, OpenMode, Receipt, Refused
 
 SUBSCRIBE, MODIFY, UNSUBSCRIBE, ENSURE = range(4)  # As in weir::ChangeOp.
 OP_NAMES: tuple[Op, ...] = ("subscribe", "modify", "unsubscribe", "modify")
@@ -138,11 +138,17 @@ class PublisherChannel(Channel[_native.Publisher]):
             receipt.error, self._refusals.untold[refusal], self._position = refusal, event, after
         self._refusals.prune()
 
-    def _try_publish(self, attributes: Mapping[str, Value], payload: bytes | str) -> Receipt | None:
+    def _try_publish(self, attributes: Attributes, payload: bytes | str) -> Receipt | None:
         self._check_open()
         self._collect()
         receipt, attributes = Receipt(), attributes if isinstance(attributes, dict) else dict(attributes)
-        return receipt if self._native.try_publish(attributes, payload, receipt) else None
+        is_queued = self._native.try_publish(attributes, payload, receipt)
+        if is_queued is None:
+            pairs = list(flattened(attributes))
+            if len(plain := dict(pairs)) < len(pairs):
+                raise ValueError("a nested attribute has the same dotted name as another")
+            is_queued = self._native.try_publish(plain, payload, receipt)
+        return receipt if is_queued else None
 
     def _is_answered(self, receipt: Receipt) -> bool:
         self._collect()

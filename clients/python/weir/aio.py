@@ -13,8 +13,9 @@ from typing import Self, TypeVar, cast
 
 from . import _blocking, _native
 from ._blocking import CLEANUP_TIMEOUT_SECONDS, Handler
+from ._attributes import Attributes
 from ._channels import Channel, Native, PublisherChannel, SessionChannel
-from ._values import Answer, Cluster, Ended, Event, OpenMode, Receipt, Value
+from ._values import Answer, Cluster, Ended, Event, OpenMode, Receipt
 
 __all__ = ["Publisher", "Session", "delete_session"]
 
@@ -76,7 +77,7 @@ class Publisher(PublisherChannel):
             self._queue = loop, asyncio.Lock()
         return self._queue[1]
 
-    async def publish(self, attributes: Mapping[str, Value], payload: bytes | str = b"") -> Receipt:
+    async def publish(self, attributes: Attributes, payload: bytes | str = b"") -> Receipt:
         async with self._turn():
             return await self._waiters.until(self, lambda: self._try_publish(attributes, payload))
 

@@ -43,12 +43,17 @@ TEST(Events, KeepEveryBitOfAnyDouble) {
 
 TEST(Events, AreRefusedRatherThanAltered) {
   for (const char* line :
-       {"", "nonsense", "7", "\"a\"", "[1, 2]", R"({"a": 1)", R"({"a": 1} 2)", R"({"a": [1]})", R"({"a": {"b": 1}})",
-        R"({"a": null})", R"({"a": NaN})", R"({"a": 1e999})", R"({"a": 9223372036854775808})",
+       {"", "nonsense", "7", "\"a\"", "[1, 2]", R"({"a": 1)", R"({"a": 1} 2)", R"({"a": [1]})", "null",
+        R"({"$payload": {"b": 1}})", R"({"a": NaN})", R"({"a": 1e999})", R"({"a": 9223372036854775808})",
         R"({"a": 9007199254740993.0})", R"({"a": 1e-400})", R"({"a": 123456789012345678901234})", "{\"a\": \"\xff\"}",
         R"({"$payload": 1})", R"({"$payload": "a", "$payload": "b"})"}) {
     EXPECT_EQ(there_and_back(line), "invalid_event") << line;
   }
+}
+
+TEST(Events, NullIsAbsentAndNestedObjectsGiveDottedNames) {
+  EXPECT_EQ(EventReader().read(R"({"a": null, "b": {"c": 1, "d": {"e": true}, "f": {}, "g": null}, "h": 2})")->bytes(),
+            Event().set("b.c", 1).set("b.d.e", true).set("h", 2).bytes());
 }
 
 TEST(Events, ABadLineLeavesNothingBehind) {

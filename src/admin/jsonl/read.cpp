@@ -11,7 +11,7 @@ namespace {
 
 namespace json = boost::json;
 
-/// The handler for Boost.JSON's parser, which builds an event from one flat object. Numbers are converted here from
+/// The handler for Boost.JSON's parser, which builds an event from one object. Numbers are converted here from
 /// their text, because Boost.JSON 1.81 can get the last digit wrong.
 class EventBuilder {
  public:
@@ -28,18 +28,25 @@ class EventBuilder {
     complaint.clear();
     last_key_.clear();
     key_.clear();
+    prefix_lengths_.clear();
     text_.clear();
     inside_ = false;
     has_payload_ = false;
   }
 
   bool on_object_begin(Status& status) {
-    if (inside_) return reject(status, "is an object");
+    if (key_ == kPayloadKey) return reject(status, "is not a string");
+    if (inside_) key_ += '.';
+    prefix_lengths_.push_back(key_.size());
     inside_ = true;
     return true;
   }
   bool on_array_begin(Status& status) { return reject(status, "is an array"); }
-  bool on_null(Status& status) { return reject(status, "is null"); }
+  bool on_null(Status& status) {
+    if (!inside_) return reject(status, "");
+    end_member();
+    return true;
+  }
   bool on_bool(bool value, Status& status) { return set(value, status); }
 
   bool on_key_part(Text part, std::size_t, Status&) {
@@ -69,7 +76,11 @@ class EventBuilder {
 
   bool on_document_begin(Status&) { return true; }
   bool on_document_end(Status&) { return true; }
-  bool on_object_end(std::size_t, Status&) { return true; }
+  bool on_object_end(std::size_t, Status&) {
+    prefix_lengths_.pop_back();
+    if (!prefix_lengths_.empty()) end_member();
+    return true;
+  }
   bool on_array_end(std::size_t, Status&) { return true; }
   bool on_comment_part(Text, Status&) { return true; }
   bool on_comment(Text, Status&) { return true; }
@@ -104,11 +115,13 @@ class EventBuilder {
     } else {
       event.set(key_, value);
     }
-    last_key_.swap(key_);
-    key_.clear();
+    if (takes_second_values) last_key_ = key_;
+    end_member();
     text_.clear();
     return true;
   }
+
+  void end_member() { key_.resize(prefix_lengths_.back()); }
 
   bool reject(Status& status, const char* what) {
     complaint = inside_ ? "the value of \"" + key_.substr(0, kMaxAttributeNameBytes) + "\" " + what
@@ -118,6 +131,7 @@ class EventBuilder {
   }
 
   std::string key_, last_key_, text_;
+  std::vector<std::size_t> prefix_lengths_;  ///< For each open object, how much of `key_` names it.
   bool inside_ = false, has_payload_ = false;
 };
 

@@ -10,8 +10,9 @@
 
 namespace weir::jsonl {
 
-/// Makes events of flat JSON objects. No number is altered: it becomes the nearest double if it is written with a
-/// point or an exponent, and otherwise an exact 64-bit integer or an error.
+/// Makes events of JSON objects. A null is an absent attribute, and nested objects give dotted names. No number is
+/// altered: it becomes the nearest double if it is written with a point or an exponent, and otherwise an exact 64-bit
+/// integer or an error.
 class EventReader {
  public:
   /// Whether a name that is given twice in a row is refused, or gives the attribute's second value (weir/event.h).

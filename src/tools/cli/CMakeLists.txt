@@ -8,7 +8,7 @@ weir_precompiled(weir_program product)
 set_source_files_properties(command.cpp PROPERTIES COMPILE_OPTIONS -O0 SKIP_PRECOMPILE_HEADERS ON
                             COMPILE_DEFINITIONS WEIR_VERSION="${PROJECT_VERSION}")
 
-target_link_libraries(weir_program PRIVATE weir_client weir_jsonl weir_admin weir_server weir_deploy weir_bench weir_heap)
+target_link_libraries(weir_program PRIVATE weir_client weir_jsonl weir_csv weir_admin weir_server weir_deploy weir_bench weir_heap)
 target_link_libraries(weir_program PRIVATE Threads::Threads)
 if(NOT WEIR_SANITIZE)
   target_link_options(weir_program PRIVATE -static-libstdc++ -static-libgcc)

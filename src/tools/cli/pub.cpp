@@ -3,26 +3,32 @@
 #include "admin/jsonl/write.h"
 #include "base/text.h"
 #include "tools/cli/client_flags.h"
-#include "tools/cli/terminal.h"
+#include "tools/cli/event_input.h"
 
 namespace weir::cli {
 namespace {
 
 struct PubFlags : ClientFlags {
-  std::string name, advertisement;
+  std::string name, advertisement, types;
+  bool is_csv = false, has_decimal_comma = false;
   std::vector<std::string> events;
 };
 
-/// Runs `weir pub`. Every line that is not blank gets one answer, in order, so a malformed line is refused through the
-/// publisher too.
+/// Runs `weir pub`. Every line or row that is not blank gets one answer, in order, so a malformed one is refused
+/// through the publisher too.
 class Pub {
  public:
-  explicit Pub(const PubFlags& flags) : flags_(flags), client_(loop_, flags.options()) {
+  Pub(const PubFlags& flags, std::optional<csv::EventReader> table)
+      : flags_(flags), input_(std::move(table)), client_(loop_, flags.options()) {
     publisher_ = client_.publisher({
         .name = flags.name,
         .advertisement = flags.advertisement,
         .on_answer = [this](const PublishAnswer& answer) { on_answer(answer); },
-        .on_status = [this](const ConnectionStatus& status) { print_note(status, was_lost_); },
+        .on_status =
+            [this](const ConnectionStatus& status) {
+              was_connected_ |= status.connected;
+              print_note(status, was_lost_);
+            },
         .on_ended = [this](const Ending& ending) { on_ended(ending); },
     });
   }
@@ -41,29 +47,35 @@ class Pub {
  private:
   std::optional<Terminal::Line> next_line() {
     if (lines_ < flags_.events.size()) return Terminal::Line{plain_line(flags_.events[lines_])};
-    return terminal_.next_line();
+    return flags_.is_csv ? terminal_.take_line() : terminal_.next_line();
   }
 
   void feed() {
     while (publisher_.ready()) {
-      const auto line = next_line();
+      const auto line = input_.failure() ? std::nullopt : next_line();
       if (!line) {
-        if (!flags_.events.empty() || terminal_.input_finished()) publisher_.close(Timeout::zero());
+        if (!input_.failure() && flags_.events.empty() && !terminal_.input_finished()) return;
+        input_.finish();
+        publisher_.close(Timeout::zero());
         return;
       }
-      const auto event =
-          line->too_long ? Error{Code::event_too_large, "the line is too long"} : reader_.read(line->text);
       lines_ = std::max<std::uint64_t>(lines_ + 1, terminal_.line_number());
-      if (event)
-        publisher_.publish(*event, lines_);
-      else
-        publisher_.refuse(event.error(), lines_);
+      const auto item = input_.read(*line, lines_);
+      if (item && item->event)
+        publisher_.publish(*item->event, item->line);
+      else if (item)
+        publisher_.refuse(item->event.error(), item->line);
     }
   }
 
   void on_answer(const PublishAnswer& answer) {
     all_saved_ &= answer.code == Code::ok;
-    if (flags_.json) return jsonl::write_line(terminal_.output(), answer.publisher, answer);
+    if (flags_.json) {
+      PublishAnswer placed = answer;
+      const std::string message = answer.code == Code::ok ? "" : fmt::format("line {}: {}", answer.tag, answer.message);
+      placed.message = message;
+      return jsonl::write_line(terminal_.output(), answer.publisher, placed);
+    }
     terminal_.output() += answer.code == Code::ok ? fmt::format("saved {}:{}\n", answer.publisher, answer.number)
                                                   : fmt::format("refused line {}: {}: {}\n", answer.tag,
                                                                 name_of(answer.code), answer.message);
@@ -73,37 +85,58 @@ class Pub {
     ended_ = true;
     if (ending.error.code == Code::closed && terminal_.input_error().code != Code::ok)
       ending.error = terminal_.input_error();
+    if (ending.error.code == Code::closed && input_.failure()) ending.error = *input_.failure();
     if (ending.error.code == Code::closed) return;
     all_saved_ = false;
     if (flags_.json) return jsonl::write_line(terminal_.output(), ending);
     terminal_.flush();
     fail(ending.error);
-    if (ending.unanswered)
+    if (!was_connected_)
+      print_note("nothing was published");
+    else if (ending.unanswered)
       print_note(fmt::format("{} events got no answer, and may or may not be saved", ending.unanswered));
   }
 
   const PubFlags& flags_;
   Terminal terminal_;
-  jsonl::EventReader reader_;
+  EventInput input_;
   Loop loop_;
   Client client_;
   Publisher publisher_;
   std::size_t lines_ = 0;
-  bool was_lost_ = false, ended_ = false, all_saved_ = true;
+  bool was_connected_ = false, was_lost_ = false, ended_ = false, all_saved_ = true;
 };
 
-const Registration pub("pub", "Publish events, one JSON object to a line", [](Command& command) {
-  auto& flags = command.state<PubFlags>();
-  flags.declare(command);
-  command.option("-n,--name", flags.name, "The publisher's name, which its event IDs start with (default: made up)");
-  command.option("--advertise", flags.advertisement, "A filter that every event satisfies; others are refused")
-      .value_name("FILTER");
-  command.option("EVENT", flags.events, "Events to publish instead of standard input");
-  command.examples(R"x(weir pub '{"room": "lab", "celsius": 21.5, "$payload": "hello"}'
+int run_pub(const PubFlags& flags) {
+  const auto types = csv::read_column_types(flags.types);
+  if (!types) return fail(types.error());
+  if (flags.is_csv) return Pub(flags, csv::EventReader(*types, flags.has_decimal_comma)).run();
+  if (!types->empty() || flags.has_decimal_comma)
+    return fail({Code::invalid_request, "--types and --decimal-comma need --csv"});
+  return Pub(flags, std::nullopt).run();
+}
+
+const Registration pub(
+    "pub", "Publish events, one JSON object to a line, or the rows of a CSV file", [](Command& command) {
+      auto& flags = command.state<PubFlags>();
+      flags.declare(command);
+      command.option("-n,--name", flags.name,
+                     "The publisher's name, which its event IDs start with (default: made up)");
+      command.option("--advertise", flags.advertisement, "A filter that every event satisfies; others are refused")
+          .value_name("FILTER");
+      command.flag("--csv", flags.is_csv, "The input is a table, whose first row names the attributes");
+      command
+          .option("--types", flags.types,
+                  "Columns' types: string, integer, float, boolean or time (default: as each cell reads)")
+          .value_name("COLUMN:TYPE,...");
+      command.flag("--decimal-comma", flags.has_decimal_comma, "The table writes one and a half as 1,5");
+      command.option("EVENT", flags.events, "Events to publish instead of standard input");
+      command.examples(R"x(weir pub '{"room": "lab", "celsius": 21.5, "$payload": "hello"}'
 weir pub --server 10.0.0.1:7400,10.0.0.2:7400 --name sensors --json < readings.jsonl
+weir pub --csv --types room:string,at:time < readings.csv
 tail -f lab.jsonl | weir pub --name lab --advertise "room = 'lab'")x");
-  command.run([&] { return Pub(flags).run(); });
-});
+      command.run([&] { return run_pub(flags); });
+    });
 
 }  // namespace
 }  // namespace weir::cli

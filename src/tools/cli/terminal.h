@@ -19,6 +19,8 @@ class Terminal {
 
   /// A line that has already been read, if there is one. It is made plain (base/text.h), and is not blank.
   std::optional<Line> next_line();
+  /// The same, but it may be blank.
+  std::optional<Line> take_line();
   /// The number of the line that was returned last, counting blank ones.
   std::uint64_t line_number() const { return line_number_; }
   bool input_finished() const { return at_end_ && input_.empty() && !too_long_; }
@@ -40,7 +42,6 @@ class Terminal {
   void wait(const Loop& loop, bool for_input, Timeout timeout = kForever);
 
  private:
-  std::optional<Line> take_line();
   void read_input();
 
   Buffer input_;

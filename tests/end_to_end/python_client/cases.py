@@ -7,6 +7,8 @@ import ssl  # Loaded beside the client's own OpenSSL, as in many real programs.
 import subprocess
 import sys
 import unittest
+from datetime import datetime, timedelta, timezone
+from decimal import Decimal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from itertools import cycle, islice
@@ -82,7 +84,12 @@ class OneCluster(WeirTest):
             self.assertEqual((event.id, event.payload, sorted(event.subscriptions)), (saved, b"\0\xff", [7, 9]))
             self.assertEqual(repr(event.attributes), repr(attributes))
             self.assertRaises(TimeoutError, session.receive, timeout=0)
-            self.assertRaises(TypeError, publisher.publish, {"x": None})
+            self.assertRaisesRegex(TypeError, "'x.y' is a list", publisher.publish, {"x": {"y": []}})
+            for inexact in Decimal("123456789012.123456789"), Decimal("NaN"), datetime(2027, 1, 8):
+                self.assertRaisesRegex(ValueError, "'x' is", publisher.publish, {"x": inexact})
+            at = datetime(1970, 1, 1, 1, 0, 1, 5, timezone(timedelta(hours=1)))
+            publisher.publish(attributes | {"none": None, "leg": {"price": Decimal("101.10"), "at": at}})
+            self.assertEqual(session.receive(timeout=60).attributes, attributes | {"leg.price": 101.1, "leg.at": 1_000_005_000})
             self.assertRaises(OverflowError, publisher.publish, {"x": 2**63})
 
     def check_that_a_session_is_created_or_resumed_only_as_asked(self):

@@ -1,0 +1,1 @@
+weir_library(csv USES weir_filter)

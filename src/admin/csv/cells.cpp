@@ -1,0 +1,104 @@
+#include "admin/csv/cells.h"
+
+#include <algorithm>
+#include <chrono>
+#include <cstdio>
+#include <ctime>
+
+#include "matching/filter/misleading.h"
+#include "matching/filter/untyped.h"
+
+namespace weir::csv {
+namespace {
+
+constexpr std::string_view kDigits = "0123456789";
+
+/// Whether a person would take it for a number, as spreadsheets print them: 1,234.50 or (12) or 5% or $3.
+bool looks_like_a_number(std::string text) {
+  for (const std::string_view sign : {"\u00a0", "\u202f", "\u2212", "\u2019", "€", "£", "¥"})
+    for (std::size_t at; (at = text.find(sign)) != text.npos;) text.replace(at, sign.size(), "$");
+  const std::size_t first = text.find_first_of(kDigits), last = text.find_last_of(kDigits);
+  if (first == text.npos || text.find_first_not_of("+-($ '.") < first ||
+      text.find_first_not_of("-)%$ ", last + 1) != text.npos)
+    return false;
+  const std::string_view digits = std::string_view(text).substr(first, last + 1 - first);
+  const bool is_address_or_date = std::ranges::count(digits, '.') > 1 && digits.find(',') == digits.npos;
+  return digits.find_first_not_of("0123456789.,'$ ") == digits.npos && !is_address_or_date;
+}
+
+std::optional<std::int64_t> read_time(std::string text) {
+  if (text.size() > 10 && (text[10] == ' ' || text[10] == 't')) text[10] = 'T';
+  std::tm fields{};
+  const char* const seconds_end = strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &fields);
+  if (!seconds_end) return std::nullopt;
+  std::string_view rest = seconds_end;
+  std::chrono::nanoseconds fraction{};
+  if (rest.starts_with('.')) {
+    const std::size_t end = std::min(rest.find_first_not_of(kDigits, 1), rest.size());
+    if (end == 1 || end > 10) return std::nullopt;
+    fraction = std::chrono::nanoseconds(std::stoll(std::string(rest.substr(1, end - 1)).append(10 - end, '0')));
+    rest.remove_prefix(end);
+  }
+  const char* const end = strptime(rest.data(), "%z", &fields);
+  using namespace std::chrono;
+  const year_month_day date = year(fields.tm_year + 1900) / (fields.tm_mon + 1) / fields.tm_mday;
+  // Nanoseconds of other years do not fit 64 bits.
+  if (end != text.data() + text.size() || !date.ok() || date.year() < 1678y || date.year() > 2261y) return std::nullopt;
+  return (sys_days(date).time_since_epoch() + hours(fields.tm_hour) + minutes(fields.tm_min) +
+          seconds(fields.tm_sec - fields.tm_gmtoff) + fraction)
+      .count();
+}
+
+std::optional<Value> read_as(ColumnType type, const std::string& text) {
+  if (type == ColumnType::time) return read_time(text);
+  const std::optional<Value> reading = read_untyped(text);
+  if (!reading) return std::nullopt;
+  const auto* integer = std::get_if<std::int64_t>(&*reading);
+  if (type == ColumnType::boolean && integer && (*integer == 0 || *integer == 1)) return *integer == 1;
+  if (type == ColumnType::boolean) return type_of(*reading) == Type::boolean ? reading : std::nullopt;
+  if (type == ColumnType::integer) return integer ? reading : std::nullopt;
+  if (type_of(*reading) == Type::boolean) return std::nullopt;
+  const double real = integer ? static_cast<double>(*integer) : std::get<double>(*reading);
+  return loses_whole_digits(text, real) ? std::nullopt : std::optional<Value>(real);
+}
+
+}  // namespace
+
+std::optional<ColumnType> column_type_named(std::string_view name) {
+  using enum ColumnType;
+  constexpr std::pair<std::string_view, ColumnType> kNames[] = {
+      {"string", string},   {"integer", integer}, {"int", integer}, {"float", real},
+      {"boolean", boolean}, {"bool", boolean},    {"time", time}};
+  const auto found = std::ranges::find(kNames, name, [](const auto& entry) { return entry.first; });
+  return found == std::end(kNames) ? std::nullopt : std::optional(found->second);
+}
+
+std::optional<std::string> set_cell(Event& event, std::string_view name, ColumnType type, std::string text,
+                                    bool has_decimal_comma) {
+  if (type == ColumnType::string) {
+    event.set(name, std::string_view(text));
+    return std::nullopt;
+  }
+  if (type != ColumnType::time && (has_decimal_comma || !read_untyped(text)) && looks_like_a_number(text)) {
+    // As a string it would pass no test on numbers, and nobody would know why.
+    const bool has_other_mark = has_decimal_comma && text.find('.') != text.npos;
+    if (has_decimal_comma) std::ranges::replace(text, ',', '.');
+    if (has_other_mark || !read_untyped(text)) {
+      return "is not a plain number; save the column without separators or signs of currency, give --decimal-comma if "
+             "that is its decimal mark, or give it the type string";
+    }
+  }
+  if (type == ColumnType::untyped) {
+    set_untyped(event, name, text);
+  } else if (const std::optional<Value> value = read_as(type, text)) {
+    event.set(name, *value);
+  } else {
+    return type == ColumnType::time      ? "is not a time with a zone, such as 2027-01-08T09:30:00.5Z"
+           : type == ColumnType::integer ? "is not an integer of 64 bits"
+           : type == ColumnType::real    ? "is not a number that a double can hold"
+                                         : "is not true, false, 1 or 0";
+  }
+  return std::nullopt;
+}
+
+}  // namespace weir::csv

@@ -1,0 +1,111 @@
+#include "admin/csv/event_reader.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/text.h"
+#include "matching/filter/event.h"
+#include "matching/filter/misleading.h"
+#include "matching/filter/untyped.h"
+
+namespace weir::csv {
+namespace {
+
+std::string excerpt(std::string_view text) { return '"' + printable(text.substr(0, 60)) + '"'; }
+
+std::size_t bytes_of(const std::vector<std::string>& fields) {
+  return std::transform_reduce(fields.begin(), fields.end(), std::size_t{}, std::plus(), std::ranges::size);
+}
+
+}  // namespace
+
+Result<ColumnTypes> read_column_types(std::string_view list) {
+  ColumnTypes types;
+  if (list.empty()) return types;
+  RecordReader items(',');
+  const bool is_whole = items.read(list) == RecordReader::Outcome::record;
+  for (const std::string& item : items.fields()) {
+    const std::size_t colon = item.rfind(':');
+    const auto type = is_whole && colon != item.npos ? column_type_named(item.substr(colon + 1)) : std::nullopt;
+    if (!type) {
+      return Error{Code::invalid_request,
+                   excerpt(item) + " is not COLUMN:TYPE, where TYPE is string, integer, float, boolean or time"};
+    }
+    types[item.substr(0, colon)] = *type;
+  }
+  return types;
+}
+
+std::optional<Result<EventView>> EventReader::read(std::string_view line) {
+  if (!records_) {
+    // Excel may begin with a line that names the delimiter.
+    const bool names_delimiter = line.size() == 5 && line.starts_with("sep=");
+    if (is_blank_line(line)) return std::nullopt;
+    records_.emplace(names_delimiter ? line.back() : RecordReader::delimiter_of(line));
+    if (names_delimiter) return std::nullopt;
+  }
+  const RecordReader::Outcome outcome = records_->read(line);
+  const std::vector<std::string>& fields = records_->fields();
+  if (outcome == RecordReader::Outcome::stray_text) {
+    const Error error{Code::invalid_event, fmt::format("there is text after the closing quote in column {}; a quote "
+                                                       "within quotes is written twice",
+                                                       fields.size())};
+    if (!columns_.empty()) return error;
+    failure_ = error;
+  } else if (outcome == RecordReader::Outcome::unfinished) {
+    if (fields.back().size() > kMaxEventBytes) failure_ = Error{Code::event_too_large, "a quote is not closed"};
+  } else if (bytes_of(fields) > 0) {
+    if (!columns_.empty()) return take_row(fields);
+    take_header(fields);
+  }
+  return std::nullopt;
+}
+
+void EventReader::take_header(const std::vector<std::string>& names) {
+  const auto refuse = [this](const std::string& why) {
+    failure_ = Error{Code::invalid_event, "the first row must name the columns, but " + why};
+  };
+  if (names.size() > kMaxAttributes + 1) return refuse(fmt::format("it has over {} of them", kMaxAttributes));
+  for (const std::string& name : names) {
+    if (printable(name) != name || as_it_looks(name) != name)
+      return refuse(excerpt(name) + " has a character that cannot be seen, or is not UTF-8; save the file as UTF-8");
+    if (read_untyped(name)) return refuse(excerpt(name) + " is a value");
+    if (!name.empty() && std::ranges::count(names, name) > 1) return refuse(excerpt(name) + " is there twice");
+    const auto declared = types_.find(name);
+    columns_.push_back({name, declared == types_.end() ? ColumnType::untyped : declared->second});
+  }
+  for (const auto& [name, type] : types_)
+    if (!std::ranges::count(names, name)) return refuse("it lacks " + excerpt(name) + ", which --types names");
+}
+
+Result<EventView> EventReader::take_row(const std::vector<std::string>& cells) {
+  const auto is_named = [this](std::size_t column) {
+    return column < columns_.size() && !columns_[column].name.empty();
+  };
+  event_.clear();
+  for (std::size_t column = 0; column < std::max(cells.size(), columns_.size()); ++column) {
+    const bool has_value = column < cells.size() && !cells[column].empty();
+    // Either way a delimiter is missing or astray, so the other values may be under the wrong names.
+    if (is_named(column) ? column >= cells.size() : has_value) {
+      return Error{Code::invalid_event,
+                   fmt::format("column {} has {}; the first row must be the header, and every row must fit it",
+                               column + 1, has_value ? "a value but no name" : "no cell in this row")};
+    }
+    if (!has_value) continue;
+    const auto& [name, type] = columns_[column];
+    if (name == kPayloadKey) {
+      event_.set_payload(cells[column]);
+    } else if (const auto complaint = set_cell(event_, name, type, cells[column], has_decimal_comma_)) {
+      return Error{Code::invalid_event,
+                   fmt::format("the value of {}, {}, {}", excerpt(name), excerpt(cells[column]), *complaint)};
+    }
+  }
+  // Files that were joined each bring a header.
+  if (std::ranges::equal(cells, columns_, {}, {}, &Column::name))
+    return Error{Code::invalid_event, "it repeats the header"};
+  return event_.view();
+}
+
+}  // namespace weir::csv

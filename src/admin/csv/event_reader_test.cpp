@@ -1,0 +1,107 @@
+#include "admin/csv/event_reader.h"
+
+#include <gmock/gmock.h>
+
+#include <sstream>
+
+namespace weir::csv {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+/// Each event as "name=value ...", with strings in quotes, or the message of its refusal. A failure comes last.
+std::vector<std::string> read_all(const std::string& text, std::string_view types = "",
+                                  bool has_decimal_comma = false) {
+  EventReader reader(*read_column_types(types), has_decimal_comma);
+  std::vector<std::string> rows;
+  std::istringstream lines(text);
+  for (std::string line; !reader.failure() && std::getline(lines, line);) {
+    const auto row = reader.read(line);
+    if (!row) continue;
+    std::ostringstream out;
+    if (!*row) out << row->error().message;
+    for (const Attribute attribute : *row ? **row : EventView()) {
+      const char* quote = type_of(attribute.value) == Type::string ? "'" : "";
+      out << (out.tellp() ? " " : "") << attribute.name << '=' << quote << std::boolalpha;
+      std::visit([&out](auto value) { out << value; }, attribute.value);
+      out << quote;
+    }
+    rows.push_back(out.str());
+  }
+  if (reader.failure()) rows.push_back("failure: " + reader.failure()->message);
+  return rows;
+}
+
+TEST(Csv, ReadsTheSameHoweverItWasSaved) {
+  for (const char* text : {"sym,bid,open\nAAB,1.5,true\nAAC,,false\n", "sym;bid;open\nAAB;1.5;true\nAAC;;false",
+                           "\nsym\tbid\topen\t\nAAB\t1.5\ttrue\t\n\t\t\t\nAAC\t\tfalse\t\n\n",
+                           "sep=;\n\"sym\"; bid ;open\n \"AAB\" ; \"1.5\";true\nAAC; ;false;\n"})
+    EXPECT_THAT(read_all(text), ElementsAre("sym='AAB' bid=1.5 open=true", "sym='AAC' open=false")) << text;
+}
+
+TEST(Csv, QuotesHoldDelimitersQuotesAndLines) {
+  EXPECT_THAT(read_all("a,b\n\"x, \"\"y\"\"\n\nz\",5\" disk\n\"x\"y,1\nlast,1\n"),
+              ElementsAre("a='x, \"y\"\n\nz' b='5\" disk'", HasSubstr("after the closing quote"), "a='last' b=1"));
+}
+
+TEST(Csv, AnUndeclaredCellIsAlsoItsText) {
+  EventReader reader({}, false);
+  reader.read("account,size");
+  const EventView event = **reader.read("007,300");
+  EXPECT_EQ(event.find("account"), Value("007"));
+  EXPECT_EQ(event.find("size"), Value(300));
+  EXPECT_EQ(event.find_text("size"), "300");
+}
+
+TEST(Csv, DeclaredTypesAreKeptOrTheRowIsRefused) {
+  const auto one = [](const std::string& type, const std::string& cell) {
+    return read_all("x\n\"" + cell + "\"\n", "x:" + type).at(0);
+  };
+  EXPECT_EQ(one("string", "1,5"), "x='1,5'");
+  EXPECT_EQ(one("integer", "007"), "x=7");
+  EXPECT_EQ(one("boolean", "TRUE"), "x=true");
+  EXPECT_EQ(one("boolean", "0"), "x=false");
+  EXPECT_EQ(one("time", "1970-01-01T00:00:01.5Z"), "x=1500000000");
+  EXPECT_EQ(one("time", "2027-01-08 10:30:00.000000001+01:00"), "x=1799400600000000001");
+  for (const auto& [type, cell] : {std::pair("integer", "1.5"),
+                                   {"integer", "9223372036854775808"},
+                                   {"float", "n/a"},
+                                   {"float", "9007199254740993"},
+                                   {"boolean", "2"},
+                                   {"time", "2027-01-08T09:30:00"},
+                                   {"time", "2027-02-30T09:30:00Z"},
+                                   {"time", "01/02/2027"},
+                                   {"time", "9999-01-01T00:00:00Z"}})
+    EXPECT_THAT(one(type, cell), HasSubstr(std::string("the value of \"x\", \"") + cell + "\", is not"));
+}
+
+TEST(Csv, ANumberInAnotherSpellingIsNeverTakenForAString) {
+  for (const std::string cell : {"1,5", "1,234.50", "1 234", "$3", "3 €", "(12)", "5%", "12-", "\u22125"})
+    EXPECT_THAT(read_all("x;y\n" + cell + ";1"), ElementsAre(HasSubstr("is not a plain number"))) << cell;
+  for (const std::string cell : {"10.0.0.1", "2027-01-08", "09:30", "A1", "-"})
+    EXPECT_THAT(read_all("x\n" + cell), ElementsAre("x='" + cell + "'"));
+  EXPECT_THAT(read_all("x;y\n1,5;a,b\n1.234;1", "", /*has_decimal_comma=*/true),
+              ElementsAre("x=1.5 y='a,b'", HasSubstr("is not a plain number")));
+}
+
+TEST(Csv, ARowThatDoesNotFitIsRefusedAlone) {
+  EXPECT_THAT(read_all("a,b\n1\n1,2,3\na,b\n1,2\n"),
+              ElementsAre(HasSubstr("column 2 has no cell"), HasSubstr("column 3 has a value but no name"),
+                          "it repeats the header", "a=1 b=2"));
+}
+
+TEST(Csv, NothingIsReadUnderABadHeader) {
+  for (const std::string& header : {std::string("AAB,1.5"),
+                                    {"a,a"},
+                                    {"a,b\u200b"},
+                                    {"\xff\xfe"
+                                     "a\0,\0b\0",
+                                     8}})
+    EXPECT_THAT(read_all(header + "\n1,2\n"), ElementsAre(testing::StartsWith("failure: the first row")));
+  EXPECT_THAT(read_all("a,b\n1,2\n", "c:float"), ElementsAre(HasSubstr("it lacks \"c\"")));
+  EXPECT_FALSE(read_column_types("a:decimal"));
+}
+
+}  // namespace
+}  // namespace weir::csv

@@ -1,0 +1,63 @@
+#include "admin/csv/records.h"
+
+#include <algorithm>
+#include <array>
+
+namespace weir::csv {
+namespace {
+
+std::string_view trimmed(std::string_view text) {
+  text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
+  return text.substr(0, text.find_last_not_of(" \t") + 1);
+}
+
+}  // namespace
+
+char RecordReader::delimiter_of(std::string_view header) {
+  std::array<std::size_t, 256> counts{};
+  bool is_quoted = false;
+  for (const unsigned char letter : header) {
+    is_quoted ^= letter == '"';
+    counts[letter] += !is_quoted;
+  }
+  return std::ranges::max(std::string_view(",;\t|"), {}, [&](unsigned char letter) { return counts[letter]; });
+}
+
+void RecordReader::read_quoted(std::string_view& rest) {
+  for (;;) {
+    const std::size_t quote = rest.find('"');
+    fields_.back().append(rest.substr(0, quote));
+    is_in_quotes_ = quote == rest.npos;
+    rest.remove_prefix(is_in_quotes_ ? rest.size() : quote + 1);
+    if (!rest.starts_with('"')) return;
+    fields_.back() += '"';
+    rest.remove_prefix(1);
+  }
+}
+
+RecordReader::Outcome RecordReader::read(std::string_view line) {
+  if (is_in_quotes_) {
+    fields_.back() += '\n';
+  } else {
+    fields_.clear();
+  }
+  for (;;) {
+    const auto up_to_delimiter = [&] { return line.substr(0, line.find(delimiter_)); };
+    if (is_in_quotes_ || trimmed(up_to_delimiter()).starts_with('"')) {
+      if (!is_in_quotes_) {
+        fields_.emplace_back();
+        line.remove_prefix(line.find('"') + 1);
+      }
+      read_quoted(line);
+      if (is_in_quotes_) return Outcome::unfinished;
+      if (!trimmed(up_to_delimiter()).empty()) return Outcome::stray_text;
+    } else {
+      fields_.emplace_back(trimmed(up_to_delimiter()));
+    }
+    const std::size_t delimiter = line.find(delimiter_);
+    if (delimiter == line.npos) return Outcome::record;
+    line.remove_prefix(delimiter + 1);
+  }
+}
+
+}  // namespace weir::csv

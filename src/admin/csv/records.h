@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace weir::csv {
+
+/// Splits lines into the fields of RFC 4180. Spaces around a field, or around its quotes, are not part of it.
+class RecordReader {
+ public:
+  enum class Outcome {
+    record,
+    unfinished,  ///< A quoted field goes on in the next line.
+    stray_text,  ///< Something follows a field's closing quote. The record is dropped.
+  };
+
+  /// Whichever of comma, semicolon, tab and bar the line has most of, outside quotes.
+  static char delimiter_of(std::string_view header);
+
+  explicit RecordReader(char delimiter) : delimiter_(delimiter) {}
+
+  /// `line` has no line ending.
+  Outcome read(std::string_view line);
+  /// Those of the last record, or as much of an unfinished one as has been read.
+  const std::vector<std::string>& fields() const { return fields_; }
+  bool is_unfinished() const { return is_in_quotes_; }
+
+ private:
+  /// Takes the text up to the closing quote, or all of it.
+  void read_quoted(std::string_view& rest);
+
+  char delimiter_;
+  std::vector<std::string> fields_;
+  bool is_in_quotes_ = false;
+};
+
+}  // namespace weir::csv
