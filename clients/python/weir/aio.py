@@ -6,7 +6,7 @@ For a timeout use `asyncio.timeout`: a call that is cancelled while it waits los
 
 import asyncio
 import inspect
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from contextlib import suppress
 from types import TracebackType
 from typing import Self, TypeVar, cast
