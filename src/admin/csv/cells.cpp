@@ -89,7 +89,12 @@ std::optional<std::string> set_cell(Event& event, std::string_view name, ColumnT
     }
   }
   if (type == ColumnType::untyped) {
-    set_untyped(event, name, text);
+    // Spreadsheets write TRUE and FALSE, which set_untyped() would show as text.
+    if (const std::optional<Value> reading = read_untyped(text); reading && type_of(*reading) == Type::boolean) {
+      event.set(name, *reading).set_second_value(name, std::string_view(text));
+    } else {
+      set_untyped(event, name, text);
+    }
   } else if (const std::optional<Value> value = read_as(type, text)) {
     event.set(name, *value);
   } else {

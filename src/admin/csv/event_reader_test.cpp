@@ -34,7 +34,7 @@ std::vector<std::string> read_all(const std::string& text, std::string_view type
 }
 
 TEST(Csv, ReadsTheSameHoweverItWasSaved) {
-  for (const char* text : {"sym,bid,open\nAAB,1.5,true\nAAC,,false\n", "sym;bid;open\nAAB;1.5;true\nAAC;;false",
+  for (const char* text : {"sym,bid,open\nAAB,1.5,true\nAAC,,false\n", "sym;bid;open\nAAB;1.5;TRUE\nAAC;;False",
                            "\nsym\tbid\topen\t\nAAB\t1.5\ttrue\t\n\t\t\t\nAAC\t\tfalse\t\n\n",
                            "sep=;\n\"sym\"; bid ;open\n \"AAB\" ; \"1.5\";true\nAAC; ;false;\n"})
     EXPECT_THAT(read_all(text), ElementsAre("sym='AAB' bid=1.5 open=true", "sym='AAC' open=false")) << text;
