@@ -22,8 +22,22 @@ bool looks_like_a_number(std::string text) {
       text.find_first_not_of("-)%$ ", last + 1) != text.npos)
     return false;
   const std::string_view digits = std::string_view(text).substr(first, last + 1 - first);
-  const bool is_address_or_date = std::ranges::count(digits, '.') > 1 && digits.find(',') == digits.npos;
+  const bool has_thousands =
+      digits.size() > 8 && digits.find('.') == digits.size() - 8 && digits[digits.size() - 4] == '.';
+  const bool is_address_or_date =
+      std::ranges::count(digits, '.') > 1 && digits.find(',') == digits.npos && !has_thousands;
   return digits.find_first_not_of("0123456789.,'$ ") == digits.npos && !is_address_or_date;
+}
+
+/// Gives a number a decimal point. Returns false for one in another spelling: as a string it would pass no test on
+/// numbers, and nobody would know why.
+bool normalise_number(std::string& text, bool has_decimal_comma) {
+  const bool has_other_mark = text.find(has_decimal_comma ? '.' : ',') != text.npos;
+  std::string with_point = text;
+  std::ranges::replace(with_point, ',', '.');
+  if (!read_untyped(with_point)) return !looks_like_a_number(text);
+  text = std::move(with_point);
+  return !has_other_mark;
 }
 
 std::optional<std::int64_t> read_time(std::string text) {
@@ -79,14 +93,9 @@ std::optional<std::string> set_cell(Event& event, std::string_view name, ColumnT
     event.set(name, std::string_view(text));
     return std::nullopt;
   }
-  if (type != ColumnType::time && (has_decimal_comma || !read_untyped(text)) && looks_like_a_number(text)) {
-    // As a string it would pass no test on numbers, and nobody would know why.
-    const bool has_other_mark = has_decimal_comma && text.find('.') != text.npos;
-    if (has_decimal_comma) std::ranges::replace(text, ',', '.');
-    if (has_other_mark || !read_untyped(text)) {
-      return "is not a plain number; save the column without separators or signs of currency, give --decimal-comma if "
-             "that is its decimal mark, or give it the type string";
-    }
+  if (type != ColumnType::time && !normalise_number(text, has_decimal_comma)) {
+    return "is not a plain number; save the column without separators or signs of currency, give --decimal-comma if "
+           "that is its decimal mark, or give it the type string";
   }
   if (type == ColumnType::untyped) {
     // Spreadsheets write TRUE and FALSE, which set_untyped() would show as text.

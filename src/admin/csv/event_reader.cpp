@@ -51,11 +51,12 @@ std::optional<Result<EventView>> EventReader::read(std::string_view line) {
   if (outcome == RecordReader::Outcome::stray_text) {
     const Error error{Code::invalid_event, fmt::format("there is text after the closing quote in column {}; a quote "
                                                        "within quotes is written twice",
-                                                       fields.size())};
+                                                       records_->stray_text_in())};
     if (!columns_.empty()) return error;
     failure_ = error;
   } else if (outcome == RecordReader::Outcome::unfinished) {
-    if (fields.back().size() > kMaxEventBytes) failure_ = Error{Code::event_too_large, "a quote is not closed"};
+    if (fields.size() > 4 * kMaxAttributes || bytes_of(fields) > kMaxEventBytes)
+      failure_ = Error{Code::event_too_large, "a quote is not closed"};
   } else if (bytes_of(fields) > 0) {
     if (!columns_.empty()) return take_row(fields);
     take_header(fields);

@@ -41,7 +41,7 @@ TEST(Csv, ReadsTheSameHoweverItWasSaved) {
 }
 
 TEST(Csv, QuotesHoldDelimitersQuotesAndLines) {
-  EXPECT_THAT(read_all("a,b\n\"x, \"\"y\"\"\n\nz\",5\" disk\n\"x\"y,1\nlast,1\n"),
+  EXPECT_THAT(read_all("a,b\n\"x, \"\"y\"\"\n\nz\",5\" disk\n\"x\"y,\"1\n2,3\"\nlast,1\n"),
               ElementsAre("a='x, \"y\"\n\nz' b='5\" disk'", HasSubstr("after the closing quote"), "a='last' b=1"));
 }
 
@@ -77,7 +77,8 @@ TEST(Csv, DeclaredTypesAreKeptOrTheRowIsRefused) {
 }
 
 TEST(Csv, ANumberInAnotherSpellingIsNeverTakenForAString) {
-  for (const std::string cell : {"1,5", "1,234.50", "1 234", "$3", "3 €", "(12)", "5%", "12-", "\u22125"})
+  for (const std::string cell :
+       {"1,5", "1,5E-03", "1.234.567", "1,234.50", "1 234", "$3", "3 €", "(12)", "5%", "12-", "\u22125"})
     EXPECT_THAT(read_all("x;y\n" + cell + ";1"), ElementsAre(HasSubstr("is not a plain number"))) << cell;
   for (const std::string cell : {"10.0.0.1", "2027-01-08", "09:30", "A1", "-"})
     EXPECT_THAT(read_all("x\n" + cell), ElementsAre("x='" + cell + "'"));

@@ -40,6 +40,7 @@ RecordReader::Outcome RecordReader::read(std::string_view line) {
     fields_.back() += '\n';
   } else {
     fields_.clear();
+    stray_text_in_ = 0;
   }
   for (;;) {
     const auto up_to_delimiter = [&] { return line.substr(0, line.find(delimiter_)); };
@@ -50,12 +51,12 @@ RecordReader::Outcome RecordReader::read(std::string_view line) {
       }
       read_quoted(line);
       if (is_in_quotes_) return Outcome::unfinished;
-      if (!trimmed(up_to_delimiter()).empty()) return Outcome::stray_text;
+      if (!trimmed(up_to_delimiter()).empty()) stray_text_in_ = fields_.size();
     } else {
       fields_.emplace_back(trimmed(up_to_delimiter()));
     }
     const std::size_t delimiter = line.find(delimiter_);
-    if (delimiter == line.npos) return Outcome::record;
+    if (delimiter == line.npos) return stray_text_in_ ? Outcome::stray_text : Outcome::record;
     line.remove_prefix(delimiter + 1);
   }
 }

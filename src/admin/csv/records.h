@@ -12,7 +12,7 @@ class RecordReader {
   enum class Outcome {
     record,
     unfinished,  ///< A quoted field goes on in the next line.
-    stray_text,  ///< Something follows a field's closing quote. The record is dropped.
+    stray_text,  ///< Something follows a field's closing quote. The record has ended, and is no good.
   };
 
   /// Whichever of comma, semicolon, tab and bar the line has most of, outside quotes.
@@ -24,6 +24,8 @@ class RecordReader {
   Outcome read(std::string_view line);
   /// Those of the last record, or as much of an unfinished one as has been read.
   const std::vector<std::string>& fields() const { return fields_; }
+  /// The column, from 1, that had stray text.
+  std::size_t stray_text_in() const { return stray_text_in_; }
   bool is_unfinished() const { return is_in_quotes_; }
 
  private:
@@ -32,6 +34,7 @@ class RecordReader {
 
   char delimiter_;
   std::vector<std::string> fields_;
+  std::size_t stray_text_in_ = 0;
   bool is_in_quotes_ = false;
 };
 
