@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "core/flow/messages.h"
 #include "protocol/delta_encoding.h"
 
@@ -90,6 +91,8 @@ class EventList {
   }
   std::size_t size() const { return items_.size(); }
   std::size_t bytes() const { return bytes_.size(); }
+
+  void prefetch(std::size_t index) const { weir::prefetch(&items_[index]); }
 
   /// The event's bytes are valid until the list changes.
   Event operator[](std::size_t index) const {

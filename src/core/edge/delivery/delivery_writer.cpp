@@ -6,21 +6,18 @@
 
 namespace weir {
 
-void DeliveryWriter::write(const Shard::Output& output) {
-  context_.telemetry.counters[metric::deliveries] += output.deliveries;
-  for (const Shard::Piece& piece : output.sent) prefetch(piece.session);
-  for (const Shard::Piece& piece : output.sent) prefetch(piece.session->connection);
-  const std::shared_ptr<const void> owner = output.frames;
-  for (const Shard::Piece& piece : output.sent) {
-    ClientConnection& connection = *piece.session->connection;
-    note_written(connection);
-    std::uint32_t& since_routine = connection.output.edit().bytes_since_routine;
-    since_routine = std::min<std::size_t>(since_routine + piece.bytes, UINT32_MAX);
-    network_.share(connection.id, output.frames->view().substr(piece.start, piece.bytes), owner);
+void DeliveryWriter::write(const Shard& shard) {
+  context_.telemetry.counters[metric::deliveries] += shard.deliveries;
+  for (const auto& piece : shard.sent) prefetch(piece.recipient);
+  const std::shared_ptr<const void> owner = shard.frames;
+  for (const auto& [connection, start, bytes] : shard.sent) {
+    note_written(*connection);
+    std::uint32_t& since_routine = connection->output.edit().bytes_since_routine;
+    since_routine = std::min<std::size_t>(since_routine + bytes, UINT32_MAX);
+    network_.share(connection->id, shard.frames->view().substr(start, bytes), owner);
   }
-  for (const Shard::Piece& piece : output.held)
-    hold(*piece.session, output.held_frames.view().substr(piece.start, piece.bytes));
-  for (Session* session : output.overflowed) overflows_.add(*session);
+  for (const auto& [session, start, bytes] : shard.held) hold(*session, shard.held_frames.view().substr(start, bytes));
+  for (Session* session : shard.overflowed) overflows_.add(*session);
 }
 
 void DeliveryWriter::note_written(ClientConnection& connection) {
@@ -56,7 +53,7 @@ void DeliveryWriter::discard_held(Session& session) {
   WEIR_CHECK(held_bytes_ >= session.held().size());
   held_bytes_ -= session.held().size();
   session.held.edit().release();
-  session.is_holding.edit() = false;
+  if (session.is_holding()) session.is_holding.edit() = false;  // A write would take the line from the workers.
 }
 
 void DeliveryWriter::forget(ClientConnection& connection) {

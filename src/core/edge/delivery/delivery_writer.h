@@ -16,7 +16,7 @@ class DeliveryWriter {
   DeliveryWriter(Context& context, Network& network, Overflows& overflows)
       : context_(context), network_(network), overflows_(overflows) {}
 
-  void write(const Shard::Output& output);
+  void write(const Shard& shard);
 
   // ---- Holding a session's events until its open change batch is acknowledged ----
 

@@ -36,8 +36,8 @@ Dispatcher::Outcome Dispatcher::collect(MatchingCosts& costs, RoundSizer& sizer)
     for (Session* session : slice.costs().dropped) overflows_.add_for_long_searches(*session);
   }
   for (const Shard& shard : round_.shards()) {
-    writer_.write(shard.output());
-    if (shard.output().frames) outcome.bytes += shard.output().frames->size();
+    writer_.write(shard);
+    if (shard.frames) outcome.bytes += shard.frames->size();
   }
   round_.report_to(sizer);
   round_.clear();

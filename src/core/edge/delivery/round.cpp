@@ -23,7 +23,11 @@ void RoundSizer::learn(std::size_t events, Work matching, Work encoding) {
 }
 
 Round::Round(Context& context, FilterTable& filters)
-    : context_(context), filters_(filters), slices_(context.workers.count()), shards_(context.workers.count()) {
+    : context_(context),
+      filters_(filters),
+      encoders_(context.workers.count()),
+      slices_(context.workers.count()),
+      shards_(context.workers.count()) {
   while (matchers_.size() < context.workers.count()) matchers_.push_back(std::make_unique<Matcher>(filters));
 }
 
@@ -52,7 +56,8 @@ void Round::run(std::size_t part, Worker worker) {
     const auto cut = [this](std::size_t slice) { return first_ + events_ * slice / size_.slices; };
     slices_[part].run(plan_, cut(part), cut(part + 1), part == 0, *matchers_[worker.index], worker.clock);
   } else {
-    shards_[part - size_.slices].run(delivered_slices(), part - size_.slices, size_.shards, most_bytes_);
+    encoders_[worker.index].run(delivered_slices(), std::span(shards_).first(size_.shards), part - size_.slices,
+                                most_bytes_);
   }
   parts_[part] = {worker.index, stopwatch.lap()};
 }

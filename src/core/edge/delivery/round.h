@@ -24,7 +24,7 @@ class RoundSizer {
 /// Turns a run of events into frames for clients, on the workers. The Dispatcher owns it, and uses it again and again.
 ///
 ///     Slice   by events        decodes and matches, with its worker's Matcher
-///     Shard   by connections   sorts the matches of all slices, and encodes them
+///     Shard   by connections   its worker's ShardEncoder sorts the matches of all slices, and encodes them
 ///
 /// From start() until it is done, it reads the FilterTable and the sessions that have filters in the index. Nothing
 /// that it reads of those may change meanwhile. It writes only to itself.
@@ -58,6 +58,7 @@ class Round {
   Context& context_;
   FilterTable& filters_;
   std::vector<std::unique_ptr<Matcher>> matchers_;  ///< By worker.
+  std::vector<ShardEncoder> encoders_;              ///< By worker.
   std::vector<Slice> slices_;
   std::vector<Shard> shards_;
 

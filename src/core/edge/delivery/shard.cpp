@@ -16,6 +16,14 @@ std::span<Match> first_run(std::span<Match> matches, Field Match::*field) {
   return matches.first(count);
 }
 
+void sort_recipients(std::span<Match> matches) {
+  const auto is_before = [](const Match& a, const Match& b) {
+    return a.channel != b.channel ? a.channel < b.channel : a.id < b.id;
+  };
+  if (matches.size() > 2) return std::sort(matches.begin(), matches.end(), is_before);
+  if (is_before(matches[1], matches[0])) std::swap(matches[0], matches[1]);
+}
+
 constexpr std::size_t most_recipient_bytes(std::size_t matches) { return 3 * matches * kMaxVarintBytes + 1; }
 
 /// Writes an event's list of recipients from its sorted matches. Returns the end, and counts the sessions.
@@ -34,16 +42,19 @@ constexpr std::size_t most_recipient_bytes(std::size_t matches) { return 3 * mat
 }  // namespace
 
 /// A counting sort, which keeps each connection's matches in the order of their events.
-void Shard::sort_by_connection(std::span<const Slice> slices, std::size_t index) {
+std::size_t ShardEncoder::sort_by_connection(std::span<const Slice> slices, std::size_t index) {
   for (const Slice& slice : slices) {
     for (const Match& match : slice.matches_of(index)) {
       if (match.connection >= ends_.size()) ends_.resize(2 * match.connection + 1);
-      if (ends_[match.connection]++ == 0) connections_.push_back(match.connection);
+      slice.events().prefetch(match.event);
+      if (ends_[match.connection]++ > 0) continue;
+      connections_.push_back(match.connection);
+      prefetch(&match.session->connection);
     }
   }
   std::uint32_t total = 0;
   for (const std::uint32_t connection : connections_) total += std::exchange(ends_[connection], total);
-  sorted_.resize(total);
+  if (sorted_.size() < total) sorted_.resize(total);
 
   for (const Slice& slice : slices) {
     Translation publishers, shapes;
@@ -52,6 +63,7 @@ void Shard::sort_by_connection(std::span<const Slice> slices, std::size_t index)
       if (std::exchange(last, match.event) != match.event) {
         flow::Event& event = events_.emplace_back(slice.events()[match.event]);
         prefetch(event.publication.event.data(), std::min<std::size_t>(event.publication.event.size(), 256));
+        prefetch(event.publication.publisher.data());
         wire::DictionaryIds& ids = event.dictionary_ids;
         ids.publisher = publishers.of(ids.publisher, [&] {
           dictionary_.note_publisher(event.publication.publisher);
@@ -67,10 +79,11 @@ void Shard::sort_by_connection(std::span<const Slice> slices, std::size_t index)
       placed.event = events_.size() - 1;
     }
   }
+  return total;
 }
 
 template <class Visit>
-void Shard::for_each_connection(Visit visit) {
+void ShardEncoder::for_each_connection(Visit visit) {
   std::uint32_t start = 0;
   for (const std::uint32_t connection : connections_) {
     visit(Matches(sorted_).subspan(start, ends_[connection] - start));
@@ -79,7 +92,7 @@ void Shard::for_each_connection(Visit visit) {
 }
 
 /// The largest share such that all connections fit if none gets more.
-std::size_t Shard::share_of_each_connection(std::size_t most_bytes) {
+std::size_t ShardEncoder::share_of_each_connection(std::size_t most_bytes) {
   std::vector<std::size_t> needs;
   for_each_connection([&](Matches matches) {
     std::size_t& bytes = needs.emplace_back(matches.size() * Slice::kBytesOfAMatch);
@@ -92,9 +105,11 @@ std::size_t Shard::share_of_each_connection(std::size_t most_bytes) {
   return SIZE_MAX;
 }
 
-void Shard::run(std::span<const Slice> slices, std::size_t index, std::size_t shards, std::size_t bytes_for_all) {
-  sort_by_connection(slices, index);
-  if (sorted_.empty()) return;
+void ShardEncoder::run(std::span<const Slice> slices, std::span<Shard> shards, std::size_t index,
+                       std::size_t bytes_for_all) {
+  const std::size_t own_matches = sort_by_connection(slices, index);
+  if (own_matches == 0) return;
+  shard_ = &shards[index];
   std::size_t unshared_bytes = 0, all_matches = 0;
   boost::unordered_flat_set<const Session*> dropped;
   for (const Slice& slice : slices) {
@@ -103,22 +118,23 @@ void Shard::run(std::span<const Slice> slices, std::size_t index, std::size_t sh
     dropped.insert(slice.costs().dropped.begin(), slice.costs().dropped.end());
   }
   // No shard knows what the others need. This gives them twice the bytes at most, and a lone connection all of them.
-  const std::size_t most_bytes = bytes_for_all * std::max(1.0 / shards, double(sorted_.size()) / all_matches);
+  const std::size_t most_bytes = bytes_for_all * std::max(1.0 / shards.size(), double(own_matches) / all_matches);
   const std::size_t share = unshared_bytes <= bytes_for_all ? SIZE_MAX : share_of_each_connection(most_bytes);
-  output_.frames = std::make_shared<Buffer>();
-  output_.frames->room(std::min(last_bytes_ + last_bytes_ / 2, unshared_bytes));
+  shard_->frames = std::make_shared<Buffer>();
+  shard_->frames->room(std::min({std::size_t(1.25 * bytes_of_a_match_ * own_matches), unshared_bytes, most_bytes}));
   for_each_connection([&](Matches matches) {
     const auto is_dropped = [&](const Match& match) { return dropped.contains(match.session); };
     if (!dropped.empty()) matches = {matches.begin(), std::ranges::remove_if(matches, is_dropped).begin()};
     if (!matches.empty()) encode(matches, share, most_bytes);
   });
-  last_bytes_ = output_.frames->size();
+  bytes_of_a_match_ = double(shard_->frames->size()) / own_matches;
+  clear();
 }
 
-void Shard::encode(Matches matches, std::size_t share, std::size_t most_bytes) {
-  Buffer& out = *output_.frames;
-  Session* const any_session = matches.front().session;
-  const std::size_t start = out.size(), used_before = start + output_.held_frames.size();
+void ShardEncoder::encode(Matches matches, std::size_t share, std::size_t most_bytes) {
+  Buffer& out = *shard_->frames;
+  const Session& any_session = *matches.front().session;
+  const std::size_t start = out.size(), used_before = start + shard_->held_frames.size();
   std::optional<std::size_t> frame_start;
   wire::DeltaEncoder delta_encoder;
   std::uint64_t deliveries = 0;
@@ -128,13 +144,12 @@ void Shard::encode(Matches matches, std::size_t share, std::size_t most_bytes) {
     const flow::Event& event = events_[recipients.front().event];
     if (share != SIZE_MAX) [[unlikely]] {
       // While there is room, one event may go beyond the share. Otherwise one that is larger would never be written.
-      const std::size_t total = out.size() + output_.held_frames.size(), used = total - used_before;
+      const std::size_t total = out.size() + shard_->held_frames.size(), used = total - used_before;
       if (used + (total > most_bytes ? event.publication.size() : 0) > share) break;
     }
     matches = matches.subspan(recipients.size());
-    if (recipients.size() > 1)
-      std::ranges::sort(recipients, {}, [](const Match& match) { return std::pair(match.channel, match.id); });
-    if (!holding_.empty() || !std::ranges::all_of(recipients, &Match::is_plain)) {
+    if (recipients.size() > 1) sort_recipients(recipients);
+    if (!holding_.empty() || !std::ranges::all_of(recipients, [](const Match& match) { return match.is_plain(); })) {
       recipients = set_aside_held(recipients);
       if (recipients.empty()) continue;
     }
@@ -148,18 +163,18 @@ void Shard::encode(Matches matches, std::size_t share, std::size_t most_bytes) {
     out.commit_to(write_recipients(to, recipients, deliveries));
   }
   for (const Match& match : matches)
-    if (output_.overflowed.empty() || output_.overflowed.back() != match.session)
-      output_.overflowed.push_back(match.session);
-  output_.deliveries += deliveries;
+    if (shard_->overflowed.empty() || shard_->overflowed.back() != match.session)
+      shard_->overflowed.push_back(match.session);
+  shard_->deliveries += deliveries;
   if (!frame_start) return;
   wire::end_frame(out, *frame_start, wire::ClientType::deliveries);
-  output_.sent.push_back({any_session, start, out.size() - start});
+  shard_->sent.push_back({any_session.connection, start, out.size() - start});
 }
 
 /// After a crash a session's open change batch may or may not be in force, so an event is sent now only if both
 /// outcomes agree on it. The first on which they differ is held, and so are all later ones, to keep their order.
 /// Returns the matches to be sent now, which it has moved to the front.
-Shard::Matches Shard::set_aside_held(const Matches of_an_event) {
+ShardEncoder::Matches ShardEncoder::set_aside_held(const Matches of_an_event) {
   using Phase = FilterTable::Phase;
   std::size_t kept = 0;
   for (Matches rest = of_an_event; !rest.empty();) {
@@ -183,8 +198,8 @@ Shard::Matches Shard::set_aside_held(const Matches of_an_event) {
   return of_an_event.first(kept);
 }
 
-void Shard::hold(Session* session, const flow::Event& event, Matches in_force) {
-  Buffer& out = output_.held_frames;
+void ShardEncoder::hold(Session* session, const flow::Event& event, Matches in_force) {
+  Buffer& out = shard_->held_frames;
   const std::size_t start = out.size();
   if (!in_force.empty()) {
     wire::begin_frame(out, wire::ClientType::deliveries);
@@ -193,22 +208,25 @@ void Shard::hold(Session* session, const flow::Event& event, Matches in_force) {
     out.commit_to(write_recipients(out.room(most_recipient_bytes(in_force.size())), in_force, sessions));
     wire::end_frame(out, start, wire::ClientType::deliveries);
   }
-  output_.held.push_back({session, start, out.size() - start});
+  shard_->held.push_back({session, start, out.size() - start});
 }
 
-void Shard::clear() {
+void ShardEncoder::clear() {
   for (const std::uint32_t connection : connections_) ends_[connection] = 0;
   connections_.clear();
   clear_for_next_round(events_);
-  clear_for_next_round(sorted_);
+  if (sorted_.size() * sizeof(Match) > kMostBytesKeptBetweenRounds) clear_for_next_round(sorted_);
   dictionary_.forget_if_many();
-  output_.frames.reset();
-  output_.sent.clear();
-  output_.held_frames.clear();
-  output_.held_frames.release_spare();
-  clear_for_next_round(output_.held);
-  clear_for_next_round(output_.overflowed);
-  output_.deliveries = 0;
+}
+
+void Shard::clear() {
+  frames.reset();
+  sent.clear();
+  held_frames.clear();
+  held_frames.release_spare();
+  clear_for_next_round(held);
+  clear_for_next_round(overflowed);
+  deliveries = 0;
 }
 
 }  // namespace weir

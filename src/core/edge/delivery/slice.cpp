@@ -17,7 +17,8 @@ void Slice::match(const Plan& plan, std::size_t first, Matcher& matcher, IsServe
     const std::size_t group = matcher.match(*events_, first + matched_, first + size_);
     if (group == 0) return;
     for (const Version version : found.all()) prefetch(&filters[version]);
-    for (const Version version : found.all()) prefetch(filters[version].session);
+    for (const Version version : found.all())
+      if (const Session* session = filters[version].session) prefetch(&session->state);
     for (std::size_t at = 0; at < group; ++at) {
       const auto index = static_cast<std::uint32_t>(first + matched_++);
       const Matches::Tags versions = found[at];
@@ -74,7 +75,7 @@ void Slice::run(const Plan& plan, std::size_t first, std::size_t end, bool is_fi
 
 void Slice::clear() {
   decoded_.clear();
-  for (std::vector<Match>& of_a_shard : matches_) clear_for_next_round(of_a_shard);
+  for (std::vector<Match>& of_a_shard : matches_) clear_for_next_round(of_a_shard, matches_.size());
   costs_.clear();
   long_searches_.clear();
   size_ = matched_ = wanted_ = kept_ = bytes_ = 0;

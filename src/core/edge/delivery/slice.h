@@ -18,12 +18,13 @@ struct Match {
   bool is_plain() const { return phase == FilterTable::Phase::steady && !is_holding; }
 };
 
+inline constexpr std::size_t kMostBytesKeptBetweenRounds = 2 << 20;
+
 /// Empties a list, and frees its memory if one exceptional round has made it large.
 template <class Item>
-void clear_for_next_round(std::vector<Item>& items) {
-  constexpr std::size_t kMostBytesKept = 2 << 20;
+void clear_for_next_round(std::vector<Item>& items, std::size_t lists_like_it = 1) {
   items.clear();
-  if (items.capacity() * sizeof(Item) > kMostBytesKept) items.shrink_to_fit();
+  if (items.capacity() * sizeof(Item) > kMostBytesKeptBetweenRounds / lists_like_it) items.shrink_to_fit();
 }
 
 /// The first stage of a Round, for a range of its events: it decodes and matches them, and deals the matches out to the

@@ -78,28 +78,30 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     OffsetVector beyond_gaps;  ///< For each stream at which it has stopped, where the lost events end.
   };
 
-  // The first cache line holds all that a delivery or a routine checkpoint touches.
-  State state = State::opening;
+  // The first cache line has the reference count, and what a checkpoint changes.
   /// Its record may be keeping refusals of changes that the client has already heard.
   OwnedBy<Checkpoints, bool> was_refused;
-  /// How many of the first pending changes are in the open change batch. Zero if none is open.
-  OwnedBy<ChangePipeline, std::uint16_t> batch_size;
-  wire::Channel channel = 0;
-  /// The number of its record. It is zero unless the session is attached to its group.
-  OwnedBy<SessionGroup, SessionTable::Number> number;
-  ClientConnection* connection = nullptr;
-  SessionGroup* group = nullptr;
-  std::uint32_t connection_slot = 0;  ///< A copy of that of `connection`.
-  /// Live events go to `held` until the open change batch is acknowledged.
-  OwnedBy<DeliveryWriter, bool> is_holding;
   /// An event for it was dropped, so it is about to fall behind.
   OwnedBy<Overflows, bool> has_overflowed;
+  /// How many of the first pending changes are in the open change batch. Zero if none is open.
+  OwnedBy<ChangePipeline, std::uint16_t> batch_size;
+  /// The number of its record. It is zero unless the session is attached to its group.
+  OwnedBy<SessionGroup, SessionTable::Number> number;
   /// The last offsets written to the group's log. If it opened with no filters, they are null until its first change.
   OwnedBy<SessionGroup, OffsetVector> logged;
+  std::string name;  ///< A copy of the name in its record, which a signal handler cannot read.
 
+  // The second has all that a round reads. It is seldom written, so every worker can keep it in its cache.
+  alignas(64) State state = State::opening;
+  /// Live events go to `held` until the open change batch is acknowledged.
+  OwnedBy<DeliveryWriter, bool> is_holding;
+  wire::Channel channel = 0;
+  std::uint32_t connection_slot = 0;  ///< A copy of that of `connection`.
+  ClientConnection* connection = nullptr;
+  SessionGroup* group = nullptr;
   Account* account = nullptr;  ///< Null in a cluster without security.
-  std::string name;            ///< A copy of the name in its record, which a signal handler cannot read.
-  OwnedBy<ChangePipeline, Changes> changes;
+
+  alignas(64) OwnedBy<ChangePipeline, Changes> changes;
   /// The fence that was requested when its stored filters had all been indexed. Zero until then.
   OwnedBy<FilterLoader, std::uint64_t> join_fence;
   /// The cost of its filters as last written to the group's log.

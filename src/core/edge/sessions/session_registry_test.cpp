@@ -81,7 +81,8 @@ TEST_F(SessionRegistryTest, WhatADeliveryTouchesIsInOneCacheLine) {
   const auto byte_offset = [](const void* field, const void* object) {
     return static_cast<const char*>(field) - static_cast<const char*>(object);
   };
-  EXPECT_LT(byte_offset(&session->account, session.get()), 64) << "the last of the hot fields";
+  EXPECT_EQ(byte_offset(&session->state, session.get()), 64);
+  EXPECT_EQ(byte_offset(&session->changes, session.get()), 128) << "the first field after those that rounds read";
   EXPECT_LE(byte_offset(&session->connection->backlog + 1, session->connection), 64);
 }
 
