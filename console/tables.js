@@ -18,6 +18,8 @@ export function showTables({ brokers, streams, slowest }) {
     broker: (broker) => broker.name,
     state: (broker) => broker.state,
     busy: (broker) => percent(broker.busy),
+    limit: ({ limit, limit_busy }) => (limit ? `${limit} ${percent(limit_busy)}` : "–"),
+    behind: (broker) => millis(broker.behind_ms),
     sessions: ({ figures }) => count(figures.sessions),
     filters: ({ figures }) => count(figures.subscriptions),
     "events/s": ({ figures }) => count(figures.published),

@@ -28,6 +28,7 @@
 #include "server/endpoints.h"
 #include "server/security.h"
 #include "server/settings.h"
+#include "server/thread_loads.h"
 #include "server/threads.h"
 
 namespace weir::server {
@@ -142,11 +143,13 @@ std::uint64_t random_number() {
 }
 
 BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, Workers& workers,
-                             const accept::Metrics& acceptor, const gateway::Metrics& stomp, directory::Runtime runtime,
-                             etcd::EtcdStore& store, const tls::Context& tls, CheckGateway check_gateway,
+                             const ThreadLoads& thread_loads, const accept::Metrics& acceptor,
+                             const gateway::Metrics& stomp, directory::Runtime runtime, etcd::EtcdStore& store,
+                             const tls::Context& tls, CheckGateway check_gateway,
                              std::function<std::uint64_t()> read_memory) {
-  const auto add_to_report = [&loop, &acceptor, &stomp, tls](boost::json::object& report) {
+  const auto add_to_report = [&loop, &thread_loads, &acceptor, &stomp, tls](boost::json::object& report) {
     add_runtime_metrics(loop, acceptor, stomp, report);
+    thread_loads.add_to(report);
     if (tls) add_certificate_expiry(tls.validity_left(), report);
   };
   return {.self = config.broker.member(),
@@ -231,7 +234,7 @@ class BrokerProcess final : public loop::Protocol {
                                             .reserve_bytes = config.tuning[setting::disk_reserve_bytes]}),
         store_({config.etcd, config.etcd_prefix(), network.source, std::bind_front(&loop::EventLoop::post, &loop_),
                 os::log, tls.etcd, random_number()}),
-        broker_(broker_options(config, loop_, pool_, acceptor_metrics_, stomp_metrics_,
+        broker_(broker_options(config, loop_, pool_, thread_loads_, acceptor_metrics_, stomp_metrics_,
                                runtime_for_directory(config, cluster), store_,
                                config.security ? network.tls.as_client : tls.etcd,
                                std::bind_front(&BrokerProcess::check_gateway, this),
@@ -264,6 +267,7 @@ class BrokerProcess final : public loop::Protocol {
   void begin_turn(Instant now) override {
     if (has_had_sighup && has_had_sighup.exchange(false)) reload_ = std::async(std::launch::async, &Tls::reload, &tls_);
     pool_.wait_for_stuck_parts(now);
+    thread_loads_.on_turn(now);
     broker_.begin_turn(now, loop_.strain().pressure());
     if (const auto token = disk_.take_flushed()) broker_.on_flushed(*token);
   }
@@ -344,6 +348,7 @@ class BrokerProcess final : public loop::Protocol {
   std::future<void> reload_;
   loop::EventLoop loop_;
   workers::Pool pool_;
+  ThreadLoads thread_loads_;
   std::optional<Error> failure_;
   bool must_restart_ = false;
   disk::FileDisk disk_;

@@ -30,6 +30,7 @@ constexpr Scalar kScalars[] = {
     {"gauges", "relays", "relays", "Relays running here."},
     {"gauges", "client_connections", "client_connections", "Clients' connections."},
     {"gauges", "lookups_waiting", "lookups_waiting", "Names that wait their turn to be looked up in etcd."},
+    {"gauges", "behind_ms", "behind_seconds", "About how long an acknowledged event takes to be written to subscribers here.", 1e3},
     {"gauges", "client_backlog_bytes", "client_backlog_bytes", "Deliveries that clients have yet to read."},
     {"gauges", "catch_up_buffer_bytes", "catch_up_buffer_bytes", "Events kept at this edge for sessions that are behind."},
     {"gauges", "memory_used_bytes", "memory_used_bytes", "Memory that counts against the limit."},
@@ -139,6 +140,17 @@ void write_logs(Exposition& out, const json::array& logs) {
   family("log_entries", "Entries that cannot be trimmed yet.", [](auto& log) { return number(log, "entries_kept"); });
 }
 
+void write_threads(Exposition& out, const json::array& threads) {
+  const auto family = [&](std::string_view name, std::string_view help, std::string_view key) {
+    out.family(name, help);
+    for (const json::value& load : threads)
+      out.sample(number(load, key) / 100.0, fmt::format("{{kind={}}}", in_quotes(text(load, "kind"))));
+  };
+  family("threads_busy_ratio", "Share of the last second for which these threads had work. Absent while nearly idle.",
+         "busy_percent");
+  family("threads_queued_ratio", "The part of that for which they waited for a core.", "queued_percent");
+}
+
 void write_notices(Exposition& out, json::object notices) {
   out.family("notices_total", "Notices of each kind, as named in the broker's log.");
   for (const std::string_view what : kAlarmingNotices) notices.emplace(what, 0);
@@ -183,6 +195,7 @@ std::string metrics_of(const json::value& report) {
     write_histogram(out, histogram(report, timing->key));
   }
   write_logs(out, list(report, "logs"));
+  write_threads(out, list(report, "threads"));
   write_notices(out, table(report, "notices"));
   return out.take();
 }

@@ -12,9 +12,10 @@ BOOST_DESCRIBE_STRUCT(Latency, (), (p50_ms, p99_ms))
 BOOST_DESCRIBE_STRUCT(Figures, (),
                       (published, forwarded, withheld, pulled, wanted, replayed, deliveries, changes, summary_updates,
                        bytes_between_sites, sessions, publishers, subscriptions, summary_entries, backlog_bytes,
-                       memory_bytes, cores, publish, change, fence, flush))
+                       memory_bytes, cores, publish, change, fence, flush, round))
 BOOST_DESCRIBE_STRUCT(BrokerOverview, (),
-                      (name, state, http, site, streams, relays, groups, backups, lag_ms, busy, figures))
+                      (name, state, http, site, streams, relays, groups, backups, lag_ms, busy, limit, limit_busy,
+                       behind_ms, figures))
 BOOST_DESCRIBE_STRUCT(LinkOverview, (), (from, to, forwarded, withheld))
 BOOST_DESCRIBE_STRUCT(StreamOverview, (), (name, primary, backup, state, epoch, entries_kept))
 BOOST_DESCRIBE_STRUCT(SlowSession, (), (name, broker, state, lag_ms))
@@ -48,7 +49,8 @@ constexpr std::pair<double Figures::*, std::string_view> kGauges[] = {
 constexpr std::pair<Latency Figures::*, std::string_view> kTimings[] = {{&Figures::publish, "publish"},
                                                                         {&Figures::change, "change"},
                                                                         {&Figures::fence, "fence"},
-                                                                        {&Figures::flush, "flush"}};
+                                                                        {&Figures::flush, "flush"},
+                                                                        {&Figures::round, "round"}};
 
 /// Two reports from the same run of one broker, and the time between them.
 struct Span {
@@ -125,6 +127,11 @@ BrokerOverview overview_of(const BrokerHealth& broker, const std::optional<Span>
   for (const json::value& session : list(broker.report, "slowest"))
     overview.lag_ms = std::max(overview.lag_ms, number(session, "lag_ms"));
   if (span) overview.busy = span->rate("runtime", "busy_us") / 1e6;
+  if (const json::array& threads = list(broker.report, "threads"); !threads.empty()) {
+    overview.limit = text(threads.front(), "kind");
+    overview.limit_busy = number(threads.front(), "busy_percent") / 100.0;
+  }
+  overview.behind_ms = number(field(broker.report, "gauges"), "behind_ms");
   overview.figures = figures_of({&broker}, span ? std::vector{*span} : std::vector<Span>());
   return overview;
 }

@@ -22,7 +22,7 @@ struct Figures {
   // These are present values.
   double sessions = 0, publishers = 0, subscriptions = 0, summary_entries = 0, backlog_bytes = 0, memory_bytes = 0;
   double cores = 0;
-  Latency publish, change, fence, flush;
+  Latency publish, change, fence, flush, round;
 };
 
 struct BrokerOverview {
@@ -31,6 +31,10 @@ struct BrokerOverview {
   std::uint64_t streams = 0, relays = 0, groups = 0, backups = 0;  ///< Streams and groups that it leads.
   std::uint64_t lag_ms = 0;                                        ///< The lag of its slowest session.
   double busy = 0;                                                 ///< The share of the time that its loop worked.
+  /// Its busiest kind of threads, and their share of the time. It is empty while the broker is nearly idle.
+  std::string limit;
+  double limit_busy = 0;
+  std::uint64_t behind_ms = 0;  ///< How late its live deliveries are.
   Figures figures;
 };
 

@@ -102,6 +102,7 @@ json::object gauges_of(Roles& roles) {
           {"client_connections", roles.front_end.connections()},
           {"proxied_clients", roles.front_end.proxy().connections()},
           {"lookups_waiting", roles.front_end.lookups_waiting()},
+          {"behind_ms", roles.edge.behind() / 1ms},
           {"client_backlog_bytes", roles.edge.backlog_bytes()},
           {"catch_up_buffer_bytes", roles.edge.catch_up_buffer_bytes()},
           {"memory_used_bytes", shedder.reading().used},

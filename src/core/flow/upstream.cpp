@@ -153,8 +153,18 @@ void Upstream::sync_summary() {
 void Upstream::time_fences() {
   Context& context = flows_.context;
   const flow::FenceNumber done = fences_in_flight_.empty() ? 0 : passed();
-  for (; !fences_in_flight_.empty() && fences_in_flight_.front().first <= done; fences_in_flight_.pop_front())
-    context.telemetry.timings[metric::fence].record(context.clock.now - fences_in_flight_.front().second);
+  for (; !fences_in_flight_.empty() && fences_in_flight_.front().first <= done; fences_in_flight_.pop_front()) {
+    last_fence_took_ = context.clock.now - fences_in_flight_.front().second;
+    last_fence_passed_at_ = context.clock.now;
+    context.telemetry.timings[metric::fence].record(last_fence_took_);
+  }
+}
+
+Duration Upstream::behind() const {
+  constexpr Duration kStillTelling = 3s;
+  const Instant now = flows_.context.clock.now;
+  return std::max(now - last_fence_passed_at_ < kStillTelling ? last_fence_took_ : Duration{},
+                  fences_in_flight_.empty() ? Duration{} : now - fences_in_flight_.front().second);
 }
 
 void Upstream::send_changes() {

@@ -45,6 +45,8 @@ class Upstream {
   /// The latest fence that has passed on every stream. The sink has been given the wanted events that were acknowledged
   /// before that fence was requested, and will be given every later event that the summary covered by then.
   flow::FenceNumber passed() const;
+  /// At an edge, how long events take to come from their primaries. A fence waits in the same queues, and shows that.
+  Duration behind() const;
   bool wants(flow::Stream stream) const { return receivers_[stream] != nullptr; }
   /// Whether that fence has yet to pass on that stream.
   bool awaits(flow::Stream stream, flow::FenceNumber fence) const {
@@ -82,6 +84,8 @@ class Upstream {
   Instant next_sync_slice_;
   /// An edge's fences that are in flight, with when each was sent.
   std::deque<std::pair<flow::FenceNumber, Instant>> fences_in_flight_;
+  Duration last_fence_took_{};
+  Instant last_fence_passed_at_;
   FloodPolicy flood_policy_;
   FloodPolicy::Totals totals_;
   Narrowing narrowing_;

@@ -30,6 +30,10 @@ class Pool final : public Workers {
   std::size_t count() const override { return 1 + threads_.size(); }
   std::unique_ptr<Job> start(Priority priority, Stages stages, Task task) override;
   Worker own_thread() const override { return inline_.own_thread(); }
+#ifdef WEIR_SANITIZED
+  /// Tests are too small to be worth a thread, and a sanitizer would then see none.
+  Duration least_part() const override { return 1ns; }
+#endif
 
   /// Call it in each turn. It waits for any part that has run for between one and two times `longest_part`. A broker
   /// with a hung worker then falls silent and is failed over, where its heartbeats would have kept its sessions stuck.

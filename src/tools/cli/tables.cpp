@@ -53,16 +53,17 @@ std::string totals_of(const admin::Overview& overview) {
          fmt::format("Summaries: {} entries cover {} filters of {} sessions, and keep {:.1f}% of events off links\n",
                      brief(total.summary_entries), brief(total.subscriptions), brief(total.sessions),
                      offered > 0 ? 100 * total.withheld / offered : 0) +
-         fmt::format("p50 / p99 in ms: publish {}, fence {}, change {}, flush {}\n", both(total.publish),
-                     both(total.fence), both(total.change), both(total.flush));
+         fmt::format("p50 / p99 in ms: publish {}, fence {}, round {}, change {}, flush {}\n", both(total.publish),
+                     both(total.fence), both(total.round), both(total.change), both(total.flush));
 }
 
 std::string broker_table(const admin::Overview& overview, std::size_t most) {
   std::vector<admin::BrokerOverview> brokers = overview.brokers;
   if (brokers.size() > most)
-    std::ranges::stable_sort(brokers, {}, [](const auto& one) { return std::pair(one.state == "up", -one.busy); });
+    std::ranges::stable_sort(
+        brokers, {}, [](const auto& one) { return std::pair(one.state == "up", -std::max(one.busy, one.limit_busy)); });
   std::vector<Row> rows{{"broker", "site", "state", "busy", "streams", "relays", "sessions", "filters", "events/s",
-                         "deliv/s", "changes/s", "p99 ms", "backlog", "lag"}};
+                         "deliv/s", "changes/s", "p99 ms", "backlog", "lag", "limit", "behind"}};
   for (const admin::BrokerOverview& broker : brokers) {
     const admin::Figures& its = broker.figures;
     rows.push_back({broker.name, fmt::to_string(broker.site), broker.state});
@@ -71,9 +72,11 @@ std::string broker_table(const admin::Overview& overview, std::size_t most) {
         rows.back().end(),
         {fmt::format("{:.0f}%", 100 * broker.busy), brief(broker.streams), brief(broker.relays), brief(its.sessions),
          brief(its.subscriptions), brief(its.published), brief(its.deliveries), brief(its.changes),
-         millis(its.change.p99_ms), brief(its.backlog_bytes) + 'B', lag(broker.lag_ms)});
+         millis(its.change.p99_ms), brief(its.backlog_bytes) + 'B', lag(broker.lag_ms),
+         broker.limit.empty() ? "-" : fmt::format("{} {:.0f}%", broker.limit, 100 * broker.limit_busy),
+         fmt::format("{} ms", broker.behind_ms)});
   }
-  return lay_out("<><>>>>>>>>>>>", std::move(rows), most);
+  return lay_out("<><>>>>>>>>>>><>", std::move(rows), most);
 }
 
 std::string stream_table(const admin::Overview& overview, std::size_t most) {

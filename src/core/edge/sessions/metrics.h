@@ -11,6 +11,8 @@ inline const Counter deliveries({"deliveries", "Events handed to a session."});
 inline const Counter deliveries_held({"deliveries_held", "Deliveries that waited for a change."});
 inline const Counter changes({"changes", "Subscribes, modifies and unsubscribes."});
 
+inline const Timing round({"round",
+                           "From the arrival of a round's first batch at this edge until its deliveries are written."});
 inline const Timing change({"change", "From a change's arrival to its acknowledgement."});
 
 }  // namespace weir::metric

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/time.h"
+
+namespace weir::os {
+
+struct ThreadTimes {
+  std::string name;  ///< See name_this_thread().
+  Duration ran{};
+  Duration queued{};  ///< It could have run, but had no processor.
+};
+
+/// The totals of each of this process's threads, by its number. It is empty if the kernel does not keep them.
+std::map<int, ThreadTimes> read_thread_times();
+
+}  // namespace weir::os
