@@ -14,7 +14,8 @@ namespace weir::tls {
 /// so an event loop needs to watch only the socket. The handshake happens within the ordinary calls.
 class Stream {
  public:
-  explicit Stream(const Context& context, const std::string& host = {});
+  /// A client names the `host` that it expects. If it names the `port` too, it may resume an earlier session there.
+  explicit Stream(const Context& context, const std::string& host = {}, const std::string& port = {});
   ~Stream();
   Stream(const Stream&) = delete;
   Stream& operator=(const Stream&) = delete;
@@ -27,6 +28,8 @@ class Stream {
   void encrypt(Buffer& plain, std::size_t most);
   /// From now on no record holds more plaintext than this, which must be between 512 bytes and 16 KiB.
   void limit_records(std::size_t bytes);
+  /// The key for sending is replaced whenever it has encrypted this much. Only tests need to change that.
+  void limit_key_use(std::uint64_t bytes) { bytes_per_key_ = bytes; }
   /// Adds close_notify to outgoing(), once, unless the stream has failed. Nothing can be encrypted afterwards.
   void close();
   /// What is ready for the other side. decrypt() may add to it too.
@@ -43,6 +46,7 @@ class Stream {
   /// Whether send() would have anything to do.
   bool has_to_send(const Buffer& plain) const { return !outgoing_.empty() || (established_ && !plain.empty()); }
   bool is_established() const { return established_; }
+  bool was_resumed() const;
   /// How much has arrived since the last plaintext, and cannot be decrypted until its record is whole.
   std::size_t unfinished_bytes() const { return unfinished_bytes_; }
   /// Hands OpenSSL's state to the caller, which must free it. The stream cannot be used afterwards.
@@ -62,8 +66,12 @@ class Stream {
   void on_ssl_error(int result);
 
   ssl_st* ssl_;
+  std::shared_ptr<SessionCache> sessions_;  ///< Null unless it is waiting for a session to keep.
+  std::string server_;
   Bytes incoming_;
   std::size_t unfinished_bytes_ = 0;
+  /// RFC 8446, section 5.5, allows AES-GCM about 2^38.5 bytes.
+  std::uint64_t bytes_per_key_ = std::uint64_t{1} << 36, bytes_under_key_ = 0;
   HandshakeLimit handshake_limit_;
   Buffer outgoing_;
   bool has_received_ = false, established_ = false, over_ = false, peer_is_plain_ = false;
