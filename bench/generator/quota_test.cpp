@@ -49,14 +49,15 @@ TEST(DefaultQuotas, AdmitAsManyWithWhatTheyTakeInSummaries) {
     const auto workload = make_workload({.shape = shape, .subscribers = 300, .subscriptions = count, .recorders = 0});
     Account account;
     KeyCounts keys;
-    std::uint32_t number = 0;
+    const FilterCompiler compiler(&account);
+    CompiledFilter compiled;
     for (const SubscriberPlan& plan : workload->subscribers) {
       for (const auto source = plan.changes(); source->due() == kStanding;) {
         PlannedChange change;
         source->take(change);
-        const Filter filter = *Filter::parse(change.selector);
-        account.here.filter_bytes += filter.footprint().cost(change.selector.size()).bytes;
-        keys.add(number++, account, filter);
+        ASSERT_EQ(compiler.compile(change.selector, compiled).code, Code::ok);
+        account.here.filter_bytes += compiled.cost.bytes;
+        keys.add(account, compiled.keys, nullptr);
       }
     }
     EXPECT_LT(account.here.filter_bytes * wanted / count, kDefaultQuotas.most.filter_bytes) << shape;
