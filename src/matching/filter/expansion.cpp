@@ -20,6 +20,9 @@ constexpr std::size_t kMaxAffixBytes = 64;
 // An infix of each length in use is looked up at every position in a string, so only these lengths are used.
 constexpr std::size_t kInfixLengths[] = {16, 11, 7, 5, 4, 3, 2, 1, 0};
 
+/// Room is made for this many alternatives or constraints at once, since moving them takes much of the time.
+constexpr std::size_t kUsualParts = 4;
+
 /// The most keys and constraints that multiplying out may yield, and may handle on the way.
 constexpr std::size_t kMaxWeight = 2 * kMaxSelectorMembers, kMaxWork = 16 * kMaxWeight;
 
@@ -45,6 +48,15 @@ bool differ_in_one_set(const Term& a, const Term& b) {
   return std::ranges::equal(a.constraints, b.constraints, [&](const Constraint& of_a, const Constraint& of_b) {
     return of_a == of_b || (of_a.dimension == of_b.dimension && of_a.is_set() && of_b.is_set() && ++differences == 1);
   });
+}
+
+/// Leaves room in each copy for that many more constraints.
+void copy_with_room(const Terms& terms, std::size_t room, Terms& copies) {
+  copies.resize(terms.size());
+  for (std::size_t i = 0; i < terms.size(); ++i) {
+    copies[i].constraints.reserve(terms[i].constraints.size() + room);
+    copies[i] = terms[i];
+  }
 }
 
 bool is_one_step(Bytes steps) {
@@ -87,7 +99,7 @@ class Expander {
 
   Expansion run() {
     Expansion expansion{Terms(1)};
-    expansion.terms[0].constraints.reserve(4);
+    expansion.terms[0].constraints.reserve(2 * kUsualParts);
     narrow_by_each(expansion, program_);
     if (!loosened_.empty()) narrow_by_loosened(expansion.terms);
     expansion.handled = std::min(work_, max_work_);
@@ -170,9 +182,11 @@ class Expander {
 
   void narrow_to_any(Terms& terms, Bytes steps) {
     if (is_one_step(steps)) return narrow(terms, Step::take(steps));
-    Terms choices;
+    Terms choices, branch;
+    choices.reserve(kUsualParts);
     while (!steps.empty()) {
-      Terms branch(1);
+      branch.clear();
+      branch.emplace_back().constraints.reserve(kUsualParts);
       narrow(branch, Step::take(steps));
       for (Term& term : branch) add_choice(choices, std::move(term));
     }
@@ -202,10 +216,18 @@ class Expander {
       choices.pop_back();
       choices.back() = hull(choices.back(), last);
     }
-    Terms product;
-    for (const Term& choice : choices) {
-      Terms part = terms;
-      for (const Constraint& constraint : choice.constraints) require(part, constraint);
+    if (terms.size() == 1 && terms[0].constraints.empty()) {
+      terms = std::move(choices);
+      return;
+    }
+    Terms product, part;
+    product.reserve(terms.size() * choices.size());
+    for (Term& choice : choices) {
+      if (&choice == &choices.back())
+        part = std::move(terms);
+      else
+        copy_with_room(terms, choice.constraints.size(), part);
+      for (Constraint& constraint : choice.constraints) require(part, std::move(constraint));
       std::ranges::move(part, std::back_inserter(product));
     }
     terms = std::move(product);
@@ -290,7 +312,7 @@ class Expander {
     require(terms, {{std::string(step.attribute), facet, static_cast<std::uint8_t>(part.size())}, {text_key(part)}});
   }
 
-  void require(Terms& terms, Constraint constraint) {
+  void require(Terms& terms, Constraint&& constraint) {
     if (constraint.interval.low > constraint.interval.high) return terms.clear();
     const std::size_t copies = terms.size() * constraint.keys.size();
     if (terms.size() > 1 && weight(terms) + copies > max_weight_ && copies > kMaxTerms) {

@@ -24,11 +24,13 @@ constexpr auto kContinuesName = [] {
 }();
 constexpr auto continues_name = [](char c) { return kContinuesName[static_cast<std::uint8_t>(c)]; };
 
+constexpr std::uint64_t fold_in(std::uint64_t word, char c) { return word << 8 | static_cast<std::uint8_t>(c | 0x20); }
+
 /// Packs a short word, ignoring case, into a number that a switch can use.
 constexpr std::uint64_t folded(Bytes word) {
   std::uint64_t number = 0;
-  for (const char c : word) number = number << 8 | static_cast<std::uint8_t>(c | 0x20);
-  return word.size() <= sizeof number ? number : 0;
+  for (const char c : word) number = fold_in(number, c);
+  return number;
 }
 
 /// Java lets underscores stand between digits. Returns false if one stands elsewhere.
@@ -62,24 +64,25 @@ std::string excerpt(Bytes text, std::size_t place) {
 
 }  // namespace
 
-void Lexer::fail(std::size_t place, std::string_view problem, Code code) {
+[[gnu::noinline]] void Lexer::fail(std::size_t place, std::string_view problem, Code code) {
   if (error_.code == Code::ok) error_ = {code, fmt::format("{}\n{}", problem, excerpt(text_, place))};
   at_ = text_.size();
   token_ = Token::end;
 }
 
-void Lexer::advance() {
-  while (is_space(peek())) ++at_;
-  start_ = at_;
+[[gnu::flatten]] void Lexer::advance() {
+  std::size_t at = at_;  // A local, because a member would be stored at each step.
+  while (at < text_.size() && is_space(text_[at])) ++at;
+  start_ = at_ = at;
   const char first = peek();
   if (at_ == text_.size())
     token_ = Token::end;
   else if (starts_name(first))
     read_word();
-  else if (is_digit(first) || is_at_number())
-    read_number();
   else if (first == '\'' || first == '"')
     read_quoted(first);
+  else if (is_digit(first) || ((first == '-' || first == '+' || first == '.') && is_at_number()))
+    read_number();
   else
     read_symbol();
 }
@@ -94,10 +97,18 @@ bool Lexer::is_at_number() const {
 }
 
 void Lexer::read_word() {
-  at_ = std::find_if_not(text_.begin() + at_, text_.end(), continues_name) - text_.begin();
+  std::size_t end = at_;
+  std::uint64_t word = 0;
+  std::uint8_t all_bits = 0;
+  for (; end < text_.size() && continues_name(text_[end]); ++end) {
+    word = fold_in(word, text_[end]);
+    all_bits |= text_[end];
+  }
+  at_ = end;
+  const bool is_short = at_ - start_ <= sizeof word;
   value_ = {.text = text_.substr(start_, at_ - start_)};
   token_ = [&] {
-    switch (const std::uint64_t word = folded(value_.text)) {
+    switch (is_short ? word : 0) {
       // clang-format off
       case folded("and"): return Token::and_;
       case folded("or"): return Token::or_;
@@ -116,10 +127,10 @@ void Lexer::read_word() {
         // clang-format on
     }
   }();
-  check_characters(start_, at_, /*is_quoted=*/false);
+  if (all_bits & 0x80) check_characters(start_, at_, /*is_quoted=*/false);
 }
 
-void Lexer::check_characters(std::size_t from, std::size_t to, bool is_quoted) {
+[[gnu::noinline]] void Lexer::check_characters(std::size_t from, std::size_t to, bool is_quoted) {
   if (origin_ == SelectorOrigin::stored) return;
   if (const auto found = find_misleading_character(text_.substr(from, to - from), is_quoted))
     fail(from + found->place, found->problem);
@@ -136,24 +147,35 @@ void Lexer::fail_as_number(std::string_view problem) {
 /// rounds correctly.
 bool Lexer::read_short_number() {
   constexpr std::size_t kMaxDigits = 15;
-  double digits = 0, scale = 1;
-  std::size_t length = 0;
-  for (; is_digit(peek(length)) && length < kMaxDigits; ++length) digits = digits * 10 + (peek(length) - '0');
-  if (length == 0) return false;
-  is_integer_ = peek(length) != '.';
-  if (!is_integer_)
-    for (++length; is_digit(peek(length)) && length <= kMaxDigits; ++length, scale *= 10)
-      digits = digits * 10 + (peek(length) - '0');
-  if (continues_name(peek(length))) return false;
-  at_ += length;
+  static constexpr double kPowersOfTen[] = {1,   1e1, 1e2,  1e3,  1e4,  1e5,  1e6,  1e7,
+                                            1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15};
+  const bool is_negative = peek() == '-';
+  const char *const first = text_.data() + at_ + is_negative, *const last = text_.data() + text_.size();
+  const char* end = first;
+  std::uint64_t digits = 0;
+  const auto read_digits = [&] {
+    const char* const from = end;
+    for (; end != last && is_digit(*end); ++end) digits = digits * 10 + (*end - '0');
+    return static_cast<std::size_t>(end - from);
+  };
+  const std::size_t whole = read_digits();
+  is_integer_ = end == last || *end != '.';
+  end += !is_integer_;
+  const std::size_t decimals = read_digits();
+  if (whole == 0 || whole + decimals > kMaxDigits || (end != last && continues_name(*end))) return false;
+  at_ = end - text_.data();
   token_ = Token::literal;
-  value_ = {Facet::number, digits / scale};
+  const double size = static_cast<std::int64_t>(digits) / kPowersOfTen[decimals];
+  value_ = {Facet::number, !is_negative ? size : is_integer_ ? 0 - size : -size};  // The integer -0 is 0.
   return true;
 }
 
-/// Reads any of Java's numeric literals but an octal one.
 void Lexer::read_number() {
-  if (read_short_number()) return;
+  if (!read_short_number()) read_any_number();
+}
+
+/// Reads any of Java's numeric literals but an octal one.
+[[gnu::noinline]] void Lexer::read_any_number() {
   const bool is_negative = peek() == '-';
   if (is_negative || peek() == '+') ++at_;
   const int radix = peek() != '0' ? 10 : (peek(1) | 0x20) == 'x' ? 16 : (peek(1) | 0x20) == 'b' ? 2 : 10;
@@ -212,39 +234,58 @@ void Lexer::read_real(Bytes digits, int radix, bool is_negative) {
     fail(start_, fmt::format("this number has more digits than a double keeps: the nearest is {}", value_.nearest));
 }
 
+[[gnu::noinline]] Bytes Lexer::unescape(Bytes quoted, char quote) {
+  std::string& plain = unescaped_.emplace_front();
+  for (std::size_t i = 0; i < quoted.size(); i += quoted[i] == quote ? 2 : 1) plain += quoted[i];
+  return plain;
+}
+
 // Single quotes make a string and double quotes a name. Inside either, the quote is written twice.
 void Lexer::read_quoted(char quote) {
   bool doubled = false;
-  for (++at_; peek() != quote || peek(1) == quote; ++at_) {
-    if (at_ >= text_.size()) return fail(start_, "this quote is never closed");
-    if (peek() == quote) {
-      doubled = true;
-      ++at_;
-    }
+  char all_bits = 0;
+  std::size_t end = at_ + 1;
+  for (;; end += 2) {
+    for (; end < text_.size() && text_[end] != quote; ++end) all_bits |= text_[end];
+    if (end >= text_.size()) return fail(start_, "this quote is never closed");
+    if (end + 1 == text_.size() || text_[end + 1] != quote) break;
+    doubled = true;
   }
-  Bytes inside = text_.substr(start_ + 1, at_++ - start_ - 1);
-  if (doubled) {
-    std::string& plain = unescaped_.emplace_front();
-    for (std::size_t i = 0; i < inside.size(); i += inside[i] == quote ? 2 : 1) plain += inside[i];
-    inside = plain;
-  }
+  at_ = end + 1;
+  Bytes inside = text_.substr(start_ + 1, end - start_ - 1);
+  if (doubled) inside = unescape(inside, quote);
   token_ = quote == '\'' ? Token::literal : Token::name;
   value_ = {.text = inside};
-  check_characters(start_ + 1, at_ - 1, /*is_quoted=*/true);
+  if (all_bits & 0x80) check_characters(start_ + 1, at_ - 1, /*is_quoted=*/true);
 }
 
 void Lexer::read_symbol() {
-  const auto is = [&](Bytes symbol, Token token) {
-    if (peek() != symbol[0] || (symbol.size() > 1 && peek(1) != symbol[1])) return false;
-    at_ += symbol.size();
-    token_ = token;
-    return true;
+  const char first = text_[at_++];
+  const auto then = [&](char second) {
+    const bool follows = peek() == second;
+    at_ += follows;
+    return follows;
   };
-  if (!(is(",", Token::comma) || is("(", Token::open) || is(")", Token::close) || is("=", Token::equal) ||
-        is("<>", Token::unequal) || is("<=", Token::at_most) || is("<", Token::less) || is(">=", Token::at_least) ||
-        is(">", Token::greater) || is("!=", Token::unequal) || is("+", Token::plus) || is("-", Token::minus) ||
-        is("*", Token::times) || is("/", Token::slash) || is("%", Token::percent)))
-    fail(start_, "unexpected character");
+  token_ = [&] {
+    switch (first) {
+      // clang-format off
+      case ',': return Token::comma;
+      case '(': return Token::open;
+      case ')': return Token::close;
+      case '=': return Token::equal;
+      case '<': return then('>') ? Token::unequal : then('=') ? Token::at_most : Token::less;
+      case '>': return then('=') ? Token::at_least : Token::greater;
+      case '!': return then('=') ? Token::unequal : Token::end;
+      case '+': return Token::plus;
+      case '-': return Token::minus;
+      case '*': return Token::times;
+      case '/': return Token::slash;
+      case '%': return Token::percent;
+      default: return Token::end;
+        // clang-format on
+    }
+  }();
+  if (token_ == Token::end) fail(start_, "unexpected character");
 }
 
 }  // namespace weir

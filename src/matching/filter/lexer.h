@@ -32,7 +32,7 @@ enum class Token : std::uint8_t {
   escape,
   is,
   null,
-  plus,
+  plus,  ///< This and those that follow are arithmetic.
   minus,
   times,  ///< This and those that follow bind more tightly than the two before.
   slash,
@@ -62,7 +62,7 @@ class Lexer {
     return true;
   }
 
-  void fail(std::size_t place, std::string_view problem, Code code = Code::invalid_filter);
+  [[gnu::cold]] void fail(std::size_t place, std::string_view problem, Code code = Code::invalid_filter);
   bool is_ok() const { return error_.code == Code::ok; }
   const Error& error() const { return error_; }
 
@@ -73,6 +73,8 @@ class Lexer {
   void read_whole(Bytes digits, int radix, bool is_negative);
   void read_real(Bytes digits, int radix, bool is_negative);
   bool read_short_number();
+  void read_any_number();
+  Bytes unescape(Bytes quoted, char quote);
   void read_quoted(char quote);
   void read_symbol();
   void check_characters(std::size_t from, std::size_t to, bool is_quoted);

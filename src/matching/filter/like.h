@@ -8,6 +8,10 @@ namespace weir {
 inline constexpr char kAnyRun = '\xff', kAnyCharacter = '\xfe';
 inline constexpr Bytes kWildcards = "\xff\xfe";
 
+inline bool has_wildcard(Bytes pattern) {
+  return pattern.find(kAnyRun) != Bytes::npos || pattern.find(kAnyCharacter) != Bytes::npos;
+}
+
 /// Takes time in proportion to the length of the text, times search_words() of the longest piece between two kAnyRun.
 bool like(Bytes text, Bytes pattern);
 

@@ -82,7 +82,7 @@ class Parser {
     const std::size_t written = out_.size();
     Operand subject = sum(negated);
     if (begins_test(lexer_.token())) {
-      take_out(subject, written, negated);
+      if (subject.kind == Kind::condition) take_out(subject, written, negated);
       test(subject, negated);
       count_test(subject.place);
     } else if (has_not) {
@@ -100,9 +100,8 @@ class Parser {
     count_test(operand.place);
   }
 
-  /// If the operand is a condition, moves it out of the program, which had `written` bytes before it.
-  void take_out(Operand& operand, std::size_t written, bool was_negated) {
-    if (operand.kind != Kind::condition) return;
+  /// Moves a condition out of the program, which had `written` bytes before it.
+  [[gnu::noinline]] void take_out(Operand& operand, std::size_t written, bool was_negated) {
     if (!lexer_.is_ok()) {
       operand.kind = Kind::unknown;
     } else if (Buffer positive; was_negated) {
@@ -169,7 +168,7 @@ class Parser {
     if (exceeds(lexer_.value().text.size(), kMaxPatternBytes, "bytes in a pattern")) return;
     const std::size_t place = lexer_.place();
     const Bytes written = string("expected a pattern in single quotes");
-    if (written.find_first_of(kWildcards) != Bytes::npos) return lexer_.fail(place, "this pattern is not UTF-8");
+    if (has_wildcard(written)) return lexer_.fail(place, "this pattern is not UTF-8");
     const Bytes escape = lexer_.take(Token::escape) ? escape_character() : Bytes{};
 
     std::string pattern;
@@ -202,22 +201,30 @@ class Parser {
   Operand operand() {
     const std::size_t written = out_.size();
     Operand read = sum(false);
-    take_out(read, written, false);
+    if (read.kind == Kind::condition) take_out(read, written, false);
     return read;
   }
 
+  /// Most operands have no arithmetic, and skip the rules for it.
   Operand sum(bool negated) {
-    Operand left = product(negated);
-    while (lexer_.token() == Token::plus || lexer_.token() == Token::minus) {
-      const Opcode opcode = lexer_.token() == Token::plus ? Opcode::add : Opcode::subtract;
-      lexer_.advance();
-      apply(opcode, left, product(false));
-    }
+    Operand left = is_at_sign() || lexer_.token() == Token::open ? signed_primary(negated) : word();
+    if (lexer_.token() >= Token::plus) finish_sum(left);
     return left;
   }
 
-  Operand product(bool negated) {
-    Operand left = signed_primary(negated);
+  bool is_at_sign() const { return lexer_.token() == Token::plus || lexer_.token() == Token::minus; }
+
+  [[gnu::noinline]] void finish_sum(Operand& left) {
+    for (finish_product(left); is_at_sign();) {
+      const Opcode opcode = lexer_.token() == Token::plus ? Opcode::add : Opcode::subtract;
+      lexer_.advance();
+      Operand right = signed_primary(false);
+      finish_product(right);
+      apply(opcode, left, right);
+    }
+  }
+
+  void finish_product(Operand& left) {
     while (lexer_.token() >= Token::times) {
       const Token sign = lexer_.token();
       lexer_.advance();
@@ -226,23 +233,21 @@ class Parser {
                                    : Opcode::modulo,
             left, signed_primary(false));
     }
-    return left;
   }
 
-  Operand signed_primary(bool negated) {
+  [[gnu::noinline]] Operand signed_primary(bool negated) {
     const std::size_t place = lexer_.place();
     int negations = 0;
     // A plus sign is two negations, because it too needs a number.
-    for (; lexer_.token() == Token::minus || lexer_.token() == Token::plus; lexer_.advance())
-      negations += lexer_.token() == Token::minus ? 1 : 2;
-    Operand read = primary(negated);
+    for (; is_at_sign(); lexer_.advance()) negations += lexer_.token() == Token::minus ? 1 : 2;
+    Operand read = lexer_.token() == Token::open ? parenthesised(negated) : word();
     read.place = place;
     for (; negations > 0 && lexer_.is_ok(); --negations) apply(Opcode::negate, read, read);
     return read;
   }
 
-  Operand primary(bool negated) {
-    if (lexer_.token() == Token::open) return parenthesised(negated);
+  /// Reads a name, a literal or NULL.
+  Operand word() {
     Operand read{.place = lexer_.place(), .value = lexer_.value(), .is_integer = lexer_.is_integer()};
     if (lexer_.take(Token::literal)) {
       read.kind = Kind::constant;
@@ -311,8 +316,11 @@ class Parser {
   }
   void fail(std::string_view problem) { lexer_.fail(lexer_.place(), problem); }
   bool exceeds(std::size_t count, std::size_t limit, std::string_view what) {
-    if (count > limit) lexer_.fail(lexer_.place(), fmt::format("more than {} {}", limit, what), Code::filter_too_large);
+    if (count > limit) fail_as_too_large(limit, what);
     return count > limit;
+  }
+  [[gnu::cold, gnu::noinline]] void fail_as_too_large(std::size_t limit, std::string_view what) {
+    lexer_.fail(lexer_.place(), fmt::format("more than {} {}", limit, what), Code::filter_too_large);
   }
 
   const Bytes selector_;

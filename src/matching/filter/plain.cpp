@@ -35,16 +35,31 @@ class PlainReader {
     if (constraint.attribute.empty() || constraint.attribute.size() > kMaxAttributeNameBytes) return false;
     if (!lexer_.take(Token::name) || !read_test(constraint) || constraints_.size() == kMaxConstraints) return false;
     const auto place = std::ranges::lower_bound(constraints_, constraint.attribute, {}, &ConstraintView::attribute);
-    if (place != constraints_.end() && place->attribute == constraint.attribute) return false;
+    if (place != constraints_.end() && place->attribute == constraint.attribute) return join_ranges(*place, constraint);
     constraints_.insert(place, constraint);
     return true;
+  }
+
+  /// Takes the second half of `x > 1 AND x < 2`.
+  static bool join_ranges(ConstraintView& held, const ConstraintView& added) {
+    const auto is_range = [](const ConstraintView& test) { return test.facet == Facet::number && test.keys.empty(); };
+    auto& [low, high] = held.interval;
+    low = std::max(low, added.interval.low);
+    high = std::min(high, added.interval.high);
+    return is_range(held) && is_range(added) && low <= high;
   }
 
   bool read_test(ConstraintView& constraint) {
     auto& [low, high] = constraint.interval;
     const Token test = lexer_.token();
+    if (test == Token::and_ || test == Token::end) {
+      members_.push_back(Literal::of(true));
+      return keys_.size() < kMaxKeys && finish_set(constraint, false);
+    }
     lexer_.advance();
     switch (test) {
+      case Token::is:
+        return keys_.size() < kMaxKeys && read_presence(constraint);
       case Token::equal:
       case Token::unequal:
         return read_member() && finish_set(constraint, test == Token::unequal);
@@ -69,6 +84,13 @@ class PlainReader {
       default:
         return false;
     }
+  }
+
+  bool read_presence(ConstraintView& constraint) {
+    members_.push_back(Literal::of(lexer_.take(Token::not_)));
+    finish_set(constraint, false);
+    constraint.facet = Facet::presence;
+    return lexer_.take(Token::null);
   }
 
   bool read_number(double& number) {

@@ -24,12 +24,13 @@ bool is_plain_and_compiled_alike(const std::string& selector) {
 }
 
 TEST(Plain, TakesOnlyWhatItCanDoExactly) {
-  for (const char* selector : {"b IN ('y','x','y') AND c BETWEEN 1.5 AND 2 AND a > -0.0", "a = TRUE", "a = 'eight by'",
-                               "a = 9007199254740993", "a <> 1 AND b NOT IN ('x')", "\"a\"\"b\" < 3"})
+  for (const char* selector : {"b IN ('y','x','y') AND c BETWEEN 1.5 AND 2 AND a > -0.0", "a = TRUE", "a AND b",
+                               "a > 1 AND b IS NOT NULL AND a < 2", "a = 'eight by'", "a = 9007199254740993",
+                               "a <> 1 AND b NOT IN ('x')", "\"a\"\"b\" < 3"})
     EXPECT_TRUE(is_plain_and_compiled_alike(selector)) << selector;
   for (const char* selector :
-       {"", "a", "a = 1 AND", "a = 1 !", "a = 1, 2", "a IN (1, 'x')", "a > 1 AND a < 2", "a > 'x'", "a <> TRUE",
-        "a > 9007199254740993", "a BETWEEN 2 AND 1", "\"\" = 1", "a = 1x"})
+       {"", "a = 1 AND", "a = 1 !", "a = 1, 2", "a IN (1, 'x')", "a > 2 AND a < 1", "a = 1 AND a < 2", "a > 1 + b",
+        "a > 'x'", "a <> TRUE", "a > 9007199254740993", "a BETWEEN 2 AND 1", "\"\" = 1", "a = 1x"})
     EXPECT_FALSE(is_plain_and_compiled_alike(selector)) << selector;
 }
 

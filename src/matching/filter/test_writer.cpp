@@ -137,7 +137,7 @@ void TestWriter::like(const Operand& subject, Bytes pattern, bool negated) {
   if (subject.kind == OperandKind::unknown) return result(std::nullopt, negated);
   if (!subject.is_variable()) return lexer_.fail(subject.place, "LIKE needs a string");
   const Bytes attribute = attribute_of(subject, Facet::text);
-  if (Literal whole{.text = pattern}; pattern.find_first_of(kWildcards) == Bytes::npos)
+  if (Literal whole{.text = pattern}; !has_wildcard(pattern))
     return members(attribute, {&whole, 1}, subject.place, negated);
   Step{Op::like, negated, Facet::text, attribute}.write(out_, [&] { out_.append(pattern); });
 }
