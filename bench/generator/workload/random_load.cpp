@@ -9,7 +9,7 @@
 namespace weir::bench {
 namespace {
 
-constexpr double kFullSubscriptions = 2e6, kMostMeanEventBytes = 380;
+constexpr double kFullSubscriptions = 2e6;
 
 /// A schema and its forms. A draw is thrown away only if its events are too large or it cannot have the fan-out.
 class RandomLoad {

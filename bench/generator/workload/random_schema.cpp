@@ -223,7 +223,7 @@ RandomSchema::RandomSchema(Random random) : clusters_(random, log_between(random
   const double key_share = random.uniform(), absent_share = random.chance(0.35) ? 0 : random.uniform();
   const int most_values = random.chance(0.25) ? log_between(random, 30, 3'000) : kMostValues;
   const int longest_name = log_between(random, 3, 13);
-  attributes_.resize(log_between(random, 2, kMostAttributes));
+  attributes_.resize(log_between(random, 3, kMostAttributes));
   for (RandomAttribute& attribute : attributes_) {
     write_letters(random(), random.between(1, longest_name), attribute.name);
     attribute.name += std::to_string(&attribute - attributes_.data());
@@ -240,9 +240,14 @@ RandomSchema::RandomSchema(Random random) : clusters_(random, log_between(random
   }
   anchor_measures(random);
   relate_measures(random);
-  least_payload_ = log_between(random, 16, 200);
-  most_payload_ = random.chance(0.5) ? least_payload_ : log_between(random, least_payload_, 500);
-  if (random.chance(0.2)) large_share_ = random.log_uniform(1e-4, 3e-3);
+  // Payloads take what room the attributes leave, so that wide events are not drawn less often than narrow ones.
+  const auto room = [&] { return kMostMeanEventBytes - mean_event_bytes(); };
+  constexpr int kLeastPayload = 16;
+  if (random.chance(0.2) && room() > 2 * kLeastPayload)
+    large_share_ = random.uniform(0.1, 1) * room() / (kLeastLargePayload + kMostLargePayload);
+  const int mean_payload = log_between(random, kLeastPayload, std::max(kLeastPayload, static_cast<int>(room())));
+  least_payload_ = random.chance(0.5) ? mean_payload : random.between(kLeastPayload, mean_payload);
+  most_payload_ = 2 * mean_payload - least_payload_;
 }
 
 void RandomSchema::anchor_measures(Random& random) {

@@ -103,6 +103,8 @@ struct RandomAttribute {
 /// What a clock attribute holds: nanoseconds since 1970, which are too many for a double.
 inline std::int64_t clock_reading(Micros when) { return 1'800'000'000'000'000'000 + 1000 * when; }
 
+inline constexpr double kMostMeanEventBytes = 390;
+
 /// The events of a random load. A key comes before the measures that are anchored to it.
 class RandomSchema {
  public:

@@ -4,7 +4,7 @@
 
 namespace weir {
 
-/// A fast path for the commonest selectors: comparisons, BETWEEN and IN on different attributes, joined by AND, whose
+/// A fast path for the commonest selectors: comparisons with literals, BETWEEN, IN and IS NULL, joined by AND, whose
 /// bounds are numbers that a double holds. Such a selector is one term and perhaps a remainder. This appends the same
 /// bytes as expand() and encode_term() would, without their allocations.
 ///
