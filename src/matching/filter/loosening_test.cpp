@@ -21,8 +21,8 @@ bool reaches(const Filter& filter, Value a, Value b) {
 }
 
 TEST(Loosening, IsNotNeededWithoutConstantsOfOnesOwn) {
-  for (const Bytes selector : {"a - b < 0.03", "a / b BETWEEN 0.99 AND 1.01", "a > b", "a = b", "(a + b) / 2 > 17",
-                               "100 * (a - b) / b > 1.5", "a % 16 IN (3, 4)", "a * b > 2 * 500"}) {
+  for (const Bytes selector : {"a - b < 0.03", "a / b BETWEEN 0.99 AND 1.01", "1.0 * a / b > 1.01", "a > b", "a = b",
+                               "(a + b) / 2 > 17", "100 * (a - b) / b > 1.5", "a % 16 IN (3, 4)", "a * b > 2 * 500"}) {
     const Filter filter = *Filter::parse(selector);
     EXPECT_TRUE(filter.terms_are_exact()) << selector;
     EXPECT_EQ(filter.terms().size(), 1u) << selector;
