@@ -44,9 +44,11 @@ class RandomForm::Writer {
   /// How the range that is being written shows its measure and its bounds.
   struct Sides {
     const MeasureAttribute* measure = nullptr;
-    std::string subject, before_bound;
+    std::string subject;
     std::int64_t origin = 0;
     bool has_arithmetic = false;
+    std::string before_bound, after_bound;
+    int multiple = 1;
   };
 
   const RandomAttribute& attribute_of(const FormPart& part) const { return form_.schema_->attributes()[part.column]; }
@@ -225,9 +227,16 @@ class RandomForm::Writer {
     const MeasureAttribute& measure = attribute.measure;
     const std::string& base = form_.schema_->attributes()[attribute.base].name;
     const unsigned spelling = part.spelling >> 8 & 15;
-    sides_ = {&measure, attribute.name, "", measure.origin, attribute.relation != Relation::none || spelling == 0};
+    sides_ = {&measure, attribute.name, measure.origin, attribute.relation != Relation::none || spelling == 0};
     if (attribute.relation == Relation::product) {
+      if (spelling < 4) sides_.subject += " * " + std::to_string(sides_.multiple = keys_.between(5, 99));
       sides_.subject += " * " + base;
+    } else if (const std::string& unit = form_.schema_->attributes()[attribute.unit].name;
+               attribute.relation == Relation::score && spelling < 10) {
+      sides_.before_bound = base + " + ";
+      sides_.after_bound = " * " + unit;
+    } else if (attribute.relation == Relation::score) {
+      sides_.subject = fmt::format("({} - {}) / {}", attribute.name, base, unit);
     } else if (attribute.relation != Relation::none && spelling < 8) {
       sides_.before_bound = base + (attribute.relation == Relation::ratio ? " * " : " + ");
     } else if (attribute.relation == Relation::difference) {
@@ -246,7 +255,8 @@ class RandomForm::Writer {
   /// Arithmetic on doubles rounds, so its bounds lie half a step off the values, on the `side` that means the same.
   void bound(std::int64_t step, int side) {
     put(sides_.before_bound);
-    sides_.measure->write(sides_.origin + step, sides_.has_arithmetic ? side : 0, out_);
+    sides_.measure->write(sides_.multiple * (sides_.origin + step), sides_.has_arithmetic ? side : 0, out_);
+    put(sides_.after_bound);
   }
 
   void compare(std::string_view comparison, std::int64_t step, int side) {

@@ -68,7 +68,13 @@ MeasureAttribute draw_measure(Random& random) {
   return measure;
 }
 
-Datum related(const Datum& base, Relation relation, const Datum& drawn) {
+void make_positive(MeasureAttribute& measure) { measure.origin = std::max(measure.origin, 1 - measure.step_at(0)); }
+
+Datum related(const RandomAttribute& attribute, const Datum& drawn, Row event) {
+  const Datum& base = event[attribute.base];
+  const Relation relation = attribute.relation;
+  if (relation == Relation::score)
+    return Datum::of_real(base.rounded() + drawn.real() * event[attribute.unit].rounded());
   if (drawn.kind == Datum::Kind::integer) return Datum::of_integer(base.integer() + drawn.integer());
   if (relation == Relation::difference) return Datum::of_real(base.rounded() + drawn.real());
   return Datum::of_real(relation == Relation::ratio ? base.rounded() * drawn.real() : drawn.real() / base.rounded());
@@ -85,7 +91,7 @@ std::string describe_attribute(const RandomAttribute& attribute, const std::vect
   const MeasureAttribute& measure = attribute.measure;
   std::string text = fmt::format("{} {}, about {:.0f} values", kCurves[static_cast<int>(measure.curve)],
                                  measure.decimals ? "double" : "integer", measure.steps);
-  constexpr std::string_view kRelations[] = {"", "difference from", "ratio to", "product with"};
+  constexpr std::string_view kRelations[] = {"", "difference from", "ratio to", "product with", "score against"};
   if (attribute.relation != Relation::none)
     text += fmt::format(", in its {} {}", kRelations[static_cast<int>(attribute.relation)], all[attribute.base].name);
   if (measure.anchor)
@@ -267,11 +273,11 @@ void RandomSchema::anchor_measures(Random& random) {
 
 void RandomSchema::relate_measures(Random& random) {
   const double related_share = random.chance(0.5) ? 0 : random.uniform(0.2, 0.8);
-  RandomAttribute* base = nullptr;
+  RandomAttribute *base = nullptr, *earlier_base = nullptr;
   for (RandomAttribute& attribute : attributes_) {
     if (attribute.kind != AttributeKind::measure) continue;
     if (!base || !random.chance(related_share)) {
-      base = &attribute;
+      earlier_base = std::exchange(base, &attribute);
       continue;
     }
     attribute.relation = static_cast<Relation>(Weighted{0, 3, 3, 1}(random));
@@ -279,11 +285,18 @@ void RandomSchema::relate_measures(Random& random) {
     base->presence = 1;
     MeasureAttribute &of_base = base->measure, &measure = attribute.measure;
     measure = draw_measure(random);
-    if (attribute.relation == Relation::difference) {
+    if (earlier_base && measure.salt % 3 == 0) {
+      attribute.relation = Relation::score;
+      attribute.unit = static_cast<int>(earlier_base - attributes_.data());
+      earlier_base->presence = 1;
+      make_positive(earlier_base->measure);
+      measure.decimals = static_cast<int>(std::log10(measure.steps));
+      measure.origin = 0;
+    } else if (attribute.relation == Relation::difference) {
       measure.decimals = of_base.decimals;
       measure.origin = 0;
     } else {
-      of_base.origin = std::max(of_base.origin, 1 - of_base.step_at(0));
+      make_positive(of_base);
       measure.decimals = std::max(measure.decimals, 1);
     }
     if (attribute.relation == Relation::ratio) {
@@ -319,8 +332,7 @@ std::uint32_t RandomSchema::write_event(Random& random, Micros when, std::span<D
       if (measure.anchor)
         quantile += measure.start_for(measure.anchor == kClusters ? cluster : values[*measure.anchor], when);
       row[column] = measure.datum(measure.step_at(quantile));
-      if (attribute.relation != Relation::none)
-        row[column] = related(row[attribute.base], attribute.relation, row[column]);
+      if (attribute.relation != Relation::none) row[column] = related(attribute, row[column], row);
     } else if (attribute.kind == AttributeKind::flag) {
       row[column] = Datum::of_boolean(random.chance(attribute.truth));
     } else {

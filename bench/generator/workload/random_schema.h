@@ -84,8 +84,9 @@ struct MeasureAttribute {
 inline constexpr int kClusters = -1;
 
 /// How a measure follows another, as an ask does a bid. The measure's own distribution is then that of the two's
-/// difference, ratio or product, and filters test it by arithmetic.
-enum class Relation : std::uint8_t { none, difference, ratio, product };
+/// difference, ratio or product, and filters test it by arithmetic. A score is a difference in units of a third
+/// measure.
+enum class Relation : std::uint8_t { none, difference, ratio, product, score };
 
 struct RandomAttribute {
   enum class Kind : std::uint8_t { key, measure, flag, clock };
@@ -97,6 +98,7 @@ struct RandomAttribute {
   MeasureAttribute measure;
   Relation relation = Relation::none;
   int base = 0;        ///< The column that it is related to, which comes before it and is never absent.
+  int unit = 0;        ///< Likewise, for a score.
   double truth = 0.5;  ///< How often a flag is true.
 };
 

@@ -156,6 +156,7 @@ class Evaluator {
     const Number right = operand(of_right);
     if (opcode <= Opcode::modulo) return arithmetic(opcode, left, right);
     if (opcode == Opcode::ratio) return Number::of(left.real() / right.real());
+    if (opcode == Opcode::product) return Number::of(left.real() * right.real());
     if (opcode >= Opcode::magnitude) return magnitude(opcode, left, right);
     if (left.is_known() && right.is_known()) return compare_numbers(opcode, left, right);
     if (opcode == Opcode::equality && of_left.boolean >= 0 && of_right.boolean >= 0)
@@ -183,7 +184,8 @@ std::string node_text(ExpressionNode node) {
     case Opcode::negate:
       return '-' + node_text(node.left());
     default:
-      constexpr Bytes kSigns[] = {"+", "-", "*", "/", "%", "order", "differ", "ratio", "magnitude", "real_magnitude"};
+      constexpr Bytes kSigns[] = {
+          "+", "-", "*", "/", "%", "order", "differ", "ratio", "product", "magnitude", "real_magnitude"};
       const Bytes sign = kSigns[static_cast<int>(opcode) - static_cast<int>(Opcode::add)];
       if (opcode <= Opcode::modulo)
         return fmt::format("({} {} {})", node_text(node.left()), sign, node_text(node.right()));

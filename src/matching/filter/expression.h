@@ -38,6 +38,7 @@ enum class Opcode : std::uint8_t {
   equality,  ///< 0 if two numbers, booleans or strings are equal, and otherwise 1.
   // No selector has these. They serve to loosen tests (loosening.h), and may be infinite.
   ratio,           ///< The quotient of the two as doubles.
+  product,         ///< Likewise.
   magnitude,       ///< The greater of the two absolute values.
   real_magnitude,  ///< The same, but zero for two integers whose difference cannot overflow.
 };

@@ -1,6 +1,7 @@
 #include "matching/filter/loosening.h"
 
 #include <algorithm>
+#include <array>
 #include <boost/container/static_vector.hpp>
 #include <cmath>
 
@@ -66,7 +67,7 @@ struct Summand {
 
 /// An expression as a sum, in exact arithmetic.
 struct Sum {
-  boost::container::static_vector<Summand, 2> variables;
+  boost::container::static_vector<Summand, 3> variables;
   Summand constant;
   double truncation = 0;       ///< The most that divisions of integers may drop.
   bool is_real = false;        ///< It is surely a double.
@@ -141,6 +142,21 @@ bool find_squares(Node node, std::vector<Node>& bases) {
   return true;
 }
 
+/// A variable, or one that is multiplied once by a constant.
+std::optional<Sum> multiple_of(Node node) {
+  const auto is_variable = [](Node part) { return part.opcode() == Opcode::attribute || is_shared(part); };
+  const bool is_multiple = node.opcode() == Opcode::multiply && (is_variable(node.left()) || is_variable(node.right()));
+  return is_variable(node) || is_multiple ? sum_of(node) : std::nullopt;
+}
+
+/// How large variables may be before their rounding blurs a difference of about `offset`. It is one of few values, so
+/// that many filters have the same exception.
+double limit_beside(double offset) {
+  constexpr int kHeadroomBits = 36, kBitsBetweenLimits = 8, kMostBits = 56;
+  const int bits = std::ilogb(std::clamp(offset, kLeastFactor, kMostFactor)) + kHeadroomBits;
+  return std::ldexp(1, std::min(bits & -kBitsBetweenLimits, kMostBits));
+}
+
 Constraint constraint_on(Bytes node, Interval interval) {
   const bool is_attribute = Node(node).opcode() == Opcode::attribute;
   return {{is_attribute ? std::string(Node(node).name()) : expression_of(node), Facet::number}, {}, interval};
@@ -155,25 +171,49 @@ class Loosener {
 
   void bound(const std::optional<Sum>& sum, Interval interval) {
     if (!sum || sum->variables.empty()) return;
-    interval.low = interval.low < -kMostBound ? -Interval::kInfinity : std::min(interval.low, kMostBound);
-    interval.high = interval.high > kMostBound ? Interval::kInfinity : std::max(interval.high, -kMostBound);
-    const Summand &first = sum->variables.front(), &second = sum->variables.back();
+    const Summand &first = sum->variables.front(), &last = sum->variables.back();
     if (sum->variables.size() == 1) {
       solve(first, sum->constant, sum->truncation, interval);
       return;
     }
     const auto size_of = [](double end) { return std::isinf(end) ? 0 : std::abs(end); };
     const double offset = sum->constant.weight + sum->truncation + size_of(interval.low) + size_of(interval.high);
-    // The variable that has a factor of its own is the reference, as `mid` is in `price > mid * 1.01`.
-    if (offset == 0 && second.weight == 1 && first.weight != 1)
-      bound_ratio(second, first, interval);
-    else if (offset == 0)
-      bound_ratio(first, second, interval);
-    else if (first.factor == -second.factor)
-      bound_difference(*sum, offset, interval);
+    if (sum->variables.size() == 2 && offset > 0 && first.factor == -last.factor)
+      return bound_difference(*sum, offset, interval);
+
+    // Only a sum's sign survives a division by a variable. `price > mid * 1.01 + 0.5` implies `price > mid * 1.01`.
+    const double doubt = sum->truncation + rounding_ * offset;
+    const Interval sign{interval.low - doubt >= sum->constant.factor ? 0 : -Interval::kInfinity,
+                        interval.high + doubt <= sum->constant.factor ? 0 : Interval::kInfinity};
+    if (sign == Interval{}) return;
+    // The variable that has a factor of its own is the reference, as `mid` is there.
+    if (sum->variables.size() == 3)
+      bound_score(*sum, sign);
+    else if (last.weight == 1 && first.weight != 1)
+      bound_ratio(last, first, sign);
+    else
+      bound_ratio(first, last, sign);
+  }
+
+  /// Takes the constants out of `size * 50 * price` or `250 * gain / cost`.
+  void bound_product(Node root, Interval interval) {
+    constexpr double kUnderflowOfAFactor = 1e-14;  // The least double times the greatest.
+    const bool divides = root.opcode() == Opcode::divide;
+    if (!divides && root.opcode() != Opcode::multiply) return;
+    const std::optional<Sum> left = multiple_of(root.left()), right = multiple_of(root.right());
+    if (!left || !right) return;
+    const Summand &x = left->variables[0], &y = right->variables[0];
+    const std::string node = Node::of(divides ? Opcode::ratio : Opcode::product, x.node, y.node);
+    const double factor = divides ? x.factor / y.factor : x.factor * y.factor;
+    const double error = !divides ? kUnderflowOfAFactor : left->is_real || right->is_real ? 0 : 1;
+    if (solve({node, factor, std::abs(factor)}, {}, error, interval) && divides) except_unless_positive(y);
   }
 
  private:
+  void except_unless_positive(const Summand& divisor) {
+    loosening_.exceptions.push_back(constraint_on(divisor.node, {.high = kLeastDivisor}));
+  }
+
   /// Bounds x, given that `x.factor * x + constant` came out within `error` of the interval, apart from rounding.
   bool solve(const Summand& x, const Summand& constant, double error, Interval interval) {
     const double relative = rounding_ * x.weight / std::abs(x.factor);
@@ -193,22 +233,34 @@ class Loosener {
   /// The interval's ends are zero or infinite, so dividing by a positive reference leaves them as they are.
   void bound_ratio(const Summand& x, const Summand& reference, Interval interval) {
     const std::string ratio = Node::of(Opcode::ratio, x.node, reference.node);
-    if (solve({ratio, x.factor, x.weight}, reference, 0, interval))
-      loosening_.exceptions.push_back(constraint_on(reference.node, {.high = kLeastDivisor}));
+    if (solve({ratio, x.factor, x.weight}, reference, 0, interval)) except_unless_positive(reference);
   }
 
-  /// Rounding grows with the variables while their difference does not, so variables that dwarf `offset` are an
-  /// exception. The limit is one of few values, so that many filters have the same exception.
+  /// Rounding grows with the variables while their difference does not, so very large ones are an exception.
   void bound_difference(const Sum& sum, double offset, Interval interval) {
-    constexpr int kHeadroomBits = 36, kBitsBetweenLimits = 8, kMostBits = 56;
     const auto [x, y] = std::ranges::minmax(sum.variables, {}, &Summand::node);
-    const int bits = std::ilogb(std::clamp(offset / x.weight, kLeastFactor, kMostFactor)) + kHeadroomBits;
-    const double limit = std::ldexp(1, std::min(bits & -kBitsBetweenLimits, kMostBits));
+    const double limit = limit_beside(offset / x.weight);
     const double error = sum.truncation + 2 * rounding_ * (x.weight + y.weight) * limit;
     const std::string difference = Node::of(Opcode::subtract, x.node, y.node);
     if (!solve({difference, x.factor, x.weight}, sum.constant, error, interval)) return;
     const Opcode opcode = sum.keeps_integers ? Opcode::real_magnitude : Opcode::magnitude;
     loosening_.exceptions.push_back(constraint_on(Node::of(opcode, x.node, y.node), {.low = limit}));
+  }
+
+  /// `price > mean + 2.5 * deviation` bounds a difference of two ratios, and has the exceptions of both kinds.
+  void bound_score(const Sum& sum, Interval interval) {
+    for (const auto [first, second, third] : {std::array{0, 1, 2}, {0, 2, 1}, {1, 2, 0}}) {
+      const Summand &x = sum.variables[first], &y = sum.variables[second], &unit = sum.variables[third];
+      if (std::abs(x.factor) != std::abs(y.factor)) continue;
+      const double limit = limit_beside(unit.weight / x.weight);
+      const std::string score =
+          Node::of(x.factor == y.factor ? Opcode::add : Opcode::subtract, Node::of(Opcode::ratio, x.node, unit.node),
+                   Node::of(Opcode::ratio, y.node, unit.node));
+      if (!solve({score, x.factor, x.weight}, unit, 2 * rounding_ * (x.weight + y.weight) * limit, interval)) return;
+      except_unless_positive(unit);
+      const std::string size = Node::of(Opcode::ratio, Node::of(Opcode::magnitude, x.node, y.node), unit.node);
+      return loosening_.exceptions.push_back(constraint_on(size, {.low = limit}));
+    }
   }
 
   const double rounding_;  ///< The most by which rounding can move a result, as a share of its summands' weights.
@@ -221,6 +273,8 @@ bool is_shared_expression(Bytes expression) { return is_shared(Node::root_of(exp
 
 Loosening loosen(Bytes expression, Interval interval) {
   const Node root = Node::root_of(expression);
+  interval.low = interval.low < -kMostBound ? -Interval::kInfinity : std::min(interval.low, kMostBound);
+  interval.high = interval.high > kMostBound ? Interval::kInfinity : std::max(interval.high, -kMostBound);
   Loosener loosener(root);
   if (root.opcode() == Opcode::order || root.opcode() == Opcode::equality) {
     // Two attributes might be strings. Otherwise the result has the sign of the exact difference.
@@ -232,8 +286,10 @@ Loosening loosen(Bytes expression, Interval interval) {
   } else if (std::vector<Node> bases; interval.high < kMostBound && find_squares(root, bases)) {
     const double reach = std::sqrt(std::max(interval.high, 0.0)) * (1 + 1e-9) + kUnderflow;
     for (const Node base : bases) loosener.bound(sum_of(base), {-reach, reach});
+  } else if (const std::optional<Sum> sum = sum_of(root)) {
+    loosener.bound(sum, interval);
   } else {
-    loosener.bound(sum_of(root), interval);
+    loosener.bound_product(root, interval);
   }
   return loosener.take();
 }

@@ -15,8 +15,8 @@
 namespace weir {
 namespace {
 
-bool reaches(const Filter& filter, Value a, Value b) {
-  const Event event = Event().set("a", a).set("b", b);
+bool reaches(const Filter& filter, Value a, Value b, Value c = 2) {
+  const Event event = Event().set("a", a).set("b", b).set("c", c);
   return std::ranges::any_of(filter.terms(), [&](const Term& term) { return term.accepts(event.view()); });
 }
 
@@ -51,14 +51,18 @@ TEST(Loosening, StillRulesOutWhatNarrowlyFails) {
                         {"a - b * 1.5 > 0", 151, 149, 100},
                         {"a BETWEEN b + 0.5 AND b + 0.6", 100.5, 100.499, 100.0},
                         {"a > b + 1000", kNow + 1001, kNow + 998, kNow},
+                        {"a BETWEEN b + 1.5 * c AND b + 1.75 * c", 103.0, 102.999, 100},
+                        {"a > b * 1.5 + 0.25", 150.5, 149.999, 100},
+                        {"a * 50 * b > 1000", 10.001, 9.999, 2},
+                        {"250.0 * (a - b) / b > 5", 102.001, 101.999, 100},
                         {"5 - a * 3 > 2", 0.9999, 1.0001, 0},
                         {"(a - b) / b * 250 >= 5", 102.0, 101.999, 100},
                         {"(a - 17) * (a - 17) + (b - 5) * (b - 5) <= 9", 20, 20.001, 5}};
   for (const auto& [selector, inside, outside, b] : cases) {
     const Filter filter = *Filter::parse(selector);
-    EXPECT_TRUE(filter.accepts(Event().set("a", inside).set("b", b).view())) << selector;
+    EXPECT_TRUE(filter.accepts(Event().set("a", inside).set("b", b).set("c", 2).view())) << selector;
     EXPECT_FALSE(reaches(filter, outside, b)) << selector;
-    EXPECT_LE(filter.terms().size(), 2u) << selector;
+    EXPECT_LE(filter.terms().size(), 3u) << selector;
   }
 }
 
@@ -110,11 +114,21 @@ TEST(Loosening, NeverMissesAtTheEdgeOfAFilter) {
                                "a / {0} - a >= {1}",
                                "-(a + {0}) / {1} <= {2}",
                                "(a - {0}) * (a - {0}) + (b - {1}) * (b - {1}) <= {2}",
-                               "a / 7 <= b / 7 + {0}"};
+                               "a / 7 <= b / 7 + {0}",
+                               "a >= b + {0} * c",
+                               "a + b <= c * {0}",
+                               "b - c * {0} >= a + {1}",
+                               "b * {0} - c * {0} <= a",
+                               "a >= b * {0} + {1}",
+                               "a * {0} * b >= {1}",
+                               "({0} * a) * (b * {1}) <= {2}",
+                               "{0} * a / b >= {1}",
+                               "b / (a * {0}) <= {1}",
+                               "a * {0} / 7 >= b"};
   const auto as_double = [](std::int64_t rank) { return std::bit_cast<double>(rank < 0 ? INT64_MIN - rank : rank); };
   AwkwardNumbers numbers;
   int edges = 0, bounded = 0;
-  for (int round = 0; round < 8'000; ++round) {
+  for (int round = 0; round < 13'000; ++round) {
     const std::string selector = fmt::format(fmt::runtime(forms[round % std::size(forms)]), numbers.constant(),
                                              numbers.constant(), numbers.constant());
     Buffer program;
@@ -122,10 +136,12 @@ TEST(Loosening, NeverMissesAtTheEdgeOfAFilter) {
     const Filter filter = *Filter::parse(selector);
     bounded += filter.terms().empty() || !filter.terms()[0].constraints.empty();
     for (int attempt = 0; attempt < 12; ++attempt) {
-      const Value b = numbers.any(), first = numbers.any(), second = attempt % 3 ? numbers.any() : b;
-      const auto accepts = [&](Value a) { return run_program(program.view(), Event().set("a", a).set("b", b).view()); };
+      const Value b = numbers.any(), c = numbers.any(), first = numbers.any(), second = attempt % 3 ? numbers.any() : b;
+      const auto accepts = [&](Value a) {
+        return run_program(program.view(), Event().set("a", a).set("b", b).set("c", c).view());
+      };
       if (accepts(first)) {
-        ASSERT_TRUE(reaches(filter, first, b)) << selector;
+        ASSERT_TRUE(reaches(filter, first, b, c)) << selector;
       }
       const bool is_whole = attempt % 2;
       const auto rank_of = [&](const Value& value) {
@@ -140,7 +156,7 @@ TEST(Loosening, NeverMissesAtTheEdgeOfAFilter) {
       for (std::int64_t middle; (middle = std::midpoint(inside, outside)) != inside;)
         (accepts(at(middle)) ? inside : outside) = middle;
       ++edges;
-      ASSERT_TRUE(reaches(filter, at(inside), b))
+      ASSERT_TRUE(reaches(filter, at(inside), b, c))
           << selector << fmt::format(" at {} and {}", Literal::of(at(inside)).nearest, Literal::of(b).nearest);
     }
   }
