@@ -66,6 +66,12 @@ class FakeClients : public NullPorts {
   std::vector<std::string> lines_;
 };
 
+inline CompiledFilter compiled_for(const Account* account, std::string_view selector) {
+  CompiledFilter compiled;
+  EXPECT_EQ(FilterCompiler(account).compile(selector, compiled).code, Code::ok);
+  return compiled;
+}
+
 /// A clock by which every piece of work takes the same time.
 struct FakeWorkClock : WorkClock {
   explicit FakeWorkClock(Duration each) : each(each) {}
@@ -224,18 +230,22 @@ class DeliveryFixture : public SessionsFixture, private BatchSink {
 
   Version add_filter(Session& session, wire::SubscriptionId id, std::string_view selector,
                      FilterTable::Phase phase = FilterTable::Phase::steady) {
-    const Filter filter = *Filter::parse(selector);
-    const Version version =
-        dispatcher.filters().add_to_summary(session, id, filter, filter.footprint().cost(selector.size()));
-    dispatcher.filters().index(version, filter, phase);
+    const Version version = dispatcher.filters().add_in_force(session, id, compiled_for(session.account, selector));
+    dispatcher.filters().set_phase(version, phase);
     return version;
+  }
+
+  /// Runs a whole round. Returns whether it had time for all its events.
+  bool deliver_live() {
+    dispatcher.start_round();
+    return dispatcher.finish_round();
   }
 
   /// Publishes an event, and has the Dispatcher deliver it.
   virtual void deliver(std::int64_t x) {
     publish(x);
-    EXPECT_TRUE(dispatcher.deliver_live());
-    dispatcher.end_turn();
+    EXPECT_TRUE(deliver_live());
+    dispatcher.sweep();
   }
 
   Upstream upstream{flows, *this};
@@ -266,8 +276,8 @@ class CatchUpFixture : public DeliveryFixture {
 
   void deliver(std::int64_t x) override {
     publish(x);
-    catch_up.after_live_delivery(dispatcher.deliver_live());
-    dispatcher.end_turn();
+    catch_up.after_live_delivery(deliver_live());
+    dispatcher.sweep();
   }
 
   CatchUp catch_up{flows,   upstream, sessions,    dispatcher,
