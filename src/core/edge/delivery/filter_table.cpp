@@ -15,7 +15,7 @@ Version FilterTable::create(Session& session, wire::SubscriptionId id, const Com
   entry.text_bytes = compiled.text_bytes;
   session.loaded.edit() += cost(version);
   if (Account* const account = session.account) {
-    forms_.add(*account, compiled.form);
+    forms_.add(*account, compiled.form, compiled.filter);
     Charge& charge = charges_.occupy(version);
     charge = {keys_.add(*account, compiled.keys, counted(replaces) ? &charges_[replaces].counted : nullptr),
               compiled.form, account};

@@ -1,7 +1,11 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <vector>
+
 #include "core/edge/delivery/use_counts.h"
 #include "core/tenant/account.h"
+#include "matching/filter/filter.h"
 
 namespace weir {
 
@@ -9,14 +13,18 @@ namespace weir {
 /// each form, and an event may have to be matched against all of them, so a tenant may have only so many. Each form of
 /// a tenant counts once for each of its terms, in Account::form_terms, for as long as some filter has it. The
 /// FilterTable owns this.
+///
+/// It also counts the different expressions in those forms, since the edge and its relays compute each for every event.
 class FormCounts {
  public:
-  static constexpr std::size_t kMostTerms = 8192;
+  static constexpr std::size_t kMostTerms = 8192, kMostExpressions = 128;
 
   /// Whether the tenant would stay within its limit if it added a filter of that form.
   bool has_room(const Account& account, Form form) const {
     return account.form_terms + form.terms <= kMostTerms || uses_.of(form.hash) > 0;
   }
+  /// The same for the limit on expressions. `form` is the filter's.
+  bool has_room_for_expressions(const Account& account, Form form, const Filter& filter) const;
 
   /// Putting a filter into the index, or taking it out, may mean going through the trees of all its tenant's forms.
   static Work work_to_load(const Account* account, Cost cost) {
@@ -24,15 +32,15 @@ class FormCounts {
     return cost.work_to_load() * (1 + (account ? account->form_terms / kTermsThatDoubleTheWork : 0));
   }
 
-  void add(Account& account, Form form) {
-    if (uses_.add(form.hash) == 1) account.form_terms += form.terms;
-  }
-  void remove(Account& account, Form form) {
-    if (uses_.remove(form.hash) == 0) account.form_terms -= form.terms;
-  }
+  void add(Account& account, Form form, const Filter& filter);
+  void remove(Account& account, Form form);
 
  private:
   UseCounts uses_;
+  /// By hash, for the forms that have any.
+  boost::unordered_flat_map<std::uint64_t, std::vector<std::uint64_t>> expressions_of_forms_;
+  /// For each tenant that has any, how many forms have each expression.
+  boost::unordered_flat_map<const Account*, boost::unordered_flat_map<std::uint64_t, std::uint32_t>> expressions_;
 };
 
 }  // namespace weir

@@ -24,6 +24,11 @@ Error too_many_forms(const Account& account) {
                                     " forms at one broker; test fewer different sets of attributes"};
 }
 
+Error too_many_expressions(const Account& account) {
+  return {Code::quota_exceeded, account.name + " may have at most " + std::to_string(FormCounts::kMostExpressions) +
+                                    " different arithmetic expressions at one broker; let filters share them"};
+}
+
 Error too_much_stored(const Account& account) {
   return {Code::quota_exceeded, "the selectors that " + account.name +
                                     " has stored at this broker take its whole share of the memory for them; remove "
@@ -183,6 +188,8 @@ Error QuotaKeeper::charge(const Session& session, Change& change, Version replac
   if (is_one_more)
     if (Error error = check_room(account, kSubscriptions, 1); error.code != Code::ok) return error;
   if (account.has_time_quota() && !filters_.forms().has_room(account, compiled.form)) return too_many_forms(account);
+  if (account.has_time_quota() && !filters_.forms().has_room_for_expressions(account, compiled.form, compiled.filter))
+    return too_many_expressions(account);
   if (Error error = check_bytes(account, change, replaces); error.code != Code::ok) return error;
   if (takes_more_work)
     if (Error error = check_room(account, kFilterWork, cost.work); error.code != Code::ok) return error;
