@@ -4,8 +4,10 @@
 #include <cmath>
 
 #include "matching/filter/constraint_view.h"
+#include "matching/filter/expression.h"
 #include "matching/filter/filter.h"
 #include "matching/filter/like.h"
+#include "matching/filter/loosening.h"
 #include "matching/filter/program.h"
 
 namespace weir {
@@ -17,6 +19,9 @@ using Terms = std::vector<Term>;
 constexpr std::size_t kMaxAffixBytes = 64;
 // An infix of each length in use is looked up at every position in a string, so only these lengths are used.
 constexpr std::size_t kInfixLengths[] = {16, 11, 7, 5, 4, 3, 2, 1, 0};
+
+/// Room is made for this many alternatives or constraints at once, since moving them takes much of the time.
+constexpr std::size_t kUsualParts = 4;
 
 /// The most keys and constraints that multiplying out may yield, and may handle on the way.
 constexpr std::size_t kMaxWeight = 2 * kMaxSelectorMembers, kMaxWork = 16 * kMaxWeight;
@@ -45,10 +50,41 @@ bool differ_in_one_set(const Term& a, const Term& b) {
   });
 }
 
+/// Leaves room in each copy for that many more constraints.
+void copy_with_room(const Terms& terms, std::size_t room, Terms& copies) {
+  copies.resize(terms.size());
+  for (std::size_t i = 0; i < terms.size(); ++i) {
+    copies[i].constraints.reserve(terms[i].constraints.size() + room);
+    copies[i] = terms[i];
+  }
+}
+
 bool is_one_step(Bytes steps) {
   if (steps.empty()) return false;
   Step::take(steps);
   return steps.empty();
+}
+
+/// Whether the step tests an expression that cannot be a dimension.
+bool needs_loosening(const Step& step) {
+  if (step.op != Op::all && step.op != Op::any)
+    return is_expression(step.attribute) && !is_shared_expression(step.attribute);
+  for (Bytes rest = step.operand; !rest.empty();)
+    if (needs_loosening(Step::take(rest))) return true;
+  return false;
+}
+
+/// The nearest doubles of all the numbers that pass a test are in this.
+Interval reach_of(const Step& test) {
+  Interval reach;
+  if (test.op == Op::range) {
+    const Range range = Range::read(test);
+    if (range.low_end != Range::End::none) reach.low = range.low.nearest;
+    if (range.high_end != Range::End::none) reach.high = range.high.nearest;
+  } else if (const Members members(test); test.op == Op::member && !test.negated) {
+    reach = {members[0].nearest, members[members.size() - 1].nearest};
+  }
+  return reach;
 }
 
 /// Performs one attempt of expand(), within limits on the number of terms, their size and the work done.
@@ -63,8 +99,9 @@ class Expander {
 
   Expansion run() {
     Expansion expansion{Terms(1)};
-    expansion.terms[0].constraints.reserve(4);
+    expansion.terms[0].constraints.reserve(2 * kUsualParts);
     narrow_by_each(expansion, program_);
+    if (!loosened_.empty()) narrow_by_loosened(expansion.terms);
     expansion.handled = std::min(work_, max_work_);
     return expansion;
   }
@@ -82,14 +119,48 @@ class Expander {
         narrow_by_each(expansion, step.operand);
         continue;
       }
-      exact_ = true;
-      narrow(expansion.terms, step);
+      exact_ = !needs_loosening(step);
+      if (exact_)
+        narrow(expansion.terms, step);
+      else
+        loosened_.push_back(step);
       if (!exact_) expansion.remainder.append(from.substr(0, from.size() - steps.size()));
+    }
+  }
+
+  /// These steps come last and together, so that each exception adds one alternative and does not double the terms.
+  void narrow_by_loosened(Terms& terms) {
+    Terms choices(1);
+    for (const Step& step : loosened_) narrow(choices, step);
+    for (Constraint& exception : exceptions_) add_choice(choices, Term{{std::move(exception)}});
+    multiply(terms, std::move(choices));
+  }
+
+  void narrow_loosely(Terms& terms, const Step& test) {
+    const Interval reach = reach_of(test);
+    if (reach == Interval{} || exceptions_.size() >= kMaxTerms || !charge_work(test.attribute.size())) return;
+    auto [bounds, exceptions] = loosen(test.attribute, reach);
+    for (Constraint& bound : bounds) require(terms, std::move(bound));
+    for (Constraint& added : exceptions) {
+      const auto held = std::ranges::find(exceptions_, added.dimension, &Constraint::dimension);
+      if (held == exceptions_.end())
+        exceptions_.push_back(std::move(added));
+      else
+        held->interval = {std::min(held->interval.low, added.interval.low),
+                          std::max(held->interval.high, added.interval.high)};
     }
   }
 
   /// Leaves in `terms` what also passes the step. Doing less than that is always safe, if the result is marked inexact.
   void narrow(Terms& terms, const Step& step) {
+    if (is_expression(step.attribute)) {
+      if (!is_shared_expression(step.attribute)) return narrow_loosely(terms, step);
+      if (step.op == Op::present) {
+        exact_ &= !step.negated;
+        if (!step.negated) require(terms, {{std::string(step.attribute), Facet::number}});
+        return;
+      }
+    }
     switch (step.op) {
       case Op::all:
         for (Bytes rest = step.operand; !rest.empty();) narrow(terms, Step::take(rest));
@@ -111,9 +182,11 @@ class Expander {
 
   void narrow_to_any(Terms& terms, Bytes steps) {
     if (is_one_step(steps)) return narrow(terms, Step::take(steps));
-    Terms choices;
+    Terms choices, branch;
+    choices.reserve(kUsualParts);
     while (!steps.empty()) {
-      Terms branch(1);
+      branch.clear();
+      branch.emplace_back().constraints.reserve(kUsualParts);
       narrow(branch, Step::take(steps));
       for (Term& term : branch) add_choice(choices, std::move(term));
     }
@@ -143,10 +216,18 @@ class Expander {
       choices.pop_back();
       choices.back() = hull(choices.back(), last);
     }
-    Terms product;
-    for (const Term& choice : choices) {
-      Terms part = terms;
-      for (const Constraint& constraint : choice.constraints) require(part, constraint);
+    if (terms.size() == 1 && terms[0].constraints.empty()) {
+      terms = std::move(choices);
+      return;
+    }
+    Terms product, part;
+    product.reserve(terms.size() * choices.size());
+    for (Term& choice : choices) {
+      if (&choice == &choices.back())
+        part = std::move(terms);
+      else
+        copy_with_room(terms, choice.constraints.size(), part);
+      for (Constraint& constraint : choice.constraints) require(part, std::move(constraint));
       std::ranges::move(part, std::back_inserter(product));
     }
     terms = std::move(product);
@@ -231,7 +312,7 @@ class Expander {
     require(terms, {{std::string(step.attribute), facet, static_cast<std::uint8_t>(part.size())}, {text_key(part)}});
   }
 
-  void require(Terms& terms, Constraint constraint) {
+  void require(Terms& terms, Constraint&& constraint) {
     if (constraint.interval.low > constraint.interval.high) return terms.clear();
     const std::size_t copies = terms.size() * constraint.keys.size();
     if (terms.size() > 1 && weight(terms) + copies > max_weight_ && copies > kMaxTerms) {
@@ -282,6 +363,8 @@ class Expander {
   std::size_t terms_that_fit_;
   bool exact_ = true;
   std::size_t work_ = 0;
+  std::vector<Step> loosened_;
+  std::vector<Constraint> exceptions_;  ///< Of all those steps. See Loosening.
 };
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/json.hpp>
+
 #include "core/cluster/settings.h"
 #include "tests/sim/stories/secure_cluster.h"
 
@@ -14,7 +16,8 @@ class AHeavyTenant : public testing::Test {
  protected:
   static constexpr std::uint64_t kMemoryLimit = 1 << 30;
 
-  AHeavyTenant() : secure(Settings().with(setting::memory_limit, kMemoryLimit)) {
+  explicit AHeavyTenant(SimWorkers::Conditions workers = {})
+      : secure(Settings().with(setting::memory_limit, kMemoryLimit), /*streams=*/1, workers) {
     for (const char* tenant : {"acme", "rival"}) secure.add_tenant(tenant);
     secure.cluster().on_notice = [this](Machine&, std::string_view what) { ++notices[std::string(what)]; };
   }
@@ -69,14 +72,20 @@ TEST_F(AHeavyTenant, IsUnloadedIfItsFiltersHoldAnotherUp) {
 
 /// The first burst uses up a turn but is within the tenant's share, so nobody is blamed. The second begins to
 /// arrive while the sessions are being replayed to. The tenant must be unloaded then, and not only if they catch up.
-TEST_F(AHeavyTenant, IsUnloadedIfItsFiltersHoldUpTheReplayThatTheyCaused) {
+/// The parameter is how many threads match live events. Each has the whole time for matching.
+struct AHeavyTenantOnThreads : AHeavyTenant, testing::WithParamInterface<std::size_t> {
+  AHeavyTenantOnThreads() : AHeavyTenant({.count = GetParam() == 1 ? 1 : GetParam() + 1}) {}
+};
+INSTANTIATE_TEST_SUITE_P(, AHeavyTenantOnThreads, testing::Values(1, 2));
+
+TEST_P(AHeavyTenantOnThreads, IsUnloadedIfItsFiltersHoldUpTheReplayThatTheyCaused) {
   subscribe_to_patterns(500);
   RawChannel sub = open("rival", Role::subscriber, "desk"), pub = open("rival", Role::publisher, "feed");
   sub.subscribe("n > 0");
   secure.world().run_for(2s);
   Event event;
   event.set("n", std::int64_t{1}).set("s", std::string(kAssumedStringBytes, 'a'));
-  pub.publish(std::vector(600, event));
+  pub.publish(std::vector(600 * GetParam(), event));
   secure.until([&] { return notices["matching_budget_exceeded"] > 0; }, "every session to fall behind");
   ASSERT_EQ(notices["tenant_unloaded"], 0);
   pub.publish(std::vector(4000, event));
@@ -168,13 +177,22 @@ TEST_F(AHeavyTenant, CannotSaveUpLargeChangesAndHaveThemIndexedAheadOfAnothers) 
   for (RawChannel& sub : subs) sub.subscribe(large + ")");
   secure.world().run_for(10s);
   ASSERT_EQ(answered(2), 0);
+  const auto indexed = [&] {
+    std::int64_t filters = 0;
+    for (Machine* machine : secure.cluster().machines())
+      filters += boost::json::parse(secure.cluster().ask(*machine, R"({"op":"report"})"))
+                     .at_pointer("/gauges/subscriptions")
+                     .to_number<std::int64_t>();
+    return filters;
+  };
+  EXPECT_EQ(indexed(), 90) << "they were indexed as they came, at the tenant's pace";
 
   connection.resume_confirmations();
   secure.world().run_until([&] { return answered(2) == 30; }, 10s, 100us);
   honest.subscribe("n = 2");
   ASSERT_TRUE(secure.world().run_until([&] { return honest.is_answered(); }, 10s, 100us));
-  EXPECT_LE(answered(3), 2);
   secure.until([&] { return answered(3) == 30; }, "the large changes");
+  EXPECT_EQ(indexed(), 91);
 }
 
 TEST_F(AHeavyTenant, CanStillConnectAndPublishWhileItIsRefusedNewFilters) {
