@@ -14,6 +14,7 @@ using Session = Story;
 TEST_F(Story, SessionsThatAllDialOneBrokerAreSpreadOverItsSite) {
   plan.settings[setting::session_imbalance] = 8;
   begin();
+  pass(1s);  // The brokers tell each other that they are ready for sessions.
   App& app = app_near(edge().name());
   std::vector<Subscriber*> subs;
   for (int number = 0; number < 200; ++number)
