@@ -21,12 +21,11 @@ std::size_t Dispatcher::bytes_per_round() const { return context_.settings[setti
 
 Dispatcher::Outcome Dispatcher::collect(MatchingCosts& costs, RoundSizer& sizer) {
   round_.wait();
-  Outcome outcome;
+  Outcome outcome{.longest = round_.longest()};
   const std::size_t delivered_slices = round_.delivered_slices().size();
   for (std::size_t index = 0; const Slice& slice : round_.slices()) {
     costs.add(slice.costs());
     outcome.arrived += slice.size();
-    outcome.longest_slice = std::max(outcome.longest_slice, slice.costs().work.total());
     if (index++ >= delivered_slices) {
       costs.work.count_undelivered(slice.matched());
       continue;
@@ -57,7 +56,7 @@ void Dispatcher::start_round() {
   const RoundSizer::Size size = live_sizer_.size_of(in_round_.events(), workers.count() - 1, workers.least_part());
   const Work per_turn = context_.settings[setting::matching_per_turn] / 1ns;
   const Work limit = per_turn / (sweeper_.is_clearing_for_a_shed_tenant() ? 16 : 1);
-  // Slices run side by side, so each has all the time. Their matches take memory, so they share a limit on those.
+  // Threads run side by side, so each has all the time. Matches take memory, so the slices share a limit on those.
   const Slice::Plan plan{.live = &in_round_,
                          .job = {.costs = &charges_.live(),
                                  .work_limit = left_of(limit, live_time_),
@@ -71,7 +70,7 @@ void Dispatcher::write_round() {
   state_ = State::written;
   const Outcome outcome = collect(charges_.live(), live_sizer_);
   in_round_.clear();
-  live_time_ += outcome.longest_slice;
+  live_time_ += outcome.longest;
   was_complete_ = outcome.delivered == outcome.arrived;
   charges_.live().work.count_events(outcome.delivered, outcome.arrived);
   context_.telemetry.counters[metric::events_pulled] += outcome.delivered;

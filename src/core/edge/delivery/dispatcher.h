@@ -76,7 +76,7 @@ class Dispatcher {
   enum class State { between_rounds, started, written };
   struct Outcome {
     std::size_t arrived = 0, delivered = 0, wanted = 0, bytes = 0;
-    Work longest_slice = 0;
+    Work longest = 0;
   };
 
   /// Waits for the round, writes its frames, and adds to `costs`.
@@ -96,7 +96,7 @@ class Dispatcher {
   RoundSizer live_sizer_, replay_sizer_;
 
   // Since charge_tenants().
-  Work live_time_ = 0;  ///< The sum of the work of each round's longest slice.
+  Work live_time_ = 0;  ///< The sum of the work of each round's busiest thread.
   std::size_t replay_bytes_ = 0;
   /// The limits of the replay group that is being delivered to.
   struct ReplayLimits {

@@ -1,15 +1,20 @@
 #include "core/edge/delivery/round.h"
 
 namespace weir {
+namespace {
+/// Slices differ in cost, and threads in when they get a core. With several for each, the threads still end together.
+constexpr std::size_t kSlicesForAThread = 3;
+}  // namespace
 
 /// Each part gets twice the least that is worth a thread, so that most of its time is not the waking.
 RoundSizer::Size RoundSizer::size_of(std::size_t events, std::size_t threads, Duration least_part) const {
   const double least = least_part / 1ns;
   if (threads == 0 || events * (matching_ + encoding_) < least) return {};
-  const auto parts = [&](double for_each_event) {
-    return static_cast<std::size_t>(std::clamp<double>(events * for_each_event / (2 * least), 1, threads));
+  const auto parts = [&](double for_each_event, std::size_t most) {
+    return static_cast<std::size_t>(std::clamp<double>(events * for_each_event / (2 * least), 1, most));
   };
-  return {std::min(parts(matching_), events), parts(encoding_), /*is_inline=*/false};
+  return {std::min(parts(matching_, threads == 1 ? 1 : kSlicesForAThread * threads), events), parts(encoding_, threads),
+          /*is_inline=*/false};
 }
 
 /// A round counts by its events, so that the fixed costs of tiny ones do not make the next look large.
@@ -26,7 +31,7 @@ Round::Round(Context& context, FilterTable& filters)
     : context_(context),
       filters_(filters),
       encoders_(context.workers.count()),
-      slices_(context.workers.count()),
+      slices_(kSlicesForAThread * context.workers.count()),
       shards_(context.workers.count()) {
   while (matchers_.size() < context.workers.count()) matchers_.push_back(std::make_unique<Matcher>(filters));
 }
@@ -41,6 +46,7 @@ void Round::start(const Slice::Plan& plan, std::size_t first, std::size_t end, R
   events_ = end - first;
   size_ = size;
   most_bytes_ = most_bytes;
+  work_of_workers_.assign(matchers_.size(), 0);
   parts_.resize(size.slices + size.shards);
   if (size.is_inline) {
     for (std::size_t part = 0; part < parts_.size(); ++part) run(part, {0, context_.work_clock});
@@ -54,7 +60,11 @@ void Round::run(std::size_t part, Worker worker) {
   Stopwatch stopwatch(worker.clock);
   if (part < size_.slices) {
     const auto cut = [this](std::size_t slice) { return first_ + events_ * slice / size_.slices; };
-    slices_[part].run(plan_, cut(part), cut(part + 1), part == 0, *matchers_[worker.index], worker.clock);
+    Slice::Plan plan = plan_;
+    Work& work = work_of_workers_[worker.index];
+    if (plan.live) plan.job.work_limit -= std::min(plan.job.work_limit, work);
+    slices_[part].run(plan, cut(part), cut(part + 1), part == 0, *matchers_[worker.index], worker.clock);
+    work += slices_[part].costs().work.total();
   } else {
     encoders_[worker.index].run(delivered_slices(), std::span(shards_).first(size_.shards), part - size_.slices,
                                 most_bytes_);

@@ -33,7 +33,8 @@ class Round {
   Round(Context& context, FilterTable& filters);
 
   /// Its events are those from the index `first` and before `end`, of what the plan names. The plan's limits are for
-  /// each slice. `most_bytes` is for all shards together.
+  /// each slice, except that on the work of live events, which is for each thread. `most_bytes` is for all shards
+  /// together.
   void start(const Slice::Plan& plan, std::size_t first, std::size_t end, RoundSizer::Size size,
              std::size_t most_bytes);
   bool is_done() const { return !job_ || job_->is_done(); }
@@ -46,6 +47,8 @@ class Round {
   /// The slices up to the first that stopped. The events of later ones cannot be delivered without a gap.
   std::span<const Slice> delivered_slices() const;
   std::span<const Shard> shards() const { return std::span(shards_).first(size_.shards); }
+  /// The most work of matching that one thread has done.
+  Work longest() const { return std::ranges::max(work_of_workers_); }
   /// Tells the sizer what the round took.
   void report_to(RoundSizer& sizer) const;
 
@@ -70,6 +73,7 @@ class Round {
     Work measured = 0;
   };
   std::vector<Part> parts_;
+  std::vector<Work> work_of_workers_;
   std::unique_ptr<Job> job_;
 };
 

@@ -23,9 +23,9 @@ inline const Size catch_up_buffer_bytes(
     "catch_up_buffer_bytes", 128 * kMiB, {kKiB, kMaxMemory},
     "Memory for an edge's latest events while a session is behind. With too little it reads the logs more than once.");
 
-inline const Time matching_per_turn(
-    "matching_per_turn", 80ms, {1ms, 10s},
-    "The most estimated work of matching in one turn. If events need more, sessions catch up on them in slices.");
+inline const Time matching_per_turn("matching_per_turn", 80ms, {1ms, 10s},
+                                    "The most estimated work of matching by one thread in one turn. If events need "
+                                    "more, sessions catch up on them in slices.");
 
 inline const Size heavy_session_bytes(
     "heavy_session_bytes", 64 * kMiB, {kKiB, kMaxMemory},
