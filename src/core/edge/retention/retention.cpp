@@ -17,7 +17,7 @@ constexpr Duration kTimeToReturn = 10s;
 constexpr int kRoundsToFallBehind = 10;
 /// A tenant that stays too heavy for its broker's memory for longer than this is to blame for its sessions' absence.
 constexpr Duration kLongestExcuseForShedding = 10min;
-constexpr std::size_t kMostSessionsNamed = 3;
+constexpr std::size_t kMostSessionsNamed = 3, kSessionsReviewedTogether = 200;
 
 /// How many entries of all streams lie between the two. It is zero for a null cursor.
 std::uint64_t entries_between(const OffsetVector& cursor, const Offsets& edge) {
@@ -77,16 +77,34 @@ void Retention::work() {
     groups_[id].is_disrupted |= was_stalled || are_all_shed || !group.is_accepting();
   WEIR_CHECK(groups_.size() == groups.size());
 
-  const Duration elapsed = context_.clock.now - last_review_;
-  if (elapsed < settings[setting::watermark_interval]) return;
-  last_review_ = context_.clock.now;
+  const bool is_reviewing = std::ranges::any_of(groups_, [](const auto& group) { return group.second.is_review_due; });
+  if (!is_reviewing && context_.clock.now - last_review_ >= settings[setting::watermark_interval]) begin_reviews(edge);
+  // A review takes about a microsecond for each session, so the groups are spread over the first part of the interval.
+  const std::size_t turns =
+      std::max<std::int64_t>(settings[setting::watermark_interval] * 2 / 3 / settings[setting::heartbeat], 1);
+  std::size_t sessions = 0;
+  for (const auto& [id, group] : groups) sessions += group.attached_count();
+  std::size_t reviewed = 0;
+  for (auto& [id, group] : groups) {
+    GroupState& state = groups_.at(id);
+    if (reviewed >= std::max(sessions / (turns + 1), kSessionsReviewedTogether)) break;
+    if (!std::exchange(state.is_review_due, false)) continue;
+    std::erase_if(at_risk_, [&](const Risk& risk) { return risk.group == group.id(); });
+    review(group, state, edge);
+    reviewed += group.attached_count();
+  }
+}
+
+void Retention::begin_reviews(const OffsetVector& edge) {
+  const Settings& settings = context_.settings;
+  const Duration elapsed = context_.clock.now - std::exchange(last_review_, context_.clock.now);
   history_.add(std::min(elapsed, settings[setting::watermark_interval] + settings[setting::heartbeat]), edge);
   std::erase_if(shortages_, [&](const auto& report) {
     return context_.clock.now - report.second.heard_at >
            2 * (settings[setting::watermark_interval] + settings[setting::heartbeat]);
   });
-  at_risk_.clear();
-  for (auto& [id, group] : groups) review(group, groups_.at(id), edge);
+  std::erase_if(at_risk_, [this](const Risk& risk) { return !groups_.contains(risk.group); });
+  for (auto& [id, state] : groups_) state.is_review_due = true;
 }
 
 void Retention::review(SessionGroup& group, GroupState& state, const OffsetVector& edge) {
@@ -276,7 +294,7 @@ bool Retention::make_room(SessionGroup& group, const SessionTable::Session& reco
       return true;
     }
     if (needed[stream] < report.shortage.trim_soon && (!risk || risk->used_percent < report.shortage.used_percent))
-      risk = {history_.lag_of(needed), record.name, stream, report.shortage.used_percent};
+      risk = {history_.lag_of(needed), record.name, stream, report.shortage.used_percent, group.id()};
   }
   if (risk) at_risk_.push_back(std::move(*risk));
   return false;

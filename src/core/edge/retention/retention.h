@@ -59,6 +59,7 @@ class Retention {
   struct GroupState {
     std::map<SessionTable::Number, SessionState> sessions;
     Duration served_for{};  ///< For how long the group has been able to serve its sessions without a break.
+    bool is_review_due = false;
 
     // The round that is under way.
     Instant began;
@@ -76,8 +77,10 @@ class Retention {
     std::string session;
     flow::Stream stream;
     std::uint32_t used_percent;
+    LogId group;
   };
 
+  void begin_reviews(const OffsetVector& edge);
   void review(SessionGroup& group, GroupState& state, const OffsetVector& edge);
   void begin_round(SessionGroup& group, GroupState& state);
   void end_round(SessionGroup& group, GroupState& state, const OffsetVector& edge);
