@@ -125,7 +125,9 @@ TEST_F(RoundTest, NoEventIsDeliveredAfterOneThatThereWasNoTimeFor) {
   add_filter(*session, 7, "x = 1");
   Session& heavy = *add_session("heavy", {kOtherClient, 1});
   for (int id = 0; id < 5000; ++id) add_filter(heavy, id, "x = 2");
-  EXPECT_FALSE(deliver({1, 1, 2, 1, 1, 1, 1, 1}));
+  std::vector<std::int64_t> values(100, 1);
+  values[2] = 2;
+  EXPECT_FALSE(deliver(values));
   EXPECT_THAT(clients.read(kClient), ElementsAre("event 1 to 1:7", "event 2 to 1:7"));
 }
 
