@@ -19,7 +19,15 @@ inline constexpr auto prefetch = [](const void* address, std::size_t bytes = 1) 
     asm volatile("prefetcht0 (%0)" : : "r"(line));
 };
 
-/// The same for one line.
+/// The same for lines that are about to be written, and that another core may have.
+inline void prefetch_to_write(const void* address, std::size_t bytes = 1) {
+  constexpr std::uintptr_t kLineBytes = 64;
+  const auto first = reinterpret_cast<std::uintptr_t>(address);
+  for (std::uintptr_t line = first / kLineBytes * kLineBytes; line < first + bytes; line += kLineBytes)
+    asm volatile("prefetchw (%0)" : : "r"(line));
+}
+
+/// Starts to load one line.
 inline void prefetch_line(const void* address) { asm volatile("prefetcht0 (%0)" : : "r"(address)); }
 
 /// Loads one line only as far as the L2 cache, which can have three times as many loads outstanding as L1.

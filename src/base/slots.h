@@ -30,6 +30,9 @@ class Slots {
     vacant_.push_back(index);
   }
 
+  /// The slot that reserve() will return after so many others, or end() if that is not known.
+  Index upcoming(std::size_t after) const { return after < vacant_.size() ? vacant_.rbegin()[after] : end_; }
+
   T& operator[](Index index) { return values_[index]; }
   const T& operator[](Index index) const { return values_[index]; }
 

@@ -15,6 +15,7 @@ using State = Session::State;
 
 /// No more than this many changes are prefetched at once.
 constexpr std::size_t kMostArrivals = 256;
+constexpr std::uint32_t kFetchedOfASession = 4;
 constexpr std::size_t kArrivalsWorthTaking = 128;
 /// Waking a worker and being woken by it, and the fence that follows, cost about as much as this many writes.
 constexpr std::size_t kWritesOfAnAdmission = 16;
@@ -33,6 +34,13 @@ constexpr std::size_t kMostRefusalBytes = 16 << 10;
 
 std::span<const ChangeRef> first_pending(const Session& session, std::size_t count) {
   return {session.changes().pending.data(), count};
+}
+
+/// Nobody is charged for that memory, so only a little is kept for the next change.
+void drop_compiled(Change& change) {
+  constexpr std::size_t kFewKeys = 64;
+  change.compiled.filter = {};
+  if (change.compiled.keys.hashes.capacity() > kFewKeys) change.compiled.keys = {};
 }
 
 std::size_t refusal_bytes(const std::string& message) { return sizeof(Refusal) + message.size(); }
@@ -158,6 +166,11 @@ ChangeRef ChangePipeline::make_change() {
   if (spare_.empty()) return new Change;
   ChangeRef change = std::move(spare_.back());
   spare_.pop_back();
+  // A worker has written to these since they were last used, and their texts can be found only once they are here.
+  if (spare_.size() > 4) {
+    prefetch_to_write(spare_.rbegin()[4].get(), sizeof(Change));
+    prefetch_to_write(spare_.rbegin()[1]->selector.data(), std::min<std::size_t>(change->selector.capacity(), 256));
+  }
   return change;
 }
 
@@ -167,6 +180,7 @@ void ChangePipeline::recycle(ChangeRef change) {
   change->reservation = {};
   change->adds = change->replaces = kNoVersion;
   change->record_growth = 0;
+  change->cost_added = change->cost_replaced = {};
   spare_.push_back(std::move(change));
 }
 
@@ -276,7 +290,8 @@ bool ChangePipeline::has_allowance(Session& session) {
 }
 
 void ChangePipeline::prefetch_admissions(const CompileJobs::Batch& batch) const {
-  for (const ChangeRef& change : batch.changes) prefetch(change.get(), sizeof(Change));
+  for (const ChangeRef& change : batch.changes) prefetch_to_write(change.get(), sizeof(Change));
+  filters_.prefetch_for_adding(batch.compiled);
   // The version may not be the one that is replaced in the end, so it is only noted for the next loop.
   boost::container::small_vector<std::pair<const Change*, Version>, kMostArrivals> replacing;
   for (const CompileJobs::Run& run : batch.runs) {
@@ -301,8 +316,7 @@ void ChangePipeline::admit(const CompileJobs::Batch& batch, int& budget) {
                 change->selector.size() / 256;
     run.session->changes.edit().is_on_its_way = false;
     if (run.session->is_active() && has_allowance(*run.session)) admit(*run.session, compiled);
-    // Nobody is charged for the memory of a filter that was not admitted.
-    for (const ChangeRef& change : compiled) change->compiled.filter = {};
+    for (const ChangeRef& change : compiled) drop_compiled(*change);
   }
 }
 
@@ -379,6 +393,7 @@ bool ChangePipeline::admit(Session& session, Change& change) {
     }
     if (!exists && session.changes().unsaved_removals > 0) --session.changes.edit().unsaved_removals;
     change.adds = filters_.add(session, change.id, change.compiled, current);
+    change.cost_added = filters_.cost_to_log(change.adds);
     session.changes.edit().record_growth += change.record_growth;
     if (exists)
       found->second = change.adds;
@@ -386,6 +401,7 @@ bool ChangePipeline::admit(Session& session, Change& change) {
       versions.emplace(change.id, change.adds);
   }
   change.replaces = current;
+  if (exists) change.cost_replaced = filters_.cost_to_log(current);
   if (planted.narrow_before_swap && exists) filters_.remove_from_summary(current);
   return true;
 }
@@ -403,11 +419,21 @@ void ChangePipeline::open_batches(int& budget) {
       if (!filters_.is_updating_index()) context_.clock.wake_at(context_.clock.now);
       break;
     }
-    to_open_.emplace_back(std::move(awaiting_fence_.front().session))->prefetch();
+    to_open_.push_back(std::move(awaiting_fence_.front().session));
   }
   const auto soon = to_open_.begin() + std::min(to_open_.size(), kMostArrivals);
+  std::for_each(to_open_.begin(), soon, [](const SessionRef& session) {
+    session->prefetch();
+    prefetch(&session->progress(), sizeof(Session::Progress));
+  });
   std::for_each(to_open_.begin(), soon, [](const SessionRef& session) { session->prefetch_changes(); });
-  std::for_each(to_open_.begin(), soon, [this](const SessionRef& session) { prefetch_first_change(*session); });
+  std::for_each(to_open_.begin(), soon, [this](const SessionRef& session) {
+    if (session->batch_size()) return;
+    for (const ChangeRef& change : first_pending(*session, std::min(session->changes().admitted, kFetchedOfASession))) {
+      filters_.prefetch_phase(change->adds);
+      filters_.prefetch_phase(change->replaces);
+    }
+  });
   for (; !to_open_.empty() && budget > 0; to_open_.pop_front()) {
     Session& session = *to_open_.front();
     if (!session.is_active() || session.state == State::opening) continue;
@@ -421,12 +447,6 @@ void ChangePipeline::open_batches(int& budget) {
     if (session.is_behind()) open_batch_behind(session, budget);
     close_if_finished(session);
   }
-}
-
-void ChangePipeline::prefetch_first_change(const Session& session) const {
-  if (session.changes().admitted == 0) return;
-  filters_.prefetch(session.changes().pending.front()->adds);
-  filters_.prefetch(session.changes().pending.front()->replaces);
 }
 
 /// No event tells us when a replay passes a session's barrier, so the sessions that are behind are polled.
@@ -498,8 +518,8 @@ void ChangePipeline::on_batch_confirmed(Session& session, const OffsetVector& of
   for (const ChangeRef& logged : first_pending(session, session.batch_size())) {
     const Change& change = *logged;
     ++request;
-    if (change.adds != kNoVersion) cost += filters_.cost_to_log(change.adds);
-    if (change.replaces != kNoVersion) cost -= filters_.cost_to_log(change.replaces);
+    cost += change.cost_added;
+    cost -= change.cost_replaced;
     if (change.error.code != Code::ok)
       group.write(SessionTable::Refused{number, {request, request, change.error.code, change.error.message}});
     else if (change.op == wire::Op::unsubscribe)
@@ -523,7 +543,13 @@ void ChangePipeline::on_batches_saved(const std::vector<SessionRef>& sessions) {
 void ChangePipeline::acknowledge() {
   for (const SessionRef& session : to_acknowledge_) session->prefetch();
   for (const SessionRef& session : to_acknowledge_) session->prefetch_changes();
-  for (const SessionRef& session : to_acknowledge_) prefetch_first_change(*session);
+  for (const SessionRef& session : to_acknowledge_) {
+    const std::size_t count = std::min<std::uint32_t>(session->batch_size(), kFetchedOfASession);
+    for (const ChangeRef& change : first_pending(*session, count)) {
+      filters_.prefetch_phase(change->adds);
+      filters_.prefetch(change->replaces);
+    }
+  }
   for (const SessionRef& session : to_acknowledge_) acknowledge(*session);
   to_acknowledge_.clear();
 }

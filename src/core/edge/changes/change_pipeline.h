@@ -120,7 +120,6 @@ class ChangePipeline final : public Checkpoints::Listener {
   void refund_saved_removals(Session& session);
   void retire(Session& session, Version version);
   void prefetch_admissions(const CompileJobs::Batch& batch) const;
-  void prefetch_first_change(const Session& session) const;
 
   Context& context_;
   Network& network_;

@@ -93,7 +93,7 @@ void Checkpoints::send_if_much_was_delivered(ClientConnection& connection) {
 
 void Checkpoints::add_routine_items(ClientConnection& connection) {
   writer_.note_routine_checkpoint(connection);
-  for (const auto& [channel, session] : connection.sessions()) weir::prefetch(session.get());
+  for (const auto& [channel, session] : connection.sessions()) session->prefetch_head();
   connection.checkpoints.edit().next.reserve(connection.sessions().size());
   for (const auto& [channel, session] : connection.sessions()) {
     if (!session->is_active() || session->batch_size()) continue;
@@ -172,10 +172,13 @@ void Checkpoints::prefetch(const std::vector<CheckpointItem>& items) const {
     if (item.kind == Kind::change_batch)
       item.session->prefetch();
     else
-      weir::prefetch(item.session.get());
+      item.session->prefetch_head();
   }
   for (const CheckpointItem& item : items)
     if (item.kind == Kind::change_batch) item.session->prefetch_changes();
+  for (const CheckpointItem& item : items)
+    if (item.kind == Kind::change_batch && item.session->batch_size())
+      weir::prefetch(item.session->changes().pending.front()->selector.data(), 96);
 }
 
 void Checkpoints::act_on(const CheckpointItem& item, Listener& listener) {

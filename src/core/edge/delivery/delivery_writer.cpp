@@ -44,7 +44,9 @@ void DeliveryWriter::hold(Session& session, Bytes frames) {
 }
 
 void DeliveryWriter::release(Session& session) {
-  WEIR_CHECK(session.batch_size() == 0 && (session.held().empty() || session.state == Session::State::live));
+  WEIR_CHECK(session.batch_size() == 0);
+  if (!session.is_holding()) return;
+  WEIR_CHECK(session.held().empty() || session.state == Session::State::live);
   if (!session.held().empty()) {
     note_written(*session.connection);
     network_.output(session.connection->id).append(session.held().view());

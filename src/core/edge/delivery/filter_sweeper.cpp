@@ -95,7 +95,7 @@ void FilterSweeper::clear_retired(Work most) {
       has_cleared_a_large_filter_ |= work > 2 * kLeastWork;
       return context_.clock.wake_at(context_.clock.now);
     }
-    const Work estimated = filters_.clear_one();
+    const Work estimated = filters_.clear_some();
     work += std::max(estimated, stopwatch.lap());
   }
 }

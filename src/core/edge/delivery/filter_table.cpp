@@ -83,9 +83,17 @@ void FilterTable::remove_from_index(Version version) {
   updater_.remove({version, /*is_retired=*/false, cost(version).work_to_load()});
 }
 
-Work FilterTable::clear_one() {
-  const Version version = to_clear_.back();
-  to_clear_.pop_back();
+Work FilterTable::clear_some() {
+  constexpr std::size_t kTogether = 16;
+  constexpr Work kMostWork = 50'000;
+  const std::size_t left = to_clear_.size() - std::min(to_clear_.size(), kTogether);
+  for (const Version version : std::span(to_clear_).subspan(left)) prefetch(version);
+  Work work = 0;
+  for (; to_clear_.size() > left && work < kMostWork; to_clear_.pop_back()) work += clear(to_clear_.back());
+  return work;
+}
+
+Work FilterTable::clear(Version version) {
   WEIR_CHECK(versions_[version].phase == Phase::retired && !is_frozen_);
   const Work estimated = cost(version).work_to_load() / 2;
   if (counted(version)) {

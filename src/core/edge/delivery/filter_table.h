@@ -54,10 +54,16 @@ class FilterTable {
   Version add(Session& session, wire::SubscriptionId id, CompiledFilter& compiled, Version replaces = kNoVersion);
   /// Creates a version that is `steady` and indexed at once. Nothing may be matching.
   Version add_in_force(Session& session, wire::SubscriptionId id, const CompiledFilter& compiled);
+  /// These fetch what set_phase() writes, what any other change of the version does, and the next free numbers' places.
+  void prefetch_phase(Version version) const {
+    if (version < versions_.end()) prefetch_to_write(&versions_[version]);
+  }
   void prefetch(Version version) const {
-    if (version == kNoVersion) return;
-    weir::prefetch(&versions_[version]);
-    if (version < charges_.end()) weir::prefetch(&charges_[version]);
+    prefetch_phase(version);
+    if (version < charges_.end()) prefetch_to_write(&charges_[version]);
+  }
+  void prefetch_for_adding(std::size_t count) const {
+    for (std::size_t after = 0; after < count; ++after) prefetch(versions_.upcoming(after));
   }
   /// Prefetches the counts that adding the filter will change. It reads what prefetch(replaces) fetches.
   void prefetch_counts(const CompiledFilter& compiled, Version replaces) const;
@@ -134,8 +140,8 @@ class FilterTable {
   void remove_from_index(Version version);
   /// The retired versions that have left the index, and have yet to be cleared.
   bool has_versions_to_clear() const { return !to_clear_.empty(); }
-  /// Takes one of those out of the summary, and frees its number. Returns the estimated work.
-  Work clear_one();
+  /// Takes a few of those out of the summary, and frees their numbers. Returns the estimated work.
+  Work clear_some();
 
  private:
   static constexpr std::uint32_t kNone = ~0u;
@@ -149,6 +155,7 @@ class FilterTable {
   };
   static_assert(sizeof(Charge) == 64);
 
+  Work clear(Version version);
   Version create(Session& session, wire::SubscriptionId id, const CompiledFilter& compiled, Version replaces);
   const KeyCounts::Counted* counted(Version version) const {
     return version < charges_.end() && charges_[version].account ? &charges_[version].counted : nullptr;

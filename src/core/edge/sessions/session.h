@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/smart_ptr/intrusive_ptr.hpp>
-#include <boost/smart_ptr/intrusive_ref_counter.hpp>
 
 #include "base/step_marker.h"
 #include "base/time.h"
@@ -27,7 +26,7 @@ struct ClientConnection;
 /// The SessionRegistry creates it and sets the plain fields, of which only `state` ever changes. Every other field
 /// names the one class that may change it. Work queues hold references that keep a session alive after it has ended, so
 /// whoever takes one from a queue must check its state. `connection` and `group` may dangle once it is `gone`.
-struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread_unsafe_counter> {
+struct alignas(64) Session {
   /// FilterLoader moves a session to `joining`, CatchUp moves it among the next three states, and SessionRegistry can
   /// end it in any state.
   enum class State : std::uint8_t {
@@ -48,16 +47,16 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     std::uint32_t admitted = 0;        ///< How many of the first `pending` have been admitted.
     std::uint64_t answered = 0;        ///< The number of the last change that has left `pending`.
     std::uint64_t client_has = 0;      ///< The number of the last change whose answer the client says it has.
-    OffsetVector first_batch_at;       ///< Until `logged` is set, this is where its open change batch takes effect.
-    std::uint64_t last_fence = 0;      ///< Once it has a gap, it is served up to this fence and then stopped.
     std::uint64_t record_growth = 0;   ///< The sum of that of the admitted changes.
     std::uint64_t admitted_bytes = 0;  ///< The sum of their bytes_to_log().
     /// How many more subscriptions it is charged for than `versions` has, because their removal is not yet saved.
     std::uint32_t unsaved_removals = 0;
     /// The size of the refusals in its record that the client has not shown that it has heard.
     std::uint32_t unheard_refusal_bytes = 0;
+    std::uint64_t last_fence = 0;      ///< Once it has a gap, it is served up to this fence and then stopped.
     bool wants_to_close = false;
     bool is_on_its_way = false;  ///< It waits to have changes compiled or admitted, or a worker has them.
+    OffsetVector first_batch_at;       ///< Until `logged` is set, this is where its open change batch takes effect.
   };
   /// A fence that has passed, and the edge's offsets at that time. A session that is behind cannot have been sent any
   /// event beyond those offsets, except by its replay.
@@ -78,43 +77,52 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     OffsetVector beyond_gaps;  ///< For each stream at which it has stopped, where the lost events end.
   };
 
-  // The first cache line holds all that a delivery or a routine checkpoint touches.
+  // The first cache line holds all that a delivery touches. Workers read it, so a change does not write to it.
   State state = State::opening;
-  /// Its record may be keeping refusals of changes that the client has already heard.
-  OwnedBy<Checkpoints, bool> was_refused;
-  /// How many of the first pending changes are in the open change batch. Zero if none is open.
-  OwnedBy<ChangePipeline, std::uint16_t> batch_size;
   wire::Channel channel = 0;
-  /// The number of its record. It is zero unless the session is attached to its group.
-  OwnedBy<SessionGroup, SessionTable::Number> number;
   ClientConnection* connection = nullptr;
   SessionGroup* group = nullptr;
+  Account* account = nullptr;         ///< Null in a cluster without security.
   std::uint32_t connection_slot = 0;  ///< A copy of that of `connection`.
   /// Live events go to `held` until the open change batch is acknowledged.
   OwnedBy<DeliveryWriter, bool> is_holding;
   /// An event for it was dropped, so it is about to fall behind.
   OwnedBy<Overflows, bool> has_overflowed;
-  /// The last offsets written to the group's log. If it opened with no filters, they are null until its first change.
-  OwnedBy<SessionGroup, OffsetVector> logged;
-
-  Account* account = nullptr;  ///< Null in a cluster without security.
-  std::string name;            ///< A copy of the name in its record, which a signal handler cannot read.
-  OwnedBy<ChangePipeline, Changes> changes;
-  /// The fence that was requested when its stored filters had all been indexed. Zero until then.
-  OwnedBy<FilterLoader, std::uint64_t> join_fence;
-  /// The cost of its filters as last written to the group's log.
-  OwnedBy<SessionGroup, Cost> logged_cost;
-  /// The cost of all its versions that are not retired, and what they count for in summaries. See KeyCounts::share().
-  OwnedBy<FilterTable, Cost> loaded;
-  OwnedBy<FilterTable, std::uint64_t> summary_share;
-  OwnedBy<DeliveryWriter, Buffer> held;  ///< Whole frames of deliveries.
   /// It fell behind through searching long strings, so until it is live again its tenant shares no replay group.
   OwnedBy<Overflows, bool> needs_own_replay;
+  /// The number of its record. It is zero unless the session is attached to its group.
+  OwnedBy<SessionGroup, SessionTable::Number> number;
   /// How many replay groups it has had to leave for its tenant's costly filters, since it was last live.
   OwnedBy<CatchUp, std::uint32_t> replay_tier;
+  /// The fence that was requested when its stored filters had all been indexed. Zero until then.
+  OwnedBy<FilterLoader, std::uint64_t> join_fence;
+
+  // The second holds the rest of what a routine checkpoint touches.
+  alignas(64) mutable std::uint32_t references = 0;  ///< Those of SessionRefs, which stay on the broker's thread.
+  /// Its record may be keeping refusals of changes that the client has already heard.
+  OwnedBy<Checkpoints, bool> was_refused;
+  /// How many of the first pending changes are in the open change batch. Zero if none is open.
+  OwnedBy<ChangePipeline, std::uint16_t> batch_size;
+  /// The last offsets written to the group's log. If it opened with no filters, they are null until its first change.
+  OwnedBy<SessionGroup, OffsetVector> logged;
+  /// The cost of its filters as last written to the group's log.
+  OwnedBy<SessionGroup, Cost> logged_cost;
+  /// The cost of all its versions that are not retired, and what they count for in summaries. See KeyCounts::Counted.
+  OwnedBy<FilterTable, Cost> loaded;
+  OwnedBy<FilterTable, std::uint64_t> summary_share;
+
+  OwnedBy<ChangePipeline, Changes> changes;
   OwnedBy<CatchUp, Progress> progress;
+  OwnedBy<DeliveryWriter, Buffer> held;  ///< Whole frames of deliveries.
+  std::string name;                      ///< A copy of the name in its record, which a signal handler cannot read.
   /// While the log says that the session is being loaded here, these are the unfinished attempts before this one.
   OwnedBy<CrashGuard, std::optional<std::vector<Incarnation>>> earlier_loads;
+
+  friend void intrusive_ptr_add_ref(const Session* session) { ++session->references; }
+  friend void intrusive_ptr_release(const Session* session) {
+    if (--session->references == 0) session->destroy();
+  }
+  std::uint32_t use_count() const { return references; }
 
   bool is_active() const { return state != State::ending && state != State::gone; }
   bool is_behind() const { return state == State::behind || state == State::catching_up; }
@@ -123,10 +131,18 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
   bool may_be_owed_events() const { return logged() || batch_size(); }
   /// The session must be attached. This is too slow to call for every change, since it brings the table up to date.
   const SessionTable::Session& record() const;
-  void prefetch() const { weir::prefetch(this, sizeof *this); }
-  void prefetch_changes() const {
-    if (!changes().pending.empty()) weir::prefetch(changes().pending.front().get(), sizeof(Change));
+  /// These fetch what a routine checkpoint needs, what any step of a change needs, and then its first changes.
+  void prefetch_head() const { weir::prefetch(this, 128); }
+  void prefetch() const {
+    weir::prefetch(this, reinterpret_cast<const char*>(&changes().first_batch_at) - reinterpret_cast<const char*>(this));
   }
+  void prefetch_changes() const {
+    for (std::size_t at = 0; at < std::min<std::size_t>(changes().pending.size(), 4); ++at)
+      changes().pending[at]->prefetch();
+  }
+
+ private:
+  void destroy() const;
 };
 
 using SessionRef = boost::intrusive_ptr<Session>;

@@ -6,6 +6,8 @@ namespace weir {
 
 const SessionTable::Session& Session::record() const { return group->session_table().at(number()); }
 
+void Session::destroy() const { delete this; }
+
 SessionGroup::SessionGroup(std::unique_ptr<GroupLog> log, OnChangeBatchesSaved on_change_batches_saved)
     : log_(std::move(log)),
       session_table_(log_->session_table()),

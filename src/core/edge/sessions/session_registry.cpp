@@ -77,26 +77,27 @@ void SessionRegistry::flush_groups() {
 }
 
 ClientConnection* SessionRegistry::find(ConnectionId connection) {
-  const auto found = connections_.find(connection);
-  return found == connections_.end() ? nullptr : &found->second;
+  const auto found = by_connection_.find(raw(connection));
+  return found == by_connection_.end() ? nullptr : found->second;
 }
 
 const ClientConnection* SessionRegistry::find(ConnectionId connection) const {
-  const auto found = connections_.find(connection);
-  return found == connections_.end() ? nullptr : &found->second;
+  const auto found = by_connection_.find(raw(connection));
+  return found == by_connection_.end() ? nullptr : found->second;
 }
 
 void SessionRegistry::disconnect(ClientConnection& connection) {
   while (!connection.sessions().empty()) remove(*connection.sessions().rbegin()->second);
   const ConnectionId id = connection.id;
   slots_.erase(connection.slot);
+  by_connection_.erase(raw(id));
   connections_.erase(id);
 }
 
 Session& SessionRegistry::add(SessionGroup& group, ChannelKey channel_key, std::string_view name) {
   WEIR_CHECK(!find(channel_key));
   const ConnectionId id = channel_key.connection;
-  if (!find(id)) connections_.try_emplace(id, id, slots_.insert(id));
+  if (!find(id)) by_connection_[raw(id)] = &connections_.try_emplace(id, id, slots_.insert(id)).first->second;
   ClientConnection& connection = *find(id);
   const SessionRef session = new Session;
   session->channel = channel_key.channel;
