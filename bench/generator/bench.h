@@ -16,6 +16,7 @@ struct Options {
   bool connection_each = false;
   /// Publishers advertise what they publish, so that streams are sent fewer summary entries. The gain was not measured,
   /// and it has no journal entry. It is off because clients need not advertise. Turn it on to model those that do.
+  std::vector<std::string> firm_credentials;  ///< See RunState.
   bool advertise = false;
   /// The share of sessions to audit. If negative, all in a small run and 2% in a large one.
   double check_share = -1;

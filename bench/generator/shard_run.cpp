@@ -7,6 +7,7 @@
 
 #include "bench/generator/shards/ack_report.h"
 #include "bench/generator/workload/random.h"
+#include "runtime/os/memory.h"
 #include "runtime/os/process.h"
 
 namespace weir::bench {
@@ -19,6 +20,7 @@ constexpr Micros kLongestWithoutLiveAudit = 200 * kSecond;
 constexpr std::size_t kSessionsInSmallRun = 3'500;
 constexpr Micros kQuantum = 500;
 constexpr std::size_t kFewThreads = 4;  // With more, their writes and wake-ups are a large part of the machine's work.
+constexpr std::size_t kShareOfMemoryForScripts = 6;
 constexpr double kAuditedShare = 0.02;
 // A busy machine shares its cores equally among threads, so each load thread must need less than a broker does, even in
 // a burst.
@@ -65,6 +67,8 @@ ShardRun::ShardRun(const Options& options, const Workload& workload, ShardGroup&
       figures_{group.index(), shard_sites[group.index()], thread_count(), assignment_.subscribers.size()},
       progress_(state_, outcome_.tally, options.quiet) {
   state_.quantum = options.quantum >= 0 ? options.quantum : figures_.threads > kFewThreads ? 2 * kQuantum : kQuantum;
+  state_.script_bytes = os::available_memory() / kShareOfMemoryForScripts / group.count() / figures_.threads;
+  state_.firm_credentials = options.firm_credentials;
   choose_audited();
   if (group.index() == 0) brokers_.emplace(options.brokers);
 }

@@ -163,24 +163,30 @@ class Reader {
     return taken.empty() ? T{} : load<T>(taken.data());
   }
 
-  std::uint64_t varint() {
-    if (!rest_.empty() && static_cast<std::uint8_t>(rest_.front()) < 0x80) [[likely]]
-      return static_cast<std::uint8_t>(bytes(1).front());
-    std::uint64_t value = 0;
-    const std::size_t most = std::min(rest_.size(), kMaxVarintBytes);
-    for (std::size_t index = 0; index < most; ++index) {
-      const auto byte = static_cast<std::uint8_t>(rest_[index]);
-      value |= std::uint64_t{byte & 0x7fu} << 7 * index;
-      if (byte < 0x80) {
-        rest_.remove_prefix(index + 1);
-        return value;
-      }
+  /// The reader's address is not passed on, so that it can stay in registers.
+  [[gnu::always_inline]] std::uint64_t varint() {
+    const auto* const next = reinterpret_cast<const std::uint8_t*>(rest_.data());
+    if (!rest_.empty() && next[0] < 0x80) [[likely]] {
+      rest_.remove_prefix(1);
+      return next[0];
     }
-    fail();
-    return 0;
+    const auto [value, length] = long_varint(next, rest_.size());
+    rest_.remove_prefix(length);
+    if (length == 0) fail();
+    return value;
   }
 
  private:
+  /// Returns the value and its length, which are zero if it is malformed.
+  static std::pair<std::uint64_t, std::size_t> long_varint(const std::uint8_t* bytes, std::size_t size) {
+    std::uint64_t value = 0;
+    for (std::size_t index = 0; index < size && index < kMaxVarintBytes; ++index) {
+      value |= std::uint64_t{bytes[index] & 0x7fu} << 7 * index;
+      if (bytes[index] < 0x80) return {value, index + 1};
+    }
+    return {0, 0};
+  }
+
   Bytes rest_;
   bool ok_ = true;
 };

@@ -14,9 +14,10 @@ bool ChangeScript::prepare(Micros until) {
     LoadSubscriber& subscriber = *unwritten_.top().subscriber;
     unwritten_.pop();
     if (subscriber.due() == kEndOfTime) continue;
-    const std::size_t before = selectors_.size();
-    LoadSubscriber::Change change = subscriber.prepare_next(selectors_);
-    written_.push_back({&subscriber, std::move(change), selectors_.size() - before});
+    selector_.clear();
+    LoadSubscriber::Change change = subscriber.prepare_next(selector_);
+    written_.push_back({&subscriber, std::move(change), selector_.size()});
+    selectors_.append(selector_.view());
     add(subscriber);
   }
   return count > 0;
@@ -29,10 +30,9 @@ void ChangeScript::send(Micros until, Micros now) {
       continue;
     }
     if (written_.size() > kChangesAhead) prefetch(written_[kChangesAhead].subscriber);
-    prefetch(selectors_.data() + 256, 128);
     auto& [subscriber, change, selector_bytes] = written_.front();
-    subscriber->send(std::move(change), selectors_.view().substr(0, selector_bytes), now);
-    selectors_.consume(selector_bytes);
+    subscriber->send(std::move(change), selectors_.front().substr(0, selector_bytes), now);
+    selectors_.pop(selector_bytes);
     written_.pop_front();
   }
 }

@@ -4,6 +4,7 @@
 #include <queue>
 
 #include "bench/generator/drive/load_subscriber.h"
+#include "bench/generator/drive/script.h"
 
 namespace weir::bench {
 
@@ -15,6 +16,8 @@ class ChangeScript {
 
   /// Writes a few more, if any are due before `until`, and says whether it did.
   bool prepare(Micros until);
+  /// A parsed filter takes about twice as much as its text.
+  std::size_t bytes_prepared() const { return written_.size() * sizeof(Written) + 3 * selectors_.bytes(); }
 
   /// When the next is due, written or not, or kEndOfTime.
   Micros due() const { return !written_.empty() ? written_.front().change.due : first_unwritten(); }
@@ -37,7 +40,8 @@ class ChangeScript {
 
   std::priority_queue<NextChange> unwritten_;
   std::deque<Written> written_;
-  Buffer selectors_;
+  Script selectors_;
+  Buffer selector_;
 };
 
 }  // namespace weir::bench

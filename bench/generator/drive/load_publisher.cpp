@@ -7,7 +7,6 @@ namespace {
 
 constexpr int kMaxEventsInOneTurn = 2'000;  // Catching up must not stop the thread from reading.
 constexpr int kEventsInASlice = 256;
-constexpr std::size_t kMaxScriptBytes = 4 << 20, kBytesAhead = 512;
 
 Value to_value(const Datum& datum) {
   switch (datum.kind) {
@@ -51,19 +50,18 @@ LoadPublisher::LoadPublisher(RunState& state, Tally& tally, Client& client, std:
 
 bool LoadPublisher::prepare(Micros until) {
   int count = 0;
-  for (; count < kEventsInASlice && source_->due() < until && script_.size() < kMaxScriptBytes; ++count) write_next();
+  for (; count < kEventsInASlice && source_->due() < until; ++count) write_next();
   return count > 0;
 }
 
 void LoadPublisher::send_due(Micros now) {
   for (int count = 0; count < kMaxEventsInOneTurn && due() <= now; ++count) {
     if (script_.empty()) write_next();
-    prefetch(script_.data() + kBytesAhead, 128);
-    const auto [due, bytes] = load<Written>(script_.data());
-    const Queued queued = publisher_.try_publish(script_.view().substr(sizeof(Written), bytes), due);
+    const auto [due, bytes] = load<Written>(script_.front().data());
+    const Queued queued = publisher_.try_publish(script_.front().substr(sizeof(Written), bytes), due);
     if (queued == Queued::full) return;
     tally_.lateness.record(now - due);
-    script_.consume(sizeof(Written) + bytes);
+    script_.pop(sizeof(Written) + bytes);
     ++sent_;
     if (queued == Queued::ended) {
       ended_ = true;
@@ -80,8 +78,8 @@ void LoadPublisher::write_next() {
   event_.clear().set_payload(payload_);
   for (std::size_t column = 0; column < row_.size(); ++column)
     if (row_[column].kind != Datum::Kind::absent) event_.set(state_.workload.columns[column], to_value(row_[column]));
-  script_.append_fixed(Written{stamp.due(), event_.bytes().size()});
-  script_.append(event_.bytes());
+  const Written written{stamp.due(), event_.bytes().size()};
+  script_.append({reinterpret_cast<const char*>(&written), sizeof written}, event_.bytes());
 }
 
 void LoadPublisher::on_answer(const PublishAnswer& answer) {

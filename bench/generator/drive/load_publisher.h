@@ -2,6 +2,7 @@
 
 #include "base/buffer.h"
 #include "bench/generator/drive/run_state.h"
+#include "bench/generator/drive/script.h"
 #include "weir/client.h"
 
 namespace weir::bench {
@@ -14,11 +15,12 @@ class LoadPublisher {
 
   /// When it next has something to send, or kEndOfTime.
   Micros due() const {
-    const Micros due = script_.empty() ? source_->due() : load<Written>(script_.view().data()).due;
+    const Micros due = script_.empty() ? source_->due() : load<Written>(script_.front().data()).due;
     return !ended_ && due < state_.end ? due : kEndOfTime;
   }
   /// Makes a few more events ahead of time, if any are due before `until`, and says whether it did.
   bool prepare(Micros until);
+  std::size_t bytes_prepared() const { return script_.bytes(); }
   void send_due(Micros now);
   /// Records the latency of the answers since the last call, as of `now`.
   void note_answers(Micros now);
@@ -45,7 +47,7 @@ class LoadPublisher {
   std::vector<Datum> row_;
   std::string payload_;
   Event event_;
-  Buffer script_;
+  Script script_;
   std::vector<Micros> untimed_;  ///< When each event that has just been acknowledged was due.
   std::uint32_t written_ = 0, sent_ = 0, answered_ = 0;
   std::uint32_t saved_ = 0;  ///< All up to here were accepted.

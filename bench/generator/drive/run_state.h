@@ -21,6 +21,9 @@ struct RunState {
   const RunClock& clock;
   std::string prefix;  ///< Every publisher's and session's name in this run starts with it.
   Micros quantum = 0;
+  std::size_t script_bytes = 0;  ///< The most load that each thread may have prepared.
+  /// If there are any, each firm's subscribers take one of these in turn, in place of the process's own.
+  std::vector<std::string> firm_credentials;
   bool advertise = false;
   bool live_audit = false;
 

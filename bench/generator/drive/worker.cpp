@@ -10,11 +10,12 @@ using std::chrono::microseconds;
 constexpr Micros kLongestTurn = 10 * kMillisecond, kSubmitEvery = 50 * kMillisecond;
 constexpr std::size_t kStandingInFlight = 32'000;
 constexpr Micros kLookAhead = 600 * kMillisecond, kLookAheadStep = 20 * kMillisecond;
+constexpr Micros kLongestPreparedRun = 120 * kSecond;
 constexpr Micros kCheckEvery = 200 * kMillisecond;
 constexpr std::size_t kMaxUncheckedBytes = 64 << 20;  // Beyond that, checking comes first.
 constexpr std::size_t kReservedForASession = 10 << 10;
 constexpr std::size_t kSessionsInASet = 64;
-constexpr std::uint64_t kBusyTraffic = 8;  // Deliveries and answers to events, in one look at the sockets.
+constexpr Micros kReadsInAQuantum = 2;
 
 }  // namespace
 
@@ -42,7 +43,10 @@ void Worker::add_subscribers(std::span<const ConnectionPlan> connections) {
       open_set = {&session_sets_.back()};
     }
     open_set.sessions += connection.clients.size();
-    Client& client = clients_.emplace_back(loop_, ClientOptions{connection.servers});
+    ClientOptions options{connection.servers};
+    if (const auto& credentials = state_.firm_credentials; !credentials.empty())
+      options.credential = credentials[plan.firm % credentials.size()];
+    Client& client = clients_.emplace_back(loop_, std::move(options));
     for (const std::uint32_t subscriber : connection.clients)
       subscribers_.emplace_back(shared_, *open_set.session_set, client, subscriber);
     if (plan.slow) slow_clients_.push_back(&client);
@@ -72,8 +76,6 @@ void Worker::run(std::atomic<int>& finished) {
 
 void Worker::enter(Phase phase) {
   playing_ = phase == Phase::running;
-  if (playing_)
-    for (LoadSubscriber& subscriber : subscribers_) changes_.add(subscriber);
   if (phase != Phase::closing) return;
   note_unanswered();
   for (Client* client : slow_clients_) client->pause_reading(false);
@@ -90,6 +92,7 @@ bool Worker::work(Phase phase, Micros now) {
 }
 
 bool Worker::load(Micros now) {
+  if (has_loaded_) return prepare_run();
   while (loaded_ < subscribers_.size() && shared_.unanswered < kStandingInFlight) {
     if (subscribers_[loaded_].due() == kStanding) {
       subscribers_[loaded_].send_next(now);
@@ -97,8 +100,19 @@ bool Worker::load(Micros now) {
       ++loaded_;
     }
   }
-  return loaded_ == subscribers_.size() && shared_.unanswered + shared_.unopened == 0 &&
+  has_loaded_ = loaded_ == subscribers_.size() && shared_.unanswered + shared_.unopened == 0 &&
          std::ranges::all_of(publishers_, &LoadPublisher::opened);
+  if (has_loaded_)
+    for (LoadSubscriber& subscriber : subscribers_) changes_.add(subscriber);
+  return false;
+}
+
+/// Returns whether it has finished. It stops now and then, so that the connections are served.
+bool Worker::prepare_run() {
+  const Micros horizon = state_.end <= kLongestPreparedRun ? state_.end + kLookAheadStep : kLookAhead;
+  for (const Micros until = local_time() + 2 * kLongestTurn; local_time() < until;)
+    if (!prepare_slice(horizon)) return true;
+  return false;
 }
 
 bool Worker::play(Micros now) {
@@ -145,7 +159,7 @@ void Worker::read_until(Micros deadline) {
     const std::uint64_t traffic = tally_.deliveries - deliveries + tally_.events_acked - events;
     do_background_work(traffic);
     // Being woken for every packet costs more than all the checking, so sleep briefly to let a few accumulate.
-    const Micros period = traffic < kBusyTraffic ? state_.quantum / 2 : state_.quantum;
+    const Micros period = !subscribers_.empty() ? state_.quantum / kReadsInAQuantum : state_.quantum;
     const Micros rest = std::min(began + period, deadline) - local_time();
     if (rest > 0) std::this_thread::sleep_for(microseconds(rest));
     left = deadline - local_time();
@@ -164,19 +178,20 @@ void Worker::do_background_work(std::uint64_t traffic) {
   const Micros horizon = std::min<Micros>(state_.clock.now() + kLookAhead, state_.end);
   const bool piling_up = checker.backlog_bytes() > kMaxUncheckedBytes / 4 || written_until_ < horizon - kLookAhead / 2;
   const Micros until = now + budget_.allowance(now, traffic, piling_up);
-  while (local_time() < until && do_background_slice(horizon)) continue;
+  while (local_time() < until && ((playing_ && prepare_slice(horizon)) || checker.check_slice(tally_.findings))) continue;
 }
 
 /// All scripts are extended to the same time, a step at a time. Each slice is then long enough to run with warm caches.
-bool Worker::do_background_slice(Micros horizon) {
-  while (playing_) {
+bool Worker::prepare_slice(Micros horizon) {
+  for (;; written_until_ += kLookAheadStep) {
     for (LoadPublisher& publisher : publishers_)
       if (publisher.prepare(written_until_)) return true;
     if (changes_.prepare(written_until_)) return true;
-    if (written_until_ + kLookAheadStep > horizon) break;
-    written_until_ += kLookAheadStep;
+    if (written_until_ + kLookAheadStep > horizon) return false;
+    std::size_t bytes = changes_.bytes_prepared();
+    for (const LoadPublisher& publisher : publishers_) bytes += publisher.bytes_prepared();
+    if (bytes > state_.script_bytes) return false;
   }
-  return shared_.checker.check_slice(tally_.findings);
 }
 
 void Worker::note_unanswered() {

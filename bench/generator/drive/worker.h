@@ -11,8 +11,8 @@
 namespace weir::bench {
 
 /// One load thread, which owns its connections, publishers and subscribers. In each turn it sends what has fallen due,
-/// however much is still unanswered, and then reads until the next turn. It generates future load and checks deliveries
-/// as background work, between bursts.
+/// however much is still unanswered, and then reads until the next turn. It generates the load before the run, as far as
+/// memory allows. It generates the rest, and checks deliveries, as background work between bursts.
 class Worker {
  public:
   /// Makes its clients, so it must be constructed on its own thread.
@@ -27,13 +27,15 @@ class Worker {
   /// Sends what it can, and says whether the phase's work is complete.
   bool work(Phase phase, Micros now);
   bool load(Micros now);
+  bool prepare_run();
   bool play(Micros now);
   bool drain(Micros now);
   Micros next_change() const;
   Micros next_turn(Phase phase, Micros now) const;
   void read_until(Micros deadline);
   void do_background_work(std::uint64_t traffic);
-  bool do_background_slice(Micros horizon);
+  /// Returns false if there is nothing to prepare before `horizon`, or no memory for it.
+  bool prepare_slice(Micros horizon);
   void note_unanswered();
   void submit_tally();
 
@@ -50,7 +52,7 @@ class Worker {
   BackgroundBudget budget_;
   std::size_t loaded_ = 0, marked_ = 0;  ///< How far through the subscribers each phase has got.
   Micros next_markers_ = 0, next_round_ = 0, written_until_ = 0;
-  bool playing_ = false, started_ = false, paused_ = false;
+  bool has_loaded_ = false, playing_ = false, started_ = false, paused_ = false;
 };
 
 }  // namespace weir::bench

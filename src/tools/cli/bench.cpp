@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <fstream>
 #include <random>
+#include <sstream>
 
 #include "base/check.h"
 #include "bench/generator/broker_watch.h"
@@ -22,7 +23,7 @@ namespace {
 /// The options that are not taken by bench::Options just as they are typed.
 struct Arguments {
   bench::Options options;
-  std::string cluster, connections = "firm", shard, reference = "127.0.0.1", out;
+  std::string cluster, connections = "firm", shard, reference = "127.0.0.1", out, firm_credentials;
   std::vector<std::string> servers, files;
   int site = -1;
   /// `check_all` audits every session, where a large run audits 2%. It is off because the record takes 12 bytes for
@@ -87,6 +88,14 @@ int run_bench(Arguments& arguments) {
   options.reference_host = arguments.reference.substr(0, colon);
   options.reference_port =
       colon == std::string::npos ? bench::kDefaultReferencePort : std::atoi(&arguments.reference[colon + 1]);
+  if (!arguments.firm_credentials.empty()) {
+    const auto text = os::read_text_file(arguments.firm_credentials);
+    if (!text) return fail(text.error());
+    std::istringstream words(*text);
+    options.firm_credentials.assign(std::istream_iterator<std::string>(words), {});
+    if (options.firm_credentials.empty())
+      return fail({Code::invalid_config, arguments.firm_credentials + " has no credential in it"});
+  }
   if (arguments.site >= 0) options.site = arguments.site;
   if (arguments.check_all) options.check_share = 1;
   if (options.recipe.holders == 0) options.recipe.holders = static_cast<int>(options.brokers.size());
@@ -153,6 +162,8 @@ const Registration registration("bench", "Load a cluster, verify what arrives, a
       .one_of({"firm", "algo"});
   declare_load(command, options.recipe);
   command.flag("--describe", arguments.describe, "Print what --shape random draws from the seed, and play nothing");
+  command.option("--firm-credentials", arguments.firm_credentials, "Firms subscribe as these tenants, one on each line")
+      .value_name("FILE");
   command.flag("--advertise", options.advertise, "Publishers advertise what they publish");
   command.flag("--check-all", arguments.check_all, "Audit every session for missing events");
   command.option("--check", options.check_share, "The share to audit; -1 is all in a small run, else 0.02")
