@@ -68,7 +68,13 @@ MeasureAttribute draw_measure(Random& random) {
   return measure;
 }
 
-Datum related(const Datum& base, Relation relation, const Datum& drawn) {
+void make_positive(MeasureAttribute& measure) { measure.origin = std::max(measure.origin, 1 - measure.step_at(0)); }
+
+Datum related(const RandomAttribute& attribute, const Datum& drawn, Row event) {
+  const Datum& base = event[attribute.base];
+  const Relation relation = attribute.relation;
+  if (relation == Relation::score)
+    return Datum::of_real(base.rounded() + drawn.real() * event[attribute.unit].rounded());
   if (drawn.kind == Datum::Kind::integer) return Datum::of_integer(base.integer() + drawn.integer());
   if (relation == Relation::difference) return Datum::of_real(base.rounded() + drawn.real());
   return Datum::of_real(relation == Relation::ratio ? base.rounded() * drawn.real() : drawn.real() / base.rounded());
@@ -85,7 +91,7 @@ std::string describe_attribute(const RandomAttribute& attribute, const std::vect
   const MeasureAttribute& measure = attribute.measure;
   std::string text = fmt::format("{} {}, about {:.0f} values", kCurves[static_cast<int>(measure.curve)],
                                  measure.decimals ? "double" : "integer", measure.steps);
-  constexpr std::string_view kRelations[] = {"", "difference from", "ratio to", "product with"};
+  constexpr std::string_view kRelations[] = {"", "difference from", "ratio to", "product with", "score against"};
   if (attribute.relation != Relation::none)
     text += fmt::format(", in its {} {}", kRelations[static_cast<int>(attribute.relation)], all[attribute.base].name);
   if (measure.anchor)
@@ -223,7 +229,7 @@ RandomSchema::RandomSchema(Random random) : clusters_(random, log_between(random
   const double key_share = random.uniform(), absent_share = random.chance(0.35) ? 0 : random.uniform();
   const int most_values = random.chance(0.25) ? log_between(random, 30, 3'000) : kMostValues;
   const int longest_name = log_between(random, 3, 13);
-  attributes_.resize(log_between(random, 2, kMostAttributes));
+  attributes_.resize(log_between(random, 3, kMostAttributes));
   for (RandomAttribute& attribute : attributes_) {
     write_letters(random(), random.between(1, longest_name), attribute.name);
     attribute.name += std::to_string(&attribute - attributes_.data());
@@ -240,9 +246,14 @@ RandomSchema::RandomSchema(Random random) : clusters_(random, log_between(random
   }
   anchor_measures(random);
   relate_measures(random);
-  least_payload_ = log_between(random, 16, 200);
-  most_payload_ = random.chance(0.5) ? least_payload_ : log_between(random, least_payload_, 500);
-  if (random.chance(0.2)) large_share_ = random.log_uniform(1e-4, 3e-3);
+  // Payloads take what room the attributes leave, so that wide events are not drawn less often than narrow ones.
+  const auto room = [&] { return kMostMeanEventBytes - mean_event_bytes(); };
+  constexpr int kLeastPayload = 16;
+  if (random.chance(0.2) && room() > 2 * kLeastPayload)
+    large_share_ = random.uniform(0.1, 1) * room() / (kLeastLargePayload + kMostLargePayload);
+  const int mean_payload = log_between(random, kLeastPayload, std::max(kLeastPayload, static_cast<int>(room())));
+  least_payload_ = random.chance(0.5) ? mean_payload : random.between(kLeastPayload, mean_payload);
+  most_payload_ = 2 * mean_payload - least_payload_;
 }
 
 void RandomSchema::anchor_measures(Random& random) {
@@ -262,11 +273,11 @@ void RandomSchema::anchor_measures(Random& random) {
 
 void RandomSchema::relate_measures(Random& random) {
   const double related_share = random.chance(0.5) ? 0 : random.uniform(0.2, 0.8);
-  RandomAttribute* base = nullptr;
+  RandomAttribute *base = nullptr, *earlier_base = nullptr;
   for (RandomAttribute& attribute : attributes_) {
     if (attribute.kind != AttributeKind::measure) continue;
     if (!base || !random.chance(related_share)) {
-      base = &attribute;
+      earlier_base = std::exchange(base, &attribute);
       continue;
     }
     attribute.relation = static_cast<Relation>(Weighted{0, 3, 3, 1}(random));
@@ -274,11 +285,18 @@ void RandomSchema::relate_measures(Random& random) {
     base->presence = 1;
     MeasureAttribute &of_base = base->measure, &measure = attribute.measure;
     measure = draw_measure(random);
-    if (attribute.relation == Relation::difference) {
+    if (earlier_base && measure.salt % 3 == 0) {
+      attribute.relation = Relation::score;
+      attribute.unit = static_cast<int>(earlier_base - attributes_.data());
+      earlier_base->presence = 1;
+      make_positive(earlier_base->measure);
+      measure.decimals = static_cast<int>(std::log10(measure.steps));
+      measure.origin = 0;
+    } else if (attribute.relation == Relation::difference) {
       measure.decimals = of_base.decimals;
       measure.origin = 0;
     } else {
-      of_base.origin = std::max(of_base.origin, 1 - of_base.step_at(0));
+      make_positive(of_base);
       measure.decimals = std::max(measure.decimals, 1);
     }
     if (attribute.relation == Relation::ratio) {
@@ -314,8 +332,7 @@ std::uint32_t RandomSchema::write_event(Random& random, Micros when, std::span<D
       if (measure.anchor)
         quantile += measure.start_for(measure.anchor == kClusters ? cluster : values[*measure.anchor], when);
       row[column] = measure.datum(measure.step_at(quantile));
-      if (attribute.relation != Relation::none)
-        row[column] = related(row[attribute.base], attribute.relation, row[column]);
+      if (attribute.relation != Relation::none) row[column] = related(attribute, row[column], row);
     } else if (attribute.kind == AttributeKind::flag) {
       row[column] = Datum::of_boolean(random.chance(attribute.truth));
     } else {
