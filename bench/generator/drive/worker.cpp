@@ -101,7 +101,7 @@ bool Worker::load(Micros now) {
     }
   }
   has_loaded_ = loaded_ == subscribers_.size() && shared_.unanswered + shared_.unopened == 0 &&
-         std::ranges::all_of(publishers_, &LoadPublisher::opened);
+                std::ranges::all_of(publishers_, &LoadPublisher::opened);
   if (has_loaded_)
     for (LoadSubscriber& subscriber : subscribers_) changes_.add(subscriber);
   return false;
@@ -178,7 +178,8 @@ void Worker::do_background_work(std::uint64_t traffic) {
   const Micros horizon = std::min<Micros>(state_.clock.now() + kLookAhead, state_.end);
   const bool piling_up = checker.backlog_bytes() > kMaxUncheckedBytes / 4 || written_until_ < horizon - kLookAhead / 2;
   const Micros until = now + budget_.allowance(now, traffic, piling_up);
-  while (local_time() < until && ((playing_ && prepare_slice(horizon)) || checker.check_slice(tally_.findings))) continue;
+  while (local_time() < until && ((playing_ && prepare_slice(horizon)) || checker.check_slice(tally_.findings)))
+    continue;
 }
 
 /// All scripts are extended to the same time, a step at a time. Each slice is then long enough to run with warm caches.

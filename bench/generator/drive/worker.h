@@ -11,8 +11,8 @@
 namespace weir::bench {
 
 /// One load thread, which owns its connections, publishers and subscribers. In each turn it sends what has fallen due,
-/// however much is still unanswered, and then reads until the next turn. It generates the load before the run, as far as
-/// memory allows. It generates the rest, and checks deliveries, as background work between bursts.
+/// however much is still unanswered, and then reads until the next turn. It generates the load before the run, as far
+/// as memory allows. It generates the rest, and checks deliveries, as background work between bursts.
 class Worker {
  public:
   /// Makes its clients, so it must be constructed on its own thread.

@@ -53,10 +53,10 @@ struct alignas(64) Session {
     std::uint32_t unsaved_removals = 0;
     /// The size of the refusals in its record that the client has not shown that it has heard.
     std::uint32_t unheard_refusal_bytes = 0;
-    std::uint64_t last_fence = 0;      ///< Once it has a gap, it is served up to this fence and then stopped.
+    std::uint64_t last_fence = 0;  ///< Once it has a gap, it is served up to this fence and then stopped.
     bool wants_to_close = false;
-    bool is_on_its_way = false;  ///< It waits to have changes compiled or admitted, or a worker has them.
-    OffsetVector first_batch_at;       ///< Until `logged` is set, this is where its open change batch takes effect.
+    bool is_on_its_way = false;   ///< It waits to have changes compiled or admitted, or a worker has them.
+    OffsetVector first_batch_at;  ///< Until `logged` is set, this is where its open change batch takes effect.
   };
   /// A fence that has passed, and the edge's offsets at that time. A session that is behind cannot have been sent any
   /// event beyond those offsets, except by its replay.
@@ -134,7 +134,8 @@ struct alignas(64) Session {
   /// These fetch what a routine checkpoint needs, what any step of a change needs, and then its first changes.
   void prefetch_head() const { weir::prefetch(this, 128); }
   void prefetch() const {
-    weir::prefetch(this, reinterpret_cast<const char*>(&changes().first_batch_at) - reinterpret_cast<const char*>(this));
+    weir::prefetch(this,
+                   reinterpret_cast<const char*>(&changes().first_batch_at) - reinterpret_cast<const char*>(this));
   }
   void prefetch_changes() const {
     for (std::size_t at = 0; at < std::min<std::size_t>(changes().pending.size(), 4); ++at)
