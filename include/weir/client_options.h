@@ -111,6 +111,9 @@ struct SessionOptions {
   OpenMode mode = OpenMode::either;
   /// Lets a session that was told `data_lost` go on beyond the lost events, with the same filters.
   bool accept_gap = false;
+  /// A change, or the replay of what the session has missed, has been held up for a second or two. The argument says
+  /// for people what it is waiting for. Nothing need be done, and the change is answered in the end.
+  std::function<void(std::string_view waiting_for)> on_waiting;
 };
 
 /// Stands for every delivery that a client had made when it was issued. Later ones are greater.

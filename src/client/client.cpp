@@ -180,7 +180,8 @@ Publisher Client::publisher(PublisherOptions options) {
 }
 
 Session Client::session(SessionOptions options) {
-  run_without_lock(driver_->reactor(), options.on_event, options.on_answer, options.on_status, options.on_ended);
+  run_without_lock(driver_->reactor(), options.on_event, options.on_answer, options.on_status, options.on_ended,
+                   options.on_waiting);
   Session session;
   session.driver_ = driver_;
   session.channel_ = &Call(driver_).core().open_session(std::move(options));

@@ -52,7 +52,11 @@ struct Core::Parts {
     admin_requests.on_reply(link, reply);
     return true;
   }
-  bool handle(Link&, const wire::Heartbeat&) { return true; }
+  bool handle(Link& link, const wire::Heartbeat& heartbeat) {
+    if (auto* session = dynamic_cast<SessionChannel*>(channel_at(link, heartbeat.channel)))
+      session->report_wait(heartbeat.waiting_for);
+    return true;
+  }
   bool handle(Link& link, const wire::Part& part);
   bool handle(Link& link, const wire::Pong& pong) {
     link.last_pong = pong.number;

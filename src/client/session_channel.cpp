@@ -16,7 +16,14 @@ SessionChannel::SessionChannel(SessionOptions options, bool temporary, Inbox& in
       temporary_(temporary),
       mode_(options.mode),
       accept_gap_(options.accept_gap),
-      on_answer_(std::move(options.on_answer)) {}
+      on_answer_(std::move(options.on_answer)),
+      on_waiting_(std::move(options.on_waiting)) {}
+
+void SessionChannel::report_wait(Bytes waiting_for) {
+  if (!on_waiting_ || !listening() || waiting_for == reported_wait_) return;
+  reported_wait_ = waiting_for;
+  on_waiting_(waiting_for);
+}
 
 Queued SessionChannel::change(ChangeOp op, SubscriptionId id, Bytes filter, Tag tag) {
   if (room() != Queued::yes) return room();
@@ -79,6 +86,7 @@ void SessionChannel::send(Buffer& out, wire::Channel number) {
 }
 
 void SessionChannel::answer(const Request& request, std::uint64_t, Code code, Bytes message) {
+  reported_wait_.clear();
   if (on_answer_) on_answer_({request.tag, code, message, request.op, request.id});
 }
 

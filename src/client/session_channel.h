@@ -33,6 +33,9 @@ class SessionChannel final : public Channel {
   bool temporary() const { return temporary_; }
   Listener& listener() const { return listener_; }
 
+  /// Tells the application, unless it was told the same last, and has had no answer since.
+  void report_wait(Bytes waiting_for);
+
   void set_intent(Intent intent) override;
   std::optional<Error> check_options() const override;
   wire::Open open_message() const override;
@@ -54,6 +57,8 @@ class SessionChannel final : public Channel {
   bool close_sent_ = false, takes_bookmark_ = false;
   std::string earlier_bookmark_, bookmark_;
   std::function<void(const ChangeAnswer&)> on_answer_;
+  std::function<void(std::string_view)> on_waiting_;
+  std::string reported_wait_;
 };
 
 }  // namespace weir::client

@@ -324,11 +324,14 @@ struct Pong {
   std::uint64_t number = 0;
 };
 
-/// The broker sends this when it has sent nothing else for a while.
+/// The broker sends this when it has sent nothing else for a while, and about once a second for each session that is
+/// held up.
 struct Heartbeat {
   static constexpr auto kType = ClientType::heartbeat;
   static constexpr std::size_t kRequiredFields = 1;
   std::uint8_t unused = 0;
+  Channel channel = 0;  ///< That session, if there is one.
+  Bytes waiting_for;    ///< For people. It completes the sentence "the session is waiting for...".
 };
 
 /// A piece of a broker's frame that is longer than kMaxClientFrameBytes. The pieces follow one another with nothing

@@ -31,7 +31,10 @@ struct StatusChanged {
   std::string broker, reason;
   bool resumed;
 };
-using Notification = std::variant<Delivered, Published, Changed, StatusChanged, Checkpoint, Ending>;
+struct Waiting {
+  std::string reason;
+};
+using Notification = std::variant<Delivered, Published, Changed, StatusChanged, Waiting, Checkpoint, Ending>;
 
 /// A native client on a thread of its own, and the queue from that thread to Python. The thread never needs the GIL,
 /// so a failover goes ahead however busy the interpreter is.

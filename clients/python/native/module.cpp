@@ -51,6 +51,7 @@ py::tuple tuple_of(const Changed& answer) {
 py::tuple tuple_of(const StatusChanged& status) {
   return py::make_tuple("status", status.connected, object_of(status.broker), object_of(status.reason), status.resumed);
 }
+py::tuple tuple_of(const Waiting& waiting) { return py::make_tuple("waiting", object_of(waiting.reason)); }
 py::tuple tuple_of(Checkpoint checkpoint) {
   return py::make_tuple("checkpoint", static_cast<std::uint64_t>(checkpoint));
 }
@@ -167,6 +168,7 @@ class SessionChannel : public Channel {
     const auto on_answer = [this](const ChangeAnswer& answer) {
       mailbox_.post(Changed{{answer.code, std::string(answer.message)}, answer.op, answer.id});
     };
+    const auto on_waiting = [this](std::string_view reason) { mailbox_.post(Waiting{std::string(reason)}); };
     // Python keeps the limit on changes, since one counts until the application has read its answer.
     session_ = mailbox_.client().session(with_status_callbacks(SessionOptions{.name = name,
                                                                               .window_changes = SIZE_MAX,
@@ -174,7 +176,8 @@ class SessionChannel : public Channel {
                                                                               .on_event = on_event,
                                                                               .on_answer = on_answer,
                                                                               .mode = OpenMode{mode},
-                                                                              .accept_gap = accept_gap}));
+                                                                              .accept_gap = accept_gap,
+                                                                              .on_waiting = on_waiting}));
   }
 
   const std::string& name() const { return session_.name(); }

@@ -48,6 +48,8 @@ class Channel(Generic[Native]):
         self.name: str = native.name()
         self.broker: str | None = None
         """The broker in use, as last heard. Failing over needs nothing from the application."""
+        self.waiting_for: str | None = None
+        """What the broker last said was holding a session up, for people. The `weir` logger warns of it too."""
         _open_channels.add(self)
 
     def abandon(self) -> None:
@@ -86,6 +88,10 @@ class Channel(Generic[Native]):
     def _note(self, notification: tuple[Any, ...]) -> None:
         if notification[0] == "ended":
             self._ending = notification[1]
+            return
+        if notification[0] == "waiting":
+            self.waiting_for = notification[1]
+            log.warning("%s is waiting for %s", self.name, notification[1])
             return
         _, connected, broker, reason, resumed = notification
         if connected:

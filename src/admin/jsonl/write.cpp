@@ -145,6 +145,13 @@ void write_line(std::string& out, const ConnectionStatus& status, bool is_of_a_s
   end_line(out);
 }
 
+void write_waiting_line(std::string& out, std::string_view waiting_for) {
+  begin_line(out, "status");
+  write_field(out, "state", "waiting");
+  write_field(out, "reason", waiting_for);
+  end_line(out);
+}
+
 void write_line(std::string& out, const Ending& ending) {
   begin_line(out, "fatal");
   write_error(out, ending.error.code, ending.error.message);

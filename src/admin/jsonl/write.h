@@ -17,6 +17,7 @@ void write_line(std::string& out, std::string_view publisher, const PublishAnswe
 /// The answer to a change: an ack unless it has an error.
 void write_line(std::string& out, const ChangeLine& change);
 void write_line(std::string& out, const ConnectionStatus& status, bool is_of_a_session = false);
+void write_waiting_line(std::string& out, std::string_view waiting_for);
 void write_line(std::string& out, const Ending& ending);
 
 }  // namespace weir::jsonl

@@ -202,6 +202,7 @@ void Health::judge() {
     problems.push_back({Problem::About::risk, broker, text});
   for (const auto& [broker, text] : statements(brokers, "warnings")) warnings.push_back(text);
   judge_room_to_fail_over(*this);
+  judge_sites(*this);
   judge_copies(*this);
   if (has_outdated_membership())
     problems.push_back({Problem::About::membership, "", "the membership changed during this check"});

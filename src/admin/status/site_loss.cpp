@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <set>
 
 namespace weir::admin {
@@ -25,6 +26,41 @@ std::string describe_copies(const Health& health) {
   for (const BrokerHealth& broker : health.brokers)
     if (broker.up && !broker.draining && !broker.retired) sites.insert(broker.site);
   return describe_copies(health.has_copies_in_two_sites, sites.size());
+}
+
+void judge_sites(Health& health) {
+  std::map<std::uint64_t, bool> is_up;
+  for (const BrokerHealth& broker : health.brokers)
+    if (!broker.retired) is_up[broker.site] |= broker.up;
+  if (std::ranges::none_of(is_up, [](const auto& site) { return site.second; })) return;
+  for (const auto& [site, up] : is_up) {
+    if (up) continue;
+    health.problems.push_back(
+        {Problem::About::risk, "",
+         fmt::format(
+             "site {0} is down or cut off; if it will not return, give it up with weir recover --site {0}, which {1}",
+             site,
+             health.has_copies_in_two_sites ? "loses nothing that has a copy elsewhere"
+                                            : "loses its sessions and its undelivered events")});
+  }
+}
+
+Result<std::vector<std::string>> brokers_to_give_up(const Health& health, std::uint64_t site) {
+  if (std::ranges::count(health.brokers, site, &BrokerHealth::site) == 0)
+    return Error{Code::invalid_name, fmt::format("the cluster has no site {}", site)};
+  std::vector<std::string> names;
+  for (const BrokerHealth& broker : health.brokers) {
+    if (broker.retired) continue;
+    if (broker.site == site && broker.up)
+      return Error{Code::invalid_request,
+                   fmt::format("{} of site {} is running, so nothing was done", broker.name, site)};
+    if (broker.site != site && !broker.up)
+      return Error{Code::unavailable, fmt::format("{0} of site {1} does not answer either, so nothing was done; start "
+                                                  "it, or retire it with weir drain {0} --retire",
+                                                  broker.name, broker.site)};
+    if (broker.site == site) names.push_back(broker.name);
+  }
+  return names;
 }
 
 void judge_copies(Health& health) {

@@ -45,6 +45,7 @@ class Upstream {
   /// The latest fence that has passed on every stream. The sink has been given the wanted events that were acknowledged
   /// before that fence was requested, and will be given every later event that the summary covered by then.
   flow::FenceNumber passed() const;
+  flow::FenceNumber last_sent() const { return sent_; }
   bool wants(flow::Stream stream) const { return receivers_[stream] != nullptr; }
   /// Whether that fence has yet to pass on that stream.
   bool awaits(flow::Stream stream, flow::FenceNumber fence) const {

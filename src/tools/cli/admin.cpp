@@ -11,6 +11,7 @@
 #include "admin/status/order.h"
 #include "admin/status/recovery_check.h"
 #include "admin/status/recovery_plan.h"
+#include "admin/status/site_loss.h"
 #include "base/time.h"
 #include "tools/cli/client_flags.h"
 #include "tools/cli/doubt.h"
@@ -146,6 +147,7 @@ const Registration drain_command("drain", "Move a broker's logs to others, and w
 struct RecoverFlags : ClientFlags {
   std::string log, broker;
   bool empty = false, all = false;
+  int site = -1;
 };
 
 Result<std::string> recover(const RecoverFlags& flags) {
@@ -203,6 +205,25 @@ Result<std::string> recover_all(const RecoverFlags& flags) {
   return fmt::format("Recovering {}. weir status will tell when each has two copies.", fmt::join(recovered, ", "));
 }
 
+/// It may be repeated if it was interrupted.
+Result<std::string> give_up_site(RecoverFlags flags) {
+  const admin::Health health = admin::check_cluster(flags.options(), kRecoveryCheckTimeout);
+  if (health.brokers.empty()) return Error{Code::unavailable, health.problems.front().text};
+  const auto brokers = admin::brokers_to_give_up(health, flags.site);
+  if (!brokers) return brokers.error();
+  DrainFlags drain_flags{flags};
+  for (const std::string& broker : *brokers) {
+    drain_flags.broker = broker;
+    for (const std::string_view state : {"draining", "retired"})
+      if (const Result<bool> outcome = set_state(drain_flags, state); !outcome) return outcome.error();
+    print_note(broker + " is retired");
+  }
+  flags.empty = true;
+  const Result<std::string> recovered = recover_all(flags);
+  if (!recovered) return recovered;
+  return fmt::format("Site {} is given up. {}", flags.site, *recovered);
+}
+
 const Registration recover_command("recover", "Restart a log whose other copy is gone for good", [](Command& command) {
   auto& flags = command.state<RecoverFlags>();
   flags.declare(command);
@@ -210,10 +231,19 @@ const Registration recover_command("recover", "Restart a log whose other copy is
   command.option("--on", flags.broker, "The broker that is to lead it, from its own copy").value_name("BROKER");
   command.flag("--all", flags.all, "Recover every log that waits, each from its best copy");
   command.flag("--empty", flags.empty, "No copy is left: start afresh. Sessions that lose something are told so");
-  command.examples("weir recover stream-3 --on a2\nweir recover stream-3 --on a2 --empty\nweir recover --all");
+  command
+      .option("--site", flags.site,
+              "Give this site up for good: retire its brokers, and start afresh the logs that only it had")
+      .range(0, 63)
+      .value_name("NUMBER");
+  command.examples(
+      "weir recover stream-3 --on a2\nweir recover stream-3 --on a2 --empty\nweir recover --all\nweir recover --site "
+      "2");
   command.run([&] {
-    if (flags.log.empty() != flags.all || flags.broker.empty() != flags.all)
-      return print_outcome(flags, Error{Code::invalid_request, "give either LOG and --on BROKER, or --all"});
+    if (flags.site >= 0 && flags.log.empty() && flags.broker.empty() && !flags.all)
+      return print_outcome(flags, give_up_site(flags));
+    if (flags.site >= 0 || flags.log.empty() != flags.all || flags.broker.empty() != flags.all)
+      return print_outcome(flags, Error{Code::invalid_request, "give either LOG and --on BROKER, or --all, or --site"});
     return print_outcome(flags, flags.all ? recover_all(flags) : recover(flags));
   });
 });

@@ -64,6 +64,7 @@ class Sub {
         .on_ended = [this](const Ending& ending) { on_ended(ending); },
         .mode = flags.mode(),
         .accept_gap = flags.accept_gap,
+        .on_waiting = [this](std::string_view waiting_for) { on_waiting(waiting_for); },
     });
   }
 
@@ -191,6 +192,11 @@ class Sub {
     print_note(status, was_lost_);
     if (status.connected && !temporary() && !std::exchange(has_opened_, true))
       print_note(fmt::format("session {} is {}", flags_.session, status.resumed ? "resumed" : "new"));
+  }
+
+  void on_waiting(std::string_view waiting_for) {
+    if (flags_.json) return jsonl::write_waiting_line(terminal_.output(), waiting_for);
+    print_note(fmt::format("waiting for {}", waiting_for));
   }
 
   void on_ended(Ending ending) {

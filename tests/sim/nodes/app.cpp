@@ -168,6 +168,7 @@ Subscriber::Subscriber(App& app, SessionLife& life, OpenMode mode, bool accept_g
   if (name_.starts_with(wire::kTemporaryMark)) options.name.clear();
   options.on_event = [this](const Delivery& delivery) { on_event(delivery); };
   options.on_answer = [this](const ChangeAnswer& answer) { on_answer(answer); };
+  options.on_waiting = [this](std::string_view waiting_for) { waits.emplace_back(waiting_for); };
   options.on_ended = [this, record = options.on_ended](const Ending& ending) {
     record(ending);
     life_.over |= ending.error.code == life_.may_end_with;

@@ -96,6 +96,8 @@ class Subscriber final : public Actor {
   const Change& send(Change change, Then then = {});
   void erase();
 
+  std::vector<std::string> waits;  ///< What it has been told that it is waiting for.
+
  private:
   client::SessionChannel& channel() { return static_cast<client::SessionChannel&>(*channel_); }
   void on_event(const Delivery& delivery);

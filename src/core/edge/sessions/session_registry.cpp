@@ -29,10 +29,14 @@ Error end_reason(Code code) {
   }
 }
 
-Error gap_reason() {
-  return {Code::data_lost,
-          "both copies of some events that the session may have been owed were lost; to go on after them with the same "
-          "filters, open it with accept_gap (weir sub --accept-gap, or accept-gap:true in STOMP)"};
+Error gap_reason(const Offsets& sent) {
+  std::string streams;
+  for (std::size_t stream = 0; stream < sent.size(); ++stream)
+    if (sent[stream] == kStoppedAtGap)
+      streams += (streams.empty() ? ", all from the publishers of stream-" : ", stream-") + std::to_string(stream);
+  return {Code::data_lost, "both copies of some events that the session may have been owed were lost" + streams +
+                               "; to go on after them with the same filters, open it with accept_gap (weir sub "
+                               "--accept-gap, or accept-gap:true in STOMP)"};
 }
 
 SessionRegistry::SessionRegistry(Tenancy& tenants, Telemetry& telemetry, Network& network, OnStopping on_stopping,
@@ -163,7 +167,7 @@ void SessionRegistry::stop_at_gap(Session& session, const OffsetVector& beyond) 
   telemetry_.notice(name_of(Code::data_lost), session.name);
   group.write_offsets(session, beyond);
   group.write(SessionTable::StoppedAtGap{session.number()});
-  end(session, gap_reason());
+  end(session, gap_reason(*session.progress().sent));
 }
 
 void SessionRegistry::give_up(SessionGroup& group, const SessionTable::Session& record) {
