@@ -127,6 +127,29 @@ TEST_F(Subscribing, AnswersFallExactlyAmongTheEvents) {
   EXPECT_EQ(told(), (Lines{"-7 ok", "s gets p:1 for -7", "-7 ok"}));
 }
 
+TEST_F(Subscribing, AChangeBehindAnUnansweredOneLeavesWithAConfirmationOrTheAnswerOrInTheEnd) {
+  auto& desk = session();
+  open_at_a();
+  const auto heard_after_change = [&](SubscriptionId id) {
+    desk.change(ChangeOp::unsubscribe, id, "");
+    return harness.heard("a");
+  };
+  EXPECT_EQ(heard_after_change(1), Lines{"change 1 #1 1 []"});
+  EXPECT_EQ(heard_after_change(2), Lines{});
+  harness.say("a", wire::Checkpoint{1});
+  EXPECT_EQ(harness.heard("a"), (Lines{"change 1 #2 2 []", "confirm 1"}));
+
+  EXPECT_EQ(heard_after_change(3), Lines{});
+  harness.say("a", wire::Answered{1, 1});
+  EXPECT_EQ(harness.heard("a"), Lines{});
+  harness.say("a", wire::Answered{1, 2});
+  EXPECT_EQ(harness.heard("a"), Lines{"change 1 #3 3 []"});
+
+  EXPECT_EQ(heard_after_change(4), Lines{});
+  harness.pass(10ms);
+  EXPECT_EQ(harness.heard("a"), Lines{"change 1 #4 4 []"});
+}
+
 TEST_F(Subscribing, KeepsWithinTheProtocolsWindow) {
   auto& desk = session();
   open_at_a();

@@ -32,10 +32,10 @@ void WaitNotices::find_silent_streams() {
 
 std::string_view WaitNotices::reason_for(const Session& session) const {
   const auto& pending = session.changes().pending;
-  const bool has_old_change = !pending.empty() && pending.front().arrived <= last_pass_began_;
+  const bool has_old_change = !pending.empty() && pending.front()->arrived <= last_pass_began_;
   const bool is_joining = session.state == Session::State::joining || session.is_behind();
-  const bool has_old_join = is_joining && session.is_loaded() && session.join_fence() <= overdue_fence_ &&
-                            session.join_fence() > upstream_.passed();
+  const bool has_old_join =
+      is_joining && session.join_fence() <= overdue_fence_ && session.join_fence() > upstream_.passed();
   if (!has_old_change && !has_old_join) return {};
   if (!silent_streams_.empty()) return silent_streams_;
   const GroupLog& log = session.group->log();
