@@ -1,6 +1,8 @@
 """Real brokers and etcd members lose one of three sites."""
 
 import json
+import os
+import signal
 import unittest
 
 from harness import PATIENCE, WeirTest, weir
@@ -8,9 +10,11 @@ from harness import PATIENCE, WeirTest, weir
 
 class SiteTest(WeirTest):
     def lose_first_site(self):
-        for name, node in self.launcher.nodes.items():
-            if node["site"] == 0:
-                self.assertTrue(self.launcher.kill(name, limit=PATIENCE, step=0.05), f"{name} did not die")
+        lost = {name: node for name, node in self.launcher.nodes.items() if node["site"] == 0}
+        for node in lost.values():  # Or the logs of the first would have left the site before the last died.
+            os.kill(node["pid"], signal.SIGSTOP)
+        for name in lost:
+            self.assertTrue(self.launcher.kill(name, limit=PATIENCE, step=0.05), f"{name} did not die")
 
 
 class OneSite(SiteTest):
