@@ -46,13 +46,13 @@ class Bucket {
  private:
   static constexpr LayoutId kSeveral = (1 << 27) - 1;
 
-  /// With several trees, their span is stored in the bytes of the inline tree's bounding box.
+  /// With several trees, their span is stored in the bytes of the inline tree's box.
   std::span<Tree> several() const { return std::bit_cast<std::span<Tree>>(only_.box); }
 
   void resize(std::size_t count) {
     Bucket old = *this;
     if (count > 1)
-      only_ = {key(), ~NodeId{}, kSeveral, 0, std::bit_cast<BoundingBox>(std::span(new Tree[count], count))};
+      only_ = {key(), ~NodeId{}, kSeveral, 0, std::bit_cast<decltype(Tree::box)>(std::span(new Tree[count], count))};
     std::copy_n(old.trees().begin(), std::min(count, old.trees().size()), count > 1 ? several().data() : &only_);
     old.destroy();
   }

@@ -7,184 +7,138 @@
 namespace weir::match {
 namespace {
 
-constexpr std::size_t kMaxLayoutsTried = 24;
+constexpr std::size_t kNameSlots = 512;
+
+Facet facet_of(Type type) {
+  return type == Type::string ? Facet::text : type == Type::boolean ? Facet::boolean : Facet::number;
+}
 
 }  // namespace
 
-void EventReader::read(std::span<const EventView> events) {
-  events_ = events;
-  if (std::exchange(catalog_version_, catalog_.version()) != catalog_.version()) {
-    by_axis_ = catalog_.absent_positions();
-    places_in_found_.resize(by_axis_.size());
-    ticks_.resize(by_axis_.size());
+void EventReader::read(std::span<const Bytes> events) {
+  follow_catalog();
+  count_ = events.size();
+  std::ranges::copy(events, events_.begin());
+  // Names are read once for each run of events that have the same shape.
+  for (std::size_t first = 0, end = 0; first < count_; first = end) {
+    const Bytes shape = events_[first].shape();
+    for (++end; end < count_ && same_bytes(events_[end].shape(), shape);) ++end;
+    read_run(first, end);
   }
-  find_attributes();
-  const std::span<Found> attributes = std::span(found_).first(std::exchange(found_count_, 0));
-  std::ranges::sort(attributes, {}, [](const Found& found) { return found.attribute->serial; });
-  for (const Axis* axis : catalog_.balloted()) ticks_[axis->id].assign(events.size(), Ballot::kAbsent);
-  for (const Found& found : attributes)
-    for (const auto& axis : found.attribute->axes) {
-      if (axis->placing_layouts > 0) place(*axis, found);
-      if (axis->ballot) tick(*axis, found);
-    }
-  for (Found& found : attributes) {
-    for (const auto& axis : found.attribute->axes)
-      if (!axis->keyed.empty()) start_key_lookups(*axis, found);
-    found.occurrences.clear();
-  }
-}
-
-void EventReader::note(const Trial& trial) {
-  constexpr std::size_t kMostTrials = 1024;
-  if (trials_.size() < kMostTrials) trials_.push_back(trial);
-}
-
-void EventReader::report_to(Catalog& catalog) {
-  for (const Trial& trial : trials_)
-    if (Axis* axis = catalog.axis(trial.axis)) (axis->*trial.hurdle).count(trial.tried, trial.passed);
-  trials_.clear();
+  std::ranges::sort(sources_);
+  for (const Source source : sources_)
+    if (source / 4 > 0 && (attributes_.empty() || attributes_.back() != source / 4)) attributes_.push_back(source / 4);
+  for (const AttributeId attribute : attributes_)
+    for (const Axis* axis : catalog_.attributes()[attribute].axes) encode(*axis);
 }
 
 void EventReader::clear() {
-  for (Axis* axis : axes_) by_axis_[axis->id] = axis->absent();
+  for (const Source source : sources_) values_[source] = &absent_values_;
+  for (const Axis* axis : axes_) words_[axis->id] = (axis->bins ? absent_masks_ : absent_bounds_).data();
+  sources_.clear();
   axes_.clear();
-  key_lookups_.clear();
+  attributes_.clear();
 }
 
-// Names are read once for each run of events that have the same shape.
-void EventReader::find_attributes() {
-  for (std::size_t first = 0, end = 0; first < events_.size(); first = end) {
-    const Bytes shape = events_[first].shape();
-    for (++end; end < events_.size() && same_bytes(events_[end].shape(), shape);) ++end;
-    for (auto at = events_[first].begin_values(); at != events_[first].end(); ++at) {
-      Attribute* attribute = attribute_cache_.find(at.name());
-      if (!attribute) continue;
-      std::uint32_t& place = places_in_found_[attribute->axes.front()->id];
-      if (place >= found_count_ || found_[place].attribute != attribute) {
-        place = found_count_++;
-        if (place == found_.size()) found_.emplace_back();
-        found_[place].attribute = attribute;
-      }
-      found_[place].occurrences.push({std::uint8_t(first), std::uint8_t(end), at.type(), std::uint16_t(at.index())});
-    }
+void EventReader::follow_catalog() {
+  if (attributes_version_ == 0) {
+    absent_values_.keys.fill(kAbsentKey);
+    absent_bounds_.fill(kAbsentWord);
+    absent_masks_.fill(Bins::kAbsent);
+  }
+  if (const auto& attributes = catalog_.attributes(); attributes_version_ != attributes.version()) {
+    attributes_version_ = attributes.version();
+    values_.resize(4 * attributes.limit(), &absent_values_);
+    known_names_.assign(kNameSlots, {});
+    known_count_ = 0;
+  }
+  if (const auto& axes = catalog_.axes(); axes_version_ != axes.version()) {
+    axes_version_ = axes.version();
+    words_.resize(axes.limit());
+    for (AxisId id = 0; id < words_.size(); ++id)
+      words_[id] = (axes.has(id) && axes[id].bins ? absent_masks_ : absent_bounds_).data();
   }
 }
 
-Positions& EventReader::lend_positions(Axis& axis) {
-  if (positions_.size() == axes_.size()) positions_.push_back(std::make_unique<Positions>());
-  Positions& positions = *positions_[axes_.size()];
-  for (std::size_t first = 0; first < events_.size(); first += 4)
-    std::memcpy(&positions.rounded[first], axis.absent()->rounded.data(), 4 * sizeof(float));
-  if (axis.dimension.facet == Facet::presence) std::fill_n(positions.exact.begin(), events_.size(), 0);
-  by_axis_[axis.id] = &positions;
-  axes_.push_back(&axis);
-  return positions;
+EventReader::Source EventReader::look_up(Bytes name, Type type) const {
+  const Attribute* attribute = catalog_.attributes().find(name);
+  return attribute ? 4 * attribute->id + static_cast<int>(facet_of(type)) : 0;
 }
 
-// Calls visit(event, facet, key). The commonest facets get loops of their own, in which the facet is a constant.
-template <class Visit>
-[[gnu::always_inline]] inline void EventReader::for_each_key(const Axis& axis, const Found& attribute,
-                                                             const EventSet* among, Visit visit) {
-  const auto for_each_value = [&](Facet facet, auto read) __attribute__((always_inline)) {
-    for (const Occurrence at : attribute.occurrences) {
-      if (!can_have_value(at.type, facet)) continue;
-      for (std::uint8_t event = at.first; event < at.end; ++event)
-        if (Key key = 0; (!among || among->has(event)) && read(events_[event], at, key)) visit(event, facet, key);
+// In an event a name follows its type and its length, and is followed by at least the eight bytes of a cell.
+[[gnu::always_inline]] inline EventReader::Source EventReader::source_of(Bytes name, Type type) {
+  constexpr std::size_t kWord = sizeof(std::uint64_t);
+  const char* start = name.data() - 2;
+  const std::size_t size = name.size() + 2;
+  if (size > sizeof(KnownName::bytes) || name.empty()) [[unlikely]]
+    return look_up(name, type);
+  const std::size_t beyond = std::max(size, kWord) - kWord, spare_bits = 8 * (kWord + beyond - size);
+  const auto word_at = [&](std::size_t at) { return load<std::uint64_t>(start + at) << spare_bits; };
+  const std::uint64_t head = word_at(0), middle = word_at(beyond / 2), tail = word_at(beyond);
+  for (std::size_t at = (head + std::rotr(middle, 19) + std::rotr(tail, 41)) * SplitMix::kStep >> 55;; ++at) {
+    KnownName& known = known_names_[at % kNameSlots];
+    if (!((known.bytes[0] ^ head) | (known.bytes[1] ^ middle) | (known.bytes[2] ^ tail))) [[likely]]
+      return known.source;
+    if (known.bytes[0] != 0) continue;
+    const Source source = look_up(name, type);
+    known = {{head, middle, tail}, source};
+    if (++known_count_ == kNameSlots / 2) {
+      known_names_.assign(kNameSlots, {});
+      known_count_ = 0;
     }
+    return source;
+  }
+}
+
+// This has no branch on a value's type, which would be mispredicted in a feed of many shapes.
+[[gnu::always_inline]] inline void EventReader::read_run(std::size_t first, std::size_t end) {
+  const auto key_of_cell = [](Type type, std::uint64_t cell) {
+    const Key real = number_key(number_of(cell)), integer = std::bit_cast<Key>(double(std::int64_t(cell)));
+    const std::array<Key, 4> by_type{cell >> event_format::kTopByte < event_format::kLongString ? cell : kUnhashed,
+                                     integer, real, cell != 0};
+    return by_type[static_cast<int>(type)];
   };
-  const Dimension& dimension = axis.dimension;
-  if (dimension.facet == Facet::number) {
-    for_each_value(Facet::number, [](const EventView& event, Occurrence at, Key& key) {
-      const std::uint64_t cell = event.cell(at.index);
-      key = number_key(at.type == Type::real ? number_of(cell) : static_cast<std::int64_t>(cell));
-      return true;
-    });
-  } else if (dimension.facet == Facet::text) {
-    for_each_value(Facet::text, [](const EventView& event, Occurrence at, Key& key) {
-      key = event.cell(at.index);
-      if (key >> event_format::kTopByte >= event_format::kLongString) key = text_key(event.text(at.index));
-      return true;
-    });
-  } else {
-    for_each_value(dimension.facet, [&](const EventView& event, Occurrence at, Key& key) {
-      // A string has many infixes, so this yields only the attribute's index. A column can only require that it is
-      // present.
-      if (dimension.facet == Facet::infix) {
-        key = at.index;
-        return true;
-      }
-      const auto found = key_of(event.value(at.index, at.type), dimension.facet, dimension.length);
-      key = found.value_or(0);
-      return found.has_value();
-    });
+  for (auto at = events_[first].begin_values(); at != events_[first].end(); ++at) {
+    const Type type = std::min(at.type(), Type::boolean);
+    const Source source = source_of(at.name(), type);
+    Values& values = values_[source] == &absent_values_ ? lend_values(source) : *values_[source];
+    const std::size_t index = at.index();
+    std::size_t event = first;
+    do {
+      values.keys[event] = key_of_cell(type, events_[event].cell(index));
+      values.places[event] = 4 * index + static_cast<int>(type);
+    } while (++event < end && source != 0);
   }
 }
 
-void EventReader::place(Axis& axis, const Found& attribute) {
-  Positions& positions = lend_positions(axis);
-  const double origin = axis.origin;
-  for_each_key(axis, attribute, nullptr, [&](std::uint8_t event, Facet facet, Key key) {
-    positions.set(event, position_of(facet, key) - origin);
+EventReader::Values& EventReader::lend_values(Source source) {
+  if (spare_values_.size() == sources_.size()) spare_values_.push_back(std::make_unique<Values>());
+  Values& values = *spare_values_[sources_.size()];
+  std::fill_n(values.keys.begin(), count_, kAbsentKey);
+  sources_.push_back(source);
+  values_[source] = &values;
+  return values;
+}
+
+void EventReader::encode(const Axis& axis) {
+  if (spare_words_.size() == axes_.size()) spare_words_.push_back(std::make_unique<Words>());
+  Word* words = spare_words_[axes_.size()]->data();
+  axes_.push_back(&axis);
+  words_[axis.id] = words;
+  if (!axis.bins && axis.feature.facet == Facet::number) {
+    const Values& values = values_for(axis.feature.attribute, Facet::number);
+    return kernels_.encode_bounds(values.keys.data(), count_, axis.origin, axis.sign, words);
+  }
+  with_key_function(axis.feature, [&](auto key_of) {
+    if (const Bins* bins = axis.bins.get()) {
+      for (std::size_t event = 0; event < count_; ++event) words[event] = Word{1} << bins->bin_of(key_of(event));
+      return;
+    }
+    for (std::size_t event = 0; event < count_; ++event) {
+      const Key key = key_of(event);
+      words[event] = key == kAbsentKey ? kAbsentWord : word_of(axis.sign * (number_of(key) - axis.origin));
+    }
   });
-}
-
-void EventReader::tick(const Axis& axis, const Found& attribute) {
-  const Ballot& ballot = *axis.ballot;
-  for_each_key(axis, attribute, nullptr,
-               [&](std::uint8_t event, Facet, Key key) { ticks_[axis.id][event] = ballot.tick_for(key); });
-}
-
-/// Returns the events that lie in the bounding box of some layout keyed on this axis, or nothing if the test is not
-/// worth making. It pays when filters of one form all ask for rare values, whatever their keys.
-std::optional<EventSet> EventReader::events_in_bounds(Axis& axis) {
-  if (axis.anchored.size() > kMaxLayoutsTried) return std::nullopt;
-  if (!axis.box_test.is_up()) {
-    note({axis.id, &Axis::box_test, 0, 0});
-    return std::nullopt;
-  }
-  EventSet open;
-  for (const Layout* layout : axis.anchored) open.admit(*layout, layout->box, events_.size(), positions());
-  note({axis.id, &Axis::box_test, std::uint32_t(events_.size()), std::uint32_t(open.size())});
-  return open;
-}
-
-void EventReader::start_key_lookups(Axis& axis, const Found& attribute) {
-  const std::optional<EventSet> open = events_in_bounds(axis);
-  const bool sifts = axis.dimension.facet != Facet::infix && axis.sieve.is_up();
-  const std::size_t earlier_lookups = key_lookups_.size();
-  for_each_key(axis, attribute, open ? &*open : nullptr, [&](std::uint8_t event, Facet facet, Key key) {
-    if (facet == Facet::infix) return read_infixes(axis, events_[event].text(key), event);
-    KeyLookup* lookup = key_lookups_.room(1);
-    *lookup = {sifts ? axis.keyed.start_sifting(key) : axis.keyed.start(key), event};
-    key_lookups_.commit_to(lookup + 1);
-  });
-  if (sifts)
-    sift(axis, earlier_lookups);
-  else
-    note({axis.id, &Axis::sieve, 0, 0});
-}
-
-void EventReader::sift(Axis& axis, std::size_t earlier_lookups) {
-  const std::span<KeyLookup> key_lookups(key_lookups_.begin() + earlier_lookups, key_lookups_.end());
-  std::size_t kept = 0;
-  for (const KeyLookup lookup : key_lookups) {
-    key_lookups[kept] = lookup;
-    kept += lookup.cursor.passes_sieve();
-  }
-  for (const KeyLookup& lookup : key_lookups.first(kept)) prefetch_line_far(lookup.cursor.slots + lookup.cursor.home);
-  key_lookups_.commit_to(key_lookups.data() + kept);
-  note({axis.id, &Axis::sieve, std::uint32_t(key_lookups.size()), std::uint32_t(kept)});
-}
-
-// An infix that recurs in the text is looked up once, or a long repetitive string would find the same rows many times.
-void EventReader::read_infixes(const Axis& axis, Bytes text, std::size_t event) {
-  infixes_.clear();
-  for (std::size_t at = 0, length = axis.dimension.length; at + length <= text.size(); ++at)
-    if (const auto cursor = axis.keyed.start_sifting(text_key({&text[at], length})); cursor.passes_sieve())
-      if (infixes_.empty() || infixes_.back() != cursor.key) infixes_.push_back(cursor.key);
-  std::ranges::sort(infixes_);
-  infixes_.erase(std::unique(infixes_.begin(), infixes_.end()), infixes_.end());
-  for (const Key key : infixes_) key_lookups_.push({axis.keyed.start(key), static_cast<std::uint8_t>(event)});
 }
 
 }  // namespace weir::match

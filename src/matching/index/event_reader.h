@@ -3,78 +3,123 @@
 #include <span>
 #include <vector>
 
-#include "matching/index/attribute_cache.h"
 #include "matching/index/catalog.h"
-#include "matching/index/event_set.h"
-#include "matching/index/scratch.h"
+#include "matching/index/kernels.h"
 
 namespace weir::match {
 
-/// A lookup of one event's key in a KeyTable.
-struct KeyLookup {
-  KeyTable::Cursor cursor;
-  std::uint8_t event;
-};
-
-/// Reads the attributes of a group of events for the Lookup that owns it, one axis at a time. It gives each axis the
-/// events' positions on it, and then prefetches the hash slots of their keys. The order in which one event's key
-/// lookups and axes are listed does not depend on the other events.
+/// Reads a group of events for the Lookup that owns it. It gathers each attribute's values side by side, and works out
+/// the events' words on each axis. Its work is in proportion to the attributes that the events have.
 class EventReader {
  public:
-  explicit EventReader(const Catalog& catalog) : catalog_(catalog), attribute_cache_(catalog) {}
+  EventReader(const Catalog& catalog, const Kernels& kernels) : catalog_(catalog), kernels_(kernels) {}
 
-  void read(std::span<const EventView> events);
-  /// This must be called after read(), before the catalog next changes.
+  /// The events must stay until clear(), which must be called before the catalog next changes.
+  void read(std::span<const Bytes> events);
   void clear();
 
-  std::span<const KeyLookup> key_lookups() const { return {key_lookups_.begin(), key_lookups_.size()}; }
-  /// The axes on which some event may have a position.
-  std::span<Axis* const> axes() const { return axes_; }
+  const EventView& event(std::size_t event) const { return events_[event]; }
+  /// The attributes that some of the events have, ascending by number.
+  std::span<const AttributeId> attributes() const { return attributes_; }
+  /// For each event, its word on the axis.
+  const Word* words(AxisId axis) const { return words_[axis]; }
 
-  /// By AxisId.
-  const Positions* const* positions() const { return by_axis_.data(); }
-  Ticks ticks(const Ballot& ballot, std::size_t event) const { return ticks_[ballot.id][event]; }
+  /// The event's key on a feature other than an infix, or kAbsentKey, which is also what absence itself has.
+  Key key(Feature feature, std::size_t event) {
+    Key key;
+    with_key_function(feature, [&](auto key_of) { key = key_of(event); });
+    return key;
+  }
+  /// Calls use(function), where function(event) equals key(). This lets a loop over events choose its code only once.
+  template <class Use>
+  void with_key_function(Feature feature, Use use);
 
-  /// Tells the axes how well their pre-filters have done.
-  void report_to(Catalog& catalog);
+  /// The attribute's value, if the event has one that suits the facet.
+  std::optional<Value> value(AttributeId attribute, Facet facet, std::size_t event) const {
+    const Values& values = values_for(attribute, facet);
+    if (values.keys[event] == kAbsentKey) return std::nullopt;
+    return events_[event].value(values.places[event] / 4, Type(values.places[event] % 4));
+  }
+  /// An absent string reads as empty.
+  Bytes text(AttributeId attribute, std::size_t event) const {
+    const Values& values = values_for(attribute, Facet::text);
+    return values.keys[event] == kAbsentKey ? Bytes() : events_[event].text(values.places[event] / 4);
+  }
+  bool has(AttributeId attribute, std::size_t event) const {
+    const auto key = [&](Facet facet) { return values_for(attribute, facet).keys[event]; };
+    return (key(Facet::number) & key(Facet::text) & key(Facet::boolean)) != kAbsentKey;
+  }
 
  private:
-  struct Trial {
-    AxisId axis;
-    Hurdle Axis::*hurdle;
-    std::uint32_t tried, passed;
+  /// The values of one attribute that are numbers, or strings, or booleans.
+  struct alignas(64) Values {
+    std::array<Key, kGroupSize> keys;
+    std::array<std::uint16_t, kGroupSize> places;  ///< Four times the value's index in its event, plus its Type.
   };
-  struct Found {
-    const Attribute* attribute;
-    Scratch<Occurrence> occurrences;
+  struct alignas(64) Words : std::array<Word, kGroupSize> {};
+  /// Four times an attribute's number, plus the facet of a type. Those of attribute zero take what no filter uses.
+  using Source = std::uint32_t;
+  /// A name and a type, as they begin in an event, and their Source.
+  struct KnownName {
+    std::array<std::uint64_t, 3> bytes;
+    Source source;
   };
 
-  void note(const Trial& trial);
-  void find_attributes();
-  template <class Visit>
-  void for_each_key(const Axis& axis, const Found& attribute, const EventSet* among, Visit visit);
-  void place(Axis& axis, const Found& attribute);
-  void tick(const Axis& axis, const Found& attribute);
-  void start_key_lookups(Axis& axis, const Found& attribute);
-  std::optional<EventSet> events_in_bounds(Axis& axis);
-  void sift(Axis& axis, std::size_t earlier_lookups);
-  void read_infixes(const Axis& axis, Bytes text, std::size_t event);
-  Positions& lend_positions(Axis& axis);
+  /// Stands for a long string's key, which is computed only if it is needed.
+  static constexpr Key kUnhashed = (event_format::kLongString + 1) << event_format::kTopByte;
+
+  Values& values_for(AttributeId attribute, Facet facet) const {
+    return *values_[4 * attribute + static_cast<int>(facet <= Facet::boolean ? facet : Facet::text)];
+  }
+  void follow_catalog();
+  Source source_of(Bytes name, Type type);
+  Source look_up(Bytes name, Type type) const;
+  void read_run(std::size_t first, std::size_t end);
+  Values& lend_values(Source source);
+  void encode(const Axis& axis);
 
   const Catalog& catalog_;
-  AttributeCache attribute_cache_;
-  std::span<const EventView> events_;
-  Scratch<KeyLookup> key_lookups_;
-  std::vector<Found> found_;
-  std::size_t found_count_ = 0;
-  std::vector<std::uint32_t> places_in_found_;  ///< By the id of an attribute's first axis. It may be stale.
-  std::uint64_t catalog_version_ = 0;
-  std::vector<const Positions*> by_axis_;
-  std::vector<std::vector<Ticks>> ticks_;
-  std::vector<Trial> trials_;
-  std::vector<Axis*> axes_;
-  std::vector<std::unique_ptr<Positions>> positions_;  ///< Lent to `axes_`.
-  std::vector<Key> infixes_;
+  const Kernels& kernels_;
+  std::uint64_t attributes_version_ = 0, axes_version_ = 0;
+
+  std::array<EventView, kGroupSize> events_;
+  std::size_t count_ = 0;
+  std::vector<KnownName> known_names_;  ///< A hash table, which is emptied when it is half full.
+  std::size_t known_count_ = 0;
+
+  Values absent_values_;
+  Words absent_bounds_, absent_masks_;
+  std::vector<Values*> values_;     ///< By Source. Each is `absent_values_` or is lent from `spare_values_`.
+  std::vector<const Word*> words_;  ///< By AxisId, likewise.
+  std::vector<std::unique_ptr<Values>> spare_values_;
+  std::vector<std::unique_ptr<Words>> spare_words_;
+  std::vector<Source> sources_;
+  std::vector<const Axis*> axes_;
+  std::vector<AttributeId> attributes_;
 };
+
+template <class Use>
+[[gnu::always_inline]] inline void EventReader::with_key_function(Feature feature, Use use) {
+  const auto [attribute, facet, length, is_set] = feature;
+  Values& values = values_for(attribute, facet);
+  if (facet == Facet::number || facet == Facet::boolean) {
+    use([&](std::size_t event) { return values.keys[event]; });
+  } else if (facet == Facet::text) {
+    use([&](std::size_t event) {
+      Key& key = values.keys[event];
+      if (key == kUnhashed) key = text_key(events_[event].text(values.places[event] / 4));
+      return key;
+    });
+  } else {
+    use([&, attribute = attribute, facet = facet, length = length](std::size_t event) {
+      if (facet == Facet::presence) return has(attribute, event) ? 1 : kAbsentKey;
+      if (values.keys[event] == kAbsentKey) return kAbsentKey;
+      const Bytes text = events_[event].text(values.places[event] / 4);
+      if (facet == Facet::order) return number_key(text_order(text, length));
+      if (text.size() < length) return kAbsentKey;
+      return text_key({text.data() + (facet == Facet::suffix ? text.size() - length : 0), length});
+    });
+  }
+}
 
 }  // namespace weir::match

@@ -3,35 +3,46 @@
 #include <atomic>
 
 #include "base/check.h"
+#include "matching/index/adapter.h"
 #include "matching/index/lookup.h"
-#include "matching/index/placer.h"
 
 namespace weir {
 
 using namespace match;
 
-struct Index::Parts {
-  explicit Parts(const Kernels& kernels) : kernels(kernels), placer(pool, catalog, records, kernels) {}
-
-  Handle add(const auto& filter_or_term, std::uint32_t tag, Placer::Hint hint) {
-    const Handle handle = records.acquire(tag);
-    placer.place(handle, filter_or_term, hint);
-    return handle;
+struct Index::Scratch::State {
+  /// Keeps a few of the events, without their payloads.
+  void sample(std::span<const Bytes> matched, std::size_t interval) {
+    constexpr std::size_t kMostEvents = 256, kMostBytes = 2048;
+    if (interval == 0) return;
+    for (until_sample %= interval; until_sample < matched.size(); until_sample += interval) {
+      const Bytes event = matched[until_sample];
+      const std::size_t bytes = event.size() - EventView(event).payload().size();
+      if (events.size() < kMostEvents) events.emplace_back(event.substr(0, std::min(bytes, kMostBytes)));
+    }
+    until_sample -= matched.size();
   }
 
-  /// The new rows are inserted before the old ones are removed, so that the old ones can serve as a hint and supply the
-  /// tag.
-  void replace(Handle handle, const auto& filter_or_term) {
-    const Handle interim = add(filter_or_term, /*tag=*/0, TreeWriter::Hint{handle, true});
-    placer.remove_rows(handle, SparseLeaf::dissolve);
-    placer.transfer(interim, handle);
-    records.release(interim);
+  std::uint64_t index_serial;
+  Lookup lookup;
+  std::vector<std::string> events;
+  std::size_t until_sample = 0;
+  Work work = 0;
+};
+
+struct Index::Parts {
+  explicit Parts(const Kernels& kernels) : kernels(kernels) {}
+
+  /// Runs something that stores one filter.
+  void store(auto place) {
+    const std::size_t unplanned = placer.plan().unplanned();
+    place();
+    adapter.on_added(placer.plan().unplanned() > unplanned);
   }
 
   void remove(Handle handle, SparseLeaf sparse) {
-    WEIR_CHECK(records.is_live(handle));
-    placer.remove_rows(handle, sparse);
-    records.release(handle);
+    placer.remove(handle, sparse);
+    adapter.on_removed();
   }
 
   static inline std::atomic<std::uint64_t> last_serial = 0;
@@ -41,9 +52,12 @@ struct Index::Parts {
   Pool pool;
   Records records{pool};
   Catalog catalog{pool};
-  Placer placer;
-  Index::Scratch scratch;
-  Matches of_one_event;
+  Placer placer{pool, catalog, records, kernels};
+  Adapter adapter{catalog, records, placer, kernels};
+
+  // For matching one event at a time.
+  Scratch scratch;
+  Matches matches;
 };
 
 Index::Scratch::Scratch() = default;
@@ -57,14 +71,18 @@ Index::Index(Index&&) noexcept = default;
 Index& Index::operator=(Index&&) noexcept = default;
 Index::~Index() = default;
 
-Index::Handle Index::add(const Filter& filter, std::uint32_t tag) { return parts_->add(filter, tag, {}); }
-Index::Handle Index::add(const Term& term, std::uint32_t tag) { return parts_->add(term, tag, {}); }
+Index::Handle Index::add(const Filter& filter, std::uint32_t tag) { return add_beside(Placer::kNoHandle, filter, tag); }
+Index::Handle Index::add(const Term& term, std::uint32_t tag) { return add(Filter::of(term), tag); }
 Index::Handle Index::add_beside(Handle like, const Filter& filter, std::uint32_t tag) {
-  return parts_->add(filter, tag, TreeWriter::Hint{like, false});
+  const Handle handle = parts_->records.acquire(tag);
+  parts_->store([&] { parts_->placer.place(handle, filter, like); });
+  return handle;
 }
 
-void Index::replace(Handle handle, const Filter& filter) { parts_->replace(handle, filter); }
-void Index::replace(Handle handle, const Term& term) { parts_->replace(handle, term); }
+void Index::replace(Handle handle, const Filter& filter) {
+  parts_->store([&] { parts_->placer.replace(handle, filter); });
+}
+void Index::replace(Handle handle, const Term& term) { replace(handle, Filter::of(term)); }
 
 void Index::prefetch(std::span<const Handle> handles) { parts_->placer.prefetch(handles); }
 
@@ -72,23 +90,27 @@ void Index::remove(Handle handle) { parts_->remove(handle, SparseLeaf::dissolve)
 void Index::remove_one_of_many(Handle handle) { parts_->remove(handle, SparseLeaf::keep); }
 
 void Index::match(Bytes event, std::vector<std::uint32_t>& tags) {
-  match({&event, 1}, parts_->of_one_event, parts_->scratch);
+  match({&event, 1}, parts_->matches, parts_->scratch);
   absorb(parts_->scratch);
-  const Matches::Tags found = parts_->of_one_event.all();
+  const Matches::Tags found = parts_->matches.all();
   tags.insert(tags.end(), found.begin(), found.end());
 }
 
 void Index::match(std::span<const Bytes> events, Matches& matches, Scratch& scratch, CheckObserver* observer) const {
   WEIR_CHECK(events.size() <= Matches::kMaxEvents);
-  if (std::exchange(scratch.index_serial_, parts_->serial) != parts_->serial || !scratch.lookup_)
-    scratch.lookup_ = std::make_unique<Lookup>(parts_->pool, parts_->catalog, parts_->records, parts_->kernels);
-  scratch.lookup_->match(events, matches, observer);
+  const Parts& parts = *parts_;
+  if (!scratch.state_ || scratch.state_->index_serial != parts.serial)
+    scratch.state_.reset(new Scratch::State{parts.serial, {parts.pool, parts.catalog, parts.records, parts.kernels}});
+  scratch.state_->work += scratch.state_->lookup.match(events, matches, observer);
+  scratch.state_->sample(events.first(matches.events()), parts.adapter.sampling_interval());
 }
 
 void Index::absorb(Scratch& scratch) {
-  if (scratch.index_serial_ == parts_->serial && scratch.lookup_) scratch.lookup_->report_to(parts_->catalog);
+  if (scratch.state_ && scratch.state_->index_serial == parts_->serial)
+    parts_->adapter.on_matched(scratch.state_->events, std::exchange(scratch.state_->work, 0));
 }
 
+bool Index::is_adapting() const { return parts_->adapter.is_adapting(); }
 std::size_t Index::size() const { return parts_->records.size(); }
 std::size_t Index::memory_bytes() const { return parts_->pool.bytes_in_use(); }
 std::size_t Index::spare_bytes() const { return parts_->pool.bytes_spare(); }

@@ -14,12 +14,13 @@ namespace weir {
 
 namespace match {
 struct Kernels;
-class Lookup;
 }  // namespace match
 
 /// Finds the filters that accept an event. An edge keeps its subscriptions in one, and a parent of flows its children's
-/// summary entries. Each term of a filter is stored under the values of its most selective set, in a hash table, and
-/// there in an R-tree of its other constraints. If that does not decide a match, the filter itself is run.
+/// summary entries. Each term of a filter is stored in a hash table under the values of its most selective sets, and
+/// there as a row in an R-tree of its other conditions. What that leaves undecided goes in a short check. Which sets and
+/// conditions those are is decided by a plan, which the index makes from samples of its filters and events, and renews
+/// as they change. README.md in this folder has the map.
 ///
 /// Any number of threads may call its const methods at once, while nobody calls another. It is deterministic: the same
 /// calls give the same handles and matches. It copies what it needs, so the caller need keep nothing alive.
@@ -38,8 +39,8 @@ class Index {
 
    private:
     friend class Index;
-    std::uint64_t index_serial_ = 0;
-    std::unique_ptr<match::Lookup> lookup_;
+    struct State;
+    std::unique_ptr<State> state_;
   };
 
   Index();
@@ -77,8 +78,11 @@ class Index {
   void match(std::span<const Bytes> events, Matches& matches, Scratch& scratch,
              CheckObserver* observer = nullptr) const;
 
-  /// Takes in what matching with `scratch` has found out about the events. Call it between rounds of matching.
+  /// Takes the events that `scratch` has sampled, and adapts for at most about a quarter of a millisecond. Call it
+  /// between rounds of matching. Adding a filter adapts a little too.
   void absorb(Scratch& scratch);
+  /// Whether it is making a plan, or moving filters to where the plan wants them.
+  bool is_adapting() const;
 
   std::size_t size() const;
   /// The memory of its trees, tables and records. Filters themselves are not counted.

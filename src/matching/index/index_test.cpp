@@ -327,7 +327,7 @@ TEST(Index, GivesBackTheMemoryOfFiltersThatHaveGone) {
     std::ranges::shuffle(handles, std::mt19937(round));
     for (const Index::Handle handle : handles) index.remove(handle);
     EXPECT_LT(index.spare_bytes(), most / 4);
-    EXPECT_EQ(index.vacant_bytes(), 32 * handles.size());
+    EXPECT_EQ(index.vacant_bytes(), 64 * handles.size());
   }
 }
 

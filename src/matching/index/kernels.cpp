@@ -1,61 +1,167 @@
+// Highway compiles this file once for each instruction set. Debian has no static build of its library, so only its
+// headers are used, and usable_kernels() asks the processor itself.
+
 #include "matching/index/kernels.h"
 
 #include <algorithm>
-#include <cstring>
+#include <vector>
 
-#include "matching/index/instruction_sets.h"
+#ifndef HWY_DISABLED_TARGETS
+#define HWY_DISABLED_TARGETS (HWY_SSSE3 | HWY_AVX3_DL)
+#endif
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "matching/index/kernels.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
 
-namespace weir::match {
-namespace {
+HWY_BEFORE_NAMESPACE();
+namespace weir::match::HWY_NAMESPACE {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+constexpr hn::CappedTag<Word, kFanout> kWords;
+constexpr hn::ScalableTag<double> kDoubles;
+constexpr hn::Rebind<Word, decltype(kDoubles)> kFewWords;
+constexpr hn::Rebind<float, decltype(kDoubles)> kFewFloats;
+constexpr std::size_t kLanes = hn::MaxLanes(kWords), kFewLanes = hn::MaxLanes(kDoubles);
 
 /// A node is prefetched this many visits before it is read.
 constexpr std::size_t kAhead = 32;
 
-/// Prefetches the nodes in a queue some way ahead of the one being read.
-class Prefetcher {
- public:
-  Prefetcher(const Pool& pool, const Probe* probes) : pool_(pool), probes_(probes) {}
+template <class Tag>
+HWY_INLINE unsigned bits_of(Tag tag, hn::Mask<Tag> mask) {
+  std::array<std::uint8_t, 8> bytes{};
+  hn::StoreMaskBits(tag, mask, bytes.data());
+  return std::bit_cast<std::uint64_t>(bytes);
+}
 
-  void advance(const Visit* queue, std::size_t size, std::size_t reading) {
-    for (const std::size_t end = std::min(size, reading + kAhead); next_ < end; ++next_) {
-      const Probe& probe = probes_[queue[next_].probe];
-      // This loops over columns and not cache lines, so that small and large nodes take the same branches.
-      const float* column = columns_of(pool_, queue[next_].node);
-      for (std::size_t c = 0; c <= probe.columns; ++c, column += probe.capacity) prefetch_line_far(column);
-    }
-  }
+/// Reads no further than the node's capacity. Lanes beyond it are zero.
+HWY_INLINE auto load_slots(const void* column, std::size_t first, std::size_t capacity) {
+  return hn::MaskedLoad(hn::FirstN(kWords, capacity), kWords, static_cast<const Word*>(column) + first);
+}
 
- private:
-  const Pool& pool_;
-  const Probe* probes_;
-  std::size_t next_ = 0;
-};
+template <class Vector>
+HWY_INLINE Vector flipped(Vector bits) {
+  return hn::Xor(bits, hn::And(hn::ShiftRight<31>(bits), hn::Set(kFewWords, INT32_MAX)));
+}
 
-// The search is breadth first, so that the cache misses of many trees overlap.
-template <class Isa>
-void search_inner(const Pool& pool, Search& search) {
-  const Probe* probes = search.probes.begin();
-  Prefetcher ahead(pool, probes);
-  for (std::size_t next = 0; next < search.inner.size() && !search.has_too_many_visits(); ++next) {
-    ahead.advance(search.inner.begin(), search.inner.size(), next);
-    const auto [node, probe] = search.inner[next];
-    const float* columns = columns_of(pool, node);
-    const auto* links = reinterpret_cast<const NodeId*>(columns + probes[probe].columns * kFanout);
-    const unsigned slots = Isa::compare(columns, probes[probe]).passed;
-    Visit *inner = search.inner.room(kFanout), *leaves = search.leaves.room(kFanout);
-    const bool to_leaves = is_leaf(links[0]);
-    Isa::follow(links, slots, probe, to_leaves ? leaves : inner);
-    search.leaves.commit_to(leaves + std::popcount(slots) * to_leaves);
-    search.inner.commit_to(inner + std::popcount(slots) * !to_leaves);
+// ---- Matching ----
+
+void encode_bounds(const Key* numbers, std::size_t count, double origin, double sign, Word* words) {
+  for (std::size_t first = 0; first < (count + 15) / 16 * 16; first += kFewLanes) {
+    const auto number = hn::BitCast(kDoubles, hn::Load(hn::ScalableTag<Key>(), numbers + first));
+    const auto moved = (number - hn::Set(kDoubles, origin)) * hn::Set(kDoubles, sign) + hn::Zero(kDoubles);
+#if HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128
+    // Without vector instructions, Highway rounds large numbers to the greatest float and not to infinity.
+    std::array<double, kFewLanes> lanes;
+    hn::StoreU(moved, kDoubles, lanes.data());
+    for (std::size_t i = 0; i < kFewLanes; ++i) words[first + i] = std::isnan(lanes[i]) ? kAbsentWord : word_of(lanes[i]);
+#else
+    const auto rounded = hn::DemoteTo(kFewFloats, moved);
+    hn::Store(hn::IfThenElse(hn::RebindMask(kFewWords, hn::Eq(rounded, rounded)),
+                             flipped(hn::BitCast(kFewWords, rounded)), hn::Set(kFewWords, kAbsentWord)),
+              kFewWords, words + first);
+#endif
   }
 }
 
-template <class Isa>
+EventSet admit(const Row& row, Width width, const Word* const* columns, std::size_t count) {
+  EventSet open = EventSet::first(count);
+  for (std::size_t c = 0; c < width.columns; ++c) {
+    const auto word = hn::Set(kWords, row[c]);
+    for (std::size_t base = 0; base < count; base += 64) {
+      std::uint64_t failed = 0;
+      for (std::size_t first = 0; first < 64; first += kLanes) {
+        const auto events = hn::Load(kWords, columns[c] + base + first);
+        const auto fails = c < width.bounds ? hn::Lt(events, word) : hn::Eq(hn::And(events, word), hn::Zero(kWords));
+        failed |= std::uint64_t{bits_of(kWords, fails)} << first;
+      }
+      open.words[base / 64] &= ~failed;
+    }
+  }
+  return open;
+}
+
+struct Comparison {
+  unsigned passed, tied;
+};
+
+HWY_INLINE Comparison compare(const Word* columns, const Probe& probe, std::size_t capacity) {
+  unsigned failed = 0, tied = 0;
+  for (std::size_t first = 0; first < capacity; first += kLanes) {
+    auto fails = hn::FirstN(kWords, 0), ties = fails;
+    std::size_t c = 0;
+    for (; c < probe.width.bounds; ++c) {
+      const auto bounds = load_slots(columns + c * capacity, first, capacity), word = hn::Set(kWords, probe.words[c]);
+      fails = hn::Or(fails, hn::Gt(bounds, word));
+      ties = hn::Or(ties, hn::Eq(bounds, word));
+    }
+    for (; c < probe.width.columns; ++c) {
+      const auto met = hn::And(load_slots(columns + c * capacity, first, capacity), hn::Set(kWords, probe.words[c]));
+      fails = hn::Or(fails, hn::Eq(met, hn::Zero(kWords)));
+    }
+    failed |= bits_of(kWords, fails) << first;
+    tied |= bits_of(kWords, ties) << first;
+    if constexpr (kLanes == kFanout) break;
+  }
+  return {~failed & ((1u << capacity) - 1), tied};
+}
+
+/// Writes the links of those slots side by side, and may write kFanout in all.
+HWY_INLINE void pack(const Link* links, unsigned slots, Link* out) {
+#if HWY_TARGET <= HWY_AVX3
+  const auto bytes = std::bit_cast<std::array<std::uint8_t, 8>>(std::uint64_t{slots});
+  const auto mask = hn::LoadMaskBits(kWords, bytes.data());
+  hn::StoreU(hn::Compress(hn::MaskedLoad(mask, kWords, reinterpret_cast<const Word*>(links)), mask), kWords,
+             reinterpret_cast<Word*>(out));
+#else
+  // Few slots pass, as a rule, so the first few are taken without a branch.
+  do
+    for (int i = 0; i < 4; ++i, slots &= slots - 1) *out++ = links[std::countr_zero(slots) % kFanout];
+  while (slots);
+#endif
+}
+
+/// Prefetches the nodes in a queue some way ahead of the one being read.
+struct Prefetcher {
+  HWY_INLINE void advance(const Visit* queue, std::size_t size, std::size_t reading) {
+    for (const std::size_t end = std::min(size, reading + kAhead); next < end; ++next) {
+      const Probe& probe = probes[queue[next].probe];
+      // This loops over columns and not cache lines, so that small and large nodes take the same branches.
+      const Word* column = columns_of(pool, queue[next].node);
+      for (std::size_t c = 0; c <= probe.width.columns; ++c, column += probe.capacity) prefetch_line_far(column);
+    }
+  }
+
+  const Pool& pool;
+  const Probe* probes;
+  std::size_t next = 0;
+};
+
+// The search is breadth first, so that the cache misses of many trees overlap.
+HWY_INLINE void search_inner(const Pool& pool, Search& search) {
+  const Probe* probes = search.probes.begin();
+  Prefetcher ahead{pool, probes};
+  for (std::size_t next = 0; next < search.inner.size() && !search.has_too_many_visits(); ++next) {
+    ahead.advance(search.inner.begin(), search.inner.size(), next);
+    const auto [node, probe] = search.inner[next];
+    const Word* columns = columns_of(pool, node);
+    const auto* links = reinterpret_cast<const NodeId*>(columns + probes[probe].width.columns * kFanout);
+    unsigned slots = compare(columns, probes[probe], kFanout).passed;
+    WorkList<Visit>& queue = is_leaf(links[0]) ? search.leaves : search.inner;
+    Visit* out = queue.room(kFanout);
+    queue.commit_to(out + std::popcount(slots));
+    do
+      for (int i = 0; i < 4; ++i, slots &= slots - 1) *out++ = {links[std::countr_zero(slots) % kFanout], probe};
+    while (slots);
+  }
+}
+
 void search(const Pool& pool, Search& search) {
   const Probe* probes = search.probes.begin();
-  Prefetcher ahead(pool, probes);
+  Prefetcher ahead{pool, probes};
   ahead.advance(search.leaves.begin(), search.leaves.size(), 0);
-  search_inner<Isa>(pool, search);
+  search_inner(pool, search);
   if (search.has_too_many_visits()) return;
 
   const std::span<const Visit> leaves(search.leaves.begin(), search.leaves.size());
@@ -63,76 +169,147 @@ void search(const Pool& pool, Search& search) {
   for (std::size_t next = 0; next < leaves.size(); ++next) {
     ahead.advance(leaves.data(), leaves.size(), next);
     const Probe& probe = probes[leaves[next].probe];
-    const float* columns = columns_of(pool, leaves[next].node);
-    const auto [passed, tied] = Isa::compare(columns, probe);
-    *hit = {reinterpret_cast<const std::uint32_t*>(columns + probe.columns * probe.capacity), leaves[next],
+    const Word* columns = columns_of(pool, leaves[next].node);
+    const auto [passed, tied] = compare(columns, probe, probe.capacity);
+    *hit = {reinterpret_cast<const Link*>(columns + probe.width.columns * probe.capacity), leaves[next],
             static_cast<std::uint16_t>(passed), static_cast<std::uint16_t>(passed & tied), probe.event};
     hit += passed != 0;
   }
   search.hits.commit_to(hit);
 }
 
-template <class Isa>
-void collect(std::span<const Hit* const> hits, std::uint32_t* links) {
+void collect(std::span<const Hit* const> hits, Link* links) {
   for (const Hit* hit : hits) {
-    Isa::pack(hit->links, hit->slots, links);
+    pack(hit->links, hit->slots, links);
     links += std::popcount(hit->slots);
   }
 }
 
+// ---- Changing ----
+
+using Doubles = hn::Vec<decltype(kDoubles)>;
+
+/// Selectivity::of() for a few slots of the node, as they are or as they would be with the row.
+template <bool kWithRow>
+HWY_INLINE Doubles chances(Node& node, std::size_t first, const Row& row, const Selectivity& selectivity) {
+  const Geometry& geometry = selectivity.geometry;
+  const auto bound = [&](std::size_t c) HWY_ATTR {
+    auto words = hn::Load(kFewWords, node.column(c) + first);
+    if constexpr (kWithRow) words = hn::Min(words, hn::Set(kFewWords, row[c]));
+    words = hn::Clamp(words, hn::Set(kFewWords, selectivity.floors[c]), hn::Set(kFewWords, word_of(Geometry::kFar)));
+    return hn::PromoteTo(kDoubles, hn::BitCast(kFewFloats, flipped(words)));
+  };
+  Doubles width = hn::Set(kDoubles, 1), distance = width;
+  for (std::size_t c = 0; c < geometry.first_threshold(); c += 2)
+    width *= hn::Max(hn::Neg(bound(c + 1)) - bound(c), hn::Zero(kDoubles)) + hn::Set(kDoubles, Selectivity::kLeastWidth);
+  for (std::size_t c = geometry.first_threshold(); c < geometry.bounds; ++c)
+    distance *= bound(c) - hn::Set(kDoubles, selectivity.origin[c]);
+  for (std::size_t c = geometry.bounds; c < geometry.columns; ++c) {
+    auto words = hn::Load(kFewWords, node.column(c) + first);
+    if constexpr (kWithRow) words = hn::Or(words, hn::Set(kFewWords, row[c]));
+    const auto named = hn::And(words, hn::Set(kFewWords, geometry.extremes[c]));
+    const auto bins = hn::PopulationCount(hn::BitCast(hn::RebindToUnsigned<decltype(kFewWords)>(), named));
+    width *= hn::PromoteTo(kDoubles, hn::BitCast(kFewWords, bins)) + hn::Set(kDoubles, Selectivity::kLeastBins);
+  }
+  return geometry.bounds > geometry.first_threshold() ? width / (distance * distance) : width;
+}
+
 // An event that enters a child pays for the new row, and one that enters only because the child was stretched pays for
 // all the rows that were there before. Overstating those keeps siblings from creeping over each other.
-template <class Isa>
-unsigned best_children(Node& node, const Row& row, const Odds& odds) {
-  using Vector = typename Isa::Vector;
+unsigned best_children(Node& node, const Row& row, const Selectivity& selectivity) {
   constexpr double kRowsBefore = 10'000;
-  constexpr std::size_t kWidth = sizeof(Vector) / sizeof(double);
-  std::array<double, kFanout> costs;
-  Vector cheapest = Vector{} + double{kInfinity};
-  for (std::size_t slot = 0; slot < kFanout; slot += kWidth) {
-    const auto before = [&](std::size_t c, Vector& bound) { Isa::widen(node.column(c) + slot, bound); };
-    const auto after = [&](std::size_t c, Vector& bound) {
-      before(c, bound);
-      const Vector added = Vector{} + double{row[c]};
-      bound = added < bound ? added : bound;
-    };
-    Vector now, stretched;
-    odds.of(before, now);
-    odds.of(after, stretched);
-    const Vector cost = stretched + (stretched - now) * kRowsBefore;
-    std::memcpy(&costs[slot], &cost, sizeof cost);
-    cheapest = cost < cheapest ? cost : cheapest;
+  const Doubles infinite = hn::Set(kDoubles, INFINITY);
+  Doubles costs[kFanout / kFewLanes], cheapest = infinite;
+  for (std::size_t first = 0; first < kFanout; first += kFewLanes) {
+    const Doubles now = chances<false>(node, first, row, selectivity);
+    const Doubles stretched = chances<true>(node, first, row, selectivity);
+    const Doubles cost = stretched + (stretched - now) * hn::Set(kDoubles, kRowsBefore);
+    const auto is_used = hn::FirstN(kDoubles, node.count - std::min<std::size_t>(first, node.count));
+    costs[first / kFewLanes] = hn::IfThenElse(hn::And(is_used, hn::Lt(cost, infinite)), cost, infinite);
+    cheapest = hn::Min(cheapest, costs[first / kFewLanes]);
   }
-  double least = cheapest[0];
-  for (std::size_t i = 1; i < kWidth; ++i) least = std::min(least, cheapest[i]);
+  cheapest = hn::MinOfLanes(kDoubles, cheapest);
   unsigned best = 0;
-  for (std::size_t slot = 0; slot < kFanout; slot += 2)
-    best |= _mm_movemask_pd(_mm_cmpeq_pd(_mm_loadu_pd(&costs[slot]), _mm_set1_pd(least))) << slot;
+  for (std::size_t first = 0; first < kFanout; first += kFewLanes)
+    best |= bits_of(kDoubles, hn::Eq(costs[first / kFewLanes], cheapest)) << first;
   return best & ((1u << node.count) - 1);
 }
 
-// `flatten` compiles the whole of a template for the caller's instruction set.
-#define WEIR_KERNELS(Isa, features)                                                                                    \
-  [[gnu::target(features), gnu::flatten]] void search_##Isa(const Pool& pool, Search& all) { search<Isa>(pool, all); } \
-  [[gnu::target(features), gnu::flatten]] void collect_##Isa(std::span<const Hit* const> hits, std::uint32_t* links) { \
-    collect<Isa>(hits, links);                                                                                         \
-  }                                                                                                                    \
-  [[gnu::target(features), gnu::flatten]] unsigned choose_##Isa(Node& node, const Row& row, const Odds& odds) {        \
-    return best_children<Isa>(node, row, odds);                                                                        \
+/// Folds a column's words into one. A small node's are read repeatedly, because a loop of fixed length is cheaper than
+/// a mispredicted branch.
+template <bool kIsBound>
+HWY_INLINE Word united(Node& node, std::size_t column) {
+  constexpr hn::CappedTag<Word, 4> kFour;
+  auto all = hn::Load(kFour, node.column(column));
+  for (std::size_t first = hn::MaxLanes(kFour); first < kFanout; first += hn::MaxLanes(kFour)) {
+    const auto more = hn::Load(kFour, node.column(column) + (first & (node.capacity - 1)));
+    all = kIsBound ? hn::Min(all, more) : hn::Or(all, more);
   }
-WEIR_KERNELS(Avx2, "avx2,bmi,bmi2,popcnt")
-WEIR_KERNELS(Avx512, "avx512f,bmi,bmi2,popcnt")
+  std::array<Word, hn::MaxLanes(kFour)> lanes;
+  hn::StoreU(all, kFour, lanes.data());
+  Word word = lanes[0];
+  for (const Word lane : lanes) word = kIsBound ? std::min(word, lane) : word | lane;
+  return word;
+}
 
-constexpr Kernels kKernels[] = {{"avx512", search_Avx512, collect_Avx512, choose_Avx512},
-                                {"avx2", search_Avx2, collect_Avx2, choose_Avx2},
-                                {"sse2", search<Sse2>, collect<Sse2>, best_children<Sse2>}};
+void hull(Node& node, Row& hull) {
+  for (std::size_t c = 0; c < node.width.bounds; ++c) hull[c] = united<true>(node, c);
+  for (std::size_t c = node.width.bounds; c < node.width.columns; ++c) hull[c] = united<false>(node, c);
+}
 
-}  // namespace
+bool covers(Node& node, const Row& row) {
+  bool is_inside = true;
+  for (std::size_t c = 0; c < node.width.bounds; ++c) is_inside &= united<true>(node, c) <= row[c];
+  for (std::size_t c = node.width.bounds; c < node.width.columns; ++c) is_inside &= !(row[c] & ~united<false>(node, c));
+  return is_inside;
+}
+
+/// The first of `capacity` items that equals the one wanted. Stale copies may follow it.
+template <class Item>
+HWY_INLINE std::size_t find(const Item* items, std::size_t capacity, Item wanted) {
+  constexpr hn::CappedTag<Item, 4> kFour;
+  unsigned found = 0;
+  for (std::size_t first = 0; first < kFanout; first += hn::MaxLanes(kFour))
+    found |= bits_of(kFour, hn::Eq(hn::LoadU(kFour, items + (first & (capacity - 1))), hn::Set(kFour, wanted))) << first;
+  return std::countr_zero(found);
+}
+
+std::size_t slot_of_child(Node& node, NodeId child) { return find(node.links(), kFanout, child); }
+
+std::size_t slot_of_owner(Node& leaf, Owner owner) {
+  return find(reinterpret_cast<const std::uint64_t*>(leaf.owners()), leaf.capacity, std::bit_cast<std::uint64_t>(owner));
+}
+
+std::size_t count_common(const std::uint64_t* a, const std::uint64_t* b, std::size_t words) {
+  std::size_t count = 0;
+  for (std::size_t i = 0; i < words; ++i) count += std::popcount(a[i] & b[i]);
+  return count;
+}
+
+Kernels kernels(const char* name) {
+  return {name, encode_bounds, admit,         search,        collect,     best_children,
+          hull, covers,        slot_of_child, slot_of_owner, count_common};
+}
+
+}  // namespace weir::match::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace weir::match {
 
 std::span<const Kernels> usable_kernels() {
-  __builtin_cpu_init();
-  const bool avx2 = __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") && __builtin_cpu_supports("bmi2");
-  return std::span(kKernels).subspan(!avx2 ? 2 : !__builtin_cpu_supports("avx512f") ? 1 : 0);
+  static const std::vector<Kernels> usable = [] {
+    __builtin_cpu_init();
+    const bool sse4 = __builtin_cpu_supports("x86-64-v2") && __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul");
+    std::vector<Kernels> all;
+    if (sse4 && __builtin_cpu_supports("x86-64-v4")) all.push_back(N_AVX3::kernels("avx512"));
+    if (sse4 && __builtin_cpu_supports("x86-64-v3")) all.push_back(N_AVX2::kernels("avx2"));
+    if (sse4) all.push_back(N_SSE4::kernels("sse4"));
+    all.push_back(HWY_STATIC_DISPATCH(kernels)("plain"));
+    return all;
+  }();
+  return usable;
 }
 
 }  // namespace weir::match
+#endif

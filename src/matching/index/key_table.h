@@ -8,7 +8,7 @@
 
 namespace weir::match {
 
-/// A hash table from a key to its Bucket. Each Axis owns one. It uses extendible hashing: it grows by splitting one
+/// A hash table from a key to its Bucket. Each Table owns one. It uses extendible hashing: it grows by splitting one
 /// small segment, and never pauses to rehash the whole table. A reference to a bucket is valid only until the table
 /// changes.
 class KeyTable {
@@ -60,6 +60,8 @@ class KeyTable {
     prefetch_line(&cursor.sieve_word());
     return cursor;
   }
+
+  bool may_have(Key key) const { return cursor_for(key, keyed_hash(key)).passes_sieve(); }
 
   /// The key's bucket, or else an empty one.
   Bucket& find(Key key) const { return start(key).finish(); }

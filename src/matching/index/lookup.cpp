@@ -1,17 +1,19 @@
 #include "matching/index/lookup.h"
 
-#include <emmintrin.h>
-
 #include <algorithm>
 #include <numeric>
 
 namespace weir::match {
-
 namespace {
 
 using Verdict = CheckObserver::Verdict;
+using FourWords [[gnu::vector_size(16), gnu::may_alias]] = Word;
 
-constexpr std::size_t kChecksApart = 8, kTreesPrefetched = 24;
+static_assert(Matches::kMaxEvents == kGroupSize);
+
+constexpr std::size_t kChecksAhead = 24, kTreesPrefetched = 24;
+/// With more layouts than this, a table's lookups are cheaper than finding out which events need them.
+constexpr std::size_t kMaxBoxesTried = 24;
 constexpr std::size_t kMaxObservedMatches = 1 << 18;
 /// The mean work between two reports to a CheckObserver.
 constexpr Work kWorkBetweenSamples = 20'000;
@@ -25,32 +27,6 @@ std::size_t bytes_to_search(const Filter& filter, const EventView& event) {
   return longest <= kShortStringBytes ? longest : filter.longest_string_searched(event);
 }
 
-/// Whether rounding has changed nothing, as with flags, short codes and small integers. A tie is then a pass.
-bool is_unrounded(const Probe& probe, const Positions* const* positions) {
-  if (probe.layout->has_residuals) return false;
-  for (std::size_t c = 0; c < probe.columns; ++c)
-    if (const Positions& at = *positions[probe.layout->positions[c]]; at.exact[probe.event] != at.rounded[probe.event])
-      return false;
-  return true;
-}
-
-/// Those of a leaf's `slots` that turn out not to accept the event when bounds and values are doubles again.
-unsigned slots_failing(const float* bounds, const Probe& probe, unsigned slots, const Positions* const* positions) {
-  const std::size_t columns = probe.columns, capacity = probe.capacity;
-  std::array<double, kMaxColumns> values;
-  for (std::size_t c = 0; c < columns; ++c)
-    values[c] = positions[probe.layout->positions[c]]->exact[probe.event] * probe.layout->signs[c];
-  unsigned failing = 0;
-  for (; slots; slots &= slots - 1) {
-    const int slot = std::countr_zero(slots);
-    const Residual* residuals = residuals_of(bounds, columns, capacity, slot);
-    bool fails = false;
-    for (std::size_t c = 0; c < columns; ++c) fails |= restored(bounds[c * capacity + slot], residuals[c]) > values[c];
-    failing |= fails << slot;
-  }
-  return failing;
-}
-
 void prefetch_first(std::span<const Tree> trees) {
   trees = trees.first(std::min(trees.size(), kTreesPrefetched));
   for (std::size_t at = 0; at < trees.size(); at += Pool::kLineBytes / sizeof(Tree)) prefetch_line_far(&trees[at]);
@@ -59,32 +35,35 @@ void prefetch_first(std::span<const Tree> trees) {
 
 }  // namespace
 
-void Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer) {
+Work Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer) {
   observer_ = observer;
-  std::ranges::copy(events, events_.begin());
-  for (count_ = events.size(); !walk(); count_ = std::max<std::size_t>(count_ / 8, 1)) clear();
-  if (!catalog_.balloted().empty()) test_ticks();
+  for (count_ = events.size(); !walk(events.first(count_)); count_ = std::max<std::size_t>(count_ / 8, 1)) clear();
   break_ties();
   collect(matches);
   check_candidates(matches);
   matches.events_ = count_;
+  const Work work = kWorkOfAVisit * (count_ + search_.inner.size() + search_.leaves.size() + candidates_.size());
   clear();
+  return work;
 }
 
 void Lookup::clear() {
   reader_.clear();
+  key_lookups_.clear();
   search_.probes.clear();
   search_.inner.clear();
   search_.leaves.clear();
   search_.hits.clear();
+  candidates_.clear();
 }
 
-bool Lookup::walk() {
+bool Lookup::walk(std::span<const Bytes> events) {
   meter_.begin(observer_, /*may_give_up=*/count_ > 1);
-  reader_.read(std::span(events_).first(count_));
-  probe_unkeyed(catalog_.everywhere());
-  for (Axis* axis : reader_.axes()) probe_unkeyed(axis->unkeyed);
-  probe_keyed();
+  reader_.read(events);
+  if (const Table* table = catalog_.everywhere()) enter(*table);
+  for (const AttributeId attribute : reader_.attributes())
+    for (const Table* table : catalog_.attributes()[attribute].tables) enter(*table);
+  finish_key_lookups();
   search_.most_visits = meter_.visits_left();
   if (!meter_.has_given_up()) kernels_.search(pool_, search_);
   if (meter_.has_given_up() || search_.has_too_many_visits()) return false;
@@ -92,77 +71,124 @@ bool Lookup::walk() {
   return true;
 }
 
-// This writes the probe and its visit even if the event is outside the bounding box, because a branch on that would
-// often be mispredicted.
+// Where all the filters of a table ask for rare values, whatever their keys, most events need no lookup in it.
+void Lookup::enter(const Table& table) {
+  if (table.buckets.empty()) return;
+  if (table.keys.empty()) return probe_unkeyed(table);
+  EventSet open;
+  if (table.layouts.size() > kMaxBoxesTried)
+    open = EventSet::first(count_);
+  else
+    for (const Layout* layout : table.layouts) open |= events_within(*layout, layout->box);
+  if (table.keys.front().facet == Facet::infix)
+    start_infix_lookups(table, open);
+  else
+    start_key_lookups(table, open);
+}
+
+EventSet Lookup::events_within(const Layout& layout, const Row& box) {
+  std::array<const Word*, kMaxColumns> columns;
+  for (std::size_t c = 0; c < layout.geometry.columns; ++c) columns[c] = reader_.words(layout.axes[c]);
+  return kernels_.admit(box, layout.geometry, columns.data(), count_);
+}
+
+// This writes the probe and its visit even if the event is outside the box, because a branch on that would often be
+// mispredicted.
 [[gnu::always_inline]] inline void Lookup::probe(const Tree& tree, std::size_t event) {
-  const Layout& layout = catalog_[tree.layout];
-  const auto value = [&](std::size_t c) { return reader_.positions()[layout.positions[c]]->rounded[event]; };
-  const auto four_values = [&](std::size_t c) {
-    return _mm_mul_ps(_mm_setr_ps(value(c), value(c + 1), value(c + 2), value(c + 3)), _mm_loadu_ps(&layout.signs[c]));
-  };
+  const Layout& layout = catalog_.layout(tree.layout);
   Probe* probe = search_.probes.room(1);
-  const __m128 first = four_values(0);
-  _mm_store_ps(probe->values.data(), first);
-  __m128 passed = _mm_cmple_ps(_mm_load_ps(tree.box.data()), first);
-  for (std::size_t c = kBoxColumns; c < layout.geometry.columns; c += 4) {
-    const __m128 more = four_values(c);
-    _mm_store_ps(&probe->values[c], more);
-    passed = _mm_and_ps(passed, _mm_cmpord_ps(more, more));
-  }
-  const bool open = _mm_movemask_ps(passed) == 0xf;
+  const auto gather = [&](std::size_t c) {
+    const auto word = [&](std::size_t i) { return reader_.words(layout.axes[c + i])[event]; };
+    return *reinterpret_cast<FourWords*>(&probe->words[c]) = FourWords{word(0), word(1), word(2), word(3)};
+  };
+  const FourWords words = gather(0), box = std::bit_cast<FourWords>(tree.box);
+  const FourWords is_mask = std::bit_cast<FourWords>(layout.box_masks);
+  const auto fails = std::bit_cast<std::array<std::uint64_t, 2>>((is_mask & ((box & words) == 0)) | (~is_mask & (box > words)));
+  const bool is_open = (fails[0] | fails[1]) == 0;
+  for (std::size_t c = kBoxColumns; c < layout.geometry.columns; c += kBoxColumns) gather(c);
   probe->layout = &layout;
+  probe->width = layout.geometry;
   probe->event = event;
-  probe->columns = layout.geometry.columns;
   probe->capacity = tree.root_capacity;
 
-  Scratch<Visit>& queue = is_leaf(tree.root) ? search_.leaves : search_.inner;
+  WorkList<Visit>& queue = is_leaf(tree.root) ? search_.leaves : search_.inner;
   Visit* visit = queue.room(1);
   *visit = {tree.root, static_cast<std::uint32_t>(search_.probes.size())};
-  queue.commit_to(visit + open);
-  search_.probes.commit_to(probe + open);
+  queue.commit_to(visit + is_open);
+  search_.probes.commit_to(probe + is_open);
 }
 
-void Lookup::probe_unkeyed(const Bucket& bucket) {
-  if (!meter_.add_trees(bucket.trees(), count_)) return;
-  for (const Tree& tree : bucket.trees()) {
-    EventSet open;
-    open.admit(catalog_[tree.layout], tree.box, count_, reader_.positions());
-    open.for_each([&](std::size_t event) { probe(tree, event); });
+void Lookup::probe_unkeyed(const Table& table) {
+  const std::span<const Tree> trees = table.buckets.find(0).trees();
+  if (!meter_.add_trees(trees, count_)) return;
+  for (const Tree& tree : trees) {
+    const Layout& layout = catalog_.layout(tree.layout);
+    Row box = layout.box;
+    std::ranges::copy(tree.box, box.begin());
+    events_within(layout, box).for_each([&](std::size_t event) { probe(tree, event); });
     if (!meter_.has_room_for(search_.probes.size())) return;
   }
 }
 
-void Lookup::probe_keyed() {
-  const std::span<const KeyLookup> key_lookups = reader_.key_lookups();
-  Bucket** buckets = buckets_.room(key_lookups.size());
-  for (std::size_t i = 0; i < key_lookups.size(); ++i) buckets[i] = &key_lookups[i].cursor.guess();
-  for (std::size_t i = 0; i < key_lookups.size(); ++i) {
-    if (buckets[i]->key() != key_lookups[i].cursor.key && !buckets[i]->empty())
-      buckets[i] = &key_lookups[i].cursor.finish();
+void Lookup::start_key_lookups(const Table& table, const EventSet& events) {
+  std::array<Key, kGroupSize> keys;
+  std::array<std::uint8_t, kGroupSize> numbers;
+  std::size_t count = 0;
+  events.for_each([&](std::size_t event) { numbers[count++] = event; });
+  for (const Feature& feature : table.keys)
+    reader_.with_key_function(feature, [&](auto key_of) __attribute__((always_inline)) {
+      const bool is_first = &feature == table.keys.data();
+      std::size_t kept = 0;
+      for (std::size_t i = 0; i < count; ++i) {
+        const Key key = key_of(numbers[i]);
+        keys[kept] = is_first ? key : join_keys(keys[i], key);
+        numbers[kept] = numbers[i];
+        kept += key != kAbsentKey;
+      }
+      count = kept;
+    });
+
+  KeyLookup *const first = key_lookups_.room(count), *end = first;
+  for (std::size_t i = 0; i < count; ++i) first[i] = {table.buckets.start_sifting(keys[i]), numbers[i]};
+  for (const KeyLookup lookup : std::span(first, count)) {
+    *end = lookup;
+    end += lookup.cursor.passes_sieve();
+  }
+  for (const KeyLookup& lookup : std::span(first, end)) prefetch_line_far(lookup.cursor.slots + lookup.cursor.home);
+  key_lookups_.commit_to(end);
+}
+
+// An infix that recurs in the text is looked up once, or a long repetitive string would find the same rows many times.
+void Lookup::start_infix_lookups(const Table& table, const EventSet& events) {
+  const auto [attribute, facet, length, is_set] = table.keys.front();
+  events.for_each([&, attribute = attribute, length = length](std::size_t event) {
+    const Bytes text = reader_.text(attribute, event);
+    infixes_.clear();
+    for (std::size_t at = 0; at + length <= text.size(); ++at) {
+      const Key key = text_key({&text[at], length});
+      if (table.buckets.may_have(key) && (infixes_.empty() || infixes_.end()[-1] != key)) infixes_.push(key);
+    }
+    if (infixes_.size() > 1) {
+      std::ranges::sort(infixes_);
+      infixes_.commit_to(std::unique(infixes_.begin(), infixes_.end()));
+    }
+    for (const Key key : infixes_) key_lookups_.push({table.buckets.start(key), static_cast<std::uint8_t>(event)});
+  });
+}
+
+void Lookup::finish_key_lookups() {
+  const std::span<const KeyLookup> lookups(key_lookups_.begin(), key_lookups_.size());
+  Bucket** buckets = buckets_.room(lookups.size());
+  for (std::size_t i = 0; i < lookups.size(); ++i) buckets[i] = &lookups[i].cursor.guess();
+  for (std::size_t i = 0; i < lookups.size(); ++i) {
+    if (buckets[i]->key() != lookups[i].cursor.key && !buckets[i]->empty()) buckets[i] = &lookups[i].cursor.finish();
     if (buckets[i]->has_several()) prefetch_first(buckets[i]->trees());
   }
-  for (std::size_t i = 0; i < key_lookups.size(); ++i) {
-    if (const std::span<const Tree> trees = buckets[i]->trees(); trees.size() < Screen::kFewestTrees)
-      for (const Tree& tree : trees) probe(tree, key_lookups[i].event);
-    else if (meter_.add_trees(trees, /*events=*/1))
-      for (const Tree* tree : screen_.pass(trees, reader_.axes(), reader_.positions(), key_lookups[i].event))
-        probe(*tree, key_lookups[i].event);
+  for (std::size_t i = 0; i < lookups.size(); ++i) {
+    const std::span<const Tree> trees = buckets[i]->trees();
+    if (trees.size() > 1 && !meter_.add_trees(trees, /*events=*/1)) return;
+    for (const Tree& tree : trees) probe(tree, lookups[i].event);
     if (!meter_.has_room_for(search_.probes.size())) return;
-  }
-}
-
-void Lookup::test_ticks() {
-  for (Hit& hit : search_.hits) {
-    const Probe& probe = search_.probes[hit.visit.probe];
-    const std::uint32_t* column = hit.links - probe.layout->ballots.size() * probe.capacity;
-    for (const Ballot* ballot : probe.layout->ballots) {
-      const __m128i tick = _mm_set1_epi32(reader_.ticks(*ballot, hit.event));
-      for (std::size_t first = 0; first < probe.capacity; first += 4, column += 4) {
-        const __m128i met = _mm_and_si128(_mm_loadu_si128(reinterpret_cast<const __m128i*>(column)), tick);
-        hit.slots &= ~(_mm_movemask_ps(_mm_castsi128_ps(_mm_cmpeq_epi32(met, _mm_setzero_si128()))) << first);
-      }
-    }
-    hit.tied &= hit.slots;
   }
 }
 
@@ -172,30 +198,45 @@ void Lookup::break_ties() {
     *end = &hit;
     end += hit.tied != 0;
   }
-  end = std::remove_if(
-      first, end, [&](const Hit* hit) { return is_unrounded(search_.probes[hit->visit.probe], reader_.positions()); });
-
   meter_.add_ties({first, end});
-
   for (const Hit* hit : std::span(first, end)) {
     const Probe& probe = search_.probes[hit->visit.probe];
-    const float* bounds = columns_of(pool_, hit->visit.node);
     for (const int slot : {std::countr_zero(hit->tied), 15 - std::countl_zero(hit->tied)})
-      prefetch_line(residuals_of(bounds, probe.columns, probe.capacity, slot));
+      prefetch_line(residuals_of(columns_of(pool_, hit->visit.node), probe.width.bounds, probe.capacity, slot));
   }
-  for (Hit* hit : std::span(first, end))
-    hit->slots &= ~slots_failing(columns_of(pool_, hit->visit.node), search_.probes[hit->visit.probe], hit->tied,
-                                 reader_.positions());
+  for (Hit* hit : std::span(first, end)) hit->slots &= ~slots_failing(*hit);
 }
 
-// Groups the hits by event with a counting sort, and writes out their tags.
+/// Those of the tied slots that turn out not to accept the event when bounds and values are doubles again.
+unsigned Lookup::slots_failing(const Hit& hit) {
+  const Probe& probe = search_.probes[hit.visit.probe];
+  const std::size_t bounds = probe.width.bounds, capacity = probe.capacity;
+  const Word* columns = columns_of(pool_, hit.visit.node);
+  std::array<double, kMaxColumns> values;
+  for (std::size_t c = 0; c < bounds; ++c) {
+    const Axis& axis = catalog_.axes()[probe.layout->axes[c]];
+    values[c] = axis.sign * (number_of(reader_.key(axis.feature, hit.event)) - axis.origin);
+  }
+  unsigned failing = 0;
+  for (unsigned slots = hit.tied; slots; slots &= slots - 1) {
+    const int slot = std::countr_zero(slots);
+    const Residual* residuals = residuals_of(columns, bounds, capacity, slot);
+    bool fails = false;
+    // A missing bound is restored as NaN, which fails nothing.
+    for (std::size_t c = 0; c < bounds; ++c) fails |= restored(columns[c * capacity + slot], residuals[c]) > values[c];
+    failing |= fails << slot;
+  }
+  return failing;
+}
+
+// Groups the hits by event with a counting sort, and writes out their links.
 void Lookup::collect(Matches& matches) {
-  std::array<std::uint32_t, Matches::kMaxEvents + 1> places;
+  std::array<std::uint32_t, kGroupSize + 1> places;
   std::fill_n(places.begin(), count_ + 1, 0);
   std::fill_n(matches.starts_.begin(), count_ + 1, 0);
   for (const Hit& hit : search_.hits) {
     ++places[hit.event + 1];
-    matches.starts_[hit.event + 1] += count_slots(hit.slots);
+    matches.starts_[hit.event + 1] += count_bits(hit.slots);
   }
   for (std::size_t event = 0; event < count_; ++event) {
     places[event + 1] += places[event];
@@ -207,88 +248,93 @@ void Lookup::collect(Matches& matches) {
   for (Hit& hit : search_.hits) sorted[places[hit.event]++] = &hit;
 
   matches.tags_.clear();
-  std::uint32_t* tags = matches.tags_.room(matches.starts_[count_] + kFanout);
-  kernels_.collect({sorted, hits}, tags);
-  matches.tags_.commit_to(tags + matches.starts_[count_]);
+  Link* links = matches.tags_.room(matches.starts_[count_] + kFanout);
+  kernels_.collect({sorted, hits}, links);
+  matches.tags_.commit_to(links + matches.starts_[count_]);
 }
 
-// A check needs its record, then the start of its filter, and then the rest. Each is prefetched kChecksApart checks
-// after the one before. A step below zero wraps round, and so falls outside the span.
-void Lookup::prefetch_checks(std::span<const std::uint32_t> handles, std::size_t step) {
-  if (step < handles.size()) records_.prefetch(handles[step]);
-  step -= kChecksApart;
-  if (step < handles.size()) records_[handles[step]].prefetch_check();
-  step -= kChecksApart;
-  if (step < handles.size()) records_[handles[step]].check.prefetch_long_remainder();
+// Some of the collected links lead to checks. This replaces each with its filter's tag if the filter accepts the event
+// and is not yet listed for it, and otherwise removes it.
+void Lookup::check_candidates(Matches& matches) {
+  WorkList<std::uint32_t>& tags = matches.tags_;
+  if (std::accumulate(tags.begin(), tags.end(), 0u, std::bit_or()) < kCandidate) return;
+  is_decided_.resize(records_.issued());
+  Link *next = candidates_.room(tags.size()), *end = next;
+  for (const Link link : tags) {
+    *end = link;
+    end += link >= kCandidate;
+  }
+  candidates_.commit_to(end);
+  for (; next < std::min(end, candidates_.begin() + kChecksAhead); ++next) prefetch_check(pool_, *next);
+
+  std::size_t from = 0, to = 0;
+  for (std::size_t event = 0; event < count_; ++event) {
+    for (; from < matches.starts_[event + 1]; ++from) {
+      if (tags[from] < kCandidate) {
+        tags[to++] = tags[from];
+        continue;
+      }
+      if (next < end) prefetch_check(pool_, *next++);
+      const Check& check = check_at(pool_, tags[from]);
+      const Verdict verdict = decide(check, event);
+      if (verdict == Verdict::stop) {
+        count_ = event;
+        to = matches.starts_[event];
+        break;
+      }
+      tags[to] = check.tag;
+      to += verdict == Verdict::accept;
+    }
+    for (const std::uint32_t handle : decided_) is_decided_[handle] = false;
+    decided_.clear();
+    matches.starts_[event + 1] = to;
+  }
+  tags.commit_to(tags.begin() + to);
+}
+
+[[gnu::always_inline]] inline Verdict Lookup::decide(const Check& check, std::size_t event) {
+  Check::Outcome outcome = Check::Outcome::passes;
+  if (check.may_repeat && is_decided_[check.handle]) return Verdict::reject;
+  if (observer_) {
+    if (!may_check(check.tag, check.work, event)) return Verdict::stop;
+    if (observer_->wants_only_some && !observer_->wants(check.tag)) return Verdict::reject;
+    const CheckObserver::Marker::Step step(observer_->check_marker, check.tag);
+    outcome = check.run(reader_, event);
+  } else if (check.condition_bytes + check.step_bytes > 0) {
+    outcome = check.run(reader_, event);
+  }
+  if (outcome == Check::Outcome::fails) return Verdict::reject;
+  if (check.may_repeat) {
+    is_decided_[check.handle] = true;
+    decided_.push(check.handle);
+  }
+  if (outcome == Check::Outcome::passes && check.rest == Check::Rest::none) return Verdict::accept;
+  return run_filter(check, outcome != Check::Outcome::term_undecided && check.rest != Check::Rest::all, event);
+}
+
+Verdict Lookup::run_filter(const Check& check, bool is_remainder_enough, std::size_t event) {
+  const Filter& filter = records_[check.handle].filter;
+  const EventView& view = reader_.event(event);
+  const auto run = [&] {
+    return (is_remainder_enough ? filter.remainder_accepts(view) : filter.accepts(view)) ? Verdict::accept : Verdict::reject;
+  };
+  if (!observer_) return run();
+  const Footprint footprint = filter.footprint();
+  const std::size_t bytes = footprint.scans_strings() ? bytes_to_search(filter, view) : 0;
+  const bool is_long = bytes > kAssumedStringBytes;
+  if (!may_check(check.tag, footprint.work_to_check(is_long ? 0 : bytes), event)) return Verdict::stop;
+  if (is_long) return observer_->run_long_check(check.tag, LongCheck(filter, view, is_remainder_enough), event);
+  const CheckObserver::Marker::Step step(observer_->check_marker, check.tag);
+  return run();
 }
 
 // The gap between samples is random, so that no order of filters can get one tenant's work charged to another.
-bool Lookup::may_check(std::uint32_t tag, Work work, std::size_t event) {
+inline bool Lookup::may_check(std::uint32_t tag, Work work, std::size_t event) {
   if (work >= kWorkBetweenSamples) return observer_->on_check(tag, work, event);
   until_sample_ -= work;
   if (until_sample_ > 0) return true;
   until_sample_ += kWorkBetweenSamples / 2 + sampling_.next() % kWorkBetweenSamples;
   return observer_->on_check(tag, kWorkBetweenSamples, event);
-}
-
-inline Verdict Lookup::check(const Record& record, std::size_t event) {
-  if (observer_->wants_only_some && !observer_->wants(record.tag))
-    return may_check(record.tag, kWorkOfAMatch, event) ? Verdict::reject : Verdict::stop;
-  const Footprint footprint = record.check.footprint();
-  const std::size_t bytes = footprint.scans_strings() ? bytes_to_search(record.check, events_[event]) : 0;
-  const bool is_long = bytes > kAssumedStringBytes;
-  const Work work = footprint.work_to_check(is_long ? 0 : bytes);
-  if (!may_check(record.tag, work, event)) return Verdict::stop;
-  if (is_long) {
-    const LongCheck long_check(record.check, events_[event], record.recheck == Record::Recheck::remainder);
-    return observer_->run_long_check(record.tag, long_check, event);
-  }
-  const CheckObserver::Marker::Step step(observer_->check_marker, record.tag);
-  return record.passes_recheck(events_[event]) ? Verdict::accept : Verdict::reject;
-}
-
-// Some of the collected tags are the handles of candidate entries. This replaces each with its filter's tag if the
-// filter accepts the event and is not yet listed for it, and otherwise removes it.
-void Lookup::check_candidates(Matches& matches) {
-  Scratch<std::uint32_t>& tags = matches.tags_;
-  if (std::accumulate(tags.begin(), tags.end(), 0u, std::bit_or()) < Entry::kCandidate) return;
-  decided_.resize(records_.issued());
-  std::uint32_t *first = candidates_.room(tags.size()), *end = first;
-  for (const std::uint32_t link : tags) {
-    *end = link - Entry::kCandidate;
-    end += link >= Entry::kCandidate;
-  }
-  const std::span<const std::uint32_t> handles(first, end);
-  for (std::size_t step = 0; step < 3 * kChecksApart; ++step) prefetch_checks(handles, step);
-
-  std::size_t from = 0, to = 0;
-  for (std::size_t event = 0; event < count_; ++event) {
-    for (end = first; from < matches.starts_[event + 1]; ++from) {
-      if (tags[from] < Entry::kCandidate) {
-        tags[to++] = tags[from];
-        continue;
-      }
-      prefetch_checks(handles, end - handles.data() + 3 * kChecksApart);
-      if (const std::uint32_t handle = *end++; !decided_[handle]) {
-        decided_[handle] = true;
-        const Record& record = records_[handle];
-        if (!observer_ || record.recheck == Record::Recheck::none) {
-          if (record.passes_recheck(events_[event])) tags[to++] = record.tag;
-          continue;
-        }
-        const Verdict verdict = check(record, event);
-        if (verdict == Verdict::stop) {
-          count_ = event;
-          to = matches.starts_[event];
-          break;
-        }
-        if (verdict == Verdict::accept) tags[to++] = record.tag;
-      }
-    }
-    for (; first != end; ++first) decided_[*first] = false;
-    matches.starts_[event + 1] = to;
-  }
-  tags.commit_to(tags.begin() + to);
 }
 
 }  // namespace weir::match

@@ -1,65 +1,73 @@
 #pragma once
 
-#include <array>
 #include <span>
 
 #include "base/split_mix.h"
-#include "matching/index/catalog.h"
-#include "matching/index/event_reader.h"
-#include "matching/index/kernels.h"
+#include "matching/index/check.h"
 #include "matching/index/matches.h"
 #include "matching/index/records.h"
-#include "matching/index/screen.h"
 #include "matching/index/walk_meter.h"
 
 namespace weir::match {
 
 /// Matches events for the Index::Scratch that owns it. A group of events goes through each stage together: the hash
-/// tables, the trees' bounding boxes, the trees level by level, value bitmaps, ties between floats, and last the
-/// filters that must be run. Each stage prefetches for the next, so that cache misses overlap. It changes no tree.
+/// tables, the trees' boxes, the trees level by level, ties between floats, and last the checks. Each stage prefetches
+/// for the next, so that cache misses overlap. It writes to nothing but itself.
 class Lookup {
  public:
   Lookup(const Pool& pool, const Catalog& catalog, const Records& records, const Kernels& kernels)
-      : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels), reader_(catalog), screen_(catalog) {}
+      : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels), reader_(catalog, kernels) {}
 
-  void match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer);
-  void report_to(Catalog& catalog) { reader_.report_to(catalog); }
+  /// Returns an estimate of its work.
+  Work match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer);
 
  private:
-  /// Finds the hits of the first `count_` events. Returns false if that is too much work to do at once.
-  bool walk();
+  /// A lookup of one event's key in a KeyTable.
+  struct KeyLookup {
+    KeyTable::Cursor cursor;
+    std::uint8_t event;
+  };
+
+  /// Finds the hits of the events. Returns false if that is too much work to do at once.
+  bool walk(std::span<const Bytes> events);
   void clear();
-  void probe_unkeyed(const Bucket& bucket);
-  void probe_keyed();
+  void enter(const Table& table);
+  EventSet events_within(const Layout& layout, const Row& box);
+  void probe_unkeyed(const Table& table);
+  void start_key_lookups(const Table& table, const EventSet& events);
+  void start_infix_lookups(const Table& table, const EventSet& events);
+  void finish_key_lookups();
   void probe(const Tree& tree, std::size_t event);
-  void test_ticks();
   void break_ties();
+  unsigned slots_failing(const Hit& hit);
   void collect(Matches& matches);
-  void prefetch_checks(std::span<const std::uint32_t> handles, std::size_t step);
-  bool may_check(std::uint32_t tag, Work work, std::size_t event);
-  /// Runs a filter, if the observer allows it. Returns accept, reject or stop.
-  CheckObserver::Verdict check(const Record& record, std::size_t event);
+
   void check_candidates(Matches& matches);
+  /// These return accept, reject or stop.
+  CheckObserver::Verdict decide(const Check& check, std::size_t event);
+  CheckObserver::Verdict run_filter(const Check& check, bool is_remainder_enough, std::size_t event);
+  bool may_check(std::uint32_t tag, Work work, std::size_t event);
 
   const Pool& pool_;
   const Catalog& catalog_;
   const Records& records_;
   const Kernels& kernels_;
   EventReader reader_;
-  Screen screen_;
-  WalkMeter meter_{pool_, records_};
+  WalkMeter meter_{pool_};
   CheckObserver* observer_ = nullptr;
   std::int64_t until_sample_ = 0;  ///< The work that is left before the observer is next told.
   SplitMix sampling_{0};
 
   // Working memory, kept to spare allocations.
   std::size_t count_ = 0;
-  std::array<EventView, Matches::kMaxEvents> events_;
   Search search_;
-  Scratch<Bucket*> buckets_;
-  Scratch<Hit*> hits_;
-  Scratch<std::uint32_t> candidates_;
-  std::vector<bool> decided_;  ///< By handle: it has already been decided for the event being matched.
+  WorkList<KeyLookup> key_lookups_;
+  WorkList<Key> infixes_;
+  WorkList<Bucket*> buckets_;
+  WorkList<Hit*> hits_;
+  WorkList<Link> candidates_;
+  std::vector<bool> is_decided_;  ///< By handle, for the event being matched.
+  WorkList<std::uint32_t> decided_;
 };
 
 }  // namespace weir::match

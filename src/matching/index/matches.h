@@ -6,7 +6,7 @@
 
 #include "base/step_marker.h"
 #include "matching/filter/long_check.h"
-#include "matching/index/scratch.h"
+#include "matching/index/work_list.h"
 
 namespace weir {
 
@@ -63,7 +63,7 @@ class Matches {
   friend class match::Lookup;
 
   std::size_t events_ = 0;
-  match::Scratch<std::uint32_t> tags_;
+  match::WorkList<std::uint32_t> tags_;
   std::array<std::uint32_t, kMaxEvents + 1> starts_{};
 };
 

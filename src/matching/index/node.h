@@ -11,15 +11,6 @@
 namespace weir::match {
 
 inline constexpr std::size_t kFanout = 16, kBoxColumns = 4;
-/// The bound in an unused slot. It fails every comparison, so a search need not know how many slots are in use.
-inline constexpr float kUnusedSlot = std::numeric_limits<float>::quiet_NaN();
-
-/// This avoids std::popcount, which is a function call unless the whole program is compiled for that instruction.
-inline unsigned count_slots(unsigned slots) {
-  slots -= slots >> 1 & 0x5555;
-  slots = (slots & 0x3333) + (slots >> 2 & 0x3333);
-  return ((slots + (slots >> 4)) & 0x0f0f) * 0x0101 >> 8 & 0xff;
-}
 
 using LayoutId = std::uint32_t;
 
@@ -27,73 +18,100 @@ using LayoutId = std::uint32_t;
 using NodeId = std::uint32_t;
 inline bool is_leaf(NodeId id) { return id & 1; }
 
-/// What a leaf stores for a row. A *sure* entry holds the tag and the handle. If the row may accept too much, or
-/// another row of the same handle may match as well, the entry is only a *candidate*. It then holds the handle, and the
-/// index at which the handle's Record probably lists this leaf.
-struct Entry {
-  static constexpr std::uint32_t kCandidate = 1u << 31;
+/// The only word of a slot, besides its row, that a search reads. In an inner node it is the child's id. In a leaf it
+/// is the filter's tag if the row decides the match. Otherwise it has kCandidate set, and leads to a Check.
+using Link = std::uint32_t;
+inline constexpr Link kCandidate = 1u << 31;
 
-  static Entry sure(std::uint32_t tag, std::uint32_t handle) { return {tag, handle}; }
-  static Entry candidate(std::uint32_t handle, std::uint32_t place) {
-    return {handle | kCandidate, place | kCandidate};
-  }
+/// Whose row a leaf's slot holds: the handle, and the index at which its Record lists this leaf.
+struct Owner {
+  std::uint32_t handle, place;
+};
 
-  bool is_candidate() const { return link & kCandidate; }
-  std::uint32_t handle() const { return is_candidate() ? link - kCandidate : note; }
-  std::uint32_t place() const { return note - kCandidate; }
-
-  std::uint32_t link;  ///< A search reads only this word. In an inner node it is the child's id.
-  std::uint32_t note;
+/// All that one slot holds. An inner node keeps only the words and the link.
+struct Slot {
+  ExactRow row;
+  Link link;
+  Owner owner;
 };
 
 /// The header of an R-tree node, which has `capacity` slots and stores them by column. A search reads only what follows
-/// the header: each column's bounds and then the links, which in a full-sized node take one cache line apiece. Before
-/// the header, a leaf keeps its entries' notes and its residuals.
+/// the header: each column's words and then the links, which in a full-sized node take one cache line apiece. Before
+/// the header, a leaf keeps its owners and its residuals.
 struct Node {
   Key key;  ///< With `layout`, says which tree this is.
   NodeId id, parent;
   LayoutId layout;
-  std::uint8_t columns, capacity, count;
+  Width width;
+  std::uint8_t capacity, count;
   std::uint8_t height;  ///< Zero in a leaf.
 
   static constexpr std::size_t searched_bytes(std::size_t columns, std::size_t capacity) {
-    return (columns + 1) * capacity * sizeof(float);
+    return (columns + 1) * capacity * sizeof(Word);
   }
-  static constexpr std::size_t lines_before(std::size_t columns, std::size_t capacity, bool leaf) {
-    return Pool::lines_for(sizeof(Node) + (leaf ? searched_bytes(columns, capacity) : 0));
+  static constexpr std::size_t lines_before(Width width, std::size_t capacity, bool leaf) {
+    return Pool::lines_for(sizeof(Node) + leaf * capacity * (sizeof(Owner) + width.bounds * sizeof(Residual)));
   }
 
-  float* column(std::size_t index) { return reinterpret_cast<float*>(this + 1) + index * capacity; }
-  std::uint32_t* links() { return reinterpret_cast<std::uint32_t*>(column(columns)); }
-  std::uint32_t* notes() { return reinterpret_cast<std::uint32_t*>(this) - capacity; }
-  Residual* residuals(std::size_t slot) { return reinterpret_cast<Residual*>(notes()) - (slot + 1) * columns; }
+  Word* column(std::size_t index) { return reinterpret_cast<Word*>(this + 1) + index * capacity; }
+  Link* links() { return reinterpret_cast<Link*>(column(width.columns)); }
+  Owner* owners() { return reinterpret_cast<Owner*>(this) - capacity; }
+  Residual* residuals(std::size_t slot) { return reinterpret_cast<Residual*>(owners()) - (slot + 1) * width.bounds; }
+
+  void read(std::size_t at, Row& row) {
+    for (std::size_t c = 0, end = width.columns; c < end; ++c) row[c] = column(c)[at];
+  }
+  void read(std::size_t at, Slot& slot) {
+    read(at, slot.row.words);
+    slot.link = links()[at];
+    if (height > 0) return;
+    for (std::size_t c = 0, end = width.bounds; c < end; ++c) slot.row.residuals[c] = residuals(at)[c];
+    slot.owner = owners()[at];
+  }
+  void write(std::size_t at, const Slot& slot) {
+    for (std::size_t c = 0, end = width.columns; c < end; ++c) column(c)[at] = slot.row.words[c];
+    links()[at] = slot.link;
+    if (height > 0) return;
+    for (std::size_t c = 0, end = width.bounds; c < end; ++c) residuals(at)[c] = slot.row.residuals[c];
+    owners()[at] = slot.owner;
+  }
+  void append(const Slot& slot) { write(count++, slot); }
+  void remove(std::size_t at) {
+    Slot last;
+    read(--count, last);
+    write(at, last);
+    for (std::size_t c = 0; c < width.columns; ++c) column(c)[count] = width.unused(c);
+  }
+  void clear() {
+    count = 0;
+    std::fill(column(0), column(width.bounds), kUnusedBound);
+    std::fill(column(width.bounds), column(width.columns), kUnusedMask);
+  }
 };
 
-inline const float* columns_of(const Pool& pool, NodeId id) { return reinterpret_cast<const float*>(pool[id / 2]); }
+inline const Word* columns_of(const Pool& pool, NodeId id) { return reinterpret_cast<const Word*>(pool[id / 2]); }
 inline Node& node_at(const Pool& pool, NodeId id) { return reinterpret_cast<Node*>(pool[id / 2])[-1]; }
 
 /// As Node::residuals(), without reading the header.
-inline const Residual* residuals_of(const float* bounds, std::size_t columns, std::size_t capacity, std::size_t slot) {
-  return reinterpret_cast<const Residual*>(reinterpret_cast<const Node*>(bounds) - 1) - capacity - (slot + 1) * columns;
+inline const Residual* residuals_of(const Word* columns, std::size_t bounds, std::size_t capacity, std::size_t slot) {
+  const Owner* owners = reinterpret_cast<const Owner*>(reinterpret_cast<const Node*>(columns) - 1) - capacity;
+  return reinterpret_cast<const Residual*>(owners) - (slot + 1) * bounds;
 }
 
 /// Starts to load what a change to the node needs.
 inline void prefetch_node(const Pool& pool, NodeId id, std::size_t columns, std::size_t capacity = kFanout) {
-  const std::size_t before = sizeof(Node) + is_leaf(id) * capacity * sizeof(std::uint32_t);
+  const std::size_t before = sizeof(Node) + is_leaf(id) * capacity * sizeof(Owner);
   prefetch(pool[id / 2] - before, before + Node::searched_bytes(columns, capacity));
 }
 
-/// The least bounds in the first columns of many rows. An event that fails them fails every row.
-using BoundingBox = std::array<float, kBoxColumns>;
-
 /// The R-tree of the rows that share a key and a layout. This struct takes half a cache line in the hash table itself,
-/// so that its bounding box rejects most events at the cost of a single cache miss.
+/// so that its box rejects most events at the cost of a single cache miss.
 struct alignas(32) Tree {
   Key key = 0;
   NodeId root = 0;
   LayoutId layout : 27 = 0;
   std::uint32_t root_capacity : 5 = 0;  ///< A root that is a leaf may be smaller than other nodes.
-  BoundingBox box{};
+  std::array<Word, kBoxColumns> box{};  ///< The start of a row that covers all of the tree's.
 };
 
 }  // namespace weir::match

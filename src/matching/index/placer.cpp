@@ -5,25 +5,25 @@
 namespace weir::match {
 namespace {
 
-/// Beyond this many rows, entries are made candidates so that they can hold their index in the record's list of leaves.
-/// Otherwise each move would search that list.
-constexpr std::size_t kMaxRowsSearched = 512;
-
 /// What to prefetch of a leaf whose layout is not yet known.
 constexpr std::size_t kUsualColumns = 3;
+
+/// Within this, subtracting the origin is exact, and what it rounds further off stays on the same side of the bound.
+bool is_near(double bound, double origin) { return origin == 0 || std::abs(bound - origin) < std::abs(origin) / 4; }
 
 }  // namespace
 
 void Placer::prefetch_leaves(Record& record, std::size_t first, std::size_t columns) {
-  const std::span<const NodeId> leaves = record.leaves();
+  const std::span<const NodeId> leaves = record.leaves.all();
   for (std::size_t i = first; i < std::min(first + TreeWriter::kBatchSize, leaves.size()); ++i)
-    if (leaves[i]) prefetch_node(pool_, leaves[i], columns);
+    prefetch_node(pool_, leaves[i], columns);
 }
 
 void Placer::prefetch_around(Node& leaf) {
-  if (const Layout& layout = catalog_[leaf.layout]; layout.keyed) layout.anchor->keyed.start(leaf.key);
+  catalog_.layout(leaf.layout).table->buckets.start(leaf.key);
   prefetch_line(leaf.residuals(leaf.count - 1));
-  if (leaf.parent) prefetch_node(pool_, leaf.parent, leaf.columns);
+  if (leaf.width.columns > kUsualColumns) prefetch_node(pool_, leaf.id, leaf.width.columns, leaf.capacity);
+  if (leaf.parent) prefetch_node(pool_, leaf.parent, leaf.width.columns);
 }
 
 // Each pass reads the memory that the pass before it prefetched.
@@ -31,126 +31,206 @@ void Placer::prefetch(std::span<const std::uint32_t> handles) {
   constexpr std::size_t kMaxRows = 64;
   records_.prefetch_next_free();
   for (const std::uint32_t handle : handles) records_.prefetch(handle);
-  for (const std::uint32_t handle : handles)
-    if (records_.is_live(handle)) records_[handle].prefetch_leaves();
+  for (const std::uint32_t handle : handles) {
+    if (!records_.is_live(handle)) continue;
+    Record& record = records_[handle];
+    record.leaves.prefetch();
+    record.filter.prefetch();
+    if (record.checks) weir::prefetch(pool_[record.checks], record.check_lines * Pool::kLineBytes);
+  }
   leaves_.clear();
   for (const std::uint32_t handle : handles) {
     if (!records_.is_live(handle)) continue;
-    const std::span<const NodeId> leaves = records_[handle].leaves();
+    const std::span<const NodeId> leaves = records_[handle].leaves.all();
     leaves_.insert(leaves_.end(), leaves.begin(), leaves.begin() + std::min(kMaxRows, leaves.size()));
   }
   for (const NodeId leaf : leaves_) prefetch_node(pool_, leaf, kUsualColumns);
   for (const NodeId leaf : leaves_) prefetch_around(node_at(pool_, leaf));
 }
 
-void Placer::place(std::uint32_t handle, const Filter& filter, Hint hint) {
-  if (hint) records_.prefetch(hint.handle);
-  filter.terms(terms_);
-  if (hint) read_hint(handle, hint);
-  const bool candidate = !filter.terms_are_exact() || terms_.size() > 1;
-  bool exact = true;
-  for (const Term& term : terms_) exact &= place_rows(handle, term, candidate, hint);
-  if (exact && filter.terms_are_exact()) return;
-  records_[handle].recheck = exact ? Record::Recheck::remainder : Record::Recheck::all;
-  records_[handle].check = filter;
-}
-
-void Placer::place(std::uint32_t handle, const Term& term, Hint hint) {
-  if (hint) read_hint(handle, hint);
-  if (place_rows(handle, term, false, hint)) return;
-  records_[handle].recheck = Record::Recheck::all;
-  records_[handle].check = Filter::of(term);
-}
-
-void Placer::read_hint(std::uint32_t handle, Hint hint) {
-  WEIR_CHECK(hint.handle != handle && records_.is_live(hint.handle));
-  if (hint.outgoing) records_[handle].tag = records_[hint.handle].tag;
-}
-
-bool Placer::place_rows(std::uint32_t handle, const Term& term, bool candidate, Hint hint) {
+void Placer::place(std::uint32_t handle, const Filter& filter, std::uint32_t similar) {
+  records_.prefetch(similar);
   Record& record = records_[handle];
-  if (hint) prefetch_leaves(records_[hint.handle], record.leaves().size(), kUsualColumns);
-  plan_.make(term, catalog_);
-  const std::span<const Key> keys = plan_.keys;
-  const std::size_t rows = keys.size() * plan_.rows.size();
-  candidate |= !plan_.exact || plan_.may_repeat || rows > kMaxRowsSearched || record.tag >= Entry::kCandidate;
-  record.reserve(record.leaves().size() + rows, pool_);
-  for (const ExactRow& row : plan_.rows) {
-    Slot slot{row, candidate ? Entry::candidate(handle, 0) : Entry::sure(record.tag, handle)};
-    for (std::size_t i = 0; i < keys.size(); i += TreeWriter::kBatchSize)
-      place_row(*plan_.layout, keys.subspan(i, std::min(TreeWriter::kBatchSize, keys.size() - i)), slot, hint);
+  record.filter = filter;
+  reader_.read(filter);
+  if (similar != kNoHandle) {
+    WEIR_CHECK(similar != handle && records_.is_live(similar));
+    prefetch_leaves(records_[similar], 0, kUsualColumns);
   }
-  return plan_.exact;
+
+  bool may_repeat = reader_.terms() > 1;
+  placings_.resize(reader_.terms());
+  keys_.clear();
+  key_ends_.clear();
+  for (std::size_t i = 0; i < reader_.terms(); ++i) {
+    placings_[i].layout = &plan_->acquire_layout(reader_.term(i));
+    record.placement = record.placement * SplitMix::kStep + placings_[i].layout->signature;
+    const Table& table = *placings_[i].layout->table;
+    list_keys(table, reader_.term(i));
+    may_repeat |= keys_.size() > 1 && !table.keys.empty() && table.keys.front().facet == Facet::infix;
+  }
+
+  checks_.begin({.tag = record.tag, .handle = handle, .may_repeat = may_repeat}, filter, reader_.remainder(), reader_.terms());
+  const bool can_be_sure = !may_repeat && reader_.remainder().empty() && reader_.is_complete() && record.tag < kCandidate;
+  for (std::size_t i = 0; i < reader_.terms(); ++i) {
+    auto& [layout, slot] = placings_[i];
+    const std::uint32_t undecided = fill_row(*layout, reader_.term(i), slot.row);
+    slot.link = can_be_sure && !undecided ? record.tag : checks_.add(reader_.term(i), undecided, reader_.is_complete());
+    slot.owner.handle = handle;
+  }
+  if (const Bytes block = checks_.block(); !block.empty()) {
+    record.check_lines = block.size() / Pool::kLineBytes;
+    record.checks = pool_.allocate(record.check_lines);
+    std::ranges::copy(block, pool_[record.checks]);
+    for (Placing& placing : placings_) placing.slot.link += record.checks << 2;
+  }
+
+  record.leaves.reserve(keys_.size(), pool_);
+  for (std::size_t i = 0, at = 0; i < placings_.size(); at = key_ends_[i++]) {
+    auto& [layout, slot] = placings_[i];
+    layout->geometry.observe(slot.row.words);
+    for (std::size_t c = 0; c < layout->geometry.columns; ++c)
+      layout->box[c] = layout->geometry.unite(c, layout->box[c], slot.row.words[c]);
+    for (; at < key_ends_[i]; at += TreeWriter::kBatchSize)
+      insert(*layout, {&keys_[at], std::min(TreeWriter::kBatchSize, key_ends_[i] - at)}, slot, similar);
+    catalog_.release(*layout);
+  }
+  checks_.clear();
+  reader_.clear();
+}
+
+void Placer::list_keys(const Table& table, Conditions term) {
+  const std::size_t first = keys_.size();
+  keys_.push_back(0);
+  for (const Feature& feature : table.keys) {
+    const Condition& set = *key_condition(term, feature);
+    const std::size_t before = keys_.size() - first;
+    keys_.resize(first + before * set.size());
+    for (std::size_t member = set.size(); member-- > 0;)
+      for (std::size_t i = 0; i < before; ++i)
+        keys_[first + member * before + i] =
+            &feature == table.keys.data() ? set.key(member) : join_keys(keys_[first + i], set.key(member));
+  }
+  for (std::size_t i = first; i < std::min(keys_.size(), first + TreeWriter::kBatchSize); ++i) table.buckets.start(keys_[i]);
+  key_ends_.push_back(keys_.size());
+}
+
+std::uint32_t Placer::fill_row(const Layout& layout, Conditions term, ExactRow& row) const {
+  row.residuals = {};
+  for (std::size_t c = 0; c < kMaxColumns; ++c) row.words[c] = c < layout.geometry.bounds ? kNoBound : kEveryBin;
+  const auto& keys = layout.table->keys;
+  std::uint32_t undecided = 0;
+  for (std::size_t i = 0; i < term.size(); ++i) {
+    const Condition& condition = term[i];
+    if (keys.size() == 1 && keys.front() == condition.feature && condition.can_be_key()) continue;
+    const auto place = std::ranges::find(layout.places, condition.feature, &Layout::Place::feature);
+    bool is_exact = place != layout.places.end();
+    if (is_exact && condition.feature.is_set)
+      row.words[place->column] &= catalog_.axes()[layout.axes[place->column]].bins->mask_for(condition, is_exact);
+    else if (is_exact)
+      is_exact = fill_bounds(layout, *place, condition, row);
+    undecided |= std::uint32_t{!is_exact} << i;
+  }
+  return undecided;
+}
+
+/// Returns whether the row then accepts no more than the range does.
+bool Placer::fill_bounds(const Layout& layout, Layout::Place place, const Condition& range, ExactRow& row) const {
+  const double origin = catalog_.axes()[layout.axes[place.column]].origin;
+  const auto [low, high] = range.interval;
+  const std::size_t low_column = place.column, high_column = place.column + place.has_low;
+  row.words[low_column] = row.words[high_column] = kAnyNumber;
+  bool is_exact = true;
+  if (range.has_low()) is_exact &= place.has_low && row.set_bound(low_column, low - origin) && is_near(low, origin);
+  if (range.has_high()) is_exact &= place.has_high && row.set_bound(high_column, origin - high) && is_near(high, origin);
+  return is_exact;
 }
 
 // Two filters with the same keys list their leaves in the same order, which is how a row finds its counterpart.
-void Placer::place_row(Layout& layout, std::span<const Key> keys, Slot& slot, Hint hint) {
-  const std::size_t placed = records_[slot.entry.handle()].leaves().size();
-  if (layout.keyed)
-    for (const Key key : keys) layout.anchor->keyed.start(key);
-  if (hint) prefetch_leaves(records_[hint.handle], placed + TreeWriter::kBatchSize, layout.geometry.columns);
+void Placer::insert(Layout& layout, std::span<const Key> keys, Slot& slot, std::uint32_t similar) {
+  KeyTable& buckets = layout.table->buckets;
+  const std::size_t placed = records_[slot.owner.handle].leaves.all().size();
+  if (placed > 0)
+    for (const Key key : keys) buckets.start(key);
+  std::span<const NodeId> counterparts;
+  if (similar != kNoHandle && placed + keys.size() <= records_[similar].leaves.all().size()) {
+    counterparts = records_[similar].leaves.all().subspan(placed);
+    prefetch_leaves(records_[similar], placed + TreeWriter::kBatchSize, layout.geometry.columns);
+  }
 
-  NodeId* counterparts = nullptr;
-  if (hint && placed + keys.size() <= records_[hint.handle].leaves().size())
-    counterparts = &records_[hint.handle].leaves()[placed];
   std::array<TreeWriter::Descent, TreeWriter::kBatchSize> descents;
   // A new tree can move others, whose addresses must then be taken again.
-  for (bool created = true; created;) {
-    created = false;
+  for (bool moved = true; moved;) {
+    moved = false;
     for (std::size_t i = 0; i < keys.size(); ++i) {
-      Tree& tree = bucket_for(layout, keys[i]).tree(layout.id);
+      Tree& tree = buckets.find_or_add(keys[i]).tree(layout.id);
       if (!tree.root) {
         writer_.create_root(tree, layout.geometry);
-        ++layout.trees;
-        created = true;
+        ++layout.uses;
+        moved = i > 0;
       }
-      const Node* beside = counterparts && counterparts[i] ? &node_at(pool_, counterparts[i]) : nullptr;
+      const Node* beside = counterparts.empty() ? nullptr : &node_at(pool_, counterparts[i]);
       descents[i] = {&tree, beside && beside->layout == layout.id && beside->key == keys[i] ? beside->id : 0};
     }
   }
-  writer_.insert(std::span(descents).first(keys.size()), layout.geometry, slot, hint);
-  for (std::size_t i = 0; i < keys.size(); ++i)
-    if (descents[i].overwrote) counterparts[i] = 0;
+  writer_.insert(std::span(descents).first(keys.size()), layout.geometry, slot, similar);
 }
 
-Bucket& Placer::bucket_for(const Layout& layout, Key key) {
-  if (layout.keyed) return layout.anchor->keyed.find_or_add(key);
-  return layout.anchor ? layout.anchor->unkeyed : catalog_.everywhere();
+// The old rows pass to another handle, and stay as a guide until the new ones are in.
+void Placer::replace(std::uint32_t handle, Filter filter) {
+  WEIR_CHECK(records_.is_live(handle));
+  const std::uint32_t outgoing = records_.acquire(records_[handle].tag);
+  std::swap(records_[handle], records_[outgoing]);
+  prefetch_leaves(records_[outgoing], 0, kUsualColumns);
+  for (std::uint32_t place = 0; const NodeId id : records_[outgoing].leaves.all()) {
+    Node& leaf = node_at(pool_, id);
+    leaf.owners()[kernels_.slot_of_owner(leaf, {handle, place++})].handle = outgoing;
+  }
+  place(handle, filter, outgoing);
+  remove(outgoing, SparseLeaf::dissolve);
 }
 
 // Erasing one row can move the others, so each leaf is read from the record only when its turn comes.
-void Placer::remove_rows(std::uint32_t handle, SparseLeaf sparse) {
+void Placer::remove(std::uint32_t handle, SparseLeaf sparse) {
+  WEIR_CHECK(records_.is_live(handle));
   Record& record = records_[handle];
-  while (const std::size_t size = record.leaves().size()) {
-    const std::size_t first = size - std::min(TreeWriter::kBatchSize, size);
+  const std::span<const NodeId> leaves = record.leaves.all();
+  for (std::uint32_t first = 0; first < leaves.size(); first += TreeWriter::kBatchSize) {
+    const std::uint32_t end = std::min(first + TreeWriter::kBatchSize, leaves.size());
     prefetch_leaves(record, first, kUsualColumns);
-    for (const NodeId id : record.leaves().subspan(first))
-      if (id) prefetch_around(node_at(pool_, id));
-    while (record.leaves().size() > first)
-      if (const NodeId id = record.pop()) erase_row(handle, node_at(pool_, id), sparse);
+    for (std::uint32_t place = first; place < end; ++place) prefetch_around(node_at(pool_, leaves[place]));
+    for (std::uint32_t place = first; place < end; ++place) erase({handle, place}, node_at(pool_, leaves[place]), sparse);
   }
+  for (Pool::Line line = record.checks; line < record.checks + record.check_lines;) {
+    const Check& check = *reinterpret_cast<const Check*>(pool_[line]);
+    check.release(catalog_);
+    line += check.lines();
+  }
+  if (record.checks) pool_.free(record.checks, record.check_lines);
+  records_.release(handle);
 }
 
-void Placer::erase_row(std::uint32_t handle, Node& leaf, SparseLeaf sparse) {
-  Layout& layout = catalog_[leaf.layout];
-  Bucket& bucket = bucket_for(layout, leaf.key);
+void Placer::erase(Owner owner, Node& leaf, SparseLeaf sparse) {
+  Layout& layout = catalog_.layout(leaf.layout);
+  Bucket& bucket = layout.table->buckets.find(leaf.key);
   Tree& tree = bucket.tree(layout.id);
-  writer_.erase(tree, layout.geometry, leaf, handle, sparse);
+  writer_.erase(tree, layout.geometry, leaf, owner, sparse);
   if (tree.root) return;
   bucket.drop(tree);
-  if (layout.keyed && bucket.empty()) layout.anchor->keyed.erase(bucket);
-  if (--layout.trees == 0) catalog_.forget(layout);
+  if (bucket.empty()) layout.table->buckets.erase(bucket);
+  catalog_.release(layout);
 }
 
-void Placer::transfer(std::uint32_t from, std::uint32_t to) {
-  records_[to].drop_leaves(pool_);
-  records_[to].take(records_[from]);
-  for (const NodeId id : records_[to].leaves()) {
-    Node& leaf = node_at(pool_, id);
-    const std::size_t slot = slot_of_handle(leaf, from);
-    const Entry entry = entry_at(leaf, slot);
-    write_entry(leaf, slot, entry.is_candidate() ? Entry::candidate(to, entry.place()) : Entry::sure(entry.link, to));
+bool Placer::is_as_planned(std::uint32_t handle) {
+  reader_.read(records_[handle].filter);
+  std::uint64_t placement = 0;
+  for (std::size_t i = 0; i < reader_.terms(); ++i) {
+    Layout& layout = plan_->acquire_layout(reader_.term(i));
+    placement = placement * SplitMix::kStep + layout.signature;
+    catalog_.release(layout);
   }
+  reader_.clear();
+  return placement == records_[handle].placement;
 }
 
 }  // namespace weir::match

@@ -1,35 +1,59 @@
 #pragma once
 
-#include <span>
 #include <vector>
 
-#include "matching/filter/term.h"
 #include "matching/index/catalog.h"
 
 namespace weir::match {
 
-/// Decides how a term is stored: its layout, its keys and its rows. Each row is inserted under each key. The Placer
-/// owns one, and reuses it for every term.
-struct Plan {
-  Layout* layout = nullptr;
-  std::span<const Key> keys;  ///< Points into the term. If the layout is not keyed, it is one dummy key.
-  std::vector<ExactRow> rows;
-  bool exact = true;        ///< Whether the rows accept no more than the term does.
-  bool may_repeat = false;  ///< Whether one event can match under several of the keys.
+/// A decision tree that gives each term its Recipe, going by the features that it has. The Planner makes one from
+/// samples. A term that is unlike those in the sample gets a recipe of its own, and so do all under the empty plan.
+/// Any plan gives the same matches.
+class Plan {
+ public:
+  /// Keys after the first may multiply a term's rows only up to this many.
+  static constexpr std::size_t kMaxCopies = 32;
 
-  /// Replaces this plan. The caller must then give the layout at least one tree.
-  void make(const Term& term, Catalog& catalog);
+  struct Branch {
+    Feature feature;
+    bool is_key = false;
+    std::uint32_t node = 0;
+  };
+  struct Node {
+    std::vector<Branch> branches;  ///< A term takes the first that it can, and stays here if there is none.
+    Recipe recipe;
+    /// Whether so many events reach these terms that it matters if one has a selective feature that gets no column.
+    bool is_busy = true;
+    std::vector<Feature> known;  ///< What the sampled terms that stay here test, ascending.
+    Layout* layout = nullptr;    ///< That of the recipe, once it has been needed.
+  };
+
+  explicit Plan(Catalog& catalog) : catalog_(catalog), attributes_(catalog) {}
+  ~Plan();
+
+  /// Whether a term that has this many rows so far can take the branch. If so, `copies` is updated.
+  static bool can_take(const Branch& branch, Conditions term, bool has_key, std::size_t& copies);
+
+  /// Returns the term's recipe, which is valid until the next call.
+  const Recipe& recipe_for(Conditions term);
+  /// The same as a layout, which the caller must release.
+  Layout& acquire_layout(Conditions term);
+  /// How many terms have been given recipes of their own.
+  std::size_t unplanned() const { return unplanned_; }
+
+  /// For the Planner. Node zero is the root.
+  std::vector<Node> nodes = std::vector<Node>(1);
+  void retain(AttributeId attribute) { attributes_.retain(attribute); }
 
  private:
-  void choose_ticked(const Term& term, const Constraint* anchor, const Catalog& catalog);
-  void assign_roles(const Term& term, const Constraint* anchor, const Catalog& catalog);
-  void add_ticked(const Catalog& catalog);
-  void fill_ticks(const Constraint* set, Ballot& ballot, std::size_t column);
-  void fill_columns(const Constraint& constraint, const Use& use, std::size_t column);
+  /// Null if the term needs a recipe of its own, which is then in `own_`.
+  Node* find(Conditions term);
+  void improvise(Conditions term, const Node& node);
 
-  std::vector<const Constraint*> ticked_;
-  std::vector<Use> uses_;
-  std::vector<const Constraint*> used_;  ///< Null for a column of ticks that the term says nothing about.
+  Catalog& catalog_;
+  AttributeHolder attributes_;
+  Recipe own_;
+  std::size_t unplanned_ = 0;
 };
 
 }  // namespace weir::match

@@ -79,7 +79,7 @@ void Pool::free_unpooled(void* memory, std::size_t lines) {
 // The first few chunks are small, because most indexes are.
 void Pool::add_chunk(std::size_t at_least) {
   if (free_chunk_ids_.empty()) {
-    WEIR_CHECK(chunks_.size() < (1u << 31) / kChunkLines);
+    WEIR_CHECK(chunks_.size() < (1u << 29) / kChunkLines);
     free_chunk_ids_.push_back(chunks_.size());
     chunks_.emplace_back();
     occupancy_.emplace_back();

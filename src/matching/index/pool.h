@@ -12,7 +12,7 @@ class Pool {
  public:
   static constexpr std::size_t kLineBytes = 64, kMaxBlockBytes = 32 << 10;
 
-  /// The address of a cache line, in half the size of a pointer. It is never zero, is below 2^31, and is consecutive
+  /// The address of a cache line, in half the size of a pointer. It is never zero, is below 2^29, and is consecutive
   /// within a block.
   using Line = std::uint32_t;
 

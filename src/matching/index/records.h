@@ -13,100 +13,67 @@
 
 namespace weir::match {
 
-/// What the index stores for one handle, in half a cache line. Matching reads it only for candidate entries.
-class alignas(32) Record {
+/// The leaves that hold one handle's rows. A few are kept inline. The owner must call drop() before destroying it.
+class Leaves {
  public:
-  Record() = default;
-  Record(const Record&) = delete;
-
-  /// The leaf that holds each row, or zero if the row was overwritten.
-  std::span<NodeId> leaves() { return has_many() ? std::span(many_ + kHead, many_[kSize]) : std::span(few_, count_); }
-  void prefetch_leaves() const { prefetch_line(has_many() ? many_ : few_); }
+  std::span<NodeId> all() { return {capacity_ > kFew ? many_.leaves : few_.data(), size_}; }
+  void prefetch() { prefetch_line(all().data()); }
 
   void reserve(std::size_t rows, Pool& pool) {
-    if (rows <= (has_many() ? many_[kCapacity] : std::size(few_))) return;
-    const std::size_t lines = Pool::lines_for((kHead + rows) * sizeof(NodeId));
+    if (rows <= capacity_) return;
+    const std::size_t lines = Pool::lines_for(rows * sizeof(NodeId));
     const Pool::Line line = lines * Pool::kLineBytes <= Pool::kMaxBlockBytes ? pool.allocate(lines) : 0;
-    NodeId* larger = line ? reinterpret_cast<NodeId*>(pool[line]) : new NodeId[lines * kWordsInALine];
-    larger[kSize] = leaves().size();
-    larger[kCapacity] = lines * kWordsInALine - kHead;
-    larger[kLine] = line;
-    std::ranges::copy(leaves(), larger + kHead);
-    drop_leaves(pool);
-    many_ = larger;
-    count_ = kMany;
+    auto* larger = static_cast<NodeId*>(line ? pool[line] : pool.allocate_unpooled(lines));
+    std::ranges::copy(all(), larger);
+    free(pool);
+    many_ = {larger, line};
+    capacity_ = lines * kInALine;
   }
-  void drop_leaves(Pool& pool) {
-    if (has_many()) {
-      if (many_[kLine])
-        pool.free(many_[kLine], (kHead + many_[kCapacity]) / kWordsInALine);
-      else
-        delete[] many_;
-    }
-    count_ = 0;
+  void drop(Pool& pool) {
+    free(pool);
+    *this = {};
   }
   /// Room must have been reserved.
   void push(NodeId leaf) {
-    if (has_many())
-      many_[kHead + many_[kSize]++] = leaf;
-    else
-      few_[count_++] = leaf;
+    ++size_;
+    all().back() = leaf;
   }
-  NodeId pop() { return has_many() ? many_[kHead + --many_[kSize]] : few_[--count_]; }
-
-  void moved(Entry entry, NodeId from, NodeId to) {
-    const std::span<NodeId> all = leaves();
-    const bool is_placed = entry.is_candidate() && entry.place() < all.size() && all[entry.place()] == from;
-    NodeId& listed = is_placed ? all[entry.place()] : *std::ranges::find(all, from);
-    listed = to;
-  }
-
-  /// Takes all that `other` has, once this record has dropped its own leaves.
-  void take(Record& other) {
-    check = std::move(other.check);
-    tag = other.tag;
-    recheck = other.recheck;
-    if (other.has_many())
-      many_ = other.many_;
-    else
-      std::ranges::copy(other.few_, few_);
-    count_ = std::exchange(other.count_, 0);
-  }
-
-  /// How much of the filter must be run on an event that one of the rows accepts.
-  enum class Recheck : std::uint8_t { none, remainder, all };
-
-  bool passes_recheck(EventView event) const {
-    return recheck == Recheck::none ||
-           (recheck == Recheck::remainder ? check.remainder_accepts(event) : check.accepts(event));
-  }
-  void prefetch_check() const {
-    if (recheck == Recheck::remainder)
-      check.prefetch_remainder();
-    else
-      check.prefetch();
-  }
-
-  Filter check;           ///< The filter to run, unless `recheck` is none.
-  std::uint32_t tag = 0;  ///< In a free record, the next free handle.
-  Recheck recheck = Recheck::none;
-  bool live = false;
 
  private:
-  static constexpr std::uint8_t kMany = 255, kWordsInALine = Pool::kLineBytes / sizeof(NodeId);
-  /// The words that `many_` begins with. Its line is zero if it is too large for the pool.
-  enum : std::size_t { kSize, kCapacity, kLine, kHead };
+  static constexpr std::uint32_t kFew = 4, kInALine = Pool::kLineBytes / sizeof(NodeId);
 
-  bool has_many() const { return count_ == kMany; }
+  struct Many {
+    NodeId* leaves;
+    Pool::Line line;  ///< Zero if it is too large for the pool.
+  };
 
-  std::uint8_t count_ = 0;
+  void free(Pool& pool) {
+    if (capacity_ == kFew) return;
+    if (many_.line)
+      pool.free(many_.line, capacity_ / kInALine);
+    else
+      pool.free_unpooled(many_.leaves, capacity_ / kInALine);
+  }
+
+  std::uint32_t size_ = 0, capacity_ = kFew;
   union {
-    NodeId few_[2] = {};
-    NodeId* many_;
+    std::array<NodeId, kFew> few_{};
+    Many many_;
   };
 };
 
-static_assert(sizeof(Record) == 32);
+/// What the index stores for one handle, in one cache line. Matching reads it only to run the whole filter.
+struct alignas(Pool::kLineBytes) Record {
+  Filter filter;
+  Leaves leaves;
+  Pool::Line checks = 0;  ///< The block of its checks, if it has any.
+  std::uint32_t check_lines = 0;
+  std::uint32_t tag = 0;  ///< In a free record, the next free handle.
+  bool is_live = false;
+  std::uint64_t placement = 0;  ///< A hash of the layouts of its terms, which tells whether a new plan moves it.
+};
+
+static_assert(sizeof(Record) == Pool::kLineBytes);
 
 /// Allocates handles and holds their records, for the Index that owns it. Records are kept in chunks, so that growing
 /// never moves them.
@@ -115,19 +82,20 @@ class Records {
   explicit Records(Pool& pool) : pool_(pool) {}
   Records(const Records&) = delete;
   ~Records() {
-    for (std::uint32_t handle = 0; handle < issued_; ++handle) (*this)[handle].drop_leaves(pool_);
+    for (std::uint32_t handle = 0; handle < issued_; ++handle) (*this)[handle].leaves.drop(pool_);
     for (Record* chunk : chunks_) {
       std::destroy_n(chunk, kChunk);
-      pool_.free_unpooled(chunk, kChunkLines);
+      pool_.free_unpooled(chunk, kChunk);
     }
   }
 
   std::size_t size() const { return live_; }
+  /// Every handle is below this.
+  std::size_t issued() const { return issued_; }
   std::size_t vacant_bytes() const { return (issued_ - live_) * sizeof(Record); }
-  bool is_live(std::uint32_t handle) { return handle < issued_ && (*this)[handle].live; }
+  bool is_live(std::uint32_t handle) const { return handle < issued_ && (*this)[handle].is_live; }
   Record& operator[](std::uint32_t handle) { return chunks_[handle / kChunk][handle % kChunk]; }
   const Record& operator[](std::uint32_t handle) const { return chunks_[handle / kChunk][handle % kChunk]; }
-  std::size_t issued() const { return issued_; }
   void prefetch(std::uint32_t handle) const {
     if (handle < issued_) prefetch_line(&(*this)[handle]);
   }
@@ -140,28 +108,25 @@ class Records {
     Record& record = (*this)[handle];
     first_free_ = record.tag;
     record.tag = tag;
-    record.live = true;
+    record.is_live = true;
     prefetch(first_free_);
     return handle;
   }
 
   void release(std::uint32_t handle) {
     Record& record = (*this)[handle];
-    record.drop_leaves(pool_);
-    std::destroy_at(&record);
-    std::construct_at(&record);
-    record.tag = first_free_;
-    first_free_ = handle;
+    record.leaves.drop(pool_);
+    record = {.tag = std::exchange(first_free_, handle)};
     --live_;
   }
 
  private:
-  static constexpr std::size_t kChunk = 512, kChunkLines = Pool::lines_for(kChunk * sizeof(Record));
+  static constexpr std::size_t kChunk = 256;
 
   std::uint32_t issue() {
-    WEIR_CHECK(issued_ < Entry::kCandidate);
+    WEIR_CHECK(issued_ < kCandidate);
     if (issued_ % kChunk == 0) {
-      chunks_.push_back(static_cast<Record*>(pool_.allocate_unpooled(kChunkLines)));
+      chunks_.push_back(static_cast<Record*>(pool_.allocate_unpooled(kChunk)));
       std::uninitialized_default_construct_n(chunks_.back(), kChunk);
     }
     return issued_++;

@@ -16,44 +16,41 @@ using Costs = std::array<double, kRows>;
 
 /// Counts ranks, which for so few rows is quicker than sorting, having no branch to mispredict.
 Order order_by(const Overflow& rows, std::size_t column) {
-  std::array<float, kRows> bounds;
-  for (std::size_t i = 0; i < kRows; ++i) bounds[i] = rows[i].row.rounded[column];
+  std::array<Word, kRows> words;
+  for (std::size_t i = 0; i < kRows; ++i) words[i] = rows[i].row.words[column];
   Order order;
-  for (std::size_t i = 0; i < kRows; ++i) {
-    unsigned below = 0, equal = 0;
-    for (std::size_t first = 0; first < kFanout; first += 4) {
-      const __m128 others = _mm_loadu_ps(&bounds[first]), own = _mm_set1_ps(bounds[i]);
-      below |= _mm_movemask_ps(_mm_cmplt_ps(others, own)) << first;
-      equal |= _mm_movemask_ps(_mm_cmpeq_ps(others, own)) << first;
-    }
-    order[count_slots(below | (equal & ((1u << i) - 1))) + (bounds.back() < bounds[i])] = i;
+  for (Word i = 0; i < Word{kRows}; ++i) {
+    unsigned rank = words.back() < words[i];
+    for (Word other = 0; other < Word{kFanout}; ++other)
+      rank += (words[other] < words[i]) | ((words[other] == words[i]) & (other < i));
+    order[rank] = i;
   }
   return order;
 }
 
 /// For each size that a part may have, the cost of a part made of that many rows from `next` on.
 template <class Iterator>
-Costs part_costs(const Overflow& rows, Iterator next, const Odds& odds) {
+Costs part_costs(const Overflow& rows, Iterator next, const Selectivity& selectivity) {
   Costs costs;
-  Row least = rows[*next].row.rounded;
+  Row hull = rows[*next].row.words;
   for (std::size_t size = 2; size <= kRows - kSmallestPart; ++size) {
-    const Row& row = rows[*++next].row.rounded;
-    for (std::size_t c = 0; c < odds.geometry.bounded(); ++c) least[c] = std::min(least[c], row[c]);
-    if (size >= kSmallestPart) costs[size] = odds.of(least) * size;
+    const Row& row = rows[*++next].row.words;
+    for (std::size_t c = 0; c < selectivity.geometry.columns; ++c) hull[c] = selectivity.geometry.unite(c, hull[c], row[c]);
+    if (size >= kSmallestPart) costs[size] = selectivity.of(hull) * size;
   }
   return costs;
 }
 
 }  // namespace
 
-unsigned choose_split(const Overflow& rows, const Odds& odds) {
+unsigned choose_split(const Overflow& rows, const Selectivity& selectivity) {
   Order best_order;
   std::iota(best_order.begin(), best_order.end(), 0);
   std::size_t best_size = kRows / 2;
-  double best_cost = kInfinity;
-  for (std::size_t column = 0; column < odds.geometry.bounded(); ++column) {
+  double best_cost = INFINITY;
+  for (std::size_t column = 0; column < selectivity.geometry.columns; ++column) {
     const Order order = order_by(rows, column);
-    const Costs front = part_costs(rows, order.begin(), odds), back = part_costs(rows, order.rbegin(), odds);
+    const Costs front = part_costs(rows, order.begin(), selectivity), back = part_costs(rows, order.rbegin(), selectivity);
     for (const std::size_t size : kSizes)
       if (const double cost = front[size] + back[kRows - size]; cost < best_cost) {
         best_cost = cost;

@@ -1,15 +1,14 @@
 #pragma once
 
-#include "matching/index/node_slots.h"
-#include "matching/index/odds.h"
+#include "matching/index/geometry.h"
+#include "matching/index/node.h"
 
 namespace weir::match {
 
-/// The rows of a full node, and the one that did not fit.
+/// The slots of a full node, and the one that did not fit.
 using Overflow = std::array<Slot, kFanout + 1>;
 
-/// Divides the rows in two so that an event is expected to read the fewest. Returns a bit for each row of the smaller
-/// part.
-unsigned choose_split(const Overflow& rows, const Odds& odds);
+/// Divides the slots in two, so that searches cost least. Returns a bit for each slot of the smaller part.
+unsigned choose_split(const Overflow& slots, const Selectivity& selectivity);
 
 }  // namespace weir::match

@@ -9,8 +9,7 @@ namespace weir::match {
 namespace {
 
 constexpr std::size_t kSmallestRoot = 4;
-/// A leaf with fewer entries is removed and its entries are reinserted, which under churn also improves their
-/// placement.
+/// A leaf with fewer rows is removed and its rows are reinserted, which under churn also improves their placement.
 constexpr std::size_t kSparsestLeaf = 5;
 
 void set_root(Tree& tree, Node& root) {
@@ -19,207 +18,201 @@ void set_root(Tree& tree, Node& root) {
   root.parent = 0;
 }
 
+std::size_t box_columns(Width width) { return std::min<std::size_t>(width.columns, kBoxColumns); }
+
 }  // namespace
 
-void TreeWriter::create_root(Tree& tree, const Geometry& geometry) {
-  set_root(tree, make_node(tree, geometry.columns, kSmallestRoot, 0));
-  tree.box.fill(kInfinity);
+void TreeWriter::create_root(Tree& tree, Width width) {
+  set_root(tree, make_node(tree, width, kSmallestRoot, 0));
+  tree.box.fill(kNoBound);
+  for (std::size_t c = 0; c < box_columns(width); ++c) tree.box[c] = width.unused(c);
 }
 
-void TreeWriter::insert(std::span<Descent> descents, Geometry& geometry, Slot& slot, Hint hint) {
-  for (Descent& descent : descents)
-    if (descent.beside && should_follow_hint(descent, geometry, slot.row.rounded, hint.handle))
-      descent.node = descent.beside;
-  descend(descents, geometry, slot.row.rounded);
-
-  const std::uint32_t handle = slot.entry.handle();
-  Record& record = records_[handle];
-  for (auto& [tree, beside, leaf, overwrote] : descents) {
-    if (slot.entry.is_candidate()) slot.entry = Entry::candidate(handle, record.leaves().size());
-    record.push(leaf);
-    overwrote = hint.outgoing && leaf == beside;
-    if (overwrote)
-      overwrite(*tree, at(leaf), hint.handle, slot);
-    else
-      add_slot(*tree, geometry, at(leaf), slot);
+void TreeWriter::insert(std::span<Descent> descents, Geometry& geometry, Slot& slot, std::uint32_t similar) {
+  Leaves& leaves = records_[slot.owner.handle].leaves;
+  for (std::uint32_t place = leaves.all().size(); Descent& descent : descents) {
+    if (descent.node && !should_start_beside(descent, geometry, slot.row.words, {similar, place})) descent.node = 0;
+    ++place;
+  }
+  descend(descents, geometry, slot.row.words);
+  for (const auto [tree, leaf] : descents) {
+    slot.owner.place = leaves.all().size();
+    leaves.push(leaf);
+    add_slot(*tree, geometry, at(leaf), slot);
   }
 }
 
-// Decides whether to follow a hint. A row that has become much narrower fits in its old leaf, but does not belong among
-// broad rows. Some hints are ignored regardless, to catch a row that narrows a little at a time.
-bool TreeWriter::should_follow_hint(const Descent& descent, Geometry& geometry, const Row& row, std::uint32_t hint) {
+// A row that has become much narrower fits in its old leaf, but does not belong among broad rows. Some rows start from
+// the root regardless, to catch one that narrows a little at a time.
+bool TreeWriter::should_start_beside(const Descent& descent, Geometry& geometry, const Row& row, Owner similar) {
   constexpr std::uint32_t kIgnoredOneIn = 31;
-  Node& leaf = at(descent.beside);
+  Node& leaf = at(descent.node);
   if (!leaf.parent) return true;
   if (++hints_ % kIgnoredOneIn == 0) return false;
   Row before;
-  for (std::size_t c = 0, slot = slot_of_handle(leaf, hint); c < leaf.columns; ++c) before[c] = leaf.column(c)[slot];
-  const Odds odds = odds_with(*descent.tree, geometry, row);
-  return 2 * odds.of(row) >= odds.of(before);
+  leaf.read(kernels_.slot_of_owner(leaf, similar), before);
+  const Selectivity selectivity = selectivity_in(*descent.tree, geometry, row);
+  return 2 * selectivity.of(row) >= selectivity.of(before);
 }
 
-// This reads the tree's bounding box in place of its root where it can, which saves a cache miss.
-Odds TreeWriter::odds_with(const Tree& tree, Geometry& geometry, const Row& row) {
+// This reads the tree's box in place of its root where it can, which saves a cache miss.
+Selectivity TreeWriter::selectivity_in(const Tree& tree, Geometry& geometry, const Row& row) {
   constexpr double kMemory = 64;
   // Beside several bands a threshold seldom rules out as much as they do, and sorting by it would scatter them.
   const double nearness = geometry.bands < 2 ? 2 : 0.1;
-  Odds odds(geometry);
-  for (std::size_t c = geometry.first_threshold(); c < geometry.bounded(); ++c) {
-    const double loosest = std::min(row[c], c < kBoxColumns ? tree.box[c] : least_in(at(tree.root), c));
+  Selectivity selectivity(geometry);
+  selectivity.floors = geometry.extremes;
+  Row hull;
+  if (geometry.bounds > std::max(kBoxColumns, geometry.first_threshold())) kernels_.hull(at(tree.root), hull);
+  for (std::size_t c = geometry.first_threshold(); c < geometry.bounds; ++c) {
+    const Word least = std::min(row[c], c < kBoxColumns ? tree.box[c] : hull[c]);
+    selectivity.floors[c] = std::clamp(least, geometry.extremes[c], word_of(Geometry::kFar));
+    const double loosest = number_in(selectivity.floors[c]);
     double& spread = geometry.spread[c];
-    if (const double distance = row[c] - loosest; distance > 0 && std::isfinite(distance))
-      spread += (distance - spread) / kMemory;
-    odds.origin[c] = loosest - (spread / nearness + Odds::kLeastWidth * (1 + std::abs(loosest)));
+    if (row[c] > selectivity.floors[c] && row[c] < word_of(Geometry::kFar))
+      spread += (number_in(row[c]) - loosest - spread) / kMemory;
+    selectivity.origin[c] = loosest - (spread / nearness + Selectivity::kLeastWidth * (1 + std::abs(loosest)));
   }
-  return odds;
+  return selectivity;
 }
 
 // Ties between children are broken evenly. If one took every row, it would keep splitting while the others emptied.
 std::size_t TreeWriter::choose_child(const Tree& tree, Geometry& geometry, Node& node, const Row& row) {
-  unsigned best = kernels_.best_children(node, row, odds_with(tree, geometry, row));
+  unsigned best = kernels_.best_children(node, row, selectivity_in(tree, geometry, row));
   if (best & (best - 1))
-    for (unsigned skipped = (++ties_ * 0x9e3779b9 >> 16) * count_slots(best) >> 16; skipped > 0; --skipped)
+    for (unsigned skipped = (++ties_ * 0x9e3779b9 >> 16) * count_bits(best) >> 16; skipped > 0; --skipped)
       best &= best - 1;
-  return best ? std::countr_zero(best) : 0;
+  return std::countr_zero(best);
 }
 
-// Starts from a hinted leaf or its parent if the row fits inside, and otherwise from the root. Stretches the bounds
+// Starts from the given leaf or its parent if the row fits inside, and otherwise from the root. Stretches the slots
 // on the way down, so that nothing has to be fixed on the way back.
 void TreeWriter::descend(std::span<Descent> descents, Geometry& geometry, const Row& row) {
-  const std::size_t columns = geometry.columns;
-  for (auto& [tree, beside, node, overwrote] : descents)
-    if (node && node != tree->root && !encloses(at(node), row)) {
+  const Width width = geometry;
+  for (auto& [tree, node] : descents)
+    if (node && node != tree->root && !kernels_.covers(at(node), row)) {
       node = at(node).parent;
-      prefetch_node(pool_, node, columns);
+      prefetch_node(pool_, node, width.columns);
     }
-  for (auto& [tree, beside, node, overwrote] : descents) {
-    for (std::size_t c = 0; c < kBoxColumns; ++c) tree->box[c] = std::min(tree->box[c], row[c]);
-    if (!node || (!is_leaf(node) && node != tree->root && !encloses(at(node), row))) {
+  for (auto& [tree, node] : descents) {
+    for (std::size_t c = 0; c < box_columns(width); ++c) tree->box[c] = width.unite(c, tree->box[c], row[c]);
+    if (!node || (!is_leaf(node) && node != tree->root && !kernels_.covers(at(node), row))) {
       node = tree->root;
-      prefetch_node(pool_, node, columns, tree->root_capacity);
+      prefetch_node(pool_, node, width.columns, tree->root_capacity);
     }
   }
 
   for (bool moved = true; moved;) {
     moved = false;
-    for (auto& [tree, beside, node, overwrote] : descents) {
+    for (auto& [tree, node] : descents) {
       if (is_leaf(node)) continue;
       Node& inner = at(node);
       const std::size_t slot = choose_child(*tree, geometry, inner, row);
       node = inner.links()[slot];
-      prefetch_node(pool_, node, columns);
-      for (std::size_t c = 0; c < columns; ++c) inner.column(c)[slot] = std::min(inner.column(c)[slot], row[c]);
+      prefetch_node(pool_, node, width.columns);
+      for (std::size_t c = 0; c < width.columns; ++c)
+        inner.column(c)[slot] = width.unite(c, inner.column(c)[slot], row[c]);
       moved = true;
     }
   }
 }
 
-void TreeWriter::overwrite(Tree& tree, Node& leaf, std::uint32_t handle, const Slot& slot) {
-  const std::size_t place = slot_of_handle(leaf, handle);
-  bool tightens = false;
-  for (std::size_t c = 0; c < leaf.columns; ++c) {
-    const float bound = leaf.column(c)[place];
-    tightens |= slot.row.rounded[c] > bound && slots_at_most(leaf, c, bound) == 1u << place;
-  }
-  write_slot(leaf, place, slot);
-  if (tightens) tighten(tree, &leaf);
-}
-
 void TreeWriter::add_slot(Tree& tree, Geometry& geometry, Node& node, const Slot& slot) {
-  if (node.count < node.capacity) return append_slot(node, slot);
+  if (node.count < node.capacity) return node.append(slot);
   if (node.count == kFanout) return split(tree, geometry, node, slot);
-  const NodeId outgrown = node.id;
   resize_root(tree, 2 * node.capacity);
-  update_back_link(outgrown, tree.root, slot.entry);
-  append_slot(at(tree.root), slot);
+  note_move(slot, tree.root);
+  at(tree.root).append(slot);
 }
 
 void TreeWriter::split(Tree& tree, Geometry& geometry, Node& node, const Slot& added) {
-  if (node.parent) prefetch_node(pool_, node.parent, node.columns);
+  if (node.parent) prefetch_node(pool_, node.parent, node.width.columns);
   Overflow slots;
-  for (std::size_t i = 0; i < kFanout; ++i) read_slot(node, i, slots[i]);
+  for (std::size_t i = 0; i < kFanout; ++i) node.read(i, slots[i]);
   slots.back() = added;
-  Node& sibling = make_node(tree, node.columns, kFanout, node.height);
+  Node& sibling = make_node(tree, node.width, kFanout, node.height);
 
-  const unsigned leaving = choose_split(slots, odds_with(tree, geometry, added.row.rounded));
+  const unsigned leaving = choose_split(slots, selectivity_in(tree, geometry, added.row.words));
   const auto for_each_leaving = [&](auto act) {
-    for (unsigned rest = leaving; rest; rest &= rest - 1) act(slots[std::countr_zero(rest)].entry);
+    for (unsigned rest = leaving; rest; rest &= rest - 1) act(slots[std::countr_zero(rest)]);
   };
-  for_each_leaving([&](Entry entry) {
+  for_each_leaving([&](const Slot& slot) {
     if (node.height > 0)
-      prefetch_line(&at(entry.link));
+      prefetch_line(&at(slot.link));
     else
-      records_.prefetch(entry.handle());
+      records_.prefetch(slot.owner.handle);
   });
-  clear_slots(node);
-  for (std::size_t i = 0; i < slots.size(); ++i) append_slot(leaving >> i & 1 ? sibling : node, slots[i]);
-  if (node.height == 0) for_each_leaving([&](Entry entry) { records_[entry.handle()].prefetch_leaves(); });
-  for_each_leaving([&](Entry entry) { update_back_link(node.id, sibling.id, entry); });
+  node.clear();
+  for (std::size_t i = 0; i < slots.size(); ++i) (leaving >> i & 1 ? sibling : node).append(slots[i]);
+  for_each_leaving([&](const Slot& slot) { note_move(slot, sibling.id); });
 
   if (node.parent) {
-    write_slot(at(node.parent), slot_of_child(at(node.parent), node.id), slot_for(node));
+    at(node.parent).write(kernels_.slot_of_child(at(node.parent), node.id), slot_for(node));
   } else {
-    set_root(tree, make_node(tree, node.columns, kFanout, node.height + 1));
-    append_slot(at(tree.root), slot_for(node));
+    set_root(tree, make_node(tree, node.width, kFanout, node.height + 1));
+    at(tree.root).append(slot_for(node));
     node.parent = tree.root;
   }
   sibling.parent = node.parent;
   add_slot(tree, geometry, at(node.parent), slot_for(sibling));
 }
 
-void TreeWriter::update_back_link(NodeId from, NodeId to, Entry entry) {
+Slot TreeWriter::slot_for(Node& node) {
+  Slot slot{.link = node.id};
+  kernels_.hull(node, slot.row.words);
+  return slot;
+}
+
+void TreeWriter::note_move(const Slot& slot, NodeId to) {
   if (is_leaf(to))
-    records_[entry.handle()].moved(entry, from, to);
+    records_[slot.owner.handle].leaves.all()[slot.owner.place] = to;
   else
-    at(entry.link).parent = to;
+    at(slot.link).parent = to;
 }
 
-// After `node` has lost a row, shrinks the bounds in its ancestors to fit.
+// After `node` has lost a row, shrinks the slots in its ancestors to fit.
 void TreeWriter::tighten(Tree& tree, Node* node) {
-  for (; node->parent; node = &at(node->parent)) {
-    prefetch_node(pool_, node->parent, node->columns);
+  for (Row before; node->parent; node = &at(node->parent)) {
+    prefetch_node(pool_, node->parent, node->width.columns);
+    const Slot tight = slot_for(*node);
     Node& parent = at(node->parent);
-    const std::size_t slot = slot_of_child(parent, node->id);
-    bool changed = false;
-    for (std::size_t c = 0; c < node->columns; ++c) {
-      const float least = least_in(*node, c), before = parent.column(c)[slot];
-      // The parent's own bound moves only if this slot alone set it.
-      changed |= least != before && slots_at_most(parent, c, before) == 1u << slot;
-      parent.column(c)[slot] = least;
-    }
-    if (!changed) return;
+    const std::size_t slot = kernels_.slot_of_child(parent, node->id);
+    parent.read(slot, before);
+    parent.write(slot, tight);
+    if (kernels_.covers(parent, before)) return;
   }
-  for (std::size_t c = 0; c < std::min<std::size_t>(node->columns, kBoxColumns); ++c) tree.box[c] = least_in(*node, c);
+  std::copy_n(slot_for(*node).row.words.begin(), box_columns(node->width), tree.box.begin());
 }
 
-void TreeWriter::erase(Tree& tree, Geometry& geometry, Node& leaf, std::uint32_t handle, SparseLeaf sparse) {
-  const std::size_t slot = slot_of_handle(leaf, handle);
-  const bool was_least = holds_a_least_bound(leaf, slot);
-  remove_slot(leaf, slot);
+void TreeWriter::erase(Tree& tree, Geometry& geometry, Node& leaf, Owner owner, SparseLeaf sparse) {
+  const std::size_t slot = kernels_.slot_of_owner(leaf, owner);
+  Row row;
+  leaf.read(slot, row);
+  leaf.remove(slot);
   const std::size_t fewest = sparse == SparseLeaf::keep ? 1 : kSparsestLeaf;
-  if (leaf.parent && leaf.count < fewest) return reinsert_entries(tree, geometry, leaf);
+  if (leaf.parent && leaf.count < fewest) return dissolve(tree, geometry, leaf);
   if (leaf.count == 0) {
     tree.root = 0;
     free_node(leaf);
     return;
   }
-  if (was_least) tighten(tree, &leaf);
+  if (!kernels_.covers(leaf, row)) tighten(tree, &leaf);
   if (!leaf.parent && leaf.capacity > kSmallestRoot && leaf.count <= leaf.capacity / 4)
     resize_root(tree, leaf.capacity / 2);
 }
 
-// An inner root has at least two children, so some other leaf is left to take the entries.
-void TreeWriter::reinsert_entries(Tree& tree, Geometry& geometry, Node& leaf) {
+// An inner root has at least two children, so some other leaf is left to take the rows.
+void TreeWriter::dissolve(Tree& tree, Geometry& geometry, Node& leaf) {
   std::array<Slot, kSparsestLeaf> orphans;
   for (std::size_t i = 0; i < leaf.count; ++i) {
-    read_slot(leaf, i, orphans[i]);
-    records_.prefetch(orphans[i].entry.handle());
+    leaf.read(i, orphans[i]);
+    records_.prefetch(orphans[i].owner.handle);
   }
   Node* above = &at(leaf.parent);
-  remove_slot(*above, slot_of_child(*above, leaf.id));
+  above->remove(kernels_.slot_of_child(*above, leaf.id));
   while (above->count == 0) {
     Node* empty = std::exchange(above, &at(above->parent));
-    remove_slot(*above, slot_of_child(*above, empty->id));
+    above->remove(kernels_.slot_of_child(*above, empty->id));
     free_node(*empty);
   }
   tighten(tree, above);
@@ -229,11 +222,10 @@ void TreeWriter::reinsert_entries(Tree& tree, Geometry& geometry, Node& leaf) {
     free_node(needless);
   }
 
-  for (std::size_t i = 0; i < leaf.count; ++i) records_[orphans[i].entry.handle()].prefetch_leaves();
   for (const Slot& orphan : std::span(orphans).first(leaf.count)) {
     Descent descent{&tree};
-    descend({&descent, 1}, geometry, orphan.row.rounded);
-    update_back_link(leaf.id, descent.node, orphan.entry);
+    descend({&descent, 1}, geometry, orphan.row.words);
+    note_move(orphan, descent.node);
     add_slot(tree, geometry, at(descent.node), orphan);
   }
   free_node(leaf);
@@ -242,33 +234,31 @@ void TreeWriter::reinsert_entries(Tree& tree, Geometry& geometry, Node& leaf) {
 // Most keys have very few rows, so a tree that is a single leaf takes only the room that it needs.
 void TreeWriter::resize_root(Tree& tree, std::size_t capacity) {
   Node& old = at(tree.root);
-  set_root(tree, make_node(tree, old.columns, capacity, 0));
-  for (std::size_t i = 0; i < old.count; ++i) records_.prefetch(entry_at(old, i).handle());
-  for (std::size_t i = 0; i < old.count; ++i) records_[entry_at(old, i).handle()].prefetch_leaves();
+  for (const Owner& owner : std::span(old.owners(), old.count)) records_.prefetch(owner.handle);
+  set_root(tree, make_node(tree, old.width, capacity, 0));
   Slot slot;
   for (std::size_t i = 0; i < old.count; ++i) {
-    read_slot(old, i, slot);
-    append_slot(at(tree.root), slot);
-    update_back_link(old.id, tree.root, slot.entry);
+    old.read(i, slot);
+    at(tree.root).append(slot);
+    note_move(slot, tree.root);
   }
   free_node(old);
 }
 
-Node& TreeWriter::make_node(const Tree& tree, std::size_t columns, std::size_t capacity, std::size_t height) {
-  const std::size_t before = Node::lines_before(columns, capacity, height == 0);
-  const Pool::Line first = pool_.allocate(before + Pool::lines_for(Node::searched_bytes(columns, capacity)));
+Node& TreeWriter::make_node(const Tree& tree, Width width, std::size_t capacity, std::size_t height) {
+  const std::size_t before = Node::lines_before(width, capacity, height == 0);
+  const Pool::Line first = pool_.allocate(before + Pool::lines_for(Node::searched_bytes(width.columns, capacity)));
   const NodeId id = 2 * (first + before) + (height == 0);
-  Node& node = *new (&at(id)) Node{.key = tree.key, .id = id, .layout = tree.layout};
-  node.columns = columns;
+  Node& node = *new (&at(id)) Node{.key = tree.key, .id = id, .layout = tree.layout, .width = width};
   node.capacity = capacity;
   node.height = height;
-  clear_slots(node);
+  node.clear();
   return node;
 }
 
 void TreeWriter::free_node(Node& node) {
-  const std::size_t before = Node::lines_before(node.columns, node.capacity, node.height == 0);
-  pool_.free(node.id / 2 - before, before + Pool::lines_for(Node::searched_bytes(node.columns, node.capacity)));
+  const std::size_t before = Node::lines_before(node.width, node.capacity, node.height == 0);
+  pool_.free(node.id / 2 - before, before + Pool::lines_for(Node::searched_bytes(node.width.columns, node.capacity)));
 }
 
 }  // namespace weir::match

@@ -5,16 +5,18 @@
 #include "base/split_mix.h"
 #include "matching/index/kernels.h"
 #include "matching/index/matches.h"
-#include "matching/index/records.h"
+#include "matching/index/check.h"
 
 namespace weir::match {
+
+inline constexpr std::int64_t kWorkOfAVisit = 15;
 
 /// Counts the work of walking through the index, which may be great even if nothing matches. It tells a CheckObserver
 /// whose filters the walk reached, by sampling, and says when a group of events is too much to walk at once. Without
 /// an observer it does neither. The Lookup owns it.
 class WalkMeter {
  public:
-  WalkMeter(const Pool& pool, const Records& records) : pool_(pool), records_(records) {}
+  explicit WalkMeter(const Pool& pool) : pool_(pool) {}
 
   /// Call it for each walk. The walk of a single event cannot be divided, and so may not be given up.
   void begin(CheckObserver* observer, bool may_give_up) {
@@ -29,7 +31,7 @@ class WalkMeter {
     return !has_given_up();
   }
 
-  /// Counts testing the trees' bounding boxes against so many events. Returns false if it has given up.
+  /// Counts testing the trees' boxes against so many events. Returns false if it has given up.
   bool add_trees(std::span<const Tree> trees, std::size_t events) {
     const std::int64_t each = kWorkOfATree + events / kEventsTestedInANanosecond;
     left_ -= each * std::ssize(trees);
@@ -38,7 +40,7 @@ class WalkMeter {
     return true;
   }
   void add_visits(const Search& search) {
-    for (const Scratch<Visit>* visits : {&search.inner, &search.leaves})
+    for (const WorkList<Visit>* visits : {&search.inner, &search.leaves})
       sample(visits->size(), kWorkOfAVisit, [&](std::size_t index) { return visits->begin()[index].node; });
   }
   /// Counts the leaves in which some rows must be compared again as doubles.
@@ -47,7 +49,7 @@ class WalkMeter {
   }
 
  private:
-  static constexpr std::int64_t kWorkOfATree = 3, kWorkOfAVisit = 15, kWorkOfBreakingTies = 40;
+  static constexpr std::int64_t kWorkOfATree = 3, kWorkOfBreakingTies = 40;
   static constexpr std::size_t kEventsTestedInANanosecond = 2;
   static constexpr std::int64_t kMostWork = 2'000'000;
   static constexpr std::int64_t kWorkBetweenSamples = 20'000;
@@ -67,13 +69,12 @@ class WalkMeter {
     for (;;) {
       Node& node = node_at(pool_, id);
       const std::uint32_t link = node.links()[random_.next() % node.count];
-      if (is_leaf(id)) return link < Entry::kCandidate ? link : records_[link - Entry::kCandidate].tag;
+      if (is_leaf(id)) return link < kCandidate ? link : check_at(pool_, link).tag;
       id = link;
     }
   }
 
   const Pool& pool_;
-  const Records& records_;
   CheckObserver* observer_ = nullptr;
   std::int64_t left_ = 0, until_sample_ = kWorkBetweenSamples;
   SplitMix random_{1};

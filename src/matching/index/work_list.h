@@ -8,7 +8,7 @@ namespace weir::match {
 /// A vector of plain data that may be written past its end. A loop can then always write, and count only what it means
 /// to keep, where a branch would be mispredicted half the time.
 template <class T>
-class Scratch {
+class WorkList {
  public:
   T* begin() const { return items_.get(); }
   T* end() const { return end_; }

@@ -1,0 +1,100 @@
+#include "matching/index/adapter.h"
+
+namespace weir::match {
+namespace {
+
+/// A smaller index is quick enough under any plan.
+constexpr std::size_t kFewestPlanned = 256;
+constexpr std::int64_t kShortestSlice = 10'000, kLongestSlice = 200'000;
+constexpr Work kCreditForAnAddition = 800, kWorkToReadAFilter = 150, kWorkToMoveARow = 600;
+
+}  // namespace
+
+std::size_t Adapter::sampling_interval() const {
+  if (records_.size() < kFewestPlanned || planner_) return 0;
+  return events_.size() < Sample::kEvents ? 7 : 4001;
+}
+
+void Adapter::on_matched(std::vector<std::string>& events, Work work) {
+  for (std::string& event : events) {
+    if (planner_) break;
+    if (events_.size() < Sample::kEvents)
+      events_.push_back(std::move(event));
+    else
+      events_[oldest_event_++ % Sample::kEvents] = std::move(event);
+    ++new_events_;
+  }
+  events.clear();
+  spend(work);
+}
+
+void Adapter::on_added(bool is_unplanned) {
+  ++added_;
+  unplanned_ += is_unplanned;
+  spend(kCreditForAnAddition);
+}
+
+// A plan keeps names in the catalog, and the samples take memory.
+void Adapter::on_removed() {
+  if (size_at_planning_ == 0 || records_.size() >= kFewestPlanned / 4) return;
+  planner_.reset();
+  placer_.adopt(std::make_unique<Plan>(catalog_));
+  events_ = std::vector<std::string>();
+  new_events_ = added_ = unplanned_ = size_at_planning_ = 0;
+  unmoved_ = 0;
+}
+
+bool Adapter::is_plan_due() const {
+  return records_.size() >= kFewestPlanned &&
+         (added_ >= size_at_planning_ + 16 * kFewestPlanned * (size_at_planning_ > 0) || new_events_ >= Sample::kEvents ||
+          unplanned_ >= kFewestPlanned + records_.size() / 64);
+}
+
+void Adapter::spend(Work credit) {
+  if (!planner_ && is_plan_due()) {
+    const bool has_events = events_.size() == Sample::kEvents;
+    planner_ = std::make_unique<Planner>(catalog_, kernels_, records_, std::span(events_).first(has_events ? events_.size() : 0),
+                                         placer_.plan(), random_);
+    if (has_events) new_events_ = 0;
+    added_ = 0;
+    size_at_planning_ = records_.size();
+  }
+  if (!is_adapting()) return;
+  credit_ = std::min<std::int64_t>(credit_ + credit, kLongestSlice);
+  if (credit_ < kShortestSlice) return;
+  while (credit_ > 0 && is_adapting()) credit_ -= planner_ ? plan() : move_some();
+}
+
+Work Adapter::plan() {
+  const Work work = planner_->task().advance();
+  if (!planner_->task().is_done()) return work;
+  std::unique_ptr<Plan> plan = planner_->take_plan();
+  planner_.reset();
+  unplanned_ = 0;
+  if (plan) {
+    placer_.adopt(std::move(plan));
+    unmoved_ = records_.issued();
+  }
+  return kLongestSlice;
+}
+
+Work Adapter::move_some() {
+  constexpr std::uint32_t kAtOnce = 8, kManyRows = 64;
+  for (std::uint32_t ahead = kAtOnce; ahead < std::min(2 * kAtOnce, unmoved_); ++ahead)
+    records_[unmoved_ - 1 - ahead].filter.prefetch();
+  boost::container::static_vector<std::uint32_t, kAtOnce> misplaced;
+  std::size_t read = 0, rows = 0;
+  for (; read < kAtOnce && rows < kManyRows && unmoved_ > 0; ++read) {
+    if (!records_.is_live(--unmoved_) || placer_.is_as_planned(unmoved_)) continue;
+    misplaced.push_back(unmoved_);
+    rows += records_[unmoved_].leaves.all().size();
+  }
+  placer_.prefetch({misplaced.data(), misplaced.size()});
+  for (const std::uint32_t handle : misplaced) {
+    placer_.replace(handle, records_[handle].filter);
+    rows += records_[handle].leaves.all().size();
+  }
+  return read * kWorkToReadAFilter + rows * kWorkToMoveARow / 2;
+}
+
+}  // namespace weir::match

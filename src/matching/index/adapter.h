@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "matching/index/placer.h"
+#include "matching/index/planner.h"
+
+namespace weir::match {
+
+/// Keeps an index fitted to its load. It decides when to plan again, and then moves the filters that the new plan
+/// stores differently. Additions and matching pay for that, in proportion to their own work, and it is spent in slices.
+/// It uses no clock, so the same calls give the same index. The Index owns it.
+class Adapter {
+ public:
+  Adapter(Catalog& catalog, Records& records, Placer& placer, const Kernels& kernels)
+      : catalog_(catalog), records_(records), placer_(placer), kernels_(kernels) {}
+
+  /// It wants to see one event in this many. Zero means none.
+  std::size_t sampling_interval() const;
+  /// Takes the sampled events, and is told the work of matching all.
+  void on_matched(std::vector<std::string>& events, Work work);
+  void on_added(bool is_unplanned);
+  void on_removed();
+
+  bool is_adapting() const { return planner_ || unmoved_ > 0; }
+
+ private:
+  bool is_plan_due() const;
+  void spend(Work credit);
+  Work plan();
+  Work move_some();
+
+  Catalog& catalog_;
+  Records& records_;
+  Placer& placer_;
+  const Kernels& kernels_;
+  SplitMix random_{1};
+
+  std::vector<std::string> events_;
+  std::size_t oldest_event_ = 0;
+  // Since planning last began.
+  std::size_t new_events_ = 0, added_ = 0, unplanned_ = 0, size_at_planning_ = 0;
+
+  std::int64_t credit_ = 0;
+  std::unique_ptr<Planner> planner_;
+  std::uint32_t unmoved_ = 0;  ///< The handles below this may be stored by an earlier plan.
+};
+
+}  // namespace weir::match
