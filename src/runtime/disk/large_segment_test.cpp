@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 #include <sys/eventfd.h>
 
-#include "core/log/journal.h"
+#include "core/log/journal/journal.h"
 #include "core/log/settings.h"
 #include "runtime/disk/file_disk.h"
 #include "runtime/os/files.h"
@@ -15,7 +15,7 @@ struct Process {
   explicit Process(const os::ScratchFolder& folder)
       : disk(std::move(*os::lock_folder(folder.path())), {*event_fd, kLargestSegmentBytes}) {
     context.settings[setting::segment_bytes] = kLargestSegmentBytes;
-    context.settings[setting::flush_tick] = {};
+    context.settings[setting::linger] = {};
   }
 
   void flush() {
