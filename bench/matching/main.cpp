@@ -23,7 +23,7 @@ struct Options {
   std::size_t filters = 2'000'000, events = 1'000'000, runs = 3, batch = 1, lag = 0, turn = 0, copies = 1, pulled = 0;
   double matches = 20, changes_per_event = 0.3;
   std::uint64_t seed = 1;
-  bool yardstick = false, cpu_clock = false;
+  bool yardstick = false, cpu_clock = false, warm_up = false, blind = false;
 };
 
 /// Made beforehand, so that every run does just the same and nothing but the index is timed.
@@ -136,7 +136,8 @@ class Stopwatch {
 };
 
 struct Totals {
-  Time load, match, change;
+  Time load, match, change, adapt;
+  double warm_up_events = 0;
   double bytes = 0;
   std::uint64_t matches = 0, checksum = 0;
 
@@ -180,6 +181,19 @@ class Holder {
     for (const Index::Handle handle : soon) watch_.time(totals_.change, [&] { index.remove(handle); });
   }
 
+  /// Matches events until the index has seen enough to plan by, and has done adapting.
+  void warm_up(std::span<const Bytes> events) {
+    constexpr std::size_t kFewest = 10'000;
+    Matches tags;
+    std::size_t done = 0;
+    for (; done < kFewest || index.is_adapting(); done += options_.batch) {
+      const std::span<const Bytes> rest = events.subspan(done % events.size());
+      index.match(rest.first(std::min(options_.batch, rest.size())), tags, scratch);
+      watch_.time(totals_.adapt, [&] { index.absorb(scratch); });
+    }
+    totals_.warm_up_events = done;
+  }
+
   Index index;
   Index::Scratch scratch;
 
@@ -210,6 +224,9 @@ Totals run_index(const Options& options, const Script& script, Stopwatch& watch)
   std::deque<Holder> holders;
   while (holders.size() < options.copies) holders.emplace_back(options, script, watch, totals);
 
+  if (options.warm_up)
+    for (Holder& holder : holders) holder.warm_up(script.events);
+
   auto change = script.changes.begin();
   for (std::size_t first = 0; first < options.events; first += options.batch) {
     const auto events = std::span(script.events).subspan(first, std::min(options.batch, options.events - first));
@@ -219,8 +236,8 @@ Totals run_index(const Options& options, const Script& script, Stopwatch& watch)
     for (const Bytes event : events) WEIR_CHECK(validate_event(event).code == Code::ok);
     watch.time(totals.match, [&] {
       holder.index.match(events, tags, holder.scratch);
-      holder.index.absorb(holder.scratch);
     });
+    if (!options.blind) watch.time(totals.adapt, [&] { holder.index.absorb(holder.scratch); });
     for (std::size_t i = 0; i < events.size(); ++i) totals.count(tags[i], first + i);
     const auto due = change;
     while (change != script.changes.end() && change->after_event < first + events.size()) ++change;
@@ -267,11 +284,12 @@ void run(const Options& options) {
         R"("validate_ns": {:.0f})",
         options.shape, options.filters, options.seed, options.kernels, options.batch, options.lag, options.turn, run,
         index.matches / events, index.match.ns / events, index.change.ns / changes, index.load.ns / options.filters,
-        std::max(index.match.slowest_ns, index.change.slowest_ns) / 1e3, watch.slowest_repeatable_ns() / 1e3,
+        std::max({index.match.slowest_ns, index.change.slowest_ns, index.adapt.slowest_ns}) / 1e3, watch.slowest_repeatable_ns() / 1e3,
         index.bytes / options.filters, script.filter_bytes, script.parse_ns, script.validate_ns);
     fmt::print(R"(, "least_event_ns": {:.0f}, "least_change_ns": {:.0f}, "least_load_ns": {:.0f})",
                index.match.least_ns / events, index.change.least_ns / changes, index.load.least_ns / options.filters);
     fmt::print(R"(, "slowest_load_us": {:.0f})", index.load.slowest_ns / 1e3);
+    fmt::print(R"(, "adapt_ms": {:.0f}, "warm_up_events": {:.0f})", index.adapt.ns / 1e6, index.warm_up_events);
     if (options.yardstick) {
       const Totals scan = run_yardstick(script);
       WEIR_CHECK(scan.matches == index.matches && scan.checksum == index.checksum);
@@ -310,6 +328,8 @@ int main(int argc, char** argv) {
       ->check(CLI::PositiveNumber);
   app.add_option("--pulled", options.pulled, "As at an edge, see only events that this many times the filters want");
   app.add_flag("--cpu-clock", options.cpu_clock, "Leave out time lost to other processes. This clock is slow to read");
+  app.add_flag("--warm-up", options.warm_up, "Let the index adapt to the events before any is timed");
+  app.add_flag("--blind", options.blind, "Never let the index learn from events, as at a backup")->excludes("--warm-up");
   app.add_flag("--yardstick", options.yardstick, "Also run hash-then-scan, which knows only the Tidewater shape")
       ->excludes("--lag", "--copies");
   CLI11_PARSE(app, argc, argv);

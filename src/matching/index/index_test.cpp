@@ -20,6 +20,11 @@ Tags matches(Index& index, Bytes event) {
   return tags;
 }
 
+Tags sorted(Tags tags) {
+  std::ranges::sort(tags);
+  return tags;
+}
+
 /// Puts an index for each instruction set, and a linear scan, through the same changes.
 class DifferentialTest {
  public:
@@ -89,7 +94,7 @@ class DifferentialTest {
       if (held.filter.accepts(event.view())) expected.push_back(held.tag);
     matched_ += expected.size();
     Tags found = matches(indexes_[0], event.bytes());
-    for (Index& index : indexes_) {
+    for (Index& index : std::span(indexes_).subspan(1)) {
       ASSERT_EQ(index.size(), held_.size());
       ASSERT_EQ(matches(index, event.bytes()), found) << "the order must not depend on the processor";
     }
@@ -345,7 +350,7 @@ TEST(Index, MatchesABatchAsItWouldEachEvent) {
       events[i] = i > 0 && random.below(3) ? events[i - 1] : random.event().bytes();
     index.match(std::vector<Bytes>(events.begin(), events.end()), together, scratch);
     for (std::size_t i = 0; i < count; ++i)
-      ASSERT_THAT(together[i], testing::ElementsAreArray(matches(index, events[i])));
+      ASSERT_EQ(sorted({together[i].begin(), together[i].end()}), sorted(matches(index, events[i])));
   }
 }
 
@@ -394,7 +399,7 @@ TEST(Index, SurvivesDamagedEvents) {
     const std::vector<char> exact(bytes.begin(), bytes.end() - (round % 2 ? 0 : random.below(bytes.size() + 1)));
     matches(index, Bytes(exact.data(), exact.size()));
   }
-  EXPECT_EQ(matches(index, sound.bytes()), before);
+  EXPECT_THAT(matches(index, sound.bytes()), testing::UnorderedElementsAreArray(before));
 }
 
 TEST(Index, NarrowBandsDoNotGiveEachFilterOfAFormATreeOfItsOwn) {

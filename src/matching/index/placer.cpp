@@ -138,7 +138,7 @@ std::uint32_t Placer::fill_row(const Layout& layout, Conditions term, ExactRow& 
 bool Placer::fill_bounds(const Layout& layout, Layout::Place place, const Condition& range, ExactRow& row) const {
   const double origin = catalog_.axes()[layout.axes[place.column]].origin;
   const auto [low, high] = range.interval;
-  const std::size_t low_column = place.column, high_column = place.column + place.has_low;
+  const std::size_t low_column = place.column, high_column = place.column + (place.has_low && place.has_high);
   row.words[low_column] = row.words[high_column] = kAnyNumber;
   bool is_exact = true;
   if (range.has_low()) is_exact &= place.has_low && row.set_bound(low_column, low - origin) && is_near(low, origin);
