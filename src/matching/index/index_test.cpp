@@ -422,15 +422,18 @@ TEST(Index, NarrowBandsDoNotGiveEachFilterOfAFormATreeOfItsOwn) {
   }
   Event event;
   event.set("k", "HOT");
+  for (int n = 0; n < 6; ++n) event.set("a" + std::to_string(n), 50);
   const Bytes bytes = event.bytes();
   Matches found;
   Index::Scratch scratch;
-  for (int n = 0; n < 100; ++n) index.match({&bytes, 1}, found, scratch, &walked);
-  EXPECT_THAT(walked.work / 100, testing::AllOf(testing::Gt(0u), testing::Lt(kFilters / 2)));
+  for (int n = 0; n < 10'000; ++n) index.match({&bytes, 1}, found, scratch, &walked);
+  EXPECT_THAT(walked.work / 10'000, testing::AllOf(testing::Gt(0u), testing::Lt(kFilters / 2)));
 
+  event.clear().set("k", "HOT");
   for (int n = 0; n < 6; ++n) event.set("a" + std::to_string(n), 10000.0005);
   EXPECT_THAT(matches(index, event.bytes()), ElementsAre(kFilters / 4 * 3));
-  event.set("a0", 10000.0011);
+  event.clear().set("k", "HOT");
+  for (int n = 0; n < 6; ++n) event.set("a" + std::to_string(n), n == 0 ? 10000.0011 : 10000.0005);
   EXPECT_THAT(matches(index, event.bytes()), IsEmpty());
 }
 

@@ -35,6 +35,7 @@ void prefetch_first(std::span<const Tree> trees) {
 
 }  // namespace
 
+static double dbg_full; // DEBUG
 Work Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer) {
   observer_ = observer;
   for (count_ = events.size(); !walk(events.first(count_)); count_ = std::max<std::size_t>(count_ / 8, 1)) clear();
@@ -43,6 +44,7 @@ Work Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserve
   check_candidates(matches);
   matches.events_ = count_;
   const Work work = kWorkOfAVisit * (count_ + search_.inner.size() + search_.leaves.size() + candidates_.size());
+  { static double n, k, p, i, l, h, c; n += count_; k += key_lookups_.size(); p += search_.probes.size(); i += search_.inner.size(); l += search_.leaves.size(); h += search_.hits.size(); c += candidates_.size(); if (n > 20000) { fprintf(stderr, "stat keys %.1f probes %.1f inner %.1f leaves %.1f hits %.1f checks %.1f full %.2f\n", k/n, p/n, i/n, l/n, h/n, c/n, dbg_full/n); n=k=p=i=l=h=c=dbg_full=0; } } // DEBUG
   clear();
   return work;
 }
@@ -314,6 +316,7 @@ void Lookup::check_candidates(Matches& matches) {
 
 Verdict Lookup::run_filter(const Check& check, bool is_remainder_enough, std::size_t event) {
   const Filter& filter = records_[check.handle].filter;
+  ++dbg_full; // DEBUG
   const EventView& view = reader_.event(event);
   const auto run = [&] {
     return (is_remainder_enough ? filter.remainder_accepts(view) : filter.accepts(view)) ? Verdict::accept : Verdict::reject;

@@ -17,8 +17,22 @@ constexpr double kLeastSaving = 5;
 constexpr std::size_t kMostNodes = 256;
 constexpr Work kWorkOfAMember = 100;
 
-/// Of searching trees in which an event's key has this many rows. An R-tree reads a falling share of its leaves.
-double search_cost(double rows) { return kCostOfAVisit * std::min(rows, 0.7 + std::pow(rows / 12, 0.6)); }
+/// Of searching trees in which an event's key has so many rows, of which so many pass. The more conditions it takes to
+/// rule a row out, the more leaves overlap.
+double search_cost(double rows, double passing, double conditions) {
+  constexpr double kRowsInALeaf = 11, kUntidiness = 2;
+  if (rows < 1) return kCostOfAVisit * rows;
+  const double leaves = rows / kRowsInALeaf, dimensions = std::max(conditions, 1.0);
+  const double overlapping = std::pow(std::pow((passing + 0.1) / kRowsInALeaf, 1 / dimensions) + 1, dimensions);
+  const double levels = std::log(1 + leaves) / std::log(kRowsInALeaf);
+  return kCostOfAVisit * (1 + levels + std::min(kUntidiness * (overlapping - 1), std::pow(leaves, 0.6)));
+}
+
+/// How many of the term's conditions a search must go by.
+std::size_t telling_conditions(const Sample::Term& term, std::size_t keys) {
+  const std::size_t all = std::ranges::count_if(term.tests, [](const Sample::Test& test) { return test.share < 0.7; });
+  return all - std::min(all, keys);
+}
 
 double lookup_cost(Feature feature) { return feature.facet == Facet::infix ? 50 : feature.facet >= Facet::prefix ? 6 : 3; }
 
@@ -110,12 +124,16 @@ void Planner::tally_keys(const Member& member, const Recipe& recipe, int sign, s
         !Plan::can_take({set.feature, true}, term.conditions, !recipe.keys.empty(), copies))
       continue;
     KeyTally& tally = tallies[term.tests[i].dimension];
-    tally.before += sign * reach;
-    tally.after += sign * sample_.count(member.reach, term.tests[i].passing);
+    tally.terms += sign;
+    tally.conditions += sign * telling_conditions(term, recipe.keys.size());
+    tally.reach += sign * reach;
+    tally.reach_after += sign * sample_.count(member.reach, term.tests[i].passing);
     tally.copies += sign * (copies - member.copies);
     // A row under joined keys is always checked.
     const std::size_t matches = sample_.count(candidates, term.tests[i].passing);
-    tally.checks_saved += sign * (checks - matches * (recipe.keys.size() == 1 && !term.needs_check ? 2 : 1));
+    tally.passing += sign * checks;
+    tally.passing_after += sign * matches;
+    if (recipe.keys.size() == 1 && !term.needs_check) tally.checks_added += sign * matches;
   }
 }
 
@@ -125,9 +143,12 @@ std::optional<std::size_t> Planner::best_key(const Recipe& recipe, std::span<con
   double least_share = 1;
   for (std::size_t d = 0; d < tallies.size(); ++d) {
     const KeyTally& tally = tallies[d];
-    if (tally.before == 0) continue;
-    const double before = search_cost(rows(tally.before)) + kCostOfACheck * rows(tally.checks_saved);
-    const double after = search_cost(rows(tally.after)) + kCostOfACopy * tally.copies / sample_.filters() +
+    if (tally.reach == 0) continue;
+    const double conditions = double(tally.conditions) / tally.terms;
+    const double before = search_cost(rows(tally.reach), rows(tally.passing), conditions) +
+                          kCostOfACheck * rows(tally.passing - tally.passing_after);
+    const double after = search_cost(rows(tally.reach_after), rows(tally.passing_after), conditions - 1) +
+                         kCostOfACheck * rows(tally.checks_added) + kCostOfACopy * tally.copies / sample_.filters() +
                          lookup_cost(sample_.dimensions()[d].feature) * (1 + recipe.keys.size());
     if (after + kLeastSaving >= before || after / before >= least_share) continue;
     least_share = after / before;
@@ -154,7 +175,7 @@ std::vector<std::size_t> Planner::choose_fields(const Group& group, Recipe& reci
       tally.lows += condition.has_low();
       tally.highs += condition.has_high();
       tally.could_be_sure += !member.term->needs_check && recipe.keys.size() < 2;
-      tally.passing += double(sample_.count(test.passing_column, test.passing_column)) / Sample::kEvents;
+      tally.passing += test.share;
     }
 
   std::vector<std::size_t> order(tallies.size()), held;
@@ -183,10 +204,11 @@ std::vector<std::size_t> Planner::choose_fields(const Group& group, Recipe& reci
 
 std::optional<std::size_t> Planner::best_column(const Group& group, const Recipe& recipe,
                                                 std::span<const std::size_t> held) const {
-  constexpr double kManyRows = 48, kLeastFill = 0.6;
+  constexpr double kManyRows = 48, kLargeTree = 400, kSharp = 0.25, kLeastFill = 0.6;
   constexpr std::size_t kFewestPairs = 3;
   if (group.forced.size() == kMaxColumns / 2) return std::nullopt;
   std::vector<std::size_t> saved(sample_.dimensions().size()), terms(saved.size());
+  std::vector<double> shares(saved.size());
   for (const Member& member : group.members) {
     Sample::Events candidates = member.reach;
     for (const Sample::Test& test : member.term->tests)
@@ -195,6 +217,7 @@ std::optional<std::size_t> Planner::best_column(const Group& group, const Recipe
     for (std::size_t i = 0; i < member.term->tests.size(); ++i) {
       const Sample::Test& test = member.term->tests[i];
       ++terms[test.dimension];
+      shares[test.dimension] += test.share;
       if (checks > 0 && !is_decided_by_keys(member.term->conditions[i], recipe))
         saved[test.dimension] += checks - sample_.count(candidates, test.passing_column);
     }
@@ -202,6 +225,14 @@ std::optional<std::size_t> Planner::best_column(const Group& group, const Recipe
   const auto best = std::ranges::max_element(saved);
   if (best != saved.end() && *best >= kFewestPairs && kCostOfACheck * rows(*best) > 2 * kCostOfAVisit + kLeastSaving)
     return best - saved.begin();
+
+  // A row that is wide open in a column by which a large tree is sorted makes all the nodes above it overlap.
+  const double reach = rows(reach_of(group.members));
+  std::optional<std::size_t> sharpest;
+  for (const std::size_t d : held)
+    if (terms[d] < group.members.size() && shares[d] < kSharp * terms[d] && (!sharpest || terms[d] > terms[*sharpest]))
+      sharpest = d;
+  if (sharpest && reach > kLargeTree) return sharpest;
 
   // Terms that have few of their columns in common are searched more cheaply apart.
   std::size_t filled = 0;
@@ -211,7 +242,7 @@ std::optional<std::size_t> Planner::best_column(const Group& group, const Recipe
     if (terms[d] < group.members.size() && (!commonest || terms[d] > terms[*commonest])) commonest = d;
   }
   const bool is_sparse = filled < kLeastFill * held.size() * group.members.size();
-  return is_sparse && rows(reach_of(group.members)) > kManyRows ? commonest : std::nullopt;
+  return is_sparse && reach > kManyRows ? commonest : std::nullopt;
 }
 
 Planner::Group Planner::branch(Group& group, std::size_t dimension, bool is_key) {
@@ -235,7 +266,10 @@ Planner::Group Planner::branch(Group& group, std::size_t dimension, bool is_key)
 }
 
 Sliced Planner::estimate(Plan& plan, double& cost, std::size_t& unplanned) const {
-  boost::unordered_flat_map<std::uint64_t, std::size_t> reach_by_layout;
+  struct Tally {
+    double terms = 0, conditions = 0, reach = 0, passing = 0;
+  };
+  boost::unordered_flat_map<std::uint64_t, Tally> by_layout;
   boost::unordered_flat_map<std::uint64_t, double> cost_by_table;
   for (const Sample::Term& term : sample_.terms()) {
     const std::size_t unplanned_before = plan.unplanned();
@@ -259,11 +293,16 @@ Sliced Planner::estimate(Plan& plan, double& cost, std::size_t& unplanned) const
     for (const Feature key : recipe.keys) table = SplitMix::scramble(table + key.bits());
     for (const Field& field : recipe.fields) fields += SplitMix::scramble(field.feature.bits());
     if (!recipe.keys.empty()) cost_by_table[table] = lookup_cost(recipe.keys.back()) * recipe.keys.size();
-    reach_by_layout[table + 3 * fields] += sample_.count(reach, reach);
+    Tally& tally = by_layout[table + 3 * fields];
+    ++tally.terms;
+    tally.conditions += telling_conditions(term, recipe.keys.size());
+    tally.reach += rows(sample_.count(reach, reach));
+    tally.passing += rows(sample_.count(reach, candidates));
     cost += needs_check * kCostOfACheck * rows(sample_.count(reach, candidates)) + kCostOfACopy * copies / sample_.filters();
     co_yield 2 * kWorkOfAMember;
   }
-  for (const auto& [layout, pairs] : reach_by_layout) cost += search_cost(rows(pairs));
+  for (const auto& [layout, tally] : by_layout)
+    cost += search_cost(tally.reach, tally.passing, tally.conditions / tally.terms);
   for (const auto& [table, lookup] : cost_by_table) cost += lookup;
 }
 

@@ -33,9 +33,11 @@ class Planner {
     std::vector<Member> members;
     std::vector<std::size_t> forced;  ///< The dimensions that it was made to have columns for.
   };
-  /// What one dimension would do as a key. Apart from `copies`, these count pairs of a term and an event.
+  /// What one dimension would do as a key. These are sums over the terms that have it.
   struct KeyTally {
-    std::int64_t before = 0, after = 0, checks_saved = 0, copies = 0;
+    std::int64_t terms = 0, conditions = 0, copies = 0;
+    // These count pairs of a term and an event, without the key and with it.
+    std::int64_t reach = 0, reach_after = 0, passing = 0, passing_after = 0, checks_added = 0;
   };
 
   Sliced run(const Records& records, std::span<const std::string> events, Plan& current, SplitMix& random);

@@ -96,6 +96,8 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
         test_set(use, points, bins, by_bin);
       else
         test_range(use, points);
+      Test& test = use.term->tests[use.index];
+      test.share = double(count(test.passing_column, test.passing_column)) / kEvents;
       co_yield 300 + 30 * std::min(use.condition().size(), kMostKeysTested);
     }
   }

@@ -33,6 +33,7 @@ class Sample {
     std::size_t dimension;
     Events passing;
     Events passing_column;  ///< Those that its column would let through, which may be more.
+    double share = 0;       ///< Of all events, how many that is.
   };
   struct Term {
     std::vector<Condition> conditions;
