@@ -71,7 +71,7 @@ Work Adapter::plan() {
   std::unique_ptr<Plan> plan = planner_->take_plan();
   planner_.reset();
   unplanned_ = 0;
-  if (plan && getenv("PLAN")) { auto nm = [&](Feature f) { return catalog_.attributes()[f.attribute].name + (f.facet >= Facet::presence ? "/" + std::to_string(int(f.facet)) + ":" + std::to_string(f.length) : ""); }; for (auto& n : plan->nodes) { if (n.known.empty()) continue; std::string s; for (auto k : n.recipe.keys) s += nm(k) + " "; s += "| "; for (auto& f : n.recipe.fields) s += nm(f.feature) + (f.feature.is_set ? "{" + std::to_string(f.listed.size()) + "}" : "") + (f.has_low ? ">" : "") + (f.has_high ? "<" : "") + " "; fprintf(stderr, "   %s busy %d\n", s.c_str(), n.is_busy); } } // DEBUG
+  if (plan && getenv("PLAN")) { auto nm = [&](Feature f) { return catalog_.attributes()[f.attribute].name + (f.facet >= Facet::presence ? "/" + std::to_string(int(f.facet)) + ":" + std::to_string(f.length) : ""); }; for (auto& n : plan->nodes) { if (n.known.empty()) continue; std::string s; for (auto k : n.recipe.keys) s += nm(k) + " "; s += "| "; for (auto& f : n.recipe.fields) s += nm(f.feature) + (f.feature.is_set ? "{" + std::to_string(f.listed.size()) + "}" : "") + (f.scale.ramps.empty() ? "" : "~") + (f.has_low ? ">" : "") + (f.has_high ? "<" : "") + " "; fprintf(stderr, "   %s busy %d\n", s.c_str(), n.is_busy); } } // DEBUG
   if (plan) {
     placer_.adopt(std::move(plan));
     unmoved_ = records_.issued();

@@ -13,7 +13,10 @@ void name_table(Buffer& name, const Recipe& recipe) {
 
 void name_encoding(Buffer& name, const Field& field) {
   name.append_fixed(field.feature.bits());
-  name.append_fixed(field.origin);
+  name.append_fixed(field.scale.origin);
+  name.append_fixed(field.scale.slope);
+  name.append_fixed<std::uint8_t>(field.scale.ramps.size());
+  for (const Scale::Ramp& ramp : field.scale.ramps) name.append_fixed(ramp);
   name.append_fixed<std::uint8_t>(field.listed.size());
   for (const Key key : field.listed) name.append_fixed(key);
 }
@@ -50,47 +53,55 @@ Layout& Catalog::acquire(const Recipe& recipe) {
 
 void Catalog::add_columns(Layout& layout, const Field& field) {
   Geometry& geometry = layout.geometry;
-  layout.places.push_back({field.feature, geometry.columns, field.has_low, field.has_high});
+  const Axis& axis = acquire_axis(field);
+  layout.places.push_back({field.feature, &axis, geometry.columns, field.has_low, field.has_high});
   if (field.feature.is_set) {
     if (geometry.columns < kBoxColumns) layout.box_masks[geometry.columns] = kEveryBin;
-    layout.axes[geometry.columns++] = acquire_axis(field, 1);
+    layout.columns[geometry.columns++] = 2 * axis.id;
     return;
   }
-  if (field.has_low) layout.axes[geometry.columns++] = acquire_axis(field, 1);
-  if (field.has_high) layout.axes[geometry.columns++] = acquire_axis(field, -1);
+  if (field.has_low) layout.columns[geometry.columns++] = 2 * axis.id;
+  if (field.has_high) layout.columns[geometry.columns++] = 2 * axis.id + 1;
   geometry.bounds = geometry.columns;
   geometry.bands += field.has_low && field.has_high;
+}
+
+void Catalog::retain_indexed(AttributeId attribute) {
+  retain(attribute);
+  if (attributes_[attribute].is_expression) ++indexed_expressions_[attribute];
+}
+
+void Catalog::release_indexed(AttributeId attribute) {
+  if (attributes_[attribute].is_expression && --indexed_expressions_[attribute] == 0) indexed_expressions_.erase(attribute);
+  release(attribute);
 }
 
 void Catalog::release(Layout& layout) {
   const std::unique_ptr<Layout> gone = layouts_.release(layout);
   if (!gone) return;
-  for (const AxisId axis : gone->axes)
-    if (axis) release_axis(axis);
+  for (const Layout::Place& place : gone->places) release_axis(place.axis->id);
   std::erase(gone->table->layouts, gone.get());
   release_table(*gone->table);
 }
 
-AxisId Catalog::acquire_axis(const Field& field, double sign) {
+Axis& Catalog::acquire_axis(const Field& field) {
   name_.clear();
   name_encoding(name_, field);
-  name_.append_fixed(sign);
   Axis& axis = axes_.acquire(name_.view());
-  if (axis.uses > 1) return axis.id;
+  if (axis.uses > 1) return axis;
   axis.feature = field.feature;
-  axis.origin = field.origin;
-  axis.sign = sign;
+  axis.scale = field.scale;
   if (field.feature.is_set) axis.bins = std::make_unique<Bins>(field.listed);
-  retain(field.feature.attribute);
+  retain_indexed(field.feature.attribute);
   attributes_[field.feature.attribute].axes.push_back(&axis);
-  return axis.id;
+  return axis;
 }
 
 void Catalog::release_axis(AxisId id) {
   const std::unique_ptr<Axis> gone = axes_.release(axes_[id]);
   if (!gone) return;
   std::erase(attributes_[gone->feature.attribute].axes, gone.get());
-  release(gone->feature.attribute);
+  release_indexed(gone->feature.attribute);
 }
 
 Table& Catalog::acquire_table(const Recipe& recipe) {
@@ -100,9 +111,9 @@ Table& Catalog::acquire_table(const Recipe& recipe) {
   if (table.uses > 1) return table;
   table.keys = recipe.keys;
   table.needs = recipe.keys.empty() ? recipe.needs : recipe.keys.front().attribute;
-  for (const Feature feature : table.keys) retain(feature.attribute);
+  for (const Feature feature : table.keys) retain_indexed(feature.attribute);
   if (table.needs) {
-    retain(*table.needs);
+    retain_indexed(*table.needs);
     attributes_[*table.needs].tables.push_back(&table);
   } else {
     everywhere_ = &table;
@@ -113,10 +124,10 @@ Table& Catalog::acquire_table(const Recipe& recipe) {
 void Catalog::release_table(Table& table) {
   const std::unique_ptr<Table> gone = tables_.release(table);
   if (!gone) return;
-  for (const Feature feature : gone->keys) release(feature.attribute);
+  for (const Feature feature : gone->keys) release_indexed(feature.attribute);
   if (gone->needs) {
     std::erase(attributes_[*gone->needs].tables, gone.get());
-    release(*gone->needs);
+    release_indexed(*gone->needs);
   } else {
     everywhere_ = nullptr;
   }

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
+#include "matching/filter/expression.h"
 #include "matching/index/bins.h"
 #include "matching/index/geometry.h"
 #include "matching/index/key_table.h"
@@ -13,12 +15,15 @@ namespace weir::match {
 using AxisId = std::uint32_t;
 struct Layout;
 
-/// A way of turning an event into the word for a column.
+/// A way of turning an event into words: one for a mask, or one each for a lower and an upper bound.
 struct Axis : Registered {
   Feature feature;
-  double origin = 0, sign = 1;  ///< For a bound.
-  std::unique_ptr<Bins> bins;   ///< For a mask.
+  Scale scale;                 ///< For bounds.
+  std::unique_ptr<Bins> bins;  ///< For a mask.
 };
+
+/// Twice the number of an axis, plus one for an upper bound. Column zero makes every event absent.
+using ColumnId = std::uint32_t;
 
 /// The trees of all the layouts that have the same key features, by key. If there are no such features, the key is zero.
 struct Table : Registered {
@@ -34,11 +39,12 @@ struct Table : Registered {
 struct Attribute : Registered {
   std::vector<const Axis*> axes;
   std::vector<const Table*> tables;
+  bool is_expression = false;
 };
 
 /// A Recipe that is in use. Each of its trees counts as a use.
 struct Layout : Registered {
-  std::array<AxisId, kMaxColumns> axes{};  ///< For each column. Axis zero makes every event absent.
+  std::array<ColumnId, kMaxColumns> columns{};
   /// All bits are set for the columns of a tree's box that hold masks.
   alignas(16) std::array<Word, kBoxColumns> box_masks{};
   Geometry geometry;
@@ -49,6 +55,7 @@ struct Layout : Registered {
   /// The recipe's fields in the order of the columns.
   struct Place {
     Feature feature;
+    const Axis* axis;
     std::uint8_t column;
     bool has_low, has_high;
   };
@@ -65,7 +72,11 @@ class Catalog {
  public:
   explicit Catalog(Pool& pool) : pool_(pool) {}
 
-  AttributeId acquire(Bytes name) { return attributes_.acquire(name).id; }
+  AttributeId acquire(Bytes name) {
+    Attribute& attribute = attributes_.acquire(name);
+    attribute.is_expression = is_expression(name);
+    return attribute.id;
+  }
   void retain(AttributeId attribute) { ++attributes_[attribute].uses; }
   void release(AttributeId attribute) { attributes_.release(attributes_[attribute]); }
 
@@ -75,12 +86,16 @@ class Catalog {
   const Registry<Attribute>& attributes() const { return attributes_; }
   const Registry<Axis>& axes() const { return axes_; }
   Layout& layout(LayoutId id) const { return layouts_[id]; }
+  /// The expressions that axes and tables use, each with how many do. They are computed for every event.
+  const std::map<AttributeId, std::size_t>& indexed_expressions() const { return indexed_expressions_; }
   /// The table of the rows that need no attribute to be present, if there are any.
   const Table* everywhere() const { return everywhere_; }
 
  private:
+  void retain_indexed(AttributeId attribute);
+  void release_indexed(AttributeId attribute);
   void add_columns(Layout& layout, const Field& field);
-  AxisId acquire_axis(const Field& field, double sign);
+  Axis& acquire_axis(const Field& field);
   void release_axis(AxisId id);
   Table& acquire_table(const Recipe& recipe);
   void release_table(Table& table);
@@ -91,6 +106,7 @@ class Catalog {
   Registry<Table> tables_;
   Registry<Layout> layouts_;
   const Table* everywhere_ = nullptr;
+  std::map<AttributeId, std::size_t> indexed_expressions_;
   Buffer name_;
 };
 

@@ -17,10 +17,16 @@ struct StoredCondition {
   AttributeId attribute;
   Facet facet;
   std::uint8_t length;
-  bool is_negated;
+  bool is_negated : 1, is_expression : 1;
   std::uint8_t keys;
 
   std::size_t bytes() const { return sizeof(StoredCondition) + (keys ? keys * sizeof(Key) : sizeof(Interval)); }
+};
+
+/// Takes the place of a name in a step.
+struct StoredName {
+  AttributeId attribute;
+  std::uint32_t is_expression;
 };
 
 std::size_t stored_bytes(const Condition& condition) {
@@ -36,7 +42,7 @@ void for_each_attribute_in(Bytes steps, auto& visit) {
     if (has_steps(step))
       for_each_attribute_in(step.operand, visit);
     else
-      visit(load<AttributeId>(step.attribute.data()));
+      visit(load<StoredName>(step.attribute.data()).attribute);
   }
 }
 
@@ -55,6 +61,10 @@ struct Run {
       return is_too_long(text) || ConstraintView{{}, condition.facet, condition.length, keys}.holds(text);
     }
     Key key = reader.key({condition.attribute, condition.facet, condition.length}, event);
+    if (condition.is_expression && !reader.has_keys(condition.attribute)) [[unlikely]] {
+      const std::optional<Value> value = reader.evaluate(condition.attribute, event);
+      key = value ? *key_of(*value, Facet::number, 0) : kAbsentKey;
+    }
     if (keys.empty()) {
       const auto [low, high] = load<Interval>(operand);
       return (low <= number_of(key)) & (number_of(key) <= high);
@@ -66,9 +76,10 @@ struct Run {
   }
 
   bool passes(const Step& step) {
-    const auto attribute = load<AttributeId>(step.attribute.data());
-    if (step.op == Op::present) return reader.has(attribute, event) != step.negated;
-    const std::optional<Value> value = reader.value(attribute, step.type, event);
+    const auto [attribute, is_expression] = load<StoredName>(step.attribute.data());
+    if (step.op == Op::present)
+      return (is_expression ? reader.evaluate(attribute, event).has_value() : reader.has(attribute, event)) != step.negated;
+    const auto value = is_expression ? reader.evaluate(attribute, event) : reader.value(attribute, step.type, event);
     if (!value) return false;
     const Literal literal = step.type == Facet::text ? Literal{.text = std::get<Bytes>(*value)} : Literal::of(*value);
     if (step.op == Op::like) return is_too_long(literal.text) || like(literal.text, step.operand) != step.negated;
@@ -139,10 +150,10 @@ void CheckWriter::begin(const Check& common, const Filter& filter, Bytes remaind
 void CheckWriter::number_attributes(Bytes steps) {
   while (!steps.empty()) {
     Step step = Step::take(steps);
-    AttributeId attribute = 0;
+    StoredName name{};
     if (!has_steps(step)) {
-      attribute = attributes_.acquire(step.attribute);
-      step.attribute = {reinterpret_cast<const char*>(&attribute), sizeof attribute};
+      name = {attributes_.acquire(step.attribute), is_expression(step.attribute)};
+      step.attribute = {reinterpret_cast<const char*>(&name), sizeof name};
     }
     const std::size_t opened = step.open(steps_);
     if (has_steps(step))
@@ -167,12 +178,13 @@ Link CheckWriter::add(Conditions term, std::uint32_t undecided, bool is_complete
     }
     check.condition_bytes += stored_bytes(condition);
     const auto [attribute, facet, length, is_set] = condition.feature;
-    block_.append_fixed(StoredCondition{attribute, facet, length, condition.is_negated, std::uint8_t(condition.size())});
+    block_.append_fixed(StoredCondition{attribute, facet, length, condition.is_negated, catalog_.attributes()[attribute].is_expression, std::uint8_t(condition.size())});
     if (is_set)
       block_.append(condition.keys);
     else
       block_.append_fixed(condition.interval);
     if (facet == Facet::infix) check.work += kLongestStringSearched;
+    if (const Attribute& named = catalog_.attributes()[attribute]; named.is_expression) check.work += 3 * named.name.size();
   }
   block_.append(steps_.view());
   if (!is_complete) check.rest = Check::Rest::all;

@@ -38,6 +38,9 @@ struct Condition {
   bool has_low() const { return interval.low != Interval{}.low; }
   bool has_high() const { return interval.high != Interval{}.high; }
 
+  /// Stands for the feature, and which bounds the condition has.
+  std::uint64_t kind() const { return feature.bits() | std::uint64_t{2u * has_low() + has_high()} << 56; }
+
   /// Whether a hash table can find the events that pass it. It never holds events that lack the attribute.
   bool can_be_key() const { return feature.is_set && !is_negated && feature.facet != Facet::presence; }
   /// Whether only an event that has the attribute can pass it.

@@ -1,6 +1,7 @@
 #include "matching/index/event_reader.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/same_bytes.h"
 
@@ -25,6 +26,7 @@ void EventReader::read(std::span<const Bytes> events) {
     for (++end; end < count_ && same_bytes(events_[end].shape(), shape);) ++end;
     read_run(first, end);
   }
+  for (const auto& [expression, uses] : catalog_.indexed_expressions()) compute(catalog_.attributes()[expression]);
   std::ranges::sort(sources_);
   for (const Source source : sources_)
     if (source / 4 > 0 && (attributes_.empty() || attributes_.back() != source / 4)) attributes_.push_back(source / 4);
@@ -34,7 +36,7 @@ void EventReader::read(std::span<const Bytes> events) {
 
 void EventReader::clear() {
   for (const Source source : sources_) values_[source] = &absent_values_;
-  for (const Axis* axis : axes_) words_[axis->id] = (axis->bins ? absent_masks_ : absent_bounds_).data();
+  for (const Axis* axis : axes_) words_[2 * axis->id] = words_[2 * axis->id + 1] = (axis->bins ? absent_masks_ : absent_bounds_).data();
   sources_.clear();
   axes_.clear();
   attributes_.clear();
@@ -54,15 +56,15 @@ void EventReader::follow_catalog() {
   }
   if (const auto& axes = catalog_.axes(); axes_version_ != axes.version()) {
     axes_version_ = axes.version();
-    words_.resize(axes.limit());
-    for (AxisId id = 0; id < words_.size(); ++id)
-      words_[id] = (axes.has(id) && axes[id].bins ? absent_masks_ : absent_bounds_).data();
+    words_.resize(2 * axes.limit());
+    for (AxisId id = 0; id < axes.limit(); ++id)
+      words_[2 * id] = words_[2 * id + 1] = (axes.has(id) && axes[id].bins ? absent_masks_ : absent_bounds_).data();
   }
 }
 
 EventReader::Source EventReader::look_up(Bytes name, Type type) const {
   const Attribute* attribute = catalog_.attributes().find(name);
-  return attribute ? 4 * attribute->id + static_cast<int>(facet_of(type)) : 0;
+  return attribute && !attribute->is_expression ? 4 * attribute->id + static_cast<int>(facet_of(type)) : 0;
 }
 
 // In an event a name follows its type and its length, and is followed by at least the eight bytes of a cell.
@@ -120,24 +122,30 @@ EventReader::Values& EventReader::lend_values(Source source) {
   return values;
 }
 
+void EventReader::compute(const Attribute& expression) {
+  std::array<double, kGroupSize> results;
+  evaluate_expression(expression.name, std::span(events_).first(count_), std::span(results).first(count_));
+  Values& values = lend_values(4 * expression.id + static_cast<int>(Facet::number));
+  for (std::size_t event = 0; event < count_; ++event)
+    values.keys[event] = std::isnan(results[event]) ? kAbsentKey : number_key(results[event]);
+}
+
 void EventReader::encode(const Axis& axis) {
-  if (spare_words_.size() == axes_.size()) spare_words_.push_back(std::make_unique<Words>());
-  Word* words = spare_words_[axes_.size()]->data();
+  if (spare_words_.size() == axes_.size()) spare_words_.push_back(std::make_unique<std::array<Words, 2>>());
+  Word *words = spare_words_[axes_.size()]->front().data(), *upper = spare_words_[axes_.size()]->back().data();
   axes_.push_back(&axis);
-  words_[axis.id] = words;
-  if (!axis.bins && axis.feature.facet == Facet::number) {
-    const Values& values = values_for(axis.feature.attribute, Facet::number);
-    return kernels_.encode_bounds(values.keys.data(), count_, axis.origin, axis.sign, words);
-  }
+  words_[2 * axis.id] = words;
+  words_[2 * axis.id + 1] = upper;
+  if (!axis.bins && axis.feature.facet == Facet::number)
+    return kernels_.encode_bounds(values_for(axis.feature.attribute, Facet::number).keys.data(), count_, axis.scale, words, upper);
   with_key_function(axis.feature, [&](auto key_of) {
     if (const Bins* bins = axis.bins.get()) {
       for (std::size_t event = 0; event < count_; ++event) words[event] = Word{1} << bins->bin_of(key_of(event));
       return;
     }
-    for (std::size_t event = 0; event < count_; ++event) {
-      const Key key = key_of(event);
-      words[event] = key == kAbsentKey ? kAbsentWord : word_of(axis.sign * (number_of(key) - axis.origin));
-    }
+    alignas(64) std::array<Key, kGroupSize> numbers{};
+    for (std::size_t event = 0; event < count_; ++event) numbers[event] = key_of(event);
+    kernels_.encode_bounds(numbers.data(), count_, axis.scale, words, upper);
   });
 }
 

@@ -21,8 +21,8 @@ class EventReader {
   const EventView& event(std::size_t event) const { return events_[event]; }
   /// The attributes that some of the events have, ascending by number.
   std::span<const AttributeId> attributes() const { return attributes_; }
-  /// For each event, its word on the axis.
-  const Word* words(AxisId axis) const { return words_[axis]; }
+  /// For each event, its word in the column.
+  const Word* words(ColumnId column) const { return words_[column]; }
 
   /// The event's key on a feature other than an infix, or kAbsentKey, which is also what absence itself has.
   Key key(Feature feature, std::size_t event) {
@@ -33,6 +33,12 @@ class EventReader {
   /// Calls use(function), where function(event) equals key(). This lets a loop over events choose its code only once.
   template <class Use>
   void with_key_function(Feature feature, Use use);
+
+  /// An expression has keys only if it is indexed. This computes any.
+  std::optional<Value> evaluate(AttributeId expression, std::size_t event) const {
+    return evaluate_expression(catalog_.attributes()[expression].name, events_[event]);
+  }
+  bool has_keys(AttributeId expression) const { return &values_for(expression, Facet::number) != &absent_values_; }
 
   /// The attribute's value, if the event has one that suits the facet.
   std::optional<Value> value(AttributeId attribute, Facet facet, std::size_t event) const {
@@ -76,6 +82,7 @@ class EventReader {
   Source look_up(Bytes name, Type type) const;
   void read_run(std::size_t first, std::size_t end);
   Values& lend_values(Source source);
+  void compute(const Attribute& expression);
   void encode(const Axis& axis);
 
   const Catalog& catalog_;
@@ -90,9 +97,9 @@ class EventReader {
   Values absent_values_;
   Words absent_bounds_, absent_masks_;
   std::vector<Values*> values_;     ///< By Source. Each is `absent_values_` or is lent from `spare_values_`.
-  std::vector<const Word*> words_;  ///< By AxisId, likewise.
+  std::vector<const Word*> words_;  ///< By ColumnId, likewise.
   std::vector<std::unique_ptr<Values>> spare_values_;
-  std::vector<std::unique_ptr<Words>> spare_words_;
+  std::vector<std::unique_ptr<std::array<Words, 2>>> spare_words_;
   std::vector<Source> sources_;
   std::vector<const Axis*> axes_;
   std::vector<AttributeId> attributes_;

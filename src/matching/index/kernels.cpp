@@ -25,6 +25,8 @@ constexpr hn::Rebind<Word, decltype(kDoubles)> kFewWords;
 constexpr hn::Rebind<float, decltype(kDoubles)> kFewFloats;
 constexpr std::size_t kLanes = hn::MaxLanes(kWords), kFewLanes = hn::MaxLanes(kDoubles);
 
+using Doubles = hn::Vec<decltype(kDoubles)>;
+
 /// A node is prefetched this many visits before it is read.
 constexpr std::size_t kAhead = 32;
 
@@ -47,21 +49,28 @@ HWY_INLINE Vector flipped(Vector bits) {
 
 // ---- Matching ----
 
-void encode_bounds(const Key* numbers, std::size_t count, double origin, double sign, Word* words) {
-  for (std::size_t first = 0; first < (count + 15) / 16 * 16; first += kFewLanes) {
-    const auto number = hn::BitCast(kDoubles, hn::Load(hn::ScalableTag<Key>(), numbers + first));
-    const auto moved = (number - hn::Set(kDoubles, origin)) * hn::Set(kDoubles, sign) + hn::Zero(kDoubles);
+HWY_INLINE void store_words(Doubles places, Word* words) {
 #if HWY_TARGET == HWY_SCALAR || HWY_TARGET == HWY_EMU128
-    // Without vector instructions, Highway rounds large numbers to the greatest float and not to infinity.
-    std::array<double, kFewLanes> lanes;
-    hn::StoreU(moved, kDoubles, lanes.data());
-    for (std::size_t i = 0; i < kFewLanes; ++i) words[first + i] = std::isnan(lanes[i]) ? kAbsentWord : word_of(lanes[i]);
+  // Without vector instructions, Highway rounds large numbers to the greatest float and not to infinity.
+  std::array<double, kFewLanes> lanes;
+  hn::StoreU(places, kDoubles, lanes.data());
+  for (const double lane : lanes) *words++ = std::isnan(lane) ? kAbsentWord : word_of(lane);
 #else
-    const auto rounded = hn::DemoteTo(kFewFloats, moved);
-    hn::Store(hn::IfThenElse(hn::RebindMask(kFewWords, hn::Eq(rounded, rounded)),
-                             flipped(hn::BitCast(kFewWords, rounded)), hn::Set(kFewWords, kAbsentWord)),
-              kFewWords, words + first);
+  const auto rounded = hn::DemoteTo(kFewFloats, places + hn::Zero(kDoubles));
+  const auto is_number = hn::RebindMask(kFewWords, hn::Eq(rounded, rounded));
+  hn::Store(hn::IfThenElse(is_number, flipped(hn::BitCast(kFewWords, rounded)), hn::Set(kFewWords, kAbsentWord)), kFewWords, words);
 #endif
+}
+
+void encode_bounds(const Key* numbers, std::size_t count, const Scale& scale, Word* lower, Word* upper) {
+  const auto all = [](double number) HWY_ATTR { return hn::Set(kDoubles, number); };
+  for (std::size_t first = 0; first < count; first += kFewLanes) {
+    const Doubles number = hn::BitCast(kDoubles, hn::Load(hn::ScalableTag<Key>(), numbers + first));
+    Doubles place = (number - all(scale.origin)) * all(scale.slope);
+    for (const Scale::Ramp& ramp : scale.ramps)
+      place += (hn::Clamp(number, all(ramp.from), all(ramp.to)) - all(ramp.zero)) * all(ramp.slope);
+    store_words(place, lower + first);
+    store_words(hn::Neg(place), upper + first);
   }
 }
 
@@ -186,8 +195,6 @@ void collect(std::span<const Hit* const> hits, Link* links) {
 }
 
 // ---- Changing ----
-
-using Doubles = hn::Vec<decltype(kDoubles)>;
 
 /// Selectivity::of() for a few slots of the node, as they are or as they would be with the row.
 template <bool kWithRow>

@@ -5,6 +5,7 @@
 #include "matching/index/event_set.h"
 #include "matching/index/geometry.h"
 #include "matching/index/node.h"
+#include "matching/index/scale.h"
 #include "matching/index/work_list.h"
 
 namespace weir::match {
@@ -31,7 +32,7 @@ struct Hit {
   const Link* links;
   Visit visit;
   std::uint16_t slots;
-  /// Those of `slots` in which a bound equals the event's word, so that the residuals must decide.
+  /// Those of `slots` in which a bound equals the event's word, so that the exact bounds must decide.
   std::uint16_t tied;
   std::uint8_t event;
 };
@@ -46,12 +47,12 @@ struct Search {
 };
 
 /// The inner loops, compiled once for each instruction set. All give the same results, to the bit.
-/// A set of slots is a bit mask. Arrays of events are read and written in whole multiples of 16.
+/// A set of slots is a bit mask. Arrays of events must be aligned to a cache line, and of full size.
 struct Kernels {
   const char* name;
 
-  /// The word of each `sign * (number - origin)`, or kAbsentWord for NaN.
-  void (*encode_bounds)(const Key* numbers, std::size_t count, double origin, double sign, Word* words);
+  /// The words that each number has in a column of lower bounds and in one of upper bounds. NaN gets kAbsentWord.
+  void (*encode_bounds)(const Key* numbers, std::size_t count, const Scale& scale, Word* lower, Word* upper);
   /// The events that pass the row, given their words for each column.
   EventSet (*admit)(const Row& row, Width width, const Word* const* columns, std::size_t count);
   /// Visits the queued nodes and every matching node below them, and appends the hits.

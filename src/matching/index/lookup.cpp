@@ -90,7 +90,7 @@ void Lookup::enter(const Table& table) {
 
 EventSet Lookup::events_within(const Layout& layout, const Row& box) {
   std::array<const Word*, kMaxColumns> columns;
-  for (std::size_t c = 0; c < layout.geometry.columns; ++c) columns[c] = reader_.words(layout.axes[c]);
+  for (std::size_t c = 0; c < layout.geometry.columns; ++c) columns[c] = reader_.words(layout.columns[c]);
   return kernels_.admit(box, layout.geometry, columns.data(), count_);
 }
 
@@ -100,7 +100,7 @@ EventSet Lookup::events_within(const Layout& layout, const Row& box) {
   const Layout& layout = catalog_.layout(tree.layout);
   Probe* probe = search_.probes.room(1);
   const auto gather = [&](std::size_t c) {
-    const auto word = [&](std::size_t i) { return reader_.words(layout.axes[c + i])[event]; };
+    const auto word = [&](std::size_t i) { return reader_.words(layout.columns[c + i])[event]; };
     return *reinterpret_cast<FourWords*>(&probe->words[c]) = FourWords{word(0), word(1), word(2), word(3)};
   };
   const FourWords words = gather(0), box = std::bit_cast<FourWords>(tree.box);
@@ -204,28 +204,29 @@ void Lookup::break_ties() {
   for (const Hit* hit : std::span(first, end)) {
     const Probe& probe = search_.probes[hit->visit.probe];
     for (const int slot : {std::countr_zero(hit->tied), 15 - std::countl_zero(hit->tied)})
-      prefetch_line(residuals_of(columns_of(pool_, hit->visit.node), probe.width.bounds, probe.capacity, slot));
+      prefetch_line(bounds_of(columns_of(pool_, hit->visit.node), probe.width.bounds, probe.capacity, slot));
   }
   for (Hit* hit : std::span(first, end)) hit->slots &= ~slots_failing(*hit);
 }
 
-/// Those of the tied slots that turn out not to accept the event when bounds and values are doubles again.
+/// Those of the tied slots that turn out not to accept the event by their exact bounds.
 unsigned Lookup::slots_failing(const Hit& hit) {
   const Probe& probe = search_.probes[hit.visit.probe];
   const std::size_t bounds = probe.width.bounds, capacity = probe.capacity;
   const Word* columns = columns_of(pool_, hit.visit.node);
   std::array<double, kMaxColumns> values;
-  for (std::size_t c = 0; c < bounds; ++c) {
-    const Axis& axis = catalog_.axes()[probe.layout->axes[c]];
-    values[c] = axis.sign * (number_of(reader_.key(axis.feature, hit.event)) - axis.origin);
+  for (const Layout::Place& place : probe.layout->places) {
+    if (place.feature.is_set) break;
+    const double value = number_of(reader_.key(place.feature, hit.event));
+    values[place.column] = value;
+    if (place.has_high) values[place.column + place.has_low] = -value;
   }
   unsigned failing = 0;
   for (unsigned slots = hit.tied; slots; slots &= slots - 1) {
     const int slot = std::countr_zero(slots);
-    const Residual* residuals = residuals_of(columns, bounds, capacity, slot);
+    const double* exact = bounds_of(columns, bounds, capacity, slot);
     bool fails = false;
-    // A missing bound is restored as NaN, which fails nothing.
-    for (std::size_t c = 0; c < bounds; ++c) fails |= restored(columns[c * capacity + slot], residuals[c]) > values[c];
+    for (std::size_t c = 0; c < bounds; ++c) fails |= exact[c] > values[c];
     failing |= fails << slot;
   }
   return failing;

@@ -37,7 +37,7 @@ struct Slot {
 
 /// The header of an R-tree node, which has `capacity` slots and stores them by column. A search reads only what follows
 /// the header: each column's words and then the links, which in a full-sized node take one cache line apiece. Before
-/// the header, a leaf keeps its owners and its residuals.
+/// the header, a leaf keeps its owners and its exact bounds.
 struct Node {
   Key key;  ///< With `layout`, says which tree this is.
   NodeId id, parent;
@@ -50,13 +50,13 @@ struct Node {
     return (columns + 1) * capacity * sizeof(Word);
   }
   static constexpr std::size_t lines_before(Width width, std::size_t capacity, bool leaf) {
-    return Pool::lines_for(sizeof(Node) + leaf * capacity * (sizeof(Owner) + width.bounds * sizeof(Residual)));
+    return Pool::lines_for(sizeof(Node) + leaf * capacity * (sizeof(Owner) + width.bounds * sizeof(double)));
   }
 
   Word* column(std::size_t index) { return reinterpret_cast<Word*>(this + 1) + index * capacity; }
   Link* links() { return reinterpret_cast<Link*>(column(width.columns)); }
   Owner* owners() { return reinterpret_cast<Owner*>(this) - capacity; }
-  Residual* residuals(std::size_t slot) { return reinterpret_cast<Residual*>(owners()) - (slot + 1) * width.bounds; }
+  double* bounds(std::size_t slot) { return reinterpret_cast<double*>(owners()) - (slot + 1) * width.bounds; }
 
   void read(std::size_t at, Row& row) {
     for (std::size_t c = 0, end = width.columns; c < end; ++c) row[c] = column(c)[at];
@@ -65,14 +65,14 @@ struct Node {
     read(at, slot.row.words);
     slot.link = links()[at];
     if (height > 0) return;
-    for (std::size_t c = 0, end = width.bounds; c < end; ++c) slot.row.residuals[c] = residuals(at)[c];
+    for (std::size_t c = 0, end = width.bounds; c < end; ++c) slot.row.bounds[c] = bounds(at)[c];
     slot.owner = owners()[at];
   }
   void write(std::size_t at, const Slot& slot) {
     for (std::size_t c = 0, end = width.columns; c < end; ++c) column(c)[at] = slot.row.words[c];
     links()[at] = slot.link;
     if (height > 0) return;
-    for (std::size_t c = 0, end = width.bounds; c < end; ++c) residuals(at)[c] = slot.row.residuals[c];
+    for (std::size_t c = 0, end = width.bounds; c < end; ++c) bounds(at)[c] = slot.row.bounds[c];
     owners()[at] = slot.owner;
   }
   void append(const Slot& slot) { write(count++, slot); }
@@ -92,10 +92,10 @@ struct Node {
 inline const Word* columns_of(const Pool& pool, NodeId id) { return reinterpret_cast<const Word*>(pool[id / 2]); }
 inline Node& node_at(const Pool& pool, NodeId id) { return reinterpret_cast<Node*>(pool[id / 2])[-1]; }
 
-/// As Node::residuals(), without reading the header.
-inline const Residual* residuals_of(const Word* columns, std::size_t bounds, std::size_t capacity, std::size_t slot) {
+/// As Node::bounds(), without reading the header.
+inline const double* bounds_of(const Word* columns, std::size_t bounds, std::size_t capacity, std::size_t slot) {
   const Owner* owners = reinterpret_cast<const Owner*>(reinterpret_cast<const Node*>(columns) - 1) - capacity;
-  return reinterpret_cast<const Residual*>(owners) - (slot + 1) * bounds;
+  return reinterpret_cast<const double*>(owners) - (slot + 1) * bounds;
 }
 
 /// Starts to load what a change to the node needs.

@@ -8,8 +8,19 @@ namespace {
 /// What to prefetch of a leaf whose layout is not yet known.
 constexpr std::size_t kUsualColumns = 3;
 
-/// Within this, subtracting the origin is exact, and what it rounds further off stays on the same side of the bound.
-bool is_near(double bound, double origin) { return origin == 0 || std::abs(bound - origin) < std::abs(origin) / 4; }
+/// Returns whether the row then accepts no more than the range does.
+bool fill_bounds(const Layout::Place& place, const Condition& range, ExactRow& row) {
+  const auto [low, high] = range.interval;
+  if (place.has_low) {
+    row.bounds[place.column] = low;
+    row.words[place.column] = range.has_low() ? word_of(place.axis->scale(low)) : kAnyNumber;
+  }
+  if (const std::size_t column = place.column + place.has_low; place.has_high) {
+    row.bounds[column] = -high;
+    row.words[column] = range.has_high() ? word_of(-place.axis->scale(high)) : kAnyNumber;
+  }
+  return place.has_low >= range.has_low() && place.has_high >= range.has_high();
+}
 
 }  // namespace
 
@@ -21,7 +32,7 @@ void Placer::prefetch_leaves(Record& record, std::size_t first, std::size_t colu
 
 void Placer::prefetch_around(Node& leaf) {
   catalog_.layout(leaf.layout).table->buckets.start(leaf.key);
-  prefetch_line(leaf.residuals(leaf.count - 1));
+  prefetch_line(leaf.bounds(leaf.count - 1));
   if (leaf.width.columns > kUsualColumns) prefetch_node(pool_, leaf.id, leaf.width.columns, leaf.capacity);
   if (leaf.parent) prefetch_node(pool_, leaf.parent, leaf.width.columns);
 }
@@ -116,7 +127,7 @@ void Placer::list_keys(const Table& table, Conditions term) {
 }
 
 std::uint32_t Placer::fill_row(const Layout& layout, Conditions term, ExactRow& row) const {
-  row.residuals = {};
+  row.bounds.fill(-Interval::kInfinity);
   for (std::size_t c = 0; c < kMaxColumns; ++c) row.words[c] = c < layout.geometry.bounds ? kNoBound : kEveryBin;
   const auto& keys = layout.table->keys;
   std::uint32_t undecided = 0;
@@ -126,24 +137,12 @@ std::uint32_t Placer::fill_row(const Layout& layout, Conditions term, ExactRow& 
     const auto place = std::ranges::find(layout.places, condition.feature, &Layout::Place::feature);
     bool is_exact = place != layout.places.end();
     if (is_exact && condition.feature.is_set)
-      row.words[place->column] &= catalog_.axes()[layout.axes[place->column]].bins->mask_for(condition, is_exact);
+      row.words[place->column] &= place->axis->bins->mask_for(condition, is_exact);
     else if (is_exact)
-      is_exact = fill_bounds(layout, *place, condition, row);
+      is_exact = fill_bounds(*place, condition, row);
     undecided |= std::uint32_t{!is_exact} << i;
   }
   return undecided;
-}
-
-/// Returns whether the row then accepts no more than the range does.
-bool Placer::fill_bounds(const Layout& layout, Layout::Place place, const Condition& range, ExactRow& row) const {
-  const double origin = catalog_.axes()[layout.axes[place.column]].origin;
-  const auto [low, high] = range.interval;
-  const std::size_t low_column = place.column, high_column = place.column + (place.has_low && place.has_high);
-  row.words[low_column] = row.words[high_column] = kAnyNumber;
-  bool is_exact = true;
-  if (range.has_low()) is_exact &= place.has_low && row.set_bound(low_column, low - origin) && is_near(low, origin);
-  if (range.has_high()) is_exact &= place.has_high && row.set_bound(high_column, origin - high) && is_near(high, origin);
-  return is_exact;
 }
 
 // Two filters with the same keys list their leaves in the same order, which is how a row finds its counterpart.

@@ -42,7 +42,6 @@ class Placer {
 
   /// Returns a bit for each condition that the keys and the row leave undecided.
   std::uint32_t fill_row(const Layout& layout, Conditions term, ExactRow& row) const;
-  bool fill_bounds(const Layout& layout, Layout::Place place, const Condition& range, ExactRow& row) const;
   void list_keys(const Table& table, Conditions term);
   void insert(Layout& layout, std::span<const Key> keys, Slot& slot, std::uint32_t similar);
   void erase(Owner owner, Node& leaf, SparseLeaf sparse);

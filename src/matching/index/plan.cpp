@@ -30,7 +30,7 @@ Plan::Node* Plan::find(Conditions term) {
     if (taken == node->branches.end()) break;
     node = &nodes[taken->node];
   }
-  const auto is_known = [&](const Condition& each) { return std::ranges::binary_search(node->known, each.feature); };
+  const auto is_known = [&](const Condition& each) { return std::ranges::binary_search(node->known, each.kind()); };
   if (!node->is_busy || std::ranges::all_of(term, is_known)) return node;
   improvise(term, *node);
   ++unplanned_;

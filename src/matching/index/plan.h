@@ -24,7 +24,7 @@ class Plan {
     Recipe recipe;
     /// Whether so many events reach these terms that it matters if one has a selective feature that gets no column.
     bool is_busy = true;
-    std::vector<Feature> known;  ///< What the sampled terms that stay here test, ascending.
+    std::vector<std::uint64_t> known;  ///< Each Condition::kind() of the sampled terms that stay here, ascending.
     Layout* layout = nullptr;    ///< That of the recipe, once it has been needed.
   };
 

@@ -1,6 +1,7 @@
 #include "matching/index/planner.h"
 
 #include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <numeric>
 
@@ -87,11 +88,10 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
 
     Plan::Node& node = plan_->nodes[group.node];
     node.recipe = std::move(recipe);
-    std::vector<bool> is_known(sample_.dimensions().size());
+    boost::unordered_flat_set<std::uint64_t> known;
     for (const Member& member : group.members)
-      for (const Sample::Test& test : member.term->tests) is_known[test.dimension] = true;
-    for (std::size_t d = 0; d < is_known.size(); ++d)
-      if (is_known[d]) node.known.push_back(sample_.dimensions()[d].feature);
+      for (const Condition& condition : member.term->conditions) known.insert(condition.kind());
+    node.known.assign(known.begin(), known.end());
     std::ranges::sort(node.known);
   }
 
@@ -192,8 +192,8 @@ std::vector<std::size_t> Planner::choose_fields(const Group& group, Recipe& reci
     if (terms == 0 || !(is_among(group.forced, d) || (3 * terms > group.members.size() && is_useful))) continue;
     Field field = sample_.dimensions()[d];
     if (!field.feature.is_set) {
-      field.has_high = 16 * highs > terms;
-      field.has_low = 16 * lows > terms || !field.has_high;
+      field.has_high = highs > 0;
+      field.has_low = lows > 0 || !field.has_high;
     }
     if (recipe.columns() + field.columns() > (is_among(group.forced, d) ? kMaxColumns : most_columns)) continue;
     recipe.fields.push_back(std::move(field));

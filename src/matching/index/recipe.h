@@ -6,6 +6,7 @@
 
 #include "matching/index/condition.h"
 #include "matching/index/row.h"
+#include "matching/index/scale.h"
 
 namespace weir::match {
 
@@ -18,8 +19,7 @@ struct Field {
   Feature feature;
   /// For an interval, which of its bounds have a column.
   bool has_low = false, has_high = false;
-  /// What those are measured from. Floats cannot tell apart narrow bands far from zero, such as spans of time.
-  double origin = 0;
+  Scale scale;
   /// For a set, the values that have a bin to themselves, ascending. See Bins.
   std::vector<Key> listed;
 

@@ -2,9 +2,9 @@
 
 // Everything in a tree is a row of words, and an event has one word for each column. A column is of one of two kinds.
 //
-// In a column of *bounds*, an event passes if its word is at least the row's. The words are floats, as integers that
-// sort alike. An upper bound is stored negated, and compared with the negated value. Rounding never swaps two numbers,
-// so only a tie is undecided, and only then does a search read the residual that restores a bound's double.
+// In a column of *bounds*, an event passes if its word is at least the row's. A number's word is its place on a Scale,
+// rounded to a float, as an integer that sorts alike. An upper bound is stored negated, and compared with the negated
+// value. None of that swaps two numbers, so only a tie is undecided, and only then does a search read the bound itself.
 //
 // In a column of *masks*, an event's word has one bit set, for the bin of its value, and it passes if the row's has too.
 //
@@ -33,26 +33,9 @@ inline Word flip(Word bits) { return bits ^ (bits >> 31 & INT32_MAX); }
 inline Word word_of(double number) { return flip(std::bit_cast<Word>(static_cast<float>(number + 0.0))); }
 inline double number_in(Word word) { return std::bit_cast<float>(flip(word)); }
 
-/// How many doubles lie between a float and the bound that it stands for.
-using Residual = std::int32_t;
-
-inline double restored(Word word, Residual residual) {
-  return std::bit_cast<double>(std::bit_cast<std::int64_t>(number_in(word)) + residual);
-}
-
 struct ExactRow {
   Row words{};
-  std::array<Residual, kMaxColumns> residuals{};
-
-  /// False if the bound is beyond the range of floats, and had to be lowered.
-  bool set_bound(std::size_t column, double bound) {
-    const Word word = word_of(bound);
-    const auto residual = std::bit_cast<std::int64_t>(bound + 0.0) - std::bit_cast<std::int64_t>(number_in(word));
-    const bool fits = residual == static_cast<Residual>(residual);
-    words[column] = fits ? word : word - 1;
-    residuals[column] = fits ? residual : 0;
-    return fits;
-  }
+  std::array<double, kMaxColumns> bounds{};  ///< As the filter has them, but negated if they are upper bounds.
 };
 
 /// How many columns of each kind the rows of a tree have.

@@ -8,32 +8,11 @@ namespace {
 constexpr std::size_t kFewestFilters = 128, kMostFilters = 2048, kMostTests = 16'384, kMostDimensions = 200;
 constexpr std::size_t kMostKeysTested = 256, kMostInfixesOfAString = 64;
 
-double median_of(std::vector<double> numbers) {
-  std::ranges::nth_element(numbers, numbers.begin() + numbers.size() / 2);
-  return numbers[numbers.size() / 2];
-}
-
 const Field* field_in(const Plan& plan, Feature feature) {
   for (const Plan::Node& node : plan.nodes)
     for (const Field& field : node.recipe.fields)
       if (field.feature == feature) return &field;
   return nullptr;
-}
-
-/// The first of the candidates from which floats can tell the bands' ends apart, or else zero.
-double origin_for(std::span<const Interval> bands, double current) {
-  constexpr double kNarrow = 0x1p-18;
-  if (bands.empty()) return current;
-  std::vector<double> lows;
-  for (const Interval band : bands) lows.push_back(band.low);
-  for (const double origin : {current, 0.0, median_of(lows)}) {
-    const auto is_blurred = [&](Interval band) {
-      return band.high - band.low < kNarrow * std::abs(band.low - origin) ||
-             (origin != 0 && std::abs(band.low - origin) > std::abs(origin) / 8);
-    };
-    if (std::size_t(std::ranges::count_if(bands, is_blurred)) <= bands.size() / (origin == current ? 3 : 5)) return origin;
-  }
-  return 0;
 }
 
 }  // namespace
@@ -90,7 +69,7 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
       const bool is_absent = field.feature.facet == Facet::presence && point.key == 0;
       by_bin[bins.bin_of(is_absent ? kAbsentKey : point.key)].add(point.event);
     }
-    co_yield 60 * uses[d].size();
+    co_yield 100 * uses[d].size();
     for (const Use& use : uses[d]) {
       if (field.feature.is_set)
         test_set(use, points, bins, by_bin);
@@ -165,12 +144,10 @@ void Sample::choose_encoding(Field& field, std::span<const Use> uses, std::span<
   constexpr std::size_t kMostKeysCounted = 1024, kMostCommon = 8;
   const Field* before = field_in(current, field.feature);
   if (!field.feature.is_set) {
-    std::vector<Interval> bands;
-    for (const Use& use : uses)
-      if (const Condition& range = use.condition(); range.has_low() && range.has_high() && range.interval.low < range.interval.high)
-        bands.push_back(range.interval);
-    field.origin = origin_for(bands, before ? before->origin : 0);
-    has_new_encodings_ |= before && before->origin != field.origin;
+    std::vector<Interval> intervals;
+    for (const Use& use : uses.first(std::min(uses.size(), kMostKeysCounted))) intervals.push_back(use.condition().interval);
+    field.scale = fit_scale(intervals, before ? before->scale : Scale());
+    has_new_encodings_ |= before && before->scale != field.scale;
     return;
   }
   if (field.feature.facet == Facet::boolean || field.feature.facet == Facet::presence) {
