@@ -33,6 +33,10 @@ class Slots {
   T& operator[](Index index) { return values_[index]; }
   const T& operator[](Index index) const { return values_[index]; }
 
+  /// See SparseArray.
+  bool has_room_for(std::size_t more) const { return end_ + more <= values_.capacity(); }
+  void make_room_for(std::size_t more) { values_.reserve(end_ + more); }
+
   std::size_t size() const { return values_.size(); }
   /// Above every index in use.
   Index end() const { return end_; }

@@ -17,6 +17,8 @@ constexpr Duration kBetweenDirectTrials = 3s, kSteadyAfter = 3s;
 constexpr std::size_t kMostTrials = 3;  ///< For one address at a time.
 constexpr Duration kLeastSilence = 10ms;
 constexpr std::size_t kMostWaitingBytes = 16 << 10;
+/// A change whose answer is slow to come holds up no others beyond this.
+constexpr Duration kLongestWaitForAnAnswer = 10ms;
 constexpr std::size_t kPaddedHelloBytes = 4000;  ///< A first frame may have 4 KiB.
 /// How long TCP may resend in vain on a short path, and how often it is asked.
 constexpr Duration kStalledAfter = 1s, kBetweenStallChecks = 500ms;
@@ -30,9 +32,23 @@ Link* Links::in_use(std::string_view address) const {
 
 Link& Links::to(const std::string& address, Instant now) {
   if (Link* link = in_use(address)) return *link;
-  Link& link = dial(address, /*via=*/{}, /*is_trial=*/false, now);
-  link.overdue_at = now + kWelcomeOverdueAfter;
-  return link;
+  return dial(address, /*via=*/{}, /*is_trial=*/false, now);
+}
+
+void Links::start_timers(Link& link, Instant now) {
+  link.dialled_at = now;
+  link.liveness_timer.restart(now, link.is_waiting_to_dial ? 1h : kWelcomeTimeout);
+  if (!link.is_trial && !link.is_waiting_to_dial) link.overdue_at = now + kWelcomeOverdueAfter;
+}
+
+Link* Links::find_dialled(Instant now) {
+  for (const auto& link : links_) {
+    if (!link->is_waiting_to_dial || network_.is_waiting_to_dial(link->connection)) continue;
+    link->is_waiting_to_dial = false;
+    start_timers(*link, now);
+    return link.get();
+  }
+  return nullptr;
 }
 
 Link& Links::dial(std::string_view address, std::string_view via, bool is_trial, Instant now) {
@@ -41,8 +57,8 @@ Link& Links::dial(std::string_view address, std::string_view via, bool is_trial,
   link.via = via;
   link.is_trial = is_trial;
   link.connection = network_.dial(via.empty() ? address : via);
-  link.dialled_at = now;
-  link.liveness_timer.restart(now, kWelcomeTimeout);
+  link.is_waiting_to_dial = network_.is_waiting_to_dial(link.connection);
+  start_timers(link, now);
   if (paused_) network_.pause_input(link.connection, true);
   const auto hello = wire::Hello::offering(wire::kClientVersions, credential_);
   if (is_trial || book_.failed_last_time(address)) {
@@ -71,7 +87,7 @@ void Links::send_padded(Link& link, wire::Hello hello) {
 
 void Links::note_needed(std::string_view address, Instant now) {
   const Link* link = in_use(address);
-  if (link && link->welcomed) return;
+  if (link && (link->welcomed || link->is_waiting_to_dial)) return;
   const auto earlier_attempts = proxy_policy_.need(address, /*is_connected=*/link && round_trip(*link) > 0s, now);
   if (!earlier_attempts || count_trials(address) >= kMostTrials) return;
   // Each attempt uses the next broker as the proxy, since any one may be dead, full, or unable to reach the target
@@ -143,6 +159,7 @@ Buffer& Links::output(Link& link) {
   Buffer& output = network_.output(link.connection);
   if (link.waiting_until == kNever) return output;
   link.waiting_until = kNever;
+  if (link.waiting_change.channel) link.unanswered_change = std::exchange(link.waiting_change, {});
   output.append(link.waiting.view());
   if (link.waiting.capacity() > 4 * kMostWaitingBytes)
     link.waiting.release();
@@ -151,12 +168,34 @@ Buffer& Links::output(Link& link) {
   return output;
 }
 
-Buffer& Links::paced_output(Link& link, Pace& pace, Instant now) {
-  if (!network_.output(link.connection).empty()) return output(link);
-  const Duration wait = pace.wait(now);
-  if (wait == Duration{}) return output(link);
-  link.waiting_until = std::min(link.waiting_until, now + wait);
+Buffer& Links::output_by(Link& link, Instant deadline, Instant now) {
+  if (deadline <= now || !network_.output(link.connection).empty()) return output(link);
+  link.waiting_until = std::min(link.waiting_until, deadline);
   return link.waiting;
+}
+
+Buffer& Links::output_for_events(Link& link, Instant now) {
+  if (!network_.output(link.connection).empty()) return output(link);
+  const Instant deadline = std::max(link.events.next(), now);
+  if (link.waiting_until > deadline) link.events.on_batch(deadline);  // These events begin a packet.
+  return output_by(link, deadline, now);
+}
+
+/// An unanswered change is about to bring a checkpoint, and later ones can leave with its confirmation. So a link makes
+/// about one packet for each round of changes, however long the broker's load makes those.
+Buffer& Links::output_for_changes(Link& link, Instant now) {
+  return output_by(link, link.unanswered_change.channel ? link.unanswered_change.at + kLongestWaitForAnAnswer : now,
+                   now);
+}
+
+void Links::on_changes_added(Link& link, Link::SentChange last) {
+  (link.waiting_until == kNever ? link.unanswered_change : link.waiting_change) = last;
+}
+
+void Links::on_answered(Link& link, wire::Channel channel, std::uint64_t through, Instant now) {
+  if (channel != link.unanswered_change.channel || through < link.unanswered_change.number) return;
+  link.unanswered_change = {};
+  if (link.waiting_change.channel) link.waiting_until = now;
 }
 
 void Links::on_welcome(Link& link, const wire::Welcome& welcome, Instant now) {
@@ -250,7 +289,8 @@ Instant Links::end_turn(Instant now) {
           {due, close_at, link.waiting_until, paused_ ? kNever : std::min(link.liveness_timer.due(), link.overdue_at)});
     }
   }
-  if (!links_.empty() && !paused_ && std::ranges::none_of(links_, &Link::welcomed))
+  if (!links_.empty() && !paused_ && std::ranges::none_of(links_, &Link::welcomed) &&
+      !std::ranges::all_of(links_, &Link::is_waiting_to_dial))
     due = std::min(due, proxy_policy_.note_outage(book_.given(0), now));
   return due;
 }
