@@ -23,7 +23,7 @@ struct Options {
   std::size_t filters = 2'000'000, events = 1'000'000, runs = 3, batch = 1, lag = 0, turn = 0, copies = 1, pulled = 0;
   double matches = 20, changes_per_event = 0.3;
   std::uint64_t seed = 1;
-  bool yardstick = false, cpu_clock = false, warm_up = false, blind = false;
+  bool yardstick = false, cpu_clock = false, warm_up = false, blind = false, explain = false, verify = false;
 };
 
 /// Made beforehand, so that every run does just the same and nothing but the index is timed.
@@ -138,6 +138,7 @@ class Stopwatch {
 struct Totals {
   Time load, match, change, adapt;
   double warm_up_events = 0;
+  MatchCounts counts;
   double bytes = 0;
   std::uint64_t matches = 0, checksum = 0;
 
@@ -162,6 +163,7 @@ class Holder {
         watch_(watch),
         totals_(totals),
         handles_(options.filters) {
+    if (options.verify) filters_ = script.standing;
     for (std::uint32_t place = 0; place < options.filters; ++place)
       watch.time(totals.load, [&] { handles_[place] = index.add(script.standing[place], place); });
   }
@@ -192,6 +194,16 @@ class Holder {
       watch_.time(totals_.adapt, [&] { index.absorb(scratch); });
     }
     totals_.warm_up_events = done;
+    scratch = {};
+  }
+
+  void verify(Bytes event, Matches::Tags found) const {
+    std::vector<std::uint32_t> expected;
+    for (std::uint32_t place = 0; place < filters_.size(); ++place)
+      if (filters_[place].accepts(event)) expected.push_back(place);
+    std::vector<std::uint32_t> sorted(found.begin(), found.end());
+    std::ranges::sort(sorted);
+    WEIR_CHECK(sorted == expected);
   }
 
   Index index;
@@ -204,6 +216,7 @@ class Holder {
 
   void apply(const Script::Change& change) {
     Index::Handle& handle = handles_[change.place];
+    if (options_.verify) filters_[change.place] = change.filter;
     if (!change.fresh && options_.lag == 0) return index.replace(handle, change.filter);
     outgoing_.push_back(handle);
     handle =
@@ -215,6 +228,7 @@ class Holder {
   Totals& totals_;
   std::vector<Index::Handle> handles_;
   std::deque<Index::Handle> outgoing_;
+  std::vector<Filter> filters_;  ///< By place, if they are to be scanned.
 };
 
 Totals run_index(const Options& options, const Script& script, Stopwatch& watch) {
@@ -234,15 +248,16 @@ Totals run_index(const Options& options, const Script& script, Stopwatch& watch)
     Holder& holder = holders[options.turn ? first / options.turn % holders.size() : 0];
     // A broker has just read them from a socket.
     for (const Bytes event : events) WEIR_CHECK(validate_event(event).code == Code::ok);
-    watch.time(totals.match, [&] {
-      holder.index.match(events, tags, holder.scratch);
-    });
+    watch.time(totals.match, [&] { holder.index.match(events, tags, holder.scratch); });
     if (!options.blind) watch.time(totals.adapt, [&] { holder.index.absorb(holder.scratch); });
     for (std::size_t i = 0; i < events.size(); ++i) totals.count(tags[i], first + i);
+    if (options.verify) holder.verify(events.back(), tags[events.size() - 1]);
     const auto due = change;
     while (change != script.changes.end() && change->after_event < first + events.size()) ++change;
     if (change != due) holder.apply({due, change});
   }
+  totals.counts = holders.front().scratch.counts();
+  if (options.explain) fmt::print(stderr, "{}", holders.front().index.describe_plan());
   totals.bytes = (heap_bytes() - before) / options.copies - options.filters * sizeof(Index::Handle);
   totals.load.ns /= options.copies;
   totals.load.least_ns /= options.copies;
@@ -284,12 +299,16 @@ void run(const Options& options) {
         R"("validate_ns": {:.0f})",
         options.shape, options.filters, options.seed, options.kernels, options.batch, options.lag, options.turn, run,
         index.matches / events, index.match.ns / events, index.change.ns / changes, index.load.ns / options.filters,
-        std::max({index.match.slowest_ns, index.change.slowest_ns, index.adapt.slowest_ns}) / 1e3, watch.slowest_repeatable_ns() / 1e3,
-        index.bytes / options.filters, script.filter_bytes, script.parse_ns, script.validate_ns);
+        std::max({index.match.slowest_ns, index.change.slowest_ns, index.adapt.slowest_ns}) / 1e3,
+        watch.slowest_repeatable_ns() / 1e3, index.bytes / options.filters, script.filter_bytes, script.parse_ns,
+        script.validate_ns);
     fmt::print(R"(, "least_event_ns": {:.0f}, "least_change_ns": {:.0f}, "least_load_ns": {:.0f})",
                index.match.least_ns / events, index.change.least_ns / changes, index.load.least_ns / options.filters);
     fmt::print(R"(, "slowest_load_us": {:.0f})", index.load.slowest_ns / 1e3);
     fmt::print(R"(, "adapt_ms": {:.0f}, "warm_up_events": {:.0f})", index.adapt.ns / 1e6, index.warm_up_events);
+    const auto& [matched, lookups, visits, checks, filters_run] = index.counts;
+    fmt::print(R"(, "lookups": {:.1f}, "visits": {:.1f}, "checks": {:.1f}, "filters_run": {:.2f})",
+               1.0 * lookups / matched, 1.0 * visits / matched, 1.0 * checks / matched, 1.0 * filters_run / matched);
     if (options.yardstick) {
       const Totals scan = run_yardstick(script);
       WEIR_CHECK(scan.matches == index.matches && scan.checksum == index.checksum);
@@ -329,7 +348,11 @@ int main(int argc, char** argv) {
   app.add_option("--pulled", options.pulled, "As at an edge, see only events that this many times the filters want");
   app.add_flag("--cpu-clock", options.cpu_clock, "Leave out time lost to other processes. This clock is slow to read");
   app.add_flag("--warm-up", options.warm_up, "Let the index adapt to the events before any is timed");
-  app.add_flag("--blind", options.blind, "Never let the index learn from events, as at a backup")->excludes("--warm-up");
+  app.add_flag("--blind", options.blind, "Never let the index learn from events, as at a backup")
+      ->excludes("--warm-up");
+  app.add_flag("--explain", options.explain, "Print the index's plan");
+  app.add_flag("--verify", options.verify, "Compare one event in each batch with a scan of all the filters")
+      ->excludes("--copies", "--lag");
   app.add_flag("--yardstick", options.yardstick, "Also run hash-then-scan, which knows only the Tidewater shape")
       ->excludes("--lag", "--copies");
   CLI11_PARSE(app, argc, argv);

@@ -5,6 +5,8 @@ namespace {
 
 /// A smaller index is quick enough under any plan.
 constexpr std::size_t kFewestPlanned = 256;
+/// A filter with more stays as it was stored, since moving it would take longer than a slice.
+constexpr std::size_t kMostRowsMoved = 512;
 constexpr std::int64_t kShortestSlice = 10'000, kLongestSlice = 200'000;
 constexpr Work kCreditForAnAddition = 800, kWorkToReadAFilter = 150, kWorkToMoveARow = 600;
 
@@ -46,15 +48,16 @@ void Adapter::on_removed() {
 
 bool Adapter::is_plan_due() const {
   return records_.size() >= kFewestPlanned &&
-         (added_ >= size_at_planning_ + 16 * kFewestPlanned * (size_at_planning_ > 0) || new_events_ >= Sample::kEvents ||
-          unplanned_ >= kFewestPlanned + records_.size() / 64);
+         (added_ >= size_at_planning_ + 16 * kFewestPlanned * (size_at_planning_ > 0) ||
+          new_events_ >= Sample::kEvents || unplanned_ >= kFewestPlanned + records_.size() / 64);
 }
 
 void Adapter::spend(Work credit) {
   if (!planner_ && is_plan_due()) {
     const bool has_events = events_.size() == Sample::kEvents;
-    planner_ = std::make_unique<Planner>(catalog_, kernels_, records_, std::span(events_).first(has_events ? events_.size() : 0),
-                                         placer_.plan(), random_);
+    planner_ =
+        std::make_unique<Planner>(catalog_, kernels_, records_,
+                                  std::span(events_).first(has_events ? events_.size() : 0), placer_.plan(), random_);
     if (has_events) new_events_ = 0;
     added_ = 0;
     size_at_planning_ = records_.size();
@@ -71,7 +74,6 @@ Work Adapter::plan() {
   std::unique_ptr<Plan> plan = planner_->take_plan();
   planner_.reset();
   unplanned_ = 0;
-  if (plan && getenv("PLAN")) { auto nm = [&](Feature f) { return catalog_.attributes()[f.attribute].name + (f.facet >= Facet::presence ? "/" + std::to_string(int(f.facet)) + ":" + std::to_string(f.length) : ""); }; for (auto& n : plan->nodes) { if (n.known.empty()) continue; std::string s; for (auto k : n.recipe.keys) s += nm(k) + " "; s += "| "; for (auto& f : n.recipe.fields) s += nm(f.feature) + (f.feature.is_set ? "{" + std::to_string(f.listed.size()) + "}" : "") + (f.scale.ramps.empty() ? "" : "~") + (f.has_low ? ">" : "") + (f.has_high ? "<" : "") + " "; fprintf(stderr, "   %s busy %d\n", s.c_str(), n.is_busy); } } // DEBUG
   if (plan) {
     placer_.adopt(std::move(plan));
     unmoved_ = records_.issued();
@@ -86,7 +88,9 @@ Work Adapter::move_some() {
   boost::container::static_vector<std::uint32_t, kAtOnce> misplaced;
   std::size_t read = 0, rows = 0;
   for (; read < kAtOnce && rows < kManyRows && unmoved_ > 0; ++read) {
-    if (!records_.is_live(--unmoved_) || placer_.is_as_planned(unmoved_)) continue;
+    if (!records_.is_live(--unmoved_) || records_[unmoved_].leaves.all().size() > kMostRowsMoved ||
+        placer_.is_as_planned(unmoved_))
+      continue;
     misplaced.push_back(unmoved_);
     rows += records_[unmoved_].leaves.all().size();
   }

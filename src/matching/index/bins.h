@@ -22,13 +22,15 @@ class Bins {
   explicit Bins(std::span<const Key> listed) : own_(listed.size() + 1) {
     keys_.fill(kAbsentKey);
     std::ranges::copy(listed, keys_.begin() + 1);
-    for (SplitMix random(0); !try_multiplier(random.next() | 1);) {}
+    for (SplitMix random(0); !try_multiplier(random.next() | 1);) {
+    }
   }
 
   bool has_own_bin(Key key) const { return keys_[guess(key * multiplier_)] == key; }
   unsigned bin_of(Key key) const {
     const std::uint64_t hash = key * multiplier_;
-    const unsigned own = guess(hash), shared = own_ + (((hash ^ hash >> 32) * multiplier_ >> 32) * (kCount - own_) >> 32);
+    const unsigned own = guess(hash),
+                   shared = own_ + (((hash ^ hash >> 32) * multiplier_ >> 32) * (kCount - own_) >> 32);
     const unsigned is_own = -unsigned{keys_[own] == key};
     return (own & is_own) | (shared & ~is_own);
   }

@@ -72,7 +72,8 @@ void Catalog::retain_indexed(AttributeId attribute) {
 }
 
 void Catalog::release_indexed(AttributeId attribute) {
-  if (attributes_[attribute].is_expression && --indexed_expressions_[attribute] == 0) indexed_expressions_.erase(attribute);
+  if (attributes_[attribute].is_expression && --indexed_expressions_[attribute] == 0)
+    indexed_expressions_.erase(attribute);
   release(attribute);
 }
 

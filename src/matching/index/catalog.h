@@ -25,7 +25,8 @@ struct Axis : Registered {
 /// Twice the number of an axis, plus one for an upper bound. Column zero makes every event absent.
 using ColumnId = std::uint32_t;
 
-/// The trees of all the layouts that have the same key features, by key. If there are no such features, the key is zero.
+/// The trees of all the layouts that have the same key features, by key. If there are no such features, the key is
+/// zero.
 struct Table : Registered {
   explicit Table(Pool& pool) : buckets(pool) {}
 

@@ -78,12 +78,14 @@ struct Run {
   bool passes(const Step& step) {
     const auto [attribute, is_expression] = load<StoredName>(step.attribute.data());
     if (step.op == Op::present)
-      return (is_expression ? reader.evaluate(attribute, event).has_value() : reader.has(attribute, event)) != step.negated;
+      return (is_expression ? reader.evaluate(attribute, event).has_value() : reader.has(attribute, event)) !=
+             step.negated;
     const auto value = is_expression ? reader.evaluate(attribute, event) : reader.value(attribute, step.type, event);
     if (!value) return false;
     const Literal literal = step.type == Facet::text ? Literal{.text = std::get<Bytes>(*value)} : Literal::of(*value);
     if (step.op == Op::like) return is_too_long(literal.text) || like(literal.text, step.operand) != step.negated;
-    return (step.op == Op::member ? Members(step).contains(literal) : Range::read(step).contains(literal)) != step.negated;
+    return (step.op == Op::member ? Members(step).contains(literal) : Range::read(step).contains(literal)) !=
+           step.negated;
   }
 
   /// Whether all the steps pass or, if `any`, one of them.
@@ -138,7 +140,8 @@ void CheckWriter::begin(const Check& common, const Filter& filter, Bytes remaind
   common_ = common;
   if (remainder.empty()) return;
   const Work work = filter.footprint().work_to_check(kLongestStringSearched / 4);
-  if (remainder.size() > kMaxStepBytes || remainder.size() * terms > kMaxStepBytesOfAllTerms || work > kMostWorkOfSteps) {
+  if (remainder.size() > kMaxStepBytes || remainder.size() * terms > kMaxStepBytesOfAllTerms ||
+      work > kMostWorkOfSteps) {
     common_.rest = Check::Rest::remainder;
     return;
   }
@@ -178,13 +181,16 @@ Link CheckWriter::add(Conditions term, std::uint32_t undecided, bool is_complete
     }
     check.condition_bytes += stored_bytes(condition);
     const auto [attribute, facet, length, is_set] = condition.feature;
-    block_.append_fixed(StoredCondition{attribute, facet, length, condition.is_negated, catalog_.attributes()[attribute].is_expression, std::uint8_t(condition.size())});
+    block_.append_fixed(StoredCondition{attribute, facet, length, condition.is_negated,
+                                        catalog_.attributes()[attribute].is_expression,
+                                        std::uint8_t(condition.size())});
     if (is_set)
       block_.append(condition.keys);
     else
       block_.append_fixed(condition.interval);
     if (facet == Facet::infix) check.work += kLongestStringSearched;
-    if (const Attribute& named = catalog_.attributes()[attribute]; named.is_expression) check.work += 3 * named.name.size();
+    if (const Attribute& named = catalog_.attributes()[attribute]; named.is_expression)
+      check.work += 3 * named.name.size();
   }
   block_.append(steps_.view());
   if (!is_complete) check.rest = Check::Rest::all;

@@ -36,7 +36,8 @@ void EventReader::read(std::span<const Bytes> events) {
 
 void EventReader::clear() {
   for (const Source source : sources_) values_[source] = &absent_values_;
-  for (const Axis* axis : axes_) words_[2 * axis->id] = words_[2 * axis->id + 1] = (axis->bins ? absent_masks_ : absent_bounds_).data();
+  for (const Axis* axis : axes_)
+    words_[2 * axis->id] = words_[2 * axis->id + 1] = (axis->bins ? absent_masks_ : absent_bounds_).data();
   sources_.clear();
   axes_.clear();
   attributes_.clear();
@@ -137,7 +138,8 @@ void EventReader::encode(const Axis& axis) {
   words_[2 * axis.id] = words;
   words_[2 * axis.id + 1] = upper;
   if (!axis.bins && axis.feature.facet == Facet::number)
-    return kernels_.encode_bounds(values_for(axis.feature.attribute, Facet::number).keys.data(), count_, axis.scale, words, upper);
+    return kernels_.encode_bounds(values_for(axis.feature.attribute, Facet::number).keys.data(), count_, axis.scale,
+                                  words, upper);
   with_key_function(axis.feature, [&](auto key_of) {
     if (const Bins* bins = axis.bins.get()) {
       for (std::size_t event = 0; event < count_; ++event) words[event] = Word{1} << bins->bin_of(key_of(event));

@@ -27,7 +27,7 @@ struct Index::Scratch::State {
   Lookup lookup;
   std::vector<std::string> events;
   std::size_t until_sample = 0;
-  Work work = 0;
+  Work absorbed_work = 0;
 };
 
 struct Index::Parts {
@@ -65,6 +65,8 @@ Index::Scratch::Scratch(Scratch&&) noexcept = default;
 Index::Scratch& Index::Scratch::operator=(Scratch&&) noexcept = default;
 Index::Scratch::~Scratch() = default;
 
+MatchCounts Index::Scratch::counts() const { return state_ ? state_->lookup.counts() : MatchCounts(); }
+
 Index::Index() : Index(usable_kernels().front()) {}
 Index::Index(const Kernels& kernels) : parts_(std::make_unique<Parts>(kernels)) {}
 Index::Index(Index&&) noexcept = default;
@@ -101,14 +103,19 @@ void Index::match(std::span<const Bytes> events, Matches& matches, Scratch& scra
   const Parts& parts = *parts_;
   if (!scratch.state_ || scratch.state_->index_serial != parts.serial)
     scratch.state_.reset(new Scratch::State{parts.serial, {parts.pool, parts.catalog, parts.records, parts.kernels}});
-  scratch.state_->work += scratch.state_->lookup.match(events, matches, observer);
+  scratch.state_->lookup.match(events, matches, observer);
   scratch.state_->sample(events.first(matches.events()), parts.adapter.sampling_interval());
 }
 
 void Index::absorb(Scratch& scratch) {
-  if (scratch.state_ && scratch.state_->index_serial == parts_->serial)
-    parts_->adapter.on_matched(scratch.state_->events, std::exchange(scratch.state_->work, 0));
+  Scratch::State* state = scratch.state_.get();
+  if (!state || state->index_serial != parts_->serial) return;
+  const MatchCounts& counts = state->lookup.counts();
+  const Work work = kWorkOfAVisit * (4 * counts.events + counts.lookups + counts.visits + counts.checks);
+  parts_->adapter.on_matched(state->events, work - std::exchange(state->absorbed_work, work));
 }
+
+std::string Index::describe_plan() const { return parts_->placer.plan().describe(); }
 
 bool Index::is_adapting() const { return parts_->adapter.is_adapting(); }
 std::size_t Index::size() const { return parts_->records.size(); }

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "base/buffer.h"
@@ -18,9 +19,9 @@ struct Kernels;
 
 /// Finds the filters that accept an event. An edge keeps its subscriptions in one, and a parent of flows its children's
 /// summary entries. Each term of a filter is stored in a hash table under the values of its most selective sets, and
-/// there as a row in an R-tree of its other conditions. What that leaves undecided goes in a short check. Which sets and
-/// conditions those are is decided by a plan, which the index makes from samples of its filters and events, and renews
-/// as they change. README.md in this folder has the map.
+/// there as a row in an R-tree of its other conditions. What that leaves undecided goes in a short check. Which sets
+/// and conditions those are is decided by a plan, which the index makes from samples of its filters and events, and
+/// renews as they change. README.md in this folder has the map.
 ///
 /// Any number of threads may call its const methods at once, while nobody calls another. It is deterministic: the same
 /// calls give the same handles and matches. It copies what it needs, so the caller need keep nothing alive.
@@ -36,6 +37,8 @@ class Index {
     Scratch(Scratch&&) noexcept;
     Scratch& operator=(Scratch&&) noexcept;
     ~Scratch();
+
+    MatchCounts counts() const;
 
    private:
     friend class Index;
@@ -83,6 +86,8 @@ class Index {
   void absorb(Scratch& scratch);
   /// Whether it is making a plan, or moving filters to where the plan wants them.
   bool is_adapting() const;
+  /// For people to read: a line for each way in which the plan stores terms.
+  std::string describe_plan() const;
 
   std::size_t size() const;
   /// The memory of its trees, tables and records. Filters themselves are not counted.

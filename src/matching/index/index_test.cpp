@@ -387,6 +387,124 @@ TEST(Index, MatchesOnSeveralThreadsAtOnceBetweenChanges) {
   }
 }
 
+/// Loads an index, lets it adapt to the events, and counts the work of matching. Every answer is compared with a scan,
+/// also while filters are being moved.
+class Load {
+ public:
+  void add(std::size_t filters, const std::function<std::string()>& next_selector) {
+    for (; filters > 0; --filters) {
+      filters_.push_back(*Filter::parse(next_selector()));
+      index.add(filters_.back(), filters_.size() - 1);
+    }
+  }
+
+  /// Returns the visits and checks for each event, once the index has adapted.
+  double settle(const std::function<Event()>& next_event) {
+    for (int group = 0; group < 100 || index.is_adapting(); ++group) match(next_event);
+    const MatchCounts before = scratch_.counts();
+    for (int group = 0; group < 8; ++group) match(next_event);
+    const MatchCounts after = scratch_.counts();
+    return double(after.visits + after.checks - before.visits - before.checks) / (after.events - before.events);
+  }
+
+  std::int64_t any(std::size_t limit) { return random_.below(limit); }
+  double share() { return (any(1'000'000) + 0.5) / 1e6; }
+
+  Index index;
+
+ private:
+  void match(const std::function<Event()>& next_event) {
+    std::vector<std::string> events(Matches::kMaxEvents);
+    for (std::string& event : events) event = next_event().bytes();
+    index.match(std::vector<Bytes>(events.begin(), events.end()), found_, scratch_);
+    const std::size_t event = any(events.size());
+    Tags expected;
+    for (std::uint32_t tag = 0; tag < filters_.size(); ++tag)
+      if (filters_[tag].accepts(EventView(events[event]))) expected.push_back(tag);
+    EXPECT_EQ(sorted({found_[event].begin(), found_[event].end()}), expected);
+    index.absorb(scratch_);
+  }
+
+  RandomSelectors random_{11};
+  std::vector<Filter> filters_;
+  Index::Scratch scratch_;
+  Matches found_;
+};
+
+TEST(IndexPlan, JoinsKeysThatAreWeakAlone) {
+  Load load;
+  load.add(10'000,
+           [&] { return fmt::format("a = {} AND b = {} AND c = {}", load.any(20), load.any(20), load.any(20)); });
+  EXPECT_LT(load.settle([&] { return Event().set("a", load.any(20)).set("b", load.any(20)).set("c", load.any(20)); }),
+            6);
+}
+
+TEST(IndexPlan, LearnsFromEventsWhichKeyIsSelective) {
+  Load load;
+  load.add(10'000, [&] {
+    return fmt::format("a IN (0, {}) AND b IN ({}, {})", load.any(1e6), load.any(9000), load.any(9000));
+  });
+  EXPECT_LT(load.settle([&] { return Event().set("a", 0).set("b", load.any(9000)); }), 6);
+  EXPECT_THAT(load.index.describe_plan(), testing::HasSubstr("keys: b"));
+}
+
+TEST(IndexPlan, SharesTreesAmongTheManyFormsOfOneKey) {
+  Load load;
+  load.add(10'000, [&] {
+    std::string selector = fmt::format("k = {}", load.any(50));
+    for (const auto first = load.any(12), step = 1 + load.any(3); const int test : {0, 1, 2})
+      selector += fmt::format(" AND x{0} BETWEEN {1} AND {1} + 10", (first + test * step) % 12, load.any(90));
+    return selector;
+  });
+  const auto event = [&] {
+    Event event;
+    for (int x = 0; x < 12; ++x) event.set(fmt::format("x{}", x), load.any(100));
+    return event.set("k", load.any(50));
+  };
+  EXPECT_LT(load.settle(event), 25) << "each key has 36 forms";
+}
+
+TEST(IndexPlan, IsNotMisledByLongTails) {
+  const auto work_with = [](auto curve) {
+    Load load;
+    load.add(10'000, [&] {
+      std::string selector = "TRUE";
+      for (const char* name : {"w", "x", "y", "z"}) {
+        const double from = 0.9 * load.share();
+        selector += fmt::format(" AND {} BETWEEN {:.9e} AND {:.9e}", name, curve(from), curve(from + 0.1));
+      }
+      return selector;
+    });
+    return load.settle([&] {
+      Event event;
+      for (const char* name : {"w", "x", "y", "z"}) event.set(name, curve(load.share()));
+      return event;
+    });
+  };
+  EXPECT_LT(work_with([](double q) { return std::pow(q / (1 - q), 2); }), 3 * work_with([](double q) { return q; }));
+}
+
+TEST(IndexPlan, TellsApartNarrowBandsFarFromZero) {
+  constexpr std::int64_t kNow = 1'800'000'000'000'000;
+  Load load;
+  load.add(10'000, [&] {
+    const std::int64_t from = kNow + load.any(10'000'000);
+    return fmt::format("t BETWEEN {} AND {}", from, from + 1000);
+  });
+  EXPECT_LT(load.settle([&] { return Event().set("t", kNow + load.any(10'000'000)); }), 8);
+}
+
+TEST(IndexPlan, TakesInAFormThatItHasNeverSeen) {
+  Load load;
+  const auto event = [&] {
+    return Event().set("k", load.any(5000)).set("side", load.any(2)).set("user", load.any(5000));
+  };
+  load.add(10'000, [&] { return fmt::format("k = {}", load.any(5000)); });
+  const double before = load.settle(event);
+  load.add(3000, [&] { return fmt::format("side = {} AND user = {}", load.any(2), load.any(5000)); });
+  EXPECT_LT(load.settle(event), before + 3);
+}
+
 TEST(Index, SurvivesDamagedEvents) {
   RandomSelectors random(5);
   Index index;

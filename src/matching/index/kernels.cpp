@@ -58,7 +58,8 @@ HWY_INLINE void store_words(Doubles places, Word* words) {
 #else
   const auto rounded = hn::DemoteTo(kFewFloats, places + hn::Zero(kDoubles));
   const auto is_number = hn::RebindMask(kFewWords, hn::Eq(rounded, rounded));
-  hn::Store(hn::IfThenElse(is_number, flipped(hn::BitCast(kFewWords, rounded)), hn::Set(kFewWords, kAbsentWord)), kFewWords, words);
+  hn::Store(hn::IfThenElse(is_number, flipped(hn::BitCast(kFewWords, rounded)), hn::Set(kFewWords, kAbsentWord)),
+            kFewWords, words);
 #endif
 }
 
@@ -208,7 +209,8 @@ HWY_INLINE Doubles chances(Node& node, std::size_t first, const Row& row, const 
   };
   Doubles width = hn::Set(kDoubles, 1), distance = width;
   for (std::size_t c = 0; c < geometry.first_threshold(); c += 2)
-    width *= hn::Max(hn::Neg(bound(c + 1)) - bound(c), hn::Zero(kDoubles)) + hn::Set(kDoubles, Selectivity::kLeastWidth);
+    width *=
+        hn::Max(hn::Neg(bound(c + 1)) - bound(c), hn::Zero(kDoubles)) + hn::Set(kDoubles, Selectivity::kLeastWidth);
   for (std::size_t c = geometry.first_threshold(); c < geometry.bounds; ++c)
     distance *= bound(c) - hn::Set(kDoubles, selectivity.origin[c]);
   for (std::size_t c = geometry.bounds; c < geometry.columns; ++c) {
@@ -277,14 +279,16 @@ HWY_INLINE std::size_t find(const Item* items, std::size_t capacity, Item wanted
   constexpr hn::CappedTag<Item, 4> kFour;
   unsigned found = 0;
   for (std::size_t first = 0; first < kFanout; first += hn::MaxLanes(kFour))
-    found |= bits_of(kFour, hn::Eq(hn::LoadU(kFour, items + (first & (capacity - 1))), hn::Set(kFour, wanted))) << first;
+    found |= bits_of(kFour, hn::Eq(hn::LoadU(kFour, items + (first & (capacity - 1))), hn::Set(kFour, wanted)))
+             << first;
   return std::countr_zero(found);
 }
 
 std::size_t slot_of_child(Node& node, NodeId child) { return find(node.links(), kFanout, child); }
 
 std::size_t slot_of_owner(Node& leaf, Owner owner) {
-  return find(reinterpret_cast<const std::uint64_t*>(leaf.owners()), leaf.capacity, std::bit_cast<std::uint64_t>(owner));
+  return find(reinterpret_cast<const std::uint64_t*>(leaf.owners()), leaf.capacity,
+              std::bit_cast<std::uint64_t>(owner));
 }
 
 std::size_t count_common(const std::uint64_t* a, const std::uint64_t* b, std::size_t words) {
@@ -307,7 +311,8 @@ namespace weir::match {
 std::span<const Kernels> usable_kernels() {
   static const std::vector<Kernels> usable = [] {
     __builtin_cpu_init();
-    const bool sse4 = __builtin_cpu_supports("x86-64-v2") && __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul");
+    const bool sse4 =
+        __builtin_cpu_supports("x86-64-v2") && __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul");
     std::vector<Kernels> all;
     if (sse4 && __builtin_cpu_supports("x86-64-v4")) all.push_back(N_AVX3::kernels("avx512"));
     if (sse4 && __builtin_cpu_supports("x86-64-v3")) all.push_back(N_AVX2::kernels("avx2"));

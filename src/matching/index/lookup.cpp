@@ -35,18 +35,18 @@ void prefetch_first(std::span<const Tree> trees) {
 
 }  // namespace
 
-static double dbg_full; // DEBUG
-Work Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer) {
+void Lookup::match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer) {
   observer_ = observer;
   for (count_ = events.size(); !walk(events.first(count_)); count_ = std::max<std::size_t>(count_ / 8, 1)) clear();
   break_ties();
   collect(matches);
   check_candidates(matches);
   matches.events_ = count_;
-  const Work work = kWorkOfAVisit * (count_ + search_.inner.size() + search_.leaves.size() + candidates_.size());
-  { static double n, k, p, i, l, h, c; n += count_; k += key_lookups_.size(); p += search_.probes.size(); i += search_.inner.size(); l += search_.leaves.size(); h += search_.hits.size(); c += candidates_.size(); if (n > 20000) { fprintf(stderr, "stat keys %.1f probes %.1f inner %.1f leaves %.1f hits %.1f checks %.1f full %.2f\n", k/n, p/n, i/n, l/n, h/n, c/n, dbg_full/n); n=k=p=i=l=h=c=dbg_full=0; } } // DEBUG
+  counts_.events += count_;
+  counts_.lookups += key_lookups_.size();
+  counts_.visits += search_.inner.size() + search_.leaves.size();
+  counts_.checks += candidates_.size();
   clear();
-  return work;
 }
 
 void Lookup::clear() {
@@ -105,7 +105,8 @@ EventSet Lookup::events_within(const Layout& layout, const Row& box) {
   };
   const FourWords words = gather(0), box = std::bit_cast<FourWords>(tree.box);
   const FourWords is_mask = std::bit_cast<FourWords>(layout.box_masks);
-  const auto fails = std::bit_cast<std::array<std::uint64_t, 2>>((is_mask & ((box & words) == 0)) | (~is_mask & (box > words)));
+  const auto fails =
+      std::bit_cast<std::array<std::uint64_t, 2>>((is_mask & ((box & words) == 0)) | (~is_mask & (box > words)));
   const bool is_open = (fails[0] | fails[1]) == 0;
   for (std::size_t c = kBoxColumns; c < layout.geometry.columns; c += kBoxColumns) gather(c);
   probe->layout = &layout;
@@ -138,17 +139,18 @@ void Lookup::start_key_lookups(const Table& table, const EventSet& events) {
   std::size_t count = 0;
   events.for_each([&](std::size_t event) { numbers[count++] = event; });
   for (const Feature& feature : table.keys)
-    reader_.with_key_function(feature, [&](auto key_of) __attribute__((always_inline)) {
-      const bool is_first = &feature == table.keys.data();
-      std::size_t kept = 0;
-      for (std::size_t i = 0; i < count; ++i) {
-        const Key key = key_of(numbers[i]);
-        keys[kept] = is_first ? key : join_keys(keys[i], key);
-        numbers[kept] = numbers[i];
-        kept += key != kAbsentKey;
-      }
-      count = kept;
-    });
+    reader_.with_key_function(
+        feature, [&](auto key_of) __attribute__((always_inline)) {
+          const bool is_first = &feature == table.keys.data();
+          std::size_t kept = 0;
+          for (std::size_t i = 0; i < count; ++i) {
+            const Key key = key_of(numbers[i]);
+            keys[kept] = is_first ? key : join_keys(keys[i], key);
+            numbers[kept] = numbers[i];
+            kept += key != kAbsentKey;
+          }
+          count = kept;
+        });
 
   KeyLookup *const first = key_lookups_.room(count), *end = first;
   for (std::size_t i = 0; i < count; ++i) first[i] = {table.buckets.start_sifting(keys[i]), numbers[i]};
@@ -317,10 +319,11 @@ void Lookup::check_candidates(Matches& matches) {
 
 Verdict Lookup::run_filter(const Check& check, bool is_remainder_enough, std::size_t event) {
   const Filter& filter = records_[check.handle].filter;
-  ++dbg_full; // DEBUG
+  ++counts_.filters_run;
   const EventView& view = reader_.event(event);
   const auto run = [&] {
-    return (is_remainder_enough ? filter.remainder_accepts(view) : filter.accepts(view)) ? Verdict::accept : Verdict::reject;
+    return (is_remainder_enough ? filter.remainder_accepts(view) : filter.accepts(view)) ? Verdict::accept
+                                                                                         : Verdict::reject;
   };
   if (!observer_) return run();
   const Footprint footprint = filter.footprint();

@@ -18,8 +18,8 @@ class Lookup {
   Lookup(const Pool& pool, const Catalog& catalog, const Records& records, const Kernels& kernels)
       : pool_(pool), catalog_(catalog), records_(records), kernels_(kernels), reader_(catalog, kernels) {}
 
-  /// Returns an estimate of its work.
-  Work match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer);
+  void match(std::span<const Bytes> events, Matches& matches, CheckObserver* observer);
+  const MatchCounts& counts() const { return counts_; }
 
  private:
   /// A lookup of one event's key in a KeyTable.
@@ -57,6 +57,7 @@ class Lookup {
   CheckObserver* observer_ = nullptr;
   std::int64_t until_sample_ = 0;  ///< The work that is left before the observer is next told.
   SplitMix sampling_{0};
+  MatchCounts counts_;
 
   // Working memory, kept to spare allocations.
   std::size_t count_ = 0;

@@ -45,6 +45,15 @@ class CheckObserver {
   ~CheckObserver() = default;
 };
 
+/// What matching has taken so far. Tests and benchmarks read it, since unlike time it is the same on every machine.
+struct MatchCounts {
+  std::uint64_t events = 0;
+  std::uint64_t lookups = 0;  ///< Of keys in hash tables, not counting those that a Bloom filter turned away.
+  std::uint64_t visits = 0;   ///< To nodes of trees.
+  std::uint64_t checks = 0;
+  std::uint64_t filters_run = 0;  ///< Where a check was not enough.
+};
+
 /// The tags that each of a group of events matched. The caller owns it, and reuses it to save allocations.
 class Matches {
  public:

@@ -81,8 +81,10 @@ void Placer::place(std::uint32_t handle, const Filter& filter, std::uint32_t sim
     may_repeat |= keys_.size() > 1 && !table.keys.empty() && table.keys.front().facet == Facet::infix;
   }
 
-  checks_.begin({.tag = record.tag, .handle = handle, .may_repeat = may_repeat}, filter, reader_.remainder(), reader_.terms());
-  const bool can_be_sure = !may_repeat && reader_.remainder().empty() && reader_.is_complete() && record.tag < kCandidate;
+  checks_.begin({.tag = record.tag, .handle = handle, .may_repeat = may_repeat}, filter, reader_.remainder(),
+                reader_.terms());
+  const bool can_be_sure =
+      !may_repeat && reader_.remainder().empty() && reader_.is_complete() && record.tag < kCandidate;
   for (std::size_t i = 0; i < reader_.terms(); ++i) {
     auto& [layout, slot] = placings_[i];
     const std::uint32_t undecided = fill_row(*layout, reader_.term(i), slot.row);
@@ -122,7 +124,8 @@ void Placer::list_keys(const Table& table, Conditions term) {
         keys_[first + member * before + i] =
             &feature == table.keys.data() ? set.key(member) : join_keys(keys_[first + i], set.key(member));
   }
-  for (std::size_t i = first; i < std::min(keys_.size(), first + TreeWriter::kBatchSize); ++i) table.buckets.start(keys_[i]);
+  for (std::size_t i = first; i < std::min(keys_.size(), first + TreeWriter::kBatchSize); ++i)
+    table.buckets.start(keys_[i]);
   key_ends_.push_back(keys_.size());
 }
 
@@ -198,7 +201,8 @@ void Placer::remove(std::uint32_t handle, SparseLeaf sparse) {
     const std::uint32_t end = std::min(first + TreeWriter::kBatchSize, leaves.size());
     prefetch_leaves(record, first, kUsualColumns);
     for (std::uint32_t place = first; place < end; ++place) prefetch_around(node_at(pool_, leaves[place]));
-    for (std::uint32_t place = first; place < end; ++place) erase({handle, place}, node_at(pool_, leaves[place]), sparse);
+    for (std::uint32_t place = first; place < end; ++place)
+      erase({handle, place}, node_at(pool_, leaves[place]), sparse);
   }
   for (Pool::Line line = record.checks; line < record.checks + record.check_lines;) {
     const Check& check = *reinterpret_cast<const Check*>(pool_[line]);

@@ -64,6 +64,26 @@ void Plan::improvise(Conditions term, const Node& node) {
   }
 }
 
+std::string Plan::describe() const {
+  const auto name_of = [&](Feature feature) {
+    constexpr const char* kFacets[] = {"", "", "", ".presence", ".prefix", ".suffix", ".infix", ".order"};
+    return " " + attribute_text(catalog_.attributes()[feature.attribute].name) +
+           kFacets[static_cast<int>(feature.facet)] + (feature.length ? std::to_string(feature.length) : "");
+  };
+  std::string text;
+  for (const Node& node : nodes) {
+    if (node.known.empty()) continue;
+    text += "keys:";
+    for (const Feature key : node.recipe.keys) text += name_of(key);
+    text += "; columns:";
+    for (const Field& field : node.recipe.fields)
+      text += name_of(field.feature) + (field.feature.is_set ? "{}" : "") + (field.has_low ? ">" : "") +
+              (field.has_high ? "<" : "");
+    text += '\n';
+  }
+  return text;
+}
+
 const Recipe& Plan::recipe_for(Conditions term) {
   const Node* node = find(term);
   return node ? node->recipe : own_;

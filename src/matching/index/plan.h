@@ -25,7 +25,7 @@ class Plan {
     /// Whether so many events reach these terms that it matters if one has a selective feature that gets no column.
     bool is_busy = true;
     std::vector<std::uint64_t> known;  ///< Each Condition::kind() of the sampled terms that stay here, ascending.
-    Layout* layout = nullptr;    ///< That of the recipe, once it has been needed.
+    Layout* layout = nullptr;          ///< That of the recipe, once it has been needed.
   };
 
   explicit Plan(Catalog& catalog) : catalog_(catalog), attributes_(catalog) {}
@@ -40,6 +40,8 @@ class Plan {
   Layout& acquire_layout(Conditions term);
   /// How many terms have been given recipes of their own.
   std::size_t unplanned() const { return unplanned_; }
+
+  std::string describe() const;
 
   /// For the Planner. Node zero is the root.
   std::vector<Node> nodes = std::vector<Node>(1);

@@ -35,7 +35,9 @@ std::size_t telling_conditions(const Sample::Term& term, std::size_t keys) {
   return all - std::min(all, keys);
 }
 
-double lookup_cost(Feature feature) { return feature.facet == Facet::infix ? 50 : feature.facet >= Facet::prefix ? 6 : 3; }
+double lookup_cost(Feature feature) {
+  return feature.facet == Facet::infix ? 50 : feature.facet >= Facet::prefix ? 6 : 3;
+}
 
 bool is_among(const auto& all, const auto& one) { return std::ranges::find(all, one) != all.end(); }
 
@@ -79,9 +81,9 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
 
     for (;;) {
       const std::vector<std::size_t> held = choose_fields(group, recipe);
-      co_yield kWorkOfAMember * group.members.size();
+      co_yield kWorkOfAMember* group.members.size();
       const auto column = has_room() ? best_column(group, recipe, held) : std::nullopt;
-      co_yield kWorkOfAMember * group.members.size();
+      co_yield kWorkOfAMember* group.members.size();
       if (!column) break;
       groups.push_back(branch(group, *column, /*is_key=*/false));
     }
@@ -101,7 +103,6 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   for (Sliced old = estimate(current, old_cost, unplanned); !old.is_done();) co_yield old.advance();
   for (Sliced fresh = estimate(*plan_, new_cost, none); !fresh.is_done();) co_yield fresh.advance();
   const bool is_outdated = sample_.has_new_encodings() || 200 * unplanned > sample_.terms().size();
-  if (getenv("PLAN")) { fprintf(stderr, "plan n=%zu real=%d old %.0f new %.0f unplanned %zu enc %d nodes %zu\n", records.size(), !events.empty(), old_cost, new_cost, unplanned, sample_.has_new_encodings(), plan_->nodes.size()); } // DEBUG
   if (!is_outdated && new_cost + 2 * kLeastSaving > 0.85 * old_cost) plan_.reset();
 }
 
@@ -120,7 +121,8 @@ void Planner::tally_keys(const Member& member, const Recipe& recipe, int sign, s
   for (std::size_t i = 0; i < term.tests.size(); ++i) {
     const Condition& set = term.conditions[i];
     std::size_t copies = member.copies;
-    if (!set.can_be_key() || is_among(recipe.keys, set.feature) || (!recipe.keys.empty() && !set.feature.can_be_column()) ||
+    if (!set.can_be_key() || is_among(recipe.keys, set.feature) ||
+        (!recipe.keys.empty() && !set.feature.can_be_column()) ||
         !Plan::can_take({set.feature, true}, term.conditions, !recipe.keys.empty(), copies))
       continue;
     KeyTally& tally = tallies[term.tests[i].dimension];
@@ -298,7 +300,8 @@ Sliced Planner::estimate(Plan& plan, double& cost, std::size_t& unplanned) const
     tally.conditions += telling_conditions(term, recipe.keys.size());
     tally.reach += rows(sample_.count(reach, reach));
     tally.passing += rows(sample_.count(reach, candidates));
-    cost += needs_check * kCostOfACheck * rows(sample_.count(reach, candidates)) + kCostOfACopy * copies / sample_.filters();
+    cost += needs_check * kCostOfACheck * rows(sample_.count(reach, candidates)) +
+            kCostOfACopy * copies / sample_.filters();
     co_yield 2 * kWorkOfAMember;
   }
   for (const auto& [layout, tally] : by_layout)

@@ -7,14 +7,17 @@
 namespace weir::match {
 
 /// Makes a Plan from a Sample, in slices. It grows the decision tree from the root. At each node it first branches on
-/// the sets that are worth a hash lookup, the most selective first. The terms that are left share a layout, with columns
-/// for the features that many of them have. It then branches again wherever another column would save enough checks.
+/// the sets that are worth a hash lookup, the most selective first. The terms that are left share a layout, with
+/// columns for the features that many of them have. It then branches again wherever another column would save enough
+/// checks.
 class Planner {
  public:
   /// The arguments must outlive it. `events` and `current` must not change meanwhile.
   Planner(Catalog& catalog, const Kernels& kernels, const Records& records, std::span<const std::string> events,
           Plan& current, SplitMix& random)
-      : sample_(catalog, kernels), plan_(std::make_unique<Plan>(catalog)), task_(run(records, events, current, random)) {}
+      : sample_(catalog, kernels),
+        plan_(std::make_unique<Plan>(catalog)),
+        task_(run(records, events, current, random)) {}
 
   Sliced& task() { return task_; }
   /// Once the task is done. Null if the current plan is nearly as good, since moving filters has its cost too.
@@ -44,7 +47,8 @@ class Planner {
   void tally_keys(const Member& member, const Recipe& recipe, int sign, std::vector<KeyTally>& tallies) const;
   std::optional<std::size_t> best_key(const Recipe& recipe, std::span<const KeyTally> tallies) const;
   std::vector<std::size_t> choose_fields(const Group& group, Recipe& recipe) const;
-  std::optional<std::size_t> best_column(const Group& group, const Recipe& recipe, std::span<const std::size_t> held) const;
+  std::optional<std::size_t> best_column(const Group& group, const Recipe& recipe,
+                                         std::span<const std::size_t> held) const;
   /// Moves the members that take the new branch into a group of their own.
   Group branch(Group& group, std::size_t dimension, bool is_key);
   Sliced estimate(Plan& plan, double& cost, std::size_t& unplanned) const;

@@ -28,7 +28,8 @@ struct Field {
 };
 
 /// How to store a term. It has a row under each combination of the values of its `keys`, and that row holds its
-/// conditions on the `fields`. It need not have all of those. What the keys and the row leave undecided goes in a Check.
+/// conditions on the `fields`. It need not have all of those. What the keys and the row leave undecided goes in a
+/// Check.
 struct Recipe {
   boost::container::static_vector<Feature, kMaxKeyFeatures> keys;
   std::vector<Field> fields;

@@ -6,7 +6,8 @@
 // rounded to a float, as an integer that sorts alike. An upper bound is stored negated, and compared with the negated
 // value. None of that swaps two numbers, so only a tie is undecided, and only then does a search read the bound itself.
 //
-// In a column of *masks*, an event's word has one bit set, for the bin of its value, and it passes if the row's has too.
+// In a column of *masks*, an event's word has one bit set, for the bin of its value, and it passes if the row's has
+// too.
 //
 // Bounds come first in a row. The row for a subtree has the least of the bounds below it, and the union of the masks.
 

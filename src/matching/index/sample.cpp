@@ -31,10 +31,13 @@ void Sample::Events::operator|=(const Events& other) {
   for (std::size_t i = 0; i < words.size(); ++i) words[i] |= other.words[i];
 }
 
-Sliced Sample::draw(const Records& records, std::span<const std::string> events, const Plan& current, SplitMix& random) {
+Sliced Sample::draw(const Records& records, std::span<const std::string> events, const Plan& current,
+                    SplitMix& random) {
   const std::size_t wanted = std::min(kMostFilters, kFewestFilters + records.size() / 16);
   FilterReader reader(catalog_);
-  for (std::size_t tests = 0, tries = 0; filters_.size() < wanted && tests < kMostTests && tries < 2 * wanted * records.issued() / (records.size() + 1); ++tries) {
+  for (std::size_t tests = 0, tries = 0;
+       filters_.size() < wanted && tests < kMostTests && tries < 2 * wanted * records.issued() / (records.size() + 1);
+       ++tries) {
     const std::uint32_t handle = random.next() % records.issued();
     Work work = 50;
     if (records.is_live(handle)) {
@@ -85,7 +88,9 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
 void Sample::add_filter(const Filter& filter, const FilterReader& reader) {
   filters_.push_back(filter);
   for (std::size_t i = 0; i < reader.terms(); ++i) {
-    Term term{{reader.term(i).begin(), reader.term(i).end()}, {}, filters_.size() - 1,
+    Term term{{reader.term(i).begin(), reader.term(i).end()},
+              {},
+              filters_.size() - 1,
               reader.terms() > 1 || !reader.remainder().empty()};
     term.tests.reserve(term.conditions.size());
     for (Condition& condition : term.conditions) {
@@ -114,14 +119,16 @@ std::vector<Sample::Point> Sample::read_points(Feature feature, std::span<const 
     } else if (const Bytes* text = std::get_if<Bytes>(&*value); text && is_infix) {
       for (std::size_t at = 0; at + feature.length <= text->size() && at < kMostInfixesOfAString; ++at)
         points.push_back({text_key(text->substr(at, feature.length)), event});
-    } else if (const auto key = key_of(*value, feature.facet, feature.length); key && (feature.is_set || !std::isnan(number_of(*key)))) {
+    } else if (const auto key = key_of(*value, feature.facet, feature.length);
+               key && (feature.is_set || !std::isnan(number_of(*key)))) {
       points.push_back({*key, event});
     }
   }
   return points;
 }
 
-// An event takes all the values that it can from one term, so that attributes depend on each other as they do in filters.
+// An event takes all the values that it can from one term, so that attributes depend on each other as they do in
+// filters.
 std::vector<Sample::Point> Sample::invent_points(std::span<const Use> uses, std::uint64_t seed) const {
   std::vector<Point> points;
   if (uses.empty()) return points;
@@ -140,12 +147,14 @@ std::vector<Sample::Point> Sample::invent_points(std::span<const Use> uses, std:
 }
 
 // If filters name few values, each gets a bin. If they name many, only the values that are common in events do.
-void Sample::choose_encoding(Field& field, std::span<const Use> uses, std::span<const Point> points, const Plan& current) {
+void Sample::choose_encoding(Field& field, std::span<const Use> uses, std::span<const Point> points,
+                             const Plan& current) {
   constexpr std::size_t kMostKeysCounted = 1024, kMostCommon = 8;
   const Field* before = field_in(current, field.feature);
   if (!field.feature.is_set) {
     std::vector<Interval> intervals;
-    for (const Use& use : uses.first(std::min(uses.size(), kMostKeysCounted))) intervals.push_back(use.condition().interval);
+    for (const Use& use : uses.first(std::min(uses.size(), kMostKeysCounted)))
+      intervals.push_back(use.condition().interval);
     field.scale = fit_scale(intervals, before ? before->scale : Scale());
     has_new_encodings_ |= before && before->scale != field.scale;
     return;
@@ -165,11 +174,13 @@ void Sample::choose_encoding(Field& field, std::span<const Use> uses, std::span<
   if (!are_few) {
     field.listed.clear();
     for (std::size_t at = 0, run = kEvents / kMostCommon; at + run < points.size(); at += run / 4)
-      if (points[at].key == points[at + run].key && !std::ranges::count(field.listed, points[at].key) && field.listed.size() < kMostCommon)
+      if (points[at].key == points[at + run].key && !std::ranges::count(field.listed, points[at].key) &&
+          field.listed.size() < kMostCommon)
         field.listed.push_back(points[at].key);
   }
   if (!before) return;
-  const std::size_t missed = std::ranges::count_if(named, [&](Key key) { return !std::ranges::binary_search(before->listed, key); });
+  const std::size_t missed =
+      std::ranges::count_if(named, [&](Key key) { return !std::ranges::binary_search(before->listed, key); });
   // A small sample may have too few keys to show that they are few.
   if (20 * missed <= named.size() || (!are_few && before->listed.size() <= kMostCommon))
     field.listed = before->listed;
@@ -181,7 +192,8 @@ void Sample::test_range(const Use& use, std::span<const Point> points) {
   const auto number = [](const Point& point) { return number_of(point.key); };
   const auto [low, high] = use.condition().interval;
   Test& test = use.term->tests[use.index];
-  for (const Point& point : std::span(std::ranges::lower_bound(points, low, {}, number), std::ranges::upper_bound(points, high, {}, number)))
+  for (const Point& point :
+       std::span(std::ranges::lower_bound(points, low, {}, number), std::ranges::upper_bound(points, high, {}, number)))
     if (point.donor != use.term->filter) test.passing.add(point.event);
   test.passing_column = test.passing;
 }

@@ -50,13 +50,14 @@ class Bounds {
 
   /// Knots lie closer together in the tails, where the density changes fastest.
   Scale with_ramps() const {
-    constexpr double kShares[Scale::kMaxRamps + 1] = {0.001, 0.01, 0.04, 0.1, 0.18, 0.26, 0.34, 0.42, 0.5,
-                                                      0.58,  0.66, 0.74, 0.82, 0.9, 0.96, 0.99, 0.999};
+    constexpr double kShares[Scale::kMaxRamps + 1] = {0.001, 0.01, 0.04, 0.1,  0.18, 0.26, 0.34, 0.42, 0.5,
+                                                      0.58,  0.66, 0.74, 0.82, 0.9,  0.96, 0.99, 0.999};
     Scale scale{quantile(0.5), kShareOfTheLine / std::max(quantile(0.999) - quantile(0.001), 1e-30)};
     for (std::size_t first = 0, next = 1; next < std::size(kShares); ++next) {
       const double from = quantile(kShares[first]), to = quantile(kShares[next]);
       if (to - from < 1e-30) continue;
-      scale.ramps.push_back({from, to, std::clamp(scale.origin, from, to), (kShares[next] - kShares[first]) / (to - from)});
+      scale.ramps.push_back(
+          {from, to, std::clamp(scale.origin, from, to), (kShares[next] - kShares[first]) / (to - from)});
       first = next;
     }
     return scale;

@@ -35,7 +35,8 @@ Costs part_costs(const Overflow& rows, Iterator next, const Selectivity& selecti
   Row hull = rows[*next].row.words;
   for (std::size_t size = 2; size <= kRows - kSmallestPart; ++size) {
     const Row& row = rows[*++next].row.words;
-    for (std::size_t c = 0; c < selectivity.geometry.columns; ++c) hull[c] = selectivity.geometry.unite(c, hull[c], row[c]);
+    for (std::size_t c = 0; c < selectivity.geometry.columns; ++c)
+      hull[c] = selectivity.geometry.unite(c, hull[c], row[c]);
     if (size >= kSmallestPart) costs[size] = selectivity.of(hull) * size;
   }
   return costs;
@@ -50,7 +51,8 @@ unsigned choose_split(const Overflow& rows, const Selectivity& selectivity) {
   double best_cost = INFINITY;
   for (std::size_t column = 0; column < selectivity.geometry.columns; ++column) {
     const Order order = order_by(rows, column);
-    const Costs front = part_costs(rows, order.begin(), selectivity), back = part_costs(rows, order.rbegin(), selectivity);
+    const Costs front = part_costs(rows, order.begin(), selectivity),
+                back = part_costs(rows, order.rbegin(), selectivity);
     for (const std::size_t size : kSizes)
       if (const double cost = front[size] + back[kRows - size]; cost < best_cost) {
         best_cost = cost;

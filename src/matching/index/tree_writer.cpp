@@ -30,7 +30,7 @@ void TreeWriter::create_root(Tree& tree, Width width) {
 
 void TreeWriter::insert(std::span<Descent> descents, Geometry& geometry, Slot& slot, std::uint32_t similar) {
   Leaves& leaves = records_[slot.owner.handle].leaves;
-  for (std::uint32_t place = leaves.all().size(); Descent& descent : descents) {
+  for (std::uint32_t place = leaves.all().size(); Descent & descent : descents) {
     if (descent.node && !should_start_beside(descent, geometry, slot.row.words, {similar, place})) descent.node = 0;
     ++place;
   }

@@ -3,9 +3,9 @@
 #include <span>
 
 #include "base/split_mix.h"
+#include "matching/index/check.h"
 #include "matching/index/kernels.h"
 #include "matching/index/matches.h"
-#include "matching/index/check.h"
 
 namespace weir::match {
 
