@@ -9,7 +9,6 @@ namespace weir::match {
 namespace {
 
 constexpr std::size_t kMaxConditionBytes = 448, kMaxStepBytes = 512, kMaxStepBytesOfAllTerms = 2048;
-constexpr std::size_t kLongestStringSearched = 128;
 constexpr Work kWorkOfALine = 10, kMostWorkOfSteps = 3000;
 
 /// Followed by its keys, or by the two ends of its interval.
@@ -23,17 +22,15 @@ struct StoredCondition {
   std::size_t bytes() const { return sizeof(StoredCondition) + (keys ? keys * sizeof(Key) : sizeof(Interval)); }
 };
 
-/// Takes the place of a name in a step.
-struct StoredName {
-  AttributeId attribute;
-  std::uint32_t is_expression;
-};
-
 std::size_t stored_bytes(const Condition& condition) {
   return sizeof(StoredCondition) + (condition.feature.is_set ? condition.keys.size() : sizeof(Interval));
 }
 
 bool has_steps(const Step& step) { return step.op == Op::all || step.op == Op::any; }
+
+/// A step on an expression stays as it is. Many have a subscriber's own constants in them, so a number for each would
+/// only fill the catalog. Every expression is longer than a number.
+bool is_numbered(const Step& step) { return step.attribute.size() == sizeof(AttributeId); }
 
 /// Calls visit(attribute) for each time that the check names one.
 void for_each_attribute_in(Bytes steps, auto& visit) {
@@ -41,8 +38,8 @@ void for_each_attribute_in(Bytes steps, auto& visit) {
     const Step step = Step::take(steps);
     if (has_steps(step))
       for_each_attribute_in(step.operand, visit);
-    else
-      visit(load<StoredName>(step.attribute.data()).attribute);
+    else if (is_numbered(step))
+      visit(load<AttributeId>(step.attribute.data()));
   }
 }
 
@@ -60,27 +57,30 @@ struct Run {
       const Bytes text = reader.text(condition.attribute, event);
       return is_too_long(text) || ConstraintView{{}, condition.facet, condition.length, keys}.holds(text);
     }
-    Key key = reader.key({condition.attribute, condition.facet, condition.length}, event);
-    if (condition.is_expression && !reader.has_keys(condition.attribute)) [[unlikely]] {
-      const std::optional<Value> value = reader.evaluate(condition.attribute, event);
-      key = value ? *key_of(*value, Facet::number, 0) : kAbsentKey;
-    }
+    const Key key = condition.facet == Facet::number && !condition.is_expression
+                        ? reader.number(condition.attribute, event)
+                        : key_for(condition);
     if (keys.empty()) {
       const auto [low, high] = load<Interval>(operand);
       return (low <= number_of(key)) & (number_of(key) <= high);
     }
-    if (condition.facet == Facet::presence) key = key != kAbsentKey;
     bool is_member = false;
     for (std::size_t at = 0; at < keys.size(); at += sizeof(Key)) is_member |= load<Key>(operand + at) == key;
     return (is_member != condition.is_negated) & (key != kAbsentKey);
   }
 
+  Key key_for(const StoredCondition& condition) {
+    if (condition.facet == Facet::presence) return reader.has(condition.attribute, event);
+    if (!condition.is_expression || reader.has_keys(condition.attribute))
+      return reader.key({condition.attribute, condition.facet, condition.length}, event);
+    const std::optional<Value> value = reader.evaluate(condition.attribute, event);
+    return value ? *key_of(*value, Facet::number, 0) : kAbsentKey;
+  }
+
   bool passes(const Step& step) {
-    const auto [attribute, is_expression] = load<StoredName>(step.attribute.data());
-    if (step.op == Op::present)
-      return (is_expression ? reader.evaluate(attribute, event).has_value() : reader.has(attribute, event)) !=
-             step.negated;
-    const auto value = is_expression ? reader.evaluate(attribute, event) : reader.value(attribute, step.type, event);
+    const auto attribute = load<AttributeId>(step.attribute.data());
+    if (step.op == Op::present) return reader.has(attribute, event) != step.negated;
+    const std::optional<Value> value = reader.value(attribute, step.type, event);
     if (!value) return false;
     const Literal literal = step.type == Facet::text ? Literal{.text = std::get<Bytes>(*value)} : Literal::of(*value);
     if (step.op == Op::like) return is_too_long(literal.text) || like(literal.text, step.operand) != step.negated;
@@ -91,27 +91,35 @@ struct Run {
   /// Whether all the steps pass or, if `any`, one of them.
   bool pass(Bytes steps, bool any) {
     while (!steps.empty()) {
+      const Bytes from = steps;
       const Step step = Step::take(steps);
-      if ((has_steps(step) ? pass(step.operand, step.op == Op::any) : passes(step)) == any) return any;
+      const bool has_passed = has_steps(step) ? pass(step.operand, step.op == Op::any)
+                              : is_numbered(step)
+                                  ? passes(step)
+                                  : run_program(from.substr(0, from.size() - steps.size()), reader.event(event));
+      if (has_passed == any) return any;
     }
     return !any;
   }
 
   /// A test on such a string is taken to pass. The check may still fail for other reasons.
   bool is_too_long(Bytes text) {
-    is_undecided |= text.size() > kLongestStringSearched;
-    return text.size() > kLongestStringSearched;
+    const bool is_long = text.size() > kAssumedStringBytes;
+    is_undecided |= is_long;
+    if (!is_long) searched = std::max(searched, text.size());
+    return is_long;
   }
 
   EventReader& reader;
   std::size_t event;
+  std::size_t& searched;
   bool is_undecided = false;
 };
 
 }  // namespace
 
-Check::Outcome Check::run(EventReader& reader, std::size_t event) const {
-  Run run{reader, event};
+Check::Outcome Check::run(EventReader& reader, std::size_t event, std::size_t& searched) const {
+  Run run{reader, event, searched};
   const char *at = reinterpret_cast<const char*>(this + 1), *end = at + condition_bytes;
   while (at < end) {
     const auto condition = load<StoredCondition>(at);
@@ -139,7 +147,8 @@ void CheckWriter::begin(const Check& common, const Filter& filter, Bytes remaind
   clear();
   common_ = common;
   if (remainder.empty()) return;
-  const Work work = filter.footprint().work_to_check(kLongestStringSearched / 4);
+  const Footprint footprint = filter.footprint();
+  const Work work = footprint.work_to_check(kAssumedStringBytes);
   if (remainder.size() > kMaxStepBytes || remainder.size() * terms > kMaxStepBytesOfAllTerms ||
       work > kMostWorkOfSteps) {
     common_.rest = Check::Rest::remainder;
@@ -147,16 +156,17 @@ void CheckWriter::begin(const Check& common, const Filter& filter, Bytes remaind
   }
   number_attributes(remainder);
   common_.step_bytes = steps_.size();
-  common_.work = work / 2;
+  common_.work = footprint.work_to_check(0);
+  common_.scans = footprint.work_to_check(1) - common_.work;
 }
 
 void CheckWriter::number_attributes(Bytes steps) {
   while (!steps.empty()) {
     Step step = Step::take(steps);
-    StoredName name{};
-    if (!has_steps(step)) {
-      name = {attributes_.acquire(step.attribute), is_expression(step.attribute)};
-      step.attribute = {reinterpret_cast<const char*>(&name), sizeof name};
+    AttributeId attribute = 0;
+    if (!has_steps(step) && !is_expression(step.attribute)) {
+      attribute = attributes_.acquire(step.attribute);
+      step.attribute = {reinterpret_cast<const char*>(&attribute), sizeof attribute};
     }
     const std::size_t opened = step.open(steps_);
     if (has_steps(step))
@@ -188,13 +198,13 @@ Link CheckWriter::add(Conditions term, std::uint32_t undecided, bool is_complete
       block_.append(condition.keys);
     else
       block_.append_fixed(condition.interval);
-    if (facet == Facet::infix) check.work += kLongestStringSearched;
+    if (facet == Facet::infix) check.scans = std::max<std::uint8_t>(check.scans, std::bit_width(condition.size()));
     if (const Attribute& named = catalog_.attributes()[attribute]; named.is_expression)
       check.work += 3 * named.name.size();
   }
   block_.append(steps_.view());
   if (!is_complete) check.rest = Check::Rest::all;
-  check.work += kWorkOfALine * (1 + check.lines());
+  check.work = std::max<Work>(check.work, kWorkOfALine * (1 + check.lines()));
 
   const std::size_t padding = start + check.lines() * Pool::kLineBytes - block_.size();
   block_.room(padding);

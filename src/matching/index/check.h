@@ -20,13 +20,15 @@ struct Check {
   };
 
   std::uint32_t tag, handle;
-  std::uint16_t work;  ///< An estimate.
+  std::uint16_t work;  ///< An estimate, without the searching of strings.
   std::uint16_t condition_bytes, step_bytes;
-  Rest rest;
-  bool may_repeat;  ///< One event may pass several rows of the handle.
+  std::uint8_t scans;  ///< How often it may read a string.
+  Rest rest : 2;
+  bool may_repeat : 1;  ///< One event may pass several rows of the handle.
 
   std::size_t lines() const { return Pool::lines_for(sizeof(Check) + condition_bytes + step_bytes); }
-  Outcome run(EventReader& reader, std::size_t event) const;
+  /// Sets `searched` to the length of the longest string that it searched.
+  Outcome run(EventReader& reader, std::size_t event, std::size_t& searched) const;
   /// Gives up the attributes that it names.
   void release(Catalog& catalog) const;
 };

@@ -30,6 +30,9 @@ class EventReader {
     with_key_function(feature, [&](auto key_of) { key = key_of(event); });
     return key;
   }
+  Key number(AttributeId attribute, std::size_t event) const {
+    return values_for(attribute, Facet::number).keys[event];
+  }
   /// Calls use(function), where function(event) equals key(). This lets a loop over events choose its code only once.
   template <class Use>
   void with_key_function(Feature feature, Use use);

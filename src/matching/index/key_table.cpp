@@ -49,7 +49,7 @@ void KeyTable::erase(Bucket& bucket) {
 
 void KeyTable::count_in(Key key) {
   const std::uint64_t hash = keyed_hash(key);
-  const Cursor cursor = cursor_for(key, hash);
+  const Cursor cursor = hasher().cursor_for(key);
   cursor.sieve_word() |= cursor.sieve_bits();
   ++segment_of(hash)->size;
 }

@@ -12,6 +12,8 @@ namespace weir::match {
 /// small segment, and never pauses to rehash the whole table. A reference to a bucket is valid only until the table
 /// changes.
 class KeyTable {
+  struct Segment;
+
  public:
   explicit KeyTable(Pool& pool);
   KeyTable(const KeyTable&) = delete;
@@ -47,21 +49,25 @@ class KeyTable {
     bool ends_at(const Bucket& slot) const { return slot.empty() + (slot.key() == key); }
   };
 
+  /// All that it takes to begin a lookup. A loop that has a copy keeps it in registers.
+  struct Hasher {
+    Segment* const* directory;
+    std::size_t last_place, mask;
+
+    Cursor cursor_for(Key key) const {
+      const std::uint64_t hash = keyed_hash(key);
+      return {key, directory[hash >> 32 & last_place]->slots(), std::uint16_t(hash & (mask - 1)), std::uint16_t(mask),
+              std::uint16_t(hash >> 16)};
+    }
+  };
+  Hasher hasher() const { return {directory_.data(), directory_.size() - 1, mask_}; }
+
   /// Begins a lookup, and prefetches the key's first cache line.
   Cursor start(Key key) const {
-    const Cursor cursor = cursor_for(key, keyed_hash(key));
+    const Cursor cursor = hasher().cursor_for(key);
     prefetch_line(cursor.slots + cursor.home);
     return cursor;
   }
-
-  /// Begins a lookup, and prefetches the key's word of the sieve, which is far smaller than the slots.
-  Cursor start_sifting(Key key) const {
-    const Cursor cursor = cursor_for(key, keyed_hash(key));
-    prefetch_line(&cursor.sieve_word());
-    return cursor;
-  }
-
-  bool may_have(Key key) const { return cursor_for(key, keyed_hash(key)).passes_sieve(); }
 
   /// The key's bucket, or else an empty one.
   Bucket& find(Key key) const { return start(key).finish(); }
@@ -84,9 +90,6 @@ class KeyTable {
   std::uint16_t home_of(std::uint64_t hash) const { return hash & (mask_ - 1); }
   std::size_t place_of(std::uint64_t hash) const { return hash >> 32 & (directory_.size() - 1); }
   Segment* segment_of(std::uint64_t hash) const { return directory_[place_of(hash)]; }
-  Cursor cursor_for(Key key, std::uint64_t hash) const {
-    return {key, segment_of(hash)->slots(), home_of(hash), std::uint16_t(mask_), std::uint16_t(hash >> 16)};
-  }
   std::uint64_t* sieve_of(Segment* segment) const {
     return reinterpret_cast<std::uint64_t*>(segment->slots() + mask_ + 1);
   }

@@ -153,7 +153,11 @@ void Lookup::start_key_lookups(const Table& table, const EventSet& events) {
         });
 
   KeyLookup *const first = key_lookups_.room(count), *end = first;
-  for (std::size_t i = 0; i < count; ++i) first[i] = {table.buckets.start_sifting(keys[i]), numbers[i]};
+  const KeyTable::Hasher hasher = table.buckets.hasher();
+  for (std::size_t i = 0; i < count; ++i) {
+    first[i] = {hasher.cursor_for(keys[i]), numbers[i]};
+    prefetch_line(&first[i].cursor.sieve_word());
+  }
   for (const KeyLookup lookup : std::span(first, count)) {
     *end = lookup;
     end += lookup.cursor.passes_sieve();
@@ -168,9 +172,26 @@ void Lookup::start_infix_lookups(const Table& table, const EventSet& events) {
   events.for_each([&, attribute = attribute, length = length](std::size_t event) {
     const Bytes text = reader_.text(attribute, event);
     infixes_.clear();
-    for (std::size_t at = 0; at + length <= text.size(); ++at) {
-      const Key key = text_key({&text[at], length});
-      if (table.buckets.may_have(key) && (infixes_.empty() || infixes_.end()[-1] != key)) infixes_.push(key);
+    if (text.size() < length) return;
+    const auto sift = [&](std::size_t count, auto key_at) __attribute__((always_inline)) {
+      const KeyTable::Hasher hasher = table.buckets.hasher();
+      Key previous = kAbsentKey;
+      for (std::size_t at = 0; at < count; ++at) {
+        const Key key = key_at(at);
+        if (hasher.cursor_for(key).passes_sieve() && key != std::exchange(previous, key)) [[unlikely]]
+          infixes_.push(key);
+      }
+    };
+    const std::size_t places = text.size() - length + 1;
+    if (length <= kMaxPlainKeyBytes) {
+      // A key is its bytes and its length, so the next follows from it by dropping a byte and taking one more.
+      Key bytes = text_key(text.substr(0, length - 1)) << 8;
+      sift(places, [&](std::size_t at) {
+        bytes = bytes >> 8 | Key{static_cast<std::uint8_t>(text[at + length - 1])} << 8 * (length - 1);
+        return bytes | Key{length} << event_format::kTopByte;
+      });
+    } else {
+      sift(places, [&](std::size_t at) { return hashed_key({&text[at], length}); });
     }
     if (infixes_.size() > 1) {
       std::ranges::sort(infixes_);
@@ -300,13 +321,18 @@ void Lookup::check_candidates(Matches& matches) {
 [[gnu::always_inline]] inline Verdict Lookup::decide(const Check& check, std::size_t event) {
   Check::Outcome outcome = Check::Outcome::passes;
   if (check.may_repeat && is_decided_[check.handle]) return Verdict::reject;
-  if (observer_) {
-    if (!may_check(check.tag, check.work, event)) return Verdict::stop;
-    if (observer_->wants_only_some && !observer_->wants(check.tag)) return Verdict::reject;
-    const CheckObserver::Marker::Step step(observer_->check_marker, check.tag);
-    outcome = check.run(reader_, event);
-  } else if (check.condition_bytes + check.step_bytes > 0) {
-    outcome = check.run(reader_, event);
+  std::size_t searched = 0;
+  if (!observer_) {
+    outcome = check.run(reader_, event, searched);
+  } else if (observer_->wants_only_some && !observer_->wants(check.tag)) {
+    return may_check(check.tag, kWorkOfAMatch, event) ? Verdict::reject : Verdict::stop;
+  } else {
+    // A check is so short that it can be charged for afterwards.
+    {
+      const CheckObserver::Marker::Step step(observer_->check_marker, check.tag);
+      outcome = check.run(reader_, event, searched);
+    }
+    if (!may_check(check.tag, check.work + check.scans * searched, event)) return Verdict::stop;
   }
   if (outcome == Check::Outcome::fails) return Verdict::reject;
   if (check.may_repeat) {

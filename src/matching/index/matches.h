@@ -19,7 +19,7 @@ class Lookup;
 class CheckObserver {
  public:
   /// Reports a sample of the checks, as a profiler would, so that the figures are right on average and cost very
-  /// little. `work` is to be charged to the filter with that tag, which is about to be run on the event with that
+  /// little. `work` is to be charged to the filter with that tag, which is being run on the event with that
   /// index. If this returns false, that event and the later ones are left unmatched.
   virtual bool on_check(std::uint32_t tag, Work work, std::size_t event) = 0;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
+#include <map>
 #include <numeric>
 
 namespace weir::match {
@@ -90,7 +91,7 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
 
     Plan::Node& node = plan_->nodes[group.node];
     node.recipe = std::move(recipe);
-    boost::unordered_flat_set<std::uint64_t> known;
+    boost::unordered_flat_set<std::uint64_t, KeyedHash> known;
     for (const Member& member : group.members)
       for (const Condition& condition : member.term->conditions) known.insert(condition.kind());
     node.known.assign(known.begin(), known.end());
@@ -103,7 +104,7 @@ Sliced Planner::run(const Records& records, std::span<const std::string> events,
   for (Sliced old = estimate(current, old_cost, unplanned); !old.is_done();) co_yield old.advance();
   for (Sliced fresh = estimate(*plan_, new_cost, none); !fresh.is_done();) co_yield fresh.advance();
   const bool is_outdated = sample_.has_new_encodings() || 200 * unplanned > sample_.terms().size();
-  if (!is_outdated && new_cost + 2 * kLeastSaving > 0.85 * old_cost) plan_.reset();
+  if (!is_outdated && new_cost + 2 * kLeastSaving > 0.9 * old_cost) plan_.reset();
 }
 
 std::size_t Planner::reach_of(std::span<const Member> members) const {
@@ -225,7 +226,7 @@ std::optional<std::size_t> Planner::best_column(const Group& group, const Recipe
     }
   }
   const auto best = std::ranges::max_element(saved);
-  if (best != saved.end() && *best >= kFewestPairs && kCostOfACheck * rows(*best) > 2 * kCostOfAVisit + kLeastSaving)
+  if (best != saved.end() && *best >= kFewestPairs && kCostOfACheck * rows(*best) > kCostOfAVisit)
     return best - saved.begin();
 
   // A row that is wide open in a column by which a large tree is sorted makes all the nodes above it overlap.
@@ -271,8 +272,8 @@ Sliced Planner::estimate(Plan& plan, double& cost, std::size_t& unplanned) const
   struct Tally {
     double terms = 0, conditions = 0, reach = 0, passing = 0;
   };
-  boost::unordered_flat_map<std::uint64_t, Tally> by_layout;
-  boost::unordered_flat_map<std::uint64_t, double> cost_by_table;
+  std::map<std::uint64_t, Tally> by_layout;
+  std::map<std::uint64_t, double> cost_by_table;
   for (const Sample::Term& term : sample_.terms()) {
     const std::size_t unplanned_before = plan.unplanned();
     const Recipe& recipe = plan.recipe_for(term.conditions);
