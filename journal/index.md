@@ -1,7 +1,7 @@
 # The index
 
 **Status: stands.** Filters are found by a hash table on their most selective set of values, and then by an R-tree over their
-ranges. [shapes.md](shapes.md) added special cases for other kinds of filter.
+ranges. [general-index.md](general-index.md) says how keys and columns are now chosen.
 
 One index answers "which subscriptions?" at an edge and "which children?" upstream, for any attributes, with changes a
 third as frequent as events and no pause of a millisecond.

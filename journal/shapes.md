@@ -1,6 +1,6 @@
 # Loads of other shapes
 
-**Status: stands.** Six loads unlike Tidewater were written, and the index and the summaries gained special cases for them.
+**Status: the loads stand; the index's special cases were replaced by [the general index](general-index.md).** Six loads unlike Tidewater were written, and the index and the summaries gained special cases for them.
 [Those loads still miss the latency target](../docs/performance.md#what-limits-it).
 
 **The problem.** Everything had been tuned on Tidewater, and the one other load, telemetry, fell 10 s behind at full size. So
