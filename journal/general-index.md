@@ -37,7 +37,7 @@ every new load found a new cliff. Matching also wrote to the index, so threads c
 ## The R-tree and uneven attributes
 
 On one random load of six bands, an event visited 900 nodes. The rows and events of the large trees of twelve loads were written out, and
-built again in a small simulation (`experiments/index-tree-shapes.cpp`). Nodes visited for each event:
+built again in a small simulation. Nodes visited for each event:
 
 | Tree | Plain widths, as before | Plus the usual band's width | Cost by ratio of volumes | **Widths as shares of events** | Built top down | Top down, by shares |
 |---|--:|--:|--:|--:|--:|--:|
