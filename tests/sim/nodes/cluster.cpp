@@ -63,6 +63,11 @@ Machine& Cluster::replace(Machine& old, bool keeps_address) {
   return machine;
 }
 
+void Cluster::set_copies(std::string_view copies) {
+  plan_.settings[setting::copies] = copies;
+  for (Machine& machine : machines_) machine.settings()[setting::copies] = copies;
+}
+
 std::vector<Machine*> Cluster::machines() {
   std::vector<Machine*> present;
   for (Machine& machine : machines_)

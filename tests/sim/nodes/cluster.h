@@ -46,6 +46,9 @@ class Cluster {
   /// Starts a machine with that one's name, an empty disk and, as a rule, a new address. The old one is left as it is.
   Machine& replace(Machine& old, bool keeps_address = false);
 
+  /// Changes that setting for every machine's next start.
+  void set_copies(std::string_view copies);
+
   /// Starts `weir init`.
   InitCommand& init(std::set<std::string> without = {}) {
     return inits_.emplace_back(network_, etcd_, std::move(without));

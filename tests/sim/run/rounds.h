@@ -17,6 +17,7 @@ void kill_for_good(Run& run);
 void replace_broker(Run& run);
 bool lose_host(Run& run);
 bool lose_site(Run& run);
+bool switch_copies(Run& run);
 void outage(Run& run);
 void failing_disk(Run& run);
 void broken_link(Run& run);

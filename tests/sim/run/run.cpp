@@ -72,6 +72,11 @@ void play_round(Run& run) {
   run.nemesis.fault_burst(true);
 }
 
+bool play_round_of_sites(Run& run) {
+  if (run.world.random("run.copies_switched").percent(10)) return switch_copies(run);
+  return !run.world.random("run.site_lost").percent(50) && lose_site(run);
+}
+
 Violations play(Run& run, const RunOptions& options) {
   run.cluster.history().disk_was_full = has_little_room(run.cluster.plan());
   run.workload.set_running(true);
@@ -92,7 +97,7 @@ Violations play(Run& run, const RunOptions& options) {
       break;
     if (options.forks_etcd)
       fork_etcd(run);
-    else if (!options.loses_sites || run.world.random("run.site_lost").percent(50) || !lose_site(run))
+    else if (!options.loses_sites || !play_round_of_sites(run))
       play_round(run);
     // Half of the runs end with no traffic, so that no later event can reveal a gap that a broker has missed.
     if (rounds == 1 && run.world.random("run.ends_quietly").percent(50)) run.workload.set_running(false);
