@@ -32,6 +32,9 @@ learner that fails it, drops one if the mode changes meanwhile, and asserts it i
 | Each records its setting in the membership, and all must agree | One dead broker blocks a switch |
 | **The same, and the majority decides** | Chosen. A broker with a stale file changes nothing, and status names it |
 
+The first version recorded the setting while enrolling. A round that switches modes under faults then hung in 4 of 1,500 seeds: a rebuild of etcd waited for a
+broker that could not enrol until the rebuild had ended. It is now recorded afterwards.
+
 ## Which sites are near
 
 The first broker of each site records its round trips in the membership, so the layout stays a pure function of that. Writing them once was simpler,
@@ -41,6 +44,13 @@ differs by a quarter and 2 ms. The same margin makes 16 and 18 ms equal, so C's 
 ## Results
 
 - One of three sites frozen for good at half of Tidewater's load, on 9 brokers with TLS, in one run on a busy machine: the longest delay was 1.6 s, with nothing wrong.
+- `bench/load/sites` at a fifth of Tidewater's load, in turn on a busy machine, in ms. The p99 is over 25, so `one-site` stays the default:
+
+  | | Delivery p50 | Delivery p99 | Change p50 | Change p99 |
+  |---|---|---|---|---|
+  | One site | 7.3, 9.7 | 22.5, 24.6 | 37, 41 | 51, 54 |
+  | Two sites | 16.9, 13.3 | 33.8, 27.6 | 42, 36 | 100, 90 |
+
 - `weir_sim --sites` passed 2,499 of its first 2,500 seeds. In the other, a drain had left two sites in service, and no set of witnesses survives the loss of either.
   The round now requires three, and `weir status` says what a loss would cost with two.
 

@@ -13,8 +13,7 @@ bool is_listed(const Membership& membership, const Member& self) {
   const BrokerId id = membership.find(self.name);
   return id != kNoBroker && membership[id].peer_address == self.peer_address &&
          membership[id].client_address == self.client_address && membership[id].http_address == self.http_address &&
-         membership[id].machine == self.machine && !membership[id].is_stopped &&
-         membership[id].asks_for_two_sites == self.asks_for_two_sites;
+         membership[id].machine == self.machine && !membership[id].is_stopped;
 }
 
 }  // namespace
@@ -34,7 +33,10 @@ MembershipWatcher::MembershipWatcher(Context& context, Directory& directory, Mem
 
 void MembershipWatcher::work() {
   if (enrolling_ || !context_.clock.housekeeping) return;
-  if (enrolled()) return answer_challenges();
+  if (enrolled()) {
+    record_copies();
+    return answer_challenges();
+  }
   if (owner.is_directory_being_rebuilt()) challenge_during_rebuild();
   if (enrolled()) return;
   enrolling_ = true;
@@ -72,7 +74,6 @@ void MembershipWatcher::enrol(const Directory::Value& current) {
     listed.client_address = self_.client_address;
     listed.http_address = self_.http_address;
     listed.machine = self_.machine;
-    listed.asks_for_two_sites = self_.asks_for_two_sites;
   }
   write(*membership, current);
 }
@@ -160,6 +161,17 @@ void MembershipWatcher::answer_challenges() {
     is_answering_ = BrokerId{id} == context_.cluster.self || (owner.is_linked(BrokerId{id}) && now >= vouch_at_);
     if (is_answering_) update(members[id].name, refuse, [this](Error) { is_answering_ = false; });
   }
+}
+
+/// This is no part of enrolling, because a rebuild of etcd takes no write until every broker has enrolled.
+void MembershipWatcher::record_copies() {
+  const Member& listed = context_.cluster.membership[context_.cluster.self];
+  if (listed.asks_for_two_sites == self_.asks_for_two_sites || std::exchange(is_recording_copies_, true)) return;
+  const auto change = [this](Member& member) {
+    member.asks_for_two_sites = self_.asks_for_two_sites;
+    return Error{};
+  };
+  update(self_.name, change, [this](const Error&) { is_recording_copies_ = false; });
 }
 
 void MembershipWatcher::write(const Membership& membership, const Directory::Value& current) {

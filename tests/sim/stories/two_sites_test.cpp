@@ -128,6 +128,17 @@ TEST_P(LostSite, AcknowledgesNothingWhileItIsCutOff) {
   acknowledged(change);
 }
 
+TEST_F(TwoSites, ABrokerThatIsGivenAnotherValueTakesPartInARebuildOfEtcd) {
+  begin();
+  broker("a1").crash();
+  cluster->etcd().lose_data();
+  pass(5s);
+  cluster->set_copies("one-site");
+  broker("a1").start();
+  until_replicated();
+  EXPECT_THAT(status_of(*cluster, 1s).warnings, testing::Contains(testing::HasSubstr("was given only to a1")));
+}
+
 TEST_F(TwoSites, ARunningClusterSwitchesEitherWayByRestarts) {
   plan.settings[setting::copies] = "one-site";
   begin();
