@@ -39,8 +39,10 @@ bool is_snapshot_worthwhile(const Journal& journal, const EntryChain& chain, con
   };
   // The state may have shrunk, and then a snapshot that takes most of the room is itself what there is to free.
   // The entries since then keep their segments in use too, and must be let go of before those have taken all the room.
-  const std::uint64_t most_kept =
-      std::clamp<std::uint64_t>(journal.spare_bytes(), snapshot.bytes() / 8, snapshot.bytes() / 2);
+  // On a full disk even a few segments may be all that is lacking, and no more entries may ever come.
+  const std::uint64_t least_kept =
+      is_full ? std::min<std::uint64_t>(snapshot.bytes() / 8, segment_bytes) : snapshot.bytes() / 8;
+  const std::uint64_t most_kept = std::clamp<std::uint64_t>(journal.spare_bytes(), least_kept, snapshot.bytes() / 2);
   if (!records.empty() && chain.head() != snapshot.offset() && records.front().segment <= journal.space().remove_now &&
       journal.segments_since(records.back()) * segment_bytes > most_kept)
     return true;
