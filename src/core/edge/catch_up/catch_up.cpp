@@ -98,7 +98,7 @@ void CatchUp::expect(Session& session, bool is_resuming) {
 }
 
 void CatchUp::join(Session& session) {
-  WEIR_CHECK(session.state == State::joining && session.is_loaded() && session.batch_size() == 0);
+  WEIR_CHECK(session.state == State::joining && session.join_fence() != 0 && session.batch_size() == 0);
   Session::Progress& progress = session.progress.edit();
   progress.joined = offsets_.current();
   if (progress.has_gap || (progress.sent && !session.record().selectors.empty()))
@@ -110,7 +110,7 @@ void CatchUp::join(Session& session) {
 void CatchUp::make_live(Session& session) {
   Session::Progress& progress = session.progress.edit();
   WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
-  WEIR_CHECK(!progress.has_gap && !progress.replayed && !session.is_holding() && session.batch_size() == 0);
+  WEIR_CHECK(!progress.has_gap && !progress.replayed);
   session.state = State::live;
   progress.is_ahead_of_sent = false;
   progress.joined = nullptr;
@@ -181,7 +181,7 @@ void CatchUp::on_connection_full(const ClientConnection& connection) {
 }
 
 void CatchUp::fall_behind(Session& session, OffsetVector sent) {
-  WEIR_CHECK(sent && session.is_active() && session.is_loaded());
+  WEIR_CHECK(sent && session.is_active() && session.join_fence() != 0);
   dispatcher_.writer().discard_held(session);
   Session::Progress& progress = session.progress.edit();
   progress.sent = std::move(sent);
@@ -241,6 +241,19 @@ OffsetVector CatchUp::check_barrier(Session& session, flow::FenceNumber fence) {
   if (progress.is_ahead_of_sent) flows_.context.telemetry.notice("barrier_reached", session.record().name);
   progress.is_ahead_of_sent = false;
   return reached;
+}
+
+/// The edge's summary has covered the new filters since the barrier. A replay that was asked for before that ends
+/// before it, so only the group's own summary could leave out what they need.
+void CatchUp::prepare_for_change(Session& session) {
+  for (ReplayGroup& replay_group : replay_groups_) {
+    if (!replay_group.has(&session)) continue;
+    replay_group.has_changed_filters = true;
+    if (!replay_group.summary && !replay_group.encoded_summary) return;
+    for (std::unique_ptr<Replay>& replay : replay_group.replays) replay.reset();
+    replay_group.summary.reset();
+    replay_group.encoded_summary.reset();
+  }
 }
 
 // ---- Replaying ----
@@ -409,7 +422,9 @@ bool CatchUp::has_failed_over(const Session& session) const {
 /// and only that broker's few failover targets want it, so a relay would fetch all events with nobody to share them.
 bool CatchUp::should_read_primaries(const ReplayGroup& replay_group, const Offsets& now) const {
   const Context& context = flows_.context;
-  return context.clock.now - context.clock.started > context.settings[setting::failback_delay] &&
+  // An edge that floods, as it does for borrowed filters, is sent every event anyway.
+  return !upstream_.is_flooding() && replay_group.sources() == BorrowedIndexes::kOwn &&
+         context.clock.now - context.clock.started > context.settings[setting::failback_delay] &&
          std::ranges::all_of(replay_group.members,
                              [&](const SessionRef& member) { return has_failed_over(*member); }) &&
          replay_group.bytes_of_filters() <=
@@ -437,6 +452,13 @@ std::uint64_t CatchUp::ReplayGroup::bytes_of_filters() const {
   return bytes;
 }
 
+BorrowedIndexes::Sources CatchUp::ReplayGroup::sources() const {
+  BorrowedIndexes::Sources sources = 0;
+  for (const SessionRef& member : members)
+    if (has(member)) sources |= 1u << member->borrows_from();
+  return sources;
+}
+
 bool CatchUp::ReplayGroup::has_several_tenants() const {
   const auto first = std::ranges::find_if(members, std::bind_front(&ReplayGroup::has, this));
   return std::any_of(first, members.end(),
@@ -457,7 +479,7 @@ std::unique_ptr<Summary> CatchUp::ReplayGroup::summarise(LoadMarker& marker) con
 }
 
 const Summary& CatchUp::summary_of(ReplayGroup& replay_group) {
-  if (!replay_group.summary && replay_group.has_at_most(kMostFiltersToSummarise))
+  if (!replay_group.summary && !replay_group.has_changed_filters && replay_group.has_at_most(kMostFiltersToSummarise))
     replay_group.summary = replay_group.summarise(dispatcher_.filters().load_marker());
   return replay_group.summary ? *replay_group.summary : upstream_.summary();
 }
@@ -473,9 +495,16 @@ std::unique_ptr<Replay> CatchUp::replay_for(ReplayGroup& replay_group, flow::Str
 void CatchUp::deliver(ReplayGroup& replay_group, const flow::Batch& batch) {
   // A gap here would be a silent loss, and a step back would repeat events.
   WEIR_CHECK(batch.from <= replay_group.cursor[batch.stream] && replay_group.cursor[batch.stream] < batch.to);
-  if (batch.lost)
-    for (const SessionRef& member : replay_group.members)
-      if (replay_group.has(member)) stop_at_gap(*member, batch);
+  if (batch.lost) {
+    for (const SessionRef& member : replay_group.members) {
+      if (!replay_group.has(member)) continue;
+      // What it holds from before the gap may yet be discarded, so it meets the gap once its change has been answered.
+      if (member->batch_size())
+        drop_from_replay(*member);
+      else
+        stop_at_gap(*member, batch);
+    }
+  }
   if (replay_group.next_review == kNever) schedule_review(replay_group);
   replay_group.batch.stream = batch.stream;
   replay_group.batch.to = batch.to;
@@ -489,7 +518,8 @@ void CatchUp::deliver(ReplayGroup& replay_group, const flow::Batch& batch) {
 /// A checkpoint can stand only between two entries, since all the events of an entry have the same offset.
 bool CatchUp::deliver_entries(ReplayGroup& replay_group) {
   ReplayGroup::Batch& batch = replay_group.batch;
-  const std::size_t end = end_of_entries(batch.events, batch.next, checkpoints_.spacing_bytes());
+  const std::size_t spacing = checkpoints_.spacing_bytes();
+  const std::size_t end = end_of_entries(batch.events, batch.next, std::max(replay_group.step_bytes, spacing));
   const std::size_t first = batch.next;
   batch.next =
       dispatcher_.deliver_replayed(batch.events, first, batch.stream, replay_group.cursor, batch.long_searches, end);
@@ -498,8 +528,14 @@ bool CatchUp::deliver_entries(ReplayGroup& replay_group) {
   if (batch.next < end) return false;
   Offset& cursor = replay_group.cursor[batch.stream];
   cursor = end == batch.events.size() ? batch.to : std::max(cursor, batch.events[end - 1].offset);
-  for (ClientConnection* connection : dispatcher_.writer().written())
+  bool has_checkpoint = false;
+  for (ClientConnection* connection : dispatcher_.writer().written()) {
+    const std::uint64_t last = connection->checkpoints().last_number;
     checkpoints_.send_if_much_was_delivered(*connection);
+    has_checkpoint |= connection->checkpoints().last_number != last;
+  }
+  const std::size_t longer = std::min(2 * std::max(replay_group.step_bytes, spacing), 16 * spacing);
+  replay_group.step_bytes = has_checkpoint ? replay_group.step_bytes / 2 : longer;
   return true;
 }
 
@@ -532,31 +568,43 @@ void CatchUp::resume_batch(ReplayGroup& replay_group) {
   if (!replay_group.is_paused) deliver_slice(replay_group);
 }
 
-bool CatchUp::read_log(ReplayGroup& replay_group, flow::Stream stream) {
+bool CatchUp::read_batch(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget) {
   std::unique_ptr<Replay>& replay = replay_group.replays[stream];
-  for (;; replay.reset()) {
-    if (!replay) {
-      if (replay_group.waits_on(stream)) return false;
-      // If the buffer drops its oldest events during this replay, the loop starts another for those.
-      const Offset until =
-          std::max(replay_group.joined[stream], catch_up_buffer_.start(stream, offsets_.cursor(stream)));
-      if (replay_group.cursor[stream] >= until) return true;
-      replay = replay_for(replay_group, stream, until);
-    }
-    while (const auto batch = replay->next()) {
-      deliver(replay_group, batch->get());
-      if (replay_group.is_within_batch) return false;
-    }
-    if (!replay->is_done()) return false;
+  const Offset cursor = replay_group.cursor[stream];
+  if (!replay) {
+    if (replay_group.waits_on(stream)) return false;
+    // If the buffer drops its oldest events during this replay, another is started for those.
+    const Offset until = std::max(replay_group.joined[stream], catch_up_buffer_.start(stream, offsets_.cursor(stream)));
+    if (cursor < until) replay = replay_for(replay_group, stream, until);
   }
+  std::optional<flow::Batch> batch = replay ? std::nullopt : catch_up_buffer_.after(stream, cursor);
+  if (budget <= 0 && (batch || (replay && replay->has_batch()))) {
+    flows_.context.clock.wake_at(flows_.context.clock.now);
+    return false;
+  }
+  const std::optional<flow::OwnedBatch> from_log = replay ? replay->take() : std::nullopt;
+  if (from_log) batch = from_log->get();
+  if (!batch) return false;
+  if (replay && replay->is_done()) replay.reset();
+  budget -= batch->events.size() + 1;
+  deliver(replay_group, *batch);
+  return true;
 }
 
-void CatchUp::read_catch_up_buffer(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget) {
-  while (const auto batch = catch_up_buffer_.after(stream, replay_group.cursor[stream])) {
-    if (replay_group.waits_on(stream) || replay_group.is_within_batch) return;
-    if (budget <= 0) return flows_.context.clock.wake_at(flows_.context.clock.now);
-    budget -= batch->events.size();
-    deliver(replay_group, *batch);
+/// The streams take turns, a batch at a time, so that the oldest events of all come before the newest of any.
+void CatchUp::read_streams(ReplayGroup& replay_group) {
+  // The group reads far more than has just arrived, so that it gains however long the edge's turns are.
+  constexpr std::size_t kForEachLiveByte = 4, kMostWorkers = 4;
+  const Context& context = flows_.context;
+  const std::size_t chunks = 2 * std::min(context.workers.count(), kMostWorkers) - 1;
+  std::ptrdiff_t budget = chunks * context.settings[setting::chunk_bytes] + kForEachLiveByte * newly_buffered_bytes_;
+  const flow::Stream streams = replay_group.cursor.size();
+  for (flow::Stream stream = replay_group.first_stream, without_a_batch = 0;
+       without_a_batch < streams && !replay_group.is_within_batch; stream = (stream + 1) % streams) {
+    ++without_a_batch;
+    if (!read_batch(replay_group, stream, budget)) continue;
+    without_a_batch = 0;
+    replay_group.first_stream = (stream + 1) % streams;
   }
 }
 
@@ -632,25 +680,13 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
   const bool is_stalled =
       flows_.context.clock.now - replay_group.last_delivery > flows_.context.settings[setting::heartbeat_timeout];
   if (is_stalled) replay_group.barrier = nullptr;
-  // The group reads more than has just arrived, so that it gains however long the edge's turns are.
-  std::ptrdiff_t budget = flows_.context.settings[setting::chunk_bytes] + 2 * newly_buffered_bytes_;
-  bool has_caught_up = true;
-  // It begins after the stream at which it last ran out of time, so that none is starved.
-  const flow::Stream streams = replay_group.cursor.size(), first = replay_group.first_stream;
-  for (flow::Stream step = 0; step < streams; ++step) {
-    const flow::Stream stream = (first + step) % streams;
-    if (read_log(replay_group, stream)) read_catch_up_buffer(replay_group, stream, budget);
-    if (replay_group.is_within_batch) {
-      replay_group.first_stream = stream + 1;
-      return is_empty();
-    }
-    has_caught_up &= replay_group.cursor[stream] == offsets_.cursor(stream);
-  }
+  read_streams(replay_group);
+  if (replay_group.is_within_batch) return is_empty();
   if (replay_group.barrier && !is_short_of(replay_group.cursor, *replay_group.barrier)) {
     replay_group.barrier = nullptr;
     flows_.context.clock.wake_at(flows_.context.clock.now);
   }
-  if (!has_caught_up) return is_empty();
+  if (replay_group.cursor != *offsets_.current()) return is_empty();
   const OffsetVector reached = offset_vector_at(replay_group.cursor);
   for (const SessionRef& member : replay_group.members) {
     if (!replay_group.has(member)) continue;
@@ -661,7 +697,7 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
       continue;
     }
     member->progress.edit().replayed = nullptr;
-    member->progress.edit().sent = reached;
+    if (!member->batch_size()) member->progress.edit().sent = reached;
     make_live(*member);
   }
   flows_.context.telemetry.notice("caught_up", std::to_string(replay_group.members.size()) + " sessions");
@@ -683,7 +719,7 @@ void CatchUp::work() {
       std::max<std::size_t>(std::ranges::count(replay_groups_, false, &ReplayGroup::is_paused), 1);
   replay_groups_.remove_if([&](ReplayGroup& replay_group) {
     const bool is_shared = replay_group.has_several_tenants();
-    dispatcher_.begin_replay(sharing, is_shared);
+    dispatcher_.begin_replay(sharing, is_shared, replay_group.sources());
     if (!is_shared) return advance(replay_group);
     const MatchingWork before = dispatcher_.work_of_replays();
     if (advance(replay_group)) return true;

@@ -67,6 +67,9 @@ class CatchUp {
   /// The client then has nothing from beyond those. Otherwise it returns null.
   OffsetVector check_barrier(Session& session, flow::FenceNumber fence);
 
+  /// A change batch is about to open at those offsets. The session keeps its place in its replay group.
+  void prepare_for_change(Session& session);
+
   // ---- Replaying ----
 
   /// Whether any session is waiting for a replay group.
@@ -88,6 +91,8 @@ class CatchUp {
     /// Up to here the catch-up buffer may lack what some member is owed.
     Offsets joined;
     std::vector<SessionRef> members;  ///< It still lists those that have left. See has().
+    /// Its members' records no longer say what they need, so it must go by the edge's summary.
+    bool has_changed_filters = false;
     std::unique_ptr<Summary> summary;
     std::optional<EncodedSummary> encoded_summary;  ///< Set only if should_read_primaries().
     std::vector<std::unique_ptr<Replay>> replays;   ///< By stream. Null while it is not reading that log.
@@ -101,6 +106,8 @@ class CatchUp {
     Instant next_review = kNever;
     Offsets reviewed;
     ReplayCosts costs;
+    /// How many bytes of events it matches between two chances of a checkpoint. Many are quicker to match together.
+    std::size_t step_bytes = 0;
 
     /// The batch that is being delivered. One that is too much for a turn takes several, and `cursor` moves at its end.
     struct Batch {
@@ -116,6 +123,7 @@ class CatchUp {
     bool has_at_most(std::size_t filters) const;
     std::uint64_t bytes_of_filters() const;
     bool has_several_tenants() const;
+    BorrowedIndexes::Sources sources() const;
     std::unique_ptr<Summary> summarise(LoadMarker& marker) const;
     bool waits_on(flow::Stream stream) const { return barrier && cursor[stream] >= (*barrier)[stream]; }
     bool has(const SessionRef& session) const { return session->progress().replayed == &cursor; }
@@ -154,9 +162,9 @@ class CatchUp {
   std::unique_ptr<Replay> replay_for(ReplayGroup& replay_group, flow::Stream stream, Offset until);
   /// Returns true if the replay group has caught up, or has no members left.
   bool advance(ReplayGroup& replay_group);
-  /// Returns true if it has no more to read of that log, for now.
-  bool read_log(ReplayGroup& replay_group, flow::Stream stream);
-  void read_catch_up_buffer(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget);
+  void read_streams(ReplayGroup& replay_group);
+  /// Delivers the stream's next batch, from its log or from the buffer. Returns false if it cannot just now.
+  bool read_batch(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget);
   void deliver(ReplayGroup& replay_group, const flow::Batch& batch);
   void deliver_slice(ReplayGroup& replay_group);
   /// Delivers the next few whole entries of the batch. Returns false if the turn's time ran out first.
