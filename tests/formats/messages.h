@@ -44,7 +44,8 @@ void for_each_message(Visit&& visit) {
   visit("weir.flow.Attach", flow::Attach{});
   visit("weir.flow.RelayReplay", flow::RelayReplay{});
   visit("weir.flow.Pause", flow::Pause{});
-  visit("weir.flow.Sublanes", flow::Sublanes{});
+  visit("weir.flow.Streams", flow::Streams{});
+  visit("weir.flow.MoveStream", flow::MoveStream{});
   visit("weir.flow.Entries", flow::Entries{});
   visit("weir.flow.SummarySynced", flow::SummarySynced{});
   visit("weir.flow.Fence", flow::Fence{});

@@ -60,7 +60,7 @@ json::array links_of(Roles& roles) {
         [&, log = log](const Child&) { return raw(log) % context.cluster.membership.shape.lanes; });
   for (auto& [tier, relay] : roles.relays)  // A flow that carries several lanes is listed under the first.
     add(relay.downstream(), "relay", [&, &relay = relay](const Child& child) {
-      return std::countr_zero(relay.sublanes_of(child)) % context.cluster.membership.shape.lanes;
+      return relay.first_stream_of(child) % context.cluster.membership.shape.lanes;
     });
   return links;
 }

@@ -1,6 +1,7 @@
 #include "core/cluster/layout.h"
 
 #include <algorithm>
+#include <bit>
 #include <map>
 #include <optional>
 #include <set>
@@ -152,26 +153,55 @@ std::uint32_t Layout::relay_tiers(BrokerId broker) const {
   return site_of(broker).size() > relay_fanout_ ? 2 : 1;
 }
 
+/// For the second tier, a site's brokers are divided round-robin into blocks, each with relays of its own.
+std::size_t Layout::relay_blocks(BrokerId child, std::uint32_t tier) const {
+  return tier == 1 || relay_fanout_ == 0 ? 1 : (site_of(child).size() + relay_fanout_ - 1) / relay_fanout_;
+}
+
+/// The brokers that may be the child's relays in that tier, beginning with those of the lanes.
+std::vector<BrokerId> Layout::relay_ring(BrokerId child, std::uint32_t tier) const {
+  const std::vector<BrokerId>& site = site_of(child);
+  const std::size_t blocks = relay_blocks(child, tier);
+  std::vector<BrokerId> ring;
+  for (std::size_t rank = rank_in_site(child) % blocks; rank < site.size(); rank += blocks) ring.push_back(site[rank]);
+  // The busiest roles have the slots at the start.
+  if (tier == 1 || relay_fanout_ == 0)
+    std::ranges::rotate(ring, ring.begin() + 2 * streams_in_site() % ring.size());
+  else
+    std::ranges::reverse(ring);
+  return ring;
+}
+
 std::vector<BrokerId> Layout::relays(BrokerId child, std::uint32_t lane, std::uint32_t tier) const {
-  const auto& ring = site_of(child);
-  const std::size_t lanes = membership_.shape.lanes, first_slot = 2 * streams_in_site();
+  const std::vector<BrokerId> ring = relay_ring(child, tier);
+  const std::size_t standbys = tier == 1 || relay_fanout_ == 0 ? streams_in_site() : 0;
   std::vector<BrokerId> list;
-  if (tier == 1 || relay_fanout_ == 0) {
-    extend(list, ring, first_slot + lane, 1);
-    extend(list, ring, first_slot + lanes + streams_in_site() + lane, kLocalChoices - 2);
-  } else {
-    // The site's brokers are divided round-robin into blocks. A block's relays are taken from its end, because the
-    // busiest roles have the slots at its start.
-    const std::size_t blocks = (ring.size() + relay_fanout_ - 1) / relay_fanout_;
-    std::vector<BrokerId> block;
-    for (std::size_t rank = rank_in_site(child) % blocks; rank < ring.size(); rank += blocks)
-      block.push_back(ring[rank]);
-    std::ranges::reverse(block);
-    extend(list, block, lane, 1);
-    extend(list, block, lanes + lane, kLocalChoices - 2);
-  }
+  extend(list, ring, lane, 1);
+  extend(list, ring, membership_.shape.lanes + standbys + lane, kLocalChoices - 2);
   if (!std::ranges::count(list, child)) list.push_back(child);
   return list;
+}
+
+std::uint32_t Layout::most_spread(BrokerId child, std::uint32_t tier) const {
+  constexpr std::size_t kFewestChildren = 3;
+  const std::size_t brokers = site_of(child).size() / relay_blocks(child, tier), lanes = membership_.shape.lanes;
+  return brokers <= lanes ? 0 : std::bit_floor(std::clamp<std::size_t>(brokers / kFewestChildren, 1, brokers - lanes));
+}
+
+std::optional<BrokerId> Layout::own_relay(BrokerId child, std::uint32_t stream, std::uint32_t spread,
+                                          std::uint32_t tier) const {
+  if (spread == 0) return std::nullopt;
+  std::vector<BrokerId> ring = relay_ring(child, tier);
+  ring.erase(ring.begin(), ring.begin() + std::min<std::size_t>(membership_.shape.lanes, ring.size()));
+  if (ring.empty()) return std::nullopt;
+  // The parts' relays lie evenly around the ring. Doubling the spread leaves half of the children where they are.
+  const std::size_t place = rank_in_site(child) / relay_blocks(child, tier);
+  std::size_t start = stream;
+  for (std::uint32_t bit = 1; bit < spread; bit *= 2)
+    if (place & bit) start += ring.size() / (2 * bit);
+  std::vector<BrokerId> list;
+  extend(list, ring, start, 1);
+  return list.empty() ? std::nullopt : std::optional(list.front());
 }
 
 LogId Layout::stream_for(BrokerId broker, std::uint32_t nth) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "core/cluster/membership.h"
@@ -25,6 +26,10 @@ class Layout {
   std::uint32_t relay_tiers(BrokerId broker) const;
   /// Where `child` finds the lane's relay of that tier. It ends with `child`, which can always be its own relay.
   std::vector<BrokerId> relays(BrokerId child, std::uint32_t lane, std::uint32_t tier) const;
+  /// The most relays that one stream may have to itself. It is zero if there are no brokers besides the lanes' relays.
+  std::uint32_t most_spread(BrokerId child, std::uint32_t tier) const;
+  /// Which of the `spread` relays that the stream has to itself is the child's. There is none if `spread` is zero.
+  std::optional<BrokerId> own_relay(BrokerId child, std::uint32_t stream, std::uint32_t spread, std::uint32_t tier) const;
 
   /// The stream for the nth new publisher that comes to `broker`: near it, and spread evenly however clients arrive.
   LogId stream_for(BrokerId broker, std::uint32_t nth) const;
@@ -48,6 +53,8 @@ class Layout {
   }
   std::size_t rank_in_site(BrokerId broker) const { return ranks_[raw(broker)]; }
   std::uint32_t streams_in_site() const;
+  std::size_t relay_blocks(BrokerId child, std::uint32_t tier) const;
+  std::vector<BrokerId> relay_ring(BrokerId child, std::uint32_t tier) const;
   std::vector<BrokerId> failover_targets_in_site(BrokerId broker) const;
   std::vector<BrokerId> stream_holders(LogId stream) const;
   std::vector<BrokerId> group_holders(LogId group) const;

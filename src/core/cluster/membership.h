@@ -49,12 +49,8 @@ struct Shape {
   static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
   std::uint32_t sites = 1;
   std::uint32_t streams = 1;  ///< Stream s lives in site s % sites.
-  std::uint32_t lanes = 1;    ///< Stream s travels in lane s % lanes.
+  std::uint32_t lanes = 1;    ///< Stream s shares the relay of lane s % lanes, unless it is heavy.
   std::uint32_t groups_per_broker = 4;
-
-  /// A lane is two sublanes, if it has the streams for that. They take different relays only while its own is down.
-  /// Stream s is in sublane s % sublanes(), and sublane t in lane t % lanes.
-  std::uint32_t sublanes() const { return 2 * lanes <= std::min(streams, 64u) ? 2 * lanes : lanes; }
 
   /// Returns a shape that suits a cluster of this size.
   static Shape suggested(std::uint32_t brokers, std::uint32_t sites);

@@ -44,6 +44,7 @@ class ChildEnd {
   virtual void on(const flow::Batch& batch) = 0;
   virtual void on(const flow::Advertisement&) {}
   virtual void on(const flow::ShortOfRoom&) {}
+  virtual void on(const flow::MoveStream&) {}
   void on(const flow::FlowEnded&);
 
  protected:

@@ -17,10 +17,8 @@ using Stream = std::uint32_t;
 /// A child numbers its fences 1, 2, 3... A later one stands for all before it.
 using FenceNumber = std::uint64_t;
 
-/// A bit for each sublane (see Shape).
-using SublaneSet = std::uint64_t;
-inline constexpr std::uint32_t kMostSublanes = 64;
-inline SublaneSet sublane_of(Stream stream, std::uint32_t sublanes) { return SublaneSet{1} << stream % sublanes; }
+/// Indexed by stream.
+using StreamSet = std::vector<bool>;
 
 /// How many batches of a replay may be on their way at once, unless the child allows more.
 inline constexpr std::uint32_t kReplayWindow = 8;
@@ -32,7 +30,7 @@ struct Attach {
   static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
   Id flow;
   std::uint32_t tier;  ///< Zero for a stream's primary, otherwise the tier of relay.
-  // The rest is for a primary only. A relay has no log, and is told what to carry by Sublanes.
+  // The rest is for a primary only. A relay has no log, and is told what to carry by Streams.
   Stream stream;
   Offset from;   ///< Zero: from the first fence's marker.
   Offset until;  ///< If not zero this is a replay, which ends there.
@@ -56,12 +54,12 @@ struct Pause {
   bool is_paused;
 };
 
-/// What a relay is to carry from now on. A sublane that is new starts at the next fence's marker.
-struct Sublanes {
-  static constexpr auto kType = PeerType::sublanes;
+/// What a relay is to carry from now on. A stream that is new starts at the next fence's marker.
+struct Streams {
+  static constexpr auto kType = PeerType::streams;
   static constexpr int kFieldNumbers[] = {1, 2};
   Id flow;
-  SublaneSet sublanes;
+  std::vector<Stream> streams;
 };
 
 /// Changes to the child's summary: each a varint (entry id * 2, plus 1 for a drop), and for a put the term.
@@ -150,6 +148,16 @@ struct ShortOfRoom {
   Id flow;
   Stream stream;
   Shortage shortage;
+};
+
+/// A relay's advice to its children. A stream's *spread* is zero while it shares the relay of its lane. Otherwise it is
+/// the number of relays that it has to itself, each with some of the children. The spread is to be doubled or halved.
+struct MoveStream {
+  static constexpr auto kType = PeerType::move_stream;
+  static constexpr int kFieldNumbers[] = {1, 2, 3};
+  Id flow;
+  Stream stream;
+  bool spreads;
 };
 
 /// Dismisses the child, because the parent is not, or is no longer, what the child took it for.

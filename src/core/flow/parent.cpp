@@ -26,7 +26,7 @@ void Parent::handle_deferred() {
     // faster than we index.
     for (Bytes frame; (entry_budget_ > 0 || frames.size() > settings[setting::link_backlog_bytes]) &&
                       wire::split_frame(frames, frame, frames.size()) == wire::Split::frame;)
-      wire::dispatch<Entries, Fence, SummarySynced, ReplayCredit, LowWatermarks, Sublanes>(
+      wire::dispatch<Entries, Fence, SummarySynced, ReplayCredit, LowWatermarks, Streams>(
           frame, [&](const auto& read) { handle(*child, read); });
     child->deferred_bytes_handled += child->deferred.size() - frames.size();
     if (frames.empty())

@@ -20,7 +20,7 @@ class Parent {
   virtual void on(Child& child, const flow::LowWatermarks& low_watermarks) = 0;
   virtual void on(Child&, const flow::SummarySynced&) {}
   virtual void on(Child&, const flow::ReplayCredit&) {}
-  virtual void on(Child&, const flow::Sublanes&) {}
+  virtual void on(Child&, const flow::Streams&) {}
   virtual void on(Child&, const flow::Pause&) {}
 
   /// Returns false if the message is for a flow that this parent does not have.

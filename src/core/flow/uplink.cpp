@@ -127,8 +127,7 @@ RelayUplink::RelayUplink(FlowTable& flows, const Summary& summary, const StreamR
 }
 
 bool RelayUplink::carries(flow::Stream stream) const {
-  return (sublanes_ | released_ | released_earlier_) &
-         flow::sublane_of(stream, flows_.context.cluster.membership.shape.sublanes());
+  return stream < streams_.size() && streams_[stream].state != Stream::absent;
 }
 
 void RelayUplink::fence(flow::FenceNumber number, std::uint32_t membership_size) {
@@ -140,16 +139,30 @@ void RelayUplink::on(const flow::Batch& batch) {
   Uplink::on(batch);
 }
 
-void RelayUplink::add_sublanes(flow::SublaneSet sublanes) {
-  WEIR_CHECK(is_ready());  // Otherwise the relay would filter events with only part of the summary.
-  WEIR_CHECK(!(sublanes_ & sublanes));
-  sublanes_ |= sublanes;
-  send_sublanes();
+void RelayUplink::on(const flow::MoveStream& move) {
+  if (carries(move.stream) && streams_[move.stream].state == Stream::served) streams_[move.stream].advice = move.spreads;
 }
 
-void RelayUplink::release_sublanes(flow::SublaneSet sublanes) {
-  released_ |= sublanes_ & sublanes;
-  sublanes_ &= ~sublanes;
+void RelayUplink::add_stream(flow::Stream stream) {
+  WEIR_CHECK(is_ready());  // Otherwise the relay would filter events with only part of the summary.
+  WEIR_CHECK(streams_[stream].state != Stream::served);
+  streams_carried_ += !carries(stream);
+  streams_[stream].state = Stream::served;
+  have_streams_changed_ = true;
+}
+
+void RelayUplink::release_stream(flow::Stream stream) {
+  WEIR_CHECK(streams_[stream].state == Stream::served);
+  streams_[stream].state = Stream::released;
+  streams_[stream].advice.reset();
+}
+
+void RelayUplink::send_streams() {
+  if (!std::exchange(have_streams_changed_, false)) return;
+  flow::Streams message{id()};
+  for (flow::Stream stream = 0; stream < streams_.size(); ++stream)
+    if (carries(stream)) message.streams.push_back(stream);
+  send(message);
 }
 
 void RelayUplink::send_entries(Bytes changes) {
@@ -161,10 +174,15 @@ void RelayUplink::send_entries(Bytes changes) {
 
 void RelayUplink::do_housekeeping() {
   flows_.peers.reach(link().peer);
-  const bool has_expired = released_earlier_ != 0;
-  released_earlier_ = released_;
-  released_ = 0;
-  if (has_expired) send_sublanes();
+  for (Stream& stream : streams_) {
+    if (stream.state == Stream::released_earlier) {
+      stream.state = Stream::absent;
+      --streams_carried_;
+      have_streams_changed_ = true;
+    } else if (stream.state == Stream::released) {
+      stream.state = Stream::released_earlier;
+    }
+  }
   // Send a fixed amount more than has been added, so that the queue empties however fast the summary changes.
   send_unsent(newly_unsent_bytes_ + flows_.context.settings[setting::chunk_bytes] / 4);
 }

@@ -84,7 +84,7 @@ class StreamUplink final : public Uplink {
   bool is_paused_ = false;
 };
 
-/// A live flow from one relay, for any number of sublanes, which share one copy of the summary there. It never attaches
+/// A live flow from one relay, for any number of streams, which share one copy of the summary there. It never attaches
 /// again: Uplinks replaces it when its link fails.
 class RelayUplink final : public Uplink {
  public:
@@ -96,35 +96,43 @@ class RelayUplink final : public Uplink {
   bool carries(flow::Stream stream) const override;
   void fence(flow::FenceNumber number, std::uint32_t membership_size) override;
   void on(const flow::Batch& batch) override;
+  void on(const flow::MoveStream& move) override;
 
-  /// Whether the whole summary is on its way, so that the relay can be given sublanes.
+  /// Whether the whole summary is on its way, so that the relay can be given streams.
   bool is_ready() const { return unsent_.empty(); }
   /// Sends at once what is left of a throttled summary.
   void hurry() { send_unsent(std::numeric_limits<std::ptrdiff_t>::max()); }
   bool has_delivered() const { return has_delivered_; }
-  flow::SublaneSet sublanes() const { return sublanes_; }
-  bool is_unused() const { return !(sublanes_ | released_ | released_earlier_); }
+  /// Whether it carries no stream, not even one that it has given up.
+  bool is_unused() const { return streams_carried_ == 0; }
 
-  void add_sublanes(flow::SublaneSet sublanes);
-  /// Gives up the sublanes. The relay goes on sending them until the second housekeeping turn from now, so that their
-  /// next relay has time to start.
-  void release_sublanes(flow::SublaneSet sublanes);
+  void add_stream(flow::Stream stream);
+  /// Gives up the stream. The relay goes on sending it until the second housekeeping turn from now, so that its next
+  /// relay has time to start.
+  void release_stream(flow::Stream stream);
+  /// Tells the relay which streams to carry, if that has changed. It must be called before fence().
+  void send_streams();
+  /// Returns the relay's latest advice on the stream, once: whether to spread it.
+  std::optional<bool> take_advice(flow::Stream stream) { return std::exchange(streams_[stream].advice, {}); }
   void do_housekeeping();
 
  private:
   flow::FenceNumber covered_by(const flow::Batch& batch) override {
-    return std::exchange(markers_[batch.stream], batch.marker);
+    return std::exchange(streams_[batch.stream].marker, batch.marker);
   }
   void send_entries(Bytes changes) override;
   void send_unsent(std::ptrdiff_t quota);
-  void send_sublanes() { send(flow::Sublanes{id(), sublanes_ | released_ | released_earlier_}); }
 
-  flow::SublaneSet sublanes_ = 0;
-  /// The sublanes that were released in this housekeeping interval, and in the one before it.
-  flow::SublaneSet released_ = 0, released_earlier_ = 0;
-  bool has_delivered_ = false, is_throttled_;
-  /// By stream, the marker of the last batch.
-  std::vector<flow::FenceNumber> markers_ = std::vector<flow::FenceNumber>(receivers_.size());
+  struct Stream {
+    /// A stream that has been released goes back one state in each housekeeping turn.
+    enum State : std::uint8_t { absent, released_earlier, released, served } state = absent;
+    flow::FenceNumber marker = 0;  ///< Of the last batch.
+    std::optional<bool> advice;
+  };
+
+  std::vector<Stream> streams_ = std::vector<Stream>(receivers_.size());
+  std::size_t streams_carried_ = 0;
+  bool have_streams_changed_ = false, has_delivered_ = false, is_throttled_;
   std::deque<std::string> unsent_;  ///< The frames of a throttled summary that have yet to be sent.
   std::size_t newly_unsent_bytes_ = 0;
 };

@@ -11,18 +11,21 @@ namespace {
 constexpr Duration kTimeToIndexAnEntry = 50us;
 }  // namespace
 
-void Uplinks::set_sublanes(flow::SublaneSet sublanes, std::uint32_t tier) {
-  const Shape& shape = flows_.context.cluster.membership.shape;
-  const flow::SublaneSet added = sublanes & ~sublanes_;
-  sublanes_ = sublanes;
-  if (tier != tier_) relays_.clear();
+void Uplinks::update_streams(std::uint32_t tier) {
+  if (tier != tier_) {
+    routes_.assign(routes_.size(), {});
+    relays_.clear();
+  }
   tier_ = tier;
-  for (const auto& relay : relays_) relay->release_sublanes(~sublanes);
-  std::erase_if(streams_,
-                [&](const auto& uplink) { return !(flow::sublane_of(uplink->stream(), shape.sublanes()) & sublanes); });
-  for (flow::Stream stream = 0; tier == 0 && stream < shape.streams; ++stream)
-    if (flow::sublane_of(stream, shape.sublanes()) & added)
-      streams_.push_back(std::make_unique<StreamUplink>(flows_, summary_, receivers_, stream));
+  std::erase_if(streams_, [&](const auto& uplink) { return !receivers_[uplink->stream()]; });
+  for (flow::Stream stream = 0; stream < routes_.size(); ++stream) {
+    if (receivers_[stream]) {
+      if (tier == 0 && !std::ranges::count(streams_, stream, &StreamUplink::stream))
+        streams_.push_back(std::make_unique<StreamUplink>(flows_, summary_, receivers_, stream));
+    } else if (RelayUplink* relay = std::exchange(routes_[stream].relay, nullptr)) {
+      relay->release_stream(stream);
+    }
+  }
 }
 
 bool Uplinks::keep_attached() {
@@ -32,26 +35,18 @@ bool Uplinks::keep_attached() {
   return tier_ == 0 ? needs_fence : assign_relays();
 }
 
-flow::SublaneSet Uplinks::served_sublanes() const {
-  flow::SublaneSet sublanes = 0;
-  for (const auto& relay : relays_) {
-    WEIR_CHECK(!(sublanes & relay->sublanes()));  // A sublane has one relay at a time.
-    if (relay->is_attached()) sublanes |= relay->sublanes();
-  }
-  WEIR_CHECK(!(sublanes & ~sublanes_));
-  return sublanes;
-}
-
 bool Uplinks::are_attached() const {
-  return tier_ == 0 ? std::ranges::all_of(streams_, [](const auto& uplink) { return uplink->is_attached(); })
-                    : served_sublanes() == sublanes_;
+  if (tier_ == 0) return std::ranges::all_of(streams_, [](const auto& uplink) { return uplink->is_attached(); });
+  for (flow::Stream stream = 0; stream < routes_.size(); ++stream)
+    if (receivers_[stream] && !relay_of(stream)) return false;
+  return true;
 }
 
 bool Uplinks::watch_relays(flow::FenceNumber fence) {
   const Context& context = flows_.context;
   bool needs_fence = false;
   for (flow::Stream stream = 0; stream < receivers_.size(); ++stream) {
-    const RelayUplink* relay = relay_serving(stream % context.cluster.membership.shape.sublanes());
+    const RelayUplink* relay = routes_[stream].relay;
     if (!relay || !relay->is_attached() || !receivers_[stream]) {
       watch_.forget(stream);
       continue;
@@ -75,7 +70,7 @@ void Uplinks::send_summary_slices() {
 }
 
 const ChildEnd* Uplinks::relay_of(flow::Stream stream) const {
-  const RelayUplink* relay = relay_serving(stream % flows_.context.cluster.membership.shape.sublanes());
+  const RelayUplink* relay = routes_[stream].relay;
   return relay && relay->is_attached() ? relay : nullptr;
 }
 
@@ -89,26 +84,37 @@ Link Uplinks::source_of(flow::Stream stream) const {
 bool Uplinks::assign_relays() {
   Context& context = flows_.context;
   if (!context.clock.housekeeping && are_attached()) return false;
+  for (Route& route : routes_)
+    if (route.relay && !route.relay->is_attached()) route.relay = nullptr;
   std::erase_if(relays_, [](const auto& relay) { return !relay->is_attached(); });
   if (context.clock.housekeeping)
     for (const auto& relay : relays_) relay->do_housekeeping();
   bool has_moved = false;
   std::vector<const RelayUplink*> awaited;
-  for (std::uint32_t sublane = 0; sublane < context.cluster.membership.shape.sublanes(); ++sublane)
-    if (sublanes_ >> sublane & 1) has_moved |= assign_sublane(sublane, awaited);
+  const std::uint32_t lanes = context.cluster.membership.shape.lanes;
+  for (std::uint32_t lane = 0; lane < lanes; ++lane) {
+    const std::vector<BrokerId> relays_of_lane = context.cluster.layout.relays(context.cluster.self, lane, tier_);
+    for (flow::Stream stream = lane; stream < routes_.size(); stream += lanes)
+      if (receivers_[stream]) has_moved |= assign_stream(stream, relays_of_lane, awaited);
+  }
+  for (const auto& relay : relays_) relay->send_streams();
   std::erase_if(relays_,
                 [&](const auto& relay) { return relay->is_unused() && !std::ranges::count(awaited, relay.get()); });
   return has_moved;
 }
 
-bool Uplinks::assign_sublane(std::uint32_t sublane, std::vector<const RelayUplink*>& awaited) {
-  RelayUplink* const current = relay_serving(sublane);
+bool Uplinks::assign_stream(flow::Stream stream, const std::vector<BrokerId>& relays_of_lane,
+                            std::vector<const RelayUplink*>& awaited) {
+  RelayUplink* const current = routes_[stream].relay;
   // A small summary can be sent to a new relay at once, so it needs no temporary relay.
   const bool is_large = summary_.entries() * 128 > flows_.context.settings[setting::chunk_bytes];
   RelayUplink* const working = is_trusted(current) ? current : nullptr;
-  RelayUplink* next = working || !is_large ? working : temporary_relay(sublane);
+  RelayUplink* next = working || !is_large ? working : temporary_relay(stream);
 
-  if (const Link best = best_relay(sublane, working)) {
+  const std::optional<bool> advice = current ? current->take_advice(stream) : std::nullopt;
+  if (const Link best = best_relay(stream, relays_of_lane, working)) {
+    // A relay that the stream is leaving anyway has no say.
+    if (advice && current->link() == best) follow_advice(stream, *advice);
     auto found = std::ranges::find(relays_, best, [](const auto& relay) { return relay->link(); });
     if (found == relays_.end())
       found = relays_.insert(
@@ -119,23 +125,33 @@ bool Uplinks::assign_sublane(std::uint32_t sublane, std::vector<const RelayUplin
     else
       awaited.push_back(found->get());
   }
-  if (!next || next == current) return false;  // A sublane is never taken from a relay without being given to another.
-  if (current) current->release_sublanes(flow::SublaneSet{1} << sublane);
+  if (!next || next == current) return false;  // A stream is never taken from a relay without being given to another.
+  if (current) current->release_stream(stream);
   if (summary_.members() > 0)
-    flows_.context.telemetry.notice(next->sublanes() && !current ? "lane_taken_over" : "relay_changed",
+    flows_.context.telemetry.notice(!next->is_unused() && !current ? "lane_taken_over" : "relay_changed",
                                     flows_.context.cluster.name_of(next->link().peer));
-  next->add_sublanes(flow::SublaneSet{1} << sublane);
+  next->add_stream(stream);
+  routes_[stream].relay = next;
   return true;
+}
+
+void Uplinks::follow_advice(flow::Stream stream, bool spreads) {
+  const ClusterView& cluster = flows_.context.cluster;
+  std::uint32_t& spread = routes_[stream].spread;
+  const std::uint32_t before = spread;
+  spread = std::min(spreads ? std::max(1u, 2 * spread) : spread / 2, cluster.layout.most_spread(cluster.self, tier_));
+  if (spread != before)
+    flows_.context.telemetry.notice(spreads ? "stream_spread" : "stream_packed", cluster.membership.name_of(LogId{stream}));
 }
 
 /// Returns the link to the first relay in the layout's list that is not known to be down, or a null link if it is
 /// better to wait. A working relay is given up only for one that has been up for a while. Relays that are passed
 /// over come last.
-Link Uplinks::best_relay(std::uint32_t sublane, const RelayUplink* current) {
-  Context& context = flows_.context;
-  const std::uint32_t lane = sublane % context.cluster.membership.shape.lanes;
-  for (const BrokerId relay :
-       watch_.in_order_of_trust(context.cluster.layout.relays(context.cluster.self, lane, tier_))) {
+Link Uplinks::best_relay(flow::Stream stream, std::vector<BrokerId> relays, const RelayUplink* current) {
+  const ClusterView& cluster = flows_.context.cluster;
+  if (const auto own = cluster.layout.own_relay(cluster.self, stream, routes_[stream].spread, tier_))
+    relays.insert(relays.begin(), *own);
+  for (const BrokerId relay : watch_.in_order_of_trust(std::move(relays))) {
     const Link link = flows_.peers.reach(relay);
     if (link && (!current || summary_.members() == 0 || flows_.peers.detector().is_steady(relay))) return link;
     if (link && std::ranges::count(relays_, link, [](const auto& uplink) { return uplink->link(); })) return link;
@@ -144,18 +160,13 @@ Link Uplinks::best_relay(std::uint32_t sublane, const RelayUplink* current) {
   return {};
 }
 
-RelayUplink* Uplinks::relay_serving(std::uint32_t sublane) const {
-  const auto found = std::ranges::find_if(relays_, [&](const auto& relay) { return relay->sublanes() >> sublane & 1; });
-  return found == relays_.end() ? nullptr : found->get();
-}
-
-/// Chooses another lane's relay to carry the sublane for now. All the children of the failed relay make the same
-/// choice, so the sublane still crosses to the site only once.
-RelayUplink* Uplinks::temporary_relay(std::uint32_t sublane) const {
+/// Chooses another lane's relay to carry the stream for now. All the children of the failed relay make the same choice,
+/// so the stream still crosses to the site only once.
+RelayUplink* Uplinks::temporary_relay(flow::Stream stream) const {
   const std::uint32_t lanes = flows_.context.cluster.membership.shape.lanes;
   for (std::uint32_t step = 0; step + 1 < lanes; ++step) {
-    const std::uint32_t lane = (sublane + 1 + (sublane / lanes + step) % (lanes - 1)) % lanes;
-    if (RelayUplink* relay = relay_serving(lane); is_trusted(relay) && relay->has_delivered()) return relay;
+    const std::uint32_t lane = (stream + 1 + (stream / lanes + step) % (lanes - 1)) % lanes;
+    if (RelayUplink* relay = routes_[lane].relay; is_trusted(relay) && relay->has_delivered()) return relay;
   }
   return nullptr;
 }

@@ -5,13 +5,14 @@
 
 namespace weir {
 
-/// Finds a parent for every sublane that an Upstream wants, and moves the sublane when its parent fails or a better one
-/// returns. The Upstream owns it. The parents are either all primaries or all relays.
+/// Finds a parent for every stream that an Upstream wants, and moves the stream when its parent fails, a better one
+/// returns, or its relay advises a move (see RelayLoad). The Upstream owns it. The parents are either all primaries or
+/// all relays.
 ///
-/// A new relay would take seconds to index its children's summaries. So when a relay fails, the two sublanes of its
-/// lane first move to the relays of the next two lanes, which have all the summaries already. Meanwhile the relay that
-/// the layout names as the successor is sent the summary slowly, and it takes over the lane once it has all of it.
-/// The summary goes slowly only for as long as some other relay serves the sublane.
+/// A new relay would take seconds to index its children's summaries. So it is sent the summary slowly, and is given the
+/// stream once it has all of it. Until then the old relay carries on. If that has failed, its streams are shared among
+/// the relays of other lanes, which have all the summaries already. The summary goes slowly only for as long as some
+/// other relay serves the stream.
 ///
 /// A relay has failed if its link has, or if the RelayWatch passes it over.
 class Uplinks : public Parents {
@@ -20,7 +21,8 @@ class Uplinks : public Parents {
       : flows_(flows), summary_(summary), receivers_(receivers) {}
 
   /// `tier` is that of the parents: zero for the streams' primaries.
-  void set_sublanes(flow::SublaneSet sublanes, std::uint32_t tier);
+  /// The streams that are wanted are those that have a receiver.
+  void update_streams(std::uint32_t tier);
   /// Attaches to whichever parents are needed. Returns true if one has just been given something to carry, and so needs
   /// a fence.
   bool keep_attached();
@@ -47,18 +49,22 @@ class Uplinks : public Parents {
 
  private:
   bool assign_relays();
-  /// Returns true if the sublane has moved. If a relay is still being sent the summary for it, adds that to `awaited`.
-  bool assign_sublane(std::uint32_t sublane, std::vector<const RelayUplink*>& awaited);
-  Link best_relay(std::uint32_t sublane, const RelayUplink* current);
-  RelayUplink* relay_serving(std::uint32_t sublane) const;
-  RelayUplink* temporary_relay(std::uint32_t sublane) const;
+  /// Returns true if the stream has moved. If a relay is still being sent the summary for it, adds that to `awaited`.
+  bool assign_stream(flow::Stream stream, const std::vector<BrokerId>& relays_of_lane,
+                     std::vector<const RelayUplink*>& awaited);
+  Link best_relay(flow::Stream stream, std::vector<BrokerId> relays, const RelayUplink* current);
+  void follow_advice(flow::Stream stream, bool spreads);
+  RelayUplink* temporary_relay(flow::Stream stream) const;
   bool is_trusted(const RelayUplink* relay) const { return relay && !watch_.is_passed_over(relay->link().peer); }
-  flow::SublaneSet served_sublanes() const;
 
   FlowTable& flows_;
   const Summary& summary_;
   const StreamReceivers& receivers_;
-  flow::SublaneSet sublanes_ = 0;
+  struct Route {
+    RelayUplink* relay = nullptr;  ///< The one that serves the stream. Others may still carry it for a moment.
+    std::uint32_t spread = 0;      ///< See flow::MoveStream.
+  };
+  std::vector<Route> routes_ = std::vector<Route>(receivers_.size());  ///< By stream.
   std::uint32_t tier_ = 0;
   std::vector<std::unique_ptr<StreamUplink>> streams_;
   std::vector<std::unique_ptr<RelayUplink>> relays_;

@@ -1,7 +1,6 @@
 #include "core/flow/upstream.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "base/check.h"
 #include "core/cluster/settings.h"
@@ -19,7 +18,7 @@ constexpr std::size_t kWritesForARelaysFence = 16, kWritesForAnEdgesFence = 100;
 }  // namespace
 
 Upstream::Upstream(FlowTable& flows, BatchSink& sink) : Upstream(flows, sink, 0) {
-  set_sublanes(~flow::SublaneSet{0} >> (flow::kMostSublanes - flows.context.cluster.membership.shape.sublanes()));
+  set_streams(flow::StreamSet(receivers_.size(), true));
 }
 
 Upstream::Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier)
@@ -42,16 +41,14 @@ std::uint32_t Upstream::parent_tier() const {
   return is_edge() ? flows_.context.cluster.layout.relay_tiers(flows_.context.cluster.self) : relay_tier_ - 1;
 }
 
-void Upstream::set_sublanes(flow::SublaneSet sublanes) {
-  WEIR_CHECK(std::bit_width(sublanes) <= flows_.context.cluster.membership.shape.sublanes());
-  sublanes_ = sublanes;
-  uplinks_.set_sublanes(sublanes, parent_tier());
+void Upstream::set_streams(const flow::StreamSet& streams) {
   for (flow::Stream stream = 0; stream < receivers_.size(); ++stream) {
-    if (!(flow::sublane_of(stream, flows_.context.cluster.membership.shape.sublanes()) & sublanes))
+    if (!streams.at(stream))
       receivers_[stream].reset();
     else if (!receivers_[stream])
       receivers_[stream] = std::make_unique<StreamReceiver>(flows_, stream, *summary_, uplinks_, sink_);
   }
+  uplinks_.update_streams(parent_tier());
 }
 
 bool Upstream::is_attached() const { return passed() > 0 && uplinks_.are_attached(); }
@@ -115,7 +112,7 @@ void Upstream::narrow() {
 
 void Upstream::work(std::uint64_t pulled, std::uint64_t wanted) {
   Context& context = flows_.context;
-  if (context.clock.housekeeping && is_edge()) set_sublanes(sublanes_);  // The site may have grown a tier.
+  if (context.clock.housekeeping && is_edge()) uplinks_.update_streams(parent_tier());  // The site may have grown a tier.
   if (context.clock.housekeeping) choose_precision(wanted);
   narrowing_.observe(pulled, wanted);
   narrow();

@@ -20,13 +20,13 @@ class MergedSummary;
 /// change that was made to the summary before it was requested.
 class Upstream {
  public:
-  /// For an edge, which receives every sublane from the nearest tier of relays.
+  /// For an edge, which receives every stream from the nearest tier of relays.
   Upstream(FlowTable& flows, BatchSink& sink);
-  /// For a relay of that tier, which receives from the tier above. It starts with no sublanes.
+  /// For a relay of that tier, which receives from the tier above. It starts with no streams.
   Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier);
   ~Upstream();
 
-  void set_sublanes(flow::SublaneSet sublanes);
+  void set_streams(const flow::StreamSet& streams);
   void pause(bool is_paused) { uplinks_.pause(is_paused); }
 
   Summary& summary();
@@ -73,7 +73,6 @@ class Upstream {
   BatchSink& sink_;
   const std::uint32_t relay_tier_;  ///< Zero at an edge.
   const std::unique_ptr<summary::MergedSummary> summary_;
-  flow::SublaneSet sublanes_ = 0;
   StreamReceivers receivers_;
   Uplinks uplinks_{flows_, summary(), receivers_};
   std::uint32_t membership_size_ = 0;

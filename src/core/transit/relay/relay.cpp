@@ -2,17 +2,32 @@
 
 #include "base/check.h"
 #include "core/cluster/settings.h"
+#include "core/transit/relay/settings.h"
 
 namespace weir {
 namespace {
 constexpr std::size_t kMostPendingBatches = 64;
+/// Encrypting and writing so many bytes takes about this long. It is done later, or on other threads.
+constexpr Duration kTimeToSendAKilobyte = 1500ns;
+/// More threads than this do not send more, since they share one network card.
+constexpr std::size_t kMostSendingThreads = 4;
+
+RelayLoad::Limits load_limits(const Context& context) {
+  const Shape& shape = context.cluster.membership.shape;
+  return {.sample = 6 * context.settings[setting::heartbeat],
+          .most_work = context.settings[setting::relay_work],
+          .hold = 4 * context.settings[setting::failback_delay],
+          .streams_in_lane = (shape.streams + shape.lanes - 1) / shape.lanes};
+}
 }  // namespace
 
 Relay::Relay(FlowTable& flows, std::uint32_t tier)
     : Parent(flows.context, flows.peers),
+      tier_(tier),
       upstream_(flows, *this, tier),
       downstream_(context_, peers_, &upstream_.summary()),
-      replays_(flows, downstream_) {}
+      replays_(flows, downstream_),
+      load_(load_limits(context_), forwarded_to_.size(), context_.clock.now) {}
 
 template <class Visit>
 void Relay::for_each_child(Visit&& visit) {
@@ -36,23 +51,53 @@ void Relay::on(Child&, const flow::LowWatermarks& low_watermarks) {
     upstream_.add_low_watermark(low_watermark);
 }
 
-void Relay::on(Child& base, const flow::Sublanes& sublanes) {
+void Relay::on(Child& base, const flow::Streams& streams) {
   RelayChild& child = static_cast<RelayChild&>(base);
-  child.sublanes = sublanes.sublanes;
-  for (flow::Stream stream = 0; stream < child.streams.size(); ++stream)
-    if (!(child.sublanes & sublane_of(stream))) child.streams[stream] = {};
-  update_sublanes();
+  std::vector<Progress> before(child.streams.size());
+  before.swap(child.streams);
+  child.wants_a_stream = false;
+  for (const flow::Stream stream : streams.streams) {
+    if (stream >= before.size()) continue;
+    child.streams[stream] = before[stream];
+    child.streams[stream].is_wanted = child.wants_a_stream = true;
+  }
+  update_streams();
 }
 
-void Relay::update_sublanes() {
-  flow::SublaneSet sublanes = 0;
-  for_each_child([&](const RelayChild& child) { sublanes |= child.sublanes; });
+flow::Stream Relay::first_stream_of(const Child& child) const {
+  const std::vector<Progress>& streams = static_cast<const RelayChild&>(child).streams;
+  return std::ranges::find_if(streams, &Progress::is_wanted) - streams.begin();
+}
+
+void Relay::update_streams() {
+  flow::StreamSet wanted(forwarded_to_.size());
+  for_each_child([&](const RelayChild& child) {
+    for (flow::Stream stream = 0; stream < wanted.size(); ++stream)
+      if (child.streams[stream].is_wanted) wanted[stream] = true;
+  });
   // A stream that is dropped and wanted again resumes at a later offset.
-  std::erase_if(pending_, [&](const flow::OwnedBatch& batch) { return !(sublanes & sublane_of(batch.head.stream)); });
-  for (flow::Stream stream = 0; stream < forwarded_to_.size(); ++stream)
-    if (!(sublanes & sublane_of(stream))) forwarded_to_[stream] = 0;
-  upstream_.set_sublanes(sublanes &
-                         ~flow::SublaneSet{0} >> (flow::kMostSublanes - context_.cluster.membership.shape.sublanes()));
+  std::erase_if(pending_, [&](const flow::OwnedBatch& batch) { return !wanted[batch.head.stream]; });
+  for (flow::Stream stream = 0; stream < wanted.size(); ++stream)
+    if (!wanted[stream]) forwarded_to_[stream] = 0;
+  upstream_.set_streams(wanted);
+}
+
+void Relay::balance_load() {
+  const ClusterView& cluster = context_.cluster;
+  if (!load_.has_sample(context_.clock.now) || cluster.layout.most_spread(cluster.self, tier_) == 0) return;
+  std::vector<RelayLoad::Carried> carried(forwarded_to_.size());
+  for (flow::Stream stream = 0; stream < carried.size(); ++stream) {
+    for_each_child([&](const RelayChild& child) { carried[stream].children += child.streams[stream].is_wanted; });
+    if (carried[stream].children == 0) continue;
+    const std::uint32_t lane = stream % cluster.membership.shape.lanes;
+    carried[stream].is_of_our_lane = cluster.layout.relays(cluster.self, lane, tier_).front() == cluster.self;
+  }
+  for (const RelayLoad::Move move : load_.decide(context_.clock.now, carried)) {
+    for_each_child([&](const RelayChild& child) {
+      if (child.streams[move.stream].is_wanted)
+        peers_.send(child.link, flow::MoveStream{child.flow, move.stream, move.spreads});
+    });
+  }
 }
 
 /// A child stays congested until its link has half drained. Every gap costs the child a round trip, so one long gap is
@@ -73,8 +118,8 @@ void Relay::apply_back_pressure() {
   std::size_t children = 0, backed_up = 0, nearly_skipped = 0;
   for_each_child([&](const RelayChild& child) {
     const bool is_backed_up =
-        child.sublanes != 0 && peers_.backlog(child.link) > context_.settings[setting::link_backlog_bytes] / 4;
-    children += child.sublanes != 0;
+        child.wants_a_stream && peers_.backlog(child.link) > context_.settings[setting::link_backlog_bytes] / 4;
+    children += child.wants_a_stream;
     backed_up += is_backed_up;
     nearly_skipped += is_backed_up && !child.is_skipped;
   });
@@ -101,7 +146,7 @@ void Relay::consume(const flow::Batch& batch) {
 
 void Relay::on_shortage(flow::Stream stream, const Shortage& shortage) {
   for_each_child([&](const RelayChild& child) {
-    if (child.sublanes & sublane_of(stream)) peers_.send(child.link, flow::ShortOfRoom{child.flow, stream, shortage});
+    if (child.streams[stream].is_wanted) peers_.send(child.link, flow::ShortOfRoom{child.flow, stream, shortage});
   });
 }
 
@@ -116,22 +161,30 @@ void Relay::forward_pending() {
 void Relay::forward(std::span<const flow::Batch> batches) {
   recipients_.clear();
   for_each_child([&](RelayChild& child) {
-    if (child.sublanes) recipients_.push_back(&child);
+    if (child.wants_a_stream) recipients_.push_back(&child);
   });
+  Stopwatch stopwatch(context_.work_clock);
   downstream_.offer(batches, recipients_);
+  const Duration matching = stopwatch.lap() * 1ns;
+  std::uint64_t events = 0;
+  for (const flow::Batch& batch : batches) events += batch.count;
+  const std::size_t sending_threads = std::min(context_.workers.count(), kMostSendingThreads);
   for (std::size_t place = 0; place < batches.size(); ++place) {
     const flow::Batch& batch = batches[place];
     Offset& forwarded_to = forwarded_to_[batch.stream];
     // A stream's batches come with no gap and no overlap.
     WEIR_CHECK(batch.from <= batch.to && (forwarded_to == 0 || batch.from == forwarded_to));
     forwarded_to = batch.to;
+    std::size_t bytes = 0;
     for_each_child([&](RelayChild& child) {
-      if (child.sublanes & sublane_of(batch.stream)) forward(child, batch, place);
+      if (child.streams[batch.stream].is_wanted) bytes += forward(child, batch, place);
     });
+    if (batch.count > 0)
+      load_.charge(batch.stream, matching * batch.count / events + kTimeToSendAKilobyte * bytes / (1000 * sending_threads));
   }
 }
 
-void Relay::forward(RelayChild& child, const flow::Batch& batch, std::size_t place) {
+std::size_t Relay::forward(RelayChild& child, const flow::Batch& batch, std::size_t place) {
   Progress& progress = child.streams[batch.stream];
   Bytes events;
   bool lost = false;
@@ -155,6 +208,7 @@ void Relay::forward(RelayChild& child, const flow::Batch& batch, std::size_t pla
   }
   progress.has_unsent_progress = progress.from != 0;
   if (!events.empty() || lost) send(child, batch.stream, events, lost);
+  return events.size();
 }
 
 void Relay::send(RelayChild& child, flow::Stream stream, Bytes events, bool lost) {
@@ -162,7 +216,7 @@ void Relay::send(RelayChild& child, flow::Stream stream, Bytes events, bool lost
   const Offset to = forwarded_to_[stream];
   // We send only a range that we have received, and only to a child whose first fence has passed.
   WEIR_CHECK(progress.from != 0 && progress.from <= to);
-  WEIR_CHECK(child.sublanes & sublane_of(stream));
+  WEIR_CHECK(child.streams[stream].is_wanted);
   peers_.send(child.link, flow::Batch{child.flow, stream, progress.from, to, progress.marker, lost, events, 0,
                                       std::exchange(progress.withheld, 0)});
   child.events.clear();
@@ -192,7 +246,10 @@ void Relay::answer_fences() {
 void Relay::work() {
   downstream_.work();
   handle_deferred();
-  if (context_.clock.housekeeping) update_sublanes();
+  if (context_.clock.housekeeping) {
+    update_streams();
+    balance_load();
+  }
   upstream_.repair_gaps();
   forward_pending();
   answer_fences();

@@ -2,11 +2,12 @@
 
 #include "core/flow/parent.h"
 #include "core/flow/upstream.h"
+#include "core/transit/relay/relay_load.h"
 #include "core/transit/relay/relay_replays.h"
 
 namespace weir {
 
-/// Receives some sublanes once for a whole site, under a summary that covers all its children's summaries, and forwards
+/// Receives some streams once for a whole site, under a summary that covers all its children's summaries, and forwards
 /// to each child the events that it may want. The broker's Roles own one for each tier that it serves.
 ///
 /// A relay has no durable state. Any broker becomes one when a child attaches to it, and stops being one when its last
@@ -23,13 +24,15 @@ class Relay : public Parent, private BatchSink {
   void on(Link from, const flow::Attach& attach) override;
   void on(Child& child, const flow::Fence& fence) override;
   void on(Child& child, const flow::LowWatermarks& low_watermarks) override;
-  void on(Child& child, const flow::Sublanes& sublanes) override;
-  flow::SublaneSet sublanes_of(const Child& child) const { return static_cast<const RelayChild&>(child).sublanes; }
+  void on(Child& child, const flow::Streams& streams) override;
+  /// The first stream that the child takes, for reports.
+  flow::Stream first_stream_of(const Child& child) const;
   void work();
 
  private:
   /// How far one child has got on one stream.
   struct Progress {
+    bool is_wanted = false;
     /// Where the child's next batch starts. It is zero until the child's first fence has passed, because what we
     /// received before then was not chosen by the child's summary.
     Offset from = 0;
@@ -38,7 +41,7 @@ class Relay : public Parent, private BatchSink {
     bool has_unsent_progress = false;  ///< Whether the stream has advanced since the child's last batch.
   };
   struct RelayChild : Child {
-    flow::SublaneSet sublanes = 0;
+    bool wants_a_stream = false;
     bool is_skipped = false;  ///< Whether it is sent nothing for now, because its link is congested.
     std::vector<Progress> streams;
   };
@@ -48,7 +51,8 @@ class Relay : public Parent, private BatchSink {
   void answer_fences();
   void forward_pending();
   void forward(std::span<const flow::Batch> batches);
-  void forward(RelayChild& child, const flow::Batch& batch, std::size_t place);
+  /// Returns how many bytes of events it sent.
+  std::size_t forward(RelayChild& child, const flow::Batch& batch, std::size_t place);
   void send(RelayChild& child, flow::Stream stream, Bytes events = {}, bool lost = false);
   void send_progress(RelayChild& child);
   bool is_congested(RelayChild& child) const;
@@ -56,10 +60,10 @@ class Relay : public Parent, private BatchSink {
   template <class Visit>
   void for_each_child(Visit&& visit);
 
-  flow::SublaneSet sublane_of(flow::Stream stream) const {
-    return flow::sublane_of(stream, context_.cluster.membership.shape.sublanes());
-  }
-  void update_sublanes();
+  void update_streams();
+  void balance_load();
+
+  const std::uint32_t tier_;
   Upstream upstream_;
   Downstream downstream_;
   /// Batches that have yet to be matched. They are gathered, so that the workers can share them.
@@ -70,6 +74,7 @@ class Relay : public Parent, private BatchSink {
   std::vector<Child*> recipients_;  ///< Scratch space for forward().
   Instant most_backed_up_at_;
   RelayReplays replays_;
+  RelayLoad load_;
   bool is_paused_ = false;
 };
 

@@ -18,7 +18,7 @@ class RelayTest : public testing::Test, protected TestBroker {
     relay.on(self, flow::Attach{kChild, 1});
   }
 
-  void carry(flow::SublaneSet sublanes) { relay.receive(self, flow::Sublanes{kChild, sublanes}); }
+  void carry(std::vector<flow::Stream> streams) { relay.receive(self, flow::Streams{kChild, streams}); }
   void take_turn() {
     context.clock.now += 10ms;
     relay.work();
@@ -39,13 +39,13 @@ class RelayTest : public testing::Test, protected TestBroker {
 };
 
 /// Found by the simulator. Whatever was published between the two markers never came to this relay.
-TEST_F(RelayTest, SendsNoRangeForTheTimeWhenItHadDroppedALane) {
-  carry(1);
+TEST_F(RelayTest, SendsNoRangeForTheTimeWhenItHadDroppedAStream) {
+  carry({0});
   relay.receive(self, flow::Fence{kChild, 1});
   take_turn();
   place_marker_at(10);
-  carry(0);
-  carry(1);
+  carry({});
+  carry({0});
   take_turn();
   place_marker_at(20);
   context.clock.housekeeping = true;
