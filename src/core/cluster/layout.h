@@ -29,7 +29,8 @@ class Layout {
   /// The most relays that one stream may have to itself. It is zero if there are no brokers besides the lanes' relays.
   std::uint32_t most_spread(BrokerId child, std::uint32_t tier) const;
   /// Which of the `spread` relays that the stream has to itself is the child's. There is none if `spread` is zero.
-  std::optional<BrokerId> own_relay(BrokerId child, std::uint32_t stream, std::uint32_t spread, std::uint32_t tier) const;
+  std::optional<BrokerId> own_relay(BrokerId child, std::uint32_t stream, std::uint32_t spread,
+                                    std::uint32_t tier) const;
 
   /// The stream for the nth new publisher that comes to `broker`: near it, and spread evenly however clients arrive.
   LogId stream_for(BrokerId broker, std::uint32_t nth) const;

@@ -99,13 +99,15 @@ TEST(Layout, GivesHeavyStreamsRelaysOfTheirOwnAndSharesOutTheChildrenOfTheHeavie
   const Membership membership = membership_of(81);
   const Layout layout(membership, 40);
   std::set<BrokerId> relays;
-  for (std::uint32_t lane = 0; lane < membership.shape.lanes; ++lane) relays.insert(layout.relays(BrokerId{0}, lane, 1)[0]);
+  for (std::uint32_t lane = 0; lane < membership.shape.lanes; ++lane)
+    relays.insert(layout.relays(BrokerId{0}, lane, 1)[0]);
   for (std::uint32_t stream = 0; stream < membership.shape.streams; ++stream)
     EXPECT_TRUE(relays.insert(layout.own_relay(BrokerId{0}, stream, 1, 1).value()).second);
 
   for (std::uint32_t spread = 1; spread <= layout.most_spread(BrokerId{0}, 1); spread *= 2) {
     std::map<BrokerId, std::uint32_t> children;
-    for (std::uint32_t child = 0; child < 81; child += 3) ++children[layout.own_relay(BrokerId{child}, 5, spread, 1).value()];
+    for (std::uint32_t child = 0; child < 81; child += 3)
+      ++children[layout.own_relay(BrokerId{child}, 5, spread, 1).value()];
     EXPECT_EQ(children.size(), spread);
     for (const auto& [relay, count] : children) EXPECT_LE(count, 27 / spread + 1);
   }

@@ -140,7 +140,8 @@ void RelayUplink::on(const flow::Batch& batch) {
 }
 
 void RelayUplink::on(const flow::MoveStream& move) {
-  if (carries(move.stream) && streams_[move.stream].state == Stream::served) streams_[move.stream].advice = move.spreads;
+  if (carries(move.stream) && streams_[move.stream].state == Stream::served)
+    streams_[move.stream].advice = move.spreads;
 }
 
 void RelayUplink::add_stream(flow::Stream stream) {

@@ -141,7 +141,8 @@ void Uplinks::follow_advice(flow::Stream stream, bool spreads) {
   const std::uint32_t before = spread;
   spread = std::min(spreads ? std::max(1u, 2 * spread) : spread / 2, cluster.layout.most_spread(cluster.self, tier_));
   if (spread != before)
-    flows_.context.telemetry.notice(spreads ? "stream_spread" : "stream_packed", cluster.membership.name_of(LogId{stream}));
+    flows_.context.telemetry.notice(spreads ? "stream_spread" : "stream_packed",
+                                    cluster.membership.name_of(LogId{stream}));
 }
 
 /// Returns the link to the first relay in the layout's list that is not known to be down, or a null link if it is

@@ -112,7 +112,8 @@ void Upstream::narrow() {
 
 void Upstream::work(std::uint64_t pulled, std::uint64_t wanted) {
   Context& context = flows_.context;
-  if (context.clock.housekeeping && is_edge()) uplinks_.update_streams(parent_tier());  // The site may have grown a tier.
+  if (context.clock.housekeeping && is_edge())
+    uplinks_.update_streams(parent_tier());  // The site may have grown a tier.
   if (context.clock.housekeeping) choose_precision(wanted);
   narrowing_.observe(pulled, wanted);
   narrow();

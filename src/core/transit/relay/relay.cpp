@@ -180,7 +180,8 @@ void Relay::forward(std::span<const flow::Batch> batches) {
       if (child.streams[batch.stream].is_wanted) bytes += forward(child, batch, place);
     });
     if (batch.count > 0)
-      load_.charge(batch.stream, matching * batch.count / events + kTimeToSendAKilobyte * bytes / (1000 * sending_threads));
+      load_.charge(batch.stream,
+                   matching * batch.count / events + kTimeToSendAKilobyte * bytes / (1000 * sending_threads));
   }
 }
 

@@ -18,7 +18,7 @@ class RelayLoad {
   struct Limits {
     Duration sample;
     Duration most_work;  ///< In each second.
-    Duration hold;       ///< A stream is moved at most once in this time, and sent back only if it is cheap for so long.
+    Duration hold;  ///< A stream is moved at most once in this time, and sent back only if it is cheap for so long.
     std::size_t streams_in_lane;
   };
   struct Carried {
