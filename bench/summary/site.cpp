@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "matching/summary/unmerged.h"
+
 namespace weir::summary_bench {
 
 void apply(const Workload::Change& change, Summary& summary, std::optional<Summary::Member>& member) {
@@ -46,8 +48,14 @@ bool Link::pulls(Bytes event) {
   return !tags_.empty();
 }
 
+/// A relay never sends its members unmerged.
+static MakeSummary for_relay(const MakeSummary& make) {
+  if (!dynamic_cast<summary::UnmergedSummary*>(make().get())) return make;
+  return [] { return make_summary("merged"); };
+}
+
 Site::Site(const Workload& workload, const MakeSummary& make, std::size_t edge_count)
-    : relay(make, nullptr), workload_(workload), members_(workload.subscriptions) {
+    : relay(for_relay(make), nullptr), workload_(workload), members_(workload.subscriptions) {
   for (std::size_t i = 0; i < edge_count; ++i) edges.emplace_back(make, &relay);
 }
 

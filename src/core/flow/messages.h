@@ -128,7 +128,7 @@ struct Batch {
   Bytes events;        ///< core/flow/events.h
   /// How many events there are in `events`. A receiver counts them itself, when it checks them.
   std::uint32_t count = 0;
-  /// About how many events of the range were left out, on this flow or above it. It is only for the FloodPolicy.
+  /// About how many events of the range were left out, on this flow or above it. It is only for the PrecisionPolicy.
   std::uint64_t withheld = 0;
 };
 

@@ -4,7 +4,7 @@
 
 namespace weir::setting {
 
-inline const Count flood_sample_events("flood_sample_events", 4000, {1, 1'000'000'000},
-                                       "The fewest events by which a child judges whether to flood.", Audience::tests);
+inline const Count precision_sample_events("precision_sample_events", 4000, {1, 1'000'000'000},
+                                       "The fewest events by which a child judges its summary.", Audience::tests);
 
 }  // namespace weir::setting

@@ -17,7 +17,7 @@ void Uplink::on(const flow::Batch& batch) {
   if (carries(batch.stream) && receivers_[batch.stream]) receivers_[batch.stream]->on(batch, covered_by(batch));
 }
 
-void Uplink::take_traffic(FloodPolicy::Totals& totals) {
+void Uplink::take_traffic(PrecisionPolicy::Totals& totals) {
   totals.feed += events_ + withheld_;
   totals.pulled += events_;
   totals.pulled_bytes += bytes_;

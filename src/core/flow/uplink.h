@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/flow/flood_policy.h"
+#include "core/flow/precision_policy.h"
 #include "core/flow/stream_receiver.h"
 
 namespace weir {
@@ -25,7 +25,7 @@ class Uplink : public ChildEnd {
   virtual void fence(flow::FenceNumber number, std::uint32_t membership_size);
   void send_low_watermarks(const std::vector<flow::LowWatermark>& low_watermarks);
   /// Adds what has arrived since the last call.
-  void take_traffic(FloodPolicy::Totals& totals);
+  void take_traffic(PrecisionPolicy::Totals& totals);
 
   void on(const flow::Batch& batch) override;
   void on(const flow::ShortOfRoom& message) override;

@@ -7,7 +7,6 @@
 #include "core/flow/entries.h"
 #include "core/flow/metrics.h"
 #include "core/flow/settings.h"
-#include "matching/summary/merged.h"
 
 namespace weir {
 namespace {
@@ -15,6 +14,10 @@ constexpr std::size_t kMostTimedFences = 1024;
 /// What a fence costs, for its Linger. An edge's also sets off a round of packets and a flush for each step of a
 /// change.
 constexpr std::size_t kWritesForARelaysFence = 16, kWritesForAnEdgesFence = 100;
+
+std::string_view name_of(Precision precision) {
+  return precision == Precision::flood ? "flood" : precision == Precision::merged ? "merged" : "unmerged";
+}
 }  // namespace
 
 Upstream::Upstream(FlowTable& flows, BatchSink& sink) : Upstream(flows, sink, 0) {
@@ -25,17 +28,11 @@ Upstream::Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier)
     : flows_(flows),
       sink_(sink),
       relay_tier_(tier),
-      summary_(std::make_unique<summary::MergedSummary>(is_edge() ? summary::kEdgeTuning : summary::Tuning{})),
+      summary_(make_summary(name_of(precision_), is_edge())),
       receivers_(flows.context.cluster.membership.shape.streams),
-      flood_policy_({.sample = 6 * flows.context.settings[setting::heartbeat],
-                     .sample_events = flows.context.settings[setting::flood_sample_events],
+      precision_policy_({.sample = 6 * flows.context.settings[setting::heartbeat],
+                     .sample_events = flows.context.settings[setting::precision_sample_events],
                      .least_flood = flows.context.settings[setting::failback_delay]}) {}
-
-Upstream::~Upstream() = default;
-
-Summary& Upstream::summary() { return *summary_; }
-const Summary& Upstream::summary() const { return *summary_; }
-bool Upstream::is_flooding() const { return summary_->is_flooding(); }
 
 std::uint32_t Upstream::parent_tier() const {
   return is_edge() ? flows_.context.cluster.layout.relay_tiers(flows_.context.cluster.self) : relay_tier_ - 1;
@@ -46,7 +43,7 @@ void Upstream::set_streams(const flow::StreamSet& streams) {
     if (!streams.at(stream))
       receivers_[stream].reset();
     else if (!receivers_[stream])
-      receivers_[stream] = std::make_unique<StreamReceiver>(flows_, stream, *summary_, uplinks_, sink_);
+      receivers_[stream] = std::make_unique<StreamReceiver>(flows_, stream, summary_, uplinks_, sink_);
   }
   uplinks_.update_streams(parent_tier());
 }
@@ -71,8 +68,8 @@ void Upstream::choose_precision(std::uint64_t wanted) {
   Context& context = flows_.context;
   uplinks_.for_each([&](Uplink& uplink) { uplink.take_traffic(totals_); });
   totals_.wanted = wanted;
-  totals_.added = summary_->added();
-  totals_.removed = summary_->removed();
+  totals_.added = summary_.added();
+  totals_.removed = summary_.removed();
 
   // An edge that floods makes its relays flood too, so it answers for its share of what crosses to its site.
   const double sites = context.cluster.membership.shape.sites;
@@ -82,32 +79,33 @@ void Upstream::choose_precision(std::uint64_t wanted) {
                                        : relay_tier_ == 1 ? 1
                                                           : in_site / std::max<std::size_t>(fanout, 1) + 1;
   const std::size_t siblings = parent_tier() == 0 ? children_in_site * sites : std::min(children_in_site, fanout);
-  const bool floods =
-      flood_policy_.decide(context.clock.now, totals_,
-                           {.members = summary_->members(),
+  const Precision chosen =
+      precision_policy_.decide(context.clock.now, totals_,
+                           {.members = summary_.members(),
                             .siblings = std::max<std::size_t>(siblings, 1),
                             .share_between_sites = (1 - 1 / sites) / children_in_site,
-                            .is_settled = !summary_->is_switching() && !uplinks_.are_syncing_summary()});
-  if (floods && !summary_->is_flooding()) context.telemetry.notice("flooding_began", is_edge() ? "edge" : "relay");
-  summary_->set_flooding(floods);
+                            .is_settled = !summary_.is_switching() && !uplinks_.are_syncing_summary(), .may_be_unmerged = is_edge()});
+  if (chosen == precision_ || summary_.is_switching()) return;
+  precision_ = chosen;
+  summary_.switch_to(make_summary(name_of(precision_), is_edge()));
+  narrowing_ = {};
+  context.telemetry.notice("summary_" + std::string(name_of(precision_)), is_edge() ? "at the edge" : "at a relay");
 }
 
 void Upstream::narrow() {
   Context& context = flows_.context;
-  if (summary_->is_switching()) {
-    context.clock.wake_at(summary_->work(context.clock.now));
-    if (!summary_->is_flooding()) context.telemetry.notice("flooding_ended", is_edge() ? "edge" : "relay");
+  if (summary_.is_switching()) {
+    context.clock.wake_at(summary_.work(context.clock.now));
     return send_changes();
   }
-  if (summary_->is_flooding()) return;
   if (context.puts_off()) return;
-  if (summary_->has_lost_a_wide_member()) narrowing_.suspect_uncovering(context.clock.now, summary_->members());
-  const bool was_resting = summary_->is_between_sweeps();
-  if (was_resting && !narrowing_.is_worthwhile(context.clock.now, summary_->members())) return;
-  if (!was_resting && !context.clock.due(last_narrowing_slice_ + narrowing_.pause(summary_->members()))) return;
+  if (summary_.has_lost_a_wide_member()) narrowing_.suspect_uncovering(context.clock.now, summary_.members());
+  const bool was_resting = summary_.is_between_sweeps();
+  if (was_resting && !narrowing_.is_worthwhile(context.clock.now, summary_.members())) return;
+  if (!was_resting && !context.clock.due(last_narrowing_slice_ + narrowing_.pause(summary_.members()))) return;
   last_narrowing_slice_ = context.clock.now;
-  context.clock.wake_at(summary_->work(context.clock.now));
-  if (was_resting && !summary_->is_between_sweeps()) narrowing_.on_begun(context.clock.now, summary_->members());
+  context.clock.wake_at(summary_.work(context.clock.now));
+  if (was_resting && !summary_.is_between_sweeps()) narrowing_.on_begun(context.clock.now, summary_.members());
 }
 
 void Upstream::work(std::uint64_t pulled, std::uint64_t wanted) {
@@ -167,7 +165,7 @@ void Upstream::send_changes() {
     uplinks_.for_each([&](Uplink& uplink) { uplink.change(entry, term, encoded_.view()); });
     ++updates;
   };
-  summary_->take_changes([&](Summary::EntryId entry, const Term& term) { change(entry, &term); },
+  summary_.take_changes([&](Summary::EntryId entry, const Term& term) { change(entry, &term); },
                          [&](Summary::EntryId entry) { change(entry, nullptr); });
   uplinks_.for_each([&](Uplink& uplink) { uplink.flush(); });
 }

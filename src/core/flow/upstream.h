@@ -3,15 +3,12 @@
 #include <deque>
 
 #include "base/linger.h"
-#include "core/flow/flood_policy.h"
+#include "core/flow/precision_policy.h"
 #include "core/flow/narrowing.h"
 #include "core/flow/uplinks.h"
+#include "matching/summary/switching.h"
 
 namespace weir {
-
-namespace summary {
-class MergedSummary;
-}
 
 /// The receiving side of an edge or a relay, which owns it. It holds the summary of what its owner wants, keeps flows
 /// attached to parents, sends them summary changes and fences, and gives their batches to a BatchSink in order.
@@ -24,15 +21,15 @@ class Upstream {
   Upstream(FlowTable& flows, BatchSink& sink);
   /// For a relay of that tier, which receives from the tier above. It starts with no streams.
   Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier);
-  ~Upstream();
 
   void set_streams(const flow::StreamSet& streams);
   void pause(bool is_paused) { uplinks_.pause(is_paused); }
 
-  Summary& summary();
-  const Summary& summary() const;
-  /// Whether it asks its parents for every event. See FloodPolicy.
-  bool is_flooding() const;
+  Summary& summary() { return summary_; }
+  const Summary& summary() const { return summary_; }
+  /// Whether it asks its parents for every event. See PrecisionPolicy.
+  bool is_flooding() const { return precision_ == Precision::flood; }
+  Precision precision() const { return precision_; }
   Offset cursor(flow::Stream stream) const { return receivers_[stream]->cursor(); }
   bool is_attached() const;
   const Uplinks& uplinks() const { return uplinks_; }
@@ -72,7 +69,8 @@ class Upstream {
   FlowTable& flows_;
   BatchSink& sink_;
   const std::uint32_t relay_tier_;  ///< Zero at an edge.
-  const std::unique_ptr<summary::MergedSummary> summary_;
+  Precision precision_ = Precision::merged;
+  summary::SwitchingSummary summary_;
   StreamReceivers receivers_;
   Uplinks uplinks_{flows_, summary(), receivers_};
   std::uint32_t membership_size_ = 0;
@@ -81,8 +79,8 @@ class Upstream {
   Instant next_sync_slice_;
   /// An edge's fences that are in flight, with when each was sent.
   std::deque<std::pair<flow::FenceNumber, Instant>> fences_in_flight_;
-  FloodPolicy flood_policy_;
-  FloodPolicy::Totals totals_;
+  PrecisionPolicy precision_policy_;
+  PrecisionPolicy::Totals totals_;
   Narrowing narrowing_;
   Instant last_narrowing_slice_;
   std::vector<flow::LowWatermark> low_watermarks_;

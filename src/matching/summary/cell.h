@@ -75,9 +75,6 @@ class Cell {
   /// Covers a request that no entry covers yet, by widening an entry or opening one. A new entry is left withheld.
   Entry& widen(const CoverRequest& request, const Context& context);
 
-  /// Opens an entry that admits everything.
-  void open_true(const Context& context) { open(Box{}, context).release(context.tracker); }
-
   /// Records for the current sweep that `cover` is needed for this request.
   void observe(const CoverRequest& request, Entry& cover, const Context& context);
 

@@ -6,7 +6,7 @@
 
 namespace weir::summary {
 
-/// A baseline policy that needs no updates: it has one entry that admits everything, for as long as there is a member.
+/// The policy that needs no updates: it has one entry that admits everything, for as long as there is a member.
 class FloodSummary final : public Summary {
  public:
   Member add(const Filter&) override { return add(Term{}); }

@@ -51,7 +51,6 @@ void MergedSummary::remove(Member member) {
 
 Summary::Member MergedSummary::enqueue(QueuedChange change) {
   sweeps_left_ = tuning_.regroup_period;
-  added_ += !change.is_removal;
   const Member member = queued_.emplace_back(std::move(change)).member;
   if (queued_.size() == kMaxQueued) apply_queued();
   return member;
@@ -71,7 +70,6 @@ void MergedSummary::apply_queued() {
       continue;
     }
     members_[change.member] = {std::move(change.terms)};
-    if (floods_ || step_ == Step::discarding) continue;
     cover_member(change.member, true);
     if (keyed_requests_.size() >= kBatch) cover_keyed_requests(true);
   }
@@ -210,9 +208,7 @@ void MergedSummary::take_changes(const Put& put, const Drop& drop) {
 void MergedSummary::for_each_entry(const Put& put) const { current().tracker_.for_each_entry(renderer(), put); }
 
 Instant MergedSummary::work(Instant now) {
-  const auto due = [&] {
-    return step_ != Step::idle ? next_slice_ : sweeps_left_ > 0 && !floods_ ? next_sweep_ : kNever;
-  };
+  const auto due = [&] { return step_ != Step::idle ? next_slice_ : sweeps_left_ > 0 ? next_sweep_ : kNever; };
   if (now < due()) return due();
   apply_queued();
   if (step_ == Step::idle) {
@@ -243,47 +239,9 @@ void MergedSummary::advance() {
     case Step::fitting_keyed:
       if (cursor_ < cells_.end()) return fit_keyed(cursor_++);
       return finish_sweep();
-    case Step::discarding:
-      if (cursor_ < cells_.end()) return discard(cursor_++);
-      return finish_discarding();
     case Step::idle:
       return;
   }
-}
-
-void MergedSummary::set_flooding(bool floods) {
-  if (floods == floods_) return;
-  floods_ = floods;
-  if (step_ == Step::discarding) return;  // Its end does what is wanted by then.
-  if (!floods) return finish_discarding();
-  is_rebuilding_ = false;
-  close_entries(kBroad);
-  close_entries(kRetired);
-  cells_[kRetired].open_true(context(kRetired));
-  begin(Step::discarding);
-}
-
-void MergedSummary::close_entries(CellIndex cell) {
-  for (const Cell::Entry& entry : cells_[cell].entries()) tracker_.close(entry.id);
-  cells_[cell] = {};
-}
-
-void MergedSummary::discard(CellIndex cell) {
-  if (cells_[cell].entries().empty()) return;  // A vacant slot.
-  effort_ += kCellEffort;
-  const std::uint64_t changes_before = tracker_.changes();
-  close_entries(cell);
-  cheap_changes_ += tracker_.changes() - changes_before;
-  cells_.erase(cell);
-}
-
-void MergedSummary::finish_discarding() {
-  keyed_ = decltype(keyed_)();
-  if (floods_) return begin(Step::idle);
-  is_rebuilding_ = true;
-  axes_.begin_recount();
-  sweeps_left_ = tuning_.regroup_period;
-  begin(Step::covering_members);
 }
 
 void MergedSummary::cover_next_members() {
@@ -346,8 +304,8 @@ void MergedSummary::keep_axes_of(const Cell& cell) {
 }
 
 void MergedSummary::finish_sweep() {
-  close_entries(kRetired);
-  is_rebuilding_ = false;
+  for (const Cell::Entry& entry : cells_[kRetired].entries()) tracker_.close(entry.id);
+  cells_[kRetired] = {};
   if (keyed_.size() < keyed_.bucket_count() / 16) keyed_.rehash(0);
   if (axes_.end_recount()) sweeps_left_ = tuning_.regroup_period;
   keep_axes_of(cells_[kBroad]);

@@ -23,9 +23,6 @@ namespace weir::summary {
 ///
 /// A member that arrives behind the sweep is observed at once, so step 3 never acts on a partial view.
 ///
-/// While it *floods*, its only entry is a retired TRUE, and its members are stored and nothing more. Steps 2 and 3 then
-/// make it precise again.
-///
 /// A change of members has no visible effect until the entries are asked for. So changes are queued and applied in
 /// batches, in which their cache misses overlap.
 class MergedSummary final : public Summary {
@@ -47,16 +44,6 @@ class MergedSummary final : public Summary {
   bool is_between_sweeps() const override { return step_ == Step::idle; }
   bool has_lost_a_wide_member() const override { return has_lost_wide_; }
 
-  /// The other entries are dropped by work(), in slices, and likewise built again.
-  void set_flooding(bool floods);
-  /// Whether the entry TRUE of flooding has yet to be dropped.
-  bool is_flooding() const { return floods_ || is_rebuilding_ || step_ == Step::discarding; }
-  /// Whether work() has some of that to do. It should not be put off, as narrowing may be.
-  bool is_switching() const { return step_ == Step::discarding || is_rebuilding_; }
-  /// How many members have ever been added and removed. A replacement counts as both.
-  std::uint64_t added() const { return added_; }
-  std::uint64_t removed() const { return added_ - members(); }
-
   std::size_t entries() const override { return current().tracker_.entries(); }
   std::size_t members() const override { return members_.size() - queued_removals_; }
   std::size_t spare_bytes() const override {
@@ -68,7 +55,7 @@ class MergedSummary final : public Summary {
   using CellIndex = std::uint32_t;
   static constexpr CellIndex kBroad = 0, kRetired = 1, kFirstKeyed = 2;
 
-  enum class Step { idle, fitting_broad, covering_members, fitting_keyed, discarding };
+  enum class Step { idle, fitting_broad, covering_members, fitting_keyed };
 
   struct alignas(64) MemberState {
     PackedTerms terms;
@@ -108,7 +95,7 @@ class MergedSummary final : public Summary {
   void advance();
   void begin(Step step) {
     step_ = step;
-    cursor_ = step == Step::fitting_keyed || step == Step::discarding ? kFirstKeyed : 0;
+    cursor_ = step == Step::fitting_keyed ? kFirstKeyed : 0;
   }
   void cover_next_members();
   void find_axes(Member member);
@@ -117,9 +104,6 @@ class MergedSummary final : public Summary {
   void fit_keyed(CellIndex cell);
   void keep_axes_of(const Cell& cell);
   void finish_sweep();
-  void close_entries(CellIndex cell);
-  void discard(CellIndex cell);
-  void finish_discarding();
 
   Tuning tuning_;
   Axes axes_;
@@ -131,9 +115,6 @@ class MergedSummary final : public Summary {
   Box broad_hull_;  ///< Covers every broad entry, if there is any. Most members are outside it.
 
   bool is_relaying_ = false;  ///< Its members are the entries of other summaries.
-
-  bool floods_ = false, is_rebuilding_ = false;
-  std::uint64_t added_ = 0;
 
   Step step_ = Step::idle;
   std::uint32_t cursor_ = 0;  ///< The next member, or in the last step the next cell.

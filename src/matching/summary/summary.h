@@ -73,9 +73,10 @@ class Summary {
 };
 
 /// Returns null if the policy is none of these:
-///   merged  a few boxes for each key value, with slack, and a bound on their number (the default)
-///   exact   exact covering: a term is sent unless another covers it (a baseline)
-///   flood   one entry that admits everything, while there are members (a baseline)
+///   flood     one entry that admits everything, while there are members
+///   merged    a few boxes for each key value, with slack, and a bound on their number
+///   unmerged  the members' terms, with a little slack, unless a simple one covers them
+///   exact     a term is sent unless any other covers it. Brokers do not use it: it is a yardstick for benchmarks
 /// An edge's summary may have more keys than a relay's, because it goes to a few nearby relays and not to every stream.
 std::unique_ptr<Summary> make_summary(std::string_view policy, bool for_edge = false);
 

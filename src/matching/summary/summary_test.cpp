@@ -68,20 +68,19 @@ Tuning cramped() { return {.boxes_per_axis = 0, .max_boxes = 3, .max_keyed_entri
 
 std::unique_ptr<Summary> make(std::string_view policy) {
   // Sweeps that never pause and move in tiny steps, so that changes fall at every point of one.
-  if (policy == "sliced" || policy == "switching")
-    return std::make_unique<MergedSummary>(Tuning{.sweep_period = 0s, .slice_effort = 2000});
+  if (policy == "sliced") return std::make_unique<MergedSummary>(Tuning{.sweep_period = 0s, .slice_effort = 2000});
+  if (policy == "switching") return std::make_unique<SwitchingSummary>(make_summary("merged"));
   return policy == "cramped" ? std::make_unique<MergedSummary>(cramped()) : make_summary(policy);
 }
 
 class EveryPolicy : public testing::TestWithParam<std::string> {};
-INSTANTIATE_TEST_SUITE_P(, EveryPolicy, testing::Values("merged", "sliced", "switching", "cramped", "exact", "flood"),
+INSTANTIATE_TEST_SUITE_P(, EveryPolicy, testing::Values("merged", "sliced", "cramped", "unmerged", "switching", "exact", "flood"),
                          [](const auto& test) { return test.param; });
 
 /// Two edges under a relay, with sample events standing for what each member is owed.
 class Churn {
  public:
-  Churn(std::string_view policy, unsigned seed)
-      : random_(seed), relay_(make(policy)), switches_(policy == "switching") {
+  Churn(std::string_view policy, unsigned seed) : random_(seed), relay_(make(policy)) {
     for (int i = 0; i < 2; ++i) edges_.emplace_back(make(policy)).feed(relay_);
     for (int i = 0; i < 400; ++i) events_.push_back(random_.event());
   }
@@ -106,8 +105,7 @@ class Churn {
     now_ += random_.below(2) ? 1ms : 900ms;
     for (Link* link : {&edges_[0], &edges_[1], &relay_})
       if (random_.below(2)) link->summary->work(now_);
-    if (switches_ && random_.below(10) == 0)
-      set_flooding(random_.below(3) ? edges_[random_.below(2)] : relay_, random_.below(3) == 0);
+    if (random_.below(5) == 0) switch_policy(random_.below(3) ? edges_[random_.below(2)] : relay_);
     const int edge = random_.below(2);
     if (random_.below(2)) send(edges_[edge], [&](Held& held) { return held.edge == edge ? &held.at_relay : nullptr; });
     if (random_.below(3) == 0) send(relay_, [&](Held& held) { return held.at_relay ? &held.at_top : nullptr; });
@@ -117,7 +115,6 @@ class Churn {
   void expect_to_drain() {
     for (const Held& held : held_) edges_[held.edge].summary->remove(held.member);
     for (Link* link : {&edges_[0], &edges_[1], &relay_}) {
-      if (switches_) set_flooding(*link, false);
       link->settle(now_);
       EXPECT_EQ(link->received.size(), 0u);
       EXPECT_EQ(link->summary->entries(), 0u);
@@ -133,7 +130,11 @@ class Churn {
     bool at_relay = false, at_top = false;  ///< Whether that receiver has been promised to cover it.
   };
 
-  static void set_flooding(Link& link, bool floods) { static_cast<MergedSummary&>(*link.summary).set_flooding(floods); }
+  void switch_policy(Link& link) {
+    constexpr std::string_view kPolicies[] = {"flood", "sliced", "merged", "unmerged"};
+    auto* switching = dynamic_cast<SwitchingSummary*>(link.summary.get());
+    if (switching && !switching->is_switching()) switching->switch_to(make(kPolicies[random_.below(4)]));
+  }
 
   /// `promise` gives a member's flag for this link, or null if the member is not below it.
   void send(Link& link, const std::function<bool*(Held&)>& promise) {
@@ -151,7 +152,6 @@ class Churn {
 
   RandomInputs random_;
   Link relay_;
-  const bool switches_;
   std::vector<Link> edges_;
   std::vector<Event> events_;
   std::vector<Held> held_;
@@ -201,26 +201,60 @@ TEST_P(EveryPolicy, IsDeterministic) {
   EXPECT_EQ(trace(), trace());
 }
 
-TEST(FloodingSummary, HasOneEntryAndNoUpdatesAndThenBecomesPreciseAgain) {
-  Link link;
-  auto& summary = static_cast<MergedSummary&>(*link.summary);
+TEST(SwitchingSummary, HasOneEntryAndNoUpdatesWhileItFloodsAndThenIsPreciseAgain) {
+  Link link(make("switching"));
+  auto& summary = static_cast<SwitchingSummary&>(*link.summary);
   Instant now;
   for (int room = 0; room < 500; ++room) link.add(fmt::format("room = 'r{}'", room));
   link.send();
-  summary.set_flooding(true);
+  summary.switch_to(make_summary("flood"));
   link.settle(now);
   EXPECT_EQ(link.received.size(), 1u);
-  EXPECT_TRUE(link.admits(Event().set("room", "nobody's")));
   link.add("room = 'new'");
   EXPECT_EQ(link.send(), 0u);
 
-  summary.set_flooding(false);
-  EXPECT_TRUE(summary.is_flooding());
+  summary.switch_to(make_summary("unmerged"));
   link.settle(now);
-  EXPECT_FALSE(summary.is_flooding());
+  EXPECT_FALSE(summary.is_switching());
   EXPECT_FALSE(link.admits(Event().set("room", "nobody's")));
   EXPECT_TRUE(link.admits(Event().set("room", "new")));
-  EXPECT_TRUE(link.admits(Event().set("room", "r499")));
+
+  std::size_t inspected = 0;
+  for (EntryId first = 0; summary.inspect(first, first + 7, [&](EntryId id, const Term& term) {
+         EXPECT_EQ(link.received.at(id), term);
+         ++inspected;
+       });)
+    first += 7;
+  EXPECT_EQ(inspected, 501u);
+}
+
+TEST(UnmergedSummary, KeepsTheBandsOfOneKeyApartAndSendsOneUpdateForAChange) {
+  Link link(make_summary("unmerged"));
+  const auto band = [](int low) { return fmt::format("room = 'hot' AND x BETWEEN {} AND {}", 10 * low, 10 * low + 1); };
+  std::vector<Summary::Member> members;
+  for (int low = 0; low < 1000; ++low) members.push_back(link.add(band(low)));
+  EXPECT_EQ(link.send(), 1000u);
+  EXPECT_FALSE(link.admits(Event().set("room", "hot").set("x", 5005.0)));
+  for (int low = 0; low < 1000; ++low) {
+    link.add(band(1000 + low));
+    link.summary->remove(members[low]);
+    ASSERT_EQ(link.send(), 1u);
+  }
+  EXPECT_LE(link.received.size(), 1001u);
+}
+
+TEST(UnmergedSummary, UncoversAFewEntriesAtATime) {
+  Link link(make_summary("unmerged"));
+  const Summary::Member broad = link.add("x > 0");
+  for (int room = 0; room < 1000; ++room) link.add(fmt::format("room = 'r{}' AND x > 5", room));
+  EXPECT_EQ(link.send(), 1u);
+  link.summary->remove(broad);
+  for (Instant next = Instant(1s); next != kNever;) {
+    next = link.summary->work(next);
+    ASSERT_LE(link.send(), 32u);
+    ASSERT_TRUE(link.admits(Event().set("room", "r999").set("x", 6.0)));
+  }
+  EXPECT_EQ(link.received.size(), 1000u);
 }
 
 TEST(ExactSummary, AdmitsJustWhatItsMembersTermsDo) {

@@ -46,7 +46,7 @@ Settings draw_settings(World& world) {
   settings[setting::session_limit] =
       random("session_limit").percent(10) ? random("session_limit").scaled(300ms, 3s) : kNoTimeLimit;
 
-  settings[setting::flood_sample_events] = random("flood_sample_events").one_of({1u, 1u, 10u, 4000u});
+  settings[setting::precision_sample_events] = random("precision_sample_events").one_of({1u, 1u, 10u, 4000u});
   if (random("relay_work").percent(70)) settings[setting::relay_work] = random("relay_work").scaled(10ns, 30us);
   settings[setting::relay_fanout] = random("relay_fanout").one_of({0, 2, 2, 3, 3, 40, 40});
 
@@ -130,14 +130,14 @@ Duration least_fault_for_expiry(const ClusterPlan& plan) {
 std::string describe(const ClusterPlan& plan) {
   const Settings& s = plan.settings;
   return fmt::format(
-      "brokers {}, {} streams, {} lanes, {} groups each, floods by {} events, fan-out {}; silence {:.3}s, settle "
+      "brokers {}, {} streams, {} lanes, {} groups each, summaries judged by {} events, fan-out {}; silence {:.3}s, settle "
       "{:.3}s, "
       "session limit {:.3}s; bytes: retention {}, disk {}, index {}, segment {}, cache {}, unsaved {}, "
       "chunk {}, "
       "link {}, client {}, edge {}, hold {}, "
       "window {}",
       fmt::join(plan.brokers_in_site, "+"), plan.shape.streams, plan.shape.lanes, plan.shape.groups_per_broker,
-      s[setting::flood_sample_events], s[setting::relay_fanout], seconds(s[setting::heartbeat_timeout]),
+      s[setting::precision_sample_events], s[setting::relay_fanout], seconds(s[setting::heartbeat_timeout]),
       seconds(s[setting::failback_delay]), seconds(s[setting::session_limit]), s[setting::retention_bytes],
       plan.disk_bytes.value_or(0), s[setting::log_index_bytes], s[setting::segment_bytes], s[setting::cache_bytes],
       s[setting::unsaved_bytes], s[setting::chunk_bytes], s[setting::link_backlog_bytes],

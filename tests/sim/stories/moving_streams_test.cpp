@@ -46,16 +46,16 @@ TEST_F(FollowingTheLoad, AHeavyStreamGetsItsOwnRelayHoldsStillAndGoesBack) {
 }
 
 TEST_F(FollowingTheLoad, AnEdgeFloodsOnlyWhileItWantsMostOfTheFeed) {
-  plan.settings[setting::flood_sample_events] = 50;
+  plan.settings[setting::precision_sample_events] = 50;
   begin();
   Publisher& pub = publisher();
   Subscriber& sub = subscriber();
   acknowledged(sub.subscribe(1, topic_is("red")));
   publish_for(3s, pub, "red");
-  EXPECT_EQ(count("flooding_began"), 2) << "the edge and its relay";
+  EXPECT_EQ(count("summary_flood"), 2) << "the edge and its relay";
 
   publish_for(12s, pub, "blue");
-  EXPECT_EQ(count("flooding_ended"), 2);
+  EXPECT_EQ(count("summary_merged"), 2);
   const std::uint64_t pulled = count("events_pulled");
   publish_for(1s, pub, "blue");
   EXPECT_EQ(count("events_pulled"), pulled);

@@ -1,4 +1,4 @@
-#include "core/flow/flood_policy.h"
+#include "core/flow/precision_policy.h"
 
 #include <cmath>
 
@@ -16,6 +16,7 @@ constexpr double kChange = 8000;
 /// What a good summary pulls for each event that is wanted.
 constexpr double kLeastPulledForEachWanted = 1.25;
 constexpr double kReturnWorthGoingBack = 2;
+constexpr double kMostPulledForEachWanted = 1.5, kNegligibleShare = 0.002, kLoosenessToUnmerge = 6;
 
 /// With few siblings, the whole feed for each is bearable and usually best. So they do not build a large summary before
 /// there are events to judge it by.
@@ -23,8 +24,8 @@ constexpr std::size_t kFewSiblings = 4, kManyMembers = 1 << 14;
 
 }  // namespace
 
-bool FloodPolicy::decide(Instant now, const Totals& totals, const Situation& situation) {
-  if (situation.members == 0) floods_ = false;
+Precision PrecisionPolicy::decide(Instant now, const Totals& totals, const Situation& situation) {
+  if (situation.members == 0) floods_ = is_unmerged_ = false;
   if (!floods_ && peak_feed_ == 0 && situation.siblings <= kFewSiblings && situation.members >= kManyMembers)
     flood(now);
 
@@ -32,34 +33,47 @@ bool FloodPolicy::decide(Instant now, const Totals& totals, const Situation& sit
       totals.feed - before_.feed,     totals.pulled - before_.pulled, totals.pulled_bytes - before_.pulled_bytes,
       totals.wanted - before_.wanted, totals.added - before_.added,   totals.removed - before_.removed};
   const bool is_spoilt = situation.members == 0 || !situation.is_settled || sample.feed == 0;
-  if (!is_spoilt && (now - sample_began_ < timing_.sample || sample.feed < timing_.sample_events)) return floods_;
+  if (!is_spoilt && (now - sample_began_ < timing_.sample || sample.feed < timing_.sample_events)) return precision();
   if (!is_spoilt) judge(now, sample, situation);
   sample_began_ = now;
   before_ = totals;
-  return floods_;
+  return precision();
 }
 
-void FloodPolicy::judge(Instant now, const Totals& sample, const Situation& situation) {
+void PrecisionPolicy::judge(Instant now, const Totals& sample, const Situation& situation) {
   const double seconds = std::chrono::duration<double>(now - sample_began_).count();
   peak_feed_ = std::max(peak_feed_, sample.feed / seconds);
-  const double gain = return_on_precision(seconds, sample, situation);
+  const double best_gain = return_on_precision(kLeastPulledForEachWanted * sample.wanted, seconds, sample, situation);
   if (!floods_) {
-    if (gain < 1) flood(now);
-  } else if (gain > kReturnWorthGoingBack && now - switched_at_ >= flood_time_.wait(timing_.least_flood)) {
+    const bool pays = return_on_precision(sample.pulled, seconds, sample, situation) >= 1;
+    const bool could_unmerge = situation.may_be_unmerged && !is_unmerged_ && best_gain > kReturnWorthGoingBack;
+    if (could_unmerge && (!pays || should_unmerge(sample)))
+      is_unmerged_ = true;
+    else if (!pays)
+      flood(now);
+  } else if (best_gain > kReturnWorthGoingBack && now - switched_at_ >= flood_time_.wait(timing_.least_flood)) {
     floods_ = false;
     has_gone_back_ = true;
     switched_at_ = now;
   }
 }
 
-void FloodPolicy::flood(Instant now) {
+/// Boxes are loose for a while after loading, or after a broad filter has gone. So the less they exceed the limit, the
+/// longer they are given.
+bool PrecisionPolicy::should_unmerge(const Totals& sample) {
+  const double excess = static_cast<double>(sample.pulled) - kMostPulledForEachWanted * sample.wanted;
+  const bool is_loose = excess > kNegligibleShare * sample.feed;
+  looseness_ = is_loose ? looseness_ + std::min(excess / (sample.wanted + 1), kLoosenessToUnmerge / 3) : 0;
+  return looseness_ >= kLoosenessToUnmerge;
+}
+
+void PrecisionPolicy::flood(Instant now) {
   if (has_gone_back_) flood_time_.on_relapse(now - switched_at_, timing_.least_flood);
   floods_ = true;
   switched_at_ = now;
 }
 
-double FloodPolicy::return_on_precision(double seconds, const Totals& sample, const Situation& situation) const {
-  const double pulled = floods_ ? kLeastPulledForEachWanted * sample.wanted : sample.pulled;
+double PrecisionPolicy::return_on_precision(double pulled, double seconds, const Totals& sample, const Situation& situation) const {
   const double share = std::min(pulled / sample.feed, 1.0);
   const double bytes = static_cast<double>(sample.pulled_bytes) / std::max<std::uint64_t>(sample.pulled, 1);
   const double match = kMatchForEachDoubling * std::log2(situation.members + 2.0);
