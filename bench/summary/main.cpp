@@ -14,7 +14,9 @@ namespace weir::summary_bench {
 MakeSummary maker(const std::string& policy) {
   if (make_summary(policy)) return [=] { return make_summary(policy); };
   if (policy.starts_with("unmerged,grid="))
-    return [bits = std::stoi(policy.substr(policy.find('=') + 1))] { return std::make_unique<summary::UnmergedSummary>(bits); };
+    return [bits = std::stoi(policy.substr(policy.find('=') + 1))] {
+      return std::make_unique<summary::UnmergedSummary>(bits);
+    };
   summary::Tuning tuning;
   std::map<std::string, double*> knobs{{"boxes", &tuning.boxes_per_root}, {"width", &tuning.slack.of_width},
                                        {"bound", &tuning.slack.of_bound}, {"relayed", &tuning.relayed_slack},
@@ -44,7 +46,8 @@ int main(int argc, char** argv) {
   app.add_option("workload", source,
                  "A trace's folder, a shape of weir bench, or ranges, sparse, logic, bands or unique")
       ->required();
-  app.add_option("policies", policies, "flood, exact, merged, unmerged, or such as merged,boxes=4,width=0.5 or unmerged,grid=2");
+  app.add_option("policies", policies,
+                 "flood, exact, merged, unmerged, or such as merged,boxes=4,width=0.5 or unmerged,grid=2");
   app.add_option("--edges", edges, "Edges in the site")->check(CLI::Range(1, 64));
   app.add_option("--subscriptions", subscriptions, "In the site, unless a trace says");
   app.add_option("--seed", seed, "For a shape of weir bench. With the shape random, it decides the whole load");

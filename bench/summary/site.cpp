@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "matching/summary/exclusions.h"
 #include "matching/summary/unmerged.h"
 
 namespace weir::summary_bench {
@@ -14,18 +15,19 @@ void apply(const Workload::Change& change, Summary& summary, std::optional<Summa
 std::size_t Link::turn(Instant now) {
   narrowing.time([&] { summary_->work(now); });
   const std::uint64_t before = updates();
-  summary_->take_changes([&](auto id, const Term& term) { put(id, term); }, [&](auto id) { drop(id); });
+  summary_->take_changes([&](auto id, const SummaryEntry& term) { put(id, term); }, [&](auto id) { drop(id); });
   return updates() - before;
 }
 
-void Link::put(Summary::EntryId id, const Term& term) {
+void Link::put(Summary::EntryId id, const SummaryEntry& term) {
   if (id >= received_.size()) received_.resize(id + 1);
   Received& entry = received_[id];
   const bool known = std::exchange(entry.present, true);
+  const Filter filter = summary::filter_of(term, term.exclusions).value();
   if (known)
-    index_.replace(entry.handle, term);
+    index_.replace(entry.handle, filter);
   else
-    entry.handle = index_.add(term, id);
+    entry.handle = index_.add(filter, id);
   if (!parent_) return;
   Summary& above = parent_->summary();
   parent_->changing.time([&] {

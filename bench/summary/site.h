@@ -52,7 +52,7 @@ class Link {
     Index::Handle handle = 0;
   };
 
-  void put(Summary::EntryId id, const Term& term);
+  void put(Summary::EntryId id, const SummaryEntry& term);
   void drop(Summary::EntryId id);
 
   std::unique_ptr<Summary> summary_;

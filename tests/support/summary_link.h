@@ -7,6 +7,7 @@
 #include <map>
 
 #include "base/check.h"
+#include "matching/summary/exclusions.h"
 #include "matching/summary/merged.h"
 
 namespace weir::summary {
@@ -29,7 +30,7 @@ struct Link {
   std::size_t send(const std::function<void()>& after_each = [] {}) {
     std::size_t puts = 0, drops = 0;
     summary->take_changes(
-        [&](EntryId id, const Term& term) {
+        [&](EntryId id, const SummaryEntry& term) {
           WEIR_CHECK(drops == 0);
           put(id, term);
           ++puts;
@@ -46,7 +47,7 @@ struct Link {
   /// Replaces the receiver with one that starts from nothing.
   void reattach() {
     while (!received.empty()) drop(received.begin()->first);
-    summary->for_each_entry([&](EntryId id, const Term& term) { put(id, term); });
+    summary->for_each_entry([&](EntryId id, const SummaryEntry& term) { put(id, term); });
   }
 
   /// Works until nothing is left to narrow, moving `now` along.
@@ -58,10 +59,12 @@ struct Link {
   }
 
   bool admits(const Event& event) const {
-    return std::ranges::any_of(received, [&](const auto& entry) { return entry.second.accepts(event.view()); });
+    return std::ranges::any_of(received,
+                               [&](const auto& entry) { return filters.at(entry.first).accepts(event.view()); });
   }
 
-  void put(EntryId id, const Term& term) {
+  void put(EntryId id, const SummaryEntry& term) {
+    filters[id] = filter_of(term, term.exclusions).value();
     const bool is_new = received.insert_or_assign(id, term).second;
     if (parent && is_new) in_parent[id] = parent->add(term);
     if (parent && !is_new) parent->replace(in_parent[id], term);
@@ -72,6 +75,7 @@ struct Link {
 
   std::unique_ptr<Summary> summary;
   std::map<EntryId, Term> received;
+  std::map<EntryId, Filter> filters;  ///< The same, with their exclusions.
   Summary* parent = nullptr;
   std::map<EntryId, Summary::Member> in_parent;
 };

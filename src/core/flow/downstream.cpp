@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "core/flow/metrics.h"
+#include "matching/summary/exclusions.h"
 
 namespace weir {
 
@@ -45,7 +46,7 @@ void Downstream::remove(Child& child) {
 
 void Downstream::apply(Child& child, const flow::Entries& entries) {
   const auto prefetch = [&](std::span<const Summary::EntryId> ids) { prefetch_entries(child, ids); };
-  const auto change = [&](Summary::EntryId id, const Term* term) {
+  const auto change = [&](Summary::EntryId id, const SummaryEntry* term) {
     if (id >= child.entries_.size()) child.entries_.resize(id + 1);
     Child::Entry& entry = child.entries_[id];
     const bool exists = entry.handle != Child::kNone;
@@ -54,11 +55,18 @@ void Downstream::apply(Child& child, const flow::Entries& entries) {
       return drop(child, entry);
     }
     child.true_entries_ -= entry.is_true;
+    // Without its exclusions the entry is only wider, so malformed ones do no harm.
+    const std::optional<Filter> filter =
+        term->exclusions.empty() ? std::nullopt : summary::filter_of(*term, term->exclusions);
     if (exists) {
-      index_.replace(entry.handle, *term);
+      if (filter)
+        index_.replace(entry.handle, *filter);
+      else
+        index_.replace(entry.handle, *term);
       if (summary_) summary_->replace(entry.member, *term);
     } else {
-      entry = {index_.add(*term, child.slot), summary_ ? summary_->add(*term) : 0};
+      entry = {filter ? index_.add(*filter, child.slot) : index_.add(*term, child.slot),
+               summary_ ? summary_->add(*term) : 0};
       ++child.entry_count;
     }
     entry.is_true = term->constraints.empty();

@@ -120,7 +120,7 @@ class Downstream {
   Selection selection_{context_.workers};
   std::uint64_t events_ = 0, events_wanted_ = 0;
   BatchMatcher matcher_;
-  Term scratch_;
+  SummaryEntry scratch_;
 };
 
 }  // namespace weir

@@ -3,6 +3,7 @@
 #include <boost/container/static_vector.hpp>
 #include <span>
 
+#include "base/codec.h"
 #include "matching/filter/constraint_view.h"
 #include "matching/filter/term.h"
 #include "matching/summary/summary.h"
@@ -11,9 +12,10 @@ namespace weir::flow {
 
 // Writes and reads the changes in an Entries message. A put adds or replaces an entry, and a drop removes one.
 
-inline void write_put(Buffer& out, Summary::EntryId id, const Term& term) {
+inline void write_put(Buffer& out, Summary::EntryId id, const Term& term, Bytes exclusions = {}) {
   out.append_varint(std::uint64_t{id} * 2);
   encode_term(out, term);
+  encode(out, exclusions);
 }
 
 inline void write_drop(Buffer& out, Summary::EntryId id) { out.append_varint(std::uint64_t{id} * 2 + 1); }
@@ -25,6 +27,7 @@ inline auto skip_entries(Reader& in) {
     const std::uint64_t word = in.varint();
     ids.push_back(word / 2);
     for (std::uint64_t left = word % 2 ? 0 : in.varint(); left > 0 && !in.empty(); --left) ConstraintView::read(in);
+    if (word % 2 == 0) in.sized_bytes();
   }
   return ids;
 }
@@ -33,7 +36,7 @@ inline auto skip_entries(Reader& in) {
 /// prefetch(ids) is called ahead of every few changes, so that the caller can prefetch what they will touch. Those ids
 /// have not been validated.
 template <class Prefetch, class Change>
-bool read_entries(Bytes bytes, Term& scratch, Prefetch&& prefetch, Change&& change) {
+bool read_entries(Bytes bytes, SummaryEntry& scratch, Prefetch&& prefetch, Change&& change) {
   constexpr std::uint64_t kMostEntries = 1 << 24;
   std::size_t prefetched = 0;
   for (Reader in(bytes); !in.empty(); --prefetched) {
@@ -45,6 +48,8 @@ bool read_entries(Bytes bytes, Term& scratch, Prefetch&& prefetch, Change&& chan
     const std::uint64_t word = in.varint();
     const bool is_drop = word % 2;
     if (!in.ok() || word / 2 >= kMostEntries || (!is_drop && !decode_term(in, scratch))) return false;
+    if (!is_drop) scratch.exclusions = in.sized_bytes();
+    if (!in.ok()) return false;
     change(static_cast<Summary::EntryId>(word / 2), is_drop ? nullptr : &scratch);
   }
   return true;

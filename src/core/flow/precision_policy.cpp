@@ -73,7 +73,8 @@ void PrecisionPolicy::flood(Instant now) {
   switched_at_ = now;
 }
 
-double PrecisionPolicy::return_on_precision(double pulled, double seconds, const Totals& sample, const Situation& situation) const {
+double PrecisionPolicy::return_on_precision(double pulled, double seconds, const Totals& sample,
+                                            const Situation& situation) const {
   const double share = std::min(pulled / sample.feed, 1.0);
   const double bytes = static_cast<double>(sample.pulled_bytes) / std::max<std::uint64_t>(sample.pulled, 1);
   const double match = kMatchForEachDoubling * std::log2(situation.members + 2.0);

@@ -16,8 +16,8 @@ enum class Precision {
 /// and the parents' matching. An Upstream owns it. journal/summary-precision.md has the measurements behind its prices.
 ///
 /// A summary begins merged. If that pulls far more than is wanted, it becomes unmerged. If it does not pay, the child
-/// floods. Flooding begins at once, and a summary takes seconds to build. So the child goes back only for twice the gain,
-/// and waits twice as long each time that this has turned out not to pay.
+/// floods. Flooding begins at once, and a summary takes seconds to build. So the child goes back only for twice the
+/// gain, and waits twice as long each time that this has turned out not to pay.
 class PrecisionPolicy {
  public:
   /// Running totals.
@@ -56,7 +56,9 @@ class PrecisionPolicy {
   bool should_unmerge(const Totals& sample);
   void judge(Instant now, const Totals& sample, const Situation& situation);
   void flood(Instant now);
-  Precision precision() const { return floods_ ? Precision::flood : is_unmerged_ ? Precision::unmerged : Precision::merged; }
+  Precision precision() const {
+    return floods_ ? Precision::flood : is_unmerged_ ? Precision::unmerged : Precision::merged;
+  }
 
   Timing timing_;
   bool floods_ = false;

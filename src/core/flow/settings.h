@@ -5,6 +5,6 @@
 namespace weir::setting {
 
 inline const Count precision_sample_events("precision_sample_events", 4000, {1, 1'000'000'000},
-                                       "The fewest events by which a child judges its summary.", Audience::tests);
+                                           "The fewest events by which a child judges its summary.", Audience::tests);
 
 }  // namespace weir::setting

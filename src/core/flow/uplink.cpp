@@ -29,9 +29,9 @@ void Uplink::on(const flow::ShortOfRoom& message) {
     receivers_[message.stream]->on(message.shortage);
 }
 
-void Uplink::send_entry(Summary::EntryId entry, const Term& term) {
+void Uplink::send_entry(Summary::EntryId entry, const SummaryEntry& term) {
   encoded_.clear();
-  flow::write_put(encoded_, entry, term);
+  flow::write_put(encoded_, entry, term, term.exclusions);
   change(entry, &term, encoded_.view());
 }
 

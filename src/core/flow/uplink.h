@@ -36,7 +36,7 @@ class Uplink : public ChildEnd {
   virtual flow::FenceNumber covered_by(const flow::Batch&) { return std::numeric_limits<flow::FenceNumber>::max(); }
   /// From now on, only entries that may overlap one of the regions are sent.
   void set_regions(std::vector<Term> regions) { regions_ = std::move(regions); }
-  void send_entry(Summary::EntryId entry, const Term& term);
+  void send_entry(Summary::EntryId entry, const SummaryEntry& term);
   /// Call after attaching to a new parent, which has none of the entries.
   void forget_summary();
   virtual void send_entries(Bytes changes) { send(flow::Entries{id(), changes}); }

@@ -31,8 +31,8 @@ Upstream::Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier)
       summary_(make_summary(name_of(precision_), is_edge())),
       receivers_(flows.context.cluster.membership.shape.streams),
       precision_policy_({.sample = 6 * flows.context.settings[setting::heartbeat],
-                     .sample_events = flows.context.settings[setting::precision_sample_events],
-                     .least_flood = flows.context.settings[setting::failback_delay]}) {}
+                         .sample_events = flows.context.settings[setting::precision_sample_events],
+                         .least_flood = flows.context.settings[setting::failback_delay]}) {}
 
 std::uint32_t Upstream::parent_tier() const {
   return is_edge() ? flows_.context.cluster.layout.relay_tiers(flows_.context.cluster.self) : relay_tier_ - 1;
@@ -81,10 +81,11 @@ void Upstream::choose_precision(std::uint64_t wanted) {
   const std::size_t siblings = parent_tier() == 0 ? children_in_site * sites : std::min(children_in_site, fanout);
   const Precision chosen =
       precision_policy_.decide(context.clock.now, totals_,
-                           {.members = summary_.members(),
-                            .siblings = std::max<std::size_t>(siblings, 1),
-                            .share_between_sites = (1 - 1 / sites) / children_in_site,
-                            .is_settled = !summary_.is_switching() && !uplinks_.are_syncing_summary(), .may_be_unmerged = is_edge()});
+                               {.members = summary_.members(),
+                                .siblings = std::max<std::size_t>(siblings, 1),
+                                .share_between_sites = (1 - 1 / sites) / children_in_site,
+                                .is_settled = !summary_.is_switching() && !uplinks_.are_syncing_summary(),
+                                .may_be_unmerged = is_edge()});
   if (chosen == precision_ || summary_.is_switching()) return;
   precision_ = chosen;
   summary_.switch_to(make_summary(name_of(precision_), is_edge()));
@@ -156,17 +157,17 @@ void Upstream::time_fences() {
 void Upstream::send_changes() {
   Counters& counters = flows_.context.telemetry.counters;
   auto& updates = is_edge() ? counters[metric::edge_summary_updates] : counters[metric::relay_summary_updates];
-  const auto change = [&](Summary::EntryId entry, const Term* term) {
+  const auto change = [&](Summary::EntryId entry, const SummaryEntry* term) {
     encoded_.clear();
     if (term)
-      flow::write_put(encoded_, entry, *term);
+      flow::write_put(encoded_, entry, *term, term->exclusions);
     else
       flow::write_drop(encoded_, entry);
     uplinks_.for_each([&](Uplink& uplink) { uplink.change(entry, term, encoded_.view()); });
     ++updates;
   };
-  summary_.take_changes([&](Summary::EntryId entry, const Term& term) { change(entry, &term); },
-                         [&](Summary::EntryId entry) { change(entry, nullptr); });
+  summary_.take_changes([&](Summary::EntryId entry, const SummaryEntry& term) { change(entry, &term); },
+                        [&](Summary::EntryId entry) { change(entry, nullptr); });
   uplinks_.for_each([&](Uplink& uplink) { uplink.flush(); });
 }
 

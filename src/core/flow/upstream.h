@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "base/linger.h"
-#include "core/flow/precision_policy.h"
 #include "core/flow/narrowing.h"
+#include "core/flow/precision_policy.h"
 #include "core/flow/uplinks.h"
 #include "matching/summary/switching.h"
 

@@ -65,10 +65,10 @@ Filter Filter::compile(Bytes program) {
   return Filter(encoded.view(), remainder.view(), handled);
 }
 
-Filter Filter::of(const Term& term) {
+Filter Filter::of(const Term& term, Bytes remainder) {
   Buffer encoded;
   encode_term(encoded, term);
-  return Filter(encoded.view(), {});
+  return Filter(encoded.view(), remainder);
 }
 
 bool Filter::accepts(EventView event) const {

@@ -38,7 +38,8 @@ class Filter {
 
   /// Fails with Code::invalid_filter, whose message has a caret under the place, or with Code::filter_too_large.
   static Result<Filter> parse(Bytes selector, SelectorOrigin origin = SelectorOrigin::offered);
-  static Filter of(const Term& term);
+  /// `remainder` is a well-formed program (program.h).
+  static Filter of(const Term& term, Bytes remainder = {});
   static Filter everything() { return of(Term{}); }
 
   /// Whether the selector is true of the event, as opposed to false or unknown.

@@ -18,7 +18,7 @@ class ChangeTracker {
  public:
   /// Lets the policy find an entry again from its id.
   using Owner = std::uint32_t;
-  using Render = std::function<const Term&(Owner, EntryId)>;
+  using Render = std::function<const SummaryEntry&(Owner, EntryId)>;
 
   EntryId open(Owner owner) { return release(open_withheld(owner)); }
   /// Opens an entry that is not reported until it is released, however often it changes.

@@ -153,7 +153,7 @@ const Term& ExactSummary::term_of(PieceId id, std::vector<Term>& scratch) const 
 }
 
 ChangeTracker::Render ExactSummary::renderer() const {
-  return [this](PieceId id, EntryId) -> const Term& { return term_of(id, compared_); };
+  return [this](PieceId id, EntryId) -> const SummaryEntry& { return rendered_ = {term_of(id, compared_)}; };
 }
 
 }  // namespace weir::summary

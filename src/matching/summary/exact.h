@@ -87,6 +87,7 @@ class ExactSummary final : public Summary {
   std::vector<Dimension> coarse_dimensions_;
   std::vector<Term> placed_;
   mutable std::vector<Term> compared_;
+  mutable SummaryEntry rendered_;
 };
 
 }  // namespace weir::summary

@@ -38,13 +38,13 @@ class FloodSummary final : public Summary {
 
  private:
   ChangeTracker::Render renderer() const {
-    return [this](ChangeTracker::Owner, EntryId) -> const Term& { return everything_; };
+    return [this](ChangeTracker::Owner, EntryId) -> const SummaryEntry& { return everything_; };
   }
 
   ChangeTracker tracker_;
   std::optional<EntryId> entry_;
   std::size_t members_ = 0;
-  Term everything_;
+  SummaryEntry everything_;
 };
 
 }  // namespace weir::summary

@@ -191,7 +191,7 @@ Cell::Context MergedSummary::context(CellIndex cell) {
 }
 
 ChangeTracker::Render MergedSummary::renderer() const {
-  return [this](CellIndex index, EntryId id) -> const Term& {
+  return [this](CellIndex index, EntryId id) -> const SummaryEntry& {
     const Cell& cell = cells_[index];
     const auto entry = std::ranges::find(cell.entries(), id, &Cell::Entry::id);
     WEIR_CHECK(entry != cell.entries().end());

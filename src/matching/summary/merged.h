@@ -133,7 +133,7 @@ class MergedSummary final : public Summary {
   AxisConstraints term_;
   std::vector<CoverRequest> requests_;
   std::vector<KeyedRequest> keyed_requests_;
-  mutable Term rendered_;
+  mutable SummaryEntry rendered_;
 };
 
 }  // namespace weir::summary

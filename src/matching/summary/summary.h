@@ -11,6 +11,11 @@
 
 namespace weir {
 
+/// An entry of a summary. Whoever treats it as a bare term only takes it to be wider than it is.
+struct SummaryEntry : Term {
+  std::string exclusions;  ///< See exclusions.h.
+};
+
 /// What an edge or a relay tells its parents about all the filters below it: a set of *entries* that together cover
 /// every *member*. An edge's members are filters, and a relay's are its children's entries. A summary may accept events
 /// that no member wants, but never rejects one that some member does. It is single-threaded and deterministic, and does
@@ -24,8 +29,8 @@ class Summary {
   using Member = std::uint32_t;
   /// Small and dense, so that a receiver can keep its entries in a vector. Used again after a drop.
   using EntryId = std::uint32_t;
-  /// Sets an entry, new or not. The term lives only for the call.
-  using Put = std::function<void(EntryId, const Term&)>;
+  /// Sets an entry, new or not. It lives only for the call.
+  using Put = std::function<void(EntryId, const SummaryEntry&)>;
   using Drop = std::function<void(EntryId)>;
 
   struct Counters {

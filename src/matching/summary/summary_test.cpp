@@ -6,6 +6,8 @@
 #include <map>
 #include <random>
 
+#include "matching/summary/exclusions.h"
+#include "matching/summary/switching.h"
 #include "tests/support/summary_link.h"
 
 namespace weir::summary {
@@ -74,7 +76,8 @@ std::unique_ptr<Summary> make(std::string_view policy) {
 }
 
 class EveryPolicy : public testing::TestWithParam<std::string> {};
-INSTANTIATE_TEST_SUITE_P(, EveryPolicy, testing::Values("merged", "sliced", "cramped", "unmerged", "switching", "exact", "flood"),
+INSTANTIATE_TEST_SUITE_P(, EveryPolicy,
+                         testing::Values("merged", "sliced", "cramped", "unmerged", "switching", "exact", "flood"),
                          [](const auto& test) { return test.param; });
 
 /// Two edges under a relay, with sample events standing for what each member is owed.
@@ -220,7 +223,7 @@ TEST(SwitchingSummary, HasOneEntryAndNoUpdatesWhileItFloodsAndThenIsPreciseAgain
   EXPECT_TRUE(link.admits(Event().set("room", "new")));
 
   std::size_t inspected = 0;
-  for (EntryId first = 0; summary.inspect(first, first + 7, [&](EntryId id, const Term& term) {
+  for (EntryId first = 0; summary.inspect(first, first + 7, [&](EntryId id, const Term&term) {
          EXPECT_EQ(link.received.at(id), term);
          ++inspected;
        });)
@@ -241,6 +244,30 @@ TEST(UnmergedSummary, KeepsTheBandsOfOneKeyApartAndSendsOneUpdateForAChange) {
     ASSERT_EQ(link.send(), 1u);
   }
   EXPECT_LE(link.received.size(), 1001u);
+}
+
+TEST(UnmergedSummary, ExcludesValuesAndIsNotCoveredByAnEntryThatDoes) {
+  Link link(make_summary("unmerged"));
+  link.add("room NOT IN ('lab', 'a rather long name') AND size <> 3");
+  link.send();
+  EXPECT_TRUE(link.admits(Event().set("room", "hall").set("size", 2.0)));
+  EXPECT_FALSE(link.admits(Event().set("room", "hall").set("size", std::int64_t{3})));
+  EXPECT_FALSE(link.admits(Event().set("room", "a rather long name").set("size", 2.0)));
+  link.add("room <> 'hall' AND size > 1");
+  link.send();
+  EXPECT_TRUE(link.admits(Event().set("room", "lab").set("size", 3.0)));
+}
+
+TEST(Exclusions, ThatAreCutShortOrSpoiltAreRefusedOrSafeToRun) {
+  Buffer whole;
+  write_exclusions(whole, parsed("room NOT IN ('lab', 'hall') AND size NOT IN (1, 2.5)"));
+  ASSERT_TRUE(filter_of({}, whole.view()));
+  EXPECT_FALSE(filter_of({}, whole.view().substr(0, whole.size() - 1)));
+  for (std::size_t bit = 0; bit < 8 * whole.size(); ++bit) {
+    std::string spoilt(whole.view());
+    spoilt[bit / 8] ^= 1 << bit % 8;
+    if (const std::optional<Filter> filter = filter_of({}, spoilt)) EXPECT_FALSE(filter->accepts(Event().view()));
+  }
 }
 
 TEST(UnmergedSummary, UncoversAFewEntriesAtATime) {

@@ -11,7 +11,7 @@ constexpr Duration kBetweenMoves = 1ms;
 constexpr std::size_t kFewestMovesInASlice = 16, kMostSlices = 4000;
 
 Summary::Put with_outer_ids(const Summary::Put& put, bool policy) {
-  return [&put, policy](Summary::EntryId id, const Term& term) { put(2 * id + policy, term); };
+  return [&put, policy](Summary::EntryId id, const SummaryEntry& term) { put(2 * id + policy, term); };
 }
 
 }  // namespace
@@ -56,11 +56,12 @@ void SwitchingSummary::move(Member member) {
 void SwitchingSummary::take_changes(const Put& put, const Drop& drop) {
   std::vector<EntryId> dropped;
   for (const bool policy : {current_, !current_}) {
-    const auto put_one = [&](EntryId id, const Term& term) {
+    const auto put_one = [&](EntryId id, const SummaryEntry& term) {
       put(2 * id + policy, term);
       ++counters_.puts;
     };
-    if (policies_[policy]) policies_[policy]->take_changes(put_one, [&](EntryId id) { dropped.push_back(2 * id + policy); });
+    if (policies_[policy])
+      policies_[policy]->take_changes(put_one, [&](EntryId id) { dropped.push_back(2 * id + policy); });
   }
   for (const EntryId id : dropped) drop(id);
   counters_.drops += dropped.size();
@@ -76,7 +77,8 @@ bool SwitchingSummary::inspect(EntryId first, EntryId end, const Put& put) const
   bool has_more = false;
   for (const bool policy : {false, true}) {
     const auto inner = [policy](std::uint64_t id) { return (id + !policy) / 2; };
-    if (policies_[policy]) has_more |= policies_[policy]->inspect(inner(first), inner(end), with_outer_ids(put, policy));
+    if (policies_[policy])
+      has_more |= policies_[policy]->inspect(inner(first), inner(end), with_outer_ids(put, policy));
   }
   return has_more;
 }

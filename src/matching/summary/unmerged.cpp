@@ -5,6 +5,7 @@
 
 #include "base/shrink.h"
 #include "matching/filter/constraint_view.h"
+#include "matching/summary/exclusions.h"
 
 namespace weir::summary {
 namespace {
@@ -64,6 +65,8 @@ void UnmergedSummary::remove(Member member) {
 UnmergedSummary::Nodes UnmergedSummary::acquire(const Filter& filter) {
   Nodes nodes;
   filter.terms(terms_);
+  exclusions_.clear();
+  write_exclusions(exclusions_, filter);
   for (Term& term : terms_) {
     round_outwards(term, grid_bits_);
     nodes.push_back(acquire(term));
@@ -74,13 +77,15 @@ UnmergedSummary::Nodes UnmergedSummary::acquire(const Filter& filter) {
 UnmergedSummary::NodeId UnmergedSummary::acquire(const Term& term) {
   encoding_.clear();
   encode_term(encoding_, term);
+  encoding_.append(exclusions_.view());
   const auto [found, is_new] = by_hash_.try_emplace(KeyedHash()(encoding_.view()), kNone);
   if (!is_new && nodes_[found->second].encoded == encoding_.view()) {
     const NodeId id = found->second;
     if (nodes_[id].members++ == 0) list(id, term);
     return id;
   }
-  const NodeId id = nodes_.insert({.encoded = std::string(encoding_.view()), .members = 1});
+  const NodeId id =
+      nodes_.insert({.encoded = std::string(encoding_.view()), .members = 1, .has_exclusions = !exclusions_.empty()});
   found->second = id;
   place(id, term);
   return id;
@@ -158,11 +163,14 @@ UnmergedSummary::NodeId UnmergedSummary::find_coverer(const Term& term) const {
 
 /// In a full list it takes the place of the one that covers the fewest, which then covers no more.
 void UnmergedSummary::list(NodeId id, const Term& term) {
+  if (nodes_[id].has_exclusions) return;
   for_each_list(term, [&](std::uint64_t key) {
     if (!nodes_[id].listed) nodes_[id].listed = std::make_unique<Term>(term);
     Nodes& list = coverers_[key];
     if (list.size() < (key == kNoSet ? kCoverersWithNoSet : kCoverersForAValue)) return list.push_back(id);
-    const auto worth = [&](NodeId other) { return covers(term, *nodes_[other].listed) ? 0 : 1 + nodes_[other].covered; };
+    const auto worth = [&](NodeId other) {
+      return covers(term, *nodes_[other].listed) ? 0 : 1 + nodes_[other].covered;
+    };
     *std::ranges::min_element(list, {}, worth) = id;
   });
 }
@@ -211,9 +219,10 @@ Instant UnmergedSummary::work(Instant now) {
   return next_slice_ = now + kBetweenSlices;
 }
 
-const Term& UnmergedSummary::term_of(NodeId id) const {
+const SummaryEntry& UnmergedSummary::term_of(NodeId id) const {
   Reader in(nodes_[id].encoded);
   read_term(in, decoded_);
+  decoded_.exclusions = in.rest();
   return decoded_;
 }
 

@@ -9,8 +9,8 @@
 
 namespace weir::summary {
 
-/// The most precise policy: each term of a member is an entry as it is, whatever its form. A change therefore costs
-/// about one update, and a busy key or a dozen tests cost no precision.
+/// The most precise policy: each term of a member is an entry as it is, with the values that it excludes. A change
+/// therefore costs about one update, and a busy key or a dozen tests cost no precision.
 ///
 /// A range is rounded outwards to a grid, which is its slack, and equal terms share a *node*. A term with few tests is
 /// a *coverer*: later terms that it covers are not sent. If its own members leave, it stays upstream until a sweep has
@@ -49,12 +49,12 @@ class UnmergedSummary final : public Summary {
   static constexpr NodeId kNone = ~NodeId{0};
 
   struct Node {
-    std::string encoded;
+    std::string encoded;  ///< The term, and then its exclusions.
     std::uint32_t members = 0, covered = 0;
     NodeId coverer = kNone;  ///< Without one, the node is an entry.
     EntryId entry = 0;
     std::uint32_t needed_until = 0;  ///< The round in which it was last needed.
-    bool is_in_unneeded = false;
+    bool is_in_unneeded = false, has_exclusions = false;
     std::unique_ptr<Term> listed;  ///< Its term, while it is listed as a coverer.
   };
 
@@ -72,9 +72,9 @@ class UnmergedSummary final : public Summary {
   /// Returns whether it had to open an entry.
   bool uncover(NodeId id);
 
-  const Term& term_of(NodeId id) const;
+  const SummaryEntry& term_of(NodeId id) const;
   ChangeTracker::Render renderer() const {
-    return [this](NodeId id, EntryId) -> const Term& { return term_of(id); };
+    return [this](NodeId id, EntryId) -> const SummaryEntry& { return term_of(id); };
   }
 
   const int grid_bits_;
@@ -93,8 +93,8 @@ class UnmergedSummary final : public Summary {
   Instant next_slice_, next_sweep_;
 
   std::vector<Term> terms_;
-  Buffer encoding_;
-  mutable Term decoded_;
+  Buffer encoding_, exclusions_;
+  mutable SummaryEntry decoded_;
 };
 
 }  // namespace weir::summary

@@ -130,7 +130,8 @@ Duration least_fault_for_expiry(const ClusterPlan& plan) {
 std::string describe(const ClusterPlan& plan) {
   const Settings& s = plan.settings;
   return fmt::format(
-      "brokers {}, {} streams, {} lanes, {} groups each, summaries judged by {} events, fan-out {}; silence {:.3}s, settle "
+      "brokers {}, {} streams, {} lanes, {} groups each, summaries judged by {} events, fan-out {}; silence {:.3}s, "
+      "settle "
       "{:.3}s, "
       "session limit {:.3}s; bytes: retention {}, disk {}, index {}, segment {}, cache {}, unsaved {}, "
       "chunk {}, "
