@@ -16,7 +16,7 @@ constexpr double kChange = 8000;
 /// What a good summary pulls for each event that is wanted.
 constexpr double kLeastPulledForEachWanted = 1.25;
 constexpr double kReturnWorthGoingBack = 2;
-constexpr double kMostPulledForEachWanted = 1.5, kNegligibleShare = 0.002, kLoosenessToUnmerge = 6;
+constexpr double kNegligibleShare = 0.002, kLoosenessToUnmerge = 6;
 
 /// With few siblings, the whole feed for each is bearable and usually best. So they do not build a large summary before
 /// there are events to judge it by.
@@ -33,7 +33,7 @@ Precision PrecisionPolicy::decide(Instant now, const Totals& totals, const Situa
       totals.feed - before_.feed,     totals.pulled - before_.pulled, totals.pulled_bytes - before_.pulled_bytes,
       totals.wanted - before_.wanted, totals.added - before_.added,   totals.removed - before_.removed};
   const bool is_spoilt = situation.members == 0 || !situation.is_settled || sample.feed == 0;
-  if (!is_spoilt && (now - sample_began_ < timing_.sample || sample.feed < timing_.sample_events)) return precision();
+  if (!is_spoilt && (now - sample_began_ < tuning_.sample || sample.feed < tuning_.sample_events)) return precision();
   if (!is_spoilt) judge(now, sample, situation);
   sample_began_ = now;
   before_ = totals;
@@ -51,7 +51,7 @@ void PrecisionPolicy::judge(Instant now, const Totals& sample, const Situation& 
       is_unmerged_ = true;
     else if (!pays)
       flood(now);
-  } else if (best_gain > kReturnWorthGoingBack && now - switched_at_ >= flood_time_.wait(timing_.least_flood)) {
+  } else if (best_gain > kReturnWorthGoingBack && now - switched_at_ >= flood_time_.wait(tuning_.least_flood)) {
     floods_ = false;
     has_gone_back_ = true;
     switched_at_ = now;
@@ -61,14 +61,14 @@ void PrecisionPolicy::judge(Instant now, const Totals& sample, const Situation& 
 /// Boxes are loose for a while after loading, or after a broad filter has gone. So the less they exceed the limit, the
 /// longer they are given.
 bool PrecisionPolicy::should_unmerge(const Totals& sample) {
-  const double excess = static_cast<double>(sample.pulled) - kMostPulledForEachWanted * sample.wanted;
+  const double excess = static_cast<double>(sample.pulled) - tuning_.most_pulled_for_each_wanted * sample.wanted;
   const bool is_loose = excess > kNegligibleShare * sample.feed;
   looseness_ = is_loose ? looseness_ + std::min(excess / (sample.wanted + 1), kLoosenessToUnmerge / 3) : 0;
   return looseness_ >= kLoosenessToUnmerge;
 }
 
 void PrecisionPolicy::flood(Instant now) {
-  if (has_gone_back_) flood_time_.on_relapse(now - switched_at_, timing_.least_flood);
+  if (has_gone_back_) flood_time_.on_relapse(now - switched_at_, tuning_.least_flood);
   floods_ = true;
   switched_at_ = now;
 }

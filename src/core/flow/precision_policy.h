@@ -38,14 +38,14 @@ class PrecisionPolicy {
     /// A relay's summary goes to every stream, and has a whole site's filters, so it is never unmerged.
     bool may_be_unmerged = true;
   };
-  /// A sample needs both so long and so many events.
-  struct Timing {
+  struct Tuning {
     Duration sample;
-    std::uint64_t sample_events;
+    std::uint64_t sample_events;  ///< A sample needs both so long and so many events.
     Duration least_flood;
+    double most_pulled_for_each_wanted = 1.5;  ///< By a merged summary.
   };
 
-  explicit PrecisionPolicy(Timing timing) : timing_(timing) {}
+  explicit PrecisionPolicy(Tuning tuning) : tuning_(tuning) {}
 
   /// Call it several times in the length of a sample.
   Precision decide(Instant now, const Totals& totals, const Situation& situation);
@@ -60,7 +60,7 @@ class PrecisionPolicy {
     return floods_ ? Precision::flood : is_unmerged_ ? Precision::unmerged : Precision::merged;
   }
 
-  Timing timing_;
+  Tuning tuning_;
   bool floods_ = false;
   bool is_unmerged_ = false;  ///< What the summary is, or will be again after flooding.
   double looseness_ = 0;      ///< The evidence against a merged summary, from the latest samples in a row.

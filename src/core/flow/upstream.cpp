@@ -32,7 +32,7 @@ Upstream::Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier)
       receivers_(flows.context.cluster.membership.shape.streams),
       precision_policy_({.sample = 6 * flows.context.settings[setting::heartbeat],
                          .sample_events = flows.context.settings[setting::precision_sample_events],
-                         .least_flood = flows.context.settings[setting::failback_delay]}) {}
+                         .least_flood = flows.context.settings[setting::failback_delay], .most_pulled_for_each_wanted = flows.context.settings[setting::most_pulled_percent] / 100.0}) {}
 
 std::uint32_t Upstream::parent_tier() const {
   return is_edge() ? flows_.context.cluster.layout.relay_tiers(flows_.context.cluster.self) : relay_tier_ - 1;

@@ -55,7 +55,7 @@ void ChangeTracker::take_changes(const Render& render, const Summary::Put& put, 
 }
 
 void ChangeTracker::for_each_entry(const Render& render, const Summary::Put& put) const {
-  inspect(0, records_.end(), render, [&](EntryId id, const Term& term) {
+  inspect(0, records_.end(), render, [&](EntryId id, const SummaryEntry& term) {
     put(id, term);
     records_[id].shown = true;
   });

@@ -22,8 +22,8 @@ class ChangeTrackerTest : public testing::Test {
     changes();
   }
 
-  Term term;
-  ChangeTracker::Render render = [this](ChangeTracker::Owner, EntryId) -> const Term& { return term; };
+  SummaryEntry term;
+  ChangeTracker::Render render = [this](ChangeTracker::Owner, EntryId) -> const SummaryEntry& { return term; };
   ChangeTracker tracker;
 };
 

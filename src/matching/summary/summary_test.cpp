@@ -266,7 +266,7 @@ TEST(Exclusions, ThatAreCutShortOrSpoiltAreRefusedOrSafeToRun) {
   for (std::size_t bit = 0; bit < 8 * whole.size(); ++bit) {
     std::string spoilt(whole.view());
     spoilt[bit / 8] ^= 1 << bit % 8;
-    if (const std::optional<Filter> filter = filter_of({}, spoilt)) EXPECT_FALSE(filter->accepts(Event().view()));
+    EXPECT_FALSE(filter_of({}, spoilt).value_or(Filter()).accepts(Event().view()));
   }
 }
 

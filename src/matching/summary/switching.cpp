@@ -85,7 +85,10 @@ bool SwitchingSummary::inspect(EntryId first, EntryId end, const Put& put) const
 
 Instant SwitchingSummary::work(Instant now) {
   if (!is_switching()) return current().work(now);
-  if (old().members() == 0) return old().work(now);
+  if (old().members() == 0) {
+    const Instant next = old().work(now);
+    return next == kNever ? now + kBetweenMoves : next;  // The new policy may have work by then.
+  }
   if (now < next_slice_) return next_slice_;
   constexpr std::size_t kVisitsForAMove = 32;
   std::ptrdiff_t budget = kVisitsForAMove * std::max(kFewestMovesInASlice, members() / kMostSlices);

@@ -47,6 +47,7 @@ Settings draw_settings(World& world) {
       random("session_limit").percent(10) ? random("session_limit").scaled(300ms, 3s) : kNoTimeLimit;
 
   settings[setting::precision_sample_events] = random("precision_sample_events").one_of({1u, 1u, 10u, 4000u});
+  settings[setting::most_pulled_percent] = random("most_pulled_percent").one_of({0u, 0u, 150u});
   if (random("relay_work").percent(70)) settings[setting::relay_work] = random("relay_work").scaled(10ns, 30us);
   settings[setting::relay_fanout] = random("relay_fanout").one_of({0, 2, 2, 3, 3, 40, 40});
 
