@@ -6,8 +6,8 @@
 #include <set>
 #include <vector>
 
+#include "base/linger.h"
 #include "client/address_book.h"
-#include "client/pace.h"
 #include "client/proxy_policy.h"
 #include "client/routes.h"
 #include "ports/network.h"
@@ -54,9 +54,16 @@ struct Link {
     std::uint64_t number;   ///< What the broker calls it.
   };
 
+  struct SentChange {
+    wire::Channel channel = 0;  ///< Zero if there is none.
+    std::uint64_t number = 0;
+    Instant at;  ///< When it was added.
+  };
+
   ConnectionId connection{};
   LivenessTimer liveness_timer;
   bool welcomed = false;
+  bool is_waiting_to_dial = false;  ///< See Network. Its timers do not run yet, since the broker is not to blame.
   /// Welcome has not come as soon as a nearby broker would have sent it. The broker may be dead, overloaded or far
   /// away, so the connection stays open while others are tried too.
   bool is_overdue = false;
@@ -75,9 +82,10 @@ struct Link {
 
   Buffer waiting;  ///< Lingering requests. They go with whatever is written next, or else at `waiting_until`.
   Instant waiting_until = kNever;
-  wire::Channel last_to_request = 0;
-  /// A busy link's changes mostly leave with its next confirmation, which it has to send anyway.
-  Pace events{200us, 200us}, changes{8ms, 6ms};
+  Linger events{250us};
+  wire::Channel last_to_publish = 0;
+  /// The last change that has been written, until it is answered, and the last that is in `waiting`.
+  SentChange unanswered_change, waiting_change;
 
   std::string address, broker;
   std::string via;  ///< The address of the broker that proxies it. Empty if it is direct.
@@ -120,8 +128,12 @@ class Links {
   void send(Link& link, const Message& message) {
     wire::write(output(link), message);
   }
-  /// Returns the buffer for requests that may linger. They do so only if `pace` finds the link busy.
-  Buffer& paced_output(Link& link, Pace& pace, Instant now);
+  /// These return the buffer for requests that linger if the link is busy, so that several share a packet.
+  Buffer& output_for_events(Link& link, Instant now);
+  Buffer& output_for_changes(Link& link, Instant now);
+  /// Call it after adding changes to that buffer, with the last of them.
+  void on_changes_added(Link& link, Link::SentChange last);
+  void on_answered(Link& link, wire::Channel channel, std::uint64_t through, Instant now);
 
   void on_welcome(Link& link, const wire::Welcome& welcome, Instant now);
   /// Call when a link has failed. `was_refused` means that the broker ended it with an Ended.
@@ -133,6 +145,8 @@ class Links {
   std::unique_ptr<Link> remove(Link& link);
 
   Duration round_trip(const Link& link) const { return network_.round_trip(link.connection); }
+  /// A link that was waiting to dial and has now begun, if there is one.
+  Link* find_dialled(Instant now);
   /// A link that has just become overdue, if there is one.
   Link* find_overdue(Instant now);
   /// A link whose broker has been quiet for too long, if there is one.
@@ -147,8 +161,10 @@ class Links {
   void pause(bool paused, Instant now);
 
  private:
+  Buffer& output_by(Link& link, Instant deadline, Instant now);
   Link* in_use(std::string_view address) const;
   Link& dial(std::string_view address, std::string_view via, bool is_trial, Instant now);
+  static void start_timers(Link& link, Instant now);
   void send_padded(Link& link, wire::Hello hello);
   std::size_t count_trials(std::string_view address) const;
   void end_trials(std::string_view address);

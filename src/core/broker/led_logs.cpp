@@ -77,9 +77,16 @@ Error LedLogs::check_quota(const Account& account, const Resource& resource) {
   return edge_.check_room(account, resource, 1);
 }
 
+/// Changes of filter keep the accounts exact, except for the memory of records. So they bring a new count only once
+/// they have logged a small share of the memory.
 std::uint64_t LedLogs::fingerprint(std::uint64_t seed) const {
-  std::uint64_t hash = seed;
-  for (const auto& [log, group] : edge_.groups()) hash = hash * 31 + raw(log) + group.log().head();
+  const std::uint64_t bytes_between_counts = context_.settings[setting::memory_limit] / 256;
+  std::uint64_t hash = seed * 31 + edge_.turnover();
+  for (const auto& [log, group] : edge_.groups()) {
+    const SessionTable& table = group.session_table();
+    hash = hash * 31 + raw(log) + table.turnover();
+    if (bytes_between_counts) hash += table.bytes_applied() / bytes_between_counts;
+  }
   for (const auto& [log, stream] : streams_)
     hash = hash * 31 + raw(log) + stream.stream_writer.publisher_table().size();
   return hash;
@@ -92,7 +99,7 @@ std::uint64_t LedLogs::bytes_loaded() const { return edge_.bytes_loaded(); }
 /// The tables keep some of the memory of filters and summary entries that have been removed, to reuse it. The journal's
 /// index has a limit of its own, and shedding a tenant would only make it grow.
 std::uint64_t LedLogs::unsheddable_bytes() const {
-  return edge_.dispatcher().filters().spare_bytes() + context_.tenants.downstream_spare_bytes + journal_.index_bytes();
+  return edge_.spare_filter_bytes() + context_.tenants.downstream_spare_bytes + journal_.index_bytes();
 }
 
 /// This takes in the groups that this broker holds without leading them. Each primary keeps within one pool, and a

@@ -32,7 +32,9 @@ Upstream::Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier)
       receivers_(flows.context.cluster.membership.shape.streams),
       precision_policy_({.sample = 6 * flows.context.settings[setting::heartbeat],
                          .sample_events = flows.context.settings[setting::precision_sample_events],
-                         .least_flood = flows.context.settings[setting::failback_delay], .most_pulled_for_each_wanted = flows.context.settings[setting::most_pulled_percent] / 100.0}) {}
+                         .least_flood = flows.context.settings[setting::failback_delay],
+                         .most_pulled_for_each_wanted = flows.context.settings[setting::most_pulled_percent] / 100.0}) {
+}
 
 std::uint32_t Upstream::parent_tier() const {
   return is_edge() ? flows_.context.cluster.layout.relay_tiers(flows_.context.cluster.self) : relay_tier_ - 1;
@@ -99,7 +101,6 @@ void Upstream::narrow() {
     context.clock.wake_at(summary_.work(context.clock.now));
     return send_changes();
   }
-  if (context.puts_off()) return;
   if (summary_.has_lost_a_wide_member()) narrowing_.suspect_uncovering(context.clock.now, summary_.members());
   const bool was_resting = summary_.is_between_sweeps();
   if (was_resting && !narrowing_.is_worthwhile(context.clock.now, summary_.members())) return;
