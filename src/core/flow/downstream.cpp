@@ -92,15 +92,24 @@ void Downstream::drop(Child& child, Child::Entry& entry) {
 }
 
 void Downstream::offer(std::span<const flow::Batch> batches, std::span<Child* const> filtered) {
-  std::uint64_t events = 0;
-  for (const flow::Batch& batch : batches) events += batch.count;
-  selected_slots_.assign(children_.size(), false);
-  bool needs_matching = false;
-  for (const Child* child : filtered) {
-    selected_slots_[child->slot] = !child->wants_everything();
-    needs_matching |= !child->wants_everything();
+  std::uint64_t events = 0, bytes = 0;
+  for (const flow::Batch& batch : batches) {
+    events += batch.count;
+    bytes += batch.events.size();
   }
-  if (needs_matching) selection_.make(index_, batches, selected_slots_);
+  selected_slots_.assign(children_.size(), false);
+  std::size_t selecting = 0;
+  for (const Child* child : filtered) {
+    selected_slots_[child->slot] = !child->wants_everything() && !bypass_.is_active(context_.clock.now);
+    selecting += selected_slots_[child->slot];
+  }
+  const bool needs_matching = selecting > 0;
+  if (needs_matching) {
+    Stopwatch stopwatch(context_.work_clock);
+    selection_.make(index_, batches, selected_slots_);
+    if (bypass_.observe(context_.clock.now, stopwatch.lap() * 1ns, events, bytes * selecting))
+      context_.telemetry.notice("matching_bypassed");
+  }
   events_ += events;
   events_wanted_ += needs_matching ? selection_.matched() : events;
 }

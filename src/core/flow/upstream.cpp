@@ -14,10 +14,6 @@ constexpr std::size_t kMostTimedFences = 1024;
 /// What a fence costs, for its Linger. An edge's also sets off a round of packets and a flush for each step of a
 /// change.
 constexpr std::size_t kWritesForARelaysFence = 16, kWritesForAnEdgesFence = 100;
-
-std::string_view name_of(Precision precision) {
-  return precision == Precision::flood ? "flood" : precision == Precision::merged ? "merged" : "unmerged";
-}
 }  // namespace
 
 Upstream::Upstream(FlowTable& flows, BatchSink& sink) : Upstream(flows, sink, 0) {
@@ -28,12 +24,15 @@ Upstream::Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier)
     : flows_(flows),
       sink_(sink),
       relay_tier_(tier),
-      summary_(make_summary(name_of(precision_), is_edge())),
+      summary_(make_policy()),
       receivers_(flows.context.cluster.membership.shape.streams),
-      precision_policy_({.sample = 6 * flows.context.settings[setting::heartbeat],
-                         .sample_events = flows.context.settings[setting::precision_sample_events],
-                         .least_flood = flows.context.settings[setting::failback_delay],
-                         .most_pulled_for_each_wanted = flows.context.settings[setting::most_pulled_percent] / 100.0}) {
+      flood_policy_({.sample = 6 * flows.context.settings[setting::heartbeat],
+                     .sample_events = flows.context.settings[setting::flood_sample_events],
+                     .least_flood = flows.context.settings[setting::failback_delay]}) {}
+
+/// A relay's summary stands for a whole site and goes to every stream, so its members are merged into boxes.
+std::unique_ptr<Summary> Upstream::make_policy() const {
+  return make_summary(floods_ ? "flood" : is_edge() ? "unmerged" : "merged");
 }
 
 std::uint32_t Upstream::parent_tier() const {
@@ -81,18 +80,16 @@ void Upstream::choose_precision(std::uint64_t wanted) {
                                        : relay_tier_ == 1 ? 1
                                                           : in_site / std::max<std::size_t>(fanout, 1) + 1;
   const std::size_t siblings = parent_tier() == 0 ? children_in_site * sites : std::min(children_in_site, fanout);
-  const Precision chosen =
-      precision_policy_.decide(context.clock.now, totals_,
-                               {.members = summary_.members(),
-                                .siblings = std::max<std::size_t>(siblings, 1),
-                                .share_between_sites = (1 - 1 / sites) / children_in_site,
-                                .is_settled = !summary_.is_switching() && !uplinks_.are_syncing_summary(),
-                                .may_be_unmerged = is_edge()});
-  if (chosen == precision_ || summary_.is_switching()) return;
-  precision_ = chosen;
-  summary_.switch_to(make_summary(name_of(precision_), is_edge()));
+  const bool floods = flood_policy_.decide(context.clock.now, totals_,
+                                           {.members = summary_.members(),
+                                            .siblings = std::max<std::size_t>(siblings, 1),
+                                            .share_between_sites = (1 - 1 / sites) / children_in_site,
+                                            .is_settled = !summary_.is_switching() && !uplinks_.are_syncing_summary()});
+  if (floods == floods_ || summary_.is_switching()) return;
+  floods_ = floods;
+  summary_.switch_to(make_policy());
   narrowing_ = {};
-  context.telemetry.notice("summary_" + std::string(name_of(precision_)), is_edge() ? "at the edge" : "at a relay");
+  context.telemetry.notice(floods ? "flooding_began" : "flooding_ended", is_edge() ? "at the edge" : "at a relay");
 }
 
 void Upstream::narrow() {
@@ -151,8 +148,18 @@ void Upstream::sync_summary() {
 void Upstream::time_fences() {
   Context& context = flows_.context;
   const flow::FenceNumber done = fences_in_flight_.empty() ? 0 : passed();
-  for (; !fences_in_flight_.empty() && fences_in_flight_.front().first <= done; fences_in_flight_.pop_front())
-    context.telemetry.timings[metric::fence].record(context.clock.now - fences_in_flight_.front().second);
+  for (; !fences_in_flight_.empty() && fences_in_flight_.front().first <= done; fences_in_flight_.pop_front()) {
+    last_fence_took_ = context.clock.now - fences_in_flight_.front().second;
+    last_fence_passed_at_ = context.clock.now;
+    context.telemetry.timings[metric::fence].record(last_fence_took_);
+  }
+}
+
+Duration Upstream::behind() const {
+  constexpr Duration kStillTelling = 3s;
+  const Instant now = flows_.context.clock.now;
+  return std::max(now - last_fence_passed_at_ < kStillTelling ? last_fence_took_ : Duration{},
+                  fences_in_flight_.empty() ? Duration{} : now - fences_in_flight_.front().second);
 }
 
 void Upstream::send_changes() {

@@ -3,8 +3,8 @@
 #include <deque>
 
 #include "base/linger.h"
+#include "core/flow/flood_policy.h"
 #include "core/flow/narrowing.h"
-#include "core/flow/precision_policy.h"
 #include "core/flow/uplinks.h"
 #include "matching/summary/switching.h"
 
@@ -27,9 +27,8 @@ class Upstream {
 
   Summary& summary() { return summary_; }
   const Summary& summary() const { return summary_; }
-  /// Whether it asks its parents for every event. See PrecisionPolicy.
-  bool is_flooding() const { return precision_ == Precision::flood; }
-  Precision precision() const { return precision_; }
+  /// Whether it asks its parents for every event. See FloodPolicy.
+  bool is_flooding() const { return floods_; }
   Offset cursor(flow::Stream stream) const { return receivers_[stream]->cursor(); }
   bool is_attached() const;
   const Uplinks& uplinks() const { return uplinks_; }
@@ -42,6 +41,8 @@ class Upstream {
   /// The latest fence that has passed on every stream. The sink has been given the wanted events that were acknowledged
   /// before that fence was requested, and will be given every later event that the summary covered by then.
   flow::FenceNumber passed() const;
+  /// At an edge, how long events take to come from their primaries. A fence waits in the same queues, and shows that.
+  Duration behind() const;
   bool wants(flow::Stream stream) const { return receivers_[stream] != nullptr; }
   /// Whether that fence has yet to pass on that stream.
   bool awaits(flow::Stream stream, flow::FenceNumber fence) const {
@@ -60,6 +61,7 @@ class Upstream {
  private:
   bool is_edge() const { return !relay_tier_; }
   std::uint32_t parent_tier() const;
+  std::unique_ptr<Summary> make_policy() const;
   void choose_precision(std::uint64_t wanted);
   void narrow();
   void sync_summary();
@@ -69,7 +71,7 @@ class Upstream {
   FlowTable& flows_;
   BatchSink& sink_;
   const std::uint32_t relay_tier_;  ///< Zero at an edge.
-  Precision precision_ = Precision::merged;
+  bool floods_ = false;
   summary::SwitchingSummary summary_;
   StreamReceivers receivers_;
   Uplinks uplinks_{flows_, summary(), receivers_};
@@ -79,8 +81,10 @@ class Upstream {
   Instant next_sync_slice_;
   /// An edge's fences that are in flight, with when each was sent.
   std::deque<std::pair<flow::FenceNumber, Instant>> fences_in_flight_;
-  PrecisionPolicy precision_policy_;
-  PrecisionPolicy::Totals totals_;
+  FloodPolicy flood_policy_;
+  FloodPolicy::Totals totals_;
+  Duration last_fence_took_{};
+  Instant last_fence_passed_at_;
   Narrowing narrowing_;
   Instant last_narrowing_slice_;
   std::vector<flow::LowWatermark> low_watermarks_;

@@ -7,7 +7,7 @@
 
 namespace weir::summary {
 
-/// The default policy: a few boxes for each key value, and a few with no key, the *broad* ones. A narrow box with no
+/// The policy of relays: a few boxes for each key value, and a few with no key, the *broad* ones. A narrow box with no
 /// key is filed under its *tile*, as if that were one.
 ///
 /// A new member costs nothing upstream if a broad entry covers it, or an entry under each of its key values does.

@@ -19,7 +19,7 @@ namespace weir::summary {
 class UnmergedSummary final : public Summary {
  public:
   /// The grid has at least 2^`grid_bits` steps in a range's width.
-  explicit UnmergedSummary(int grid_bits = 3) : grid_bits_(grid_bits) {}
+  explicit UnmergedSummary(int grid_bits = 2) : grid_bits_(grid_bits) {}
 
   Member add(const Filter& filter) override;
   Member add(const Term& term) override { return add(Filter::of(term)); }

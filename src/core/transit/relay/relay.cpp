@@ -7,8 +7,6 @@
 namespace weir {
 namespace {
 constexpr std::size_t kMostPendingBatches = 64;
-/// Encrypting and writing so many bytes takes about this long. It is done later, or on other threads.
-constexpr Duration kTimeToSendAKilobyte = 1500ns;
 /// More threads than this do not send more, since they share one network card.
 constexpr std::size_t kMostSendingThreads = 4;
 
