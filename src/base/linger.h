@@ -15,7 +15,9 @@ namespace weir {
 /// falls in inverse proportion to the wait, and the latency rises in proportion, so that is where their sum is least.
 class Linger {
  public:
-  explicit Linger(Duration linger) : linger_(linger) {}
+  /// After an idle time, batches need not wait until their waits would add up to `saved_up` times `linger`. The default
+  /// is enough for a request and its reply, if they are cheap.
+  explicit Linger(Duration linger, int saved_up = 6) : linger_(linger), saved_up_(saved_up) {}
 
   /// The deadline of the next batch. It is in the past while batches are rare.
   Instant next() const { return next_; }
@@ -23,17 +25,15 @@ class Linger {
   /// Call it when a batch begins, with its fixed cost as a number of small writes to sockets.
   void on_batch(Instant now, std::size_t writes = 1) {
     const auto wait = std::chrono::duration_cast<Duration>(linger_ * std::sqrt(static_cast<double>(writes)));
-    next_ = std::clamp(next_, now - kSavedUp * linger_, now) + std::min(wait, kLongest);
+    next_ = std::clamp(next_, now - saved_up_ * linger_, now) + std::min(wait, kLongest);
   }
 
   /// Heartbeats wait too, so no wait is longer than this.
   static constexpr Duration kLongest = 50ms;
 
  private:
-  /// After an idle time this many cheap batches need not wait, which is enough for a request and its reply.
-  static constexpr int kSavedUp = 6;
-
   Duration linger_;
+  int saved_up_;
   Instant next_;
 };
 

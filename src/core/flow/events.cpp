@@ -24,6 +24,13 @@ void EventWriter::append(Bytes events, std::uint32_t count, Offset base, Offset 
   delta_encoder_ = {};
 }
 
+void EventWriter::append(const Batch& batch) {
+  wire::DeltaDecoder decoder;
+  Offset last = 0;
+  for (Reader in(batch.events); !in.empty(); decoder.read_next(in)) last += in.varint();
+  append(batch.events, batch.count, 0, last);
+}
+
 std::optional<std::uint32_t> count_events(const Batch& batch) {
   wire::DeltaDecoder decoder;
   Offset room = batch.to;

@@ -33,6 +33,8 @@ class EventWriter {
   void append(const EventWriter& other) { append(other.view(), other.count_, 0, other.offset_); }
   /// Does the same for events that were written at offset zero, and gives them this offset.
   void append_at(Offset offset, Bytes events, std::uint32_t count) { append(events, count, offset, offset); }
+  /// Does the same for a well-formed batch.
+  void append(const Batch& batch);
 
   std::uint32_t count() const { return count_; }
   bool empty() const { return bytes_.empty(); }
@@ -63,6 +65,10 @@ class EventWriter {
 /// Counts the batch's events. Returns nothing unless all can be decoded, and none lies beyond its range. This must be
 /// checked when the batch arrives, because events that are missing from it are lost once a cursor has moved past it.
 std::optional<std::uint32_t> count_events(const Batch& batch);
+/// Whether any of its events lies at or before `from`.
+inline bool has_duplicates(const Batch& batch) {
+  return !batch.events.empty() && Reader(batch.events).varint() <= batch.from;
+}
 inline bool is_well_formed(const Batch& batch) { return count_events(batch).has_value(); }
 
 /// The decoded events of any number of batches. The list owns their bytes.

@@ -78,7 +78,7 @@ class Upstream {
   Uplinks uplinks_{flows_, summary(), receivers_};
   std::uint32_t membership_size_ = 0;
   flow::FenceNumber requested_ = 0, sent_ = 0;
-  Linger fence_linger_{flows_.context.settings[setting::linger]};
+  Linger fence_linger_{flows_.context.settings[setting::linger], /*saved_up=*/60};
   Instant next_sync_slice_;
   /// An edge's fences that are in flight, with when each was sent.
   std::deque<std::pair<flow::FenceNumber, Instant>> fences_in_flight_;

@@ -13,7 +13,8 @@ namespace weir {
 
 void Journal::load(const std::function<void(const Record&, Location)>& found) {
   WEIR_CHECK(written_ == 0);
-  events_linger_ = linger_ = Linger(context_.settings[setting::linger]);
+  events_linger_ = Linger(context_.settings[setting::linger]);
+  linger_ = Linger(context_.settings[setting::linger], /*saved_up=*/60);
   for (const std::uint64_t segment : disk_.segments()) {
     segment_ = segment;
     live_records_[segment] = 0;
@@ -219,7 +220,7 @@ void Journal::work() {
 }
 
 void Journal::begin_flush() {
-  constexpr std::size_t kWritesForEvents = 2, kWritesForOthers = 64;
+  constexpr std::size_t kWritesForEvents = 6, kWritesForOthers = 200;
   if (!context_.clock.due((events_written_ > requested_ ? events_linger_ : linger_).next())) return;
   events_linger_.on_batch(context_.clock.now, kWritesForEvents);
   linger_.on_batch(context_.clock.now, kWritesForOthers);

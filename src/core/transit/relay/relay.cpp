@@ -6,7 +6,6 @@
 
 namespace weir {
 namespace {
-constexpr std::size_t kMostPendingBatches = 64;
 /// More threads than this do not send more, since they share one network card.
 constexpr std::size_t kMostSendingThreads = 4;
 
@@ -74,9 +73,11 @@ void Relay::update_streams() {
       if (child.streams[stream].is_wanted) wanted[stream] = true;
   });
   // A stream that is dropped and wanted again resumes at a later offset.
-  std::erase_if(pending_, [&](const flow::OwnedBatch& batch) { return !wanted[batch.head.stream]; });
-  for (flow::Stream stream = 0; stream < wanted.size(); ++stream)
-    if (!wanted[stream]) forwarded_to_[stream] = 0;
+  for (flow::Stream stream = 0; stream < wanted.size(); ++stream) {
+    if (wanted[stream]) continue;
+    forwarded_to_[stream] = 0;
+    pending_[stream] = {};
+  }
   upstream_.set_streams(wanted);
 }
 
@@ -133,13 +134,25 @@ void Relay::apply_back_pressure() {
   if (is_paused_) context_.clock.wake_at(context_.clock.now + context_.settings[setting::heartbeat] / 32);
 }
 
+bool Relay::Pending::try_add(const flow::Batch& batch) {
+  // Only the first batch may have duplicates, since they are known by its start.
+  if (head && (head->lost || batch.lost || flow::has_duplicates(batch))) return false;
+  events.append(batch);
+  if (!head) head = flow::Batch{.stream = batch.stream, .from = batch.from, .lost = batch.lost};
+  head->to = batch.to;
+  head->marker = batch.marker;
+  head->withheld += batch.withheld;
+  return true;
+}
+
 void Relay::consume(const flow::Batch& batch) {
   const auto needs_matching = [](const auto& child) { return child && !child->wants_everything(); };
-  if (pending_.empty() && std::ranges::none_of(downstream_.children(), needs_matching)) return forward({&batch, 1});
-  pending_.emplace_back(batch);
+  if (pending_batches_ == 0 && std::ranges::none_of(downstream_.children(), needs_matching))
+    return forward({&batch, 1});
+  while (!pending_[batch.stream].try_add(batch)) forward_pending();
+  ++pending_batches_;
   pending_bytes_ += batch.events.size();
-  if (pending_bytes_ > 2 * context_.settings[setting::chunk_bytes] || pending_.size() == kMostPendingBatches)
-    forward_pending();
+  if (pending_bytes_ > 2 * context_.settings[setting::chunk_bytes]) forward_pending();
 }
 
 void Relay::on_shortage(flow::Stream stream, const Shortage& shortage) {
@@ -150,10 +163,19 @@ void Relay::on_shortage(flow::Stream stream, const Shortage& shortage) {
 
 void Relay::forward_pending() {
   boost::container::small_vector<flow::Batch, 16> batches;
-  for (const flow::OwnedBatch& batch : pending_) batches.push_back(batch.get());
-  if (!batches.empty()) forward({batches.data(), batches.size()});
-  pending_.clear();
-  pending_bytes_ = 0;
+  for (Pending& pending : pending_) {
+    if (!pending.head) continue;
+    batches.push_back(*pending.head);
+    batches.back().events = pending.events.view();
+    batches.back().count = pending.events.count();
+  }
+  forward({batches.data(), batches.size()});
+  for (const flow::Batch& batch : batches) {
+    pending_[batch.stream].head.reset();
+    pending_[batch.stream].events.clear();
+  }
+  pending_batches_ = pending_bytes_ = 0;
+  linger_.on_batch(context_.clock.now, recipients_.size());
 }
 
 void Relay::forward(std::span<const flow::Batch> batches) {
@@ -250,8 +272,8 @@ void Relay::work() {
     balance_load();
   }
   upstream_.repair_gaps();
-  forward_pending();
-  answer_fences();
+  if (pending_batches_ > 0 && (context_.clock.housekeeping || context_.clock.due(linger_.next()))) forward_pending();
+  if (pending_batches_ == 0) answer_fences();  // A marker that has passed here may still be among the pending batches.
   replays_.work();
   apply_back_pressure();
   upstream_.work(downstream_.offered(), downstream_.wanted());

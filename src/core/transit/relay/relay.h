@@ -46,6 +46,15 @@ class Relay : public Parent, private BatchSink {
     std::vector<Progress> streams;
   };
 
+  /// What has arrived on one stream and has not been forwarded yet, joined into one batch.
+  struct Pending {
+    std::optional<flow::Batch> head;
+    flow::EventWriter events;
+
+    /// Returns false if the batch must be forwarded separately.
+    bool try_add(const flow::Batch& batch);
+  };
+
   void consume(const flow::Batch& batch) override;
   void on_shortage(flow::Stream stream, const Shortage& shortage) override;
   void answer_fences();
@@ -66,9 +75,10 @@ class Relay : public Parent, private BatchSink {
   const std::uint32_t tier_;
   Upstream upstream_;
   Downstream downstream_;
-  /// Batches that have yet to be matched. They are gathered, so that the workers can share them.
-  std::vector<flow::OwnedBatch> pending_;
-  std::size_t pending_bytes_ = 0;
+  /// By stream. Batches that must be matched are gathered, because each costs a frame for every child.
+  std::vector<Pending> pending_ = std::vector<Pending>(context_.cluster.membership.shape.streams);
+  std::size_t pending_batches_ = 0, pending_bytes_ = 0;
+  Linger linger_{context_.settings[setting::linger]};
   /// By stream, where the last range that was forwarded ended.
   std::vector<Offset> forwarded_to_ = std::vector<Offset>(context_.cluster.membership.shape.streams);
   std::vector<Child*> recipients_;  ///< Scratch space for forward().
