@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "core/cluster/site_rings.h"
 
 namespace weir {
@@ -12,8 +14,14 @@ class RelayLayout {
 
   std::uint32_t relay_tiers(BrokerId broker) const;
   std::vector<BrokerId> relays(BrokerId child, std::uint32_t lane, std::uint32_t tier) const;
+  std::uint32_t most_spread(BrokerId child, std::uint32_t tier) const;
+  std::optional<BrokerId> own_relay(BrokerId child, std::uint32_t stream, std::uint32_t spread,
+                                    std::uint32_t tier) const;
 
  private:
+  std::size_t relay_blocks(BrokerId child, std::uint32_t tier) const;
+  std::vector<BrokerId> relay_ring(BrokerId child, std::uint32_t tier) const;
+
   const SiteRings& rings_;
   const std::uint32_t relay_fanout_;
 };

@@ -8,7 +8,7 @@ namespace weir {
 
 /// Decides whether a child keeps a precise summary, or *floods*: asks its parents for every event, and keeps none. It
 /// weighs the unwanted events that a precise summary keeps away against its upkeep and the parents' matching. An
-/// Upstream owns it. journal/flooding.md has the measurements behind its prices.
+/// Upstream owns it. journal/summary-precision.md has the measurements behind its prices.
 ///
 /// Flooding begins at once, and a precise summary takes seconds to build. So it goes back only for twice the gain, and
 /// waits twice as long each time that this has turned out not to pay.

@@ -1,57 +1,52 @@
 #include "core/flow/upstream.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "base/check.h"
 #include "core/cluster/settings.h"
 #include "core/flow/entries.h"
 #include "core/flow/metrics.h"
 #include "core/flow/settings.h"
-#include "matching/summary/merged.h"
 
 namespace weir {
 namespace {
 constexpr std::size_t kMostTimedFences = 1024;
 /// What a fence costs, for its Linger. An edge's also sets off a round of packets and a flush for each step of a
 /// change.
-constexpr std::size_t kWritesForARelaysFence = 16, kWritesForAnEdgesFence = 100;
+constexpr std::size_t kWritesForARelaysFence = 36, kWritesForAnEdgesFence = 400;
 }  // namespace
 
 Upstream::Upstream(FlowTable& flows, BatchSink& sink) : Upstream(flows, sink, 0) {
-  set_sublanes(~flow::SublaneSet{0} >> (flow::kMostSublanes - flows.context.cluster.membership.shape.sublanes()));
+  set_streams(flow::StreamSet(receivers_.size(), true));
 }
 
 Upstream::Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier)
     : flows_(flows),
       sink_(sink),
       relay_tier_(tier),
-      summary_(std::make_unique<summary::MergedSummary>(is_edge() ? summary::kEdgeTuning : summary::Tuning{})),
+      summary_(make_policy()),
       receivers_(flows.context.cluster.membership.shape.streams),
       flood_policy_({.sample = 6 * flows.context.settings[setting::heartbeat],
                      .sample_events = flows.context.settings[setting::flood_sample_events],
                      .least_flood = flows.context.settings[setting::failback_delay]}) {}
 
-Upstream::~Upstream() = default;
-
-Summary& Upstream::summary() { return *summary_; }
-const Summary& Upstream::summary() const { return *summary_; }
-bool Upstream::is_flooding() const { return summary_->is_flooding(); }
+/// A relay's summary stands for a whole site and goes to every stream, so its members are merged into boxes.
+std::unique_ptr<Summary> Upstream::make_policy() const {
+  return make_summary(floods_ ? "flood" : is_edge() ? "unmerged" : "merged");
+}
 
 std::uint32_t Upstream::parent_tier() const {
   return is_edge() ? flows_.context.cluster.layout.relay_tiers(flows_.context.cluster.self) : relay_tier_ - 1;
 }
 
-void Upstream::set_sublanes(flow::SublaneSet sublanes) {
-  WEIR_CHECK(std::bit_width(sublanes) <= flows_.context.cluster.membership.shape.sublanes());
-  sublanes_ = sublanes;
-  uplinks_.set_sublanes(sublanes, parent_tier());
+void Upstream::set_streams(const flow::StreamSet& streams) {
   for (flow::Stream stream = 0; stream < receivers_.size(); ++stream) {
-    if (!(flow::sublane_of(stream, flows_.context.cluster.membership.shape.sublanes()) & sublanes))
+    if (!streams.at(stream))
       receivers_[stream].reset();
     else if (!receivers_[stream])
-      receivers_[stream] = std::make_unique<StreamReceiver>(flows_, stream, *summary_, uplinks_, sink_);
+      receivers_[stream] = std::make_unique<StreamReceiver>(flows_, stream, summary_, uplinks_, sink_);
   }
+  uplinks_.update_streams(parent_tier());
 }
 
 bool Upstream::is_attached() const { return passed() > 0 && uplinks_.are_attached(); }
@@ -74,8 +69,8 @@ void Upstream::choose_precision(std::uint64_t wanted) {
   Context& context = flows_.context;
   uplinks_.for_each([&](Uplink& uplink) { uplink.take_traffic(totals_); });
   totals_.wanted = wanted;
-  totals_.added = summary_->added();
-  totals_.removed = summary_->removed();
+  totals_.added = summary_.added();
+  totals_.removed = summary_.removed();
 
   // An edge that floods makes its relays flood too, so it answers for its share of what crosses to its site.
   const double sites = context.cluster.membership.shape.sites;
@@ -85,36 +80,37 @@ void Upstream::choose_precision(std::uint64_t wanted) {
                                        : relay_tier_ == 1 ? 1
                                                           : in_site / std::max<std::size_t>(fanout, 1) + 1;
   const std::size_t siblings = parent_tier() == 0 ? children_in_site * sites : std::min(children_in_site, fanout);
-  const bool floods =
-      flood_policy_.decide(context.clock.now, totals_,
-                           {.members = summary_->members(),
-                            .siblings = std::max<std::size_t>(siblings, 1),
-                            .share_between_sites = (1 - 1 / sites) / children_in_site,
-                            .is_settled = !summary_->is_switching() && !uplinks_.are_syncing_summary()});
-  if (floods && !summary_->is_flooding()) context.telemetry.notice("flooding_began", is_edge() ? "edge" : "relay");
-  summary_->set_flooding(floods);
+  const bool floods = flood_policy_.decide(context.clock.now, totals_,
+                                           {.members = summary_.members(),
+                                            .siblings = std::max<std::size_t>(siblings, 1),
+                                            .share_between_sites = (1 - 1 / sites) / children_in_site,
+                                            .is_settled = !summary_.is_switching() && !uplinks_.are_syncing_summary()});
+  if (floods == floods_ || summary_.is_switching()) return;
+  floods_ = floods;
+  summary_.switch_to(make_policy());
+  narrowing_ = {};
+  context.telemetry.notice(floods ? "flooding_began" : "flooding_ended", is_edge() ? "at the edge" : "at a relay");
 }
 
 void Upstream::narrow() {
   Context& context = flows_.context;
-  if (summary_->is_switching()) {
-    context.clock.wake_at(summary_->work(context.clock.now));
-    if (!summary_->is_flooding()) context.telemetry.notice("flooding_ended", is_edge() ? "edge" : "relay");
+  if (summary_.is_switching()) {
+    context.clock.wake_at(summary_.work(context.clock.now));
     return send_changes();
   }
-  if (summary_->is_flooding()) return;
-  if (summary_->has_lost_a_wide_member()) narrowing_.suspect_uncovering(context.clock.now, summary_->members());
-  const bool was_resting = summary_->is_between_sweeps();
-  if (was_resting && !narrowing_.is_worthwhile(context.clock.now, summary_->members())) return;
-  if (!was_resting && !context.clock.due(last_narrowing_slice_ + narrowing_.pause(summary_->members()))) return;
+  if (summary_.has_lost_a_wide_member()) narrowing_.suspect_uncovering(context.clock.now, summary_.members());
+  const bool was_resting = summary_.is_between_sweeps();
+  if (was_resting && !narrowing_.is_worthwhile(context.clock.now, summary_.members())) return;
+  if (!was_resting && !context.clock.due(last_narrowing_slice_ + narrowing_.pause(summary_.members()))) return;
   last_narrowing_slice_ = context.clock.now;
-  context.clock.wake_at(summary_->work(context.clock.now));
-  if (was_resting && !summary_->is_between_sweeps()) narrowing_.on_begun(context.clock.now, summary_->members());
+  context.clock.wake_at(summary_.work(context.clock.now));
+  if (was_resting && !summary_.is_between_sweeps()) narrowing_.on_begun(context.clock.now, summary_.members());
 }
 
 void Upstream::work(std::uint64_t pulled, std::uint64_t wanted) {
   Context& context = flows_.context;
-  if (context.clock.housekeeping && is_edge()) set_sublanes(sublanes_);  // The site may have grown a tier.
+  if (context.clock.housekeeping && is_edge())
+    uplinks_.update_streams(parent_tier());  // The site may have grown a tier.
   if (context.clock.housekeeping) choose_precision(wanted);
   narrowing_.observe(pulled, wanted);
   narrow();
@@ -169,17 +165,17 @@ Duration Upstream::behind() const {
 void Upstream::send_changes() {
   Counters& counters = flows_.context.telemetry.counters;
   auto& updates = is_edge() ? counters[metric::edge_summary_updates] : counters[metric::relay_summary_updates];
-  const auto change = [&](Summary::EntryId entry, const Term* term) {
+  const auto change = [&](Summary::EntryId entry, const SummaryEntry* term) {
     encoded_.clear();
     if (term)
-      flow::write_put(encoded_, entry, *term);
+      flow::write_put(encoded_, entry, *term, term->exclusions);
     else
       flow::write_drop(encoded_, entry);
     uplinks_.for_each([&](Uplink& uplink) { uplink.change(entry, term, encoded_.view()); });
     ++updates;
   };
-  summary_->take_changes([&](Summary::EntryId entry, const Term& term) { change(entry, &term); },
-                         [&](Summary::EntryId entry) { change(entry, nullptr); });
+  summary_.take_changes([&](Summary::EntryId entry, const SummaryEntry& term) { change(entry, &term); },
+                        [&](Summary::EntryId entry) { change(entry, nullptr); });
   uplinks_.for_each([&](Uplink& uplink) { uplink.flush(); });
 }
 
