@@ -11,6 +11,9 @@
 #include "runtime/os/try_thread.h"
 
 namespace weir::workers {
+namespace {
+constexpr std::size_t kMostWokenByAWorker = 3;
+}  // namespace
 
 template <class Condition>
 void Pool::wait_on_own_thread(Lock& lock, Condition condition) {
@@ -44,10 +47,10 @@ class Pool::QueuedJob final : public Job {
       pool_.wait_on_own_thread(lock, [this] { return begun < ready || is_done(); });
       if (is_done()) return;
       const std::size_t part = take_part();
-      lock.unlock();
+      pool_.wake_and_unlock(lock, priority, 1);
       task(part, pool_.own_thread());
       lock.lock();
-      pool_.end_part(lock, *this);
+      pool_.end_part(*this);
     }
   }
 
@@ -96,7 +99,7 @@ std::unique_ptr<Job> Pool::start(Priority priority, Stages stages, Task task) {
   auto job = std::make_unique<QueuedJob>(*this, priority, stages, std::move(task));
   Lock lock(mutex_);
   queue_of(priority).push_back(job.get());
-  wake_and_unlock(lock, priority, stages.first);
+  wake_and_unlock(lock, priority, 1);
   return job;
 }
 
@@ -110,10 +113,17 @@ void Pool::wait_for_stuck_parts(Instant now) {
   }
 }
 
-void Pool::wake_and_unlock(Lock& lock, Priority priority, std::size_t parts) {
-  if (priority == Priority::background) parts = std::min(parts, room_for_background());
-  boost::container::small_vector<Thread*, 32> waking;
-  for (; waking.size() < parts && !asleep_.empty(); asleep_.pop_back()) {
+void Pool::wake_and_unlock(Lock& lock, Priority priority, std::size_t most) {
+  std::size_t parts = 0, coming = waking_;
+  for (const QueuedJob* job : queue_of(priority)) parts += job->ready - job->begun;
+  if (priority == Priority::background) {
+    parts = std::min(parts, room_for_background());
+    coming += in_live_;  // A live part ends soon, and background work can wait for that.
+  }
+  most = std::min(most, parts - std::min(parts, coming));
+  boost::container::small_vector<Thread*, kMostWokenByAWorker> waking;
+  for (; waking.size() < most && !asleep_.empty(); asleep_.pop_back()) {
+    ++waking_;
     asleep_.back()->is_asleep = false;
     waking.push_back(asleep_.back());
   }
@@ -129,7 +139,7 @@ Pool::QueuedJob* Pool::next_job() {
   return background_.back();
 }
 
-bool Pool::end_part(Lock& lock, QueuedJob& job) {
+bool Pool::end_part(QueuedJob& job) {
   if (is_own_thread_waiting_) part_ended_.notify_one();
   if (++job.ended == job.parts) {
     job.has_ended.store(true, std::memory_order_release);
@@ -138,8 +148,6 @@ bool Pool::end_part(Lock& lock, QueuedJob& job) {
   if (job.ended == job.ready) {
     job.ready = job.parts;
     queue_of(job.priority).push_front(&job);
-    wake_and_unlock(lock, job.priority, job.ready - job.begun - 1);  // This thread takes one part itself.
-    lock.lock();
   }
   return false;
 }
@@ -157,19 +165,20 @@ void Pool::work(Thread& self, std::size_t index) {
       self.is_asleep = true;
       asleep_.push_back(&self);
       self.wake.wait(lock, [&] { return !self.is_asleep || is_stopping_; });
+      if (!self.is_asleep) --waking_;
       continue;
     }
     const std::size_t part = job->take_part();
-    const bool is_background = job->priority == Priority::background;
-    in_background_ += is_background;
+    std::size_t& running = job->priority == Priority::live ? in_live_ : in_background_;
+    ++running;
     ++self.progress;
-    lock.unlock();
+    wake_and_unlock(lock, job->priority, kMostWokenByAWorker);
     job->task(part, {index, &clock});
     lock.lock();
     ++self.progress;
-    in_background_ -= is_background;
+    --running;
     const bool is_awaited = job->is_awaited;
-    if (!end_part(lock, *job) || is_awaited) continue;
+    if (!end_part(*job) || is_awaited) continue;
     lock.unlock();
     wake_loop_();
     lock.lock();

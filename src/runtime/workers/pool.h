@@ -13,6 +13,8 @@ namespace weir::workers {
 
 /// The real Workers: threads that sleep until there is a part to run. One lock guards the queues, and is held only to
 /// take or finish a part. The broker process owns it, and it must outlive every job.
+///
+/// Waking a thread costs the waker about 10 µs, so the broker's thread wakes at most one, and each wakes a few more.
 class Pool final : public Workers {
  public:
   struct Options {
@@ -59,9 +61,10 @@ class Pool final : public Workers {
   QueuedJob* next_job();
   /// One thread is kept for live jobs, unless it is the only one.
   std::size_t room_for_background() const { return most_in_background_ - in_background_; }
-  void wake_and_unlock(Lock& lock, Priority priority, std::size_t parts);
+  /// Wakes up to `most` threads for the parts of that priority which no thread is coming for.
+  void wake_and_unlock(Lock& lock, Priority priority, std::size_t most);
   /// Returns whether that was the job's last part. The job may have been destroyed by then.
-  bool end_part(Lock& lock, QueuedJob& job);
+  bool end_part(QueuedJob& job);
   template <class Condition>
   void wait_on_own_thread(Lock& lock, Condition condition);
 
@@ -76,7 +79,8 @@ class Pool final : public Workers {
   std::condition_variable part_ended_;
   std::deque<QueuedJob*> live_, background_;  ///< The jobs with parts that can begin.
   std::vector<Thread*> asleep_;               ///< The last to fall asleep is woken first, since its cache is warm.
-  std::size_t in_background_ = 0, most_in_background_ = 0;
+  std::size_t waking_ = 0;                    ///< Threads that have been woken, and have yet to take a part.
+  std::size_t in_live_ = 0, in_background_ = 0, most_in_background_ = 0;
   bool is_own_thread_waiting_ = false, is_stopping_ = false;
 };
 

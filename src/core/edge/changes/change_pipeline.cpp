@@ -400,7 +400,7 @@ void ChangePipeline::open_batches(int& budget) {
   const flow::FenceNumber passed = awaiting_fence_.empty() ? 0 : offsets_.passed();
   for (; !awaiting_fence_.empty() && awaiting_fence_.front().fence <= passed; awaiting_fence_.pop_front()) {
     if (!filters_.is_indexed(awaiting_fence_.front().ticket)) {
-      if (!filters_.is_updating_index()) context_.clock.wake_at(context_.clock.now);
+      if (!filters_.has_update_under_way()) context_.clock.wake_at(context_.clock.now);
       break;
     }
     to_open_.emplace_back(std::move(awaiting_fence_.front().session))->prefetch();

@@ -46,6 +46,7 @@ Dispatcher::Outcome Dispatcher::collect(MatchingCosts& costs, RoundSizer& sizer)
 void Dispatcher::start_round() {
   WEIR_CHECK(state_ == State::between_rounds && in_round_.empty());
   if (gathered_.events() == 0) {
+    was_on_workers_ = false;
     gathered_.clear();
     state_ = State::written;
     return;
@@ -62,7 +63,9 @@ void Dispatcher::start_round() {
                                  .work_limit = left_of(limit, live_time_),
                                  .long_search_share = per_turn / LongSearchShares::kShares},
                          .most_matches = 2 * per_turn / kWorkOfAMatch / size.slices};
-  round_.start(plan, 0, in_round_.events(), size, bytes_per_round());
+  was_on_workers_ = !size.is_inline;
+  if (size.is_inline) filters_.drop_update_for_round();
+  round_.start(plan, 0, in_round_.events(), size, bytes_per_round(), filters_.take_update_for_round());
 }
 
 void Dispatcher::write_round() {
@@ -138,7 +141,7 @@ void Dispatcher::charge_tenants() {
 
 void Dispatcher::sweep() {
   WEIR_CHECK(!is_in_round());
-  sweeper_.sweep(charges_.take_time());
+  sweeper_.sweep(charges_.take_time(), was_on_workers_ && gathered_.events() > 0);
 }
 
 }  // namespace weir

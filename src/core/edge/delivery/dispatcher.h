@@ -92,7 +92,7 @@ class Dispatcher {
 
   GatheredBatches gathered_, in_round_;
   State state_ = State::between_rounds;
-  bool was_complete_ = true;
+  bool was_complete_ = true, was_on_workers_ = false;
   RoundSizer live_sizer_, replay_sizer_;
 
   // Since charge_tenants().

@@ -62,7 +62,7 @@ void FilterSweeper::collect() { has_cleared_a_large_filter_ |= filters_.collect_
 
 /// Retired filters are still matched until they leave the index, so removals get as much time as matching took. So do
 /// additions, or changes would starve while events are many.
-void FilterSweeper::sweep(const MatchingTime& time) {
+void FilterSweeper::sweep(const MatchingTime& time, bool is_round_coming) {
   // The walk is only estimated, so it is compared with the other estimates and not with the time that was measured.
   const Work estimated_matching = time.total - std::min(time.total, time.missed_by_estimates);
   clears_index_first_ |= time.walk_of_retired > std::max(kLeastWork, estimated_matching / 2);
@@ -79,11 +79,11 @@ void FilterSweeper::sweep(const MatchingTime& time) {
   }
   retire_departed(std::clamp(time.total, per_turn / 8, per_turn / 2));
   const bool clears = time.total >= kLeastWork || !rests_from_clearing();
-  filters_.start_index_update({.additions = most, .removals = clears ? most : 0});
+  filters_.start_index_update({.additions = most, .removals = clears ? most : 0, .is_for_next_round = is_round_coming});
   collect();
   if (clears) clear_retired(most);
   const bool has_more = filters_.backlog_of_index() > 0 || (clears && filters_.has_index_removals());
-  if (has_more && !filters_.is_updating_index()) context_.clock.wake_at(context_.clock.now);
+  if (has_more && !filters_.has_update_under_way()) context_.clock.wake_at(context_.clock.now);
 }
 
 void FilterSweeper::clear_retired(Work most) {

@@ -95,6 +95,10 @@ class FilterTable {
 
   /// The index is busy. Whatever else needs it must wait until it is not.
   bool is_updating_index() const { return updater_.is_running(); }
+  /// An update is running, or the next round will run one. Either way a turn follows its end.
+  bool has_update_under_way() const { return updater_.is_running() || updater_.awaits_round(); }
+  std::function<void(Worker)> take_update_for_round() { return updater_.take_for_round(); }
+  void drop_update_for_round() { updater_.drop_for_round(); }
   void await_index() { updater_.index(); }
   IndexUpdater::Ticket last_ticket() const { return updater_.last_queued(); }
   bool is_indexed(IndexUpdater::Ticket ticket) const { return ticket <= updater_.last_added(); }

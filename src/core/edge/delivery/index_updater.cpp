@@ -52,13 +52,26 @@ void IndexUpdater::read_sizes() {
 }
 
 void IndexUpdater::start(Limits limits) {
+  for_round_.reset();
   if (is_uncollected_ || (additions_.empty() && (removals_.empty() || limits.removals == 0))) return;
+  if (limits.is_for_next_round) {
+    for_round_ = limits;
+    return;
+  }
   is_uncollected_ = true;
   // The broker's thread does not wait for the job, so less work than usual is worth handing over.
   const Work least = workers_.least_part() / 4ns;
   if (additions_.take(least) + removals_.take(least) <= least) return apply(limits, workers_.own_thread());
   job_ =
       workers_.start(Workers::Priority::live, 1, [this, limits](std::size_t, Worker worker) { apply(limits, worker); });
+}
+
+std::function<void(Worker)> IndexUpdater::take_for_round() {
+  if (!for_round_) return nullptr;
+  is_uncollected_ = true;
+  additions_.take(0);
+  removals_.take(0);
+  return std::bind_front(&IndexUpdater::apply, this, *std::exchange(for_round_, std::nullopt));
 }
 
 void IndexUpdater::apply(Limits limits, Worker worker) {

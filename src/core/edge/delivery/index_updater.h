@@ -34,8 +34,9 @@ class IndexUpdater {
   /// A slice ends each kind of update once it has taken more than this, by the estimates or by the clock.
   struct Limits {
     Work additions = 0;
-    Work removals = 0;      ///< With zero there are none.
-    bool are_many = false;  ///< See Index::remove_one_of_many().
+    Work removals = 0;               ///< With zero there are none.
+    bool are_many = false;           ///< See Index::remove_one_of_many().
+    bool is_for_next_round = false;  ///< The slice waits for take_for_round(), and needs no job of its own.
   };
 
   IndexUpdater(Workers& workers, LoadMarkers& markers) : workers_(workers), markers_(markers) {}
@@ -47,6 +48,11 @@ class IndexUpdater {
 
   /// Begins a slice, unless one has yet to be collected or there is nothing to do. Nothing may be matching.
   void start(Limits limits);
+  /// Returns the slice that was left for the next round, if any. It must run once matching has ended, and before any
+  /// call but add() and remove(). If the round cannot take it, drop_for_round() leaves its updates for a later slice.
+  std::function<void(Worker)> take_for_round();
+  void drop_for_round() { for_round_.reset(); }
+  bool awaits_round() const { return for_round_.has_value(); }
   bool is_running() const { return job_ && !job_->is_done(); }
   /// If a slice has ended, reports each of its updates once, and returns the work that its removals took.
   template <class OnAdded, class OnRemoved>
@@ -96,6 +102,7 @@ class IndexUpdater {
   Work backlog_ = 0;
   std::size_t size_ = 0, spare_bytes_ = 0;
   bool is_uncollected_ = false;
+  std::optional<Limits> for_round_;
 
   // A slice has these to itself.
   Index index_;

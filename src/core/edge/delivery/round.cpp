@@ -37,8 +37,9 @@ Round::Round(Context& context, FilterTable& filters)
 }
 
 void Round::start(const Slice::Plan& plan, std::size_t first, std::size_t end, RoundSizer::Size size,
-                  std::size_t most_bytes) {
-  WEIR_CHECK(parts_.empty());
+                  std::size_t most_bytes, std::function<void(Worker)> after_matching) {
+  WEIR_CHECK(parts_.empty() && !(size.is_inline && after_matching));
+  after_matching_ = std::move(after_matching);
   filters_.freeze();
   plan_ = plan;
   plan_.shards = size.shards;
@@ -51,12 +52,17 @@ void Round::start(const Slice::Plan& plan, std::size_t first, std::size_t end, R
   if (size.is_inline) {
     for (std::size_t part = 0; part < parts_.size(); ++part) run(part, {0, context_.work_clock});
   } else {
-    job_ =
-        context_.workers.start(Workers::Priority::live, {size.slices, size.shards}, std::bind_front(&Round::run, this));
+    job_ = context_.workers.start(Workers::Priority::live, {size.slices, size.shards + (after_matching_ ? 1 : 0)},
+                                  std::bind_front(&Round::run, this));
   }
 }
 
 void Round::run(std::size_t part, Worker worker) {
+  if (after_matching_ && part >= size_.slices) {
+    // It cannot be divided, so it begins first.
+    if (part == size_.slices) return after_matching_(worker);
+    --part;
+  }
   Stopwatch stopwatch(worker.clock);
   if (part < size_.slices) {
     const auto cut = [this](std::size_t slice) { return first_ + events_ * slice / size_.slices; };

@@ -35,8 +35,8 @@ class Round {
   /// Its events are those from the index `first` and before `end`, of what the plan names. The plan's limits are for
   /// each slice, except that on the work of live events, which is for each thread. `most_bytes` is for all shards
   /// together.
-  void start(const Slice::Plan& plan, std::size_t first, std::size_t end, RoundSizer::Size size,
-             std::size_t most_bytes);
+  void start(const Slice::Plan& plan, std::size_t first, std::size_t end, RoundSizer::Size size, std::size_t most_bytes,
+             std::function<void(Worker)> after_matching = {});
   bool is_done() const { return !job_ || job_->is_done(); }
   /// Waits for it, and helps. The results may then be read until clear().
   void wait();
@@ -68,6 +68,7 @@ class Round {
   Slice::Plan plan_;
   std::size_t first_ = 0, events_ = 0, most_bytes_ = 0;
   RoundSizer::Size size_;
+  std::function<void(Worker)> after_matching_;
   struct Part {
     std::size_t worker = 0;
     Work measured = 0;
