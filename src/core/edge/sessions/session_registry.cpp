@@ -29,10 +29,14 @@ Error end_reason(Code code) {
   }
 }
 
-Error gap_reason() {
-  return {Code::data_lost,
-          "both copies of some events that the session may have been owed were lost; to go on after them with the same "
-          "filters, open it with accept_gap (weir sub --accept-gap, or accept-gap:true in STOMP)"};
+Error gap_reason(const Offsets& sent) {
+  std::string streams;
+  for (std::size_t stream = 0; stream < sent.size(); ++stream)
+    if (sent[stream] == kStoppedAtGap)
+      streams += (streams.empty() ? ", all from the publishers of stream-" : ", stream-") + std::to_string(stream);
+  return {Code::data_lost, "both copies of some events that the session may have been owed were lost" + streams +
+                               "; to go on after them with the same filters, open it with accept_gap (weir sub "
+                               "--accept-gap, or accept-gap:true in STOMP)"};
 }
 
 SessionRegistry::SessionRegistry(Tenancy& tenants, Telemetry& telemetry, Network& network, OnStopping on_stopping,
@@ -77,26 +81,27 @@ void SessionRegistry::flush_groups() {
 }
 
 ClientConnection* SessionRegistry::find(ConnectionId connection) {
-  const auto found = connections_.find(connection);
-  return found == connections_.end() ? nullptr : &found->second;
+  const auto found = by_connection_.find(raw(connection));
+  return found == by_connection_.end() ? nullptr : found->second;
 }
 
 const ClientConnection* SessionRegistry::find(ConnectionId connection) const {
-  const auto found = connections_.find(connection);
-  return found == connections_.end() ? nullptr : &found->second;
+  const auto found = by_connection_.find(raw(connection));
+  return found == by_connection_.end() ? nullptr : found->second;
 }
 
 void SessionRegistry::disconnect(ClientConnection& connection) {
   while (!connection.sessions().empty()) remove(*connection.sessions().rbegin()->second);
   const ConnectionId id = connection.id;
   slots_.erase(connection.slot);
+  by_connection_.erase(raw(id));
   connections_.erase(id);
 }
 
 Session& SessionRegistry::add(SessionGroup& group, ChannelKey channel_key, std::string_view name) {
   WEIR_CHECK(!find(channel_key));
   const ConnectionId id = channel_key.connection;
-  if (!find(id)) connections_.try_emplace(id, id, slots_.insert(id));
+  if (!find(id)) by_connection_[raw(id)] = &connections_.try_emplace(id, id, slots_.insert(id)).first->second;
   ClientConnection& connection = *find(id);
   const SessionRef session = new Session;
   session->channel = channel_key.channel;
@@ -168,7 +173,7 @@ void SessionRegistry::stop_at_gap(Session& session, const OffsetVector& beyond) 
   telemetry_.notice(name_of(Code::data_lost), session.name);
   group.write_offsets(session, beyond);
   group.write(SessionTable::StoppedAtGap{session.number()});
-  end(session, gap_reason());
+  end(session, gap_reason(*session.progress().sent));
 }
 
 void SessionRegistry::give_up(SessionGroup& group, const SessionTable::Session& record) {
