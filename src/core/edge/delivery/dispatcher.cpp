@@ -1,6 +1,7 @@
 #include "core/edge/delivery/dispatcher.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 #include "core/edge/sessions/metrics.h"
 #include "core/edge/sessions/settings.h"
 
@@ -43,15 +44,30 @@ Dispatcher::Outcome Dispatcher::collect(MatchingCosts& costs, RoundSizer& sizer)
   return outcome;
 }
 
+void Dispatcher::gather_live(const flow::Batch& batch) {
+  constexpr std::size_t kChunksForEachThread = 2, kMostChunks = 8;
+  gathered_.back().add(batch, context_.clock.now);
+  const std::size_t chunks = std::min(kChunksForEachThread * context_.workers.count(), kMostChunks);
+  if (gathered_.back().bytes() > chunks * context_.settings[setting::chunk_bytes]) gathered_.emplace_back();
+}
+
+/// A burst waits here, so that the broker's other roles go on meanwhile. Without workers they would gain nothing.
+bool Dispatcher::is_full() const {
+  constexpr std::size_t kMostRoundsWaiting = 16;
+  return gathered_.size() > (context_.workers.count() > 1 ? kMostRoundsWaiting : 1);
+}
+
 void Dispatcher::start_round() {
   WEIR_CHECK(state_ == State::between_rounds && in_round_.empty());
-  if (gathered_.events() == 0) {
+  std::swap(gathered_.front(), in_round_);
+  if (is_next_round_full()) gathered_.pop_front();
+  if (in_round_.events() == 0) {
     was_on_workers_ = false;
-    gathered_.clear();
+    filters_.drop_update_for_round();
+    in_round_.clear();
     state_ = State::written;
     return;
   }
-  std::swap(gathered_, in_round_);
   state_ = State::started;
   const Workers& workers = context_.workers;
   const RoundSizer::Size size = live_sizer_.size_of(in_round_.events(), workers.count() - 1, workers.least_part());
@@ -141,7 +157,7 @@ void Dispatcher::charge_tenants() {
 
 void Dispatcher::sweep() {
   WEIR_CHECK(!is_in_round());
-  sweeper_.sweep(charges_.take_time(), was_on_workers_ && gathered_.events() > 0);
+  sweeper_.sweep(charges_.take_time(), was_on_workers_ && gathered().events() > 0);
 }
 
 }  // namespace weir

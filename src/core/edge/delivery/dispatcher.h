@@ -30,9 +30,13 @@ class Dispatcher {
 
   // ---- Live events ----
 
-  void gather_live(const flow::Batch& batch) { gathered_.add(batch); }
+  void gather_live(const flow::Batch& batch);
   /// The batches for the next round.
-  const GatheredBatches& gathered() const { return gathered_; }
+  const GatheredBatches& gathered() const { return gathered_.front(); }
+  /// Whether that round has all that one may take.
+  bool is_next_round_full() const { return gathered_.size() > 1; }
+  /// So much has been gathered that a round must start before any more is.
+  bool is_full() const;
 
   void start_round();
   bool is_in_round() const { return state_ != State::between_rounds; }
@@ -90,7 +94,9 @@ class Dispatcher {
   Overflows overflows_;
   DeliveryWriter writer_;
 
-  GatheredBatches gathered_, in_round_;
+  std::deque<GatheredBatches> gathered_ =
+      std::deque<GatheredBatches>(1);  ///< For each coming round. All but the last are full.
+  GatheredBatches in_round_;
   State state_ = State::between_rounds;
   bool was_complete_ = true, was_on_workers_ = false;
   RoundSizer live_sizer_, replay_sizer_;

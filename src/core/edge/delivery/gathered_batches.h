@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/check.h"
+#include "base/time.h"
 #include "core/flow/events.h"
 
 namespace weir {
@@ -8,7 +9,8 @@ namespace weir {
 /// A copy of the live batches that one round delivers, in the order of their arrival. The Dispatcher owns it.
 class GatheredBatches {
  public:
-  void add(const flow::Batch& batch) {
+  void add(const flow::Batch& batch, Instant now) {
+    if (empty()) began_ = now;
     heads_.push_back({batch, bytes_.size()});
     bytes_.append(batch.events);
     if (batch.events.empty()) return;
@@ -23,6 +25,8 @@ class GatheredBatches {
   }
 
   bool empty() const { return heads_.empty(); }
+  /// When the first batch arrived.
+  Instant began() const { return began_; }
   std::size_t events() const { return events_; }
   std::size_t bytes() const { return bytes_.size() + heads_.size() * sizeof(Head); }
 
@@ -56,6 +60,7 @@ class GatheredBatches {
   std::vector<Head> heads_;
   Buffer bytes_;
   std::size_t events_ = 0;
+  Instant began_;
 };
 
 }  // namespace weir
