@@ -81,8 +81,7 @@ TEST_F(SessionRegistryTest, WhatADeliveryTouchesIsInOneCacheLine) {
   const auto byte_offset = [](const void* field, const void* object) {
     return static_cast<const char*>(field) - static_cast<const char*>(object);
   };
-  EXPECT_EQ(byte_offset(&session->state, session.get()), 64);
-  EXPECT_EQ(byte_offset(&session->changes, session.get()), 128) << "the first field after those that rounds read";
+  EXPECT_EQ(byte_offset(&session->references, session.get()), 64) << "the first field after those that rounds read";
   EXPECT_LE(byte_offset(&session->connection->backlog + 1, session->connection), 64);
 }
 
