@@ -155,9 +155,9 @@ void Dispatcher::charge_tenants() {
   live_time_ = replay_bytes_ = 0;
 }
 
-void Dispatcher::sweep() {
+void Dispatcher::sweep(bool is_round_due) {
   WEIR_CHECK(!is_in_round());
-  sweeper_.sweep(charges_.take_time(), was_on_workers_ && gathered().events() > 0);
+  sweeper_.sweep(charges_.take_time(), is_round_due && was_on_workers_ && gathered().events() > 0);
 }
 
 }  // namespace weir
