@@ -30,9 +30,13 @@ class Dispatcher {
 
   // ---- Live events ----
 
-  void gather_live(const flow::Batch& batch) { gathered_.add(batch); }
+  void gather_live(const flow::Batch& batch);
   /// The batches for the next round.
-  const GatheredBatches& gathered() const { return gathered_; }
+  const GatheredBatches& gathered() const { return gathered_.front(); }
+  /// Whether that round has all that one may take.
+  bool is_next_round_full() const { return gathered_.size() > 1; }
+  /// So much has been gathered that a round must start before any more is.
+  bool is_full() const;
 
   void start_round();
   bool is_in_round() const { return state_ != State::between_rounds; }
@@ -64,8 +68,8 @@ class Dispatcher {
 
   /// Charges tenants for the matching since the last call, and starts the limits on it afresh.
   void charge_tenants();
-  /// Clears some retired versions away.
-  void sweep();
+  /// Has the index updated, and clears some retired versions away. If the next round is due, that may do the first.
+  void sweep(bool is_round_due = false);
 
   /// The session whose filter that worker is loading or running just now, or null. A signal handler on its thread may
   /// call this and progress().
@@ -92,9 +96,11 @@ class Dispatcher {
   Overflows overflows_;
   DeliveryWriter writer_;
 
-  GatheredBatches gathered_, in_round_;
+  std::deque<GatheredBatches> gathered_ =
+      std::deque<GatheredBatches>(1);  ///< For each coming round. All but the last are full.
+  GatheredBatches in_round_;
   State state_ = State::between_rounds;
-  bool was_complete_ = true;
+  bool was_complete_ = true, was_on_workers_ = false;
   RoundSizer live_sizer_, replay_sizer_;
 
   // Since charge_tenants().
