@@ -17,14 +17,16 @@ using State = Session::State;
 constexpr std::size_t kMostArrivals = 256;
 constexpr std::uint32_t kFetchedOfASession = 4;
 constexpr std::size_t kArrivalsWorthTaking = 128;
-/// Waking a worker and being woken by it, and the fence that follows, cost about as much as this many writes.
-constexpr std::size_t kWritesOfAnAdmission = 16;
+/// No change gets further before the next fence leaves, so admissions are spaced nearly as far as those.
+constexpr std::size_t kWritesOfAnAdmission = 64;
 /// Nothing more is compiled while the index has this much work waiting.
 constexpr Work kMostBacklogOfIndex = 8'000'000;
 /// Changes are kept for later use, unless there are this many or they have more memory than this.
 constexpr std::size_t kMostSpareChanges = 2048, kMostBytesOfASpareChange = 2048;
 /// A session that stops with more pending changes leaves them to be freed later, since a tenant may have millions.
 constexpr std::size_t kMostDroppedAtOnce = 64, kMostFreedInATurn = 32'768;
+/// Opening so many changes takes about a millisecond.
+constexpr int kMostOpenedAtOnce = 4096;
 constexpr std::size_t kMostChangesInABatch = 256;
 /// A batch is logged in one entry, which has to fit in a frame.
 constexpr std::size_t kMostBytesInABatch = 1 << 20;
@@ -408,7 +410,8 @@ bool ChangePipeline::admit(Session& session, Change& change) {
 
 // ---- Step 3: open a batch ----
 
-void ChangePipeline::open_batches(int& budget) {
+void ChangePipeline::open_batches() {
+  int budget = kMostOpenedAtOnce;
   sweeper_.collect();
   if (context_.clock.housekeeping) release_those_with_room();
   if (context_.clock.housekeeping) redirect_those_slow_to_prove(sessions_, context_.clock.now);
@@ -479,7 +482,6 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
     Change& change = *changes.pending[batch_size];
     if (change.fence > passed || !filters_.is_indexed(change.index_ticket)) break;
     ++batch_size;
-    --budget;
     bytes += change.bytes_to_log();
     if (change.error.code != Code::ok) refused_bytes += refusal_bytes(change.error.message);
     if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::entering);
@@ -494,6 +496,7 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
     }
   }
   if (batch_size == 0) return;
+  budget -= batch_size;
   if (!session.logged()) changes.first_batch_at = at;
   catch_up_.note_sent(session, at);
   checkpoints_.add(session, CheckpointItem::Kind::change_batch, at);

@@ -59,7 +59,7 @@ class ChangePipeline final : public Checkpoints::Listener {
   /// Step 2. It takes the gathered requests too, if they are many or have lingered.
   void admit(int& budget);
   /// Step 3. Every live batch so far must have been delivered.
-  void open_batches(int& budget);
+  void open_batches();
   /// Step 5.
   void on_batch_confirmed(Session& session, const OffsetVector& offsets) override;
   /// The batches of these sessions have been saved.

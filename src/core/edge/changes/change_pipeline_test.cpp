@@ -20,7 +20,7 @@ struct ChangePipelineTest : ChangesFixture {
   void work() {
     int budget = 100;
     changes.acknowledge();
-    changes.open_batches(budget);
+    changes.open_batches();
     changes.take_arrivals();
     changes.admit(budget);
     checkpoints.send(changes);

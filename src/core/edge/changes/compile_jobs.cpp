@@ -7,7 +7,7 @@ namespace {
 
 constexpr std::size_t kMostChangesInAJob = 128, kMostBytesInAJob = 32 << 10;
 constexpr Work kMostWorkOfAJob = 1'000'000;
-constexpr Duration kTimeToCompileAByte = 25ns;
+constexpr Duration kTimeToCompileAByte = 15ns;
 
 bool is_finished(const CompileJobs::Batch& batch) { return !batch.job || batch.job->is_done(); }
 
@@ -48,7 +48,7 @@ bool CompileJobs::start() {
   if (spare_.empty()) spare_.emplace_back();
   next_.splice(next_.end(), spare_, spare_.begin());
   // The broker's thread does not wait for the job, so less work than usual is worth handing over.
-  if (batch.text_bytes * kTimeToCompileAByte < workers_.least_part() / 4)
+  if (batch.text_bytes * kTimeToCompileAByte < workers_.least_part() / 3)
     compile(batch, workers_.own_thread());
   else
     batch.job = workers_.start(Workers::Priority::background, 1,

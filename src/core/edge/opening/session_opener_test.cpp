@@ -137,7 +137,7 @@ TEST_F(OpeningTest, AnOlderRecordThatDoesNotSayWhereItsGapEndsIsEndedForGood) {
     load();
     int budget = 100;
     changes.wake(*session);
-    changes.open_batches(budget);
+    changes.open_batches();
     checkpoints.send(changes);
   }
   save();
