@@ -27,6 +27,8 @@ constexpr std::size_t kMostSpareChanges = 2048, kMostBytesOfASpareChange = 2048;
 constexpr std::size_t kMostDroppedAtOnce = 64, kMostFreedInATurn = 32'768;
 /// Opening so many changes takes about a millisecond.
 constexpr int kMostOpenedAtOnce = 4096;
+/// A session that is behind must then be summarised again for its replay.
+constexpr int kWeightOfAChangeBehind = 7;
 constexpr std::size_t kMostChangesInABatch = 256;
 /// A batch is logged in one entry, which has to fit in a frame.
 constexpr std::size_t kMostBytesInABatch = 1 << 20;
@@ -496,7 +498,7 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
     }
   }
   if (batch_size == 0) return;
-  budget -= batch_size;
+  budget -= batch_size * (session.state == State::live ? 1 : kWeightOfAChangeBehind);
   if (!session.logged()) changes.first_batch_at = at;
   catch_up_.note_sent(session, at);
   checkpoints_.add(session, CheckpointItem::Kind::change_batch, at);

@@ -135,7 +135,6 @@ TEST_F(OpeningTest, AnOlderRecordThatDoesNotSayWhereItsGapEndsIsEndedForGood) {
     save();
     pass_fences();
     load();
-    int budget = 100;
     changes.wake(*session);
     changes.open_batches();
     checkpoints.send(changes);
