@@ -36,5 +36,40 @@ TEST_F(SiteOutage, AChangeIsToldOnceWhatItIsWaitingFor) {
   acknowledged(change);
 }
 
+/// The parameter says whether the edge is new too, and so has never heard from stream-0.
+class ResumedInAnOutage : public SiteOutage, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, ResumedInAnOutage, testing::Bool());
+
+TEST_P(ResumedInAnOutage, ASessionGetsTheLivingStreamsAtOnceAndTheRestLater) {
+  begin();
+  Publisher &far = publisher("far", "a3"), &near = publisher("near", "b2");
+  Subscriber& first = subscriber();
+  acknowledged(first.subscribe(1, topic_is("red")));
+  if (!GetParam()) first.app().kill();
+  if (GetParam()) first.app().pause();
+  const Publication &stranded = acknowledged(far.publish({"red"})), &missed = acknowledged(near.publish({"red"}));
+  stop_site();
+  Subscriber* sub = &first;
+  if (GetParam()) {
+    edge().crash();
+    edge().start();
+    pass(10s);
+    first.app().resume();
+  } else {
+    sub = &successor(first);
+  }
+  const Duration resumed_at = world.now();
+  until_received(*sub, missed);
+  until_received(*sub, acknowledged(near.publish({"red"})));
+  EXPECT_LT(world.now() - resumed_at, 3s);
+  pass(3s);
+  EXPECT_THAT(sub->waits, ElementsAre("streams that are out of reach: stream-0"));
+
+  start_site();
+  until_received(*sub, stranded);
+  until_received(*sub, acknowledged(far.publish({"red"})));
+  acknowledged(sub->modify(1, topic_is("blue")));
+}
+
 }  // namespace
 }  // namespace weir::sim

@@ -56,6 +56,10 @@ std::size_t end_of_entries(const flow::EventList& events, std::size_t first, std
   return end;
 }
 
+bool needs_replay(const Session& joining) {
+  return joining.progress().has_gap || (joining.progress().sent && !joining.record().selectors.empty());
+}
+
 /// Whether the session's replay has yet to show if the range after one of its gaps is lost too.
 bool may_gap_grow(const Session::Progress& progress, const Offsets& until) {
   if (!progress.has_gap || !progress.replayed) return false;
@@ -101,10 +105,17 @@ void CatchUp::join(Session& session) {
   WEIR_CHECK(session.state == State::joining && session.is_loaded() && session.batch_size() == 0);
   Session::Progress& progress = session.progress.edit();
   progress.joined = offsets_.current();
-  if (progress.has_gap || (progress.sent && !session.record().selectors.empty()))
+  if (needs_replay(session))
     fall_behind(session, progress.sent);
   else
     make_live(session);
+}
+
+bool CatchUp::join_early(Session& session) {
+  if (!needs_replay(session)) return false;
+  session.progress.edit().has_joined_early = true;
+  join(session);
+  return true;
 }
 
 void CatchUp::make_live(Session& session) {
@@ -114,6 +125,7 @@ void CatchUp::make_live(Session& session) {
   session.state = State::live;
   progress.is_ahead_of_sent = false;
   progress.joined = nullptr;
+  progress.has_joined_early = false;
   progress.barrier = {};
   dispatcher_.overflows().on_caught_up(session);
   session.replay_tier.edit() = 0;
@@ -234,6 +246,7 @@ bool CatchUp::needs_barrier_check(const Session& session) const {
 OffsetVector CatchUp::check_barrier(Session& session, flow::FenceNumber fence) {
   Session::Progress& progress = session.progress.edit();
   Session::Barrier& barrier = progress.barrier;
+  fence = std::max(fence, session.join_fence());
   if (!barrier.offsets || barrier.fence < fence) barrier = {offsets_.passed(), offsets_.current()};
   if (barrier.fence < fence || !awaits_barrier(session)) return nullptr;
   OffsetVector reached = offsets_.reached(session);
@@ -259,7 +272,7 @@ void CatchUp::start_replays() {
 
 bool CatchUp::is_starved(const ReplayGroup& replay_group) const {
   const Instant long_ago = flows_.context.clock.now - flows_.context.settings[setting::heartbeat_timeout];
-  bool is_waiting = false;
+  bool is_waiting = !replay_group.unfenced.empty();
   for (const auto& replay : replay_group.replays) {
     if (replay && !replay->has_waited_since(long_ago)) return false;
     is_waiting |= replay != nullptr;
@@ -327,9 +340,14 @@ void CatchUp::start(const OffsetVector& now, bool far) {
     lower(replay_group.cursor, *member->progress().sent);
     if (member->progress().joined && is_short_of(*member->progress().sent, *member->progress().joined))
       raise(replay_group.joined, *member->progress().joined);
+    if (member->progress().has_joined_early)
+      replay_group.join_fence = std::max(replay_group.join_fence, member->join_fence());
     member->state = State::catching_up;
     member->progress.edit().replayed = &replay_group.cursor;
   }
+  if (replay_group.join_fence != 0)
+    for (flow::Stream stream = 0; stream < now->size(); ++stream) replay_group.unfenced.insert(stream);
+  note_fenced_streams(replay_group);
   find_barrier(replay_group);
   if (should_read_primaries(replay_group, *now))
     replay_group.encoded_summary.emplace(*replay_group.summarise(dispatcher_.filters().load_marker()));
@@ -343,6 +361,16 @@ std::vector<const Replay*> CatchUp::replays_waiting_since(Instant then) const {
     for (const auto& replay : replay_group.replays)
       if (replay && replay->has_waited_since(then)) waiting.push_back(replay.get());
   return waiting;
+}
+
+void CatchUp::note_fenced_streams(ReplayGroup& replay_group) {
+  const auto is_fenced = [&](flow::Stream stream) {
+    if (offsets_.passed(stream) < replay_group.join_fence) return false;
+    replay_group.joined[stream] = offsets_.cursor(stream);
+    return true;
+  };
+  // If the edge had never heard from such a stream, the cursor began far below what any member needs.
+  if (std::erase_if(replay_group.unfenced, is_fenced) > 0) skip_ahead(replay_group);
 }
 
 void CatchUp::find_barrier(ReplayGroup& replay_group) const {
@@ -628,6 +656,7 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
     if (is_empty()) return true;
     skip_ahead(replay_group);
   }
+  note_fenced_streams(replay_group);
   // A stream that is out of reach must not hold up the others.
   const bool is_stalled =
       flows_.context.clock.now - replay_group.last_delivery > flows_.context.settings[setting::heartbeat_timeout];
@@ -651,6 +680,7 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
     flows_.context.clock.wake_at(flows_.context.clock.now);
   }
   if (!has_caught_up) return is_empty();
+  if (!replay_group.unfenced.empty()) return is_empty();
   const OffsetVector reached = offset_vector_at(replay_group.cursor);
   for (const SessionRef& member : replay_group.members) {
     if (!replay_group.has(member)) continue;

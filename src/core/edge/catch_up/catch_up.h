@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "core/edge/catch_up/catch_up_buffer.h"
 #include "core/edge/catch_up/replay_costs.h"
@@ -41,6 +42,9 @@ class CatchUp {
   flow::FenceNumber fence_passed() const { return offsets_.passed(); }
   /// The session's stored filters have been through a fence. It becomes live if it is owed nothing, or else behind.
   void join(Session& session);
+  /// The same while that fence is held up on some stream. The session is replayed the others, and each of the rest once
+  /// the fence has passed there. Returns false, and does nothing, if it is owed no events.
+  bool join_early(Session& session);
   void on_stopping(Session& session) { leave_replay_group(session); }
 
   // ---- Falling behind ----
@@ -88,6 +92,9 @@ class CatchUp {
     /// Up to here the catch-up buffer may lack what some member is owed.
     Offsets joined;
     std::vector<SessionRef> members;  ///< It still lists those that have left. See has().
+    /// The latest fence of the members that joined early, and the streams that are not read until it has passed there.
+    flow::FenceNumber join_fence = 0;
+    std::set<flow::Stream> unfenced;
     std::unique_ptr<Summary> summary;
     std::optional<EncodedSummary> encoded_summary;  ///< Set only if should_read_primaries().
     std::vector<std::unique_ptr<Replay>> replays;   ///< By stream. Null while it is not reading that log.
@@ -117,7 +124,9 @@ class CatchUp {
     std::uint64_t bytes_of_filters() const;
     bool has_several_tenants() const;
     std::unique_ptr<Summary> summarise(LoadMarker& marker) const;
-    bool waits_on(flow::Stream stream) const { return barrier && cursor[stream] >= (*barrier)[stream]; }
+    bool waits_on(flow::Stream stream) const {
+      return (barrier && cursor[stream] >= (*barrier)[stream]) || unfenced.contains(stream);
+    }
     bool has(const SessionRef& session) const { return session->progress().replayed == &cursor; }
   };
 
@@ -135,7 +144,7 @@ class CatchUp {
   void drop_costly_tenants(ReplayGroup& replay_group, const MatchingWork& before);
   void schedule_review(ReplayGroup& replay_group) const;
   bool holds_a_place(const ReplayGroup& replay_group, bool far) const;
-  /// Whether it is reading logs, and none of them has sent anything for a while.
+  /// Whether it is waiting for logs, and none of them has sent anything for a while.
   bool is_starved(const ReplayGroup& replay_group) const;
   void limit_starved_groups();
   void make_live(Session& session);
@@ -144,6 +153,7 @@ class CatchUp {
   bool pause_for(const ClientConnection& connection);
   void start(const OffsetVector& now, bool far);
   bool is_ready(const Session& session, const Offsets& now, bool far) const;
+  void note_fenced_streams(ReplayGroup& replay_group);
   void find_barrier(ReplayGroup& replay_group) const;
   bool has_reader_with_room(const ReplayGroup& replay_group) const;
   /// Returns false if the replay group is paused and must stay so.

@@ -23,6 +23,8 @@ class LiveOffsets {
   Offset cursor(flow::Stream stream) const;
   /// The latest fence that had passed on every stream at current(). See Upstream::passed().
   flow::FenceNumber passed() const;
+  /// The same for one stream.
+  flow::FenceNumber passed(flow::Stream stream) const { return markers_[stream]; }
   /// The offsets up to which the session has been sent all that it is owed.
   OffsetVector reached(const Session& session);
 

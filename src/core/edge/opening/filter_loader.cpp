@@ -49,6 +49,7 @@ void FilterLoader::work(int& budget) {
     if (outcome == Outcome::loaded) request_fence(session);
   }
   finish_joining();
+  if (context_.clock.housekeeping) join_early_if_held_up();
   if (join_batch_) update_join_batch();
 }
 
@@ -101,6 +102,17 @@ void FilterLoader::finish_joining() {
     if (!join_batch_) join_batch_ = JoinBatch{context_.clock.now};
     catch_up_.join(session);
   }
+}
+
+/// A stream that is out of reach must not keep the others' events from the sessions that return meanwhile.
+void FilterLoader::join_early_if_held_up() {
+  if (std::exchange(passed_, upstream_.passed()) != upstream_.passed()) held_up_since_ = kNever;
+  if (awaiting_fence_.empty()) return;
+  held_up_since_ = std::min(held_up_since_, context_.clock.now);
+  if (context_.clock.now - held_up_since_ < context_.settings[setting::heartbeat_timeout]) return;
+  std::erase_if(awaiting_fence_, [this](const SessionRef& session) {
+    return session->state != State::joining || catch_up_.join_early(*session);
+  });
 }
 
 /// One replay costs about as much for many sessions as for a few, so sessions that arrive together should share one.

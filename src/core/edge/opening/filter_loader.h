@@ -39,6 +39,7 @@ class FilterLoader {
   void postpone(Session& session);
   void request_fence(Session& session);
   void finish_joining();
+  void join_early_if_held_up();
   void update_join_batch();
 
   Context& context_;
@@ -52,6 +53,8 @@ class FilterLoader {
   CrashGuard& crash_guard_;
   std::deque<SessionRef> to_load_, awaiting_fence_;
   std::optional<JoinBatch> join_batch_;
+  flow::FenceNumber passed_ = 0;
+  Instant held_up_since_ = kNever;  ///< When a session first waited for a fence after `passed_`.
 };
 
 }  // namespace weir

@@ -71,6 +71,7 @@ struct alignas(64) Session : boost::intrusive_ref_counter<Session, boost::thread
     const Offsets* replayed = nullptr;  ///< The cursor of its replay group, while it is catching up.
     OffsetVector joined;                ///< The edge's summary has covered its filters from here on.
     Barrier barrier;
+    bool has_joined_early = false;  ///< Before its fence had passed on every stream, so `joined` is too low for some.
     bool is_ahead_of_sent = false;  ///< The client may also have some events beyond `sent`, up to the barrier.
     /// Its replay has sent it part of a batch of events, which `replayed` does not show.
     bool is_within_batch = false;
