@@ -37,11 +37,11 @@ void judge_sites(Health& health) {
     if (up) continue;
     health.problems.push_back(
         {Problem::About::risk, "",
-         fmt::format(
-             "site {0} is down or cut off; if it will not return, give it up with weir recover --site {0}, which {1}",
-             site,
-             health.has_copies_in_two_sites ? "loses nothing that has a copy elsewhere"
-                                            : "loses its sessions and its undelivered events")});
+         fmt::format("site {0} is down or cut off; if it is stopped for good, give it up with weir recover --site {0}, "
+                     "which {1}",
+                     site,
+                     health.has_copies_in_two_sites ? "loses nothing that has a copy elsewhere"
+                                                    : "loses its sessions and its undelivered events")});
   }
 }
 
