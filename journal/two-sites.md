@@ -56,3 +56,12 @@ differs by a quarter and 2 ms. The same margin makes 16 and 18 ms equal, so C's 
 
 **Not done.** Logs that go home after a site returns are not paced, beyond the order in which a broker sends snapshots. Status does not check that
 the remaining sites have room for the lost one's sessions.
+
+## An outage with copies in one site
+
+A session that resumed got nothing until its fence had passed on every stream. That fence only shows from where the *live* flow covers the session's filters,
+and it does so stream by stream. So after one `heartbeat_timeout` the session joins without it. Its replay group reads each stream once the fence has passed there,
+from the log up to that point, and the session stays behind until all have. Joining at once was not tried: in an ordinary failover it would split one shared replay into many.
+
+A change must still wait, since nobody can tell a dead stream from one that is cut off and acknowledging. The edge now says so, in two optional fields of a
+heartbeat. A new frame would have needed a new version of the client protocol, and a field of `Answered` would have been on every change's path.

@@ -288,6 +288,7 @@ TEST_F(CatchingUpAfterAFailover, ASessionWhoseSummaryWouldTakeLongToMakeUsesTheR
 }
 
 TEST_F(CatchingUp, AJoinBatchIsWaitedForHoweverSlowlyItsSessionsArrive) {
+  plan.shape.streams = plan.shape.lanes = 1;  // Or they would be replayed the stream of their own site meanwhile.
   begin();
   Publisher& pub = publisher();
   Subscriber &first = subscriber_at("b5", "red"), &last = subscriber("last", "b5");

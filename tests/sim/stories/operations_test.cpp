@@ -108,7 +108,7 @@ TEST_F(Operation, WhileASiteIsDownOtherSitesEventsFlowAndChangesWait) {
   acknowledged(change);
 }
 
-TEST_F(Operation, WhileASiteIsDownASessionThatReconnectsGetsNothing) {
+TEST_F(Operation, WhileASiteIsDownASessionThatReconnectsGetsTheOtherSitesEvents) {
   begin();
   Publisher& near = publisher("near", "b1");
   Subscriber& sub = subscriber();
@@ -120,10 +120,10 @@ TEST_F(Operation, WhileASiteIsDownASessionThatReconnectsGetsNothing) {
   const Publication& event = acknowledged(near.publish({"red"}));
   pass(20s);
   EXPECT_EQ(sub.broker(), edge().name());
-  EXPECT_THAT(sub.received(), testing::IsEmpty());
+  EXPECT_THAT(sub.received(), testing::ElementsAre(event.serial));
 
   for (const char* name : {"a1", "a2", "a3", "a4"}) broker(name).start();
-  until_received(sub, event);
+  until_received(sub, acknowledged(publisher().publish({"red"})));
 }
 
 TEST_F(Operation, WhenASiteIsGoneForGoodTheOperatorRestartsItsLogsElsewhere) {

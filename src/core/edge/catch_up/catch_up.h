@@ -43,7 +43,8 @@ class CatchUp {
   /// The session's stored filters have been through a fence. It becomes live if it is owed nothing, or else behind.
   void join(Session& session);
   /// The same while that fence is held up on some stream. The session is replayed the others, and each of the rest once
-  /// the fence has passed there. Returns false, and does nothing, if it is owed no events.
+  /// the fence has passed there. Returns false, and does nothing, if it is owed no events, or the fence has passed
+  /// nowhere.
   bool join_early(Session& session);
   void on_stopping(Session& session) { leave_replay_group(session); }
 

@@ -25,6 +25,7 @@ class LiveOffsets {
   flow::FenceNumber passed() const;
   /// The same for one stream.
   flow::FenceNumber passed(flow::Stream stream) const { return markers_[stream]; }
+  flow::FenceNumber passed_anywhere() const { return std::ranges::max(markers_); }
   /// The offsets up to which the session has been sent all that it is owed.
   OffsetVector reached(const Session& session);
 
