@@ -23,6 +23,9 @@ class LiveOffsets {
   Offset cursor(flow::Stream stream) const;
   /// The latest fence that had passed on every stream at current(). See Upstream::passed().
   flow::FenceNumber passed() const;
+  /// The same for one stream.
+  flow::FenceNumber passed(flow::Stream stream) const { return markers_[stream]; }
+  flow::FenceNumber passed_anywhere() const { return std::ranges::max(markers_); }
   /// The offsets up to which the session has been sent all that it is owed.
   OffsetVector reached(const Session& session);
 

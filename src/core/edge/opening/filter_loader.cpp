@@ -73,6 +73,7 @@ void FilterLoader::work(int& budget) {
   while (to_load_.empty() && is_borrower_due() && advance(*borrowers_.front().session, budget)) borrowers_.pop_front();
   finish_indexing();
   finish_joining();
+  if (context_.clock.housekeeping) join_early_if_held_up();
   if (join_batch_) update_join_batch();
 }
 
@@ -182,6 +183,17 @@ SessionRef FilterLoader::last_to_join() const {
   if (!to_load_.empty()) return to_load_.back();
   if (!indexing_.empty() && indexing_.back().session->state == State::joining) return indexing_.back().session;
   return awaiting_fence_.empty() ? nullptr : awaiting_fence_.back();
+}
+
+/// A stream that is out of reach must not keep the others' events from the sessions that return meanwhile.
+void FilterLoader::join_early_if_held_up() {
+  if (std::exchange(passed_, upstream_.passed()) != upstream_.passed()) held_up_since_ = kNever;
+  if (awaiting_fence_.empty()) return;
+  held_up_since_ = std::min(held_up_since_, context_.clock.now);
+  if (context_.clock.now - held_up_since_ < context_.settings[setting::heartbeat_timeout]) return;
+  std::erase_if(awaiting_fence_, [this](const SessionRef& session) {
+    return session->state != State::joining || catch_up_.join_early(*session);
+  });
 }
 
 /// One replay costs about as much for many sessions as for a few, so sessions that arrive together should share one.

@@ -62,6 +62,7 @@ class FilterLoader {
   void request_fence(Session& session);
   void finish_joining();
   SessionRef last_to_join() const;
+  void join_early_if_held_up();
   void update_join_batch();
 
   Context& context_;
@@ -79,6 +80,8 @@ class FilterLoader {
   std::deque<Indexing> indexing_;
   std::vector<SessionRef> indexed_;
   std::optional<JoinBatch> join_batch_;
+  flow::FenceNumber passed_ = 0;
+  Instant held_up_since_ = kNever;  ///< When a session first waited for a fence after `passed_`.
 };
 
 }  // namespace weir
