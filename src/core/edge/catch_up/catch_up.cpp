@@ -14,6 +14,8 @@ using State = Session::State;
 constexpr std::ptrdiff_t kMostPausedReplayGroups = 16;
 /// Nor do those that wait for a stream that is out of reach. If there are more of them than this, they are regrouped.
 constexpr std::ptrdiff_t kMostStarvedReplayGroups = 16;
+/// The sessions of a takeover come in a few waves. Any later ones wait for a place like the rest.
+constexpr std::ptrdiff_t kMostGroupsOfBorrowers = 6;
 /// A member waits for its group's cursor if that will reach it within this many reviews, at the present pace.
 constexpr std::uint64_t kReviewsWorthWaiting = 4;
 /// When the usual places are taken, there is one more for a replay that is so many times shorter than what they have
@@ -342,11 +344,24 @@ void CatchUp::start(const OffsetVector& now, bool far) {
            !(has_place_for_a_short_one ? is_short(*session) : chosen.contains(session->account));
   };
   const auto going = std::stable_partition(waiting_.begin(), waiting_.end(), stays);
-  if (going == waiting_.end()) return;
+  if (going != waiting_.end()) form_group(going, *now, far);
+}
+
+void CatchUp::start_replay_for_borrowers() {
+  if (std::ranges::count(replay_groups_, true, &ReplayGroup::reads_before_fence) >= kMostGroupsOfBorrowers) return;
+  const Offsets& now = *offsets_.current();
+  const auto going = std::stable_partition(waiting_.begin(), waiting_.end(), [&](const SessionRef& session) {
+    return session->state != State::behind || !session->is_borrowing() || session->needs_own_replay() ||
+           session->replay_tier() > 0 || !is_ready(*session, now, /*far=*/false);
+  });
+  if (going != waiting_.end()) form_group(going, now, /*far=*/false).reads_before_fence = true;
+}
+
+CatchUp::ReplayGroup& CatchUp::form_group(std::vector<SessionRef>::iterator first, const Offsets& now, bool far) {
   ReplayGroup& replay_group =
-      replay_groups_.emplace_back(ReplayGroup{far, *now, Offsets(now->size()), {going, waiting_.end()}});
-  waiting_.erase(going, waiting_.end());
-  replay_group.replays.resize(now->size());
+      replay_groups_.emplace_back(ReplayGroup{far, now, Offsets(now.size()), {first, waiting_.end()}});
+  waiting_.erase(first, waiting_.end());
+  replay_group.replays.resize(now.size());
   replay_group.last_delivery = flows_.context.clock.now;
   for (const SessionRef& member : replay_group.members) {
     WEIR_CHECK(member->state == State::behind && !member->progress().replayed && member->held().empty());
@@ -359,13 +374,14 @@ void CatchUp::start(const OffsetVector& now, bool far) {
     member->progress.edit().replayed = &replay_group.cursor;
   }
   if (replay_group.join_fence != 0)
-    for (flow::Stream stream = 0; stream < now->size(); ++stream) replay_group.unfenced.insert(stream);
+    for (flow::Stream stream = 0; stream < now.size(); ++stream) replay_group.unfenced.insert(stream);
   note_fenced_streams(replay_group);
   find_barrier(replay_group);
-  if (should_read_primaries(replay_group, *now))
+  if (should_read_primaries(replay_group, now))
     replay_group.encoded_summary.emplace(*replay_group.summarise(dispatcher_.filters().load_marker()));
   flows_.context.telemetry.notice("catch_up_started", std::to_string(replay_group.members.size()) + " sessions");
   flows_.context.clock.wake_at(flows_.context.clock.now);
+  return replay_group;
 }
 
 std::vector<const Replay*> CatchUp::replays_waiting_since(Instant then) const {
@@ -599,8 +615,12 @@ void CatchUp::resume_batch(ReplayGroup& replay_group) {
 bool CatchUp::read_batch(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget) {
   std::unique_ptr<Replay>& replay = replay_group.replays[stream];
   const Offset cursor = replay_group.cursor[stream];
-  if (!replay) {
-    if (replay_group.waits_on(stream)) return false;
+  if (!replay && replay_group.waits_on(stream)) return false;
+  if (!replay && replay_group.unfenced.contains(stream)) {
+    // The cursor is zero if the edge had never heard from the stream.
+    if (!replay_group.reads_before_fence || cursor == 0 || cursor >= offsets_.cursor(stream)) return false;
+    replay = std::make_unique<Replay>(flows_, stream, cursor, offsets_.cursor(stream));
+  } else if (!replay) {
     // If the buffer drops its oldest events during this replay, another is started for those.
     const Offset until = std::max(replay_group.joined[stream], catch_up_buffer_.start(stream, offsets_.cursor(stream)));
     if (cursor < until) replay = replay_for(replay_group, stream, until);

@@ -86,6 +86,9 @@ class CatchUp {
   std::vector<const Replay*> replays_waiting_since(Instant then) const;
   /// Forms replay groups of the waiting sessions that are ready.
   void start_replays();
+  /// Forms one of the sessions that have just borrowed their filters. It needs no place, since it does not read the
+  /// edge's own index, and does not wait for their fence.
+  void start_replay_for_borrowers();
   /// Advances each replay group. Every live batch so far must have been delivered.
   void work();
 
@@ -101,6 +104,7 @@ class CatchUp {
     /// The latest fence of the members that joined early, and the streams that are not read until it has passed there.
     flow::FenceNumber join_fence = 0;
     std::set<flow::Stream> unfenced;
+    bool reads_before_fence = false;  ///< It reads those streams all the same, unfiltered, from their primaries.
     std::unique_ptr<Summary> summary;
     std::optional<EncodedSummary> encoded_summary;  ///< Set only if should_read_primaries().
     std::vector<std::unique_ptr<Replay>> replays;   ///< By stream. Null while it is not reading that log.
@@ -133,9 +137,7 @@ class CatchUp {
     bool has_several_tenants() const;
     BorrowedIndexes::Sources sources() const;
     std::unique_ptr<Summary> summarise(LoadMarker& marker) const;
-    bool waits_on(flow::Stream stream) const {
-      return (barrier && cursor[stream] >= (*barrier)[stream]) || unfenced.contains(stream);
-    }
+    bool waits_on(flow::Stream stream) const { return barrier && cursor[stream] >= (*barrier)[stream]; }
     bool has(const SessionRef& session) const { return session->progress().replayed == &cursor; }
   };
 
@@ -161,6 +163,8 @@ class CatchUp {
   /// Returns true if the connection's sessions keep their replay group, which waits for the client to read.
   bool pause_for(const ClientConnection& connection);
   void start(const OffsetVector& now, bool far);
+  /// Its members are the waiting sessions from `first` on.
+  ReplayGroup& form_group(std::vector<SessionRef>::iterator first, const Offsets& now, bool far);
   bool is_ready(const Session& session, const Offsets& now, bool far) const;
   void note_fenced_streams(ReplayGroup& replay_group);
   void find_barrier(ReplayGroup& replay_group) const;

@@ -21,6 +21,11 @@ class BorrowedFilters {
   /// Call it whenever this broker begins to lead a group. The index may be null.
   void on_leading(LogId group, std::unique_ptr<BackupIndex> index);
 
+  /// Whether some session that could borrow has yet to be opened.
+  bool expects_more() const {
+    return std::ranges::any_of(lenders_, [](const Lender& lender) { return lender.index->sessions() > 0; });
+  }
+
   // Nothing may be matching during the rest.
 
   /// Call it for every session that is opened, before its filters can change. Returns how many filters it has been

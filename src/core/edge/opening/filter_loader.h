@@ -30,7 +30,7 @@ class FilterLoader {
   /// Whether work() has more to do at once.
   bool has_filters_to_load() const;
   /// Whether replays should wait to start, because more sessions that could share them are about to finish joining.
-  bool is_gathering() const { return join_batch_.has_value(); }
+  bool is_gathering() const { return join_batch_ || borrowers_start_at_ != kNever; }
 
  private:
   enum class Outcome { loaded, out_of_budget, paced, ended };
@@ -77,6 +77,7 @@ class FilterLoader {
   BorrowedFilters borrowed_{context_, filters_, upstream_.summary()};
   std::deque<SessionRef> started_, to_load_, awaiting_fence_;
   std::deque<Borrower> borrowers_;
+  Instant borrowers_start_at_ = kNever;  ///< When the replay of the latest borrowers starts without any more of them.
   std::deque<Indexing> indexing_;
   std::vector<SessionRef> indexed_;
   std::optional<JoinBatch> join_batch_;

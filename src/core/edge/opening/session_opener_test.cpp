@@ -93,6 +93,7 @@ struct AWarmTakeover : OpeningTest {
     save();
     load(/*budget=*/0);
     pass_fences();
+    deliver_live();
     load(/*budget=*/0);
     catch_up.start_replays();
     catch_up.work();
