@@ -14,6 +14,8 @@ using State = Session::State;
 constexpr std::ptrdiff_t kMostPausedReplayGroups = 16;
 /// Nor do those that wait for a stream that is out of reach. If there are more of them than this, they are regrouped.
 constexpr std::ptrdiff_t kMostStarvedReplayGroups = 16;
+/// The sessions of a takeover come in a few waves. Any later ones wait for a place like the rest.
+constexpr std::ptrdiff_t kMostGroupsOfBorrowers = 6;
 /// A member waits for its group's cursor if that will reach it within this many reviews, at the present pace.
 constexpr std::uint64_t kReviewsWorthWaiting = 4;
 /// When the usual places are taken, there is one more for a replay that is so many times shorter than what they have
@@ -54,6 +56,10 @@ std::size_t end_of_entries(const flow::EventList& events, std::size_t first, std
     bytes += events[end].publication.event.size();
   }
   return end;
+}
+
+bool needs_replay(const Session& joining) {
+  return joining.progress().has_gap || (joining.progress().sent && !joining.record().selectors.empty());
 }
 
 /// Whether the session's replay has yet to show if the range after one of its gaps is lost too.
@@ -101,10 +107,17 @@ void CatchUp::join(Session& session) {
   WEIR_CHECK(session.state == State::joining && session.join_fence() != 0 && session.batch_size() == 0);
   Session::Progress& progress = session.progress.edit();
   progress.joined = offsets_.current();
-  if (progress.has_gap || (progress.sent && !session.record().selectors.empty()))
+  if (needs_replay(session))
     fall_behind(session, progress.sent);
   else
     make_live(session);
+}
+
+bool CatchUp::join_early(Session& session) {
+  if (!needs_replay(session) || offsets_.passed_anywhere() < session.join_fence()) return false;
+  session.progress.edit().has_joined_early = true;
+  join(session);
+  return true;
 }
 
 void CatchUp::make_live(Session& session) {
@@ -114,6 +127,7 @@ void CatchUp::make_live(Session& session) {
   session.state = State::live;
   progress.is_ahead_of_sent = false;
   progress.joined = nullptr;
+  progress.has_joined_early = false;
   progress.barrier = {};
   dispatcher_.overflows().on_caught_up(session);
   session.replay_tier.edit() = 0;
@@ -234,6 +248,7 @@ bool CatchUp::needs_barrier_check(const Session& session) const {
 OffsetVector CatchUp::check_barrier(Session& session, flow::FenceNumber fence) {
   Session::Progress& progress = session.progress.edit();
   Session::Barrier& barrier = progress.barrier;
+  fence = std::max(fence, session.join_fence());
   if (!barrier.offsets || barrier.fence < fence) barrier = {offsets_.passed(), offsets_.current()};
   if (barrier.fence < fence || !awaits_barrier(session)) return nullptr;
   OffsetVector reached = offsets_.reached(session);
@@ -272,7 +287,7 @@ void CatchUp::start_replays() {
 
 bool CatchUp::is_starved(const ReplayGroup& replay_group) const {
   const Instant long_ago = flows_.context.clock.now - flows_.context.settings[setting::heartbeat_timeout];
-  bool is_waiting = false;
+  bool is_waiting = !replay_group.unfenced.empty();
   for (const auto& replay : replay_group.replays) {
     if (replay && !replay->has_waited_since(long_ago)) return false;
     is_waiting |= replay != nullptr;
@@ -329,25 +344,44 @@ void CatchUp::start(const OffsetVector& now, bool far) {
            !(has_place_for_a_short_one ? is_short(*session) : chosen.contains(session->account));
   };
   const auto going = std::stable_partition(waiting_.begin(), waiting_.end(), stays);
-  if (going == waiting_.end()) return;
+  if (going != waiting_.end()) form_group(going, *now, far);
+}
+
+void CatchUp::start_replay_for_borrowers() {
+  if (std::ranges::count(replay_groups_, true, &ReplayGroup::reads_before_fence) >= kMostGroupsOfBorrowers) return;
+  const Offsets& now = *offsets_.current();
+  const auto going = std::stable_partition(waiting_.begin(), waiting_.end(), [&](const SessionRef& session) {
+    return session->state != State::behind || !session->is_borrowing() || session->needs_own_replay() ||
+           session->replay_tier() > 0 || !is_ready(*session, now, /*far=*/false);
+  });
+  if (going != waiting_.end()) form_group(going, now, /*far=*/false).reads_before_fence = true;
+}
+
+CatchUp::ReplayGroup& CatchUp::form_group(std::vector<SessionRef>::iterator first, const Offsets& now, bool far) {
   ReplayGroup& replay_group =
-      replay_groups_.emplace_back(ReplayGroup{far, *now, Offsets(now->size()), {going, waiting_.end()}});
-  waiting_.erase(going, waiting_.end());
-  replay_group.replays.resize(now->size());
+      replay_groups_.emplace_back(ReplayGroup{far, now, Offsets(now.size()), {first, waiting_.end()}});
+  waiting_.erase(first, waiting_.end());
+  replay_group.replays.resize(now.size());
   replay_group.last_delivery = flows_.context.clock.now;
   for (const SessionRef& member : replay_group.members) {
     WEIR_CHECK(member->state == State::behind && !member->progress().replayed && member->held().empty());
     lower(replay_group.cursor, *member->progress().sent);
     if (member->progress().joined && is_short_of(*member->progress().sent, *member->progress().joined))
       raise(replay_group.joined, *member->progress().joined);
+    if (member->progress().has_joined_early)
+      replay_group.join_fence = std::max(replay_group.join_fence, member->join_fence());
     member->state = State::catching_up;
     member->progress.edit().replayed = &replay_group.cursor;
   }
+  if (replay_group.join_fence != 0)
+    for (flow::Stream stream = 0; stream < now.size(); ++stream) replay_group.unfenced.insert(stream);
+  note_fenced_streams(replay_group);
   find_barrier(replay_group);
-  if (should_read_primaries(replay_group, *now))
+  if (should_read_primaries(replay_group, now))
     replay_group.encoded_summary.emplace(*replay_group.summarise(dispatcher_.filters().load_marker()));
   flows_.context.telemetry.notice("catch_up_started", std::to_string(replay_group.members.size()) + " sessions");
   flows_.context.clock.wake_at(flows_.context.clock.now);
+  return replay_group;
 }
 
 std::vector<const Replay*> CatchUp::replays_waiting_since(Instant then) const {
@@ -356,6 +390,16 @@ std::vector<const Replay*> CatchUp::replays_waiting_since(Instant then) const {
     for (const auto& replay : replay_group.replays)
       if (replay && replay->has_waited_since(then)) waiting.push_back(replay.get());
   return waiting;
+}
+
+void CatchUp::note_fenced_streams(ReplayGroup& replay_group) {
+  const auto is_fenced = [&](flow::Stream stream) {
+    if (offsets_.passed(stream) < replay_group.join_fence) return false;
+    replay_group.joined[stream] = offsets_.cursor(stream);
+    return true;
+  };
+  // If the edge had never heard from such a stream, the cursor began far below what any member needs.
+  if (std::erase_if(replay_group.unfenced, is_fenced) > 0) skip_ahead(replay_group);
 }
 
 void CatchUp::find_barrier(ReplayGroup& replay_group) const {
@@ -571,8 +615,12 @@ void CatchUp::resume_batch(ReplayGroup& replay_group) {
 bool CatchUp::read_batch(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget) {
   std::unique_ptr<Replay>& replay = replay_group.replays[stream];
   const Offset cursor = replay_group.cursor[stream];
-  if (!replay) {
-    if (replay_group.waits_on(stream)) return false;
+  if (!replay && replay_group.waits_on(stream)) return false;
+  if (!replay && replay_group.unfenced.contains(stream)) {
+    // The cursor is zero if the edge had never heard from the stream.
+    if (!replay_group.reads_before_fence || cursor == 0 || cursor >= offsets_.cursor(stream)) return false;
+    replay = std::make_unique<Replay>(flows_, stream, cursor, offsets_.cursor(stream));
+  } else if (!replay) {
     // If the buffer drops its oldest events during this replay, another is started for those.
     const Offset until = std::max(replay_group.joined[stream], catch_up_buffer_.start(stream, offsets_.cursor(stream)));
     if (cursor < until) replay = replay_for(replay_group, stream, until);
@@ -676,6 +724,7 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
     if (is_empty()) return true;
     skip_ahead(replay_group);
   }
+  note_fenced_streams(replay_group);
   // A stream that is out of reach must not hold up the others.
   const bool is_stalled =
       flows_.context.clock.now - replay_group.last_delivery > flows_.context.settings[setting::heartbeat_timeout];
@@ -686,7 +735,7 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
     replay_group.barrier = nullptr;
     flows_.context.clock.wake_at(flows_.context.clock.now);
   }
-  if (replay_group.cursor != *offsets_.current()) return is_empty();
+  if (replay_group.cursor != *offsets_.current() || !replay_group.unfenced.empty()) return is_empty();
   const OffsetVector reached = offset_vector_at(replay_group.cursor);
   for (const SessionRef& member : replay_group.members) {
     if (!replay_group.has(member)) continue;
