@@ -51,6 +51,14 @@ differs by a quarter and 2 ms. The same margin makes 16 and 18 ms equal, so C's 
   | One site | 7.3, 9.7 | 22.5, 24.6 | 37, 41 | 51, 54 |
   | Two sites | 16.9, 13.3 | 33.8, 27.6 | 42, 36 | 100, 90 |
 
+- The same load and distances, with site A frozen for 7 s and then woken (`--freeze 0`), one run each on a busy machine. A is the worst to lose, since it holds half of every stream.
+  Nothing was wrong in either. The return is not free: all of A's groups go home in the same two seconds.
+
+  | Brokers | Longest delay | p99 while A is away | Worst second's p99 as it returns | Afterwards |
+  |--:|--:|--:|--:|--:|
+  | 9 | 1.5 s | 46-50 ms | 803 ms | 22-33 ms |
+  | 30 | 3.4 s | 86-117 ms | 885 ms | 31-42 ms |
+
 - `weir_sim --sites` passed 2,499 of its first 2,500 seeds. In the other, a drain had left two sites in service, and no set of witnesses survives the loss of either.
   The round now requires three, and `weir status` says what a loss would cost with two.
 
