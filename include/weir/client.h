@@ -96,6 +96,13 @@ class Publisher : public Handle {
   /// Like publish(), but returns `Queued::full` instead of waiting.
   [[nodiscard]] Queued try_publish(EventView event, Tag tag = 0);
   [[nodiscard]] Queued try_publish(const Event& event, Tag tag = 0) { return try_publish(event.view(), tag); }
+
+  /// Waits until this process has been given the name, which for a standby may take for ever. Returns `unavailable` if
+  /// the time ran out, or the reason if the publisher has ended.
+  Error wait_for_name(Timeout timeout = kForever);
+  /// The highest sequence number that is known to be saved under this name, by any process. Once this process has the
+  /// name, the next event to publish is the one after it.
+  std::optional<std::int64_t> last_sequence() const;
 };
 
 // The broker has a weir::Session too, and one program may link both.

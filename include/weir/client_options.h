@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -43,6 +44,9 @@ struct PublishAnswer {
   std::string_view message;
   std::uint64_t number = 0;    ///< A saved event's ID is `publisher:number`.
   std::string_view publisher;  ///< The publisher's name, or in a secure cluster the pseudonym that others see.
+  /// With `Code::ok`: the publisher's name had got beyond the event's sequence number, so the event was not published
+  /// again, and has no ID.
+  bool is_duplicate = false;
 };
 
 /// `ensure` modifies the subscription if the session has it, and otherwise subscribes, as one request.
@@ -64,8 +68,11 @@ struct ConnectionStatus {
   bool connected = false;
   std::string_view broker;  ///< Empty if no broker was reached.
   std::string_view address;
-  std::string_view reason;  ///< Why it is not connected.
-  bool resumed = false;     ///< For a connected session: an earlier process made it, so it did not start afresh.
+  std::string_view reason;      ///< Why it is not connected.
+  bool resumed = false;         ///< For a connected session: an earlier process made it, so it did not start afresh.
+  bool is_standing_by = false;  ///< For a standby that is not connected: another process has the name.
+  /// For a publisher that is connected or standing by, as Publisher::last_sequence().
+  std::optional<std::int64_t> last_sequence;
 };
 
 /// The argument of a publisher's or session's last callback. The code is `Code::closed` if the application asked for
@@ -85,6 +92,13 @@ struct PublisherOptions {
   std::function<void(const PublishAnswer&)> on_answer;  ///< Once for each event, in the order published.
   std::function<void(const ConnectionStatus&)> on_status;
   std::function<void(const Ending&)> on_ended;
+
+  /// Names an integer attribute that rises with each event. The brokers remember the highest for the publisher's name,
+  /// and do not publish an event at or below it again. Events then wait for a full disk, and are not refused.
+  std::string sequence;
+  /// Waits until no living process has the name, instead of fencing it out. With `sequence`, queued events are answered
+  /// as duplicates meanwhile, as that process gets beyond them.
+  bool is_standby = false;
 };
 
 /// Whether a named session is expected to exist already.

@@ -38,6 +38,8 @@ enum class Code : std::uint8_t {
   conflict = 25,  ///< What an operator's order was to change has changed since its sender read it. Nothing was done.
   no_such_session = 26,
   session_exists = 27,
+  /// The publisher's name has got beyond this sequence number. Applications see PublishAnswer::is_duplicate instead.
+  duplicate = 28,
 };
 
 /// The name by which scripts know a code, such as "invalid_filter".

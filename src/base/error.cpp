@@ -32,7 +32,8 @@ std::string_view name_of(Code code) {
                                      "entitlement_changed",
                                      "conflict",
                                      "no_such_session",
-                                     "session_exists"};
+                                     "session_exists",
+                                     "duplicate"};
   const auto number = static_cast<std::size_t>(code);
   return number < kNames.size() ? kNames[number] : "unknown";
 }

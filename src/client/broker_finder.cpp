@@ -103,6 +103,19 @@ void BrokerFinder::on_opened(Channel& channel, Link& link, const wire::Opened& o
   channel.report({.connected = true, .broker = link.broker, .address = link.address, .resumed = opened.resumed});
 }
 
+void BrokerFinder::on_standing_by(Channel& channel, Link& link) {
+  Search& search = channel.search;
+  search.since = now_;
+  search.hops = 0;
+  search.loss_reported = false;
+  schedule(channel, now_ + kLeastHedgeDelay);
+  if (std::exchange(search.is_standing_by, true)) return;
+  channel.report({.broker = link.broker,
+                  .address = link.address,
+                  .reason = "another process has the name",
+                  .is_standing_by = true});
+}
+
 void BrokerFinder::on_redirect(Channel& channel, Link& link, const wire::Redirect& redirect) {
   Search& search = channel.search;
   const bool was_open = search.current.link == &link;
@@ -187,6 +200,7 @@ void BrokerFinder::on_link_replaced(Channel& channel, Link& link) {
 void BrokerFinder::report_loss(Channel& channel, const Link& link, std::string_view reason) {
   if (channel.search.loss_reported) return;
   channel.search.loss_reported = true;
+  channel.search.is_standing_by = false;
   channel.report({.connected = false, .broker = link.broker, .address = link.address, .reason = reason});
 }
 

@@ -28,6 +28,8 @@ class BrokerFinder {
   void on_welcome(Link& link);
   void on_overdue(Link& link);
   void on_opened(Channel& channel, Link& link, const wire::Opened& opened);
+  /// The broker keeps the Open waiting on purpose, so no other need be asked for as long as it says so.
+  void on_standing_by(Channel& channel, Link& link);
   void on_redirect(Channel& channel, Link& link, const wire::Redirect& redirect);
   /// Forgets the channel's number on this link, because the link is gone or the broker has ended the channel.
   void forget(Channel& channel, Link& link);

@@ -24,6 +24,9 @@ std::optional<Error> Channel::check_options() const {
   if (open_message().advertisement.size() > kMaxFilterBytes) {
     return Error{Code::filter_too_large, "the advertisement is too large"};
   }
+  if (open_message().sequence.size() > kMaxAttributeNameBytes) {
+    return Error{Code::invalid_request, "the name of the sequence attribute is too long"};
+  }
   return std::nullopt;
 }
 
@@ -67,13 +70,14 @@ void Channel::complete_local_refusals() {
 }
 
 void Channel::give_answer(const Request& request, std::uint64_t number, Code code, Bytes message) {
-  if (code != Code::ok && first_refusal_.code == Code::ok) first_refusal_ = {code, std::string(message)};
+  if (code != Code::ok && code != Code::duplicate && first_refusal_.code == Code::ok)
+    first_refusal_ = {code, std::string(message)};
   is_answering_ = true;
   answer(request, number, code, message);
   is_answering_ = false;
 }
 
-void Channel::report(const ConnectionStatus& status) {
+void Channel::report(ConnectionStatus status) {
   if (on_status_ && listening()) on_status_(status);
 }
 

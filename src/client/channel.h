@@ -75,12 +75,12 @@ class Channel {
   /// Answers every unanswered request up to `through` with this outcome. Returns false if some of them were never sent.
   bool complete(std::uint64_t through, Code code, Bytes message);
   /// Answers the requests at the front of the queue that the library refused itself.
-  void complete_local_refusals();
+  virtual void complete_local_refusals();
   virtual wire::Role role() const = 0;
   virtual bool has_to_send() const = 0;
   /// Writes whatever may now be sent on the open channel.
   virtual void send(Buffer& out, wire::Channel number) = 0;
-  void report(const ConnectionStatus& status);
+  virtual void report(ConnectionStatus status);
   void end(Error error);
 
   /// Has the Core look at the channel before the turn ends.
@@ -108,12 +108,11 @@ class Channel {
   Queued refuse(Error error, Request request);
   /// Gives the application one answer. `number` is 0 for a request that the library refused itself.
   virtual void answer(const Request& request, std::uint64_t number, Code code, Bytes message) = 0;
+  void give_answer(const Request& request, std::uint64_t number, Code code, Bytes message);
 
   Outbox outbox_;
 
  private:
-  void give_answer(const Request& request, std::uint64_t number, Code code, Bytes message);
-
   Intent intent_ = Intent::run;
   bool is_answering_ = false, is_reporting_end_ = false;
   std::string name_;

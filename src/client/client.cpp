@@ -134,6 +134,20 @@ Error Handle::close(Timeout timeout) {
 // ---- Publisher and Session ----
 
 Queued Publisher::publish(EventView event, Tag tag) { return publish_on(driver_, *channel_, true, event, tag); }
+
+Error Publisher::wait_for_name(Timeout timeout) {
+  Call call(driver_);
+  call.wake();
+  if (!call.wait(timeout, [&] { return channel_->search.ever_opened || channel_->ended(); }))
+    return {Code::unavailable, "still waiting for the name"};
+  return channel_->ending();
+}
+
+std::optional<std::int64_t> Publisher::last_sequence() const {
+  const Call call(driver_);
+  return static_cast<const PublisherChannel&>(*channel_).last_sequence().value();
+}
+
 Queued Publisher::try_publish(EventView event, Tag tag) { return publish_on(driver_, *channel_, false, event, tag); }
 
 Queued Session::subscribe(SubscriptionId id, std::string_view filter, Tag tag) {

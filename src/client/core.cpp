@@ -43,6 +43,7 @@ struct Core::Parts {
   bool on_frame(Link& link, Bytes frame);
   bool handle(Link& link, const wire::Welcome& welcome);
   bool handle(Link& link, const wire::Opened& opened);
+  bool handle(Link& link, const wire::StandingBy& standing_by);
   bool handle(Link& link, const wire::Redirect& redirect);
   bool handle(Link& link, const wire::Answered& answered);
   bool handle(Link& link, const wire::Refused& refused);
@@ -117,7 +118,7 @@ bool Core::Parts::on_frame(Link& link, Bytes frame) {
   }
   bool is_valid = false;
   wire::dispatch<wire::Answered, wire::Checkpoint, wire::Heartbeat, wire::Refused, wire::Welcome, wire::Opened,
-                 wire::Redirect, wire::Ended, wire::Reply, wire::Part, wire::Pong>(
+                 wire::Redirect, wire::Ended, wire::Reply, wire::Part, wire::Pong, wire::StandingBy>(
       frame, [&](const auto& message) { is_valid = handle(link, message); });
   return is_valid;
 }
@@ -150,6 +151,17 @@ bool Core::Parts::handle(Link& link, const wire::Opened& opened) {
   return true;
 }
 
+bool Core::Parts::handle(Link& link, const wire::StandingBy& standing_by) {
+  Channel* channel = channel_at(link, standing_by.channel);
+  // If it has the name, this answers an earlier Open at a broker that has yet to hear of that.
+  if (!channel || !channel->listening() || channel->search.ever_opened) return true;
+  auto* publisher = dynamic_cast<PublisherChannel*>(channel);
+  if (!publisher || !publisher->may_stand_by()) return false;
+  publisher->on_standing_by(standing_by.last_sequence);
+  finder.on_standing_by(*channel, link);
+  return true;
+}
+
 bool Core::Parts::handle(Link& link, const wire::Redirect& redirect) {
   if (Channel* channel = channel_at(link, redirect.channel)) finder.on_redirect(*channel, link, redirect);
   return true;
@@ -160,6 +172,8 @@ bool Core::Parts::handle(Link& link, const wire::Answered& answered) {
   Channel* channel = channel_at(link, answered.channel);
   if (!channel || !channel->listening()) return true;
   channel->search.is_awaited |= answered.is_awaited;
+  if (answered.is_probe && channel->role() == wire::Role::publisher)
+    static_cast<PublisherChannel*>(channel)->keep_alive();
   return channel->search.current.link == &link && channel->complete(answered.through, Code::ok, {});
 }
 

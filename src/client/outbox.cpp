@@ -16,7 +16,7 @@ void Outbox::push(Request request, Bytes body, bool sized) {
 }
 
 void Outbox::push_refused(Request request, Error error) {
-  refusals_.push_back({answered_ + requests_.size(), request, std::move(error)});
+  refusals_.push_back({withdrawn_ + answered_ + requests_.size(), request, std::move(error)});
 }
 
 Outbox::Run Outbox::take(std::uint64_t window, std::size_t max_bytes) {
@@ -49,8 +49,15 @@ Request Outbox::pop() {
   return first;
 }
 
+Request Outbox::withdraw() {
+  const Request first = pop();
+  answered_ = sent_ = 0;
+  ++withdrawn_;
+  return first;
+}
+
 std::optional<Outbox::Refusal> Outbox::pop_refused() {
-  if (refusals_.empty() || refusals_.front().after > answered_) return std::nullopt;
+  if (refusals_.empty() || refusals_.front().after > withdrawn_ + answered_) return std::nullopt;
   Refusal first = std::move(refusals_.front());
   refusals_.pop_front();
   return first;

@@ -12,7 +12,7 @@ namespace weir::client {
 /// What is kept of a request besides its bytes.
 struct Request {
   Tag tag = 0;
-  SubscriptionId id = 0;
+  std::int64_t id = 0;  ///< A change's subscription, or an event's sequence number.
   std::uint32_t bytes = 0;
   ChangeOp op = ChangeOp::subscribe;
 };
@@ -25,7 +25,7 @@ class Outbox {
   explicit Outbox(std::size_t window_bytes) : kept_bytes_(std::min<std::size_t>(window_bytes / 128, 256 << 10)) {}
 
   struct Refusal {
-    std::uint64_t after = 0;  ///< The number of the request before it.
+    std::uint64_t after = 0;  ///< How many requests had been pushed before it.
     Request request;
     Error error;
   };
@@ -47,6 +47,7 @@ class Outbox {
   std::uint64_t answered() const { return answered_; }
   /// The highest number that any broker may have seen.
   std::uint64_t ever_sent() const { return ever_sent_; }
+  bool has_requests() const { return !requests_.empty(); }
   bool awaits_broker() const { return ever_sent_ > answered_; }
   const Request& request(std::uint64_t number) const { return requests_[number - answered_ - 1]; }
 
@@ -62,6 +63,8 @@ class Outbox {
 
   /// Removes request answered() + 1.
   Request pop();
+  /// The same for an outbox that has never sent anything. The request gives up its number to the next.
+  Request withdraw();
   /// Removes the first request if the library refused it.
   std::optional<Refusal> pop_refused();
   void clear();
@@ -71,7 +74,7 @@ class Outbox {
   std::list<Refusal> refusals_;
   Buffer bodies_;
   std::size_t kept_bytes_;
-  std::uint64_t answered_ = 0, sent_ = 0, ever_sent_ = 0;
+  std::uint64_t answered_ = 0, sent_ = 0, ever_sent_ = 0, withdrawn_ = 0;
   std::size_t sent_bytes_ = 0;
 };
 

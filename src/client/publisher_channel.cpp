@@ -9,12 +9,16 @@ constexpr std::size_t kBatchBytes = 64 << 10;
 PublisherChannel::PublisherChannel(PublisherOptions options, Identity identity, DirtyChannels& dirty_channels)
     : Channel(options, options.window_events, identity, dirty_channels),
       advertisement_(std::move(options.advertisement)),
+      sequence_(std::move(options.sequence)),
+      is_standby_(options.is_standby),
       on_answer_(std::move(options.on_answer)) {}
 
 Queued PublisherChannel::publish(Bytes event, Tag tag) {
   if (room() != Queued::yes) return room();
   if (Error error = validate_event(event); error.code != Code::ok) return refuse(std::move(error), tag);
-  outbox_.push({.tag = tag}, event, /*sized=*/true);
+  const Result<std::int64_t> sequence = sequence_.empty() ? 0 : wire::sequence_of(event, sequence_);
+  if (!sequence) return refuse(sequence.error(), tag);
+  outbox_.push({.tag = tag, .id = *sequence}, event, /*sized=*/true);
   mark_dirty();
   return Queued::yes;
 }
@@ -24,13 +28,36 @@ void PublisherChannel::keep_alive() {
   mark_dirty();
 }
 
+void PublisherChannel::on_standing_by(wire::LastSequence saved) {
+  last_sequence_.raise_to(saved);
+  mark_dirty();
+}
+
+/// Otherwise a standby that publishes the same feed as the holder would soon fill its window.
+void PublisherChannel::complete_local_refusals() {
+  Channel::complete_local_refusals();
+  while (!search.ever_opened && !sequence_.empty() && listening() && outbox_.has_requests() &&
+         last_sequence_.covers(outbox_.request(1).id)) {
+    give_answer(outbox_.withdraw(), 0, Code::duplicate, {});
+    Channel::complete_local_refusals();
+  }
+}
+
+void PublisherChannel::report(ConnectionStatus status) {
+  if (status.connected || status.is_standing_by) status.last_sequence = last_sequence_.value();
+  Channel::report(status);
+}
+
 wire::Open PublisherChannel::open_message() const {
   wire::Open open = Channel::open_message();
   open.advertisement = advertisement_;
+  open.sequence = sequence_;
+  open.is_standby = is_standby_;
   return open;
 }
 
 bool PublisherChannel::on_opened(const wire::Opened& opened) {
+  last_sequence_ = opened.last_sequence;
   id_base_ = opened.id_base;
   id_name_ = opened.id_name.empty() ? Bytes(name()) : opened.id_name;
   return Channel::on_opened(opened);
@@ -52,7 +79,11 @@ void PublisherChannel::report_refusals(Buffer& out, wire::Channel number) const 
 
 void PublisherChannel::answer(const Request& request, std::uint64_t number, Code code, Bytes message) {
   if (code != Code::ok) last_refused_ = std::max(last_refused_, number);
-  if (on_answer_) on_answer_({request.tag, code, message, code == Code::ok ? id_base_ + number : 0, id_name_});
+  if (code == Code::ok && !sequence_.empty()) last_sequence_.raise_to({true, request.id});
+  const bool is_duplicate = code == Code::duplicate;
+  if (on_answer_)
+    on_answer_({request.tag, is_duplicate ? Code::ok : code, message, code == Code::ok ? id_base_ + number : 0,
+                id_name_, is_duplicate});
 }
 
 }  // namespace weir::client

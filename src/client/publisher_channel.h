@@ -13,8 +13,17 @@ class PublisherChannel final : public Channel {
   /// are answered.
   Queued publish(Bytes event, Tag tag = 0);
   /// Shows the stream that this publisher is still at work, by an empty Publish. It does nothing unless the channel is
-  /// open and has no event under way. Only a publisher with a rank has any need of it.
+  /// open and has no event under way. Only a publisher that has a rank or is probed has any need of it.
   void keep_alive();
+
+  /// The highest sequence number that is known to be saved under the name.
+  wire::LastSequence last_sequence() const { return last_sequence_; }
+  /// Whether a broker may say that this publisher is standing by.
+  bool may_stand_by() const { return is_standby_; }
+  void on_standing_by(wire::LastSequence saved);
+  /// A standby also answers the events at the front of its queue that the holder of the name has got beyond.
+  void complete_local_refusals() override;
+  void report(ConnectionStatus status) override;
 
   wire::Open open_message() const override;
   bool on_opened(const wire::Opened& opened) override;
@@ -32,7 +41,9 @@ class PublisherChannel final : public Channel {
   }
   void answer(const Request& request, std::uint64_t number, Code code, Bytes message) override;
 
-  std::string advertisement_, id_name_;
+  std::string advertisement_, sequence_, id_name_;
+  bool is_standby_;
+  wire::LastSequence last_sequence_;
   std::uint64_t id_base_ = 0;
   std::uint64_t last_refused_ = 0, reported_ = 0;  ///< The latter is the `answered` of the last Publish.
   bool wants_keep_alive_ = false;

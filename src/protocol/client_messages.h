@@ -11,6 +11,7 @@
 
 #include "protocol/claim.h"
 #include "protocol/frame.h"
+#include "protocol/sequence.h"
 #include "protocol/versions.h"
 #include "weir/error.h"
 
@@ -38,6 +39,7 @@ enum class ClientType : std::uint8_t {
   heartbeat,
   part,
   pong,
+  standing_by,
 };
 
 /// Chosen by the client, and not reused on a connection, not even when a channel is opened again after a Redirect.
@@ -142,6 +144,9 @@ struct Open {
   /// the session, and `resume` with `no_such_session` if none has.
   OpenMode mode = OpenMode::either;
   bool accept_gap = false;  ///< A session that has stopped at lost events goes on beyond them, with the same filters.
+  Bytes sequence;           ///< The attribute that holds a publisher's sequence numbers (sequence.h), if it has any.
+  /// Unless it is resuming, this publisher waits until no living process has the name. It gets StandingBy meanwhile.
+  bool is_standby = false;
 
   bool is_first_of_a_session() const { return role == Role::subscriber && !resuming && !erase; }
   bool must_be_new() const { return is_first_of_a_session() && mode == OpenMode::create; }
@@ -251,7 +256,17 @@ struct Opened {
   /// How often a session's log has started, when it was founded or from its disks alone. Zero means that it is not
   /// known.
   std::uint64_t log_start = 0;
-  bool resumed = false;  ///< The session was made by an earlier process, not by this one.
+  bool resumed = false;        ///< The session was made by an earlier process, not by this one.
+  LastSequence last_sequence;  ///< Of a publisher's name. It is saved.
+};
+
+/// The Open of a standby is still waiting, because another process has the name. This comes a few times a second, until
+/// a Redirect says that it is time to ask again.
+struct StandingBy {
+  static constexpr auto kType = ClientType::standing_by;
+  static constexpr std::size_t kRequiredFields = 2;
+  Channel channel = 0;
+  LastSequence last_sequence;  ///< It is saved.
 };
 
 /// The channel is closed, at any point in its life, and should be opened again at `address`. If that is empty, the
@@ -274,6 +289,9 @@ struct Answered {
   std::uint64_t through = 0;
   /// A higher rank is waiting for this ranked publisher's name, so it should finish its backlog and close.
   bool is_awaited = false;
+  /// Asks for a Publish, if only an empty one, or else a standby will be given the name. Only a publisher that has a
+  /// sequence or was a standby is asked.
+  bool is_probe = false;
 };
 
 /// Requests `first` to `last` were refused, and those before them that have no answer yet succeeded.

@@ -176,6 +176,7 @@ TEST(AClientFrame, HasTheBytesOfVersionOne) {
   expect_bytes(Reply{.id = 2, .json = "j"}, {40, 2, 1, 'j'});
   expect_bytes(Heartbeat{}, {41, 0});
   expect_bytes(wire::Pong{.number = 2}, {43, 2});
+  expect_bytes(wire::StandingBy{.channel = 2, .last_sequence = {true, -4}}, {44, 2, 1, 7});
 }
 
 TEST(Versions, TheHighestThatBothSpeakIsUsed) {

@@ -19,7 +19,7 @@ struct Delivered {
 };
 struct Published {
   Error outcome;
-  std::string id;
+  std::string id;  ///< Empty for a duplicate.
 };
 struct Changed {
   Error outcome;

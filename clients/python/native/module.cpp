@@ -121,17 +121,23 @@ class Channel {
 
 class PublisherChannel : public Channel {
  public:
-  PublisherChannel(Servers servers, std::string credential, std::string ca, std::string name, std::string advertisement)
+  PublisherChannel(Servers servers, std::string credential, std::string ca, std::string name, std::string advertisement,
+                   std::string sequence, bool is_standby)
       : Channel({servers, credential, ca}, /*holds_checkpoints=*/false) {
     const auto on_answer = [this](const PublishAnswer& answer) {
-      mailbox_.post(Published{{answer.code, std::string(answer.message)},
-                              std::string(answer.publisher) + ':' + std::to_string(answer.number)});
+      mailbox_.post(Published{
+          {answer.code, std::string(answer.message)},
+          answer.is_duplicate ? std::string() : std::string(answer.publisher) + ':' + std::to_string(answer.number)});
     };
-    publisher_ = mailbox_.client().publisher(
-        with_status_callbacks(PublisherOptions{.name = name, .advertisement = advertisement, .on_answer = on_answer}));
+    publisher_ = mailbox_.client().publisher(with_status_callbacks(PublisherOptions{.name = name,
+                                                                                    .advertisement = advertisement,
+                                                                                    .on_answer = on_answer,
+                                                                                    .sequence = sequence,
+                                                                                    .is_standby = is_standby}));
   }
 
   const std::string& name() const { return publisher_.name(); }
+  std::optional<std::int64_t> last_sequence() const { return publisher_.last_sequence(); }
 
   /// The event and its receipt are queued in one step, which no exception can cut in half. Returns None if an
   /// attribute has to be converted first.
@@ -221,8 +227,9 @@ PYBIND11_MODULE(_native, module) {
       .def("peek", &Channel::peek)
       .def("requests", &Channel::requests);
   py::class_<PublisherChannel, Channel>(module, "Publisher")
-      .def(py::init<Servers, string, string, string, string>())
+      .def(py::init<Servers, string, string, string, string, string, bool>())
       .def("name", &PublisherChannel::name)
+      .def("last_sequence", &PublisherChannel::last_sequence)
       .def("try_publish", &PublisherChannel::try_publish)
       .def("receipt", &PublisherChannel::receipt);
   py::class_<SessionChannel, Channel>(module, "Session")

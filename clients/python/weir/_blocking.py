@@ -48,8 +48,13 @@ class Publisher(PublisherChannel):
         """Queues an event. It waits only if very many are unanswered."""
         return _wait(self, lambda: self._try_publish(attributes, payload), _deadline(timeout))
 
+    def wait_for_name(self, *, timeout: float | None = None) -> int | None:
+        """Waits until this process has been given the name, and returns `last_sequence`."""
+        _wait(self, self._has_name, _deadline(timeout))
+        return self.last_sequence
+
     def wait(self, receipt: Receipt, *, timeout: float | None = None) -> str:
-        """Waits until that event is saved and returns its ID, or raises `Refused`."""
+        """Waits until that event is saved and returns its ID, which is empty for a duplicate, or raises `Refused`."""
         _wait(self, lambda: self._is_answered(receipt), _deadline(timeout))
         return self._outcome(receipt)
 

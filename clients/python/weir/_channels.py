@@ -108,13 +108,25 @@ os.register_at_fork(after_in_child=_leave_channels_to_parent)
 
 
 class PublisherChannel(Channel[_native.Publisher]):
-    def __init__(self, cluster: Cluster | str = "", name: str = "", *, advertisement: str = "") -> None:
+    def __init__(self, cluster: Cluster | str = "", name: str = "", *, advertisement: str = "", sequence: str = "",
+                 standby: bool = False) -> None:
         """A later publisher with the same name fences this one out. Without a name, one is generated.
 
-        `advertisement` is a filter that all its events satisfy: others are refused.
+        `advertisement` is a filter that all its events satisfy: others are refused. `sequence` names an int attribute that
+        rises with each event: one that the name has got beyond is not published again. A `standby` waits until no living
+        process has the name, instead of fencing it out.
         """
-        super().__init__(_native.Publisher(*connection_args(cluster), name, advertisement))
+        super().__init__(_native.Publisher(*connection_args(cluster), name, advertisement, sequence, standby))
         self._refusals = Refusals()
+
+    @property
+    def last_sequence(self) -> int | None:
+        """The highest sequence number that is known to be saved under this name, by any process."""
+        return self._native.last_sequence()
+
+    def _has_name(self) -> bool:
+        self._collect()
+        return self._fail_if_ended() or self._resumed is not None
 
     def _collect(self) -> bool:
         """Handles the queued notifications, and returns whether there were any."""

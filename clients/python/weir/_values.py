@@ -72,8 +72,13 @@ class Receipt:
     """What has become of a published event, as far as its publisher had heard when it was last used."""
 
     id: str | None = None
-    """Set once the event is saved."""
+    """Set once the event is saved. It is empty for a duplicate."""
     error: Refused | None = None
+
+    @property
+    def duplicate(self) -> bool:
+        """The publisher's name had got beyond the event's sequence number, so it was not published again."""
+        return self.id == ""
 
     @property
     def done(self) -> bool:

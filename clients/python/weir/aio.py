@@ -65,8 +65,9 @@ async def delete_session(cluster: Cluster | str, name: str, *, timeout: float = 
 class Publisher(PublisherChannel):
     """See `weir.Publisher`. Any number of tasks on one loop may share it, and their calls take effect in the order made."""
 
-    def __init__(self, cluster: Cluster | str = "", name: str = "", *, advertisement: str = "") -> None:
-        super().__init__(cluster, name, advertisement=advertisement)
+    def __init__(self, cluster: Cluster | str = "", name: str = "", *, advertisement: str = "", sequence: str = "",
+                 standby: bool = False) -> None:
+        super().__init__(cluster, name, advertisement=advertisement, sequence=sequence, standby=standby)
         self._waiters = _Waiters()
         self._queue: tuple[asyncio.AbstractEventLoop, asyncio.Lock] | None = None
 
@@ -80,6 +81,10 @@ class Publisher(PublisherChannel):
     async def publish(self, attributes: Attributes, payload: bytes | str = b"") -> Receipt:
         async with self._turn():
             return await self._waiters.until(self, lambda: self._try_publish(attributes, payload))
+
+    async def wait_for_name(self) -> int | None:
+        await self._waiters.until(self, self._has_name)
+        return self.last_sequence
 
     async def wait(self, receipt: Receipt) -> str:
         await self._waiters.until(self, lambda: self._is_answered(receipt))

@@ -117,7 +117,9 @@ void write_line(std::string& out, const Delivery& delivery) {
 
 void write_line(std::string& out, std::string_view publisher, const PublishAnswer& answer) {
   begin_line(out, answer.code == Code::ok ? "ack" : "error");
-  if (answer.code == Code::ok)
+  if (answer.is_duplicate)
+    out += ", \"duplicate\": true";
+  else if (answer.code == Code::ok)
     write_id(out, publisher, answer.number);
   else
     write_error(out, answer.code, answer.message);
@@ -137,10 +139,14 @@ void write_line(std::string& out, const ChangeLine& change) {
 
 void write_line(std::string& out, const ConnectionStatus& status, bool is_of_a_session) {
   begin_line(out, "status");
-  write_field(out, "state", status.connected ? "connected" : "disconnected");
+  write_field(out, "state", status.connected ? "connected" : status.is_standing_by ? "standby" : "disconnected");
   write_field(out, "broker", status.broker);
   write_field(out, "address", status.address);
   if (!status.connected) write_field(out, "reason", status.reason);
+  if (status.last_sequence) {
+    out += ", \"last_sequence\": ";
+    write_number(out, *status.last_sequence);
+  }
   if (status.connected && is_of_a_session) out += status.resumed ? ", \"resumed\": true" : ", \"resumed\": false";
   end_line(out);
 }

@@ -199,6 +199,12 @@ Result<Step> ProtocolHandler::connect(const Frame& frame) {
     const Bytes passcode = frame.find("passcode").value_or(""), client_id = frame.find("client-id").value_or("");
     client_.credential = is_v1_0 ? without_padding(passcode) : passcode;
     client_.client_id = is_v1_0 ? without_padding(client_id) : client_id;
+    const Bytes sequence = frame.find("sequence").value_or("");
+    client_.sequence = is_v1_0 ? without_padding(sequence) : sequence;
+    if (!client_.sequence.empty() && client_.client_id.empty())
+      return Error{Code::invalid_request, "sequence needs a client-id, which a later connection must share"};
+    if (client_.sequence.size() > kMaxAttributeNameBytes)
+      return Error{Code::invalid_request, "the name of the sequence header is too long"};
     client_.environment.authenticate(client_.credential, [this](const Error& error) {
       is_authenticated_ = error.code == Code::ok;
       if (!is_authenticated_) client_.fail(error);
@@ -273,7 +279,7 @@ void ProtocolHandler::open_publisher() {
   const bool is_borrowed = client_.client_id.empty();
   const auto on_answer = [this](const PublishAnswer& answer) {
     if (unanswered_.front().receipt) answer_acks_before(first_unanswered_send());
-    client_.answer(unanswered_.front().receipt, answer.code, answer.message);
+    client_.answer(unanswered_.front().receipt, answer.is_duplicate ? Code::duplicate : answer.code, answer.message);
     unanswered_.pop_front();
     ++answered_;
   };
@@ -291,7 +297,8 @@ void ProtocolHandler::open_publisher() {
        .window_events = kMostUnanswered,
        .window_bytes = kMostUnansweredBytes,
        .on_answer = on_answer,
-       .on_ended = on_ended});
+       .on_ended = on_ended,
+       .sequence = client_.sequence});
 }
 
 /// A borrowed name is lent again, unless somebody else has it or the cluster had no room to make it.

@@ -22,10 +22,11 @@ PendingReceipt StompClient::reserve_receipt(Receipt receipt) {
 
 void StompClient::answer(const Receipt& receipt, Code code, Bytes message) {
   environment.wake();
-  if (code != Code::ok) return fail({code, std::string(message)}, receipt);
+  if (code != Code::ok && code != Code::duplicate) return fail({code, std::string(message)}, receipt);
   if (!receipt || receipt.frame >= first_refused_) return;
   Frame frame{"RECEIPT", {{"receipt-id", *receipt.id}}};
   if (receipt.resumed) frame.headers.push_back({"resumed", *receipt.resumed ? "true" : "false"});
+  if (code == Code::duplicate) frame.headers.push_back({"duplicate", "true"});
   send(encode(frame, version));
 }
 

@@ -97,8 +97,8 @@ class StompClient {
 
   void send(Bytes frame);
   PendingReceipt reserve_receipt(Receipt receipt);
-  /// Sends a RECEIPT if the code is `ok`, one was asked for, and no earlier frame has been refused. Any other code
-  /// fails the connection.
+  /// Sends a RECEIPT if the code is `ok` or `duplicate`, one was asked for, and no earlier frame has been refused. Any
+  /// other code fails the connection.
   void answer(const Receipt& receipt, Code code = Code::ok, Bytes message = {});
   /// Makes the connection close. Its last frame is the ERROR for the first failure, or if that was a frame's, for the
   /// earliest frame that is refused.
@@ -112,6 +112,7 @@ class StompClient {
   Transport transport;
   Version version = Version::v1_0;
   std::string client_id, credential;
+  std::string sequence;             ///< The header of a SEND that holds its sequence number, if CONNECT named one.
   wire::Rank rank = wire::kNoRank;  ///< Its place among the connections of its client-id, if it has one.
   /// The memory reserved for subscriptions, and for pending receipts.
   std::uint64_t kept_bytes = 0, receipt_bytes = 0;

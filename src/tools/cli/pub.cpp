@@ -9,8 +9,8 @@ namespace weir::cli {
 namespace {
 
 struct PubFlags : ClientFlags {
-  std::string name, advertisement, types;
-  bool is_csv = false, has_decimal_comma = false;
+  std::string name, advertisement, types, sequence;
+  bool is_csv = false, has_decimal_comma = false, is_standby = false;
   std::vector<std::string> events;
 };
 
@@ -24,12 +24,10 @@ class Pub {
         .name = flags.name,
         .advertisement = flags.advertisement,
         .on_answer = [this](const PublishAnswer& answer) { on_answer(answer); },
-        .on_status =
-            [this](const ConnectionStatus& status) {
-              was_connected_ |= status.connected;
-              print_note(status, was_lost_);
-            },
+        .on_status = [this](const ConnectionStatus& status) { on_status(status); },
         .on_ended = [this](const Ending& ending) { on_ended(ending); },
+        .sequence = flags.sequence,
+        .is_standby = flags.is_standby,
     });
   }
 
@@ -68,6 +66,17 @@ class Pub {
     }
   }
 
+  /// A script that asks for no standby gets nothing but answers on standard output.
+  void on_status(const ConnectionStatus& status) {
+    const bool is_first = status.connected && !std::exchange(was_connected_, true);
+    if (flags_.json && flags_.is_standby)
+      return jsonl::write_line(terminal_.output(), status, /*is_of_a_session=*/false);
+    if (status.is_standing_by) return print_note("standing by, since another process has the name");
+    print_note(status, was_lost_);
+    if (is_first && status.last_sequence)
+      print_note(fmt::format("this name's last sequence number is {}", *status.last_sequence));
+  }
+
   void on_answer(const PublishAnswer& answer) {
     all_saved_ &= answer.code == Code::ok;
     if (flags_.json) {
@@ -75,6 +84,10 @@ class Pub {
       const std::string message = answer.code == Code::ok ? "" : fmt::format("line {}: {}", answer.tag, answer.message);
       placed.message = message;
       return jsonl::write_line(terminal_.output(), answer.publisher, placed);
+    }
+    if (answer.is_duplicate) {
+      terminal_.output() += fmt::format("duplicate line {}\n", answer.tag);
+      return;
     }
     terminal_.output() += answer.code == Code::ok ? fmt::format("saved {}:{}\n", answer.publisher, answer.number)
                                                   : fmt::format("refused line {}: {}: {}\n", answer.tag,
@@ -108,6 +121,8 @@ class Pub {
 };
 
 int run_pub(const PubFlags& flags) {
+  if (flags.name.empty() && (flags.is_standby || !flags.sequence.empty()))
+    return fail({Code::invalid_request, "--sequence and --standby need --name, which a later process must share"});
   const auto types = csv::read_column_types(flags.types);
   if (!types) return fail(types.error());
   if (flags.is_csv) return Pub(flags, csv::EventReader(*types, flags.has_decimal_comma)).run();
@@ -124,6 +139,12 @@ const Registration pub(
                      "The publisher's name, which its event IDs start with (default: made up)");
       command.option("--advertise", flags.advertisement, "A filter that every event satisfies; others are refused")
           .value_name("FILTER");
+      command
+          .option("--sequence", flags.sequence,
+                  "An integer that rises with each event; one that the name has got beyond is not published again")
+          .value_name("ATTRIBUTE");
+      command.flag("--standby", flags.is_standby,
+                   "Wait until no living process has the name, instead of fencing it out");
       command.flag("--csv", flags.is_csv, "The input is a table, whose first row names the attributes");
       command
           .option("--types", flags.types,
@@ -134,6 +155,7 @@ const Registration pub(
       command.examples(R"x(weir pub '{"room": "lab", "celsius": 21.5, "$payload": "hello"}'
 weir pub --server 10.0.0.1:7400,10.0.0.2:7400 --name sensors --json < readings.jsonl
 weir pub --csv --types room:string,at:time < readings.csv
+tail -f ticks.jsonl | weir pub --name exchange --sequence tick --standby
 tail -f lab.jsonl | weir pub --name lab --advertise "room = 'lab'")x");
       command.run([&] { return run_pub(flags); });
     });

@@ -105,6 +105,27 @@ class OneCluster(WeirTest):
         self.assertIs(is_resumed("resume"), True)
         self.assertRaises(ValueError, is_resumed, "new")
 
+    def check_that_a_standby_takes_over_with_no_gap_and_no_repeat(self):
+        async def last_of_a_later_process():
+            async with weir.aio.Publisher(self.server, "exchange", sequence="n", standby=True) as later:
+                return await later.wait_for_name()
+
+        with weir.Session(self.server) as session:
+            session.subscribe(1, "topic = 'ticks'")
+            session.flush(self.fail)
+            live = weir.Publisher(self.server, "exchange", sequence="n")
+            self.assertIsNone(live.wait_for_name(timeout=PATIENCE))
+            with weir.Publisher(self.server, "exchange", sequence="n", standby=True) as standby:
+                receipts = [standby.publish({"topic": "ticks", "n": n}) for n in (1, 2, 3)]
+                for n in 1, 2:
+                    live.wait(live.publish({"topic": "ticks", "n": n}))
+                self.assertEqual((standby.wait(receipts[1], timeout=PATIENCE), standby.last_sequence), ("", 2))
+                self.assertRaises(TimeoutError, standby.wait_for_name, timeout=0)
+                live.abandon()
+            self.assertEqual([receipt.duplicate for receipt in receipts], [True, True, False])
+            self.assertEqual(numbers(session, 3), [1, 2, 3])
+        self.assertEqual(asyncio.run(last_of_a_later_process()), 3)
+
     def check_that_refusals_raise_and_leave_the_rest_working(self):
         with weir.Session(self.server) as session, weir.Publisher(self.server, advertisement="size < 5") as publisher:
             session.ensure(1, "size >")

@@ -39,6 +39,11 @@ Violations check_own_fault(const History& history);
 /// "fencing": once a later process has a name, nothing that an earlier one sends takes effect.
 Violations check_fencing(const History& history);
 
+/// "sequence": no sequence number of a name takes effect twice or out of order, an event is a duplicate only if the
+/// name may have got that far, and none is refused for want of room. If `finished`, a session that wants them all has
+/// had every number that was answered, provided that each process published consecutive ones.
+Violations check_sequence(const History& history, bool finished);
+
 /// "progress": every request sent by then, by a process that is still there, has its answer.
 Violations check_answered(const History& history, LogicalTime sent_by = kNotYet);
 /// The same for changes alone.

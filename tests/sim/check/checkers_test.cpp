@@ -63,6 +63,37 @@ class Checkers : public testing::Test {
   History history;
 };
 
+TEST_F(Checkers, CatchASequenceNumberThatIsRepeatedOrDroppedTooSoon) {
+  const auto tick = [&](std::int64_t sequence, Code code) -> Publication& {
+    Publication& event = answer(send("tick"), code);
+    event.content.sequence = sequence;
+    return event;
+  };
+  tick(1, Code::ok);
+  Publication& second = tick(1, Code::duplicate);
+  EXPECT_THAT(broken(), IsEmpty());
+  second.code = Code::ok;
+  EXPECT_THAT(broken(), ElementsAre("sequence"));
+  second.code = Code::duplicate;
+  second.content.sequence = 2;
+  EXPECT_THAT(broken(), ElementsAre("sequence"));
+  history.disk_was_full = true;
+  second.code = Code::disk_full;
+  EXPECT_THAT(broken(), ElementsAre("answers"));
+}
+
+TEST_F(Checkers, CatchADuplicateOfAnEventThatNeverArrived) {
+  subscribe("tick");
+  history.sessions[0].wants_every_sequence = true;
+  Publication& unanswered = send("tick");
+  history.publishers["feed"].back().left = history.now();
+  start_publisher();
+  unanswered.content.sequence = answer(send("tick"), Code::duplicate).content.sequence = 1;
+  EXPECT_THAT(broken(), ElementsAre("sequence"));
+  deliver(unanswered);
+  EXPECT_THAT(broken(), IsEmpty());
+}
+
 TEST_F(Checkers, CatchAnExpiryThatWasNotTheSessionsFault) {
   history.least_fault_for_expiry = 2s;
   history.sessions[0].may_end_with = subscriber().ending = Code::session_expired;

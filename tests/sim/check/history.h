@@ -29,7 +29,7 @@ struct Incarnation {
 /// A publish or a change, and its answer.
 struct Request {
   LogicalTime sent = 0, answered = kNotYet;
-  Code code = Code::ok;
+  Code code = Code::ok;  ///< A duplicate has Code::duplicate, and so counts as refused.
 
   bool acknowledged() const { return answered != kNotYet && code == Code::ok; }
   bool refused() const { return answered != kNotYet && code != Code::ok; }
@@ -78,6 +78,7 @@ struct SessionLife {
   /// of its changes was acknowledged.
   std::optional<Code> may_end_with;
   bool over = false;
+  bool wants_every_sequence = false;  ///< It has taken every event that has a sequence number, from before the first.
   /// For how long in all its application was missing, inattentive or out of the brokers' reach.
   Duration time_at_fault{};
 };

@@ -12,11 +12,13 @@ Event EventContent::encode(std::uint64_t serial) const {
   event.set("serial", static_cast<std::int64_t>(serial)).set("topic", std::string_view(topic));
   event.set("level", level == std::floor(level) ? Value(static_cast<std::int64_t>(level)) : Value(level));
   if (key) event.set("key", *key);
+  if (sequence) event.set("sequence", *sequence);
   return event.set_payload(std::string(payload_bytes, static_cast<char>('a' + serial % 26)));
 }
 
 std::string EventContent::describe() const {
-  return fmt::format("{{{} {}{}}}", topic, level, key ? fmt::format(" key {}", *key) : "");
+  return fmt::format("{{{} {}{}{}}}", topic, level, key ? fmt::format(" key {}", *key) : "",
+                     sequence ? fmt::format(" sequence {}", *sequence) : "");
 }
 
 bool Clause::accepts(const EventContent& content) const {

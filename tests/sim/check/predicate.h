@@ -15,6 +15,7 @@ struct EventContent {
   double level = 0;                 ///< Sent as an integer when it is one.
   std::optional<std::int64_t> key;  ///< Absent from most, so that filters meet unknowns.
   std::size_t payload_bytes = 0;
+  std::optional<std::int64_t> sequence;
 
   /// Builds the real event. `serial` distinguishes it from all others.
   Event encode(std::uint64_t serial) const;

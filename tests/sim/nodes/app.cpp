@@ -22,8 +22,8 @@ void App::on_frame(ConnectionId connection, Bytes frame) {
   core_->on_frame(connection, frame);
 }
 
-Publisher& App::publisher(std::string name, std::optional<Predicate> advertisement) {
-  return publishers_.emplace_back(*this, std::move(name), std::move(advertisement));
+Publisher& App::publisher(std::string name, std::optional<Predicate> advertisement, Sequencing sequencing) {
+  return publishers_.emplace_back(*this, std::move(name), std::move(advertisement), sequencing);
 }
 
 void App::pause_reading(bool paused) {
@@ -126,14 +126,20 @@ void Actor::on_ended(const Ending& ending) {
 
 // ---- Publisher ----
 
-Publisher::Publisher(App& app, std::string name, std::optional<Predicate> advertisement)
+Publisher::Publisher(App& app, std::string name, std::optional<Predicate> advertisement, Sequencing sequencing)
     : Actor(app, name, app.history().publishers[name].emplace_back()),
       advertisement_(std::move(advertisement)),
       incarnation_index_(app.history().publishers[name].size() - 1) {
-  PublisherOptions options{.advertisement = advertisement_ ? advertisement_->selector() : ""};
+  PublisherOptions options{.advertisement = advertisement_ ? advertisement_->selector() : "",
+                           .sequence = sequencing == Sequencing::none ? "" : "sequence",
+                           .is_standby = sequencing == Sequencing::standby};
   listen(options);
   options.on_answer = [this](const PublishAnswer& answer) { on_answer(answer); };
   channel_ = &app.core().open_publisher(std::move(options));
+}
+
+std::optional<std::int64_t> Publisher::last_sequence() const {
+  return static_cast<const client::PublisherChannel&>(*channel_).last_sequence().value();
 }
 
 const Publication& Publisher::publish(EventContent content, Then then) {
@@ -153,8 +159,8 @@ const Publication& Publisher::publish(EventContent content, Then then) {
 void Publisher::on_answer(const PublishAnswer& answer) {
   Publication& event = *sent_.at(answer.tag);
   event.number = answer.number;
-  const Then then = record_answer(answer.tag, event, answer.code);
-  app_.world().note(name_, "@{} e{} {} as {}", event.answered, event.serial, name_of(answer.code), answer.number);
+  const Then then = record_answer(answer.tag, event, answer.is_duplicate ? Code::duplicate : answer.code);
+  app_.world().note(name_, "@{} e{} {} as {}", event.answered, event.serial, name_of(event.code), answer.number);
   if (answer.code == Code::disk_full) app_.world().count("client.refused_disk_full");
   if (then) then();
 }

@@ -65,11 +65,15 @@ class Actor {
   Tag answered_ = 0;
 };
 
+/// How a publisher uses the attribute "sequence".
+enum class Sequencing { none, sequenced, standby };
+
 /// One incarnation of a publisher.
 class Publisher final : public Actor {
  public:
-  Publisher(App& app, std::string name, std::optional<Predicate> advertisement);
+  Publisher(App& app, std::string name, std::optional<Predicate> advertisement, Sequencing sequencing);
 
+  std::optional<std::int64_t> last_sequence() const;
   const std::optional<Predicate>& advertisement() const { return advertisement_; }
   const Publication& publish(EventContent content, Then then = {});
 
@@ -114,7 +118,8 @@ class App final : public Process {
   client::Core& core() { return *core_; }
 
   /// These open a publisher or a session. The object that is returned lasts until the run ends.
-  Publisher& publisher(std::string name, std::optional<Predicate> advertisement = {});
+  Publisher& publisher(std::string name, std::optional<Predicate> advertisement = {},
+                       Sequencing sequencing = Sequencing::none);
   Subscriber& subscriber(SessionLife& life, OpenMode mode = OpenMode::either, bool accept_gap = false) {
     return subscribers_.emplace_back(*this, life, mode, accept_gap);
   }

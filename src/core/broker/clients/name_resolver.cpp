@@ -55,6 +55,7 @@ wire::Open NameResolver::Request::open() const {
   wire::Open whole = fields;
   whole.name = name;
   whole.advertisement = advertisement;
+  whole.sequence = sequence;
   return whole;
 }
 
@@ -84,6 +85,8 @@ void NameResolver::open(ConnectionId connection, const wire::Open& open) {
   const Account* account = connections_.account_of(connection);
   if (!has_valid_name(account, open))
     return refuse(key, {Code::invalid_name, "a name is 1 to 128 printable ASCII characters, without spaces"});
+  if (open.sequence.size() > kMaxAttributeNameBytes)
+    return refuse(key, {Code::invalid_request, "the name of the sequence attribute is too long"});
   if (!account) return route(key, open);
   const auto name = cluster_name(*account, open);
   if (!name) return refuse(key, name.error());

@@ -6,6 +6,8 @@ namespace weir::metric {
 
 inline const Counter events_published({"events_published", "Events taken from publishers."});
 inline const Counter events_refused({"events_refused", "Events refused, such as malformed ones."});
+inline const Counter events_duplicate(
+    {"events_duplicate", "Events dropped because their publisher had got beyond their sequence numbers."});
 inline const Counter publishers_throttled({"publishers_throttled",
                                            "Times that a publisher waited for its tenant's rate."});
 

@@ -37,7 +37,7 @@ StreamWriter::StreamWriter(Context& context, Network& network, Replica& replica)
       replica_(replica),
       publisher_table_(static_cast<const PublisherTable&>(replica.state_machine())),
       queue_(context.tenants.accounts, context.settings[setting::pending_bytes] / 2) {
-  if (publisher_table_.size() > 0) handovers_.on_outage(context_.clock.now);
+  if (publisher_table_.size() > 0) on_outage();
 }
 
 StreamWriter::~StreamWriter() { redirect_all(); }
@@ -49,6 +49,8 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
   Channel channel{std::string(open.name), account};
   channel.answered = open.answered;
   channel.is_ranked = open.rank != wire::kNoRank;
+  channel.sequence = open.sequence;
+  channel.answers_probes = open.is_standby || !open.sequence.empty();
   if (!open.advertisement.empty()) {
     Stopwatch stopwatch(context_.work_clock);
     auto filter = Filter::parse(open.advertisement);
@@ -69,6 +71,8 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
   const PublisherTable::Publisher* known = knows(open.name) ? publisher_table_.find(open.name) : nullptr;
   const NameHolder present = known ? known->holder() : NameHolder{};
   const NameHolder::Verdict verdict = known ? present.judge(open) : NameHolder::Verdict::obey;
+  if (open.is_standby && !open.resuming && known && known->instance != open.instance && is_held(open.name))
+    return stand_by(key, open.name);
   if (!open.resuming &&
       !handovers_.may_take(open.name, open.rank, {present.rank, active_until(open.name)}, context_.clock.now)) {
     if (const auto holder = channels_by_name_.find(open.name); holder != channels_by_name_.end())
@@ -151,6 +155,72 @@ Instant StreamWriter::active_until(std::string_view name) const {
   return awaits_us ? kNever : channel.answered_at + Handovers::kSilence;
 }
 
+/// Whether a standby must wait for the name.
+bool StreamWriter::is_held(std::string_view name) const {
+  return channels_by_name_.contains(name) || context_.clock.now < standbys_.kept_until(name);
+}
+
+void StreamWriter::stand_by(ChannelKey key, std::string_view name) {
+  if (!standbys_.add(name, key)) return redirect(key);
+  channels_[key].wanted_name = name;
+  tell_standby(key, name);
+}
+
+/// Only an open holder's channel knows what is saved, as opposed to appended.
+void StreamWriter::tell_standby(ChannelKey key, std::string_view name) {
+  const auto holder = channels_by_name_.find(name);
+  const auto saved = holder == channels_by_name_.end() ? wire::LastSequence{} : channels_.at(holder->second).last_saved;
+  wire::write(network_.output(key.connection), wire::StandingBy{key.channel, saved});
+}
+
+void StreamWriter::serve_standbys() {
+  const bool probes = context_.clock.now >= standbys_.next_probe;
+  if (probes) standbys_.next_probe = context_.clock.now + Standbys::kProbeInterval;
+  context_.clock.wake_at(standbys_.next_probe);
+  std::vector<ChannelKey> released;
+  for (const auto& [name, keys] : standbys_.waiting()) {
+    if (probes) probe_holder(name);
+    if (!is_held(name)) {
+      released.insert(released.end(), keys.begin(), keys.end());
+      continue;
+    }
+    if (!channels_by_name_.contains(name)) context_.clock.wake_at(standbys_.kept_until(name));
+    if (probes)
+      for (const ChannelKey key : keys) tell_standby(key, name);
+  }
+  // Each asks again, which shows that it is alive. The first gets the name, and the others wait for that one.
+  for (const ChannelKey key : released) {
+    const wire::Claim claim = publisher_table_.find(channels_.at(key).wanted_name)->holder().claim();
+    wire::write(network_.output(key.connection), wire::Redirect{key.channel, replica_.id(), {}, claim});
+    remove(key);
+  }
+}
+
+/// A frozen process or a lost machine leaves its connection open, so a holder that has gone silent is sent away.
+void StreamWriter::probe_holder(std::string_view name) {
+  const auto holder = channels_by_name_.find(name);
+  if (holder == channels_by_name_.end()) return;
+  const ChannelKey key = holder->second;
+  Channel& channel = channels_.at(key);
+  const auto shares_connection = [key](ChannelKey paused) { return paused.connection == key.connection; };
+  if (!channel.answers_probes || !channel.is_open || channel.awaits_room || channel.answered < channel.taken ||
+      queue_.has_frames(key) || std::ranges::any_of(paused_, shares_connection)) {
+    channel.silent_probes = 0;
+  } else if (channel.silent_probes > Standbys::kMostUnansweredProbes) {
+    context_.telemetry.notice("publisher_silent", name);
+    wire::write(network_.output(key.connection), wire::Redirect{key.channel, replica_.id()});
+    remove(key);
+  } else if (channel.silent_probes++ > 0) {
+    wire::write(network_.output(key.connection),
+                wire::Answered{key.channel, channel.answered, false, /*is_probe=*/true});
+  }
+}
+
+void StreamWriter::on_outage() {
+  handovers_.on_outage(context_.clock.now);
+  standbys_.expect_all_holders_by(context_.clock.now + Handovers::kReturnTime);
+}
+
 /// Widens the stream's advertisement to cover a publisher's. If that would exceed the limits, or the publisher has no
 /// advertisement, the stream advertises that it may carry any event.
 void StreamWriter::advertise(const std::optional<Filter>& advertisement) {
@@ -183,9 +253,11 @@ void StreamWriter::finish_opening(ChannelKey key) {
   channel.is_open = true;
   channel.id_base = publisher.id_base;
   channel.taken = publisher.outcomes.taken;
-  wire::write(network_.output(key.connection),
-              wire::Opened{key.channel, replica_.id(), channel.taken, channel.id_base, channel.name, channel.claim});
-  answer(key, channel.taken);
+  channel.last_taken = publisher.last_sequence();
+  wire::Opened opened{key.channel, replica_.id(), channel.taken, channel.id_base, channel.name, channel.claim};
+  opened.last_sequence = channel.last_taken;
+  wire::write(network_.output(key.connection), opened);
+  answer({key, channel.taken, channel.last_taken});
 }
 
 Error StreamWriter::check_event(const Channel& channel, Bytes event, bool is_full) const {
@@ -197,6 +269,16 @@ Error StreamWriter::check_event(const Channel& channel, Bytes event, bool is_ful
   if (error.code == Code::ok && channel.advertisement && !channel.advertisement->accepts(EventView(event)))
     return {Code::outside_advertisement, "the event does not satisfy the publisher's advertisement"};
   return error;
+}
+
+/// Counts the event's number as taken, unless it returns an error. A duplicate is logged and answered as a refusal is,
+/// so its publisher is told the same after a failover.
+Error StreamWriter::check_sequence(Channel& channel, Bytes event) const {
+  const Result<std::int64_t> sequence = wire::sequence_of(event, channel.sequence);
+  if (!sequence) return sequence.error();
+  if (channel.last_taken.covers(*sequence)) return {Code::duplicate};
+  channel.last_taken = {true, *sequence};
+  return {};
 }
 
 /// A refusal is kept until its publisher says that it has received it, which a hostile publisher never does. Refusals
@@ -213,13 +295,15 @@ bool StreamWriter::take(Channel& channel, Bytes events, bool is_full) {
   for (Reader in(events); !in.empty();) {
     ++channel.taken;
     const wire::Publication publication{channel.name, channel.id_base + channel.taken, in.sized_bytes()};
-    if (Error error = check_event(channel, publication.event, is_full); error.code != Code::ok) {
+    Error error = check_event(channel, publication.event, is_full);
+    if (error.code == Code::ok && !channel.sequence.empty()) error = check_sequence(channel, publication.event);
+    if (error.code != Code::ok) {
       if (refusals.empty() && keeps_too_many_refusals(channel)) {
         stopped_early = true;
         --channel.taken;
         break;
       }
-      ++context_.telemetry.counters[metric::events_refused];
+      ++context_.telemetry.counters[error.code == Code::duplicate ? metric::events_duplicate : metric::events_refused];
       if (refusals.empty() || refusals.back().last + 1 != channel.taken || refusals.back().code != error.code)
         refusals.push_back({channel.taken, 0, error.code, std::move(error.message)});
       refusals.back().last = channel.taken;
@@ -241,7 +325,8 @@ bool StreamWriter::is_backed_up() const {
 bool StreamWriter::publish(ChannelKey key, const wire::Publish& publish) {
   const auto found = channels_.find(key);
   if (found == channels_.end()) return false;
-  const Channel& channel = found->second;
+  Channel& channel = found->second;
+  channel.silent_probes = 0;
   const bool is_over_rate = channel.account && channel.account->publishing.allowed_at() > context_.clock.now;
   if (!channel.is_open)
     end(key, kOutOfSequence);
@@ -299,10 +384,13 @@ void StreamWriter::take_frame(ChannelKey key, const wire::Publish& publish) {
 
   const bool is_full = replica_.is_disk_nearly_full();
   // A refusal is logged like any other answer, so it needs room too.
-  if (is_full && replica_.is_disk_exhausted()) return await_room(channel, channel.name);
+  // A later event would take a name's sequence beyond one that was refused, so those wait too.
+  const bool must_not_refuse = !channel.sequence.empty() && !publish.events.empty();
+  if (is_full && (must_not_refuse || replica_.is_disk_exhausted())) return await_room(channel, channel.name);
   const bool took_all = take(channel, publish.events, is_full);
-  wire::write(notes_, PublisherTable::RequestsTaken{channel.name, channel.taken, publish.answered});
-  answers_.emplace_back(key, channel.taken);
+  wire::write(notes_, PublisherTable::RequestsTaken{channel.name, channel.taken, publish.answered,
+                                                    channel.last_taken.is_known, channel.last_taken.number});
+  answers_.push_back({key, channel.taken, channel.last_taken});
   if (!took_all)
     end(key, {Code::quota_exceeded, "too many of the tenant's refused events have not had their answers collected"});
   else if (channel.taken - publish.answered > wire::kMaxUnansweredEvents)
@@ -329,13 +417,14 @@ void StreamWriter::append(std::function<void()> saved) {
   append_queue_.append(entry_.view(), [this, answers = std::exchange(answers_, {}), saved = std::move(saved),
                                        began = context_.clock.now, events] {
     context_.telemetry.timings[metric::publish].record(context_.clock.now - began, events);
-    for (const auto& [key, through] : answers) answer(key, through);
+    for (const PendingAnswer& pending : answers) answer(pending);
     if (saved) saved();
     if (!queue_.empty()) context_.clock.wake_at(context_.clock.now);  // The stream may no longer be congested.
   });
 }
 
-void StreamWriter::answer(ChannelKey key, std::uint64_t through) {
+void StreamWriter::answer(const PendingAnswer& saved) {
+  const auto [key, through, last_sequence] = saved;
   const auto found = channels_.find(key);
   if (found == channels_.end()) return;
   Channel& channel = found->second;
@@ -345,6 +434,7 @@ void StreamWriter::answer(ChannelKey key, std::uint64_t through) {
   if (channel.is_awaited && channel.is_ranked)
     wire::write(network_.output(key.connection), wire::Answered{key.channel, through, /*is_awaited=*/true});
   channel.answered = through;
+  channel.last_saved = last_sequence;
   channel.answered_at = context_.clock.now;
 }
 
@@ -367,7 +457,8 @@ void StreamWriter::finish_closing(ChannelKey key) {
 
 void StreamWriter::disconnect(ConnectionId connection) {
   auto next = channels_.lower_bound({connection, 0});
-  while (next != channels_.end() && next->first.connection == connection) remove((next++)->first, /*will_return=*/true);
+  while (next != channels_.end() && next->first.connection == connection)
+    remove((next++)->first, Standbys::kReconnectTime);
 }
 
 void StreamWriter::end(ChannelKey key, const Error& why) {
@@ -377,15 +468,18 @@ void StreamWriter::end(ChannelKey key, const Error& why) {
 
 void StreamWriter::redirect(ChannelKey key) {
   wire::write(network_.output(key.connection), wire::Redirect{key.channel, replica_.id()});
-  remove(key, /*will_return=*/true);
+  remove(key, Handovers::kReturnTime);
 }
 
-void StreamWriter::remove(ChannelKey key, bool will_return) {
+void StreamWriter::remove(ChannelKey key, Duration return_time) {
   const auto channel = channels_.extract(key);
   if (!channel) return;
   queue_.erase(key);
   if (paused_.erase(key)) network_.pause_input(key.connection, false);
+  if (!channel.mapped().wanted_name.empty()) standbys_.remove(channel.mapped().wanted_name, key);
   if (channel.mapped().name.empty()) return;
+  const bool will_return = return_time > 0s;
+  standbys_.expect_holder_by(channel.mapped().name, context_.clock.now + return_time);
   if (channel.mapped().is_ranked) handovers_.on_holder_left(channel.mapped().name, will_return, context_.clock.now);
   const auto named = channels_by_name_.extract(channel.mapped().name);
   WEIR_CHECK(named && named.mapped() == key);
@@ -424,8 +518,14 @@ void StreamWriter::work() {
   if (replica_.can_append()) append();
   if (replica_.is_stuck_without_backup()) redirect_all();
   if (!paused_.empty()) resume_input();
-  if (!is_accepting()) handovers_.on_outage(context_.clock.now);
-  if (context_.clock.housekeeping) handovers_.expire(context_.clock.now);
+  if (!is_accepting())
+    on_outage();
+  else if (!standbys_.waiting().empty())
+    serve_standbys();
+  if (context_.clock.housekeeping) {
+    handovers_.expire(context_.clock.now);
+    standbys_.expire(context_.clock.now);
+  }
 }
 
 }  // namespace weir

@@ -7,6 +7,7 @@
 #include "core/transit/stream/handovers.h"
 #include "core/transit/stream/publish_queue.h"
 #include "core/transit/stream/publisher_table.h"
+#include "core/transit/stream/standbys.h"
 #include "core/transit/stream/stream_entry.h"
 #include "matching/filter/filter.h"
 
@@ -70,16 +71,34 @@ class StreamWriter {
     std::uint64_t answered = 0;          ///< The number of the last request that was answered.
     wire::Claim claim = wire::kNoClaim;  ///< For its Opened.
     Instant answered_at;                 ///< When it was opened, or last answered.
+    std::string sequence;                ///< The attribute that holds its sequence numbers, if it has any.
+    /// Of the name, counting the events that have been taken, and those that have been saved.
+    wire::LastSequence last_taken, last_saved;
+    bool answers_probes = false;
+    int silent_probes = 0;    ///< How often standbys have been served since its last frame.
+    std::string wanted_name;  ///< If it is a standby. It then has no `name`.
+  };
+  struct PendingAnswer {
+    ChannelKey key;
+    std::uint64_t through;
+    wire::LastSequence last_sequence;
   };
   using Channels = std::map<ChannelKey, Channel>;
 
   void note_holder(Bytes name, const NameHolder& holder, const Account* account);
   Instant active_until(std::string_view name) const;
+  bool is_held(std::string_view name) const;
+  void stand_by(ChannelKey key, std::string_view name);
+  void serve_standbys();
+  void probe_holder(std::string_view name);
+  void tell_standby(ChannelKey key, std::string_view name);
+  void on_outage();
   void charge_for_advertising(Account* account, Work work) const;
   void advertise(const std::optional<Filter>& advertisement);
   void finish_opening(ChannelKey key);
   void finish_closing(ChannelKey key);
   Error check_event(const Channel& channel, Bytes event, bool is_full) const;
+  Error check_sequence(Channel& channel, Bytes event) const;
   bool keeps_too_many_refusals(const Channel& channel) const;
   bool is_backed_up() const;
   void enqueue(ChannelKey key, const Channel& channel, const wire::Publish& publish, bool is_over_rate);
@@ -89,11 +108,11 @@ class StreamWriter {
   bool take(Channel& channel, Bytes events, bool is_full);
   void await_room(Channel& channel, std::string_view name);
   void append(std::function<void()> saved = {});
-  void answer(ChannelKey key, std::uint64_t through);
+  void answer(const PendingAnswer& saved);
   void end(ChannelKey key, const Error& why);
   void redirect(ChannelKey key);
-  /// A publisher that `will_return` did not ask to leave, and may have more to send.
-  void remove(ChannelKey key, bool will_return = false);
+  /// A publisher that did not ask to leave may have more to send, and standbys give it `return_time` to come back.
+  void remove(ChannelKey key, Duration return_time = {});
   void redirect_all();
   void resume_input();
   void redirect_those_awaiting_room();
@@ -107,6 +126,7 @@ class StreamWriter {
   std::map<std::string, ChannelKey, std::less<>> channels_by_name_;  ///< Has every channel that has a name.
   PublishQueue queue_;
   Handovers handovers_;
+  Standbys standbys_;
   std::set<ChannelKey> paused_;  ///< Channels with so much in the queue that their connections are not read.
   bool is_anybody_awaiting_room_ = false;
   Instant uncongested_at_ = context_.clock.now;
@@ -115,7 +135,7 @@ class StreamWriter {
   Buffer notes_, entry_;
   flow::EventWriter events_;
   wire::Dictionary dictionary_;
-  std::vector<std::pair<ChannelKey, std::uint64_t>> answers_;
+  std::vector<PendingAnswer> answers_;
 };
 
 }  // namespace weir

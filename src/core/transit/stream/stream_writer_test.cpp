@@ -281,6 +281,31 @@ TEST_F(StreamWriterTest, RefusesEventsWhileEitherDiskIsFull) {
   EXPECT_THAT(logged(), IsEmpty());
 }
 
+TEST_F(StreamWriterTest, DropsWhatTheNameHasGotBeyondButStillRefusesBadEvents) {
+  open(kFirst, {.instance = 1, .sequence = "celsius"});
+  publish(kFirst, 1, {reading(-3), reading(5), reading(5), reading(4), Event().set("celsius", 9.5), reading(6)});
+  EXPECT_THAT(replies_to(kFirst), ElementsAre("refused 3-4 duplicate", "refused 5-5 invalid_event", "answered 6"));
+  open(kSecond, {.instance = 2, .advertisement = "celsius > 0", .sequence = "celsius"});
+  publish(kSecond, 1, {reading(0), reading(6), reading(7)});
+  EXPECT_THAT(replies_to(kSecond),
+              ElementsAre("refused 1-1 outside_advertisement", "refused 2-2 duplicate", "answered 3"));
+  EXPECT_EQ(logged().size(), 4u);
+}
+
+TEST_F(StreamWriterTest, EventsWithSequenceNumbersWaitForAFullDisk) {
+  open(kFirst, {.instance = 1, .sequence = "celsius"});
+  backup.disk().is_full = true;
+  run_for(500ms);
+  publish(kFirst, 1, {reading(1)});
+  EXPECT_THAT(replies_to(kFirst), IsEmpty());
+  backup.disk().is_full = false;
+  run_for(500ms);
+  EXPECT_THAT(replies_to(kFirst), ElementsAre("redirected"));
+  EXPECT_THAT(open(kSecond, {.instance = 1, .resuming = true, .sequence = "celsius"}), ElementsAre("opened after 0"));
+  publish(kSecond, 1, {reading(1)});
+  EXPECT_THAT(replies_to(kSecond), ElementsAre("answered 1"));
+}
+
 TEST_F(StreamWriterTest, TellsAPublisherThatReconnectsTheOutcomesThatItMissed) {
   open(kFirst, {.instance = 1, .advertisement = "celsius < 10"});
   publish(kFirst, 1, {reading(1), reading(20), reading(3)});
