@@ -45,6 +45,7 @@ class Upstream {
   /// The latest fence that has passed on every stream. The sink has been given the wanted events that were acknowledged
   /// before that fence was requested, and will be given every later event that the summary covered by then.
   flow::FenceNumber passed() const;
+  flow::FenceNumber last_sent() const { return sent_; }
   /// At an edge, how long events take to come from their primaries. A fence waits in the same queues, and shows that.
   Duration behind() const;
   bool wants(flow::Stream stream) const { return receivers_[stream] != nullptr; }
