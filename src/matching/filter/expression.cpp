@@ -2,9 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <boost/container/small_vector.hpp>
+#include <array>
 #include <cmath>
 
+#include "base/check.h"
 #include "base/same_bytes.h"
 #include "matching/filter/program.h"
 
@@ -91,84 +92,97 @@ Number magnitude(Opcode opcode, Number left, Number right) {
   return Number::of(is_exact ? 0 : greater);
 }
 
-/// Evaluates one expression on one event after another. It visits every name every time, so it can remember where each
-/// was by counting them.
+/// Evaluates one expression on up to kMost events, a node at a time. find(name, room) returns the name's ValuePlaces,
+/// and for one event may keep them in `room`.
+template <std::size_t kMost, class Find>
 class Evaluator {
  public:
-  explicit Evaluator(Bytes expression) : root_(expression.data() + kExpressionMark.size()) {}
+  using Numbers = std::array<Number, kMost>;
 
-  Number evaluate(EventView event) {
-    if (!places_.empty() && !same_bytes(event.shape(), event_.shape())) places_.clear();
-    event_ = event;
-    at_ = root_;
-    names_seen_ = 0;
-    return node();
+  Evaluator(Bytes expression, std::span<const EventView> events, Find find)
+      : at_(expression.data() + kExpressionMark.size()), events_(events), find_(find) {}
+
+  /// Evaluates the next node.
+  void node(Numbers& results) {
+    Operand unused;
+    operand(results, unused);
   }
 
  private:
-  /// Where in the event an attribute's values are, or -1.
-  struct Place {
-    std::int16_t number = -1, text = -1, boolean = -1;
-    bool is_integer = false;
+  /// It has places only if it is an attribute.
+  struct Operand {
+    ValuePlaces places{};
+    std::array<ValuePlace, 3> room;
   };
 
-  Place look_up(Bytes name) const {
-    Place place;
-    bool is_found = false;
-    for (auto at = event_.begin_values(); at != event_.end() && (!is_found || at.is_second_value()); ++at) {
-      if (!same_bytes(at.name(), name)) continue;
-      is_found = true;
-      const Type type = at.type();
-      (type == Type::string ? place.text : type == Type::boolean ? place.boolean : place.number) = at.index();
-      place.is_integer |= type == Type::integer;
-    }
-    return place;
+  void for_each(Numbers& results, auto compute) const {
+    for (std::size_t i = 0; i < (kMost == 1 ? 1 : events_.size()); ++i) results[i] = compute(i);
   }
 
-  Place take_name() {
-    const Bytes name(at_ + 1, static_cast<std::uint8_t>(*at_));
-    at_ += 1 + name.size();
-    if (names_seen_ == places_.size()) places_.push_back(look_up(name));
-    return places_[names_seen_++];
-  }
-
-  /// Returns the number at the place, and the place. That is empty for anything but an attribute.
-  Number operand(Place& place) {
-    if (static_cast<Opcode>(*at_) != Opcode::attribute) return node();
-    ++at_;
-    place = take_name();
-    return place.number < 0 ? Number{} : Number{event_.cell(place.number), place.is_integer};
-  }
-
-  Number node() {
-    Place of_left, of_right;
-    const auto opcode = static_cast<Opcode>(*at_);
-    if (opcode == Opcode::attribute) return operand(of_left);
-    ++at_;
+  void operand(Numbers& results, Operand& found) {
+    const auto opcode = static_cast<Opcode>(*at_++);
     if (opcode <= Opcode::has_boolean) {
-      const Place place = take_name();
-      return (opcode == Opcode::has_text ? place.text : place.boolean) < 0 ? Number{} : Number::of(std::int64_t{1});
+      const Bytes name(at_ + 1, static_cast<std::uint8_t>(*at_));
+      at_ += 1 + name.size();
+      const ValuePlaces places = find_(name, found.room);
+      if (opcode == Opcode::attribute) found.places = places;
+      read(opcode, places, results);
+    } else if (opcode <= Opcode::real) {
+      const Number constant{load<std::uint64_t>(std::exchange(at_, at_ + sizeof(double))), opcode == Opcode::integer};
+      for_each(results, [&](std::size_t) { return constant; });
+    } else if (opcode == Opcode::negate) {
+      node(results);
+      for_each(results,
+               [&](std::size_t i) { return arithmetic(Opcode::subtract, Number::of(std::int64_t{0}), results[i]); });
+    } else {
+      combine(opcode, results);
     }
-    if (opcode <= Opcode::real)
-      return {load<std::uint64_t>(std::exchange(at_, at_ + sizeof(double))), opcode == Opcode::integer};
-    const Number left = operand(of_left);
-    if (opcode == Opcode::negate) return arithmetic(Opcode::subtract, Number::of(std::int64_t{0}), left);
-    const Number right = operand(of_right);
-    if (opcode <= Opcode::modulo) return arithmetic(opcode, left, right);
-    if (opcode == Opcode::ratio) return Number::of(left.real() / right.real());
-    if (opcode == Opcode::product) return Number::of(left.real() * right.real());
-    if (opcode >= Opcode::magnitude) return magnitude(opcode, left, right);
-    if (left.is_known() && right.is_known()) return compare_numbers(opcode, left, right);
-    if (opcode == Opcode::equality && of_left.boolean >= 0 && of_right.boolean >= 0)
-      return comparison_result(opcode, event_.cell(of_left.boolean) <=> event_.cell(of_right.boolean));
-    if (of_left.text < 0 || of_right.text < 0) return {};
-    return comparison_result(opcode, event_.text(of_left.text) <=> event_.text(of_right.text));
   }
 
-  const char *root_, *at_ = nullptr;
-  EventView event_;
-  boost::container::small_vector<Place, 8> places_;
-  std::size_t names_seen_ = 0;
+  void read(Opcode opcode, ValuePlaces places, Numbers& results) const {
+    if (opcode == Opcode::attribute)
+      return for_each(results, [&](std::size_t i) {
+        const ValuePlace place = places.numbers[i];
+        return place == kNoValuePlace ? Number{} : Number{events_[i].cell(place / 4), Type(place % 4) == Type::integer};
+      });
+    const ValuePlace* wanted = opcode == Opcode::has_text ? places.texts : places.booleans;
+    for_each(results,
+             [&](std::size_t i) { return wanted[i] == kNoValuePlace ? Number{} : Number::of(std::int64_t{1}); });
+  }
+
+  [[gnu::flatten]] void apply(Opcode opcode, Numbers& left, const Numbers& right) const {
+    const auto with = [&](auto compute) { for_each(left, [&](std::size_t i) { return compute(left[i], right[i]); }); };
+    if (opcode <= Opcode::modulo)
+      with([&](Number a, Number b) { return arithmetic(opcode, a, b); });
+    else if (opcode == Opcode::ratio)
+      with([](Number a, Number b) { return Number::of(a.real() / b.real()); });
+    else if (opcode == Opcode::product)
+      with([](Number a, Number b) { return Number::of(a.real() * b.real()); });
+    else
+      with([&](Number a, Number b) { return magnitude(opcode, a, b); });
+  }
+
+  void combine(Opcode opcode, Numbers& left) {
+    Operand of_left, of_right;
+    Numbers right;
+    operand(left, of_left);
+    operand(right, of_right);
+    if (opcode != Opcode::order && opcode != Opcode::equality) return apply(opcode, left, right);
+    const ValuePlaces a = of_left.places, b = of_right.places;
+    for_each(left, [&](std::size_t i) -> Number {
+      if (left[i].is_known() && right[i].is_known()) return compare_numbers(opcode, left[i], right[i]);
+      if (!a.numbers || !b.numbers) return {};
+      const EventView& event = events_[i];
+      if (opcode == Opcode::equality && a.booleans[i] != kNoValuePlace && b.booleans[i] != kNoValuePlace)
+        return comparison_result(opcode, event.cell(a.booleans[i] / 4) <=> event.cell(b.booleans[i] / 4));
+      if (a.texts[i] == kNoValuePlace || b.texts[i] == kNoValuePlace) return {};
+      return comparison_result(opcode, event.text(a.texts[i] / 4) <=> event.text(b.texts[i] / 4));
+    });
+  }
+
+  const char* at_;
+  std::span<const EventView> events_;
+  Find find_;
 };
 
 std::string node_text(ExpressionNode node) {
@@ -231,13 +245,36 @@ bool is_well_formed(Bytes expression) {
 }
 
 std::optional<Value> evaluate_expression(Bytes expression, EventView event) {
-  const Number result = Evaluator(expression).evaluate(event);
-  return result.is_known() ? std::optional(result.value()) : std::nullopt;
+  const auto find = [&](Bytes name, std::array<ValuePlace, 3>& room) {
+    room.fill(kNoValuePlace);
+    bool is_found = false;
+    for (auto at = event.begin_values(); at != event.end() && (!is_found || at.is_second_value()); ++at) {
+      if (!same_bytes(at.name(), name)) continue;
+      is_found = true;
+      const Type type = std::min(at.type(), Type::boolean);
+      room[type == Type::string ? 1 : type == Type::boolean ? 2 : 0] = value_place(at.index(), type);
+    }
+    return ValuePlaces{&room[0], &room[1], &room[2]};
+  };
+  std::array<Number, 1> result;
+  Evaluator<1, decltype(find)>(expression, {&event, 1}, find).node(result);
+  return result[0].is_known() ? std::optional(result[0].value()) : std::nullopt;
 }
 
-void evaluate_expression(Bytes expression, std::span<const EventView> events, std::span<double> results) {
-  Evaluator evaluator(expression);
-  for (std::size_t i = 0; i < events.size(); ++i) results[i] = evaluator.evaluate(events[i]).real();
+void evaluate_expression(Bytes expression, std::span<const EventView> events,
+                         const std::function<ValuePlaces(Bytes name)>& places_of, std::span<double> results) {
+  WEIR_CHECK(events.size() <= kMaxEventsEvaluated);
+  const auto find = [&](Bytes name, auto&) { return places_of(name); };
+  std::array<Number, kMaxEventsEvaluated> numbers;
+  Evaluator<kMaxEventsEvaluated, decltype(find)>(expression, events, find).node(numbers);
+  for (std::size_t i = 0; i < events.size(); ++i) results[i] = numbers[i].real();
+}
+
+void for_each_name_in(ExpressionNode node, const std::function<void(Bytes name)>& visit) {
+  if (node.has_name()) return visit(node.name());
+  if (node.is_constant()) return;
+  for_each_name_in(node.left(), visit);
+  if (node.opcode() != Opcode::negate) for_each_name_in(node.right(), visit);
 }
 
 std::string attribute_text(Bytes attribute) {

@@ -6,6 +6,7 @@
 //
 // The encoding is kExpressionMark and then a node. A node is an Opcode and what that says, so it is in prefix order.
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <string>
@@ -78,8 +79,21 @@ bool is_well_formed(Bytes expression);
 
 /// An integer or a double, or nothing if the result is unknown.
 std::optional<Value> evaluate_expression(Bytes expression, EventView event);
-/// Gives each event's result as its nearest double, or NaN. Names are looked up once for a run of events of one shape.
-void evaluate_expression(Bytes expression, std::span<const EventView> events, std::span<double> results);
+
+/// Where a value lies in its event: four times its index, plus its Type.
+using ValuePlace = std::uint16_t;
+inline constexpr ValuePlace kNoValuePlace = UINT16_MAX;
+inline ValuePlace value_place(std::size_t index, Type type) { return 4 * index + static_cast<int>(type); }
+/// Where one attribute's values of each kind lie, for each of a group of events.
+struct ValuePlaces {
+  const ValuePlace *numbers, *texts, *booleans;
+};
+
+inline constexpr std::size_t kMaxEventsEvaluated = 128;
+/// Gives each event's result as its nearest double, or NaN. It is for a caller that has already read the events' names.
+void evaluate_expression(Bytes expression, std::span<const EventView> events,
+                         const std::function<ValuePlaces(Bytes name)>& places_of, std::span<double> results);
+void for_each_name_in(ExpressionNode node, const std::function<void(Bytes name)>& visit);
 
 /// An attribute's name, or an expression as people would write it.
 std::string attribute_text(Bytes attribute);

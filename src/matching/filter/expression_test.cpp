@@ -101,17 +101,6 @@ TEST(Expression, ASmallSelectorCannotMakeALargeProgram) {
     EXPECT_EQ(Filter::parse(selector).error().code, Code::filter_too_large) << selector.substr(0, 40);
 }
 
-TEST(Expression, IsTheSameInABatchOfEventsOfManyShapes) {
-  const std::string expression = Filter::parse("a - b > 0")->terms()[0].constraints[0].dimension.attribute;
-  const Event events[] = {Event().set("a", 5).set("b", 2), Event().set("a", 1).set("b", 2),
-                          Event().set("b", 1).set("a", 1.5), Event().set("a", 5), Event().set(expression, 1)};
-  std::vector<EventView> views;
-  for (const Event& event : events) views.push_back(event.view());
-  double results[std::size(events)];
-  evaluate_expression(expression, views, results);
-  EXPECT_THAT(results, testing::ElementsAre(3, -1, 0.5, testing::IsNan(), testing::IsNan()));
-}
-
 TEST(Expression, AMalformedOneIsNotDecoded) {
   Term term = Filter::parse("a - b > 0")->terms()[0];
   const std::string whole = term.constraints[0].dimension.attribute;

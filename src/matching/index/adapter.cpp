@@ -47,9 +47,12 @@ void Adapter::on_removed() {
 }
 
 bool Adapter::is_plan_due() const {
-  return records_.size() >= kFewestPlanned &&
-         (added_ >= size_at_planning_ + 16 * kFewestPlanned * (size_at_planning_ > 0) ||
-          new_events_ >= Sample::kEvents || unplanned_ >= kFewestPlanned + records_.size() / 64);
+  constexpr std::size_t kGrowthBetweenPlans = 4096, kChangesBetweenPlans = 200'000;
+  const std::size_t size = records_.size();
+  if (size < kFewestPlanned) return false;
+  return size_at_planning_ == 0 || size >= 2 * size_at_planning_ + kGrowthBetweenPlans ||
+         added_ >= size + kChangesBetweenPlans || new_events_ >= Sample::kEvents ||
+         unplanned_ >= kFewestPlanned + size / 64;
 }
 
 void Adapter::spend(Work credit) {

@@ -66,14 +66,19 @@ void Catalog::add_columns(Layout& layout, const Field& field) {
   geometry.bands += field.has_low && field.has_high;
 }
 
+// The names in an indexed expression are kept too, so that their values are gathered.
 void Catalog::retain_indexed(AttributeId attribute) {
   retain(attribute);
-  if (attributes_[attribute].is_expression) ++indexed_expressions_[attribute];
+  if (attributes_[attribute].is_expression && ++indexed_expressions_[attribute] == 1)
+    for_each_name_in(ExpressionNode::root_of(attributes_[attribute].name), [&](Bytes name) { acquire(name); });
 }
 
 void Catalog::release_indexed(AttributeId attribute) {
-  if (attributes_[attribute].is_expression && --indexed_expressions_[attribute] == 0)
+  if (attributes_[attribute].is_expression && --indexed_expressions_[attribute] == 0) {
     indexed_expressions_.erase(attribute);
+    for_each_name_in(ExpressionNode::root_of(attributes_[attribute].name),
+                     [&](Bytes name) { release(attributes_.find(name)->id); });
+  }
   release(attribute);
 }
 

@@ -14,6 +14,12 @@ Facet facet_of(Type type) {
   return type == Type::string ? Facet::text : type == Type::boolean ? Facet::boolean : Facet::number;
 }
 
+Key key_of_integer(std::uint64_t cell) {
+  return std::bit_cast<Key>(static_cast<double>(static_cast<std::int64_t>(cell)));
+}
+/// Any other cell is its own key, apart from -0 and a long string.
+Key key_of_other(std::uint64_t cell) { return cell & -Key{cell != std::bit_cast<Key>(-0.0)}; }
+
 }  // namespace
 
 void EventReader::read(std::span<const Bytes> events) {
@@ -24,7 +30,10 @@ void EventReader::read(std::span<const Bytes> events) {
   for (std::size_t first = 0, end = 0; first < count_; first = end) {
     const Bytes shape = events_[first].shape();
     for (++end; end < count_ && same_bytes(events_[end].shape(), shape);) ++end;
-    read_run(first, end);
+    if (end - first == 1)
+      read_one(first);
+    else
+      read_run(first, end);
   }
   for (const auto& [expression, uses] : catalog_.indexed_expressions()) compute(catalog_.attributes()[expression]);
   std::ranges::sort(sources_);
@@ -46,6 +55,7 @@ void EventReader::clear() {
 void EventReader::follow_catalog() {
   if (attributes_version_ == 0) {
     absent_values_.keys.fill(kAbsentKey);
+    absent_values_.places.fill(kNoValuePlace);
     absent_bounds_.fill(kAbsentWord);
     absent_masks_.fill(Bins::kAbsent);
   }
@@ -93,31 +103,53 @@ EventReader::Source EventReader::look_up(Bytes name, Type type) const {
   }
 }
 
-// This has no branch on a value's type, which would be mispredicted in a feed of many shapes.
-[[gnu::always_inline]] inline void EventReader::read_run(std::size_t first, std::size_t end) {
-  const auto key_of_cell = [](Type type, std::uint64_t cell) {
-    const Key real = number_key(number_of(cell)), integer = std::bit_cast<Key>(double(std::int64_t(cell)));
-    const std::array<Key, 4> by_type{cell >> event_format::kTopByte < event_format::kLongString ? cell : kUnhashed,
-                                     integer, real, cell != 0};
-    return by_type[static_cast<int>(type)];
-  };
-  for (auto at = events_[first].begin_values(); at != events_[first].end(); ++at) {
-    const Type type = std::min(at.type(), Type::boolean);
-    const Source source = source_of(at.name(), type);
-    Values& values = values_[source] == &absent_values_ ? lend_values(source) : *values_[source];
-    const std::size_t index = at.index();
-    std::size_t event = first;
-    do {
-      values.keys[event] = key_of_cell(type, events_[event].cell(index));
-      values.places[event] = 4 * index + static_cast<int>(type);
-    } while (++event < end && source != 0);
+/// Calls visit(values, index, type) for each value of the event.
+[[gnu::always_inline]] inline void EventReader::for_each_value(const EventView& event, auto visit) {
+  const Bytes shape = event.shape();
+  Values* const* const by_source = values_.data();
+  for (std::size_t index = 0, count = event.value_count(), at = event_format::kHeaderBytes; index < count; ++index) {
+    // Cells follow the names, so even a damaged event has these two bytes.
+    const Type type = Type(shape.data()[at] & 3);
+    const Bytes name(shape.data() + at + 2, static_cast<std::uint8_t>(shape.data()[at + 1]));
+    at += 2 + name.size();
+    if (at > shape.size()) break;
+    const Source source = source_of(name, type);
+    visit(by_source[source] == &absent_values_ ? lend_values(source) : *by_source[source], index, type);
   }
+}
+
+// This has no branch on a value's type, which would be mispredicted in a feed of many shapes.
+void EventReader::read_one(std::size_t event) {
+  const EventView view = events_[event];
+  for_each_value(
+      view, [&](Values & values, std::size_t index, Type type) __attribute__((always_inline)) {
+        const std::uint64_t cell = view.cell(index), is_integer = -std::uint64_t{type == Type::integer};
+        values.keys[event] = (key_of_integer(cell) & is_integer) | (key_of_other(cell) & ~is_integer);
+        values.places[event] = value_place(index, type);
+      });
+}
+
+void EventReader::read_run(std::size_t first, std::size_t end) {
+  for_each_value(
+      events_[first], [&](Values & values, std::size_t index, Type type) __attribute__((always_inline)) {
+        if (&values == values_.front()) return;
+        const std::size_t offset = events_[first].shape().size() + index * event_format::kCellBytes;
+        const auto cell = [&](std::size_t event) {
+          return load<std::uint64_t>(events_[event].bytes().data() + offset);
+        };
+        if (type == Type::integer)
+          for (std::size_t event = first; event < end; ++event) values.keys[event] = key_of_integer(cell(event));
+        else
+          for (std::size_t event = first; event < end; ++event) values.keys[event] = key_of_other(cell(event));
+        std::fill(&values.places[first], values.places.data() + end, value_place(index, type));
+      });
 }
 
 EventReader::Values& EventReader::lend_values(Source source) {
   if (spare_values_.size() == sources_.size()) spare_values_.push_back(std::make_unique<Values>());
   Values& values = *spare_values_[sources_.size()];
   std::fill_n(values.keys.begin(), count_, kAbsentKey);
+  std::fill_n(values.places.begin(), count_, kNoValuePlace);
   sources_.push_back(source);
   values_[source] = &values;
   return values;
@@ -125,7 +157,14 @@ EventReader::Values& EventReader::lend_values(Source source) {
 
 void EventReader::compute(const Attribute& expression) {
   std::array<double, kGroupSize> results;
-  evaluate_expression(expression.name, std::span(events_).first(count_), std::span(results).first(count_));
+  const auto places_of = [this](Bytes name) {
+    const Attribute& named = *catalog_.attributes().find(name);
+    const auto places = [&](Facet facet) {
+      return (named.is_expression ? absent_values_ : values_for(named.id, facet)).places.data();
+    };
+    return ValuePlaces{places(Facet::number), places(Facet::text), places(Facet::boolean)};
+  };
+  evaluate_expression(expression.name, std::span(events_).first(count_), places_of, results);
   Values& values = lend_values(4 * expression.id + static_cast<int>(Facet::number));
   for (std::size_t event = 0; event < count_; ++event)
     values.keys[event] = std::isnan(results[event]) ? kAbsentKey : number_key(results[event]);

@@ -62,8 +62,8 @@ class EventReader {
  private:
   /// The values of one attribute that are numbers, or strings, or booleans.
   struct alignas(64) Values {
-    std::array<Key, kGroupSize> keys;
-    std::array<std::uint16_t, kGroupSize> places;  ///< Four times the value's index in its event, plus its Type.
+    std::array<Key, kGroupSize> keys;  ///< A long string has its cell here, and is hashed only if that is needed.
+    std::array<ValuePlace, kGroupSize> places;
   };
   struct alignas(64) Words : std::array<Word, kGroupSize> {};
   /// Four times an attribute's number, plus the facet of a type. Those of attribute zero take what no filter uses.
@@ -74,15 +74,14 @@ class EventReader {
     Source source;
   };
 
-  /// Stands for a long string's key, which is computed only if it is needed.
-  static constexpr Key kUnhashed = (event_format::kLongString + 1) << event_format::kTopByte;
-
   Values& values_for(AttributeId attribute, Facet facet) const {
     return *values_[4 * attribute + static_cast<int>(facet <= Facet::boolean ? facet : Facet::text)];
   }
   void follow_catalog();
   Source source_of(Bytes name, Type type);
   Source look_up(Bytes name, Type type) const;
+  void for_each_value(const EventView& event, auto visit);
+  void read_one(std::size_t event);
   void read_run(std::size_t first, std::size_t end);
   Values& lend_values(Source source);
   void compute(const Attribute& expression);
@@ -116,9 +115,10 @@ template <class Use>
     use([&](std::size_t event) { return values.keys[event]; });
   } else if (facet == Facet::text) {
     use([&](std::size_t event) {
-      Key& key = values.keys[event];
-      if (key == kUnhashed) key = text_key(events_[event].text(values.places[event] / 4));
-      return key;
+      const Key cell = values.keys[event];
+      return cell >> event_format::kTopByte == event_format::kLongString
+                 ? text_key(events_[event].text(values.places[event] / 4))
+                 : cell;
     });
   } else {
     use([&, attribute = attribute, facet = facet, length = length](std::size_t event) {

@@ -260,6 +260,23 @@ TEST(Index, TellsShortStringsApartInASecondSet) {
     EXPECT_THAT(matches(index, Event().set("a", 50).set("b", texts[tag]).bytes()), ElementsAre(tag));
 }
 
+TEST(Index, ComputesAnExpressionForEventsOfManyShapesAtOnce) {
+  Index index;
+  for (std::uint32_t tag = 0; const char* selector : {"a - b = 3", "a - b = -1", "a - b = 0.5", "a - b > -100"})
+    index.add(*Filter::parse(selector), tag++);
+  const std::string expression = Filter::parse("a - b > 0")->terms()[0].constraints[0].dimension.attribute;
+  const Event events[] = {Event().set("a", 5).set("b", 2), Event().set("a", 1).set("b", 2),
+                          Event().set("b", 1).set("a", 1.5), Event().set("a", 5), Event().set(expression, 1)};
+  std::vector<Bytes> bytes;
+  for (const Event& event : events) bytes.push_back(event.bytes());
+  Matches found;
+  Index::Scratch scratch;
+  index.match(bytes, found, scratch);
+  std::vector<Tags> tags;
+  for (std::size_t i = 0; i < bytes.size(); ++i) tags.push_back(sorted({found[i].begin(), found[i].end()}));
+  EXPECT_EQ(tags, (std::vector<Tags>{{0, 3}, {1, 3}, {2, 3}, {}, {}}));
+}
+
 TEST(Index, TakesAnyNumberAsATag) {
   Index index;
   const Index::Handle handle = index.add(*Filter::parse("x > 1"), UINT32_MAX);
