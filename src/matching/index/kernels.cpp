@@ -273,22 +273,20 @@ bool covers(Node& node, const Row& row) {
   return is_inside;
 }
 
-/// The first of `capacity` items that equals the one wanted. Stale copies may follow it.
-template <class Item>
-HWY_INLINE std::size_t find(const Item* items, std::size_t capacity, Item wanted) {
-  constexpr hn::CappedTag<Item, 4> kFour;
-  unsigned found = 0;
-  for (std::size_t first = 0; first < kFanout; first += hn::MaxLanes(kFour))
-    found |= bits_of(kFour, hn::Eq(hn::LoadU(kFour, items + (first & (capacity - 1))), hn::Set(kFour, wanted)))
-             << first;
-  return std::countr_zero(found);
+HWY_INLINE unsigned slots_holding(const Node& node, const std::uint32_t* column, Word wanted) {
+  unsigned slots = 0;
+  for (std::size_t first = 0; first < node.capacity; first += kLanes)
+    slots |= bits_of(kWords, hn::Eq(load_slots(column, first, node.capacity), hn::Set(kWords, wanted))) << first;
+  return slots & ((1u << node.count) - 1);
 }
 
-std::size_t slot_of_child(Node& node, NodeId child) { return find(node.links(), kFanout, child); }
+std::size_t slot_of_child(Node& node, NodeId child) { return std::countr_zero(slots_holding(node, node.links(), child)); }
 
+// A handle seldom has two rows in one leaf, so the places seldom need to be read.
 std::size_t slot_of_owner(Node& leaf, Owner owner) {
-  return find(reinterpret_cast<const std::uint64_t*>(leaf.owners()), leaf.capacity,
-              std::bit_cast<std::uint64_t>(owner));
+  unsigned slots = slots_holding(leaf, leaf.handles(), owner.handle);
+  while ((slots & (slots - 1)) && leaf.place(std::countr_zero(slots)) != owner.place) slots &= slots - 1;
+  return std::countr_zero(slots);
 }
 
 std::size_t count_common(const std::uint64_t* a, const std::uint64_t* b, std::size_t words) {

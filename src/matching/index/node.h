@@ -37,7 +37,7 @@ struct Slot {
 
 /// The header of an R-tree node, which has `capacity` slots and stores them by column. A search reads only what follows
 /// the header: each column's words and then the links, which in a full-sized node take one cache line apiece. Before
-/// the header, a leaf keeps its owners and its exact bounds.
+/// the header, a leaf keeps its owners' handles, and before those each slot's *details*: its place and its exact bounds.
 struct Node {
   Key key;  ///< With `layout`, says which tree this is.
   NodeId id, parent;
@@ -49,14 +49,20 @@ struct Node {
   static constexpr std::size_t searched_bytes(std::size_t columns, std::size_t capacity) {
     return (columns + 1) * capacity * sizeof(Word);
   }
+  static constexpr std::size_t detail_bytes(std::size_t bounds) { return (1 + bounds) * sizeof(double); }
   static constexpr std::size_t lines_before(Width width, std::size_t capacity, bool leaf) {
-    return Pool::lines_for(sizeof(Node) + leaf * capacity * (sizeof(Owner) + width.bounds * sizeof(double)));
+    return Pool::lines_for(sizeof(Node) + leaf * capacity * (sizeof(std::uint32_t) + detail_bytes(width.bounds)));
   }
 
   Word* column(std::size_t index) { return reinterpret_cast<Word*>(this + 1) + index * capacity; }
   Link* links() { return reinterpret_cast<Link*>(column(width.columns)); }
-  Owner* owners() { return reinterpret_cast<Owner*>(this) - capacity; }
-  double* bounds(std::size_t slot) { return reinterpret_cast<double*>(owners()) - (slot + 1) * width.bounds; }
+  std::uint32_t* handles() { return reinterpret_cast<std::uint32_t*>(this) - capacity; }
+  double* bounds(std::size_t slot) { return reinterpret_cast<double*>(handles()) - (slot + 1) * (1 + width.bounds); }
+  std::uint32_t& place(std::size_t slot) { return *reinterpret_cast<std::uint32_t*>(bounds(slot) + width.bounds); }
+  /// Of the slots from `first` and before `end`.
+  void prefetch_details(std::size_t first, std::size_t end) {
+    prefetch(bounds(end - 1), (end - first) * detail_bytes(width.bounds));
+  }
 
   void read(std::size_t at, Row& row) {
     for (std::size_t c = 0, end = width.columns; c < end; ++c) row[c] = column(c)[at];
@@ -66,14 +72,15 @@ struct Node {
     slot.link = links()[at];
     if (height > 0) return;
     for (std::size_t c = 0, end = width.bounds; c < end; ++c) slot.row.bounds[c] = bounds(at)[c];
-    slot.owner = owners()[at];
+    slot.owner = {handles()[at], place(at)};
   }
   void write(std::size_t at, const Slot& slot) {
     for (std::size_t c = 0, end = width.columns; c < end; ++c) column(c)[at] = slot.row.words[c];
     links()[at] = slot.link;
     if (height > 0) return;
     for (std::size_t c = 0, end = width.bounds; c < end; ++c) bounds(at)[c] = slot.row.bounds[c];
-    owners()[at] = slot.owner;
+    handles()[at] = slot.owner.handle;
+    place(at) = slot.owner.place;
   }
   void append(const Slot& slot) { write(count++, slot); }
   void remove(std::size_t at) {
@@ -94,13 +101,13 @@ inline Node& node_at(const Pool& pool, NodeId id) { return reinterpret_cast<Node
 
 /// As Node::bounds(), without reading the header.
 inline const double* bounds_of(const Word* columns, std::size_t bounds, std::size_t capacity, std::size_t slot) {
-  const Owner* owners = reinterpret_cast<const Owner*>(reinterpret_cast<const Node*>(columns) - 1) - capacity;
-  return reinterpret_cast<const double*>(owners) - (slot + 1) * bounds;
+  const auto* handles = reinterpret_cast<const std::uint32_t*>(reinterpret_cast<const Node*>(columns) - 1) - capacity;
+  return reinterpret_cast<const double*>(handles) - (slot + 1) * (1 + bounds);
 }
 
 /// Starts to load what a change to the node needs.
 inline void prefetch_node(const Pool& pool, NodeId id, std::size_t columns, std::size_t capacity = kFanout) {
-  const std::size_t before = sizeof(Node) + is_leaf(id) * capacity * sizeof(Owner);
+  const std::size_t before = sizeof(Node) + is_leaf(id) * capacity * sizeof(std::uint32_t);
   prefetch(pool[id / 2] - before, before + Node::searched_bytes(columns, capacity));
 }
 

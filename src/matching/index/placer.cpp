@@ -32,7 +32,7 @@ void Placer::prefetch_leaves(Record& record, std::size_t first, std::size_t colu
 
 void Placer::prefetch_around(Node& leaf) {
   catalog_.layout(leaf.layout).table->buckets.start(leaf.key);
-  prefetch_line(leaf.bounds(leaf.count - 1));
+  leaf.prefetch_details(leaf.count - 1, leaf.count + 1);
   if (leaf.width.columns > kUsualColumns) prefetch_node(pool_, leaf.id, leaf.width.columns, leaf.capacity);
   if (leaf.parent) prefetch_node(pool_, leaf.parent, leaf.width.columns);
 }
@@ -186,7 +186,7 @@ void Placer::replace(std::uint32_t handle, Filter filter) {
   prefetch_leaves(records_[outgoing], 0, kUsualColumns);
   for (std::uint32_t place = 0; const NodeId id : records_[outgoing].leaves.all()) {
     Node& leaf = node_at(pool_, id);
-    leaf.owners()[kernels_.slot_of_owner(leaf, {handle, place++})].handle = outgoing;
+    leaf.handles()[kernels_.slot_of_owner(leaf, {handle, place++})] = outgoing;
   }
   place(handle, filter, outgoing);
   remove(outgoing, SparseLeaf::dissolve);

@@ -1,5 +1,6 @@
 #include "matching/index/scale.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace weir::match {

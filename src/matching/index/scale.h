@@ -1,6 +1,7 @@
 #pragma once
 
-#include <algorithm>
+#include <emmintrin.h>
+
 #include <span>
 #include <vector>
 
@@ -30,10 +31,16 @@ struct Scale {
   /// Kernels::encode_bounds() does just the same operations, in the same order.
   double operator()(double number) const {
     double place = (number - origin) * slope;
-    for (const Ramp& ramp : ramps) place += (std::clamp(number, ramp.from, ramp.to) - ramp.zero) * ramp.slope;
+    for (const Ramp& ramp : ramps) place += (clamped(number, ramp) - ramp.zero) * ramp.slope;
     return place;
   }
   bool operator==(const Scale&) const = default;
+
+ private:
+  /// The compiler would make std::clamp() two branches, each mispredicted as often as not.
+  static double clamped(double number, const Ramp& ramp) {
+    return _mm_min_sd(_mm_max_sd(_mm_set_sd(number), _mm_set_sd(ramp.from)), _mm_set_sd(ramp.to))[0];
+  }
 };
 
 /// Returns `current` if it still suits these intervals, and otherwise the simplest scale that does.

@@ -35,6 +35,7 @@ void TreeWriter::insert(std::span<Descent> descents, Geometry& geometry, Slot& s
     ++place;
   }
   descend(descents, geometry, slot.row.words);
+  for (const auto [tree, leaf] : descents) at(leaf).prefetch_details(at(leaf).count, at(leaf).count + 1);
   for (const auto [tree, leaf] : descents) {
     slot.owner.place = leaves.all().size();
     leaves.push(leaf);
@@ -128,11 +129,17 @@ void TreeWriter::add_slot(Tree& tree, Geometry& geometry, Node& node, const Slot
 void TreeWriter::split(Tree& tree, Geometry& geometry, Node& node, const Slot& added) {
   if (node.parent) prefetch_node(pool_, node.parent, node.width.columns);
   Overflow slots;
-  for (std::size_t i = 0; i < kFanout; ++i) node.read(i, slots[i]);
+  for (std::size_t i = 0; i < kFanout; ++i) node.read(i, slots[i].row.words);
   slots.back() = added;
   Node& sibling = make_node(tree, node.width, kFanout, node.height);
+  if (node.height == 0) {
+    node.prefetch_details(0, kFanout);
+    sibling.prefetch_details(0, kFanout / 2);
+    for (const std::uint32_t handle : std::span(node.handles(), kFanout)) records_.prefetch(handle);
+  }
 
   const unsigned leaving = choose_split(slots, selectivity_in(tree, geometry, added.row.words));
+  for (std::size_t i = 0; i < kFanout; ++i) node.read(i, slots[i]);
   const auto for_each_leaving = [&](auto act) {
     for (unsigned rest = leaving; rest; rest &= rest - 1) act(slots[std::countr_zero(rest)]);
   };
@@ -140,7 +147,7 @@ void TreeWriter::split(Tree& tree, Geometry& geometry, Node& node, const Slot& a
     if (node.height > 0)
       prefetch_line(&at(slot.link));
     else
-      records_.prefetch(slot.owner.handle);
+      prefetch_line(&records_[slot.owner.handle].leaves.all().data()[slot.owner.place]);
   });
   node.clear();
   for (std::size_t i = 0; i < slots.size(); ++i) (leaving >> i & 1 ? sibling : node).append(slots[i]);
@@ -234,7 +241,8 @@ void TreeWriter::dissolve(Tree& tree, Geometry& geometry, Node& leaf) {
 // Most keys have very few rows, so a tree that is a single leaf takes only the room that it needs.
 void TreeWriter::resize_root(Tree& tree, std::size_t capacity) {
   Node& old = at(tree.root);
-  for (const Owner& owner : std::span(old.owners(), old.count)) records_.prefetch(owner.handle);
+  old.prefetch_details(0, old.count);
+  for (const std::uint32_t handle : std::span(old.handles(), old.count)) records_.prefetch(handle);
   set_root(tree, make_node(tree, old.width, capacity, 0));
   Slot slot;
   for (std::size_t i = 0; i < old.count; ++i) {
