@@ -123,11 +123,11 @@ Check::Outcome Check::run(EventReader& reader, std::size_t event, std::size_t& s
   const char *at = reinterpret_cast<const char*>(this + 1), *end = at + condition_bytes;
   while (at < end) {
     const auto condition = load<StoredCondition>(at);
-    if (!run.holds(condition, at + sizeof condition)) return Outcome::fails;
+    if (!run.holds(condition, at + sizeof condition)) return Outcome::term_fails;
     at += condition.bytes();
   }
   const bool is_term_undecided = run.is_undecided;
-  if (step_bytes > 0 && !run.pass({end, step_bytes}, false)) return Outcome::fails;
+  if (step_bytes > 0 && !run.pass({end, step_bytes}, false)) return Outcome::remainder_fails;
   if (is_term_undecided) return Outcome::term_undecided;
   return run.is_undecided ? Outcome::remainder_undecided : Outcome::passes;
 }

@@ -12,7 +12,8 @@ struct Check {
   /// How much of the Filter must be run if all else passes.
   enum class Rest : std::uint8_t { none, remainder, all };
   enum class Outcome : std::uint8_t {
-    fails,
+    term_fails,
+    remainder_fails,  ///< Then so does every other term of the filter.
     passes,
     /// These met a long string, which only the Filter searches.
     remainder_undecided,

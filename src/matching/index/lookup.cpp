@@ -334,11 +334,12 @@ void Lookup::check_candidates(Matches& matches) {
     }
     if (!may_check(check.tag, check.work + check.scans * searched, event)) return Verdict::stop;
   }
-  if (outcome == Check::Outcome::fails) return Verdict::reject;
+  if (outcome == Check::Outcome::term_fails) return Verdict::reject;
   if (check.may_repeat) {
     is_decided_[check.handle] = true;
     decided_.push(check.handle);
   }
+  if (outcome == Check::Outcome::remainder_fails) return Verdict::reject;
   if (outcome == Check::Outcome::passes && check.rest == Check::Rest::none) return Verdict::accept;
   return run_filter(check, outcome != Check::Outcome::term_undecided && check.rest != Check::Rest::all, event);
 }
