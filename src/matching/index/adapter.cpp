@@ -8,7 +8,7 @@ constexpr std::size_t kFewestPlanned = 256;
 /// A filter with more stays as it was stored, since moving it would take longer than a slice.
 constexpr std::size_t kMostRowsMoved = 512;
 constexpr std::int64_t kShortestSlice = 10'000, kLongestSlice = 200'000;
-constexpr Work kCreditForAnAddition = 800, kWorkToReadAFilter = 150, kWorkToMoveARow = 600;
+constexpr Work kWorkToReadAFilter = 150, kWorkToMoveARow = 600;
 
 }  // namespace
 
@@ -30,10 +30,11 @@ void Adapter::on_matched(std::vector<std::string>& events, Work work) {
   spend(work);
 }
 
-void Adapter::on_added(bool is_unplanned) {
+// An addition pays for moving about two filters like it, so a growing index has done so well before it next doubles.
+void Adapter::on_added(std::size_t rows, bool is_unplanned) {
   ++added_;
   unplanned_ += is_unplanned;
-  spend(kCreditForAnAddition);
+  spend(2 * (kWorkToReadAFilter + std::min<std::size_t>(rows, 16) * kWorkToMoveARow));
 }
 
 // A plan keeps names in the catalog, and the samples take memory.

@@ -21,7 +21,7 @@ class Adapter {
   std::size_t sampling_interval() const;
   /// Takes the sampled events, and is told the work of matching all.
   void on_matched(std::vector<std::string>& events, Work work);
-  void on_added(bool is_unplanned);
+  void on_added(std::size_t rows, bool is_unplanned);
   void on_removed();
 
   bool is_adapting() const { return planner_ || unmoved_ > 0; }

@@ -34,10 +34,10 @@ struct Index::Parts {
   explicit Parts(const Kernels& kernels) : kernels(kernels) {}
 
   /// Runs something that stores one filter.
-  void store(auto place) {
+  void store(Handle handle, auto place) {
     const std::size_t unplanned = placer.plan().unplanned();
     place();
-    adapter.on_added(placer.plan().unplanned() > unplanned);
+    adapter.on_added(records[handle].leaves.all().size(), placer.plan().unplanned() > unplanned);
   }
 
   void remove(Handle handle, SparseLeaf sparse) {
@@ -77,12 +77,12 @@ Index::Handle Index::add(const Filter& filter, std::uint32_t tag) { return add_b
 Index::Handle Index::add(const Term& term, std::uint32_t tag) { return add(Filter::of(term), tag); }
 Index::Handle Index::add_beside(Handle like, const Filter& filter, std::uint32_t tag) {
   const Handle handle = parts_->records.acquire(tag);
-  parts_->store([&] { parts_->placer.place(handle, filter, like); });
+  parts_->store(handle, [&] { parts_->placer.place(handle, filter, like); });
   return handle;
 }
 
 void Index::replace(Handle handle, const Filter& filter) {
-  parts_->store([&] { parts_->placer.replace(handle, filter); });
+  parts_->store(handle, [&] { parts_->placer.replace(handle, filter); });
 }
 void Index::replace(Handle handle, const Term& term) { replace(handle, Filter::of(term)); }
 

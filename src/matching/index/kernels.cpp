@@ -280,7 +280,9 @@ HWY_INLINE unsigned slots_holding(const Node& node, const std::uint32_t* column,
   return slots & ((1u << node.count) - 1);
 }
 
-std::size_t slot_of_child(Node& node, NodeId child) { return std::countr_zero(slots_holding(node, node.links(), child)); }
+std::size_t slot_of_child(Node& node, NodeId child) {
+  return std::countr_zero(slots_holding(node, node.links(), child));
+}
 
 // A handle seldom has two rows in one leaf, so the places seldom need to be read.
 std::size_t slot_of_owner(Node& leaf, Owner owner) {

@@ -37,7 +37,8 @@ struct Slot {
 
 /// The header of an R-tree node, which has `capacity` slots and stores them by column. A search reads only what follows
 /// the header: each column's words and then the links, which in a full-sized node take one cache line apiece. Before
-/// the header, a leaf keeps its owners' handles, and before those each slot's *details*: its place and its exact bounds.
+/// the header, a leaf keeps its owners' handles, and before those each slot's *details*: its place and its exact
+/// bounds.
 struct Node {
   Key key;  ///< With `layout`, says which tree this is.
   NodeId id, parent;

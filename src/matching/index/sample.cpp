@@ -6,6 +6,7 @@ namespace weir::match {
 namespace {
 
 constexpr std::size_t kFewestFilters = 128, kMostFilters = 2048, kMostTests = 16'384, kMostDimensions = 200;
+constexpr std::size_t kLikelySize = 100'000;
 constexpr std::size_t kMostKeysTested = 256, kMostInfixesOfAString = 64;
 
 const Field* field_in(const Plan& plan, Feature feature) {
@@ -50,7 +51,9 @@ Sliced Sample::draw(const Records& records, std::span<const std::string> events,
     }
     co_yield work;
   }
-  weight_ = double(records.size()) / std::max<std::size_t>(filters_.size(), 1);
+  // An index that has seen no events is probably still being loaded. A plan for its later size spares moving filters.
+  const std::size_t size = events.empty() ? std::max(records.size() * 3 / 2, kLikelySize) : records.size();
+  weight_ = double(size) / std::max<std::size_t>(filters_.size(), 1);
 
   std::vector<std::vector<Use>> uses(dimensions_.size());
   for (Term& term : terms_)
