@@ -15,8 +15,9 @@ constexpr std::size_t kChecksAhead = 24, kTreesPrefetched = 24;
 /// With more layouts than this, a table's lookups are cheaper than finding out which events need them.
 constexpr std::size_t kMaxBoxesTried = 24;
 constexpr std::size_t kMaxObservedMatches = 1 << 18;
-/// The mean work between two reports to a CheckObserver.
-constexpr Work kWorkBetweenSamples = 20'000;
+/// The mean work between two reports to a CheckObserver. Tenants are compared on a third of a millisecond of work, and
+/// with fewer samples of it, chance could make one of two equals look several times as costly.
+constexpr Work kWorkBetweenSamples = 4'000;
 
 /// A long string is charged only to the filters that search it. For short strings it is not worth finding out which do.
 std::size_t bytes_to_search(const Filter& filter, const EventView& event) {
