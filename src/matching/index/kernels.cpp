@@ -32,14 +32,24 @@ constexpr std::size_t kAhead = 32;
 
 template <class Tag>
 HWY_INLINE unsigned bits_of(Tag tag, hn::Mask<Tag> mask) {
-  std::array<std::uint8_t, 8> bytes{};
-  hn::StoreMaskBits(tag, mask, bytes.data());
-  return std::bit_cast<std::uint64_t>(bytes);
+  // Reading more than was just written would stall the processor.
+  std::uint8_t bytes[8];
+  hn::StoreMaskBits(tag, mask, bytes);
+  if constexpr (hn::MaxLanes(Tag()) <= 8)
+    return bytes[0];
+  else
+    return load<std::uint16_t>(reinterpret_cast<const char*>(bytes));
 }
 
-/// Reads no further than the node's capacity. Lanes beyond it are zero.
+/// Lanes beyond the node's capacity hold nothing of use. A small node's slots are read repeatedly, because a loop of
+/// fixed length is cheaper than a mispredicted branch. Four slots are read as eight, which what follows them in the
+/// node makes room for.
 HWY_INLINE auto load_slots(const void* column, std::size_t first, std::size_t capacity) {
-  return hn::MaskedLoad(hn::FirstN(kWords, capacity), kWords, static_cast<const Word*>(column) + first);
+  const Word* words = static_cast<const Word*>(column);
+  if constexpr (kLanes == kFanout)
+    return hn::MaskedLoad(hn::FirstN(kWords, capacity), kWords, words);
+  else
+    return hn::LoadU(kWords, words + (first & (capacity - 1)));
 }
 
 template <class Vector>
@@ -96,24 +106,31 @@ struct Comparison {
   unsigned passed, tied;
 };
 
-HWY_INLINE Comparison compare(const Word* columns, const Probe& probe, std::size_t capacity) {
+HWY_INLINE Comparison compare(const Word* column, const Probe& probe, std::size_t capacity) {
+  constexpr std::size_t kParts = kFanout / kLanes;
+  hn::Mask<decltype(kWords)> fails[kParts], ties[kParts];
+  const auto for_each_part = [](auto act) HWY_ATTR __attribute__((always_inline)) {
+#pragma GCC unroll 16
+    for (std::size_t part = 0; part < kParts; ++part) act(part);
+  };
+  for_each_part([&](std::size_t part) HWY_ATTR { fails[part] = ties[part] = hn::FirstN(kWords, 0); });
+  std::size_t c = 0;
+  for (; c < probe.width.bounds; ++c, column += capacity)
+    for_each_part([&](std::size_t part) HWY_ATTR {
+      const auto bounds = load_slots(column, part * kLanes, capacity), word = hn::Set(kWords, probe.words[c]);
+      fails[part] = hn::Or(fails[part], hn::Gt(bounds, word));
+      ties[part] = hn::Or(ties[part], hn::Eq(bounds, word));
+    });
+  for (; c < probe.width.columns; ++c, column += capacity)
+    for_each_part([&](std::size_t part) HWY_ATTR {
+      const auto met = hn::And(load_slots(column, part * kLanes, capacity), hn::Set(kWords, probe.words[c]));
+      fails[part] = hn::Or(fails[part], hn::Eq(met, hn::Zero(kWords)));
+    });
   unsigned failed = 0, tied = 0;
-  for (std::size_t first = 0; first < capacity; first += kLanes) {
-    auto fails = hn::FirstN(kWords, 0), ties = fails;
-    std::size_t c = 0;
-    for (; c < probe.width.bounds; ++c) {
-      const auto bounds = load_slots(columns + c * capacity, first, capacity), word = hn::Set(kWords, probe.words[c]);
-      fails = hn::Or(fails, hn::Gt(bounds, word));
-      ties = hn::Or(ties, hn::Eq(bounds, word));
-    }
-    for (; c < probe.width.columns; ++c) {
-      const auto met = hn::And(load_slots(columns + c * capacity, first, capacity), hn::Set(kWords, probe.words[c]));
-      fails = hn::Or(fails, hn::Eq(met, hn::Zero(kWords)));
-    }
-    failed |= bits_of(kWords, fails) << first;
-    tied |= bits_of(kWords, ties) << first;
-    if constexpr (kLanes == kFanout) break;
-  }
+  for_each_part([&](std::size_t part) HWY_ATTR {
+    failed |= bits_of(kWords, fails[part]) << part * kLanes;
+    tied |= bits_of(kWords, ties[part]) << part * kLanes;
+  });
   return {~failed & ((1u << capacity) - 1), tied};
 }
 
@@ -158,12 +175,16 @@ HWY_INLINE void search_inner(const Pool& pool, Search& search) {
     const Word* columns = columns_of(pool, node);
     const auto* links = reinterpret_cast<const NodeId*>(columns + probes[probe].width.columns * kFanout);
     unsigned slots = compare(columns, probes[probe], kFanout).passed;
-    WorkList<Visit>& queue = is_leaf(links[0]) ? search.leaves : search.inner;
-    Visit* out = queue.room(kFanout);
-    queue.commit_to(out + std::popcount(slots));
-    do
-      for (int i = 0; i < 4; ++i, slots &= slots - 1) *out++ = {links[std::countr_zero(slots) % kFanout], probe};
-    while (slots);
+    Visit *inner = search.inner.room(kFanout + 2), *leaves = search.leaves.room(kFanout + 2);
+    const bool to_leaves = is_leaf(links[0]);
+    search.leaves.commit_to(leaves + std::popcount(slots) * to_leaves);
+    search.inner.commit_to(inner + std::popcount(slots) * !to_leaves);
+    Visit* out = to_leaves ? leaves : inner;
+    do {
+#pragma GCC unroll 3
+      for (int i = 0; i < 3; ++i, slots &= slots - 1)
+        *out++ = std::bit_cast<Visit>(links[std::countr_zero(slots) % kFanout] | std::uint64_t{probe} << 32);
+    } while (slots);
   }
 }
 
@@ -275,7 +296,7 @@ bool covers(Node& node, const Row& row) {
 
 HWY_INLINE unsigned slots_holding(const Node& node, const std::uint32_t* column, Word wanted) {
   unsigned slots = 0;
-  for (std::size_t first = 0; first < node.capacity; first += kLanes)
+  for (std::size_t first = 0; first < kFanout; first += kLanes)
     slots |= bits_of(kWords, hn::Eq(load_slots(column, first, node.capacity), hn::Set(kWords, wanted))) << first;
   return slots & ((1u << node.count) - 1);
 }

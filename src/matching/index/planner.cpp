@@ -188,6 +188,14 @@ std::vector<std::size_t> Planner::choose_fields(const Group& group, Recipe& reci
   });
   // Where few events come, columns cost more in changes than they save in checks.
   const std::size_t most_columns = rows(reach_of(group.members)) < kQuiet ? kBoxColumns : kMaxColumns;
+  // If no event passes a threshold that all the terms have, such as a guard against overflow, they need no other
+  // column.
+  const auto guard = std::ranges::find_if(order, [&](std::size_t d) {
+    const Tally& tally = tallies[d];
+    return tally.terms == group.members.size() && tally.terms > 0 && tally.passing == 0 && tally.could_be_sure == 0 &&
+           tally.lows + tally.highs == tally.terms;
+  });
+  if (guard != order.end()) order = {*guard};
   recipe.fields.clear();
   for (const std::size_t d : order) {
     const auto [terms, lows, highs, could_be_sure, passing] = tallies[d];

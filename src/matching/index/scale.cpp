@@ -24,7 +24,7 @@ class Bounds {
     std::ranges::sort(sorted_);
   }
 
-  bool empty() const { return sorted_.empty(); }
+  std::size_t size() const { return sorted_.size(); }
   bool has_many_bands() const { return bands_.size() >= kFewestBands; }
   double quantile(double share) const { return sorted_[share * (sorted_.size() - 1)]; }
 
@@ -54,6 +54,7 @@ class Bounds {
     constexpr double kShares[Scale::kMaxRamps + 1] = {0.001, 0.01, 0.04, 0.1,  0.18, 0.26, 0.34, 0.42, 0.5,
                                                       0.58,  0.66, 0.74, 0.82, 0.9,  0.96, 0.99, 0.999};
     Scale scale{quantile(0.5), kShareOfTheLine / std::max(quantile(0.999) - quantile(0.001), 1e-30)};
+    scale.fitted_to = size();
     for (std::size_t first = 0, next = 1; next < std::size(kShares); ++next) {
       const double from = quantile(kShares[first]), to = quantile(kShares[next]);
       if (to - from < 1e-30) continue;
@@ -75,12 +76,13 @@ class Bounds {
 Scale fit_scale(std::span<const Interval> intervals, const Scale& current) {
   constexpr double kMargin = 3;
   const Bounds bounds(intervals);
-  if (bounds.empty() || (bounds.is_sharp(current, 1) && bounds.is_even(current, 1))) return current;
+  const bool is_rough = !current.ramps.empty() && bounds.size() > 2 * current.fitted_to;
+  if (bounds.size() == 0 || (!is_rough && bounds.is_sharp(current, 1) && bounds.is_even(current, 1))) return current;
   const Scale plain, moved{bounds.quantile(0.5)};
   for (const Scale& straight : {plain, moved})
     if (bounds.is_sharp(straight, kMargin) && bounds.is_even(straight, kMargin)) return straight;
   if (const Scale bent = bounds.with_ramps(); bounds.has_many_bands() && bounds.is_sharp(bent, 1))
-    return bounds.is_even(bent, 1) || current.ramps.empty() ? bent : current;
+    return bounds.is_even(bent, 1) || current.ramps.empty() || is_rough ? bent : current;
   return !bounds.is_sharp(current, 1) && bounds.is_sharp(moved, kMargin) ? moved : current;
 }
 

@@ -27,6 +27,7 @@ struct Scale {
 
   double origin = 0, slope = 1;
   std::vector<Ramp> ramps;
+  std::size_t fitted_to = 0;  ///< How many bounds the ramps were taken from.
 
   /// Kernels::encode_bounds() does just the same operations, in the same order.
   double operator()(double number) const {
