@@ -6,12 +6,9 @@
 #include "core/flow/flood_policy.h"
 #include "core/flow/narrowing.h"
 #include "core/flow/uplinks.h"
+#include "matching/summary/switching.h"
 
 namespace weir {
-
-namespace summary {
-class MergedSummary;
-}
 
 /// The receiving side of an edge or a relay, which owns it. It holds the summary of what its owner wants, keeps flows
 /// attached to parents, sends them summary changes and fences, and gives their batches to a BatchSink in order.
@@ -20,19 +17,18 @@ class MergedSummary;
 /// change that was made to the summary before it was requested.
 class Upstream {
  public:
-  /// For an edge, which receives every sublane from the nearest tier of relays.
+  /// For an edge, which receives every stream from the nearest tier of relays.
   Upstream(FlowTable& flows, BatchSink& sink);
-  /// For a relay of that tier, which receives from the tier above. It starts with no sublanes.
+  /// For a relay of that tier, which receives from the tier above. It starts with no streams.
   Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier);
-  ~Upstream();
 
-  void set_sublanes(flow::SublaneSet sublanes);
+  void set_streams(const flow::StreamSet& streams);
   void pause(bool is_paused) { uplinks_.pause(is_paused); }
 
-  Summary& summary();
-  const Summary& summary() const;
+  Summary& summary() { return summary_; }
+  const Summary& summary() const { return summary_; }
   /// Whether it asks its parents for every event. See FloodPolicy.
-  bool is_flooding() const;
+  bool is_flooding() const { return floods_; }
   Offset cursor(flow::Stream stream) const { return receivers_[stream]->cursor(); }
   bool is_attached() const;
   const Uplinks& uplinks() const { return uplinks_; }
@@ -66,6 +62,7 @@ class Upstream {
  private:
   bool is_edge() const { return !relay_tier_; }
   std::uint32_t parent_tier() const;
+  std::unique_ptr<Summary> make_policy() const;
   void choose_precision(std::uint64_t wanted);
   void narrow();
   void sync_summary();
@@ -75,20 +72,20 @@ class Upstream {
   FlowTable& flows_;
   BatchSink& sink_;
   const std::uint32_t relay_tier_;  ///< Zero at an edge.
-  const std::unique_ptr<summary::MergedSummary> summary_;
-  flow::SublaneSet sublanes_ = 0;
+  bool floods_ = false;
+  summary::SwitchingSummary summary_;
   StreamReceivers receivers_;
   Uplinks uplinks_{flows_, summary(), receivers_};
   std::uint32_t membership_size_ = 0;
   flow::FenceNumber requested_ = 0, sent_ = 0;
-  Linger fence_linger_{flows_.context.settings[setting::linger]};
+  Linger fence_linger_{flows_.context.settings[setting::linger], /*saved_up=*/60};
   Instant next_sync_slice_;
   /// An edge's fences that are in flight, with when each was sent.
   std::deque<std::pair<flow::FenceNumber, Instant>> fences_in_flight_;
-  Duration last_fence_took_{};
-  Instant last_fence_passed_at_;
   FloodPolicy flood_policy_;
   FloodPolicy::Totals totals_;
+  Duration last_fence_took_{};
+  Instant last_fence_passed_at_;
   Narrowing narrowing_;
   Instant last_narrowing_slice_;
   std::vector<flow::LowWatermark> low_watermarks_;
