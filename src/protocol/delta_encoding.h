@@ -10,8 +10,10 @@
 //   shape      varint length, and the event up to its first cell (weir/event.h)
 //   values     the rest of the event
 
+#include <string>
+
+#include "base/same_bytes.h"
 #include "protocol/publication.h"
-#include "protocol/string_numbers.h"
 #include "weir/event.h"
 
 namespace weir::wire {
@@ -24,14 +26,9 @@ struct DictionaryIds {
 };
 
 /// Assigns ids to the publishers and shapes of events. Whoever writes runs owns one, and uses it for all its encoders.
+/// A name or a shape gets a new id whenever another came between, so a run may repeat it needlessly.
 class Dictionary {
  public:
-  /// A name or a shape gets a new id whenever another came between, so a run may repeat it needlessly.
-  Dictionary() : Dictionary(StringNumbers::Memory::last) {}
-  /// Equal names and shapes get equal ids until forget_if_many() is called. A needless repeat would tell a client
-  /// that its broker had fetched an event in between, for some other tenant's filter.
-  static Dictionary for_clients() { return Dictionary(StringNumbers::Memory::all); }
-
   const DictionaryIds& of(const Publication& next) {
     note_publisher(next.publisher);
     note_shape(EventView(next.event).shape());
@@ -39,21 +36,42 @@ class Dictionary {
   }
   /// The ids of the last event. A caller that knows what has changed notes only that, and then calls this.
   const DictionaryIds& last() const { return dictionary_ids_; }
-  void note_publisher(Bytes name) { dictionary_ids_.publisher = publishers_.number_of(name); }
+  void note_publisher(Bytes name) { note(name, publisher_, dictionary_ids_.publisher); }
   void note_shape(Bytes shape) {
-    dictionary_ids_.shape = shapes_.number_of(shape);
+    note(shape, shape_, dictionary_ids_.shape);
     dictionary_ids_.shape_bytes = shape.size();
-  }
-  void forget_if_many() {
-    publishers_.forget_if_large();
-    shapes_.forget_if_large();
   }
 
  private:
-  explicit Dictionary(StringNumbers::Memory memory) : publishers_(memory), shapes_(memory) {}
+  static void note(Bytes next, std::string& last, std::uint64_t& id) {
+    if (id != 0 && next == last) return;
+    last = next;
+    ++id;
+  }
 
-  StringNumbers publishers_, shapes_;
+  std::string publisher_, shape_;
   DictionaryIds dictionary_ids_;
+};
+
+/// Turns a Dictionary's ids into ones that change only when one reader's publisher or shape really does. A needless
+/// repeat would tell a client that its broker had fetched an event in between, for some other tenant's filter.
+class ExactIds {
+ public:
+  /// The bytes of `next` must last until the next call.
+  const DictionaryIds& of(const Publication& next, const DictionaryIds& given) {
+    const Bytes shape(next.event.data(), given.shape_bytes);
+    if (given.publisher != given_.publisher) exact_.publisher += !same_bytes(next.publisher, publisher_);
+    if (given.shape != given_.shape) exact_.shape += shape != shape_;
+    exact_.shape_bytes = given.shape_bytes;
+    given_ = given;
+    publisher_ = next.publisher;
+    shape_ = shape;
+    return exact_;
+  }
+
+ private:
+  DictionaryIds given_, exact_{1, 1};
+  Bytes publisher_, shape_;
 };
 
 /// Writes one run. All the ids that it is given must come from one Dictionary.

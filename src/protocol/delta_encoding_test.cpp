@@ -17,14 +17,16 @@ struct Sample {
 /// The run that a client gets, from a broker that also handles the unwanted events or does not.
 std::string run_for_client(const std::vector<Sample>& samples, bool handles_unwanted) {
   Buffer out;
-  Dictionary dictionary = Dictionary::for_clients();
+  Dictionary dictionary;
+  ExactIds exact;
   DeltaEncoder delta_encoder;
   for (const Sample& sample : samples) {
     if (!sample.is_wanted && !handles_unwanted) continue;
     const Publication publication{sample.publisher, sample.number, sample.event.bytes()};
     const DictionaryIds& dictionary_ids = dictionary.of(publication);
     if (sample.is_wanted)
-      out.commit_to(delta_encoder.write(out.room(DeltaEncoder::most_bytes(publication)), publication, dictionary_ids));
+      out.commit_to(delta_encoder.write(out.room(DeltaEncoder::most_bytes(publication)), publication,
+                                        exact.of(publication, dictionary_ids)));
   }
   return std::string(out.view());
 }
@@ -50,19 +52,6 @@ TEST(DeltaEncoder, WritesTheWantedEventsWholeAndShowsNothingOfThoseBetween) {
     EXPECT_EQ(std::string(read.shape).append(read.values), sample.event.bytes());
   }
   EXPECT_TRUE(in.empty());
-}
-
-TEST(StringNumbers, NeverGivesOneNumberToTwoStringsEvenAfterForgetting) {
-  StringNumbers numbers(StringNumbers::Memory::all);
-  const std::uint64_t first = numbers.number_of("first");
-  std::uint64_t highest = first;
-  for (int count = 0; count < 20'000; ++count) {
-    const std::uint64_t number = numbers.number_of(std::to_string(count));
-    ASSERT_GT(number, std::exchange(highest, number));
-  }
-  EXPECT_EQ(numbers.number_of("first"), first);
-  numbers.forget_if_large();
-  EXPECT_GT(numbers.number_of("first"), highest);
 }
 
 }  // namespace

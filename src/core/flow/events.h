@@ -74,24 +74,10 @@ inline bool is_well_formed(const Batch& batch) { return count_events(batch).has_
 /// The decoded events of any number of batches. The list owns their bytes.
 class EventList {
  public:
-  EventList() = default;
-  /// For events that will be written to clients. See Dictionary::for_clients().
-  static EventList for_clients() {
-    EventList list;
-    list.dictionary_ = wire::Dictionary::for_clients();
-    return list;
-  }
-
   /// Adds the batch's events, except duplicates, which are those at or before `from`. The batch must be well formed.
   /// Only `take` of its events are looked at, after the first `skip`.
   void add(const Batch& batch, std::size_t skip = 0, std::size_t take = UINT32_MAX);
   void clear() {
-    clear_within_run();
-    dictionary_.forget_if_many();
-  }
-  /// Like clear(), but keeps the dictionary's ids, so that the next events can continue the runs that are being written
-  /// to clients (see Dictionary).
-  void clear_within_run() {
     bytes_.clear();
     items_.clear();
   }

@@ -125,7 +125,7 @@ class CatchUp {
     struct Batch {
       flow::Stream stream = 0;
       Offset to = 0;
-      flow::EventList events = flow::EventList::for_clients();
+      flow::EventList events;
       std::size_t next = 0;
       LongSearchResults long_searches;
     } batch;

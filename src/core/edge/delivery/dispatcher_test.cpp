@@ -189,7 +189,7 @@ TEST_F(DispatcherTest, AReplayOfManyShortBatchesStillEndsTheTurn) {
   const wire::Publication publication{"publisher", head, event};
   flow::EventWriter writer;
   writer.add({head, publication, wire::Dictionary().of(publication)});
-  flow::EventList events = flow::EventList::for_clients();
+  flow::EventList events;
   events.add({.from = head - 1, .to = head, .events = writer.view()});
   const Offsets cursor{head - 1};
   LongSearchResults results;
@@ -212,7 +212,7 @@ TEST_F(DispatcherTest, OneFiltersSearchesOfALongStringAreSpreadOverTheTurnsOfARe
   const wire::Publication publication{"publisher", head, event};
   flow::EventWriter writer;
   writer.add({head, publication, wire::Dictionary().of(publication)});
-  flow::EventList events = flow::EventList::for_clients();
+  flow::EventList events;
   events.add({.from = head - 1, .to = head, .events = writer.view()});
   const Offsets cursor{head - 1};
   as_owner(session->progress).replayed = &cursor;

@@ -170,7 +170,7 @@ TEST_F(RoundTest, AReplayOnSeveralWorkersKeepsItsOrderAndItsLimitOnBytes) {
   const Offsets cursor{0};
   as_owner(session->progress).replayed = &cursor;
   as_owner(session->progress).sent = offset_vector_at({10});
-  flow::EventList events = flow::EventList::for_clients();
+  flow::EventList events;
   events.add({.to = 200, .events = events_with(std::vector<std::int64_t>(200)).view()});
   LongSearchResults results;
   std::vector<std::string> got, expected;

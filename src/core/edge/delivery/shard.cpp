@@ -57,22 +57,16 @@ std::size_t ShardEncoder::sort_by_connection(std::span<const Slice> slices, std:
   if (sorted_.size() < total) sorted_.resize(total);
 
   for (const Slice& slice : slices) {
-    Translation publishers, shapes;
+    // Each slice has its own dictionary, so this keeps their ids apart.
+    const std::uint64_t id_prefix = std::uint64_t(&slice - slices.data()) << 52;
     std::optional<std::uint32_t> last;
     for (const Match& match : slice.matches_of(index)) {
       if (std::exchange(last, match.event) != match.event) {
         flow::Event& event = events_.emplace_back(slice.events()[match.event]);
         prefetch(event.publication.event.data(), std::min<std::size_t>(event.publication.event.size(), 256));
         prefetch(event.publication.publisher.data());
-        wire::DictionaryIds& ids = event.dictionary_ids;
-        ids.publisher = publishers.of(ids.publisher, [&] {
-          dictionary_.note_publisher(event.publication.publisher);
-          return dictionary_.last().publisher;
-        });
-        ids.shape = shapes.of(ids.shape, [&] {
-          dictionary_.note_shape(event.publication.event.substr(0, ids.shape_bytes));
-          return dictionary_.last().shape;
-        });
+        event.dictionary_ids.publisher += id_prefix;
+        event.dictionary_ids.shape += id_prefix;
       }
       Match& placed = sorted_[ends_[match.connection]++];
       placed = match;
@@ -137,6 +131,7 @@ void ShardEncoder::encode(Matches matches, std::size_t share, std::size_t most_b
   const std::size_t start = out.size(), used_before = start + shard_->held_frames.size();
   std::optional<std::size_t> frame_start;
   wire::DeltaEncoder delta_encoder;
+  wire::ExactIds ids;
   std::uint64_t deliveries = 0;
   holding_.clear();
   while (!matches.empty()) {
@@ -159,7 +154,7 @@ void ShardEncoder::encode(Matches matches, std::size_t share, std::size_t most_b
       delta_encoder = {};
     }
     char* to = out.room(wire::DeltaEncoder::most_bytes(event.publication) + most_recipient_bytes(recipients.size()));
-    to = delta_encoder.write(to, event.publication, event.dictionary_ids);
+    to = delta_encoder.write(to, event.publication, ids.of(event.publication, event.dictionary_ids));
     out.commit_to(write_recipients(to, recipients, deliveries));
   }
   for (const Match& match : matches)
@@ -216,7 +211,6 @@ void ShardEncoder::clear() {
   connections_.clear();
   clear_for_next_round(events_);
   if (sorted_.size() * sizeof(Match) > kMostBytesKeptBetweenRounds) clear_for_next_round(sorted_);
-  dictionary_.forget_if_many();
 }
 
 void Shard::clear() {

@@ -40,20 +40,6 @@ class alignas(64) ShardEncoder {
  private:
   using Matches = std::span<Match>;
 
-  /// Translates the ids of one slice's dictionary to those of ours, and remembers a few.
-  class Translation {
-   public:
-    template <class LookUp>
-    std::uint64_t of(std::uint64_t id, LookUp look_up) {
-      auto& [from, to] = known_[id % known_.size()];
-      if (std::exchange(from, id) != id) to = look_up();
-      return to;
-    }
-
-   private:
-    std::array<std::pair<std::uint64_t, std::uint64_t>, 64> known_{};
-  };
-
   /// Returns how many matches there are.
   std::size_t sort_by_connection(std::span<const Slice> slices, std::size_t index);
   template <class Visit>
@@ -64,8 +50,7 @@ class alignas(64) ShardEncoder {
   Matches set_aside_held(Matches of_an_event);
   void hold(Session* session, const flow::Event& event, Matches in_force);
 
-  std::vector<flow::Event> events_;  ///< Those that have a match here. `sorted_` has indexes into this.
-  wire::Dictionary dictionary_ = wire::Dictionary::for_clients();
+  std::vector<flow::Event> events_;         ///< Those that have a match here. `sorted_` has indexes into this.
   std::vector<Match> sorted_;               ///< It may be longer than the matches are.
   std::vector<std::uint32_t> connections_;  ///< The slots of those that have a match, in the order of `sorted_`.
   std::vector<std::uint32_t> ends_;         ///< By slot, where its matches end. It is all zeros between rounds.

@@ -71,7 +71,7 @@ class alignas(64) Slice {
   template <class IsServed>
   void match(const Plan& plan, std::size_t first, Matcher& matcher, IsServed is_served);
 
-  flow::EventList decoded_ = flow::EventList::for_clients();
+  flow::EventList decoded_;
   const flow::EventList* events_ = &decoded_;
   std::vector<std::vector<Match>> matches_;  ///< By shard.
   MatchingCosts costs_;
