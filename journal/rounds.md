@@ -47,6 +47,7 @@ a quarter to a half of `heartbeat_timeout`, and the crash reporter has a timer a
 | What a round reads of a session is in a cache line that changes do not write | The same | 70 | 62 |
 | Rounds, together with compiling and indexing on workers | p99 of Tidewater on three brokers, *quiet*, three runs | 4,850-6,029 | 86-125 |
 | The same | p99 on nine, *quiet* | 80-96 | 70-131 |
+| An event's shape is compared with the connection's last, where all shapes had been interned in hash tables | Cores that the tables took on `listings`, whose events have many shapes, of the workers' 7.5 | 1.7 | The tables are gone; encoding is 0.4 in all |
 | Three slices for each thread, in place of one | Share of time that workers ran, on `adverts` beyond capacity, one run each | 33% | 42% |
 | Retention reviews its groups in different turns | Processor time of the longest regular turn, on nine and on three brokers | 5, 10 ms | About a quarter, by arithmetic |
 | Up to 16 rounds may wait, and housekeeping waits for the round | Share of a burst for which the loop was blocked, on three brokers | 25-30% | Not measured |
@@ -62,6 +63,7 @@ looking up the samples of `perf` in those (`experiments/long-turns.patch`). It w
 - **That dispatch would fall to 25 ns.** It is a third each for reading versions and sessions, sorting, and encoding, and all three wait for memory
   that another core wrote. Fetching versions and sessions at a fixed distance, the matches ahead of the sort, and the output for writing gained
   nothing: 75 and 67 ns without, 82 and 73 with (`experiments/round-prefetching.patch`).
+- **That interning shapes was cheap.** It was for Tidewater, which has one. Only a profile of another load showed it.
 - **That an equal share of a round's bytes for each shard was fair.** With small buffers a lone replaying session overflowed its shard's share in
   every attempt, and never caught up. The simulator showed it in 19 seeds of 100. A shard now gets the larger of an equal and a proportional share,
   and a replay ends at the first slice that has used up its bytes.
