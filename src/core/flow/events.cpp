@@ -1,6 +1,7 @@
 #include "core/flow/events.h"
 
 #include "base/check.h"
+#include "base/prefetch.h"
 
 namespace weir::flow {
 namespace {
@@ -35,7 +36,12 @@ std::optional<std::uint32_t> count_events(const Batch& batch) {
   wire::DeltaDecoder decoder;
   Offset room = batch.to;
   std::uint32_t count = 0;
+  // The bytes are often in another processor's cache, and each event's place is known only from the one before.
+  constexpr std::size_t kBytesAhead = 2048, kLineBytes = 64;
+  std::size_t prefetched = 0;
   for (Reader in(batch.events); !in.empty(); ++count) {
+    const std::size_t ahead = std::min(batch.events.size() - in.rest().size() + kBytesAhead, batch.events.size());
+    for (; prefetched < ahead; prefetched += kLineBytes) prefetch_line(batch.events.data() + prefetched);
     const Offset step = in.varint();
     if (step > room || !decoder.read_next(in) || is_out_of_proportion(decoder)) return std::nullopt;
     room -= step;

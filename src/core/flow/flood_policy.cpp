@@ -10,8 +10,11 @@ constexpr double kMatchForEachDoubling = 20;  ///< For an event, each time that 
 constexpr double kEncoding = 60;              ///< For an event that is selected.
 constexpr double kByte = 1.5;                 ///< Copied, encrypted, sent, decrypted and decoded.
 constexpr double kByteBetweenSites = 4;       ///< In addition.
-/// Replacing a member takes about a third of this here and at the parents, but on their loops, which are the scarcest.
-constexpr double kChange = 8000;
+/// A parent's matching holds up its loop and all its children, and the parent's own parent may have to match too.
+constexpr double kAtAParent = 1.5;
+/// Replacing a member, here and at each parent. It counts double, because it is done on their loops. Boxes absorb most
+/// changes, and unmerged terms few.
+constexpr double kMergedChange = 8000, kUnmergedChange = 28'000;
 
 /// What a good summary pulls for each event that is wanted.
 constexpr double kLeastPulledForEachWanted = 1.25;
@@ -67,8 +70,9 @@ double FloodPolicy::return_on_precision(double seconds, const Totals& sample, co
   // that a quiet spell does not leave the child flooding when the feed returns.
   const double changes_for_an_event = std::min(sample.added, sample.removed) / seconds / peak_feed_;
 
+  const double change = situation.is_merged ? kMergedChange : kUnmergedChange;
   const double saved = (1 - share) * (match + bytes * (kByte + situation.share_between_sites * kByteBetweenSites));
-  const double spent = match / situation.siblings + share * kEncoding + changes_for_an_event * kChange;
+  const double spent = kAtAParent * match / situation.siblings + share * kEncoding + changes_for_an_event * change;
   return saved / spent;
 }
 

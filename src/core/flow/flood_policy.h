@@ -29,6 +29,7 @@ class FloodPolicy {
     double share_between_sites = 0;
     /// False while events are not chosen by the summary alone, because it is being built or sent.
     bool is_settled = true;
+    bool is_merged = false;  ///< Whether its precise summary is boxes.
   };
   /// A sample needs both so long and so many events.
   struct Timing {

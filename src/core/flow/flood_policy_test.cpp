@@ -46,7 +46,7 @@ TEST_F(FloodPolicyTest, FloodsWhileMostOfTheFeedIsWanted) {
 TEST_F(FloodPolicyTest, FloodsWhenUpkeepCostsMoreThanItSaves) { EXPECT_EQ(run(10, {.changes = 100'000}), 10); }
 
 TEST_F(FloodPolicyTest, StaysAsItIsBetweenTheTwoThresholds) {
-  const Load between{.wanted = 0.5, .pulled = 0.625};
+  const Load between{.wanted = 0.32, .pulled = 0.4};
   EXPECT_EQ(run(60, between), 0);
   run(1, {.wanted = 1, .pulled = 1});
   EXPECT_EQ(run(60, between), 60);
@@ -70,7 +70,7 @@ TEST_F(FloodPolicyTest, WithNoEventsToJudgeByOnlyOneOfAFewSiblingsFloods) {
   EXPECT_EQ(run(10, {.feed = 0}), 0);
   situation.siblings = 3;
   EXPECT_EQ(run(10, {.feed = 0}), 10);
-  EXPECT_EQ(run(10, {.wanted = 0.01, .pulled = 0.02}), 0);
+  EXPECT_EQ(run(10, {.wanted = 0.01, .pulled = 0.02, .changes = 100}), 0);
 }
 
 TEST_F(FloodPolicyTest, NeverFloodsForNobody) {

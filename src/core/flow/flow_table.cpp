@@ -7,7 +7,9 @@
 namespace weir {
 
 void FlowTable::receive(Link from, flow::Batch batch) {
-  if (const auto count = flow::count_events(batch)) {
+  // What this broker sends itself has been checked or made here.
+  const bool is_counted = from == peers.self() && batch.count > 0;
+  if (const auto count = is_counted ? batch.count : flow::count_events(batch)) {
     batch.count = *count;
     return receive<flow::Batch>(from, batch);
   }

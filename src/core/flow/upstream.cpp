@@ -84,7 +84,8 @@ void Upstream::choose_precision(std::uint64_t wanted) {
                                            {.members = summary_.members(),
                                             .siblings = std::max<std::size_t>(siblings, 1),
                                             .share_between_sites = (1 - 1 / sites) / children_in_site,
-                                            .is_settled = !summary_.is_switching() && !uplinks_.are_syncing_summary()});
+                                            .is_settled = !summary_.is_switching() && !uplinks_.are_syncing_summary(),
+                                            .is_merged = !is_edge()});
   if (floods == floods_ || summary_.is_switching()) return;
   floods_ = floods;
   summary_.switch_to(make_policy());

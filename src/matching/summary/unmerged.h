@@ -81,9 +81,9 @@ class UnmergedSummary final : public Summary {
   ChangeTracker tracker_;
   Slots<Nodes> members_;
   Slots<Node> nodes_;
-  boost::unordered_flat_map<std::uint64_t, NodeId> by_hash_;
+  boost::unordered_flat_map<std::uint64_t, NodeId, KeyedHash> by_hash_;
   /// A coverer is listed under each value of its set, or under zero if it has none.
-  boost::unordered_flat_map<std::uint64_t, Nodes> coverers_;
+  boost::unordered_flat_map<std::uint64_t, Nodes, KeyedHash> coverers_;
 
   std::deque<NodeId> unneeded_;  ///< Entries that nobody needed when they were put here, oldest first.
   std::size_t overdue_ = 0;      ///< How many of those were there already when the last sweep began.

@@ -208,6 +208,7 @@ void Relay::forward(std::span<const flow::Batch> batches) {
 std::size_t Relay::forward(RelayChild& child, const flow::Batch& batch, std::size_t place) {
   Progress& progress = child.streams[batch.stream];
   Bytes events;
+  std::uint32_t count = 0;
   bool lost = false;
   if (progress.from != 0) {
     // Skip a congested child, so that it costs us no memory and the others no time. It will see the gap, and replay it.
@@ -219,6 +220,7 @@ std::size_t Relay::forward(RelayChild& child, const flow::Batch& batch, std::siz
     } else {
       const bool is_whole = downstream_.take(child, batch, place, progress.withheld);
       events = is_whole ? batch.events : child.events.view();
+      count = is_whole ? batch.count : child.events.count();
     }
   }
   for (const Child::PendingFence& fence : child.pending_fences) {
@@ -228,17 +230,17 @@ std::size_t Relay::forward(RelayChild& child, const flow::Batch& batch, std::siz
     if (progress.from == 0) progress.from = batch.to;
   }
   progress.has_unsent_progress = progress.from != 0;
-  if (!events.empty() || lost) send(child, batch.stream, events, lost);
+  if (!events.empty() || lost) send(child, batch.stream, events, count, lost);
   return events.size();
 }
 
-void Relay::send(RelayChild& child, flow::Stream stream, Bytes events, bool lost) {
+void Relay::send(RelayChild& child, flow::Stream stream, Bytes events, std::uint32_t count, bool lost) {
   Progress& progress = child.streams[stream];
   const Offset to = forwarded_to_[stream];
   // We send only a range that we have received, and only to a child whose first fence has passed.
   WEIR_CHECK(progress.from != 0 && progress.from <= to);
   WEIR_CHECK(child.streams[stream].is_wanted);
-  peers_.send(child.link, flow::Batch{child.flow, stream, progress.from, to, progress.marker, lost, events, 0,
+  peers_.send(child.link, flow::Batch{child.flow, stream, progress.from, to, progress.marker, lost, events, count,
                                       std::exchange(progress.withheld, 0)});
   child.events.clear();
   progress.from = to;

@@ -14,6 +14,8 @@ namespace {
 constexpr std::size_t kMostAdvertisedTerms = 256, kMostAdvertisedBytes = 1 << 20;
 /// Taking a frame is about as much work as taking this many bytes of events.
 constexpr std::size_t kBytesOfAFrame = 256;
+/// An entry costs two flushes, and a packet on every link from here to the edges. Those need not linger again.
+constexpr std::size_t kWritesForAnEntry = 25;
 
 const Error kOutOfSequence{Code::protocol_error, "events were sent out of sequence"};
 
@@ -421,7 +423,10 @@ void StreamWriter::work() {
   if (!replica_.is_congested() && !replica_.could_overrun_reserve(0)) uncongested_at_ = context_.clock.now;
   if (is_anybody_awaiting_room_ && !replica_.is_disk_nearly_full()) redirect_those_awaiting_room();
   if (!queue_.empty()) take_queued();
-  if (replica_.can_append()) append();
+  if (replica_.can_append() && (notes_.empty() || context_.clock.due(linger_.next()))) {
+    if (!notes_.empty()) linger_.on_batch(context_.clock.now, kWritesForAnEntry);
+    append();
+  }
   if (replica_.is_stuck_without_backup()) redirect_all();
   if (!paused_.empty()) resume_input();
   if (!is_accepting()) handovers_.on_outage(context_.clock.now);

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/linger.h"
 #include "core/cluster/settings.h"
 #include "core/log/append_queue.h"
 #include "core/transit/stream/handovers.h"
@@ -15,9 +16,9 @@ namespace weir {
 /// Appends publishers' events to a stream, and answers each once it is saved. The broker's Logs own one for each stream
 /// of which it is the primary, and destroy it when that ends.
 ///
-/// The events of one turn make one log entry, together with the notes that tell the PublisherTable whose requests they
-/// were. A name has at most one open channel. Back-pressure works by answering later: a publisher's frames wait in a
-/// queue, and its window soon stops it from sending more.
+/// The events of one turn, or of a few if it is busy, make one log entry, together with the notes that tell the
+/// PublisherTable whose requests they were. A name has at most one open channel. Back-pressure works by answering
+/// later: a publisher's frames wait in a queue, and its window soon stops it from sending more.
 class StreamWriter {
  public:
   StreamWriter(Context& context, Network& network, Replica& replica);
@@ -115,6 +116,7 @@ class StreamWriter {
   Buffer notes_, entry_;
   flow::EventWriter events_;
   wire::Dictionary dictionary_;
+  Linger linger_{context_.settings[setting::linger], /*saved_up=*/15};
   std::vector<std::pair<ChannelKey, std::uint64_t>> answers_;
 };
 
