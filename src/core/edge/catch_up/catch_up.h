@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "core/edge/catch_up/catch_up_buffer.h"
 #include "core/edge/catch_up/replay_costs.h"
@@ -41,6 +42,10 @@ class CatchUp {
   flow::FenceNumber fence_passed() const { return offsets_.passed(); }
   /// The session's stored filters have been through a fence. It becomes live if it is owed nothing, or else behind.
   void join(Session& session);
+  /// The same while that fence is held up on some stream. The session is replayed the others, and each of the rest once
+  /// the fence has passed there. Returns false, and does nothing, if it is owed no events, or the fence has passed
+  /// nowhere.
+  bool join_early(Session& session);
   void on_stopping(Session& session) { leave_replay_group(session); }
 
   // ---- Falling behind ----
@@ -67,6 +72,9 @@ class CatchUp {
   /// The client then has nothing from beyond those. Otherwise it returns null.
   OffsetVector check_barrier(Session& session, flow::FenceNumber fence);
 
+  /// A change batch is about to open at those offsets. The session keeps its place in its replay group.
+  void prepare_for_change(Session& session);
+
   // ---- Replaying ----
 
   /// Whether any session is waiting for a replay group.
@@ -78,6 +86,9 @@ class CatchUp {
   std::vector<const Replay*> replays_waiting_since(Instant then) const;
   /// Forms replay groups of the waiting sessions that are ready.
   void start_replays();
+  /// Forms one of the sessions that have just borrowed their filters. It needs no place, since it does not read the
+  /// edge's own index, and does not wait for their fence.
+  void start_replay_for_borrowers();
   /// Advances each replay group. Every live batch so far must have been delivered.
   void work();
 
@@ -88,6 +99,12 @@ class CatchUp {
     /// Up to here the catch-up buffer may lack what some member is owed.
     Offsets joined;
     std::vector<SessionRef> members;  ///< It still lists those that have left. See has().
+    /// Its members' records no longer say what they need, so it must go by the edge's summary.
+    bool has_changed_filters = false;
+    /// The latest fence of the members that joined early, and the streams that are not read until it has passed there.
+    flow::FenceNumber join_fence = 0;
+    std::set<flow::Stream> unfenced;
+    bool reads_before_fence = false;  ///< It reads those streams all the same, unfiltered, from their primaries.
     std::unique_ptr<Summary> summary;
     std::optional<EncodedSummary> encoded_summary;  ///< Set only if should_read_primaries().
     std::vector<std::unique_ptr<Replay>> replays;   ///< By stream. Null while it is not reading that log.
@@ -101,6 +118,8 @@ class CatchUp {
     Instant next_review = kNever;
     Offsets reviewed;
     ReplayCosts costs;
+    /// How many bytes of events it matches between two chances of a checkpoint. Many are quicker to match together.
+    std::size_t step_bytes = 0;
 
     /// The batch that is being delivered. One that is too much for a turn takes several, and `cursor` moves at its end.
     struct Batch {
@@ -116,6 +135,7 @@ class CatchUp {
     bool has_at_most(std::size_t filters) const;
     std::uint64_t bytes_of_filters() const;
     bool has_several_tenants() const;
+    BorrowedIndexes::Sources sources() const;
     std::unique_ptr<Summary> summarise(LoadMarker& marker) const;
     bool waits_on(flow::Stream stream) const { return barrier && cursor[stream] >= (*barrier)[stream]; }
     bool has(const SessionRef& session) const { return session->progress().replayed == &cursor; }
@@ -135,7 +155,7 @@ class CatchUp {
   void drop_costly_tenants(ReplayGroup& replay_group, const MatchingWork& before);
   void schedule_review(ReplayGroup& replay_group) const;
   bool holds_a_place(const ReplayGroup& replay_group, bool far) const;
-  /// Whether it is reading logs, and none of them has sent anything for a while.
+  /// Whether it is waiting for logs, and none of them has sent anything for a while.
   bool is_starved(const ReplayGroup& replay_group) const;
   void limit_starved_groups();
   void make_live(Session& session);
@@ -143,7 +163,10 @@ class CatchUp {
   /// Returns true if the connection's sessions keep their replay group, which waits for the client to read.
   bool pause_for(const ClientConnection& connection);
   void start(const OffsetVector& now, bool far);
+  /// Its members are the waiting sessions from `first` on.
+  ReplayGroup& form_group(std::vector<SessionRef>::iterator first, const Offsets& now, bool far);
   bool is_ready(const Session& session, const Offsets& now, bool far) const;
+  void note_fenced_streams(ReplayGroup& replay_group);
   void find_barrier(ReplayGroup& replay_group) const;
   bool has_reader_with_room(const ReplayGroup& replay_group) const;
   /// Returns false if the replay group is paused and must stay so.
@@ -154,9 +177,9 @@ class CatchUp {
   std::unique_ptr<Replay> replay_for(ReplayGroup& replay_group, flow::Stream stream, Offset until);
   /// Returns true if the replay group has caught up, or has no members left.
   bool advance(ReplayGroup& replay_group);
-  /// Returns true if it has no more to read of that log, for now.
-  bool read_log(ReplayGroup& replay_group, flow::Stream stream);
-  void read_catch_up_buffer(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget);
+  void read_streams(ReplayGroup& replay_group);
+  /// Delivers the stream's next batch, from its log or from the buffer. Returns false if it cannot just now.
+  bool read_batch(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget);
   void deliver(ReplayGroup& replay_group, const flow::Batch& batch);
   void deliver_slice(ReplayGroup& replay_group);
   /// Delivers the next few whole entries of the batch. Returns false if the turn's time ran out first.

@@ -30,9 +30,13 @@ class Dispatcher {
 
   // ---- Live events ----
 
-  void gather_live(const flow::Batch& batch) { gathered_.add(batch); }
+  void gather_live(const flow::Batch& batch);
   /// The batches for the next round.
-  const GatheredBatches& gathered() const { return gathered_; }
+  const GatheredBatches& gathered() const { return gathered_.front(); }
+  /// Whether that round has all that one may take.
+  bool is_next_round_full() const { return gathered_.size() > 1; }
+  /// So much has been gathered that a round must start before any more is.
+  bool is_full() const;
 
   void start_round();
   bool is_in_round() const { return state_ != State::between_rounds; }
@@ -48,8 +52,10 @@ class Dispatcher {
   // ---- Replays, between live rounds ----
 
   /// Call it before a replay group's deliveries in a turn. That group gets an equal share of the turn with the others
-  /// of `replay_groups`. `is_shared` says that it has sessions of several tenants.
-  void begin_replay(std::size_t replay_groups, bool is_shared);
+  /// of `replay_groups`. `is_shared` says that it has sessions of several tenants, and `sources` where their filters
+  /// are.
+  void begin_replay(std::size_t replay_groups, bool is_shared,
+                    BorrowedIndexes::Sources sources = BorrowedIndexes::kAll);
   /// Sends one stream's events, from the one with the index `first`, to the sessions whose `replayed` is `cursor`.
   /// It stops before the index `end`. Returns the index of the first that is left for a later call. The workers help
   /// if there are many.
@@ -62,8 +68,8 @@ class Dispatcher {
 
   /// Charges tenants for the matching since the last call, and starts the limits on it afresh.
   void charge_tenants();
-  /// Clears some retired versions away.
-  void sweep();
+  /// Has the index updated, and clears some retired versions away. If the next round is due, that may do the first.
+  void sweep(bool is_round_due = false);
 
   /// The session whose filter that worker is loading or running just now, or null. A signal handler on its thread may
   /// call this and progress().
@@ -90,9 +96,11 @@ class Dispatcher {
   Overflows overflows_;
   DeliveryWriter writer_;
 
-  GatheredBatches gathered_, in_round_;
+  std::deque<GatheredBatches> gathered_ =
+      std::deque<GatheredBatches>(1);  ///< For each coming round. All but the last are full.
+  GatheredBatches in_round_;
   State state_ = State::between_rounds;
-  bool was_complete_ = true;
+  bool was_complete_ = true, was_on_workers_ = false;
   RoundSizer live_sizer_, replay_sizer_;
 
   // Since charge_tenants().
@@ -103,6 +111,7 @@ class Dispatcher {
     bool is_shared = false;
     Work long_search_share = 0, work = 0;
     std::size_t bytes = 0;
+    BorrowedIndexes::Sources sources = BorrowedIndexes::kAll;
   } replay_limits_;
 
   Round round_{context_, filters_};  ///< Last, since its workers read the others.

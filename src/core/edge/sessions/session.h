@@ -10,6 +10,7 @@
 
 namespace weir {
 
+class BorrowedFilters;
 class CatchUp;
 class ChangePipeline;
 class Checkpoints;
@@ -70,6 +71,7 @@ struct alignas(64) Session {
     const Offsets* replayed = nullptr;  ///< The cursor of its replay group, while it is catching up.
     OffsetVector joined;                ///< The edge's summary has covered its filters from here on.
     Barrier barrier;
+    bool has_joined_early = false;  ///< Before its fence had passed on every stream, so `joined` is too low for some.
     bool is_ahead_of_sent = false;  ///< The client may also have some events beyond `sent`, up to the barrier.
     /// Its replay has sent it part of a batch of events, which `replayed` does not show.
     bool is_within_batch = false;
@@ -90,11 +92,13 @@ struct alignas(64) Session {
   OwnedBy<Overflows, bool> has_overflowed;
   /// It fell behind through searching long strings, so until it is live again its tenant shares no replay group.
   OwnedBy<Overflows, bool> needs_own_replay;
+  /// Which of the BorrowedIndexes serves it while its stored filters are being loaded, or zero.
+  OwnedBy<BorrowedFilters, std::uint8_t> borrows_from;
   /// The number of its record. It is zero unless the session is attached to its group.
   OwnedBy<SessionGroup, SessionTable::Number> number;
   /// How many replay groups it has had to leave for its tenant's costly filters, since it was last live.
   OwnedBy<CatchUp, std::uint32_t> replay_tier;
-  /// The fence that was requested when its stored filters had all been indexed. Zero until then.
+  /// The fence that was requested when its stored filters had all been indexed or borrowed. Zero until then.
   OwnedBy<FilterLoader, std::uint64_t> join_fence;
 
   // The second holds the rest of what a routine checkpoint touches.
@@ -126,7 +130,8 @@ struct alignas(64) Session {
 
   bool is_active() const { return state != State::ending && state != State::gone; }
   bool is_behind() const { return state == State::behind || state == State::catching_up; }
-  bool is_loaded() const { return join_fence() != 0; }
+  bool is_borrowing() const { return borrows_from() != 0; }
+  bool is_loaded() const { return join_fence() != 0 && !is_borrowing(); }
   /// False if it has had no filter since it was opened, in which case it cannot miss an event.
   bool may_be_owed_events() const { return logged() || batch_size(); }
   /// The session must be attached. This is too slow to call for every change, since it brings the table up to date.
