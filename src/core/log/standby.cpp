@@ -126,15 +126,19 @@ void Standby::found_log() {
            selector_.is_worth_leaving(context_.cluster.self, founder);
   };
   if (std::ranges::any_of(founders, is_faster)) return change_.drop_learner();
-  if (change_.has_learner() || !is_new ||
-      !context_.clock.due(
-          std::max(change_.next_invite(), state_.changed_at + position * context_.settings[setting::failback_delay])))
+  if (change_.has_learner() || !is_new) return;
+  // The founders take turns from when they could first act. If the directory was slow to answer, all their turns would
+  // otherwise have come at once.
+  known_new_at_ = std::min(known_new_at_, context_.clock.now);
+  const Instant first_turn = std::max(state_.changed_at, known_new_at_);
+  if (!context_.clock.due(
+          std::max(change_.next_invite(), first_turn + position * context_.settings[setting::failback_delay])))
     return;
   if (!local_log_.is_complete()) storage_.discard();  // Another founder had sent us part of its copy.
   if (local_log_.head() == 0) storage_.append(kFirstEntry, {});
   // Brokers start at slightly different times. Waiting for the right backup saves moving it later.
   if (position == 0 && choices.size() > 1 &&
-      context_.clock.now < state_.changed_at + context_.settings[setting::failback_delay])
+      context_.clock.now < first_turn + context_.settings[setting::failback_delay])
     return change_.add_learner(choices[1]);
   change_.add_replacement_as_learner();
 }

@@ -60,6 +60,7 @@ class Standby {
 
   SourceLock source_lock_;
   std::optional<std::uint64_t> refused_generation_;  ///< The `next_generation` of the last whose names we refused.
+  Instant known_new_at_ = kNever;                    ///< When the directory first said that the log has no placement.
 };
 
 }  // namespace weir
