@@ -1,6 +1,6 @@
 # Relays without agreement
 
-**Status: partly replaced.** Relays hold only soft state, so they fail over without etcd. That stands, but
+**Status: partly replaced.** Streams now [move by their cost](relays-follow-the-load.md). Relays hold only soft state, so they fail over without etcd. That stands, but
 [catching-up.md](catching-up.md) replaced the replays from primaries, and [failover.md](failover.md) the single stand-in for
 a failed relay.
 

@@ -1,6 +1,6 @@
 # What a broker tells its upstream
 
-**Status: partly replaced.** A broker sends upstream a few merged and padded ranges that cover its filters, in place of the
+**Status: partly replaced.** Only relays still merge: see [summary-precision.md](summary-precision.md). A broker sends upstream a few merged and padded ranges that cover its filters, in place of the
 filters themselves. That stands, but [changes.md](changes.md) and [shapes.md](shapes.md#summaries) replaced the amount of
 padding, the rate of narrowing and the size limits.
 

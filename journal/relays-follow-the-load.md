@@ -1,0 +1,49 @@
+# Relays follow the load
+
+**Decision.** A child routes each stream by itself. A relay that has too much work advises its own children to take its dearest streams
+elsewhere, and a relay whose stream has become cheap advises them to go back (`src/core/transit/relay/relay_load.h`). Nobody has to agree.
+Lanes remain only as the packed state, and sublanes are gone.
+
+## The problem
+
+On 80 machines, three relays in each site filled while the edges stood idle. Twelve lanes took one load's p99 from over 1,000 ms to 36
+([capacity.md](capacity.md)). But each relay holds every child's summary and a link to each, so twelve are a waste on a light load.
+
+## Options
+
+None but the last was built.
+
+| Option | Why not |
+|---|---|
+| One broker in each site publishes an assignment | It needs a leader, reports of load, and versions, all for soft state |
+| Every child packs streams by weights that the primaries announce | One weight that changes can reshuffle the others, and a primary does not know what its stream costs a relay |
+| Always many relays | On Tidewater with 80 brokers about half of a relay's work is links and updates, which every relay repeats |
+| **Each relay sheds its own load** | Chosen. Children that disagree cost only bandwidth |
+
+## How it works
+
+A stream's *spread* is 0 while it shares its lane's relay, and otherwise the number of relays that it has to itself: 1, 2, 4 and so on, while each
+keeps three children. The layout names those relays, so children that get the same advice meet at the same broker. Doubling the spread leaves half of the children
+where they are.
+
+A stream's cost is the relay's measured time in matching it, and an estimate for the bytes that it sends. Above a quarter of a core, which leaves room for a
+threefold burst, the relay sheds its dearest streams until the rest fit. A stream goes back once it has been so cheap for 12 s that its whole lane would
+fit twice over, so nothing moves under a steady load. A child that starts later asks the lane's relay. That relay sees a stream which few of its children
+want, and sends them after the others.
+
+A move is the same as a return from a failover: the new relay is sent the summary slowly, and both carry the stream for a moment.
+`tests/model/move.pml` checks that a change which passes through one relay is not undone by the other. It holds in 5.7 million states, and each of four
+shortcuts breaks it. The simulator moves streams in about one seed in five.
+
+## What is not known
+
+- It has not been run on real machines, and one machine cannot show a gain: there, more relays only add work.
+- The target is chosen by position, not by its load. A site with no more brokers than lanes never spreads.
+- A move takes about 6 s with a summary of 25,000 entries, so it follows a day's load and not a burst.
+- The cost leaves out what a relay pays for each child and each update, because moving a stream does not lessen that.
+
+## Joining batches at a relay
+
+With no timer at all, a relay sent each child a frame for every batch of every stream: about two events a frame on Tidewater, each with the names again.
+It now joins a stream's batches for as long as [the batching rule](../src/base/linger.h) allows for its number of children. A relay whose children all flood forwards
+at once. This was measured only together with rarer fences, on a saturated machine: 22.3 and 21.1 cores before, 21.4 after, which is within the noise.
