@@ -165,6 +165,20 @@ class SessionTable : public StateMachine {
   std::uint64_t turnover() const { return current().turnover_; }
   std::uint64_t bytes_applied() const { return bytes_applied_; }
 
+  /// Writes some of the session's filters, from the id `first` on. Returns the id to go on from, if any are left.
+  static std::optional<wire::SubscriptionId> restate_filters(Buffer& out, const Session& session,
+                                                             wire::SubscriptionId first);
+
+  /// What the table shares with a WarmBackup.
+  struct Tap {
+    Buffer entries;           ///< The table appends each entry that it applies.
+    bool is_warming = false;  ///< The WarmBackup will soon be better prepared for a handover.
+  };
+  /// It lasts for as long as the caller keeps it, or until the next call.
+  void set_tap(const std::shared_ptr<Tap>& tap) { tap_ = tap; }
+  bool has_tap(const Tap& tap) const { return tap_.lock().get() == &tap; }
+  bool is_warming() const override { return !tap_.expired() && tap_.lock()->is_warming; }
+
   std::unique_ptr<StateMachine> make_empty() const override { return std::make_unique<SessionTable>(); }
   bool can_read(Bytes entry) const override;
   bool adds_a_name(Bytes entry) const override;
@@ -181,9 +195,6 @@ class SessionTable : public StateMachine {
 
   /// Writes the notes that rebuild all of a session except its filters.
   static void restate(Buffer& out, const Session& session);
-  /// Writes some of its filters, from the id `first` on. Returns the id to go on from, if any are left.
-  static std::optional<wire::SubscriptionId> restate_filters(Buffer& out, const Session& session,
-                                                             wire::SubscriptionId first);
   const SessionTable& current() const;
   void finish_job();
   void read_and_clear(Buffer& notes);
@@ -208,6 +219,7 @@ class SessionTable : public StateMachine {
   void apply(Session& session, const Erased&);
 
   Buffer unread_;
+  std::weak_ptr<Tap> tap_;
   std::uint64_t bytes_applied_ = 0;
 
   // A job has these to itself.

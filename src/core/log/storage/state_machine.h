@@ -34,6 +34,8 @@ class StateMachine {
   /// Whether applying the entry would add a publisher or a session. The entry may be malformed.
   virtual bool adds_a_name(Bytes /*entry*/) const { return false; }
   virtual void apply(Offset offset, Bytes entry) = 0;
+  /// Whether this broker would take the log over much more quickly a little later. A planned handover then waits.
+  virtual bool is_warming() const { return false; }
   /// It is called in every turn, while nobody holds a reference into the state. A worker may then apply entries.
   virtual void work(Workers&) {}
   /// The entry that stands in the log's history for one that no copy can supply. It is empty if there can be none.
