@@ -48,6 +48,8 @@ class Outbox {
   /// The highest number that any broker may have seen.
   std::uint64_t ever_sent() const { return ever_sent_; }
   bool has_requests() const { return !requests_.empty(); }
+  /// The bytes of request answered() + 1.
+  Bytes first_bytes() const { return bodies_.view().substr(0, requests_.front().bytes); }
   bool awaits_broker() const { return ever_sent_ > answered_; }
   const Request& request(std::uint64_t number) const { return requests_[number - answered_ - 1]; }
 

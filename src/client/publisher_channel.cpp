@@ -11,7 +11,11 @@ PublisherChannel::PublisherChannel(PublisherOptions options, Identity identity, 
       advertisement_(std::move(options.advertisement)),
       sequence_(std::move(options.sequence)),
       is_standby_(options.is_standby),
-      on_answer_(std::move(options.on_answer)) {}
+      on_answer_(std::move(options.on_answer)) {
+  if (!is_standby_) return;
+  // If it is malformed, the broker ends the channel before any event is answered.
+  if (Result<Filter> parsed = Filter::parse(advertisement_)) standby_advertisement_ = std::move(*parsed);
+}
 
 Queued PublisherChannel::publish(Bytes event, Tag tag) {
   if (room() != Queued::yes) return room();
@@ -38,7 +42,9 @@ void PublisherChannel::complete_local_refusals() {
   Channel::complete_local_refusals();
   while (!search.ever_opened && !sequence_.empty() && listening() && outbox_.has_requests() &&
          last_sequence_.covers(outbox_.request(1).id)) {
-    give_answer(outbox_.withdraw(), 0, Code::duplicate, {});
+    const bool is_advertised = standby_advertisement_.accepts(Reader(outbox_.first_bytes()).sized_bytes());
+    give_answer(outbox_.withdraw(), 0, is_advertised ? Code::duplicate : Code::outside_advertisement,
+                is_advertised ? Bytes() : "the event does not satisfy the publisher's advertisement");
     Channel::complete_local_refusals();
   }
 }

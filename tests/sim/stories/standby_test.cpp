@@ -101,6 +101,16 @@ TEST_F(Standby, NeverDisplacesAnIdleHolderThatCannotBeProbed) {
   expect_every_tick_once();
 }
 
+TEST_F(Standby, ABadEventIsRefusedWhateverItsNumber) {
+  start_holder();
+  tick_for(50ms);
+  Publisher& standby = app_near("a3").publisher("feed", topic_is("tick"), Sequencing::standby);
+  const Publication& bad = standby.publish({.topic = "tock", .sequence = 1});
+  EXPECT_EQ(answered(standby.publish({.topic = "tick", .sequence = 2})).code, Code::duplicate);
+  EXPECT_EQ(bad.code, Code::outside_advertisement);
+  EXPECT_FALSE(standby.opened());
+}
+
 TEST_F(Standby, TakesOverFromAKilledHolder) {
   Publisher& holder = start_holder();
   Publisher& standby = start(Sequencing::standby);
