@@ -31,3 +31,8 @@ last *saved* number, and the library answers what lies below that by itself. An 
 
 Half a second for a holder to reconnect is a judgement. It makes a takeover from a killed process slower than the 50 to 82 ms of an ordinary Open, and saves a living holder whose connection was reset.
 A program that knows that the holder is dead can open without `standby`, and the sequence still protects it.
+
+## Checks
+
+The simulator's seeds have no such publisher, so they were run once with every publisher given a sequence, and made a standby whenever no other process had its name. That found that a standby called an
+event outside its advertisement a duplicate. The library now checks that, and 400 seeds then passed. When the table was made to forget the number, the checker `sequence` failed the stories, as it should.
