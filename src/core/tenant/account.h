@@ -21,14 +21,15 @@ struct Account {
   Usage here;       ///< As last counted, and raised for all that has been allowed since.
   Usage elsewhere;  ///< At all other brokers, a moment ago.
   RateLimiter changes, publishing;
-  RateLimiter matching,
-      loading;  ///< Of this broker's time: for matching its filters, and for compiling and indexing them.
+  RateLimiter matching;  ///< Of this broker's time for matching its filters.
+  /// Of this broker's time for compiling and indexing its filters, and for compiling its advertisements.
+  TimeMeter loading, advertising;
+  RecentWork recent_work;  ///< Of both those kinds. See SharedTime.
   /// Its filters have made every session here fall behind, so until then its work in replays is charged to `matching`.
   Instant pays_for_replays_until;
   double shares_matching_with = 1;  ///< Until then, it earns time for matching so many times more slowly.
   Instant matching_charged_at;      ///< When that slowing was last applied.
   Work prepaid_for_replays = 0;     ///< What it has already been charged for events that were left to a replay.
-  RateLimiter advertising;  ///< Of this broker's time for compiling its advertisements, at the rate of `loading`.
   /// Both use the quota of lookups. They are separate so that a backlog of new names cannot slow the tenant's failover.
   RateLimiter lookups, placement_reads;
   RateLimiter reopening;                 ///< Of names that are held here. Other brokers are not told of it.

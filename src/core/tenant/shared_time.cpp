@@ -13,37 +13,19 @@ constexpr Duration kMostDebt = 1s;
 
 }  // namespace
 
-void SharedTime::charge(Account& account, RateLimiter Account::*meter, Duration work, Instant now) {
+void SharedTime::charge(Account& account, TimeMeter Account::*meter, Duration work, Instant now) {
   if (work == 0s) return;
-  fade(now);
-  recent_total_ += work;
-  recent_most_ = std::max(recent_most_, recent_[&account] += work);
-  const bool is_crowded = together_.allowed_at(kBurst) > now;
+  const std::int64_t second = now.time_since_epoch() / 1s;
+  const Duration own = account.recent_work.set(second, account.recent_work.at(second) + work);
+  const Duration total = total_.set(second, total_.at(second) + work);
+  const Duration busiest = busiest_.set(second, std::max(busiest_.at(second), own));
+  const bool is_contended = together_.allowed_at(kBurst) > now;
   if (together_.allowed_at(kBurst + kMostDebt) <= now) together_.charge(2 * work, now);
   // Tenants count in proportion to the busiest, so that many light ones do not cut the share of a single heavy one.
-  const double busy_tenants = is_crowded ? double(recent_total_ / 1ns) / double(recent_most_ / 1ns) : 1;
-  RateLimiter& limiter = account.*meter;
-  double& slowdown = slowdowns_[&limiter];
-  slowdown = limiter.allowed_at() > now ? std::max(slowdown, busy_tenants) : busy_tenants;
+  const double busy_tenants = is_contended ? double(total / 1ns) / double(busiest / 1ns) : 1;
+  TimeMeter& limiter = account.*meter;
+  limiter.slowdown = limiter.allowed_at() > now ? std::max(limiter.slowdown, busy_tenants) : busy_tenants;
   limiter.charge(Account::price_of_work(Work(double(work / 1ns) * busy_tenants)), now);
-}
-
-double SharedTime::slowdown_of(const RateLimiter& limiter) const {
-  const auto found = slowdowns_.find(&limiter);
-  return found == slowdowns_.end() ? 1 : found->second;
-}
-
-void SharedTime::fade(Instant now) {
-  if (now < next_fading_) return;
-  const auto halvings = std::min<Duration::rep>(1 + (now - next_fading_) / 1s, 62);
-  next_fading_ = now + 1s;
-  recent_total_ = recent_most_ = {};
-  for (auto& [account, work] : recent_) {
-    work /= Duration::rep{1} << halvings;
-    recent_total_ += work;
-    recent_most_ = std::max(recent_most_, work);
-  }
-  std::erase_if(recent_, [](const auto& entry) { return entry.second == 0s; });
 }
 
 }  // namespace weir

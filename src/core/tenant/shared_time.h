@@ -1,12 +1,31 @@
 #pragma once
 
-#include <map>
-
 #include "core/tenant/rate_limiter.h"
 
 namespace weir {
 
 struct Account;
+
+/// A tenant's share of a broker's time for one class of work.
+struct TimeMeter : RateLimiter {
+  /// How many times as long as usual the present wait is, because other tenants are busy.
+  double slowdown = 1;
+};
+
+/// An amount of work that is halved in every second.
+class RecentWork {
+ public:
+  /// `second` never falls.
+  Duration at(std::int64_t second) const { return work_ / (Duration::rep{1} << std::min<std::int64_t>(second - second_, 62)); }
+  Duration set(std::int64_t second, Duration work) {
+    second_ = second;
+    return work_ = work;
+  }
+
+ private:
+  Duration work_{};
+  std::int64_t second_ = 0;
+};
 
 /// Limits the time that all tenants together take at one broker for compiling and indexing. Accounts owns it.
 ///
@@ -16,19 +35,11 @@ struct Account;
 class SharedTime {
  public:
   /// Charges one of the tenant's limiters for so much of the broker's time.
-  void charge(Account& account, RateLimiter Account::*meter, Duration work, Instant now);
-  /// How many times as long as usual the present wait for this limiter is, because other tenants are busy. At least 1.
-  double slowdown_of(const RateLimiter& limiter) const;
+  void charge(Account& account, TimeMeter Account::*meter, Duration work, Instant now);
 
  private:
-  /// Halves the recent work for each second that has passed.
-  void fade(Instant now);
-
   RateLimiter together_;
-  std::map<const Account*, Duration> recent_;
-  Duration recent_total_{}, recent_most_{};
-  Instant next_fading_;
-  std::map<const RateLimiter*, double> slowdowns_;
+  RecentWork total_, busiest_;
 };
 
 }  // namespace weir

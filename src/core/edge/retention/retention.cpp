@@ -235,9 +235,9 @@ bool Retention::is_waiting_for_its_share(const Session& session, const GroupStat
   const bool is_joining = session.state == Session::State::joining;
   const bool holds_back = is_joining || (session.batch_size() && (session.is_behind() || !session.logged()));
   if (!session.account || !holds_back) return false;
-  const RateLimiter& limiter = session.account->loading;
+  const TimeMeter& limiter = session.account->loading;
   if (limiter.allowed_at() <= state.began) return false;
-  session_state.rounds_waited += 1 / context_.tenants.accounts.shared_time.slowdown_of(limiter);
+  session_state.rounds_waited += 1 / limiter.slowdown;
   if (session_state.rounds_waited < 1) return false;
   session_state.rounds_waited -= 1;
   return true;
