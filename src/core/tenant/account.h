@@ -78,6 +78,8 @@ inline const std::string& tenant_of(const Account* account) {
 /// Every tenant's account, by name. Tenancy owns it, and it is empty in a cluster without security. No account is ever
 /// removed, so pointers to them stay valid.
 struct Accounts : std::map<std::string, Account, std::less<>> {
+  Accounts() = default;
+
   Account* named(std::string_view tenant) {
     const auto found = find(tenant);
     return found == end() ? nullptr : &found->second;

@@ -16,7 +16,9 @@ struct TimeMeter : RateLimiter {
 class RecentWork {
  public:
   /// `second` never falls.
-  Duration at(std::int64_t second) const { return work_ / (Duration::rep{1} << std::min<std::int64_t>(second - second_, 62)); }
+  Duration at(std::int64_t second) const {
+    return work_ / (Duration::rep{1} << std::min<std::int64_t>(second - second_, 62));
+  }
   Duration set(std::int64_t second, Duration work) {
     second_ = second;
     return work_ = work;
