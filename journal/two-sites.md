@@ -51,8 +51,25 @@ differs by a quarter and 2 ms. The same margin makes 16 and 18 ms equal, so C's 
   | One site | 7.3, 9.7 | 22.5, 24.6 | 37, 41 | 51, 54 |
   | Two sites | 16.9, 13.3 | 33.8, 27.6 | 42, 36 | 100, 90 |
 
+- The same load and distances, with site A frozen for 7 s and then woken (`--freeze 0`), one run each on a busy machine. A is the worst to lose, since it holds half of every stream.
+  Nothing was wrong in either. The return is not free: all of A's groups go home in the same two seconds.
+
+  | Brokers | Longest delay | p99 while A is away | Worst second's p99 as it returns | Afterwards |
+  |--:|--:|--:|--:|--:|
+  | 9 | 1.5 s | 46-50 ms | 803 ms | 22-33 ms |
+  | 30 | 3.4 s | 86-117 ms | 885 ms | 31-42 ms |
+
 - `weir_sim --sites` passed 2,499 of its first 2,500 seeds. In the other, a drain had left two sites in service, and no set of witnesses survives the loss of either.
   The round now requires three, and `weir status` says what a loss would cost with two.
 
 **Not done.** Logs that go home after a site returns are not paced, beyond the order in which a broker sends snapshots. Status does not check that
 the remaining sites have room for the lost one's sessions.
+
+## An outage with copies in one site
+
+A session that resumed got nothing until its fence had passed on every stream. That fence only shows from where the *live* flow covers the session's filters,
+and it does so stream by stream. So after one `heartbeat_timeout` the session joins without it. Its replay group reads each stream once the fence has passed there,
+from the log up to that point, and the session stays behind until all have. Joining at once was not tried: in an ordinary failover it would split one shared replay into many.
+
+A change must still wait, since nobody can tell a dead stream from one that is cut off and acknowledging. The edge now says so, in two optional fields of a
+heartbeat. A new frame would have needed a new version of the client protocol, and a field of `Answered` would have been on every change's path.

@@ -1,6 +1,8 @@
 #include "tests/sim/run/plan.h"
 
+#include "core/broker/clients/settings.h"
 #include "core/cluster/settings.h"
+#include "core/edge/backup/settings.h"
 #include "core/edge/sessions/settings.h"
 #include "core/flow/settings.h"
 #include "core/log/journal/space_budget.h"
@@ -52,6 +54,7 @@ Settings draw_settings(World& world) {
       random("session_limit").percent(10) ? random("session_limit").scaled(300ms, 3s) : kNoTimeLimit;
 
   settings[setting::flood_sample_events] = random("flood_sample_events").one_of({1u, 1u, 10u, 4000u});
+  if (random("relay_work").percent(70)) settings[setting::relay_work] = random("relay_work").scaled(10ns, 30us);
   settings[setting::relay_fanout] = random("relay_fanout").one_of({0, 2, 2, 3, 3, 40, 40});
 
   const auto shrink = [&](std::string_view name, std::uint64_t& bytes, std::int64_t least) {
@@ -67,6 +70,8 @@ Settings draw_settings(World& world) {
   shrink("hold_bytes", settings[setting::hold_bytes], 128);
   shrink("catch_up_buffer_bytes", settings[setting::catch_up_buffer_bytes], 512);
   shrink("replay_cache_bytes", settings[setting::replay_cache_bytes], 256);
+  if (random("session_imbalance").percent(25)) settings[setting::session_imbalance] = 1;
+  if (random("warm_backup_bytes").percent(60)) settings[setting::warm_backup_bytes] = 0;
   settings[setting::memory_limit] = 1 << 30;
   // A match counts as 30 ns and checks are sampled every 20 us, so turns run out of time at all sorts of places.
   if (random("matching_per_turn").percent(30))
@@ -135,7 +140,8 @@ Duration least_fault_for_expiry(const ClusterPlan& plan) {
 std::string describe(const ClusterPlan& plan) {
   const Settings& s = plan.settings;
   return fmt::format(
-      "brokers {}, copies {}, {} streams, {} lanes, {} groups each, floods by {} events, fan-out {}; silence {:.3}s, "
+      "brokers {}, copies {}, {} streams, {} lanes, {} groups each, summaries judged by {} events, fan-out {}; silence "
+      "{:.3}s, "
       "settle "
       "{:.3}s, "
       "session limit {:.3}s; bytes: retention {}, disk {}, index {}, segment {}, cache {}, unsaved {}, "

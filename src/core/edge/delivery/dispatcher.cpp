@@ -1,6 +1,7 @@
 #include "core/edge/delivery/dispatcher.h"
 
 #include "base/check.h"
+#include "core/cluster/settings.h"
 #include "core/edge/sessions/metrics.h"
 #include "core/edge/sessions/settings.h"
 
@@ -43,14 +44,30 @@ Dispatcher::Outcome Dispatcher::collect(MatchingCosts& costs, RoundSizer& sizer)
   return outcome;
 }
 
+void Dispatcher::gather_live(const flow::Batch& batch) {
+  constexpr std::size_t kChunksForEachThread = 2, kMostChunks = 8;
+  gathered_.back().add(batch, context_.clock.now);
+  const std::size_t chunks = std::min(kChunksForEachThread * context_.workers.count(), kMostChunks);
+  if (gathered_.back().bytes() > chunks * context_.settings[setting::chunk_bytes]) gathered_.emplace_back();
+}
+
+/// A burst waits here, so that the broker's other roles go on meanwhile. Without workers they would gain nothing.
+bool Dispatcher::is_full() const {
+  constexpr std::size_t kMostRoundsWaiting = 16;
+  return gathered_.size() > (context_.workers.count() > 1 ? kMostRoundsWaiting : 1);
+}
+
 void Dispatcher::start_round() {
   WEIR_CHECK(state_ == State::between_rounds && in_round_.empty());
-  if (gathered_.events() == 0) {
-    gathered_.clear();
+  std::swap(gathered_.front(), in_round_);
+  if (is_next_round_full()) gathered_.pop_front();
+  if (in_round_.events() == 0) {
+    was_on_workers_ = false;
+    filters_.drop_update_for_round();
+    in_round_.clear();
     state_ = State::written;
     return;
   }
-  std::swap(gathered_, in_round_);
   state_ = State::started;
   const Workers& workers = context_.workers;
   const RoundSizer::Size size = live_sizer_.size_of(in_round_.events(), workers.count() - 1, workers.least_part());
@@ -62,7 +79,9 @@ void Dispatcher::start_round() {
                                  .work_limit = left_of(limit, live_time_),
                                  .long_search_share = per_turn / LongSearchShares::kShares},
                          .most_matches = 2 * per_turn / kWorkOfAMatch / size.slices};
-  round_.start(plan, 0, in_round_.events(), size, bytes_per_round());
+  was_on_workers_ = !size.is_inline;
+  if (size.is_inline) filters_.drop_update_for_round();
+  round_.start(plan, 0, in_round_.events(), size, bytes_per_round(), filters_.take_update_for_round());
 }
 
 void Dispatcher::write_round() {
@@ -84,7 +103,7 @@ bool Dispatcher::finish_round() {
   return std::exchange(was_complete_, true);
 }
 
-void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared) {
+void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared, BorrowedIndexes::Sources sources) {
   const Work per_turn = context_.settings[setting::matching_per_turn] / 1ns;
   MatchingCosts& costs = charges_.replays();
   costs.long_searches.clear();
@@ -93,7 +112,8 @@ void Dispatcher::begin_replay(std::size_t replay_groups, bool is_shared) {
   replay_limits_ = {.is_shared = is_shared,
                     .long_search_share = std::max<Work>(per_turn / 8 / replay_groups, 1),
                     .work = costs.work.total() + (sweeper_.is_clearing_for_a_shed_tenant() ? 0 : work),
-                    .bytes = replay_bytes_ + bytes_per_round() / 4 / replay_groups};
+                    .bytes = replay_bytes_ + bytes_per_round() / 4 / replay_groups,
+                    .sources = sources};
 }
 
 std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::size_t first, flow::Stream stream,
@@ -107,7 +127,8 @@ std::size_t Dispatcher::deliver_replayed(const flow::EventList& events, std::siz
                          .results = &results,
                          .is_shared = replay_limits_.is_shared,
                          .must_match_one = costs.work.total() <= replay_limits_.work + kMostWorkBeyondLimit,
-                         .most_work_of_a_tenant = charges_.most_work_of_a_replay()};
+                         .most_work_of_a_tenant = charges_.most_work_of_a_replay(),
+                         .sources = replay_limits_.sources};
   for (end = std::min(end, events.size()); first < end; replay.must_match_one = false) {
     const Work work = left_of(replay_limits_.work, costs.work.total());
     // The work of slices after one that stops early is wasted, so a round takes only what should fit with ease.
@@ -136,9 +157,9 @@ void Dispatcher::charge_tenants() {
   live_time_ = replay_bytes_ = 0;
 }
 
-void Dispatcher::sweep() {
+void Dispatcher::sweep(bool is_round_due) {
   WEIR_CHECK(!is_in_round());
-  sweeper_.sweep(charges_.take_time());
+  sweeper_.sweep(charges_.take_time(), is_round_due && was_on_workers_ && gathered().events() > 0);
 }
 
 }  // namespace weir
