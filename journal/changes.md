@@ -1,7 +1,7 @@
 # What a change costs
 
 **Status: stands.** Filter changes are processed in batches at every stage, and summaries are narrowed less often, which cut
-a change's cost from 24 to about 15 µs.
+a change's cost from 24 to about 15 µs. [Much of that has since moved to workers](changes-on-workers.md).
 
 **Decision.** Nothing about a change is done alone. Each stage waits for its neighbours and then follows their pointers
 side by side, and what is only kept for later (the registry) is not looked at until a few hundred have gathered.
