@@ -14,7 +14,7 @@ Dispatcher::Dispatcher(Context& context, Network& network, Summary& summary)
     : context_(context), filters_(summary, context.workers), writer_(context, network, overflows_) {}
 
 const Session* Dispatcher::session_at_work(std::size_t worker) const {
-  if (const auto loading = filters_.load_marker(worker).subject()) return (*loading)->is_active() ? *loading : nullptr;
+  if (const auto loading = filters_.load_marker(worker).subject()) return *loading;
   return round_.matcher(worker).session_at_work();
 }
 

@@ -103,14 +103,28 @@ void CrashGuard::on_load_ended(Session& session, bool is_finished) {
   session.group->write(SessionTable::LoadAttempts{session.number(), std::move(*earlier)});
 }
 
-Suspect CrashGuard::describe(const SessionGroup& group, Bytes session) const {
+void CrashGuard::update_suspects() {
   const Membership& membership = context_.cluster.membership;
-  Suspect suspect{{.cluster = membership.identity,
-                   .from = context_.cluster.self,
-                   .session = session,
-                   .incarnation = peers_.incarnation()}};
-  if (const BrokerId backup = group.log().placement().backup; membership.has(backup))
-    suspect.failover_target_address = membership[backup].peer_address;
+  for (const auto& [id, group] : sessions_.groups()) {
+    const BrokerId backup = group.log().placement().backup;
+    const Bytes address = membership.has(backup) ? Bytes(membership[backup].peer_address) : Bytes();
+    GroupSuspect& published = sessions_.suspect_of(id);
+    if (const Suspect* last = published; last && last->failover_target_address == address) continue;
+    const auto [found, is_new] = suspects_.try_emplace(std::string(address));
+    if (is_new) {
+      found->second = {
+          {.cluster = membership.identity, .from = context_.cluster.self, .incarnation = peers_.incarnation()},
+          found->first};
+    }
+    published = &found->second;
+  }
+}
+
+std::optional<Suspect> CrashGuard::describe(const Session& session) {
+  const Suspect* const of_its_group = *session.group_suspect;
+  if (!of_its_group) return std::nullopt;
+  Suspect suspect = *of_its_group;
+  suspect.report.session = session.name;
   return suspect;
 }
 

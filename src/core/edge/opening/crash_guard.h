@@ -27,8 +27,10 @@ class CrashGuard {
   /// The broker has survived the attempt. Unless the attempt was finished, the earlier failures still count.
   void on_load_ended(Session& session, bool is_finished);
 
-  /// What to tell the session's next edge if this broker dies in one of its filters. A signal handler may call this.
-  Suspect describe(const SessionGroup& group, Bytes session) const;
+  /// Notes where each group's crash reports must go. Call it in each turn, before any filter is run.
+  void update_suspects();
+  /// A signal handler on any thread may call this.
+  static std::optional<Suspect> describe(const Session& session);
   void on_crash_report(const CrashReport& report);
   /// Logs each report whose session belongs to a group that this broker now leads.
   void log_crash_reports();
@@ -54,6 +56,7 @@ class CrashGuard {
   Peers& peers_;
   SessionRegistry& sessions_;
   Quarantine quarantine_;
+  std::map<std::string, Suspect> suspects_;     ///< By the address of a backup. See GroupSuspect.
   std::map<SessionKey, Instant> under_review_;  ///< The sessions with evidence against them, and since when.
 };
 

@@ -21,6 +21,11 @@ class FilterTable;
 class Overflows;
 class SessionGroup;
 struct ClientConnection;
+struct Suspect;
+
+/// What a crash report says of any session of one group. A signal handler on any thread may read it, so what it points
+/// at never changes, and both last as long as the edge. It is null until the CrashGuard has set it.
+using GroupSuspect = std::atomic<const Suspect*>;
 
 /// A session while a client has it open at this edge. Its durable state is a SessionTable::Session, called its record.
 ///
@@ -119,6 +124,7 @@ struct alignas(64) Session {
   OwnedBy<CatchUp, Progress> progress;
   OwnedBy<DeliveryWriter, Buffer> held;  ///< Whole frames of deliveries.
   std::string name;                      ///< A copy of the name in its record, which a signal handler cannot read.
+  const GroupSuspect* group_suspect = nullptr;
   /// While the log says that the session is being loaded here, these are the unfinished attempts before this one.
   OwnedBy<CrashGuard, std::optional<std::vector<Incarnation>>> earlier_loads;
 

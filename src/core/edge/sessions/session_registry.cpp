@@ -108,6 +108,7 @@ Session& SessionRegistry::add(SessionGroup& group, ChannelKey channel_key, std::
   session->connection = &connection;
   session->connection_slot = connection.slot;
   session->group = &group;
+  session->group_suspect = &suspect_of(group.id());
   session->account = tenants_.accounts.owner_of(name);
   session->name = name;
   connection.sessions.edit()[channel_key.channel] = session;
