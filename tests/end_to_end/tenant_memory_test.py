@@ -32,9 +32,9 @@ class TenantMemory(LoadTest):
         sets = (", ".join(str(next(unused)) for _ in range(values)) for _ in range(filters))
         return [f"{ALTERNATIVES} AND x IN ({each})" for each in sets]
 
-    def check_the_charge(self, filters, values):
+    def check_the_charge(self, selectors):
         self.start()
-        self.assert_all_acknowledged(subscribe_all(self.hoarder, self.selectors(filters, values)))
+        self.assert_all_acknowledged(subscribe_all(self.hoarder, selectors))
         listing = lambda: json.loads(weir("tenant", "list", "--json", "--server", self.server).stdout)["tenants"]
         charge = lambda: next(tenant["used"]["filter_bytes"] for tenant in listing() if tenant["name"] == "hoarder")
         wait_until(lambda: self.growth() > 30 * MIB, "the filters to show in the readings")
@@ -44,10 +44,15 @@ class TenantMemory(LoadTest):
         wait_until(lambda: self.growth() < taken / 4, "the memory to come back")
 
     def test_large_sets_of_new_values_take_no_more_than_their_charge(self):
-        self.check_the_charge(40, 1000)
+        self.check_the_charge(self.selectors(64, 1000))
 
     def test_nor_do_small_ones(self):
-        self.check_the_charge(200, 20)
+        self.check_the_charge(self.selectors(200, 20))
+
+    def test_nor_do_filters_that_share_their_values_and_cannot_be_merged(self):
+        values = ", ".join(str(value) for value in range(200))
+        bands = (f"y BETWEEN {10 * number} AND {10 * number + 1}" for number in range(560))
+        self.check_the_charge([f"{ALTERNATIVES} AND x IN ({values}) AND {band}" for band in bands])
 
     def test_a_light_tenant_is_not_shed_for_the_memory_of_one_that_has_been(self):
         self.start("--set", "memory_limit=64MiB")
