@@ -1,0 +1,235 @@
+// The methods of weir.Native, over weir/c.h. Text crosses as UTF-8 in byte arrays, since JNI's own encoding differs.
+
+#include <weir/c.h>
+
+#include <bit>
+#include <cerrno>
+#include <cstring>
+#include <string>
+#include <vector>
+
+#include "weir_Native.h"
+
+namespace {
+
+JavaVM* vm;
+jmethodID on_checkpoint, on_unreachable, on_event, on_answer, on_status, on_ended;
+
+/// The calling thread's way into Java. A client's thread is attached by its first callback, until it ends.
+struct Attachment {
+  Attachment() {
+    if (vm->GetEnv(reinterpret_cast<void**>(&env), JNI_VERSION_10) == JNI_OK) return;
+    JavaVMAttachArgs thread{JNI_VERSION_10, const_cast<char*>("weir-client"), nullptr};
+    if (vm->AttachCurrentThreadAsDaemon(reinterpret_cast<void**>(&env), &thread) != JNI_OK) std::abort();
+    is_clients = true;
+  }
+  ~Attachment() {
+    if (is_clients) vm->DetachCurrentThread();
+  }
+
+  JNIEnv* env = nullptr;
+  bool is_clients = false;
+};
+thread_local Attachment attachment;
+
+/// A Java array that is passed to a callback. A client's thread never returns to Java, which would drop the reference.
+template <class Array>
+struct Local {
+  ~Local() { attachment.env->DeleteLocalRef(array); }
+  Array array;
+};
+
+jbyteArray to_java(JNIEnv* env, weir_bytes bytes) {
+  if (env->ExceptionCheck()) return nullptr;
+  jbyteArray array = env->NewByteArray(bytes.size);
+  if (array) env->SetByteArrayRegion(array, 0, bytes.size, reinterpret_cast<const jbyte*>(bytes.data));
+  return array;
+}
+
+jlongArray to_java(JNIEnv* env, const jlong* numbers, std::size_t count) {
+  if (env->ExceptionCheck()) return nullptr;
+  jlongArray array = env->NewLongArray(count);
+  if (array) env->SetLongArrayRegion(array, 0, count, numbers);
+  return array;
+}
+
+Local<jbyteArray> local(weir_bytes bytes) { return {to_java(attachment.env, bytes)}; }
+Local<jbyteArray> local_unless_empty(weir_bytes bytes) { return {bytes.size ? to_java(attachment.env, bytes) : nullptr}; }
+
+/// A copy of a Java array.
+class Text {
+ public:
+  Text(JNIEnv* env, jbyteArray array) : text_(env->GetArrayLength(array), '\0') {
+    env->GetByteArrayRegion(array, 0, text_.size(), reinterpret_cast<jbyte*>(text_.data()));
+  }
+  operator weir_bytes() const { return {text_.data(), text_.size()}; }
+
+  // A part of it is named as weir.Event says.
+  weir_bytes part(jlong span) const { return {text_.data() + (span >> 32), static_cast<std::uint32_t>(span)}; }
+  jlong span(weir_bytes part) const { return part.size ? (part.data - text_.data()) << 32 | part.size : 0; }
+
+ private:
+  std::string text_;
+};
+
+struct Listener {
+  jobject object;
+  std::string publisher;  ///< Of the last delivery. It is passed again only when it changes.
+};
+
+weir_context context_for(JNIEnv* env, jobject object) {
+  return {new Listener{env->NewGlobalRef(object)}, [](void* data) {
+            attachment.env->DeleteGlobalRef(static_cast<Listener*>(data)->object);
+            delete static_cast<Listener*>(data);
+          }};
+}
+
+/// The Java side catches all that the application throws. If the JVM cannot even make the call, as when its heap is
+/// full, then going on would confirm an event that nobody saw.
+template <class... Arguments>
+void call(void* listener, jmethodID method, Arguments... arguments) {
+  JNIEnv* const env = attachment.env;
+  if (!env->ExceptionCheck()) env->CallVoidMethod(static_cast<Listener*>(listener)->object, method, arguments...);
+  if (!env->ExceptionCheck()) return;
+  env->ExceptionDescribe();
+  env->FatalError("a callback of the Weir client could not be made");
+}
+
+void deliver(void* data, const weir_delivery* delivery) {
+  std::string& last = static_cast<Listener*>(data)->publisher;
+  const std::string_view publisher(delivery->publisher.data, delivery->publisher.size);
+  const bool is_new = publisher != last;
+  if (is_new) last = publisher;
+  const Local<jlongArray> ids{to_java(attachment.env, delivery->subscriptions, delivery->subscription_count)};
+  call(data, on_event, local_unless_empty(is_new ? delivery->publisher : weir_bytes{}).array, jlong(delivery->number),
+       local(delivery->event).array, ids.array);
+}
+
+void answer(void* data, weir_outcome outcome, weir_bytes publisher, std::uint64_t number) {
+  call(data, on_answer, local_unless_empty(outcome.code).array, local_unless_empty(outcome.message).array,
+       local_unless_empty(publisher).array, jlong(number));
+}
+
+void tell_status(void* data, const weir_status* status) {
+  call(data, on_status, jboolean(status->connected), jboolean(status->resumed), local(status->broker).array,
+       local(status->reason).array);
+}
+
+void tell_end(void* data, weir_outcome outcome) {
+  call(data, on_ended, local(outcome.code).array, local(outcome.message).array);
+}
+
+weir_client* client_of(jlong handle) { return std::bit_cast<weir_client*>(handle); }
+weir_channel* channel_of(jlong handle) { return std::bit_cast<weir_channel*>(handle); }
+
+}  // namespace
+
+extern "C" JNIEXPORT jint JNI_OnLoad(JavaVM* loader, void*) {
+  vm = loader;
+  JNIEnv* const env = attachment.env;
+  const jclass client = env->FindClass("weir/Client"), channel = env->FindClass("weir/Channel");
+  on_checkpoint = env->GetMethodID(client, "onCheckpoint", "(J)V");
+  on_unreachable = env->GetMethodID(client, "onUnreachable", "([B[B)V");
+  on_answer = env->GetMethodID(channel, "onAnswer", "([B[B[BJ)V");
+  on_status = env->GetMethodID(channel, "onStatus", "(ZZ[B[B)V");
+  on_ended = env->GetMethodID(channel, "onEnded", "([B[B)V");
+  on_event = env->GetMethodID(env->FindClass("weir/Session"), "onEvent", "([BJ[B[J)V");
+  return JNI_VERSION_10;
+}
+
+jboolean Java_weir_Native_isClientsThread(JNIEnv*, jclass) { return attachment.is_clients; }
+
+jlong Java_weir_Native_newClient(JNIEnv* env, jclass, jobject listener, jbyteArray servers, jbyteArray credential,
+                                 jbyteArray ca) {
+  const Text texts[] = {{env, servers}, {env, credential}, {env, ca}};
+  weir_client_options options{texts[0], texts[1], texts[2], context_for(env, listener)};
+  options.on_checkpoint = [](void* data, std::uint64_t checkpoint) { call(data, on_checkpoint, jlong(checkpoint)); };
+  options.on_unreachable = [](void* data, weir_bytes address, weir_bytes reason) {
+    call(data, on_unreachable, local(address).array, local(reason).array);
+  };
+  weir_client* const client = weir_client_new(&options);
+  if (const int error = errno; !client)
+    env->ThrowNew(env->FindClass("java/lang/IllegalStateException"), std::strerror(error));
+  return std::bit_cast<jlong>(client);
+}
+
+void Java_weir_Native_freeClient(JNIEnv*, jclass, jlong client) { weir_client_free(client_of(client)); }
+
+void Java_weir_Native_confirm(JNIEnv*, jclass, jlong client, jlong checkpoint) {
+  weir_confirm(client_of(client), checkpoint);
+}
+
+jbyteArray Java_weir_Native_deleteSession(JNIEnv* env, jclass, jlong client, jbyteArray name, jlong timeout_ms) {
+  std::string failure;
+  const auto note = [](void* data, weir_outcome outcome) {
+    if (outcome.code.size == 0) return;
+    auto& text = *static_cast<std::string*>(data);
+    text.append(outcome.code.data, outcome.code.size).append(" ").append(outcome.message.data, outcome.message.size);
+  };
+  weir_delete_session(client_of(client), Text(env, name), timeout_ms, note, &failure);
+  return to_java(env, {failure.data(), failure.size()});
+}
+
+jlong Java_weir_Native_newPublisher(JNIEnv* env, jclass, jlong client, jobject listener, jbyteArray name,
+                                    jbyteArray advertisement) {
+  const Text texts[] = {{env, name}, {env, advertisement}};
+  const weir_channel_options options{.name = texts[0], .advertisement = texts[1], .context = context_for(env, listener),
+                                     .on_answer = answer, .on_status = tell_status, .on_ended = tell_end};
+  return std::bit_cast<jlong>(weir_publisher_new(client_of(client), &options));
+}
+
+jlong Java_weir_Native_newSession(JNIEnv* env, jclass, jlong client, jobject listener, jbyteArray name, jint mode,
+                                  jboolean accept_gap) {
+  const Text text(env, name);
+  const weir_channel_options options{.name = text, .mode = weir_open_mode(mode), .accept_gap = accept_gap != 0,
+                                     .context = context_for(env, listener), .on_event = deliver, .on_answer = answer,
+                                     .on_status = tell_status, .on_ended = tell_end};
+  return std::bit_cast<jlong>(weir_session_new(client_of(client), &options));
+}
+
+jbyteArray Java_weir_Native_name(JNIEnv* env, jclass, jlong channel) {
+  return to_java(env, weir_channel_name(channel_of(channel)));
+}
+
+void Java_weir_Native_close(JNIEnv*, jclass, jlong channel) { weir_channel_close(channel_of(channel)); }
+void Java_weir_Native_free(JNIEnv*, jclass, jlong channel) { weir_channel_free(channel_of(channel)); }
+void Java_weir_Native_erase(JNIEnv*, jclass, jlong session) { weir_erase(channel_of(session)); }
+
+jint Java_weir_Native_change(JNIEnv* env, jclass, jlong session, jint op, jlong id, jbyteArray filter) {
+  return weir_change(channel_of(session), weir_change_op(op), id, Text(env, filter));
+}
+
+jint Java_weir_Native_publish(JNIEnv* env, jclass, jlong publisher, jbyteArray bytes, jlongArray given) {
+  const Text text(env, bytes);
+  std::vector<jlong> layout(env->GetArrayLength(given));
+  env->GetLongArrayRegion(given, 0, layout.size(), layout.data());
+  std::vector<weir_attribute> attributes(layout.size() / 3);
+  const jlong* row = layout.data();
+  for (weir_attribute& attribute : attributes) {
+    attribute = {text.part(row[0]), weir_type(row[1])};
+    if (attribute.type == WEIR_STRING) attribute.value.string = text.part(row[2]);
+    if (attribute.type == WEIR_INTEGER) attribute.value.integer = row[2];
+    if (attribute.type == WEIR_REAL) attribute.value.real = std::bit_cast<double>(row[2]);
+    if (attribute.type == WEIR_BOOLEAN) attribute.value.boolean = row[2] != 0;
+    row += 3;
+  }
+  return weir_publish(channel_of(publisher), attributes.data(), attributes.size(), text.part(layout.back()));
+}
+
+jlongArray Java_weir_Native_layout(JNIEnv* env, jclass, jbyteArray event) {
+  const Text text(env, event);
+  weir_attribute attributes[WEIR_MAX_ATTRIBUTES];
+  weir_bytes payload;
+  const std::size_t count = weir_read_event(text, attributes, WEIR_MAX_ATTRIBUTES, &payload);
+  jlong layout[3 * WEIR_MAX_ATTRIBUTES + 1], *row = layout;
+  for (const weir_attribute* attribute = attributes; attribute < attributes + count; ++attribute, row += 3) {
+    row[0] = text.span(attribute->name);
+    row[1] = attribute->type;
+    if (attribute->type == WEIR_STRING) row[2] = text.span(attribute->value.string);
+    if (attribute->type == WEIR_INTEGER) row[2] = attribute->value.integer;
+    if (attribute->type == WEIR_REAL) row[2] = std::bit_cast<jlong>(attribute->value.real);
+    if (attribute->type == WEIR_BOOLEAN) row[2] = attribute->value.boolean;
+  }
+  *row = text.span(payload);
+  return to_java(env, layout, 3 * count + 1);
+}

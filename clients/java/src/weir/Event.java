@@ -1,0 +1,161 @@
+package weir;
+
+import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Named attributes and an opaque payload. An attribute is a String, a Long, a Double or a Boolean. It is immutable. */
+public final class Event {
+    private static final int STRING = 0, INTEGER = 1, REAL = 2, BOOLEAN = 3;
+
+    private final byte[] bytes;
+    /**
+     * Three numbers for each attribute, which are its name, type and value, and then the payload. Text is given as its
+     * offset in the bytes, shifted left by 32, and its length. A delivered event has none until it is read.
+     */
+    private volatile long[] layout;
+
+    Event(byte[] encoded) {
+        bytes = encoded;
+    }
+
+    /** {@return a builder of one event} */
+    public static Builder builder() {
+        return new Builder();
+    }
+
+    /** {@return the attribute of that name, or null if it is absent} */
+    public Object get(String name) {
+        byte[] wanted = name.getBytes(StandardCharsets.UTF_8);
+        long[] rows = layout();
+        for (int row = 0; row + 1 < rows.length; row += 3) {
+            if (Arrays.equals(bytes, start(rows[row]), end(rows[row]), wanted, 0, wanted.length)) {
+                return value(rows[row + 1], rows[row + 2]);
+            }
+        }
+        return null;
+    }
+
+    /** {@return all attributes, in the order in which they were set} */
+    public Map<String, Object> attributes() {
+        Map<String, Object> all = new LinkedHashMap<>();
+        long[] rows = layout();
+        for (int row = 0; row + 1 < rows.length; row += 3) all.put(text(rows[row]), value(rows[row + 1], rows[row + 2]));
+        return Collections.unmodifiableMap(all);
+    }
+
+    /** {@return a copy of the payload} */
+    public byte[] payload() {
+        long[] rows = layout();
+        return Arrays.copyOfRange(bytes, start(rows[rows.length - 1]), end(rows[rows.length - 1]));
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Event event && attributes().equals(event.attributes())
+            && Arrays.equals(payload(), event.payload());
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * attributes().hashCode() + Arrays.hashCode(payload());
+    }
+
+    @Override
+    public String toString() {
+        return attributes().toString();
+    }
+
+    int publishOn(long publisher) {
+        return Native.publish(publisher, bytes, layout());
+    }
+
+    private long[] layout() {
+        if (layout == null) layout = Native.layout(bytes);
+        return layout;
+    }
+
+    private Object value(long type, long value) {
+        return switch ((int) type) {
+            case STRING -> text(value);
+            case INTEGER -> value;
+            case REAL -> Double.longBitsToDouble(value);
+            default -> value != 0;
+        };
+    }
+
+    private String text(long span) {
+        return new String(bytes, start(span), (int) span, StandardCharsets.UTF_8);
+    }
+
+    private static int start(long span) {
+        return (int) (span >> 32);
+    }
+
+    private static int end(long span) {
+        return start(span) + (int) span;
+    }
+
+    /** Collects attributes. An event that breaks a limit, repeats a name or holds NaN is refused when it is published. */
+    public static final class Builder {
+        private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(128);
+        private long[] rows = new long[24];
+        private int used;
+        private long payload;
+
+        private Builder() {}
+
+        /** Sets a string, unless it is null, which means absent. */
+        public Builder set(String name, String value) {
+            return value == null ? this : add(name, STRING, append(Utf8.encode(value)));
+        }
+
+        /** Sets an integer. */
+        public Builder set(String name, long value) {
+            return add(name, INTEGER, value);
+        }
+
+        /** Sets a floating-point number. */
+        public Builder set(String name, double value) {
+            return add(name, REAL, Double.doubleToRawLongBits(value));
+        }
+
+        /** Sets a boolean. */
+        public Builder set(String name, boolean value) {
+            return add(name, BOOLEAN, value ? 1 : 0);
+        }
+
+        /** Sets the payload, which no filter sees. */
+        public Builder payload(byte[] value) {
+            payload = append(value);
+            return this;
+        }
+
+        /** {@return the event} */
+        public Event build() {
+            Event event = new Event(bytes.toByteArray());
+            long[] layout = Arrays.copyOf(rows, used + 1);
+            layout[used] = payload;
+            event.layout = layout;
+            return event;
+        }
+
+        private Builder add(String name, int type, long value) {
+            long span = append(Utf8.encode(name));
+            if (used == rows.length) rows = Arrays.copyOf(rows, 2 * used);
+            rows[used++] = span;
+            rows[used++] = type;
+            rows[used++] = value;
+            return this;
+        }
+
+        private long append(byte[] part) {
+            long span = (long) bytes.size() << 32 | part.length;
+            bytes.writeBytes(part);
+            return span;
+        }
+    }
+}

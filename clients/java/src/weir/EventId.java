@@ -1,0 +1,14 @@
+package weir;
+
+/**
+ * Names an event. Its text is {@code publisher:number}.
+ *
+ * @param publisher the publisher's name, or in a secure cluster the pseudonym that others see
+ * @param number rises with each event of that publisher
+ */
+public record EventId(String publisher, long number) {
+    @Override
+    public String toString() {
+        return publisher + ":" + Long.toUnsignedString(number);
+    }
+}

@@ -1,0 +1,59 @@
+package weir;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A named source of events, which every subscriber sees in the order published. */
+public final class Publisher extends Channel<EventId> {
+    private Publisher(Builder options) {
+        super(options.client, options.statusListener);
+    }
+
+    /**
+     * Queues an event. It waits only if very many are unanswered.
+     *
+     * @return the event's ID once it is saved. It fails with {@link WeirException.Refused} if the event will never be
+     *     delivered, and with {@link WeirException.Ended} if that is not known.
+     */
+    public CompletableFuture<EventId> publish(Event event) {
+        return request(event::publishOn);
+    }
+
+    @Override
+    EventId valueOfAnswer(byte[] publisher, long number) {
+        return new EventId(Utf8.decode(publisher), number);
+    }
+
+    /** The options of a publisher. */
+    public static final class Builder {
+        private final Client client;
+        private final byte[] name;
+        private byte[] advertisement = {};
+        private Consumer<Status> statusListener = status -> {};
+
+        Builder(Client client, String name) {
+            this.client = client;
+            this.name = Utf8.encode(name);
+        }
+
+        /** Sets a filter that all its events must satisfy, or they are refused. */
+        public Builder advertisement(String filter) {
+            advertisement = Utf8.encode(filter);
+            return this;
+        }
+
+        /** Sets who is told when it connects or is disconnected. */
+        public Builder onStatus(Consumer<Status> listener) {
+            statusListener = Objects.requireNonNull(listener);
+            return this;
+        }
+
+        /** {@return the publisher, without waiting for a broker} */
+        public Publisher open() {
+            Publisher publisher = new Publisher(this);
+            client.open(publisher, handle -> Native.newPublisher(handle, publisher, name, advertisement));
+            return publisher;
+        }
+    }
+}

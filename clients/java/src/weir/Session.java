@@ -1,0 +1,126 @@
+package weir;
+
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * A subscriber. One with a name outlives the process, with its subscriptions and the events that it has yet to receive.
+ *
+ * <p>An event is handled when the handler returns. If the handler throws, the session is abandoned, and its next process
+ * gets that event again. A change's future completes at the exact point among the deliveries where it takes effect. It
+ * fails with {@link WeirException.Refused} if the subscription is as it was.
+ */
+public final class Session extends Channel<Void> {
+    /** Whether a named session is expected to exist already. */
+    public enum Mode {
+        /** Resumes it if it exists, and otherwise creates it. */
+        CREATE_OR_RESUME,
+        /** Ends with {@code session_exists} if it exists. */
+        CREATE,
+        /** Ends with {@code no_such_session} unless it exists. */
+        RESUME
+    }
+
+    private final Consumer<Delivery> handler;
+    private String lastPublisher;
+
+    private Session(Builder options, Consumer<Delivery> handler) {
+        super(options.client, options.statusListener);
+        this.handler = Objects.requireNonNull(handler);
+    }
+
+    /** Adds a subscription, under an id that the application chooses. */
+    public CompletableFuture<Void> subscribe(long id, String filter) {
+        return change(Native.SUBSCRIBE, id, filter);
+    }
+
+    /** Swaps a subscription's filter, with no gap and no overlap. */
+    public CompletableFuture<Void> modify(long id, String filter) {
+        return change(Native.MODIFY, id, filter);
+    }
+
+    /** Subscribes, or modifies if a resumed session has that id already. */
+    public CompletableFuture<Void> ensure(long id, String filter) {
+        return change(Native.ENSURE, id, filter);
+    }
+
+    /** Removes a subscription. */
+    public CompletableFuture<Void> unsubscribe(long id) {
+        return change(Native.UNSUBSCRIBE, id, "");
+    }
+
+    /**
+     * Stops delivering at once, and deletes the session from the brokers.
+     *
+     * @return what {@link #ended()} does
+     */
+    public CompletableFuture<Void> erase() {
+        return beginClosing(Native::erase);
+    }
+
+    /** {@return the text as a string literal, for use in a filter} */
+    public static String quote(String text) {
+        return "'" + text.replace("'", "''") + "'";
+    }
+
+    @Override
+    Void valueOfAnswer(byte[] publisher, long number) {
+        return null;
+    }
+
+    private CompletableFuture<Void> change(int op, long id, String filter) {
+        byte[] text = Utf8.encode(filter);
+        return request(handle -> Native.change(handle, op, id, text));
+    }
+
+    /** The native library calls this. The publisher is null if it is the same as the last event's. */
+    private void onEvent(byte[] publisher, long number, byte[] event, long[] subscriptions) {
+        try {
+            if (publisher != null) lastPublisher = Utf8.decode(publisher);
+            if (hasEnded()) return;
+            handler.accept(new Delivery(this, new EventId(lastPublisher, number), new Event(event), subscriptions));
+        } catch (Throwable thrown) {
+            fail(thrown);
+        }
+    }
+
+    /** The options of a session. */
+    public static final class Builder {
+        private final Client client;
+        private final byte[] name;
+        private Mode mode = Mode.CREATE_OR_RESUME;
+        private boolean acceptsGap;
+        private Consumer<Status> statusListener = status -> {};
+
+        Builder(Client client, String name) {
+            this.client = client;
+            this.name = Utf8.encode(name);
+        }
+
+        /** Says whether it is expected to exist already. */
+        public Builder mode(Mode expected) {
+            mode = Objects.requireNonNull(expected);
+            return this;
+        }
+
+        /** Lets a session that ended with {@code data_lost} go on after the lost events, with the same filters. */
+        public Builder acceptGap() {
+            acceptsGap = true;
+            return this;
+        }
+
+        /** Sets who is told when it connects or is disconnected. */
+        public Builder onStatus(Consumer<Status> listener) {
+            statusListener = Objects.requireNonNull(listener);
+            return this;
+        }
+
+        /** {@return the session, without waiting for a broker} The client's thread gives its events to the handler. */
+        public Session open(Consumer<Delivery> handler) {
+            Session session = new Session(this, handler);
+            client.open(session, handle -> Native.newSession(handle, session, name, mode.ordinal(), acceptsGap));
+            return session;
+        }
+    }
+}

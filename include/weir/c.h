@@ -1,0 +1,123 @@
+#pragma once
+
+// The client library for C, and for other languages to bind. It mirrors weir/client.h, which says what each thing
+// means. It differs in these ways:
+//
+// - Only weir_delete_session() and the two functions that free wait. Callbacks tell of answers and of the end.
+// - A client always has a thread of its own, which makes all its callbacks. Any thread may call it, callbacks too.
+// - Options that are zeroed have their defaults, and any callback may be null.
+// - Whatever is passed in is copied, and whatever a callback is passed lasts only for that call.
+
+// NOLINTBEGIN(modernize-*,readability-identifier-naming): this is C.
+
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef struct weir_client weir_client;
+typedef struct weir_channel weir_channel;  ///< A publisher or a session.
+
+/// Text or bytes, with no terminator.
+typedef struct {
+  const char* data;
+  size_t size;
+} weir_bytes;
+
+/// `code` is a name from weir/error.h, such as "invalid_filter". It is empty if all went well.
+typedef struct {
+  weir_bytes code, message;
+} weir_outcome;
+
+typedef enum { WEIR_STRING, WEIR_INTEGER, WEIR_REAL, WEIR_BOOLEAN } weir_type;
+typedef enum { WEIR_QUEUED, WEIR_FULL, WEIR_ENDED } weir_queued;
+typedef enum { WEIR_SUBSCRIBE, WEIR_MODIFY, WEIR_UNSUBSCRIBE, WEIR_ENSURE } weir_change_op;
+typedef enum { WEIR_CREATE_OR_RESUME, WEIR_CREATE, WEIR_RESUME } weir_open_mode;
+
+typedef struct {
+  weir_bytes name;
+  weir_type type;
+  union {
+    weir_bytes string;
+    int64_t integer;
+    double real;
+    bool boolean;
+  } value;
+} weir_attribute;
+
+typedef struct {
+  weir_bytes publisher;
+  uint64_t number;
+  weir_bytes event;  ///< For weir_read_event(). It may be copied and read later.
+  const int64_t* subscriptions;
+  size_t subscription_count;
+} weir_delivery;
+
+typedef struct {
+  bool connected, resumed;
+  weir_bytes broker, reason;
+} weir_status;
+
+/// The first argument of each callback. `release` is called with it once, when no callback can follow.
+typedef struct {
+  void* data;
+  void (*release)(void* data);
+} weir_context;
+
+typedef struct {
+  weir_bytes servers;  ///< HOST:PORT, or several with commas. If it is empty, it is taken from WEIR_SERVER.
+  weir_bytes credential, ca;
+  weir_context context;
+  void (*on_checkpoint)(void*, uint64_t checkpoint);
+  void (*on_unreachable)(void*, weir_bytes address, weir_bytes reason);
+} weir_client_options;
+
+typedef struct {
+  weir_bytes name;
+  weir_bytes advertisement;  ///< For a publisher.
+  weir_open_mode mode;       ///< For a session, like the next.
+  bool accept_gap;
+  weir_context context;
+  void (*on_event)(void*, const weir_delivery*);
+  /// Once for each request, in order. A saved event's ID is `publisher:number`.
+  void (*on_answer)(void*, weir_outcome, weir_bytes publisher, uint64_t number);
+  void (*on_status)(void*, const weir_status*);
+  /// The code is "closed" if the application asked for the end.
+  void (*on_ended)(void*, weir_outcome);
+} weir_channel_options;
+
+/// Returns null, and sets errno, if the system has no thread or descriptor to spare.
+weir_client* weir_client_new(const weir_client_options*);
+/// Its publishers and sessions keep working. It waits for a callback that is running on another thread.
+void weir_client_free(weir_client*);
+void weir_confirm(weir_client*, uint64_t checkpoint);
+/// Calls `on_outcome` on the caller's thread, before it returns.
+void weir_delete_session(weir_client*, weir_bytes name, int64_t timeout_ms, void (*on_outcome)(void*, weir_outcome),
+                         void* data);
+
+weir_channel* weir_publisher_new(weir_client*, const weir_channel_options*);
+weir_channel* weir_session_new(weir_client*, const weir_channel_options*);
+weir_bytes weir_channel_name(const weir_channel*);
+/// Ends it once all requests are answered.
+void weir_channel_close(weir_channel*);
+/// This is like a crash unless it has ended. Inside `on_event`, it leaves that event to the session's next process. It
+/// waits for a callback that is running on another thread.
+void weir_channel_free(weir_channel*);
+
+weir_queued weir_publish(weir_channel* publisher, const weir_attribute*, size_t count, weir_bytes payload);
+weir_queued weir_change(weir_channel* session, weir_change_op, int64_t id, weir_bytes filter);
+/// Deletes the session from the brokers, and then ends it.
+void weir_erase(weir_channel* session);
+
+/// Fills in at most `room` attributes, and returns how many. They and the payload point into `event`.
+size_t weir_read_event(weir_bytes event, weir_attribute* attributes, size_t room, weir_bytes* payload);
+enum { WEIR_MAX_ATTRIBUTES = 256 };
+
+#ifdef __cplusplus
+}
+#endif
+
+// NOLINTEND(modernize-*,readability-identifier-naming)

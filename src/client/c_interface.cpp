@@ -1,0 +1,179 @@
+#include <cerrno>
+#include <cstdlib>
+#include <sstream>
+#include <system_error>
+
+#include "weir/c.h"
+#include "weir/client.h"
+
+// NOLINTBEGIN(readability-identifier-naming): weir/c.h names them.
+struct weir_client {
+  weir::Client client;
+};
+
+struct weir_channel {
+  weir::Publisher publisher;
+  weir::Session session;
+  weir::Handle* handle = nullptr;  ///< Whichever of the two is in use.
+};
+// NOLINTEND(readability-identifier-naming)
+
+namespace weir::c_interface {
+namespace {
+
+static_assert(WEIR_MAX_ATTRIBUTES == kMaxAttributes && WEIR_BOOLEAN == static_cast<int>(Type::boolean) &&
+              WEIR_ENDED == static_cast<int>(Queued::ended) && WEIR_ENSURE == static_cast<int>(ChangeOp::ensure) &&
+              WEIR_RESUME == static_cast<int>(OpenMode::resume));
+
+std::string_view view(weir_bytes bytes) { return {bytes.data, bytes.size}; }
+std::string copy(weir_bytes bytes) { return std::string(view(bytes)); }
+weir_bytes bytes(std::string_view text) { return {text.data(), text.size()}; }
+
+weir_outcome outcome(Code code, std::string_view message) {
+  return code == Code::ok ? weir_outcome{} : weir_outcome{bytes(name_of(code)), bytes(message)};
+}
+
+/// Every callback holds a copy, so the context is released with the last of them.
+std::shared_ptr<void> share(weir_context context) {
+  return {context.data, [release = context.release](void* data) {
+            if (release) release(data);
+          }};
+}
+
+std::vector<std::string> servers_of(weir_bytes given) {
+  const char* const in_environment = std::getenv("WEIR_SERVER");
+  std::istringstream list(given.size == 0 && in_environment ? in_environment : copy(given));
+  std::vector<std::string> servers;
+  for (std::string server; std::getline(list >> std::ws, server, ',');) servers.push_back(server);
+  return servers;
+}
+
+template <class Options>
+Options common_options(const weir_channel_options& given, const std::shared_ptr<void>& context) {
+  Options options{.name = copy(given.name)};
+  options.on_status = [context, call = given.on_status](const ConnectionStatus& status) {
+    const weir_status told{status.connected, status.resumed, bytes(status.broker), bytes(status.reason)};
+    if (call) call(context.get(), &told);
+  };
+  options.on_ended = [context, call = given.on_ended](const Ending& ending) {
+    if (call) call(context.get(), outcome(ending.error.code, ending.error.message));
+  };
+  return options;
+}
+
+Value value_of(const weir_attribute& attribute) {
+  switch (attribute.type) {
+    case WEIR_STRING:
+      return view(attribute.value.string);
+    case WEIR_INTEGER:
+      return attribute.value.integer;
+    case WEIR_REAL:
+      return attribute.value.real;
+    default:
+      return attribute.value.boolean;
+  }
+}
+
+void set_value(weir_attribute& attribute, std::string_view text) { attribute.value.string = bytes(text); }
+void set_value(weir_attribute& attribute, std::int64_t integer) { attribute.value.integer = integer; }
+void set_value(weir_attribute& attribute, double real) { attribute.value.real = real; }
+void set_value(weir_attribute& attribute, bool boolean) { attribute.value.boolean = boolean; }
+
+}  // namespace
+
+extern "C" weir_client* weir_client_new(const weir_client_options* given) try {
+  const std::shared_ptr<void> context = share(given->context);
+  ClientOptions options{servers_of(given->servers), copy(given->credential), copy(given->ca)};
+  if (given->on_checkpoint) {
+    options.on_checkpoint = [context, call = given->on_checkpoint](Checkpoint checkpoint) {
+      call(context.get(), static_cast<std::uint64_t>(checkpoint));
+    };
+  }
+  options.on_unreachable = [context, call = given->on_unreachable](std::string_view address, std::string_view reason) {
+    if (call) call(context.get(), bytes(address), bytes(reason));
+  };
+  return new weir_client{Client(std::move(options))};
+} catch (const std::system_error& failure) {
+  errno = failure.code().value();
+  return nullptr;
+}
+
+extern "C" void weir_client_free(weir_client* client) { delete client; }
+
+extern "C" void weir_confirm(weir_client* client, std::uint64_t checkpoint) {
+  client->client.confirm(Checkpoint{checkpoint});
+}
+
+extern "C" void weir_delete_session(weir_client* client, weir_bytes name, std::int64_t timeout_ms,
+                                    void (*on_outcome)(void*, weir_outcome), void* data) {
+  constexpr std::int64_t kLongestMs = std::chrono::floor<std::chrono::milliseconds>(kForever).count();
+  const std::chrono::milliseconds timeout(std::clamp<std::int64_t>(timeout_ms, 0, kLongestMs));
+  const Error error = client->client.delete_session(copy(name), timeout_ms < kLongestMs ? timeout : kForever);
+  if (on_outcome) on_outcome(data, outcome(error.code, error.message));
+}
+
+extern "C" weir_channel* weir_publisher_new(weir_client* client, const weir_channel_options* given) {
+  const std::shared_ptr<void> context = share(given->context);
+  auto options = common_options<PublisherOptions>(*given, context);
+  options.advertisement = copy(given->advertisement);
+  options.on_answer = [context, call = given->on_answer](const PublishAnswer& answer) {
+    if (call) call(context.get(), outcome(answer.code, answer.message), bytes(answer.publisher), answer.number);
+  };
+  auto* const channel = new weir_channel{.publisher = client->client.publisher(std::move(options))};
+  channel->handle = &channel->publisher;
+  return channel;
+}
+
+extern "C" weir_channel* weir_session_new(weir_client* client, const weir_channel_options* given) {
+  const std::shared_ptr<void> context = share(given->context);
+  auto options = common_options<SessionOptions>(*given, context);
+  options.mode = static_cast<OpenMode>(given->mode);
+  options.accept_gap = given->accept_gap;
+  options.on_event = [context, call = given->on_event](const Delivery& delivery) {
+    const weir_delivery told{bytes(delivery.publisher), delivery.number, bytes(delivery.event.bytes()),
+                             delivery.subscriptions.data(), delivery.subscriptions.size()};
+    if (call) call(context.get(), &told);
+  };
+  options.on_answer = [context, call = given->on_answer](const ChangeAnswer& answer) {
+    if (call) call(context.get(), outcome(answer.code, answer.message), {}, 0);
+  };
+  auto* const channel = new weir_channel{.session = client->client.session(std::move(options))};
+  channel->handle = &channel->session;
+  return channel;
+}
+
+extern "C" weir_bytes weir_channel_name(const weir_channel* channel) { return bytes(channel->handle->name()); }
+extern "C" void weir_channel_close(weir_channel* channel) { channel->handle->close(Timeout::zero()); }
+extern "C" void weir_channel_free(weir_channel* channel) { delete channel; }
+
+extern "C" weir_queued weir_publish(weir_channel* publisher, const weir_attribute* attributes, std::size_t count,
+                                    weir_bytes payload) {
+  thread_local Event event;
+  event.clear().set_payload(view(payload));
+  for (const weir_attribute& attribute : std::span(attributes, count))
+    event.set(view(attribute.name), value_of(attribute));
+  return static_cast<weir_queued>(publisher->publisher.try_publish(event));
+}
+
+extern "C" weir_queued weir_change(weir_channel* session, weir_change_op op, std::int64_t id, weir_bytes filter) {
+  return static_cast<weir_queued>(session->session.try_change(static_cast<ChangeOp>(op), id, view(filter)));
+}
+
+extern "C" void weir_erase(weir_channel* session) { session->session.erase(Timeout::zero()); }
+
+extern "C" std::size_t weir_read_event(weir_bytes encoded, weir_attribute* attributes, std::size_t room,
+                                       weir_bytes* payload) {
+  const EventView event(view(encoded));
+  std::size_t count = 0;
+  for (const auto [name, value] : event) {
+    if (count == room) break;
+    weir_attribute& attribute = attributes[count++];
+    attribute.name = bytes(name);
+    attribute.type = static_cast<weir_type>(type_of(value));
+    std::visit([&attribute](auto held) { set_value(attribute, held); }, value);
+  }
+  *payload = bytes(event.payload());
+  return count;
+}
+
+}  // namespace weir::c_interface
