@@ -6,7 +6,7 @@
 
 #include "base/step_marker.h"
 #include "matching/filter/long_check.h"
-#include "matching/index/scratch.h"
+#include "matching/index/work_list.h"
 
 namespace weir {
 
@@ -19,7 +19,7 @@ class Lookup;
 class CheckObserver {
  public:
   /// Reports a sample of the checks, as a profiler would, so that the figures are right on average and cost very
-  /// little. `work` is to be charged to the filter with that tag, which is about to be run on the event with that
+  /// little. `work` is to be charged to the filter with that tag, which is being run on the event with that
   /// index. If this returns false, that event and the later ones are left unmatched.
   virtual bool on_check(std::uint32_t tag, Work work, std::size_t event) = 0;
 
@@ -45,6 +45,15 @@ class CheckObserver {
   ~CheckObserver() = default;
 };
 
+/// What matching has taken so far. Tests and benchmarks read it, since unlike time it is the same on every machine.
+struct MatchCounts {
+  std::uint64_t events = 0;
+  std::uint64_t lookups = 0;  ///< Of keys in hash tables, not counting those that a Bloom filter turned away.
+  std::uint64_t visits = 0;   ///< To nodes of trees.
+  std::uint64_t checks = 0;
+  std::uint64_t filters_run = 0;  ///< Where a check was not enough.
+};
+
 /// The tags that each of a group of events matched. The caller owns it, and reuses it to save allocations.
 class Matches {
  public:
@@ -63,7 +72,7 @@ class Matches {
   friend class match::Lookup;
 
   std::size_t events_ = 0;
-  match::Scratch<std::uint32_t> tags_;
+  match::WorkList<std::uint32_t> tags_;
   std::array<std::uint32_t, kMaxEvents + 1> starts_{};
 };
 
