@@ -6,6 +6,7 @@ include(cmake/Weir.cmake)
 
 add_subdirectory(src)
 add_subdirectory(bench/generator)
+add_subdirectory(packaging)
 if(WEIR_TESTS)
   weir_folders(tests examples bench)
 endif()

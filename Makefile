@@ -2,8 +2,9 @@
 # make test      builds everything and runs the tests
 # make demo      plays a synthetic feed through a three-site cluster on this machine
 # make install   installs weir and the client library under PREFIX
+# make package   builds Debian packages, a wheel and a jar in build/
 # make format    lays out the sources
-# The first four install whatever packages.txt lists that is missing, and `make test` also tests/packages.txt.
+# The first five install whatever packages.txt lists that is missing, and `make test` also tests/packages.txt.
 
 BUILD ?= build
 PREFIX ?= /usr/local
@@ -13,7 +14,7 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/^MemAvailable/ {gib = int($$2 / 2^20); 
                                         print (gib < 1 ? 1 : gib < cores ? gib : cores)}' /proc/meminfo)
 SOURCES = $(wildcard $(shell git ls-files --cached --others --exclude-standard '*.h' '*.cpp'))
 
-.PHONY: weir all test demo install format check-format configure packages clean
+.PHONY: weir all test demo install package format check-format configure packages clean
 .NOTPARALLEL:
 
 weir: configure
@@ -23,7 +24,7 @@ all: configure
 	cmake --build $(BUILD) -j $(JOBS)
 
 test: all
-	@scripts/install-packages tests/packages.txt
+	@scripts/install-packages tests/packages.txt packaging/packages.txt
 	@JOBS=$(JOBS) scripts/build-released
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --no-tests=error $(CTEST_FLAGS)
 
@@ -33,6 +34,10 @@ demo: weir
 install: configure
 	cmake --build $(BUILD) -j $(JOBS) --target weir_program weir_package
 	cmake --install $(BUILD) --prefix $(PREFIX)
+
+package: weir
+	@scripts/install-packages packaging/packages.txt
+	packaging/build $(BUILD)
 
 format:
 	@clang-format -i $(SOURCES)

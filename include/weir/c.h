@@ -87,6 +87,7 @@ typedef struct {
   void (*on_status)(void*, const weir_status*);
   /// The code is "closed" if the application asked for the end.
   void (*on_ended)(void*, weir_outcome);
+  void (*on_waiting)(void*, weir_bytes waiting_for);
 } weir_channel_options;
 
 /// Returns null, and sets errno, if the system has no thread or descriptor to spare.

@@ -119,7 +119,8 @@ extern "C" weir_channel* weir_publisher_new(weir_client* client, const weir_chan
   options.on_answer = [context, call = given->on_answer](const PublishAnswer& answer) {
     if (call) call(context.get(), outcome(answer.code, answer.message), bytes(answer.publisher), answer.number);
   };
-  auto* const channel = new weir_channel{.publisher = client->client.publisher(std::move(options))};
+  auto* const channel = new weir_channel;
+  channel->publisher = client->client.publisher(std::move(options));
   channel->handle = &channel->publisher;
   return channel;
 }
@@ -137,7 +138,11 @@ extern "C" weir_channel* weir_session_new(weir_client* client, const weir_channe
   options.on_answer = [context, call = given->on_answer](const ChangeAnswer& answer) {
     if (call) call(context.get(), outcome(answer.code, answer.message), {}, 0);
   };
-  auto* const channel = new weir_channel{.session = client->client.session(std::move(options))};
+  options.on_waiting = [context, call = given->on_waiting](std::string_view waiting_for) {
+    if (call) call(context.get(), bytes(waiting_for));
+  };
+  auto* const channel = new weir_channel;
+  channel->session = client->client.session(std::move(options));
   channel->handle = &channel->session;
   return channel;
 }

@@ -169,7 +169,7 @@ class PlanAndNode(WeirTest):
     def unit(self):
         """The systemd unit, with this test's paths."""
         text = (Path(__file__).resolve().parents[2] / "packaging" / "weir@.service").read_text()
-        paths = {"/usr/local/bin/weir": WEIR, "/etc/weir": self.folder / "plan" / "hosts" / "%i", "/var/lib/weir": self.folder / "data"}
+        paths = {"=weir node": f"={WEIR} node", "/etc/weir": self.folder / "plan" / "hosts" / "%i", "/var/lib/weir": self.folder / "data"}
         return re.sub("|".join(paths), lambda found: str(paths[found[0]]), text)
 
     def test_systemd_has_no_complaint_about_the_unit(self):

@@ -13,7 +13,7 @@
 namespace {
 
 JavaVM* vm;
-jmethodID on_checkpoint, on_unreachable, on_event, on_answer, on_status, on_ended;
+jmethodID on_checkpoint, on_unreachable, on_event, on_answer, on_status, on_ended, on_waiting;
 
 /// The calling thread's way into Java. A client's thread is attached by its first callback, until it ends.
 struct Attachment {
@@ -119,6 +119,8 @@ void tell_end(void* data, weir_outcome outcome) {
   call(data, on_ended, local(outcome.code).array, local(outcome.message).array);
 }
 
+void tell_wait(void* data, weir_bytes waiting_for) { call(data, on_waiting, local(waiting_for).array); }
+
 weir_client* client_of(jlong handle) { return std::bit_cast<weir_client*>(handle); }
 weir_channel* channel_of(jlong handle) { return std::bit_cast<weir_channel*>(handle); }
 
@@ -133,7 +135,9 @@ extern "C" JNIEXPORT jint JNI_OnLoad(JavaVM* loader, void*) {
   on_answer = env->GetMethodID(channel, "onAnswer", "([B[B[BJ)V");
   on_status = env->GetMethodID(channel, "onStatus", "(ZZ[B[B)V");
   on_ended = env->GetMethodID(channel, "onEnded", "([B[B)V");
-  on_event = env->GetMethodID(env->FindClass("weir/Session"), "onEvent", "([BJ[B[J)V");
+  const jclass session = env->FindClass("weir/Session");
+  on_event = env->GetMethodID(session, "onEvent", "([BJ[B[J)V");
+  on_waiting = env->GetMethodID(session, "onWaiting", "([B)V");
   return JNI_VERSION_10;
 }
 
@@ -183,7 +187,7 @@ jlong Java_weir_Native_newSession(JNIEnv* env, jclass, jlong client, jobject lis
   const Text text(env, name);
   const weir_channel_options options{.name = text, .mode = weir_open_mode(mode), .accept_gap = accept_gap != 0,
                                      .context = context_for(env, listener), .on_event = deliver, .on_answer = answer,
-                                     .on_status = tell_status, .on_ended = tell_end};
+                                     .on_status = tell_status, .on_ended = tell_end, .on_waiting = tell_wait};
   return std::bit_cast<jlong>(weir_session_new(client_of(client), &options));
 }
 

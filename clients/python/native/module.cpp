@@ -33,15 +33,36 @@ py::object object_of(const Error& error) {
                                 : py::make_tuple(name_of(error.code), object_of(error.message));
 }
 
-py::tuple tuple_of(const Delivered& delivered) {
-  const EventView event(delivered.event);
-  py::dict attributes;
-  for (const auto [name, value] : event)
-    attributes[object_of(name)] = std::visit([](auto held) { return object_of(held); }, value);
-  const std::string_view payload = event.payload();
-  return py::make_tuple("event", object_of(delivered.publisher), delivered.number, attributes,
-                        py::bytes(payload.data(), payload.size()), py::tuple(py::cast(delivered.subscriptions)));
-}
+/// Makes weir.Events. It keeps the strings of the last one's names, since a feed repeats a few shapes.
+class EventMaker {
+ public:
+  py::object make(const Delivered& delivered) {
+    const EventView event(delivered.event);
+    if (event.shape() != shape_) learn_names(event);
+    py::dict attributes;
+    for (auto name = names_.begin(); const Attribute attribute : event)
+      attributes[*name++] = std::visit([](auto held) { return object_of(held); }, attribute.value);
+    py::tuple subscriptions(delivered.subscriptions.size());
+    for (std::size_t at = 0; const SubscriptionId id : delivered.subscriptions) subscriptions[at++] = object_of(id);
+    const std::string_view payload = event.payload();
+    return type_(object_of(delivered.publisher), delivered.number, attributes, py::bytes(payload.data(), payload.size()),
+                 subscriptions);
+  }
+
+ private:
+  void learn_names(const EventView& event) {
+    std::vector<py::object> names;
+    for (const Attribute attribute : event) names.push_back(object_of(attribute.name));
+    names_ = std::move(names);
+    shape_ = event.shape();
+  }
+
+  py::object type_ = py::module_::import("weir._values").attr("Event");
+  std::string shape_;
+  std::vector<py::object> names_;
+};
+
+py::tuple tuple_of(const Delivered&) { return py::make_tuple("event"); }
 py::tuple tuple_of(const Published& answer) {
   return py::make_tuple("published", object_of(answer.outcome), answer.id);
 }
@@ -113,10 +134,10 @@ class Channel {
   }
 
   Mailbox mailbox_;
-
- private:
   std::deque<Notification> taken_;
   std::uint64_t first_ = 0;  ///< The position of the first of `taken_`.
+
+ private:
   std::uint64_t requests_ = 0;
 };
 
@@ -191,11 +212,24 @@ class SessionChannel : public Channel {
   void erase() { session_.erase(Timeout::zero()); }
   void confirm(std::uint64_t checkpoint) { mailbox_.client().confirm(Checkpoint{checkpoint}); }
 
+  /// The events from `position`, which has been peeked at, up to the next notification of another kind. Making one runs
+  /// Python, and so perhaps a signal handler that reads on. Then what is returned is of no use, but is safe.
+  py::list events(std::uint64_t position, std::size_t most) {
+    py::list events;
+    for (std::size_t at = 0; position == first_ && at < std::min(most, taken_.size()); ++at) {
+      const auto* delivered = std::get_if<Delivered>(&taken_[at]);
+      if (!delivered) break;
+      events.append(event_maker_.make(*delivered));
+    }
+    return events;
+  }
+
   bool try_change(std::uint8_t op, SubscriptionId id, std::string_view filter) {
     return count(session_.try_change(ChangeOp{op}, id, filter));
   }
 
  private:
+  EventMaker event_maker_;
   Session session_;
 };
 
@@ -231,6 +265,7 @@ PYBIND11_MODULE(_native, module) {
   py::class_<SessionChannel, Channel>(module, "Session")
       .def(py::init<Servers, string, string, string, std::uint8_t, bool>())
       .def("name", &SessionChannel::name)
+      .def("events", &SessionChannel::events)
       .def("try_change", &SessionChannel::try_change)
       .def("confirm", &SessionChannel::confirm)
       .def("close", &SessionChannel::close)

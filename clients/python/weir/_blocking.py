@@ -95,6 +95,11 @@ class Session(SessionChannel):
         self._peeked = None
         return self._take(_wait(self, self._peek_event, _deadline(timeout)))
 
+    def next_events(self, most: int = 1000, *, timeout: float | None = None) -> list[Event]:
+        """Like `next_event`, and faster. It waits for one event, and returns it with some that have come after it."""
+        self._peeked = None
+        return self._take(_wait(self, lambda: self._peek_events(most), _deadline(timeout)))
+
     def flush(self, handle: Handler, *, timeout: float | None = None) -> None:
         """Waits until all changes are answered, giving `handle` the events that come first. Raises as `next_event`."""
         deadline = _deadline(timeout)

@@ -26,7 +26,7 @@ LOCAL_SERVERS = "127.1.0.1:7400,127.1.0.2:7400,127.2.0.1:7400,127.0.0.1:7400"
 
 log = logging.getLogger("weir")
 Native = TypeVar("Native", _native.Publisher, _native.Session)
-Item = TypeVar("Item", bound=Event | Answer)
+Item = TypeVar("Item", bound=Event | Answer | list[Event])
 
 
 def connection_args(cluster: Cluster | str) -> tuple[list[str], str, str]:
@@ -195,7 +195,7 @@ class SessionChannel(Channel[_native.Session]):
         self._is_durable = bool(name)
         self._has_dropped_a_change = False
         self._refusal_while_closing: Refused | None = None
-        self._peeked: Event | Answer | None = None  # What the latest read found, at `_peeked_at`, until it is confirmed.
+        self._peeked: Event | Answer | list[Event] | None = None  # What the latest read found, at `_peeked_at`, until it is confirmed.
         self._peeked_at = self._position
 
     @property
@@ -219,7 +219,7 @@ class SessionChannel(Channel[_native.Session]):
         self._change(ENSURE, id, filter)
 
     def confirm(self) -> None:
-        """Says that the event taken last has been handled, as asking for the next would. Call it before leaving a loop.
+        """Says that the event or batch taken last has been handled, as asking for the next would. Call it before leaving a loop.
 
         It does not wait: the brokers are told as the session is read further or closed.
         """
@@ -231,7 +231,7 @@ class SessionChannel(Channel[_native.Session]):
     @property
     def _owes_last_event(self) -> bool:
         """Whether the application has taken an event and not confirmed it, so that the next process must get it."""
-        return self._is_durable and isinstance(self._peeked, Event) and self._position != self._peeked_at
+        return self._is_durable and isinstance(self._peeked, (Event, list)) and self._position != self._peeked_at
 
     def _change(self, op: int, id: int, filter: str) -> None:
         self._check_open()
@@ -257,7 +257,9 @@ class SessionChannel(Channel[_native.Session]):
                 return None
             item: Event | Answer
             if notification[0] == "event":
-                item = Event(*notification[1:])
+                if not (events := native.events(position[0], 1)):
+                    continue
+                item = events[0]
             elif notification[0] == "changed":
                 _, error, op, id = notification
                 item = Answer(OP_NAMES[op], id, error and Refused(*error))
@@ -278,6 +280,18 @@ class SessionChannel(Channel[_native.Session]):
             self._take_answer(item)
         return item
 
+    def _peek_events(self, most: int) -> list[Event] | None:
+        """A batch ends before a checkpoint, since passing that would confirm the events that are in the batch."""
+        if most < 1:
+            raise ValueError("most must be at least 1")
+        while first := self._peek_event():
+            position = self._peeked_at
+            events = self._native.events(position[0], most)
+            if self._peeked is first and self._position == position:
+                self._peeked = events
+                return events
+        return None
+
     def _peek_event_while_closing(self) -> Event | None:
         """The changes behind one that is refused must still be made, so the refusal is kept for the end.
 
@@ -296,11 +310,11 @@ class SessionChannel(Channel[_native.Session]):
         Python looks for signals when a function begins, a loop repeats or a native call returns, and not when a Python
         function returns. So either the application gets the item, or it stays in the queue.
         """
-        is_answer = isinstance(item, Answer)
+        is_answer, count = isinstance(item, Answer), len(item) if isinstance(item, list) else 1
         if self._peeked is not item:
             raise Ended(*self._ending) if self._ending else RuntimeError("a signal handler read the session during a read")
         handled, answers = before = self._position
-        after = handled + 1, answers + is_answer
+        after = handled + count, answers + is_answer
         try:
             self._position = after
             return item

@@ -138,6 +138,10 @@ class Session(SessionChannel):
         self._peeked = None
         return self._take(await self._waiters.until(self, self._peek_event))
 
+    async def next_events(self, most: int = 1000) -> list[Event]:
+        self._peeked = None
+        return self._take(await self._waiters.until(self, lambda: self._peek_events(most)))
+
     async def flush(self, handle: Handler) -> None:
         while self._awaits_answers:
             if isinstance(item := await self._await_item(), Answer):

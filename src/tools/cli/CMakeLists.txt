@@ -14,4 +14,4 @@ if(NOT WEIR_SANITIZE)
   target_link_options(weir_program PRIVATE -static-libstdc++ -static-libgcc)
 endif()
 
-install(TARGETS weir_program)
+install(TARGETS weir_program COMPONENT program)

@@ -188,6 +188,19 @@ class OneCluster(WeirTest):
                     break
         self.assertEqual([event["n"] for event in seen], list(range(count)))
 
+    def check_that_batches_drop_nothing_when_interrupted_and_the_last_is_not_confirmed(self):
+        count, batches = 20_000, []
+        self.owe("batches", range(count))
+        with weir.Session(self.server, "batches") as session:
+            for point in cycle(range(1, 90)):
+                with interrupt_at(point):
+                    batches.append(session.next_events(50, timeout=PATIENCE))
+                if batches and batches[-1][-1]["n"] == count - 1:
+                    break
+        self.assertEqual([event["n"] for batch in batches for event in batch], list(range(count)))
+        self.assertEqual(max(map(len, batches)), 50)
+        self.assertLessEqual({event["n"] for event in batches[-1]}, set(self.still_owed("batches")))
+
     def check_that_an_event_whose_handler_fails_comes_again(self):
         with weir.Session(self.server, "failing") as session:
             session.subscribe(1, "topic = 'failing'")

@@ -1,5 +1,6 @@
 package weir;
 
+import java.lang.System.Logger.Level;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -74,7 +75,14 @@ public final class Session extends Channel<Void> {
         return request(handle -> Native.change(handle, op, id, text));
     }
 
-    /** The native library calls this. The publisher is null if it is the same as the last event's. */
+    // The native library calls these.
+
+    private void onWaiting(byte[] reason) {
+        String text = Utf8.decode(reason);
+        Client.LOG.log(Level.WARNING, "{0} is waiting for {1}", name(), text);
+    }
+
+    /** The publisher is null if it is the same as the last event's. */
     private void onEvent(byte[] publisher, long number, byte[] event, long[] subscriptions) {
         try {
             if (publisher != null) lastPublisher = Utf8.decode(publisher);

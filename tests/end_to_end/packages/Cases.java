@@ -1,0 +1,177 @@
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import weir.Client;
+import weir.Delivery;
+import weir.Event;
+import weir.EventId;
+import weir.Publisher;
+import weir.Session;
+import weir.Status;
+import weir.WeirException;
+
+/** Runs the case that its first argument names, against the cluster that the environment names. See packages_test.py. */
+public class Cases {
+    static final BlockingQueue<Delivery> got = new LinkedBlockingQueue<>();
+
+    public static void main(String[] arguments) throws Exception {
+        try (Client client = Client.connect()) {
+            Cases.class.getDeclaredMethod(arguments[0], Client.class).invoke(null, client);
+        }
+    }
+
+    static void same(Object actual, Object expected) {
+        if (!Objects.equals(actual, expected)) throw new AssertionError(actual + " is not " + expected);
+    }
+
+    static Throwable thrownBy(Runnable action) {
+        try {
+            action.run();
+        } catch (RuntimeException thrown) {
+            return thrown instanceof CompletionException ? thrown.getCause() : thrown;
+        }
+        throw new AssertionError("nothing was thrown");
+    }
+
+    static String codeOf(Runnable action) {
+        WeirException thrown = (WeirException) thrownBy(action);
+        return thrown.getClass().getSimpleName() + " " + thrown.code();
+    }
+
+    static Event numbered(long n) {
+        return Event.builder().set("n", n).build();
+    }
+
+    static long next() throws InterruptedException {
+        return (Long) got.take().event().get("n");
+    }
+
+    static void values(Client client) throws Exception {
+        String text = "it's \0 \u00e9 \ud83d\udcc8 and long";
+        Session session = client.session("").open(got::add);
+        session.subscribe(-7, "text = " + Session.quote("it's") + " OR least < 0");
+        session.subscribe(1L << 40, "flag").join();
+        Event sent = Event.builder().set("text", text).set("empty", "").set("absent", null).set("least", Long.MIN_VALUE)
+            .set("real", 0.1).set("flag", true).payload(new byte[] {0, -1}).build();
+        Publisher publisher = client.publisher("").open();
+        EventId id = publisher.publish(sent).join();
+        Delivery delivery = got.take();
+        same(delivery.id(), id);
+        same(delivery.subscriptions().stream().sorted().toList(), List.of(-7L, 1L << 40));
+        same(delivery.event().attributes(), Map.of("text", text, "empty", "", "least", Long.MIN_VALUE, "real", 0.1, "flag", true));
+        same(delivery.event().get("absent"), null);
+        publisher.publish(delivery.event());
+        same(got.take().event(), sent);
+        same(thrownBy(() -> Event.builder().set("half", "\ud83d")).getClass(), IllegalArgumentException.class);
+    }
+
+    static void refusals(Client client) {
+        Publisher publisher = client.publisher("picky").advertisement("n > 0").open();
+        CompletableFuture<EventId> refused = publisher.publish(numbered(0)), saved = publisher.publish(numbered(1));
+        same(codeOf(publisher::flush), "Refused outside_advertisement");
+        same(codeOf(refused::join), "Refused outside_advertisement");
+        same(saved.isDone() && !saved.isCompletedExceptionally(), true);
+        publisher.publish(Event.builder().set("n", Double.NaN).build());
+        same(codeOf(publisher::close), "Refused invalid_event");
+        same(codeOf(() -> publisher.publish(numbered(2))), "Ended closed");
+
+        Session session = client.session("wrong").open(got::add);
+        same(codeOf(session.subscribe(1, "n >")::join), "Refused invalid_filter");
+        same(codeOf(session::flush), "Refused invalid_filter");
+        same(codeOf(client.session("wrong").mode(Session.Mode.CREATE).open(got::add).ended()::join), "Ended session_exists");
+        client.deleteSession("wrong", Duration.ofDays(1));
+        same(codeOf(session.ended()::join), "Ended session_deleted");
+        same(codeOf(session::close), "Ended session_deleted");
+        same(codeOf(client.session("wrong").mode(Session.Mode.RESUME).open(got::add)::close), "Ended no_such_session");
+    }
+
+    static void handlerThatThrows(Client client) throws Exception {
+        Session failing = client.session("fragile").open(delivery -> {
+            if (delivery.event().get("n").equals(2L)) throw new ArithmeticException();
+        });
+        failing.subscribe(1, "n > 0").join();
+        Session other = client.session("").open(delivery -> {});
+        Publisher publisher = client.publisher("").open();
+        for (int n = 1; n <= 3; ++n) publisher.publish(numbered(n));
+        same(thrownBy(failing.ended()::join).getCause().getClass(), ArithmeticException.class);
+        other.subscribe(1, "n > 0").join();  // This has the client confirm all that it may.
+
+        CompletableFuture<Status> status = new CompletableFuture<>();
+        client.session("fragile").onStatus(status::complete).open(got::add);
+        long first = next();
+        same(first == 1 ? next() : first, 2L);
+        same(next(), 3L);
+        same(status.join().resumed(), true);
+    }
+
+    static void cleanCloseRepeatsNothing(Client client) throws Exception {
+        Publisher publisher = client.publisher("").open();
+        for (int n = 1; n <= 3; ++n) {
+            try (Session session = client.session("tidy").open(got::add)) {
+                session.ensure(1, "n > 0").join();
+                publisher.publish(numbered(n));
+                same(next(), (long) n);
+            }
+        }
+    }
+
+    static void unconfirmedEventsComeAgain(Client client) throws Exception {
+        try (Session session = client.session("queued").open(got::add)) {
+            session.subscribe(1, "n > 0");
+        }
+        client.publisher("").open().publish(numbered(1)).join();
+        try (Client careful = Client.builder().onCheckpoint(checkpoint -> { if (got.isEmpty()) checkpoint.confirm(); }).connect()) {
+            CompletableFuture<Void> came = new CompletableFuture<>();
+            Session session = careful.session("queued").open(delivery -> { got.add(delivery); came.complete(null); });
+            came.join();
+            session.abandon();
+        }
+        client.session("queued").open(got::add);
+        same(List.of(next(), next()), List.of(1L, 1L));
+    }
+
+    static void callbacksChangeFiltersButCannotWait(Client client) throws Exception {
+        CompletableFuture<Throwable> waiting = new CompletableFuture<>();
+        Session session = client.session("").open(delivery -> {
+            waiting.complete(thrownBy(delivery.session().modify(1, "n > 5")::join));
+            got.add(delivery);
+        });
+        session.subscribe(1, "n > 0").join();
+        Publisher publisher = client.publisher("").open();
+        publisher.publish(numbered(1));
+        same(waiting.join().getClass(), IllegalStateException.class);
+        session.flush();
+        publisher.publish(numbered(2));
+        publisher.publish(numbered(6));
+        same(List.of(next(), next()), List.of(1L, 6L));
+    }
+
+    /** It prints its broker's name, and goes on publishing until it is told that this has been killed. */
+    static void failover(Client client) throws Exception {
+        AtomicLong last = new AtomicLong();
+        CompletableFuture<Status> status = new CompletableFuture<>();
+        Session session = client.session("steady").onStatus(status::complete).open(delivery -> {
+            same(delivery.event().get("n"), last.incrementAndGet());
+            if (delivery.event().get("end") != null) got.add(delivery);
+        });
+        session.subscribe(1, "n > 0").join();
+        Publisher publisher = client.publisher("feed").open();
+        List<CompletableFuture<EventId>> answers = new ArrayList<>();
+        while (System.in.available() == 0) {
+            answers.add(publisher.publish(numbered(answers.size() + 1)));
+            if (answers.size() % 500 == 0) answers.get(answers.size() - 400).join();
+            if (answers.size() == 5000) System.out.println(status.join().broker());
+        }
+        publisher.publish(Event.builder().set("n", answers.size() + 1).set("end", true).build());
+        publisher.flush();
+        session.ended().whenComplete((nothing, failure) -> { if (failure != null) System.exit(1); });
+        same(next(), answers.size() + 1L);
+    }
+}
