@@ -54,7 +54,9 @@ jlongArray to_java(JNIEnv* env, const jlong* numbers, std::size_t count) {
 }
 
 Local<jbyteArray> local(weir_bytes bytes) { return {to_java(attachment.env, bytes)}; }
-Local<jbyteArray> local_unless_empty(weir_bytes bytes) { return {bytes.size ? to_java(attachment.env, bytes) : nullptr}; }
+Local<jbyteArray> local_unless_empty(weir_bytes bytes) {
+  return {bytes.size ? to_java(attachment.env, bytes) : nullptr};
+}
 
 /// A copy of a Java array.
 class Text {
@@ -177,17 +179,27 @@ jbyteArray Java_weir_Native_deleteSession(JNIEnv* env, jclass, jlong client, jby
 jlong Java_weir_Native_newPublisher(JNIEnv* env, jclass, jlong client, jobject listener, jbyteArray name,
                                     jbyteArray advertisement) {
   const Text texts[] = {{env, name}, {env, advertisement}};
-  const weir_channel_options options{.name = texts[0], .advertisement = texts[1], .context = context_for(env, listener),
-                                     .on_answer = answer, .on_status = tell_status, .on_ended = tell_end};
+  const weir_channel_options options{.name = texts[0],
+                                     .advertisement = texts[1],
+                                     .context = context_for(env, listener),
+                                     .on_answer = answer,
+                                     .on_status = tell_status,
+                                     .on_ended = tell_end};
   return std::bit_cast<jlong>(weir_publisher_new(client_of(client), &options));
 }
 
 jlong Java_weir_Native_newSession(JNIEnv* env, jclass, jlong client, jobject listener, jbyteArray name, jint mode,
                                   jboolean accept_gap) {
   const Text text(env, name);
-  const weir_channel_options options{.name = text, .mode = weir_open_mode(mode), .accept_gap = accept_gap != 0,
-                                     .context = context_for(env, listener), .on_event = deliver, .on_answer = answer,
-                                     .on_status = tell_status, .on_ended = tell_end, .on_waiting = tell_wait};
+  const weir_channel_options options{.name = text,
+                                     .mode = weir_open_mode(mode),
+                                     .accept_gap = accept_gap != 0,
+                                     .context = context_for(env, listener),
+                                     .on_event = deliver,
+                                     .on_answer = answer,
+                                     .on_status = tell_status,
+                                     .on_ended = tell_end,
+                                     .on_waiting = tell_wait};
   return std::bit_cast<jlong>(weir_session_new(client_of(client), &options));
 }
 

@@ -45,8 +45,8 @@ class EventMaker {
     py::tuple subscriptions(delivered.subscriptions.size());
     for (std::size_t at = 0; const SubscriptionId id : delivered.subscriptions) subscriptions[at++] = object_of(id);
     const std::string_view payload = event.payload();
-    return type_(object_of(delivered.publisher), delivered.number, attributes, py::bytes(payload.data(), payload.size()),
-                 subscriptions);
+    return type_(object_of(delivered.publisher), delivered.number, attributes,
+                 py::bytes(payload.data(), payload.size()), subscriptions);
   }
 
  private:
