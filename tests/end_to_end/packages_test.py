@@ -46,7 +46,7 @@ class Packages(SecureTest):
 
     def use_cluster(self, brokers=2):
         self.up_secure(brokers)
-        self.credential = self.tenant("add", "firm", "--rights", "publish", "subscribe")
+        self.credential = self.tenant("add", "firm", "--rights", "publish,subscribe")
         servers = ",".join(broker["client"] for broker in self.brokers.values())
         self.enterContext(mock.patch.dict(os.environ, WEIR_CREDENTIAL=self.credential, WEIR_SERVER=servers))
 
