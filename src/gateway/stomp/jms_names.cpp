@@ -124,7 +124,7 @@ Result<std::string> translate_jms_names(Bytes selector) {
   std::string text;
   std::size_t copied = 0;
   for (const Bytes test : tests_in(selector)) {
-    const Result<std::string> translated = translate(test);
+    Result<std::string> translated = translate(test);
     if (!translated) return translated;
     const std::size_t start = test.data() - selector.data();
     text.append(selector.substr(copied, start - copied)).append(" ").append(*translated).append(" ");

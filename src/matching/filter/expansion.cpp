@@ -224,7 +224,7 @@ class Expander {
     product.reserve(terms.size() * choices.size());
     for (Term& choice : choices) {
       if (&choice == &choices.back())
-        part = std::move(terms);
+        part = std::exchange(terms, {});
       else
         copy_with_room(terms, choice.constraints.size(), part);
       for (Constraint& constraint : choice.constraints) require(part, std::move(constraint));

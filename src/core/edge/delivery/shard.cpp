@@ -124,7 +124,7 @@ void ShardEncoder::run(std::span<const Slice> slices, std::span<Shard> shards, s
   shard_->frames->room(std::min({std::size_t(1.25 * bytes_of_a_match_ * own_matches), unshared_bytes, most_bytes}));
   for_each_connection([&](Matches matches) {
     const auto is_dropped = [&](const Match& match) { return dropped.contains(match.session); };
-    if (!dropped.empty()) matches = {matches.begin(), std::ranges::remove_if(matches, is_dropped).begin()};
+    if (!dropped.empty()) matches = {matches.begin(), std::remove_if(matches.begin(), matches.end(), is_dropped)};
     if (!matches.empty()) encode(matches, share, most_bytes);
   });
   bytes_of_a_match_ = double(shard_->frames->size()) / own_matches;

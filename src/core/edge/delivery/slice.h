@@ -24,6 +24,7 @@ inline constexpr std::size_t kMostBytesKeptBetweenRounds = 2 << 20;
 template <class Item>
 void clear_for_next_round(std::vector<Item>& items, std::size_t lists_like_it = 1) {
   items.clear();
+  // NOLINTNEXTLINE(bugprone-sizeof-expression): some lists are of pointers.
   if (items.capacity() * sizeof(Item) > kMostBytesKeptBetweenRounds / lists_like_it) items.shrink_to_fit();
 }
 
