@@ -14,6 +14,7 @@ using Response = http::Server::Response;
 constexpr std::string_view kReport = R"({"op":"report"})";
 /// Also begins a health check, but does not wait for it. If it stalls, later reports say so.
 constexpr std::string_view kCheckedReport = R"({"op":"report","check_ms":0})";
+constexpr std::string_view kReportWithTenants = R"({"op":"report","check_ms":0,"tenants":true})";
 constexpr Duration kReadinessCacheTime = 200ms;
 
 json::object object_in(std::string_view text) {
@@ -28,7 +29,7 @@ void Endpoints::answer(std::shared_ptr<const http::Server::Request> request, htt
   if (request->path == "/healthz" || request->path == "/readyz") return route(*request, std::move(respond));
   authenticate_(request->credential, [this, request, respond](Result<Rights> rights) {
     if (!rights) return respond({rights.error().code == Code::unavailable ? 503 : 401, rights.error().message + '\n'});
-    if (!rights->administer) return respond({403, "that takes the right to administer\n"});
+    if (!rights->may_monitor()) return respond({403, "that takes the right to administer or to monitor\n"});
     request->on_authenticated();
     route(*request, respond);
   });
@@ -55,7 +56,7 @@ void Endpoints::route(const http::Server::Request& request, http::Server::Respon
     return ask_(kCheckedReport, [respond](std::string report) { respond({200, report + '\n', "application/json"}); });
   }
   if (request.path == "/metrics") {
-    return ask_(kCheckedReport, [respond](std::string report) {
+    return ask_(kReportWithTenants, [respond](std::string report) {
       respond({200, admin::metrics_of(object_in(report)), "text/plain; version=0.0.4; charset=utf-8"});
     });
   }
@@ -66,6 +67,7 @@ void add_runtime_metrics(const loop::EventLoop& loop, const accept::Metrics& acc
                          json::object& report) {
   const DurationHistogram& turns = loop.turns();
   const net::TcpNetwork::Counters& counters = loop.network().counters();
+  report["version"] = WEIR_VERSION;
   report["runtime"] =
       json::object{{"processor_us", os::processor_time().count()},
                    {"resident_bytes", os::resident_bytes()},

@@ -22,7 +22,7 @@ class Endpoints {
   Endpoints(Ask ask, Authenticate authenticate, ClientOptions own_broker)
       : ask_(std::move(ask)), authenticate_(std::move(authenticate)), console_(std::move(own_broker)) {}
 
-  /// This must be called on the loop's thread. Every path but /healthz and /readyz needs the right to administer.
+  /// This must be called on the loop's thread. Every path but /healthz and /readyz needs the right to monitor.
   void answer(std::shared_ptr<const http::Server::Request> request, http::Server::Respond respond);
 
  private:

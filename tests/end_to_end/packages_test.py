@@ -46,6 +46,7 @@ class Packages(SecureTest):
 
     def use_cluster(self, brokers=2):
         self.up_secure(brokers)
+        self.await_health()
         self.credential = self.tenant("add", "firm", "--rights", "publish,subscribe")
         servers = ",".join(broker["client"] for broker in self.brokers.values())
         self.enterContext(mock.patch.dict(os.environ, WEIR_CREDENTIAL=self.credential, WEIR_SERVER=servers))
@@ -93,7 +94,6 @@ class Packages(SecureTest):
 
     def test_java_gets_each_event_once_and_in_order_through_a_crash(self):
         self.use_cluster(3)
-        self.await_health()
         with self.spawn(*self.java("failover"), stdin=subprocess.PIPE, stdout=subprocess.PIPE) as java:
             self.kill(java.stdout.readline().strip())
             print("killed", file=java.stdin, flush=True)

@@ -210,7 +210,7 @@ class Entitlements(TenantTest):
         self.publish(next(name for name in self.brokers if name != home), [self.SOUTH, self.NORTH])
         self.assertEqual(subscriber.events(1), [self.NORTH])
 
-    def test_explain_knows_of_it_and_only_administrators_may_ask(self):
+    def test_explain_knows_of_it_and_other_tenants_may_not_ask(self):
         acme = self.tenant("add", "acme", "--rights", "publish,subscribe", "--entitlement", "venue = 'north'")
         stop(self.listen(acme, "s", "n > 0").process)
         self.answers(acme, [self.NORTH], name="desk")
@@ -218,7 +218,7 @@ class Entitlements(TenantTest):
         for event, passes in ((self.NORTH, True), (self.SOUTH, False)):
             self.assertEqual(json.loads(weir(*question, json.dumps(event)).stdout)["hops"][-1]["passes"], passes)
         with acting_as(self.tenant("add", "rival")):
-            self.assert_refused(weir(*question, json.dumps(self.NORTH)), "right to administer")
+            self.assert_refused(weir(*question, json.dumps(self.NORTH)), "there is no session")
 
     def test_it_bounds_what_is_published(self):
         acme = self.tenant("add", "acme", "--rights", "publish", "--entitlement", "venue = 'north'")

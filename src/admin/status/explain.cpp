@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "admin/status/fields.h"
+#include "admin/status/sessions.h"
 
 namespace weir::admin {
 namespace {
@@ -60,12 +61,12 @@ std::vector<double> distance_of(const json::value& summary) {
 
 /// The filters of a session that is away are not in the index, so the edge reads them, a slice for each question.
 Reply ask_until_a_selector_accepts(Observer& cluster, const BrokerHealth& broker, json::object question) {
-  Reply hop = cluster.ask(broker, question);
+  Reply hop = cluster.ask_patiently(broker, question);
   for (std::uint64_t first = 0; hop && number(*hop, "next_selector") > first;) {
     first = number(*hop, "next_selector");
     question["first_selector"] = first;
     const json::value nearest = field(*hop, "nearest");
-    hop = cluster.ask(broker, question);
+    hop = cluster.ask_patiently(broker, question);
     if (hop && !flag(*hop, "passes") && distance_of(nearest) < distance_of(field(*hop, "nearest")))
       hop->as_object()["nearest"] = nearest;
   }
@@ -184,15 +185,32 @@ json::value describe_path(std::vector<json::value> hops, const ExplainRequest& r
           {"hops", json::array(hops.begin(), hops.end())}};
 }
 
+/// The summaries on the way hold other tenants' filters, so a tenant is shown only the last hop.
+Reply explain_to_tenant(Observer& cluster, const ExplainRequest& request, json::object question) {
+  question["own"] = true;
+  const auto edge = edge_of(cluster, request.session);
+  if (!edge) return edge.error();
+  Reply hop = ask_until_a_selector_accepts(cluster, **edge, question);
+  if (!hop) return hop;
+  hop->as_object()["broker"] = (*edge)->name;
+  hop->as_object()["site"] = (*edge)->site;
+  json::value explanation = describe_path({*hop}, request, 0);
+  explanation.as_object().erase("stream");
+  return explanation;
+}
+
 }  // namespace
 
 Reply explain(Observer& cluster, const ExplainRequest& request) {
-  if (Error error = cluster.refresh_membership(); cluster.membership().brokers.empty()) return error;
   json::object question{{"op", "explain"},
                         {"event", boost::algorithm::hex(request.event)},
                         {"session", request.session},
                         {"publisher", request.publisher}};
+  const Error error = cluster.refresh_membership();
+  if (error.code == Code::forbidden) return explain_to_tenant(cluster, request, question);
+  if (cluster.membership().brokers.empty()) return error;
   const Result<Ends> ends = locate(cluster, request, question);
+  if (!ends && ends.error().code == Code::forbidden) return explain_to_tenant(cluster, request, question);
   if (!ends) return ends.error();
   question["stream"] = *ends->stream;
   auto hops = ask_along_path(cluster, ends->edge, std::move(question));

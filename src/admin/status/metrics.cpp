@@ -78,6 +78,15 @@ constexpr Scalar kScalars[] = {
     {"stomp", "messages_sent", "stomp_messages_total", "MESSAGE frames written."},
     {"stomp", "errors_sent", "stomp_errors_total", "STOMP connections that ended with an ERROR frame."},
 };
+
+constexpr Scalar kTenantScalars[] = {
+    {"tenants", "deliveries", "tenant_deliveries_total", "Events written to the tenant's sessions, with repeats after a failover."},
+    {"tenants", "delivered_bytes", "tenant_delivered_bytes_total", "Their size on the wire, before TLS."},
+    {"tenants", "sessions", "tenant_sessions", "The tenant's sessions in the groups led here."},
+    {"tenants", "subscriptions", "tenant_subscriptions", "Their subscriptions."},
+    {"tenants", "filter_bytes", "tenant_filter_bytes", "The size of their filters, compiled and stored."},
+    {"tenants", "lag_ms", "tenant_lag_seconds", "How far behind the slowest of them is.", 1e3},
+};
 // clang-format on
 
 /// These are written even at zero, because alerts depend on them and Prometheus sees no increase in a series' first
@@ -151,6 +160,14 @@ void write_threads(Exposition& out, const json::array& threads) {
   family("threads_queued_ratio", "The part of that for which they waited for a core.", "queued_percent");
 }
 
+void write_tenants(Exposition& out, const json::array& tenants) {
+  for (const auto& [part, key, name, help, scale] : kTenantScalars) {
+    out.family(name, help);
+    for (const json::value& tenant : tenants)
+      out.sample(number(tenant, key) / scale, fmt::format("{{tenant={}}}", in_quotes(text(tenant, "tenant"))));
+  }
+}
+
 void write_notices(Exposition& out, json::object notices) {
   out.family("notices_total", "Notices of each kind, as named in the broker's log.");
   for (const std::string_view what : kAlarmingNotices) notices.emplace(what, 0);
@@ -170,6 +187,7 @@ std::string metrics_of(const json::value& report) {
     gauge("broker_info", "Which broker this is.", 1,
           fmt::format("{{broker={},site=\"{}\"}}", in_quotes(text(report, "broker")), number(report, "site")));
   }
+  gauge("build_info", "Which version this is.", 1, fmt::format("{{version={}}}", in_quotes(text(report, "version"))));
   gauge("problems", "Problems that weir status would name at this broker, such as stalled work.",
         list(report, "problems").size());
   gauge("risks", "Reasons found here why one more failure is not safe, such as a dead etcd member.",
@@ -196,6 +214,7 @@ std::string metrics_of(const json::value& report) {
   }
   write_logs(out, list(report, "logs"));
   write_threads(out, list(report, "threads"));
+  write_tenants(out, list(report, "tenants"));
   write_notices(out, table(report, "notices"));
   return out.take();
 }

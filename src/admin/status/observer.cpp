@@ -120,6 +120,11 @@ Error Observer::read_membership_from_etcd(Timeout patience) {
   return take_membership();
 }
 
+Error Observer::read_brokers() {
+  new_membership_ = admin::ask(cluster_, json::object{{"op", "brokers"}}, timeout_);
+  return take_membership();
+}
+
 Health Observer::poll(Timeout check) {
   if (new_membership_) take_membership();
   if (has_polled_) ask_for_membership();
@@ -160,6 +165,13 @@ Client& Observer::client_for(const BrokerHealth& broker) {
 
 Reply Observer::ask(const BrokerHealth& broker, const json::value& question) {
   return interpret(client_for(broker).ask(json::serialize(question), timeout_));
+}
+
+Reply Observer::ask_patiently(const BrokerHealth& broker, const json::value& question) {
+  for (const Instant deadline = Instant::clock::now() + timeout_;; std::this_thread::sleep_for(kRetryInterval)) {
+    const Result<std::string> answer = client_for(broker).ask(json::serialize(question), timeout_);
+    if (!is_worth_repeating(answer, deadline)) return interpret(answer);
+  }
 }
 
 void Observer::ask_all(const json::value& question, const std::function<void(std::size_t, const Reply&)>& on_reply,

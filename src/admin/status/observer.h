@@ -51,6 +51,8 @@ class Observer {
   Error refresh_membership();
   /// The same, but the membership is read from etcd, for which it waits up to `patience`.
   Error read_membership_from_etcd(Timeout patience);
+  /// Reads only the brokers' names and addresses, which needs no right.
+  Error read_brokers();
   /// The last membership. Its brokers carry no reports.
   const Health& membership() const { return membership_; }
 
@@ -62,6 +64,8 @@ class Observer {
   Health wait_longer(Timeout check) { return gather_reports(check, /*same_check=*/true); }
 
   Reply ask(const BrokerHealth& broker, const boost::json::value& question);
+  /// Asks again while the broker answers `unavailable`, as it does to a tenant that asks too often.
+  Reply ask_patiently(const BrokerHealth& broker, const boost::json::value& question);
   /// From now on ask_all() also asks the retired brokers that have not been recorded as stopped.
   void include_retired() { asks_retired_ = true; }
   /// Asks all brokers that are not retired, at once. `on_reply` is told where each is in the membership.

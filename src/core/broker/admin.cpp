@@ -7,6 +7,7 @@
 #include "core/broker/explain.h"
 #include "core/broker/order_condition.h"
 #include "core/broker/report.h"
+#include "core/broker/session_listing.h"
 #include "core/broker/tenant_admin.h"
 #include "matching/filter/event.h"
 #include "protocol/directory_value.h"
@@ -16,6 +17,10 @@ namespace {
 
 namespace json = boost::json;
 using Reply = std::function<void(std::string)>;
+
+/// For each tenant that may not administer.
+constexpr std::uint64_t kQuestionsPerSecond = 50;
+constexpr std::size_t kMostEventBytesFromATenant = 4096;
 
 std::string outcome(const Error& error) {
   if (error.code == Code::ok) return "{}";
@@ -194,13 +199,18 @@ std::string rebuild(const json::object& request, Roles& roles) {
   return json::serialize(state);
 }
 
-Result<json::object> explain(const json::object& request, Roles& roles) {
+Result<json::object> explain(const Caller& caller, const json::object& request, Roles& roles) {
   const std::string hex = text(request, "event"), session = text(request, "session");
   if (hex.size() % 2 || hex.find_first_not_of("0123456789ABCDEFabcdef") != hex.npos)
     return Error{Code::invalid_request, "the event must be in hexadecimal"};
   const std::string bytes = boost::algorithm::unhex(hex);
   if (Error error = validate_event(bytes); error.code != Code::ok) return error;
   const EventView event(bytes);
+  if (!caller.may_administer()) {
+    if (!request.contains("own")) return Error{Code::forbidden, "that takes the right to administer"};
+    const ExplainQuery query{.event = event, .first_selector = number(request, "first_selector"), .is_by_tenant = true};
+    return explain_at_edge(roles, query, caller.session_name(session));
+  }
   if (!request.contains("stream")) return locate(roles, event, session, text(request, "publisher"));
   if (number(request, "stream") >= roles.services.context.cluster.membership.shape.streams)
     return Error{Code::invalid_request, "there is no such stream"};
@@ -210,9 +220,60 @@ Result<json::object> explain(const json::object& request, Roles& roles) {
   return explain_at_parent(roles, query, text(request, "child"), number(request, "flow"));
 }
 
+/// As much of the membership as a tenant needs to ask every broker about its sessions.
+json::object list_brokers(const Membership& membership) {
+  json::array members;
+  for (const Member& member : membership.members)
+    if (!member.retired)
+      members.push_back({{"name", member.name}, {"site", member.site}, {"client", member.client_address}});
+  return {{"members", std::move(members)}, {"logs", membership.log_count()}};
+}
+
+std::string sessions(const Caller& caller, const json::object& request, Roles& roles) {
+  json::object page;
+  if (text(request, "op") == "session") {
+    const json::value* first = request.if_contains("first");
+    page = list_subscriptions(roles.edge, caller.session_name(text(request, "session")),
+                              first && first->is_int64() ? first->get_int64() : INT64_MIN);
+  } else {
+    const std::string asked = text(request, "tenant"), tenant = caller.may_monitor() ? asked : caller.account->name;
+    if (!asked.empty() && asked != tenant) return outcome({Code::forbidden, "that takes the right to monitor"});
+    page = list_sessions(roles.edge, tenant.empty() ? "" : tenant + '/', text(request, "after"));
+  }
+  const Membership& membership = roles.services.context.cluster.membership;
+  page["group_count"] = membership.log_count() - membership.shape.streams;
+  return json::serialize(page);
+}
+
+Error check_right(const Caller& caller, std::string_view op) {
+  // These confine themselves to the caller's own sessions.
+  if (caller.may_administer() || op == "brokers" || op == "sessions" || op == "session" || op == "explain") return {};
+  if (op != "report" && op != "membership") return {Code::forbidden, "that takes the right to administer"};
+  return caller.may_monitor() ? Error{} : Error{Code::forbidden, "that takes the right to administer or to monitor"};
+}
+
+bool is_order(const json::object& request) {
+  const std::string op = text(request, "op"), action = text(request, "action");
+  if (op == "tenant") return action != "list" && action != "refresh" && !request.contains("dry_run");
+  return op == "drain" || op == "recover" || op == "settle" || op == "clear_names_lost" ||
+         (op == "rebuild" && request.contains("replace"));
+}
+
+/// The line is written before the order can act, so that no crash leaves an act without one. A failure gets another.
+Reply audit(const Caller& caller, json::object order, Telemetry& telemetry, Reply reply) {
+  if (order.contains("hash")) order["id"] = credential_id(text(order, "hash"));
+  for (const char* unwanted : {"hash", "pseudonym_key", "moment"}) order.erase(unwanted);
+  const std::string what = caller.describe() + " orders " + json::serialize(order);
+  telemetry.notice("audit", what);
+  return [what, &telemetry, reply = std::move(reply)](std::string answer) {
+    if (answer.starts_with(R"({"error")")) telemetry.notice("audit", what + ", and is answered " + answer);
+    reply(std::move(answer));
+  };
+}
+
 std::string report(Roles* roles, const AddToReport& add_to_report, HealthCheck::Number check = 0) {
   json::object report = roles ? report_of(*roles, check) : empty_report();
-  if (add_to_report) add_to_report(report);
+  add_to_report(report);
   return json::serialize(report);
 }
 
@@ -230,25 +291,45 @@ void check_and_report(const json::object& request, Roles& roles, const AddToRepo
 
 }  // namespace
 
-void answer_operator(std::string_view question, directory::Guard& directory, MembershipWatcher& membership_watcher,
-                     Roles* roles, const AddToReport& add_to_report, Reply reply) {
+void answer_operator(const Caller& caller, std::string_view question, directory::Guard& directory,
+                     MembershipWatcher& membership_watcher, Roles* roles, const AddToReport& add_to_report,
+                     Reply reply) {
+  constexpr std::size_t kLongestFromATenant = 2 * kMostEventBytesFromATenant + 1024;
+  if (!caller.may_administer()) {
+    const Instant now = roles->services.context.clock.now;
+    RateLimiter& questions = caller.account->questions;
+    if (question.size() > kLongestFromATenant) return reply(outcome({Code::forbidden, "the question is too long"}));
+    if (questions.allowed_at() > now) return reply(outcome({Code::unavailable, "the tenant is asking too often"}));
+    questions.charge(RateLimiter::price_of(1, kQuestionsPerSecond), now);
+  }
   json::error_code malformed;
   const json::value parsed = json::parse(question, malformed);
   if (!parsed.is_object()) return reply(outcome({Code::invalid_request, "expected a JSON object"}));
   const json::object& request = parsed.get_object();
   const std::string op = text(request, "op");
 
-  if (op == "report" && roles && request.contains("check_ms"))
-    return check_and_report(request, *roles, add_to_report, std::move(reply));
-  if (op == "report") return reply(report(roles, add_to_report));
+  if (Error error = check_right(caller, op); error.code != Code::ok) return reply(outcome(error));
+  if (roles && is_order(request)) reply = audit(caller, request, roles->services.context.telemetry, std::move(reply));
+
+  if (op == "report") {
+    const bool wants_tenants = roles && request.contains("tenants");
+    const AddToReport add_all = [roles, wants_tenants, add_to_report](json::object& report) {
+      if (wants_tenants) report["tenants"] = tenant_figures(roles->edge, roles->services.context.tenants.accounts);
+      if (add_to_report) add_to_report(report);
+    };
+    if (roles && request.contains("check_ms")) return check_and_report(request, *roles, add_all, std::move(reply));
+    return reply(report(roles, add_all));
+  }
   const auto unavailable = [&directory](std::string usual_reason) {
     return outcome({Code::unavailable, directory.trouble().empty() ? usual_reason : directory.trouble()});
   };
   if (!roles) return reply(unavailable("this broker has not reached etcd yet"));
   if (op == "rebuild") return reply(rebuild(request, *roles));
   if (op == "tenant") return tenants(request, *roles, std::move(reply));
+  if (op == "brokers") return reply(json::serialize(list_brokers(roles->services.context.cluster.membership)));
+  if (op == "sessions" || op == "session") return reply(sessions(caller, request, *roles));
   if (op == "explain") {
-    const Result<json::object> hop = explain(request, *roles);
+    const Result<json::object> hop = explain(caller, request, *roles);
     // The answer quotes filters, which may hold any bytes, and may have been cut in the middle of a character.
     return reply(hop ? as_utf8(json::serialize(*hop)) : outcome(hop.error()));
   }

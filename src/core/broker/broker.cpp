@@ -153,10 +153,9 @@ Instant Broker::end_turn() {
     return context.clock.now + context.settings[setting::heartbeat];
   }
   if (!parts.roles && parts.membership_watcher.enrolled()) {
-    parts.roles.emplace(
-        parts.services, parts.network, parts.directory, parts.membership_watcher, std::move(parts.found),
-        [this](std::string_view json, auto reply) { ask(json, std::move(reply)); }, parts.inspect_directory,
-        parts.check_gateway);
+    parts.roles.emplace(parts.services, parts.network, parts.directory, parts.membership_watcher,
+                        std::move(parts.found), std::bind_front(&Broker::answer, this), parts.inspect_directory,
+                        parts.check_gateway);
     parts.edge = &parts.roles->edge;
   }
   context.clock.housekeeping = context.clock.now >= parts.next_housekeeping;
@@ -255,9 +254,11 @@ void Broker::on_closed(ConnectionId connection) {
 
 void Broker::on_flushed(std::uint64_t token) { parts_->journal.on_flushed(token); }
 
-void Broker::ask(std::string_view json, std::function<void(std::string)> reply) {
-  answer_operator(json, parts_->directory, parts_->membership_watcher, parts_->roles ? &*parts_->roles : nullptr,
-                  parts_->add_to_report, std::move(reply));
+void Broker::ask(std::string_view json, std::function<void(std::string)> reply) { answer({}, json, std::move(reply)); }
+
+void Broker::answer(const Caller& caller, std::string_view json, std::function<void(std::string)> reply) {
+  answer_operator(caller, json, parts_->directory, parts_->membership_watcher,
+                  parts_->roles ? &*parts_->roles : nullptr, parts_->add_to_report, std::move(reply));
 }
 
 void Broker::issue_rank(std::function<void(Result<std::uint64_t>)> done) {

@@ -19,6 +19,8 @@
 
 namespace weir {
 
+struct Caller;
+
 struct BrokerOptions {
   Member self;
   /// Becomes the cluster's membership if the directory has none yet. A broker that is not in the membership joins it.
@@ -105,6 +107,8 @@ class Broker {
   std::uint64_t filter_progress(std::size_t worker) const;
 
  private:
+  void answer(const Caller& caller, std::string_view json, std::function<void(std::string json)> reply);
+
   struct Parts;
   std::unique_ptr<Parts> parts_;
 };

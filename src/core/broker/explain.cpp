@@ -2,7 +2,7 @@
 
 #include <boost/json.hpp>
 
-#include "core/broker/report.h"
+#include "core/broker/session_listing.h"
 #include "matching/filter/nearest.h"
 
 namespace weir {
@@ -14,18 +14,6 @@ namespace json = boost::json;
 constexpr std::size_t kMostSelectorBytesRead = 32 << 10;
 constexpr Summary::EntryId kEntriesReadAtOnce = 1024;
 constexpr std::size_t kMostMatchesShown = 20, kMostSelectorBytesShown = 1000;
-
-struct SessionLookup {
-  const SessionTable::Session* record = nullptr;
-  const Session* attached = nullptr;
-};
-
-SessionLookup find_session(Roles& roles, std::string_view name) {
-  for (const auto& [log, group] : roles.edge.groups())
-    if (const SessionTable::Session* record = group.session_table().find(name))
-      return {record, group.attached(record->number)};
-  return {};
-}
 
 bool advertises(const PublisherTable& publisher_table, EventView event) {
   Term term;
@@ -122,22 +110,21 @@ json::object locate(Roles& roles, EventView event, std::string_view session, std
                        {"advertises", advertises(publisher_table_of(roles, log), event)},
                        {"has_publisher", stream.stream_writer.knows(known_as)}});
   }
-  return {{"has_session", find_session(roles, session).record != nullptr}, {"streams", std::move(streams)}};
+  return {{"has_session", find_session(roles.edge, session).record != nullptr}, {"streams", std::move(streams)}};
 }
 
 Result<json::object> explain_at_edge(Roles& roles, const ExplainQuery& query, std::string_view session) {
   const EventView event = query.event;
   if (query.first_entry > 0) return json::object{{"summary", evaluate_summary(roles.edge.upstream().summary(), query)}};
-  const auto [record, attached] = find_session(roles, session);
+  const auto [record, attached] = find_session(roles.edge, session);
   if (!record) return Error{Code::unavailable, "the session has just moved"};
   json::object hop{{"role", "edge"},
-                   {"state", record->ended != Code::ok   ? name_of(record->ended)
-                             : record->is_stopped_at_gap ? "stopped at a gap"
-                                                         : state_of(attached)},
+                   {"state", SessionLookup{record, attached}.state()},
                    {"subscriptions", record->selectors.size()}};
   const Account* account = roles.services.context.tenants.accounts.owner_of(session);
   std::vector<wire::SubscriptionId> accepting = read_selectors(hop, *record, account, query);
-  const bool is_indexed = attached && attached->is_active() && attached->state > Session::State::joining;
+  const bool is_indexed =
+      !query.is_by_tenant && attached && attached->is_active() && attached->state > Session::State::joining;
   if (is_indexed) accepting = roles.edge.accepting(*attached, event.bytes());
   if (!is_indexed && accepting.empty() && hop.at("examined") != record->selectors.size())
     hop["next_selector"] = hop.at("examined").as_uint64();
@@ -149,7 +136,7 @@ Result<json::object> explain_at_edge(Roles& roles, const ExplainQuery& query, st
   hop["passes"] = !accepting.empty();
   hop["accepting"] = accepting.size();
   hop["matches"] = std::move(matches);
-  add_upstream(hop, roles.services.context.cluster, roles.edge.upstream(), query);
+  if (!query.is_by_tenant) add_upstream(hop, roles.services.context.cluster, roles.edge.upstream(), query);
   return hop;
 }
 

@@ -15,6 +15,7 @@ struct ExplainQuery {
   flow::Stream stream = 0;
   Summary::EntryId first_entry = 0;  ///< A summary is read a slice at a time. Each answer says where the next begins.
   std::uint64_t first_selector = 0;  ///< So are a session's selectors. This counts those that have been read.
+  bool is_by_tenant = false;  ///< Indexes and summaries hold other tenants' filters, so only the selectors are read.
 };
 
 /// Whether this broker is the session's edge, and for each stream that it leads, whether the event could come from it.

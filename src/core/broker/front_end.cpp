@@ -61,14 +61,10 @@ void FrontEnd::on(ConnectionId connection, const wire::Close& close) {
 
 void FrontEnd::on(ConnectionId connection, const wire::AdminRequest& ask) {
   constexpr std::uint32_t kMostUnanswered = 64;
-  if (const Account* account = connections_.account_of(connection); account && !account->tenant.rights.administer) {
-    const Bytes refusal = R"({"error":{"code":"forbidden","message":"that takes the right to administer"}})";
-    return wire::write(network_.output(connection), wire::Reply{ask.id, refusal});
-  }
   if (unanswered_asks_[connection] == kMostUnanswered)
     return connections_.close_for_protocol_error(connection, "too many questions are unanswered");
   ++unanswered_asks_[connection];
-  ask_(ask.json, [this, connection, id = ask.id](const std::string& json) {
+  ask_(connections_.caller_of(connection), ask.json, [this, connection, id = ask.id](const std::string& json) {
     const auto unanswered = unanswered_asks_.find(connection);
     if (unanswered == unanswered_asks_.end()) return;  // The connection has closed.
     WEIR_CHECK(unanswered->second > 0);

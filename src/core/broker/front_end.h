@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/broker/caller.h"
 #include "core/broker/clients/authenticator.h"
 #include "core/broker/clients/connection_limits.h"
 #include "core/broker/led_logs.h"
@@ -12,7 +13,7 @@ namespace weir {
 class FrontEnd {
  public:
   /// Answers an operator's request. It must call `reply` exactly once.
-  using Ask = std::function<void(std::string_view json, std::function<void(std::string)> reply)>;
+  using Ask = std::function<void(const Caller&, std::string_view json, std::function<void(std::string)> reply)>;
 
   FrontEnd(LogServices& services, Network& network, Directory& directory, Logs& logs, Edge& edge, Ask ask);
 

@@ -9,7 +9,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr std::size_t kMostCredentials = 16, kMostRevokedIds = 64, kIdLetters = 8;
+constexpr std::size_t kMostCredentials = 16, kMostRevokedIds = 64;
 constexpr std::int64_t kLargestQuota = 1'000'000'000;
 
 const Error kUnreachable{Code::unavailable, "etcd did not answer"};
@@ -17,6 +17,7 @@ const Error kUnreachable{Code::unavailable, "etcd did not answer"};
 constexpr std::pair<std::string_view, bool Rights::*> kRights[] = {{"publish", &Rights::publish},
                                                                    {"subscribe", &Rights::subscribe},
                                                                    {"administer", &Rights::administer},
+                                                                   {"monitor", &Rights::monitor},
                                                                    {"public-names", &Rights::public_names}};
 
 /// Returns the name of each quota, and a pointer to it.
@@ -43,7 +44,7 @@ json::object describe(const Account& account) {
   json::array rights, credentials;
   for (const auto& [name, right] : kRights)
     if (tenant.rights.*right) rights.emplace_back(name);
-  for (const std::string& hash : tenant.hashes) credentials.emplace_back(hash.substr(0, kIdLetters));
+  for (const std::string& hash : tenant.hashes) credentials.emplace_back(credential_id(hash));
   json::object fields{{"name", account.name}, {"entitlement", tenant.entitlement}};
   if (const auto offered = Restriction::parse(tenant.entitlement); !offered)
     fields["entitlement_problem"] = offered.error().message;
@@ -96,6 +97,7 @@ Error add_credential(Tenant& tenant, const std::string& hash) {
 Error add(Tenant& tenant, const json::object& request) {
   const std::string key = text_field(request, "pseudonym_key");
   if (!is_hash(key)) return invalid("pseudonym_key must be 64 random hexadecimal digits");
+  if (tenant.is_deleted) tenant = {.entitlement_version = tenant.entitlement_version + 1};
   // The key is random, so finding it there means that this very request has been carried out before.
   if (!tenant.pseudonym_key.empty())
     return tenant.pseudonym_key == key ? Error{} : invalid("that tenant exists already");
@@ -113,17 +115,26 @@ Error revoke(Tenant& tenant, const json::object& request) {
   const auto is_meant = [&](const std::string& hash) { return hash.starts_with(id); };
   std::vector<std::string>& revoked = tenant.revoked_ids;
   for (const std::string& hash : tenant.hashes)
-    if (is_meant(hash)) revoked.push_back(hash.substr(0, kIdLetters));
+    if (is_meant(hash)) revoked.push_back(credential_id(hash));
   std::erase_if(tenant.hashes, is_meant);
   while (revoked.size() > kMostRevokedIds) revoked.erase(revoked.begin());
   if (id.empty() || std::ranges::count(revoked, id) || request.contains("checked")) return {};
   return invalid("the tenant has no credential " + id);
 }
 
+/// The sender has revoked the tenant's credentials, and then deleted its sessions.
+Error mark_deleted(Tenant& tenant) {
+  if (!tenant.hashes.empty())
+    return {Code::conflict, "the tenant has just been given a credential, so it is not deleted"};
+  tenant.is_deleted = true;
+  return {};
+}
+
 Error apply(Tenant& tenant, const json::object& request) {
   const std::string action = text_field(request, "action");
   if (action == "add") return add(tenant, request);
-  if (tenant.pseudonym_key.empty())
+  if (action == "delete" && !tenant.pseudonym_key.empty()) return mark_deleted(tenant);
+  if (tenant.pseudonym_key.empty() || tenant.is_deleted)
     return {Code::invalid_name, "there is no tenant named " + text_field(request, "name")};
   if (action == "set") return set_terms(tenant, request);
   if (action == "issue") return add_credential(tenant, text_field(request, "hash"));
@@ -144,7 +155,8 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
     return tenants.learn_of_all([&accounts, reply](bool reached) {
       if (!reached) return reply(kUnreachable);
       json::array all;
-      for (const auto& [_, account] : accounts) all.push_back(describe(account));
+      for (const auto& [_, account] : accounts)
+        if (!account.tenant.is_deleted) all.push_back(describe(account));
       reply(json::object{{"tenants", std::move(all)}});
     });
   }

@@ -42,6 +42,11 @@ struct Account {
   std::uint64_t form_terms = 0;        ///< Of the different forms among its filters here. See FormCounts.
   std::uint64_t publishers_bound = 0;  ///< How many bindings this process has written for its publishers.
 
+  RateLimiter questions;  ///< About its sessions, unless it may administer.
+  struct {
+    std::uint64_t events = 0, bytes = 0;
+  } delivered;  ///< By this process.
+
   /// What counts against its quotas at this broker.
   Usage usage_here() const;
 

@@ -29,4 +29,8 @@ inline constexpr char kPseudonymMark = '~';
 /// Returns a keyed hash that replaces `name`, and reveals nothing about it to anyone without the `key`.
 std::string pseudonym(std::string_view key, std::string_view name);
 
+/// Operators know a credential by the start of its hash.
+inline constexpr std::size_t kIdLetters = 8;
+inline std::string credential_id(std::string_view hash) { return std::string(hash.substr(0, kIdLetters)); }
+
 }  // namespace weir

@@ -12,11 +12,13 @@ namespace weir {
 inline constexpr std::string_view kOperator = "operator";
 
 struct Rights {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5};
   bool publish = false, subscribe = false, administer = false;
   /// Its publishers' names appear as they are in event IDs, and so are shared with all tenants that have this right.
   bool public_names = false;
+  bool monitor = false;
 
+  bool may_monitor() const { return monitor || administer; }
   bool operator==(const Rights&) const = default;
 };
 
@@ -54,7 +56,7 @@ inline constexpr Quotas kDefaultQuotas{.most = {.connections = 1000,
 
 /// What the directory holds about a tenant.
 struct Tenant {
-  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7};
+  static constexpr int kFieldNumbers[] = {1, 2, 3, 4, 5, 6, 7, 8};
   std::vector<std::string> hashes;  ///< Of its credentials, oldest first. None once it is revoked.
   std::string pseudonym_key;        ///< Never changes, since event IDs depend on it.
   Rights rights;
@@ -62,6 +64,7 @@ struct Tenant {
   std::string entitlement;                ///< A selector. If it is empty, the tenant may see every event.
   std::uint64_t entitlement_version = 0;  ///< Rises whenever that changes.
   std::vector<std::string> revoked_ids;   ///< Of the credentials that were revoked last, oldest first.
+  bool is_deleted = false;  ///< The record stays, so that its revision and `entitlement_version` only ever rise.
 };
 
 }  // namespace weir

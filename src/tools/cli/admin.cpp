@@ -1,4 +1,4 @@
-// The commands with which an operator changes a cluster: drain, recover and session.
+// The commands with which an operator changes a cluster: drain and recover.
 
 #include <fmt/format.h>
 
@@ -246,60 +246,6 @@ const Registration recover_command("recover", "Restart a log whose other copy is
       return print_outcome(flags, Error{Code::invalid_request, "give either LOG and --on BROKER, or --all, or --site"});
     return print_outcome(flags, flags.all ? recover_all(flags) : recover(flags));
   });
-});
-
-// ---- weir session ----
-
-struct DeleteFlags : ClientFlags {
-  std::string name;
-};
-
-Result<std::string> delete_session(const DeleteFlags& flags) {
-  Loop loop;
-  const Error error = Client(loop, flags.options()).delete_existing_session(flags.name, kCommandTimeout);
-  // This is no failure, so that a script may repeat the command.
-  if (error.code == Code::no_such_session) {
-    const bool may_lack_tenant = flags.name.find('/') == flags.name.npos;
-    return fmt::format("There is no session {}, so nothing was deleted.{}", flags.name,
-                       may_lack_tenant ? " In a secure cluster, another tenant's session is called TENANT/NAME." : "");
-  }
-  if (error.code != Code::ok) return error;
-  return "Session " + flags.name + " is deleted.";
-}
-
-/// Returns only once the brokers that are up have heard, so that none of them still refuses a new session.
-Result<std::string> clear_names_lost(const ClientFlags& flags) {
-  const auto make_order = [](const json::value&) -> Result<json::object> {
-    return json::object{{"op", "clear_names_lost"}};
-  };
-  explain_interruption();
-  const auto reply =
-      admin::give_order(flags.options(), json::object{{"op", "membership"}}, make_order, kCommandTimeout, print_doubt);
-  if (!reply) return reply.error();
-  for (const Instant deadline = Instant::clock::now() + kCommandTimeout; Instant::clock::now() < deadline;) {
-    const admin::Health health = admin::check_cluster(flags.options(), kRecoveryCheckTimeout);
-    const auto is_behind = [&](const admin::BrokerHealth& broker) {
-      return broker.up && admin::number(broker.report, "membership_revision") < health.membership_revision;
-    };
-    if (std::ranges::none_of(health.brokers, is_behind)) break;
-    std::this_thread::sleep_for(kPollInterval);
-  }
-  return std::string("An unknown name is taken for a new session.");
-}
-
-const Registration session_command("session", "Manage durable sessions", [](Command& group) {
-  Command command = group.subcommand("delete", "Delete a session, with its subscriptions and all that it is owed");
-  auto& flags = command.state<DeleteFlags>();
-  flags.declare(command);
-  command.option("NAME", flags.name, "The session's name").required();
-  command.examples("weir session delete alarms");
-  command.run([&] { return print_outcome(flags, delete_session(flags)); });
-
-  Command clear = group.subcommand("clear-names-lost", "Stop telling unknown sessions that they may have been lost");
-  auto& cluster = clear.state<ClientFlags>();
-  cluster.declare(clear);
-  clear.examples("weir session clear-names-lost");
-  clear.run([&] { return print_outcome(cluster, clear_names_lost(cluster)); });
 });
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "admin/status/fields.h"
 #include "admin/status/observer.h"
 #include "admin/status/site_loss.h"
 #include "tools/cli/client_flags.h"
@@ -21,6 +22,18 @@ std::string state_of(const admin::BrokerHealth& broker) {
   return broker.draining ? "draining" : "up";
 }
 
+std::string versions_of(const admin::Health& health) {
+  std::map<std::string, std::vector<std::string>> brokers_by_version;
+  for (const auto& broker : health.brokers)
+    if (broker.up) brokers_by_version[admin::text(broker.report, "version")].push_back(broker.name);
+  if (brokers_by_version.size() == 1) return "Version " + brokers_by_version.begin()->first;
+  std::vector<std::string> lines;
+  lines.reserve(brokers_by_version.size());
+  for (const auto& [version, brokers] : brokers_by_version)
+    lines.push_back(fmt::format("Version {} on {}", version, fmt::join(brokers, ", ")));
+  return fmt::to_string(fmt::join(lines, "\n"));
+}
+
 void print_for_people(const admin::Health& health) {
   std::size_t width = 6, serving = 0;
   for (const auto& broker : health.brokers) {
@@ -35,7 +48,7 @@ void print_for_people(const admin::Health& health) {
     print_row(broker.name, broker.site, state_of(broker), broker.count("primary"), broker.count("backup"),
               broker.client);
   }
-  if (!health.brokers.empty()) fmt::print("\n");
+  if (!health.brokers.empty()) fmt::print("\n{}\n\n", versions_of(health));
   const admin::Overview overview = admin::Overview::between({}, health);
   for (const std::string& table :
        {stream_table(overview, overview.streams.size()), slow_session_table(overview, overview.slowest.size())})

@@ -5,16 +5,20 @@
 #include <boost/json/serialize.hpp>
 #include <boost/json/value_to.hpp>
 #include <map>
+#include <mutex>
 #include <set>
+#include <thread>
 
 #include "admin/status/fields.h"
 #include "admin/status/order.h"
+#include "admin/status/sessions.h"
 #include "base/time.h"
 #include "client/tls_config.h"
 #include "core/tenant/credential.h"
 #include "matching/filter/restriction.h"
 #include "tools/cli/client_flags.h"
 #include "tools/cli/doubt.h"
+#include "tools/cli/outcome.h"
 
 namespace weir::cli {
 namespace {
@@ -22,7 +26,6 @@ namespace {
 namespace json = boost::json;
 
 constexpr Duration kTimeout = 20s, kRefreshTimeout = 5s;
-constexpr std::size_t kIdLetters = 8;
 /// The tenant of the credentials that this command makes for its own use. It is not the operator, because a credential
 /// that nobody has must not count as the one that the operator must keep.
 constexpr const char* kTemporaryTenant = "weir-temporary";
@@ -64,7 +67,7 @@ json::object request_for(std::string_view action, std::string_view tenant) {
   return {{"op", "tenant"}, {"action", action}, {"name", tenant}};
 }
 
-std::string id_of(std::string_view credential) { return hash_of(credential).substr(0, kIdLetters); }
+std::string id_of(std::string_view credential) { return credential_id(hash_of(credential)); }
 
 TenantFlags& declare_tenant(Command& command) {
   auto& flags = command.state<TenantFlags>();
@@ -76,7 +79,7 @@ TenantFlags& declare_tenant(Command& command) {
 void declare_terms(Command& command, TenantFlags& flags) {
   command.option("--rights", flags.rights, "What it may do")
       .comma_separated()
-      .one_of({"publish", "subscribe", "administer", "public-names"});
+      .one_of({"publish", "subscribe", "monitor", "administer", "public-names"});
   command.option("--entitlement", flags.entitlement, "All that it may receive and publish").value_name("FILTER");
   for (const auto& [option, field, help] : kQuotaFlags) {
     flags.quotas[field] = -1;
@@ -211,6 +214,46 @@ int change(const TenantFlags& flags, std::string_view action) {
   return status;
 }
 
+/// A deletion is several round trips to etcd and to disks, so many are made at once. It stops at the first failure.
+Error delete_sessions(const TenantFlags& flags, admin::SessionList list) {
+  constexpr std::size_t kAtOnce = 64;
+  Client client(flags.options());
+  std::mutex mutex;
+  Error failure;
+  const auto work = [&] {
+    for (std::unique_lock lock(mutex); failure.code == Code::ok && !list.sessions.empty();) {
+      const std::string name = flags.name + '/' + list.sessions.extract(list.sessions.begin()).key();
+      lock.unlock();
+      const Error error = client.delete_session(name, kTimeout);
+      lock.lock();
+      if (error.code != Code::ok) failure = {error.code, name + " is not deleted: " + error.message};
+    }
+  };
+  std::vector<std::jthread> threads(kAtOnce);
+  for (std::jthread& thread : threads) thread = std::jthread(work);
+  threads.clear();
+  return failure.code == Code::ok ? list.shortfall : failure;
+}
+
+/// Once every broker has confirmed the revocation, no session can be added. It may be repeated if it fails.
+int delete_tenant(const TenantFlags& flags) {
+  ClientOptions caller = flags.options();
+  if (flags.name == "operator" || (client::configure_tls(caller) && flags.name == tenant_of(caller.credential)))
+    return fail({Code::invalid_request, "neither the operator nor the caller's own tenant can be deleted"});
+  if (const int status = change(flags, "revoke")) return status;
+  admin::Observer cluster(caller, admin::kCheckTimeout);
+  std::size_t deleted = 0;
+  for (bool may_have_more = true; may_have_more;) {
+    const auto list = admin::list_sessions(cluster, flags.name);
+    if (const Error error = list ? delete_sessions(flags, *list) : list.error(); error.code != Code::ok)
+      return fail({error.code, "the tenant is revoked, but not yet deleted: " + error.message});
+    deleted += list->sessions.size();
+    may_have_more = !list->sessions.empty();
+  }
+  if (const auto reply = submit(caller, request_for("delete", flags.name)); !reply) return fail(reply.error());
+  return print_outcome(flags, fmt::format("The tenant {} is deleted, with its {} sessions.", flags.name, deleted));
+}
+
 void print(const json::object& tenant) {
   const auto list = [&](const char* field, const char* if_empty) {
     const auto words = json::value_to<std::vector<std::string>>(tenant.at(field));
@@ -286,6 +329,12 @@ void declare_revoke(Command command) {
   command.run([&] { return change(flags, "revoke"); });
 }
 
+void declare_delete(Command command) {
+  TenantFlags& flags = declare_tenant(command);
+  command.examples("weir tenant delete acme");
+  command.run([&] { return delete_tenant(flags); });
+}
+
 void declare_list(Command command) {
   auto& flags = command.state<TenantFlags>();
   flags.declare(command);
@@ -300,6 +349,7 @@ const Registration registration("tenant", "Manage the tenants of a secure cluste
       "set", "Change a tenant's rights, entitlement or quotas. A new entitlement ends all its sessions"));
   declare_issue(group.subcommand("issue", "Print a further credential for a tenant"));
   declare_revoke(group.subcommand("revoke", "Revoke a tenant's credentials, and close the connections that use them"));
+  declare_delete(group.subcommand("delete", "Revoke a tenant, and delete its sessions with all that they are owed"));
 });
 
 }  // namespace

@@ -2,7 +2,9 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "core/broker/caller.h"
 #include "core/broker/clients/client_proxy.h"
+#include "core/tenant/credential.h"
 
 namespace weir {
 
@@ -66,6 +68,10 @@ class ConnectionTable {
     return found == clients_.end() ? nullptr : &found->second;
   }
   /// The connection must be open. Returns null in a cluster without security.
+  Caller caller_of(ConnectionId connection) const {
+    const auto& [account, credential_hash] = clients_.at(connection).identity;
+    return {account, credential_id(credential_hash)};
+  }
   Account* account_of(ConnectionId connection) const { return clients_.at(connection).identity.account; }
   const Table& all() const { return clients_; }
   /// The memory that the connection's unsent output and partly received input take, on both sides if it is proxied.

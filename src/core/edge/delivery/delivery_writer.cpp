@@ -7,16 +7,25 @@
 namespace weir {
 
 void DeliveryWriter::write(const Shard& shard) {
-  context_.telemetry.counters[metric::deliveries] += shard.deliveries;
+  std::uint64_t& all_deliveries = context_.telemetry.counters[metric::deliveries];
+  const auto count = [&all_deliveries](const auto& piece) {
+    all_deliveries += piece.deliveries;
+    if (!piece.account) return;
+    piece.account->delivered.events += piece.deliveries;
+    piece.account->delivered.bytes += piece.bytes;
+  };
+  std::ranges::for_each(shard.sent, count);
+  std::ranges::for_each(shard.held, count);
   for (const auto& piece : shard.sent) prefetch(piece.recipient);
   const std::shared_ptr<const void> owner = shard.frames;
-  for (const auto& [connection, start, bytes] : shard.sent) {
+  for (const auto& [connection, start, bytes, account, deliveries] : shard.sent) {
     note_written(*connection);
     std::uint32_t& since_routine = connection->output.edit().bytes_since_routine;
     since_routine = std::min<std::size_t>(since_routine + bytes, UINT32_MAX);
     network_.share(connection->id, shard.frames->view().substr(start, bytes), owner);
   }
-  for (const auto& [session, start, bytes] : shard.held) hold(*session, shard.held_frames.view().substr(start, bytes));
+  for (const auto& [session, start, bytes, account, deliveries] : shard.held)
+    hold(*session, shard.held_frames.view().substr(start, bytes));
   for (Session* session : shard.overflowed) overflows_.add(*session);
 }
 

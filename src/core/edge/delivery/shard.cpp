@@ -165,10 +165,9 @@ void ShardEncoder::encode(Matches matches, std::size_t share, std::size_t most_b
   for (const Match& match : matches)
     if (shard_->overflowed.empty() || shard_->overflowed.back() != match.session)
       shard_->overflowed.push_back(match.session);
-  shard_->deliveries += deliveries;
   if (!frame_start) return;
   wire::end_frame(out, *frame_start, wire::ClientType::deliveries);
-  shard_->sent.push_back({any_session.connection, start, out.size() - start});
+  shard_->sent.push_back({any_session.connection, start, out.size() - start, any_session.account, deliveries});
 }
 
 /// After a crash a session's open change batch may or may not be in force, so an event is sent now only if both
@@ -201,14 +200,14 @@ ShardEncoder::Matches ShardEncoder::set_aside_held(const Matches of_an_event) {
 void ShardEncoder::hold(Session* session, const flow::Event& event, Matches in_force) {
   Buffer& out = shard_->held_frames;
   const std::size_t start = out.size();
+  std::uint64_t sessions = 0;
   if (!in_force.empty()) {
     wire::begin_frame(out, wire::ClientType::deliveries);
     wire::DeltaEncoder::write_alone(out, event.publication);
-    std::uint64_t sessions = 0;
     out.commit_to(write_recipients(out.room(most_recipient_bytes(in_force.size())), in_force, sessions));
     wire::end_frame(out, start, wire::ClientType::deliveries);
   }
-  shard_->held.push_back({session, start, out.size() - start});
+  shard_->held.push_back({session, start, out.size() - start, session->account, sessions});
 }
 
 void ShardEncoder::clear() {
@@ -226,7 +225,6 @@ void Shard::clear() {
   held_frames.release_spare();
   clear_for_next_round(held);
   clear_for_next_round(overflowed);
-  deliveries = 0;
 }
 
 }  // namespace weir

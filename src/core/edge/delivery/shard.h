@@ -13,6 +13,8 @@ struct alignas(64) Shard {
   struct Piece {
     Recipient* recipient;
     std::size_t start, bytes;
+    Account* account;
+    std::uint64_t deliveries;
   };
 
   std::shared_ptr<Buffer> frames;             ///< The network may keep it after the round.
@@ -21,7 +23,6 @@ struct alignas(64) Shard {
   /// In order for each session. An empty piece only says that the session must hold its events from now on.
   std::vector<Piece<Session>> held;
   std::vector<Session*> overflowed;  ///< These were not sent all their events, for want of room.
-  std::uint64_t deliveries = 0;
 
   void clear();
 };

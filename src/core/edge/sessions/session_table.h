@@ -157,6 +157,7 @@ class SessionTable : public StateMachine {
   };
 
   const std::map<Number, Session>& sessions() const { return current().sessions_; }
+  const std::map<std::string_view, Session*>& by_name() const { return current().by_name_; }
   const Session& at(Number number) const { return *current().by_number_.at(number); }
   const Session* find(std::string_view name) const;
   /// One more than the highest in use, or if there is no such number, the lowest that is free. It is never zero.

@@ -1,0 +1,24 @@
+#pragma once
+
+// Sessions as the brokers have stored them. A tenant sees only its own, under its own names for them. The brokers are
+// read a page at a time, so what changes meanwhile may be shown as it was before or after.
+
+#include "admin/status/observer.h"
+
+namespace weir::admin {
+
+struct SessionList {
+  std::map<std::string, boost::json::object> sessions;  ///< By name.
+  Error shortfall;                                      ///< Why some may be missing.
+};
+
+/// Whoever may monitor sees all sessions as TENANT/NAME, or if `tenant` is given, that one's.
+Result<SessionList> list_sessions(Observer& cluster, std::string_view tenant = {});
+
+/// The broker that leads the session's group.
+Result<const BrokerHealth*> edge_of(Observer& cluster, std::string_view session);
+
+/// The session's "broker", "state" and "subscriptions".
+Reply show_session(Observer& cluster, std::string_view session);
+
+}  // namespace weir::admin

@@ -1,0 +1,132 @@
+// weir session: the durable sessions that the brokers hold.
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "admin/status/fields.h"
+#include "admin/status/order.h"
+#include "admin/status/sessions.h"
+#include "base/text.h"
+#include "base/time.h"
+#include "tools/cli/client_flags.h"
+#include "tools/cli/doubt.h"
+#include "tools/cli/outcome.h"
+
+namespace weir::cli {
+namespace {
+
+namespace json = boost::json;
+using admin::number, admin::text;
+
+constexpr Duration kCommandTimeout = 10s, kCheckTimeout = 5s, kPollInterval = 250ms;
+
+struct SessionFlags : ClientFlags {
+  std::string name, tenant;
+};
+
+int list(const SessionFlags& flags) {
+  admin::Observer cluster(flags.options(), admin::kCheckTimeout);
+  const auto found = admin::list_sessions(cluster, flags.tenant);
+  if (!found) return fail(found.error());
+  std::size_t width = 7;
+  for (const auto& [name, session] : found->sessions) width = std::max(width, name.size());
+  const auto print_row = [&](const auto&... cells) {
+    fmt::print("{1:<{0}}  {2:<19}  {3:>13}  {4:>10}  {5}\n", width, cells...);
+  };
+  if (!flags.json && !found->sessions.empty()) print_row("session", "state", "subscriptions", "behind, s", "broker");
+  for (const auto& [name, fields] : found->sessions) {
+    const json::value session = fields;
+    if (flags.json) {
+      fmt::print("{}\n", json::serialize(session));
+    } else {
+      print_row(name, text(session, "state"), number(session, "subscriptions"),
+                fmt::format("{:.1f}", number(session, "lag_ms") / 1e3), text(session, "broker"));
+    }
+  }
+  const auto& [code, why] = found->shortfall;
+  if (code == Code::ok) return 0;
+  return fail({code, code == Code::unavailable ? "the list may be incomplete: " + why : why});
+}
+
+int show(const SessionFlags& flags) {
+  admin::Observer cluster(flags.options(), admin::kCheckTimeout);
+  const admin::Reply session = admin::show_session(cluster, flags.name);
+  if (!session) return fail(session.error());
+  if (flags.json) {
+    fmt::print("{}\n", json::serialize(*session));
+    return 0;
+  }
+  const json::array& subscriptions = admin::list(*session, "subscriptions");
+  fmt::print("{}: {}, at {}. Subscriptions: {}\n", flags.name, text(*session, "state"), text(*session, "broker"),
+             subscriptions.size());
+  for (const json::value& one : subscriptions)
+    fmt::print("{:>8}  {}\n", json::serialize(admin::field(one, "id")), printable(text(one, "filter")));
+  return 0;
+}
+
+Result<std::string> delete_session(const SessionFlags& flags) {
+  Loop loop;
+  const Error error = Client(loop, flags.options()).delete_existing_session(flags.name, kCommandTimeout);
+  // This is no failure, so that a script may repeat the command.
+  if (error.code == Code::no_such_session) {
+    const bool may_lack_tenant = flags.name.find('/') == flags.name.npos;
+    return fmt::format("There is no session {}, so nothing was deleted.{}", flags.name,
+                       may_lack_tenant ? " In a secure cluster, another tenant's session is called TENANT/NAME." : "");
+  }
+  if (error.code != Code::ok) return error;
+  return "Session " + flags.name + " is deleted.";
+}
+
+/// Returns only once the brokers that are up have heard, so that none of them still refuses a new session.
+Result<std::string> clear_names_lost(const ClientFlags& flags) {
+  const auto make_order = [](const json::value&) -> Result<json::object> {
+    return json::object{{"op", "clear_names_lost"}};
+  };
+  explain_interruption();
+  const auto reply =
+      admin::give_order(flags.options(), json::object{{"op", "membership"}}, make_order, kCommandTimeout, print_doubt);
+  if (!reply) return reply.error();
+  for (const Instant deadline = Instant::clock::now() + kCommandTimeout; Instant::clock::now() < deadline;) {
+    const admin::Health health = admin::check_cluster(flags.options(), kCheckTimeout);
+    const auto is_behind = [&](const admin::BrokerHealth& broker) {
+      return broker.up && admin::number(broker.report, "membership_revision") < health.membership_revision;
+    };
+    if (std::ranges::none_of(health.brokers, is_behind)) break;
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return std::string("An unknown name is taken for a new session.");
+}
+
+SessionFlags& declare(Command& command, bool takes_name) {
+  auto& flags = command.state<SessionFlags>();
+  flags.declare(command);
+  if (takes_name) command.option("NAME", flags.name, "The session's name. To an administrator, TENANT/NAME").required();
+  return flags;
+}
+
+const Registration registration("session", "List, show and delete durable sessions", [](Command& group) {
+  Command listing = group.subcommand("list", "List sessions, and how far behind each is. A tenant sees its own");
+  SessionFlags& listed = declare(listing, false);
+  listing.option("--tenant", listed.tenant, "Only this tenant's, under its own names for them").not_empty();
+  listing.examples("weir session list\nweir session list --tenant acme --json");
+  listing.run([&] { return list(listed); });
+
+  Command showing = group.subcommand("show", "Show a session's state and subscriptions");
+  SessionFlags& shown = declare(showing, true);
+  showing.examples("weir session show alarms");
+  showing.run([&] { return show(shown); });
+
+  Command deleting = group.subcommand("delete", "Delete a session, with its subscriptions and all that it is owed");
+  SessionFlags& deleted = declare(deleting, true);
+  deleting.examples("weir session delete alarms");
+  deleting.run([&] { return print_outcome(deleted, delete_session(deleted)); });
+
+  Command clear = group.subcommand("clear-names-lost", "Stop telling unknown sessions that they may have been lost");
+  SessionFlags& cluster = declare(clear, false);
+  clear.examples("weir session clear-names-lost");
+  clear.run([&] { return print_outcome(cluster, clear_names_lost(cluster)); });
+});
+
+}  // namespace
+}  // namespace weir::cli
