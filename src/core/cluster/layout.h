@@ -28,6 +28,15 @@ class Layout {
   std::vector<BrokerId> relays(BrokerId child, std::uint32_t lane, std::uint32_t tier) const {
     return RelayLayout(rings_, relay_fanout_).relays(child, lane, tier);
   }
+  /// The most relays that one stream may have to itself. It is zero if there are no brokers besides the lanes' relays.
+  std::uint32_t most_spread(BrokerId child, std::uint32_t tier) const {
+    return RelayLayout(rings_, relay_fanout_).most_spread(child, tier);
+  }
+  /// Which of the `spread` relays that the stream has to itself is the child's. There is none if `spread` is zero.
+  std::optional<BrokerId> own_relay(BrokerId child, std::uint32_t stream, std::uint32_t spread,
+                                    std::uint32_t tier) const {
+    return RelayLayout(rings_, relay_fanout_).own_relay(child, stream, spread, tier);
+  }
 
   /// The stream for the nth new publisher that comes to `broker`: near it, and spread evenly however clients arrive.
   LogId stream_for(BrokerId broker, std::uint32_t nth) const;

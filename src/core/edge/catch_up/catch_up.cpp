@@ -14,6 +14,8 @@ using State = Session::State;
 constexpr std::ptrdiff_t kMostPausedReplayGroups = 16;
 /// Nor do those that wait for a stream that is out of reach. If there are more of them than this, they are regrouped.
 constexpr std::ptrdiff_t kMostStarvedReplayGroups = 16;
+/// The sessions of a takeover come in a few waves. Any later ones wait for a place like the rest.
+constexpr std::ptrdiff_t kMostGroupsOfBorrowers = 6;
 /// A member waits for its group's cursor if that will reach it within this many reviews, at the present pace.
 constexpr std::uint64_t kReviewsWorthWaiting = 4;
 /// When the usual places are taken, there is one more for a replay that is so many times shorter than what they have
@@ -54,6 +56,10 @@ std::size_t end_of_entries(const flow::EventList& events, std::size_t first, std
     bytes += events[end].publication.event.size();
   }
   return end;
+}
+
+bool needs_replay(const Session& joining) {
+  return joining.progress().has_gap || (joining.progress().sent && !joining.record().selectors.empty());
 }
 
 /// Whether the session's replay has yet to show if the range after one of its gaps is lost too.
@@ -98,22 +104,30 @@ void CatchUp::expect(Session& session, bool is_resuming) {
 }
 
 void CatchUp::join(Session& session) {
-  WEIR_CHECK(session.state == State::joining && session.is_loaded() && session.batch_size() == 0);
+  WEIR_CHECK(session.state == State::joining && session.join_fence() != 0 && session.batch_size() == 0);
   Session::Progress& progress = session.progress.edit();
   progress.joined = offsets_.current();
-  if (progress.has_gap || (progress.sent && !session.record().selectors.empty()))
+  if (needs_replay(session))
     fall_behind(session, progress.sent);
   else
     make_live(session);
 }
 
+bool CatchUp::join_early(Session& session) {
+  if (!needs_replay(session) || offsets_.passed_anywhere() < session.join_fence()) return false;
+  session.progress.edit().has_joined_early = true;
+  join(session);
+  return true;
+}
+
 void CatchUp::make_live(Session& session) {
   Session::Progress& progress = session.progress.edit();
   WEIR_CHECK(session.state == State::joining || session.state == State::catching_up);
-  WEIR_CHECK(!progress.has_gap && !progress.replayed && !session.is_holding() && session.batch_size() == 0);
+  WEIR_CHECK(!progress.has_gap && !progress.replayed);
   session.state = State::live;
   progress.is_ahead_of_sent = false;
   progress.joined = nullptr;
+  progress.has_joined_early = false;
   progress.barrier = {};
   dispatcher_.overflows().on_caught_up(session);
   session.replay_tier.edit() = 0;
@@ -181,7 +195,7 @@ void CatchUp::on_connection_full(const ClientConnection& connection) {
 }
 
 void CatchUp::fall_behind(Session& session, OffsetVector sent) {
-  WEIR_CHECK(sent && session.is_active() && session.is_loaded());
+  WEIR_CHECK(sent && session.is_active() && session.join_fence() != 0);
   dispatcher_.writer().discard_held(session);
   Session::Progress& progress = session.progress.edit();
   progress.sent = std::move(sent);
@@ -234,6 +248,7 @@ bool CatchUp::needs_barrier_check(const Session& session) const {
 OffsetVector CatchUp::check_barrier(Session& session, flow::FenceNumber fence) {
   Session::Progress& progress = session.progress.edit();
   Session::Barrier& barrier = progress.barrier;
+  fence = std::max(fence, session.join_fence());
   if (!barrier.offsets || barrier.fence < fence) barrier = {offsets_.passed(), offsets_.current()};
   if (barrier.fence < fence || !awaits_barrier(session)) return nullptr;
   OffsetVector reached = offsets_.reached(session);
@@ -241,6 +256,19 @@ OffsetVector CatchUp::check_barrier(Session& session, flow::FenceNumber fence) {
   if (progress.is_ahead_of_sent) flows_.context.telemetry.notice("barrier_reached", session.record().name);
   progress.is_ahead_of_sent = false;
   return reached;
+}
+
+/// The edge's summary has covered the new filters since the barrier. A replay that was asked for before that ends
+/// before it, so only the group's own summary could leave out what they need.
+void CatchUp::prepare_for_change(Session& session) {
+  for (ReplayGroup& replay_group : replay_groups_) {
+    if (!replay_group.has(&session)) continue;
+    replay_group.has_changed_filters = true;
+    if (!replay_group.summary && !replay_group.encoded_summary) return;
+    for (std::unique_ptr<Replay>& replay : replay_group.replays) replay.reset();
+    replay_group.summary.reset();
+    replay_group.encoded_summary.reset();
+  }
 }
 
 // ---- Replaying ----
@@ -259,7 +287,7 @@ void CatchUp::start_replays() {
 
 bool CatchUp::is_starved(const ReplayGroup& replay_group) const {
   const Instant long_ago = flows_.context.clock.now - flows_.context.settings[setting::heartbeat_timeout];
-  bool is_waiting = false;
+  bool is_waiting = !replay_group.unfenced.empty();
   for (const auto& replay : replay_group.replays) {
     if (replay && !replay->has_waited_since(long_ago)) return false;
     is_waiting |= replay != nullptr;
@@ -316,25 +344,44 @@ void CatchUp::start(const OffsetVector& now, bool far) {
            !(has_place_for_a_short_one ? is_short(*session) : chosen.contains(session->account));
   };
   const auto going = std::stable_partition(waiting_.begin(), waiting_.end(), stays);
-  if (going == waiting_.end()) return;
+  if (going != waiting_.end()) form_group(going, *now, far);
+}
+
+void CatchUp::start_replay_for_borrowers() {
+  if (std::ranges::count(replay_groups_, true, &ReplayGroup::reads_before_fence) >= kMostGroupsOfBorrowers) return;
+  const Offsets& now = *offsets_.current();
+  const auto going = std::stable_partition(waiting_.begin(), waiting_.end(), [&](const SessionRef& session) {
+    return session->state != State::behind || !session->is_borrowing() || session->needs_own_replay() ||
+           session->replay_tier() > 0 || !is_ready(*session, now, /*far=*/false);
+  });
+  if (going != waiting_.end()) form_group(going, now, /*far=*/false).reads_before_fence = true;
+}
+
+CatchUp::ReplayGroup& CatchUp::form_group(std::vector<SessionRef>::iterator first, const Offsets& now, bool far) {
   ReplayGroup& replay_group =
-      replay_groups_.emplace_back(ReplayGroup{far, *now, Offsets(now->size()), {going, waiting_.end()}});
-  waiting_.erase(going, waiting_.end());
-  replay_group.replays.resize(now->size());
+      replay_groups_.emplace_back(ReplayGroup{far, now, Offsets(now.size()), {first, waiting_.end()}});
+  waiting_.erase(first, waiting_.end());
+  replay_group.replays.resize(now.size());
   replay_group.last_delivery = flows_.context.clock.now;
   for (const SessionRef& member : replay_group.members) {
     WEIR_CHECK(member->state == State::behind && !member->progress().replayed && member->held().empty());
     lower(replay_group.cursor, *member->progress().sent);
     if (member->progress().joined && is_short_of(*member->progress().sent, *member->progress().joined))
       raise(replay_group.joined, *member->progress().joined);
+    if (member->progress().has_joined_early)
+      replay_group.join_fence = std::max(replay_group.join_fence, member->join_fence());
     member->state = State::catching_up;
     member->progress.edit().replayed = &replay_group.cursor;
   }
+  if (replay_group.join_fence != 0)
+    for (flow::Stream stream = 0; stream < now.size(); ++stream) replay_group.unfenced.insert(stream);
+  note_fenced_streams(replay_group);
   find_barrier(replay_group);
-  if (should_read_primaries(replay_group, *now))
+  if (should_read_primaries(replay_group, now))
     replay_group.encoded_summary.emplace(*replay_group.summarise(dispatcher_.filters().load_marker()));
   flows_.context.telemetry.notice("catch_up_started", std::to_string(replay_group.members.size()) + " sessions");
   flows_.context.clock.wake_at(flows_.context.clock.now);
+  return replay_group;
 }
 
 std::vector<const Replay*> CatchUp::replays_waiting_since(Instant then) const {
@@ -343,6 +390,16 @@ std::vector<const Replay*> CatchUp::replays_waiting_since(Instant then) const {
     for (const auto& replay : replay_group.replays)
       if (replay && replay->has_waited_since(then)) waiting.push_back(replay.get());
   return waiting;
+}
+
+void CatchUp::note_fenced_streams(ReplayGroup& replay_group) {
+  const auto is_fenced = [&](flow::Stream stream) {
+    if (offsets_.passed(stream) < replay_group.join_fence) return false;
+    replay_group.joined[stream] = offsets_.cursor(stream);
+    return true;
+  };
+  // If the edge had never heard from such a stream, the cursor began far below what any member needs.
+  if (std::erase_if(replay_group.unfenced, is_fenced) > 0) skip_ahead(replay_group);
 }
 
 void CatchUp::find_barrier(ReplayGroup& replay_group) const {
@@ -409,7 +466,9 @@ bool CatchUp::has_failed_over(const Session& session) const {
 /// and only that broker's few failover targets want it, so a relay would fetch all events with nobody to share them.
 bool CatchUp::should_read_primaries(const ReplayGroup& replay_group, const Offsets& now) const {
   const Context& context = flows_.context;
-  return context.clock.now - context.clock.started > context.settings[setting::failback_delay] &&
+  // An edge that floods, as it does for borrowed filters, is sent every event anyway.
+  return !upstream_.is_flooding() && replay_group.sources() == BorrowedIndexes::kOwn &&
+         context.clock.now - context.clock.started > context.settings[setting::failback_delay] &&
          std::ranges::all_of(replay_group.members,
                              [&](const SessionRef& member) { return has_failed_over(*member); }) &&
          replay_group.bytes_of_filters() <=
@@ -437,6 +496,13 @@ std::uint64_t CatchUp::ReplayGroup::bytes_of_filters() const {
   return bytes;
 }
 
+BorrowedIndexes::Sources CatchUp::ReplayGroup::sources() const {
+  BorrowedIndexes::Sources sources = 0;
+  for (const SessionRef& member : members)
+    if (has(member)) sources |= 1u << member->borrows_from();
+  return sources;
+}
+
 bool CatchUp::ReplayGroup::has_several_tenants() const {
   const auto first = std::ranges::find_if(members, std::bind_front(&ReplayGroup::has, this));
   return std::any_of(first, members.end(),
@@ -457,7 +523,7 @@ std::unique_ptr<Summary> CatchUp::ReplayGroup::summarise(LoadMarker& marker) con
 }
 
 const Summary& CatchUp::summary_of(ReplayGroup& replay_group) {
-  if (!replay_group.summary && replay_group.has_at_most(kMostFiltersToSummarise))
+  if (!replay_group.summary && !replay_group.has_changed_filters && replay_group.has_at_most(kMostFiltersToSummarise))
     replay_group.summary = replay_group.summarise(dispatcher_.filters().load_marker());
   return replay_group.summary ? *replay_group.summary : upstream_.summary();
 }
@@ -473,9 +539,16 @@ std::unique_ptr<Replay> CatchUp::replay_for(ReplayGroup& replay_group, flow::Str
 void CatchUp::deliver(ReplayGroup& replay_group, const flow::Batch& batch) {
   // A gap here would be a silent loss, and a step back would repeat events.
   WEIR_CHECK(batch.from <= replay_group.cursor[batch.stream] && replay_group.cursor[batch.stream] < batch.to);
-  if (batch.lost)
-    for (const SessionRef& member : replay_group.members)
-      if (replay_group.has(member)) stop_at_gap(*member, batch);
+  if (batch.lost) {
+    for (const SessionRef& member : replay_group.members) {
+      if (!replay_group.has(member)) continue;
+      // What it holds from before the gap may yet be discarded, so it meets the gap once its change has been answered.
+      if (member->batch_size())
+        drop_from_replay(*member);
+      else
+        stop_at_gap(*member, batch);
+    }
+  }
   if (replay_group.next_review == kNever) schedule_review(replay_group);
   replay_group.batch.stream = batch.stream;
   replay_group.batch.to = batch.to;
@@ -489,7 +562,8 @@ void CatchUp::deliver(ReplayGroup& replay_group, const flow::Batch& batch) {
 /// A checkpoint can stand only between two entries, since all the events of an entry have the same offset.
 bool CatchUp::deliver_entries(ReplayGroup& replay_group) {
   ReplayGroup::Batch& batch = replay_group.batch;
-  const std::size_t end = end_of_entries(batch.events, batch.next, checkpoints_.spacing_bytes());
+  const std::size_t spacing = checkpoints_.spacing_bytes();
+  const std::size_t end = end_of_entries(batch.events, batch.next, std::max(replay_group.step_bytes, spacing));
   const std::size_t first = batch.next;
   batch.next =
       dispatcher_.deliver_replayed(batch.events, first, batch.stream, replay_group.cursor, batch.long_searches, end);
@@ -498,8 +572,14 @@ bool CatchUp::deliver_entries(ReplayGroup& replay_group) {
   if (batch.next < end) return false;
   Offset& cursor = replay_group.cursor[batch.stream];
   cursor = end == batch.events.size() ? batch.to : std::max(cursor, batch.events[end - 1].offset);
-  for (ClientConnection* connection : dispatcher_.writer().written())
+  bool has_checkpoint = false;
+  for (ClientConnection* connection : dispatcher_.writer().written()) {
+    const std::uint64_t last = connection->checkpoints().last_number;
     checkpoints_.send_if_much_was_delivered(*connection);
+    has_checkpoint |= connection->checkpoints().last_number != last;
+  }
+  const std::size_t longer = std::min(2 * std::max(replay_group.step_bytes, spacing), 16 * spacing);
+  replay_group.step_bytes = has_checkpoint ? replay_group.step_bytes / 2 : longer;
   return true;
 }
 
@@ -532,31 +612,47 @@ void CatchUp::resume_batch(ReplayGroup& replay_group) {
   if (!replay_group.is_paused) deliver_slice(replay_group);
 }
 
-bool CatchUp::read_log(ReplayGroup& replay_group, flow::Stream stream) {
+bool CatchUp::read_batch(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget) {
   std::unique_ptr<Replay>& replay = replay_group.replays[stream];
-  for (;; replay.reset()) {
-    if (!replay) {
-      if (replay_group.waits_on(stream)) return false;
-      // If the buffer drops its oldest events during this replay, the loop starts another for those.
-      const Offset until =
-          std::max(replay_group.joined[stream], catch_up_buffer_.start(stream, offsets_.cursor(stream)));
-      if (replay_group.cursor[stream] >= until) return true;
-      replay = replay_for(replay_group, stream, until);
-    }
-    while (const auto batch = replay->next()) {
-      deliver(replay_group, batch->get());
-      if (replay_group.is_within_batch) return false;
-    }
-    if (!replay->is_done()) return false;
+  const Offset cursor = replay_group.cursor[stream];
+  if (!replay && replay_group.waits_on(stream)) return false;
+  if (!replay && replay_group.unfenced.contains(stream)) {
+    // The cursor is zero if the edge had never heard from the stream.
+    if (!replay_group.reads_before_fence || cursor == 0 || cursor >= offsets_.cursor(stream)) return false;
+    replay = std::make_unique<Replay>(flows_, stream, cursor, offsets_.cursor(stream));
+  } else if (!replay) {
+    // If the buffer drops its oldest events during this replay, another is started for those.
+    const Offset until = std::max(replay_group.joined[stream], catch_up_buffer_.start(stream, offsets_.cursor(stream)));
+    if (cursor < until) replay = replay_for(replay_group, stream, until);
   }
+  std::optional<flow::Batch> batch = replay ? std::nullopt : catch_up_buffer_.after(stream, cursor);
+  if (budget <= 0 && (batch || (replay && replay->has_batch()))) {
+    flows_.context.clock.wake_at(flows_.context.clock.now);
+    return false;
+  }
+  const std::optional<flow::OwnedBatch> from_log = replay ? replay->take() : std::nullopt;
+  if (from_log) batch = from_log->get();
+  if (!batch) return false;
+  if (replay && replay->is_done()) replay.reset();
+  budget -= batch->events.size() + 1;
+  deliver(replay_group, *batch);
+  return true;
 }
 
-void CatchUp::read_catch_up_buffer(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget) {
-  while (const auto batch = catch_up_buffer_.after(stream, replay_group.cursor[stream])) {
-    if (replay_group.waits_on(stream) || replay_group.is_within_batch) return;
-    if (budget <= 0) return flows_.context.clock.wake_at(flows_.context.clock.now);
-    budget -= batch->events.size();
-    deliver(replay_group, *batch);
+/// The streams take turns, a batch at a time, so that the oldest events of all come before the newest of any.
+void CatchUp::read_streams(ReplayGroup& replay_group) {
+  // The group reads far more than has just arrived, so that it gains however long the edge's turns are.
+  constexpr std::size_t kForEachLiveByte = 4, kMostWorkers = 4;
+  const Context& context = flows_.context;
+  const std::size_t chunks = 2 * std::min(context.workers.count(), kMostWorkers) - 1;
+  std::ptrdiff_t budget = chunks * context.settings[setting::chunk_bytes] + kForEachLiveByte * newly_buffered_bytes_;
+  const flow::Stream streams = replay_group.cursor.size();
+  for (flow::Stream stream = replay_group.first_stream, without_a_batch = 0;
+       without_a_batch < streams && !replay_group.is_within_batch; stream = (stream + 1) % streams) {
+    ++without_a_batch;
+    if (!read_batch(replay_group, stream, budget)) continue;
+    without_a_batch = 0;
+    replay_group.first_stream = (stream + 1) % streams;
   }
 }
 
@@ -628,29 +724,18 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
     if (is_empty()) return true;
     skip_ahead(replay_group);
   }
+  note_fenced_streams(replay_group);
   // A stream that is out of reach must not hold up the others.
   const bool is_stalled =
       flows_.context.clock.now - replay_group.last_delivery > flows_.context.settings[setting::heartbeat_timeout];
   if (is_stalled) replay_group.barrier = nullptr;
-  // The group reads more than has just arrived, so that it gains however long the edge's turns are.
-  std::ptrdiff_t budget = flows_.context.settings[setting::chunk_bytes] + 2 * newly_buffered_bytes_;
-  bool has_caught_up = true;
-  // It begins after the stream at which it last ran out of time, so that none is starved.
-  const flow::Stream streams = replay_group.cursor.size(), first = replay_group.first_stream;
-  for (flow::Stream step = 0; step < streams; ++step) {
-    const flow::Stream stream = (first + step) % streams;
-    if (read_log(replay_group, stream)) read_catch_up_buffer(replay_group, stream, budget);
-    if (replay_group.is_within_batch) {
-      replay_group.first_stream = stream + 1;
-      return is_empty();
-    }
-    has_caught_up &= replay_group.cursor[stream] == offsets_.cursor(stream);
-  }
+  read_streams(replay_group);
+  if (replay_group.is_within_batch) return is_empty();
   if (replay_group.barrier && !is_short_of(replay_group.cursor, *replay_group.barrier)) {
     replay_group.barrier = nullptr;
     flows_.context.clock.wake_at(flows_.context.clock.now);
   }
-  if (!has_caught_up) return is_empty();
+  if (replay_group.cursor != *offsets_.current() || !replay_group.unfenced.empty()) return is_empty();
   const OffsetVector reached = offset_vector_at(replay_group.cursor);
   for (const SessionRef& member : replay_group.members) {
     if (!replay_group.has(member)) continue;
@@ -661,7 +746,7 @@ bool CatchUp::advance(ReplayGroup& replay_group) {
       continue;
     }
     member->progress.edit().replayed = nullptr;
-    member->progress.edit().sent = reached;
+    if (!member->batch_size()) member->progress.edit().sent = reached;
     make_live(*member);
   }
   flows_.context.telemetry.notice("caught_up", std::to_string(replay_group.members.size()) + " sessions");
@@ -683,7 +768,7 @@ void CatchUp::work() {
       std::max<std::size_t>(std::ranges::count(replay_groups_, false, &ReplayGroup::is_paused), 1);
   replay_groups_.remove_if([&](ReplayGroup& replay_group) {
     const bool is_shared = replay_group.has_several_tenants();
-    dispatcher_.begin_replay(sharing, is_shared);
+    dispatcher_.begin_replay(sharing, is_shared, replay_group.sources());
     if (!is_shared) return advance(replay_group);
     const MatchingWork before = dispatcher_.work_of_replays();
     if (advance(replay_group)) return true;

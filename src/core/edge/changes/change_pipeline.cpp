@@ -17,14 +17,18 @@ using State = Session::State;
 constexpr std::size_t kMostArrivals = 256;
 constexpr std::uint32_t kFetchedOfASession = 4;
 constexpr std::size_t kArrivalsWorthTaking = 128;
-/// Waking a worker and being woken by it, and the fence that follows, cost about as much as this many writes.
-constexpr std::size_t kWritesOfAnAdmission = 16;
+/// No change gets further before the next fence leaves, so admissions are spaced nearly as far as those.
+constexpr std::size_t kWritesOfAnAdmission = 64;
 /// Nothing more is compiled while the index has this much work waiting.
 constexpr Work kMostBacklogOfIndex = 8'000'000;
 /// Changes are kept for later use, unless there are this many or they have more memory than this.
 constexpr std::size_t kMostSpareChanges = 2048, kMostBytesOfASpareChange = 2048;
 /// A session that stops with more pending changes leaves them to be freed later, since a tenant may have millions.
 constexpr std::size_t kMostDroppedAtOnce = 64, kMostFreedInATurn = 32'768;
+/// Opening so many changes takes about a millisecond.
+constexpr int kMostOpenedAtOnce = 4096;
+/// A session that is behind must then be summarised again for its replay.
+constexpr int kWeightOfAChangeBehind = 7;
 constexpr std::size_t kMostChangesInABatch = 256;
 /// A batch is logged in one entry, which has to fit in a frame.
 constexpr std::size_t kMostBytesInABatch = 1 << 20;
@@ -106,8 +110,9 @@ void ChangePipeline::start(Session& session, std::uint64_t client_has) {
   changes.client_has = std::min(client_has, outcomes.taken);
 }
 
-void ChangePipeline::add_stored_filter(Session& session, wire::SubscriptionId id, const CompiledFilter& compiled) {
-  session.changes.edit().versions[id] = filters_.add_in_force(session, id, compiled);
+void ChangePipeline::add_stored_filter(Session& session, wire::SubscriptionId id, CompiledFilter& compiled) {
+  const Version version = session.changes.edit().versions[id] = filters_.add(session, id, compiled);
+  if (!session.is_borrowing()) filters_.set_phase(version, Phase::steady);
 }
 
 void ChangePipeline::close_gracefully(Session& session) {
@@ -408,7 +413,8 @@ bool ChangePipeline::admit(Session& session, Change& change) {
 
 // ---- Step 3: open a batch ----
 
-void ChangePipeline::open_batches(int& budget) {
+void ChangePipeline::open_batches() {
+  int budget = kMostOpenedAtOnce;
   sweeper_.collect();
   if (context_.clock.housekeeping) release_those_with_room();
   if (context_.clock.housekeeping) redirect_those_slow_to_prove(sessions_, context_.clock.now);
@@ -416,7 +422,7 @@ void ChangePipeline::open_batches(int& budget) {
   const flow::FenceNumber passed = awaiting_fence_.empty() ? 0 : offsets_.passed();
   for (; !awaiting_fence_.empty() && awaiting_fence_.front().fence <= passed; awaiting_fence_.pop_front()) {
     if (!filters_.is_indexed(awaiting_fence_.front().ticket)) {
-      if (!filters_.is_updating_index()) context_.clock.wake_at(context_.clock.now);
+      if (!filters_.has_update_under_way()) context_.clock.wake_at(context_.clock.now);
       break;
     }
     to_open_.push_back(std::move(awaiting_fence_.front().session));
@@ -458,12 +464,12 @@ void ChangePipeline::wake_those_behind() {
 
 /// A client that reads more slowly than its events arrive will never be live, yet it must be able to narrow its
 /// filters. Once its replay has passed its barrier, the batch opens at the offsets that the replay has reached. The
-/// session then goes on catching up from there, in a new replay group.
+/// replay goes on meanwhile, as live events would.
 void ChangePipeline::open_batch_behind(Session& session, int& budget) {
   const Session::Changes& changes = session.changes();
   const OffsetVector at = catch_up_.check_barrier(session, changes.admitted ? changes.pending.front()->fence : 0);
   if (!at || !changes.admitted || !filters_.is_indexed(changes.pending.front()->index_ticket)) return;
-  catch_up_.fall_behind(session, at);
+  catch_up_.prepare_for_change(session);
   open_batch(session, session.progress().barrier.fence, at, budget);
   context_.telemetry.notice("change_applied_in_catch_up", session.record().name);
 }
@@ -472,14 +478,13 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
   Session::Changes& changes = session.changes.edit();
   std::uint16_t& batch_size = session.batch_size.edit();
   WEIR_CHECK(batch_size == 0 && changes.admitted <= changes.pending.size());
-  WEIR_CHECK(session.state == State::live || session.state == State::behind);
+  WEIR_CHECK(session.state == State::live || session.is_behind());
   const std::size_t most = std::min<std::size_t>(changes.admitted, kMostChangesInABatch);
   std::size_t bytes = 0, refused_bytes = 0;
   while (batch_size < most && bytes < kMostBytesInABatch && refused_bytes < kMostRefusalBytes) {
     Change& change = *changes.pending[batch_size];
     if (change.fence > passed || !filters_.is_indexed(change.index_ticket)) break;
     ++batch_size;
-    --budget;
     bytes += change.bytes_to_log();
     if (change.error.code != Code::ok) refused_bytes += refusal_bytes(change.error.message);
     if (change.adds != kNoVersion) filters_.set_phase(change.adds, Phase::entering);
@@ -494,6 +499,7 @@ void ChangePipeline::open_batch(Session& session, flow::FenceNumber passed, cons
     }
   }
   if (batch_size == 0) return;
+  budget -= batch_size * (session.state == State::live ? 1 : kWeightOfAChangeBehind);
   if (!session.logged()) changes.first_batch_at = at;
   catch_up_.note_sent(session, at);
   checkpoints_.add(session, CheckpointItem::Kind::change_batch, at);

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/slots.h"
+#include "core/edge/delivery/borrowed_indexes.h"
 #include "core/edge/delivery/form_counts.h"
 #include "core/edge/delivery/index_updater.h"
 #include "core/edge/delivery/key_counts.h"
@@ -101,6 +102,10 @@ class FilterTable {
 
   /// The index is busy. Whatever else needs it must wait until it is not.
   bool is_updating_index() const { return updater_.is_running(); }
+  /// An update is running, or the next round will run one. Either way a turn follows its end.
+  bool has_update_under_way() const { return updater_.is_running() || updater_.awaits_round(); }
+  std::function<void(Worker)> take_update_for_round() { return updater_.take_for_round(); }
+  void drop_update_for_round() { updater_.drop_for_round(); }
   void await_index() { updater_.index(); }
   IndexUpdater::Ticket last_ticket() const { return updater_.last_queued(); }
   bool is_indexed(IndexUpdater::Ticket ticket) const { return ticket <= updater_.last_added(); }
@@ -108,6 +113,14 @@ class FilterTable {
   /// Takes note of the updates that have been applied. Returns the work that the removals among them took.
   Work collect_index_updates();
   std::vector<Overrun> take_overruns() { return std::exchange(overruns_, {}); }
+
+  // ---- For BorrowedFilters, while nothing is being matched ----
+
+  BorrowedIndexes& borrowed() { return borrowed_; }
+  const BorrowedIndexes& borrowed() const { return borrowed_; }
+  /// Creates a `steady` version for a filter in one of those. It is in no summary, costs nothing, and is never retired.
+  Version add_borrowed(Session& session, wire::SubscriptionId id);
+  void drop_borrowed(Version version);
 
   // ---- For matching ----
 
@@ -166,6 +179,7 @@ class FilterTable {
   SparseArray<Charge> charges_;  ///< By version. One that has no tenant has no place.
   std::vector<Version> to_clear_;
   std::vector<Overrun> overruns_;
+  BorrowedIndexes borrowed_;
   FormCounts forms_;
   KeyCounts keys_;
   bool is_frozen_ = false;
