@@ -107,8 +107,9 @@ class SecureConsole(SecureTest):
         for path in ("/api/overview", "/api/explain", "/api/trial/open"):
             self.assertEqual([self.post(who, path)[0] for who in (None, member)], [401, 403], path)
         self.listen(member, "desk")
-        for command in (["top", "-n", 1], ["explain", "--session", "member/desk", "{}"]):
-            self.assert_refused(weir(*command, "--server", self.server, "--credential", member), "forbidden")
+        self.listen(self.operator, "secret")
+        for command, words in (["top", "-n", 1], "forbidden"), (["explain", "--session", "operator/secret", "{}"], "no_such_session"):
+            self.assert_refused(weir(*command, "--server", self.server, "--credential", member), words)
 
         operators = self.post(self.operator, "/api/trial/open")[1]["key"]
         self.assertEqual(self.post(auditor, "/api/trial/read", key=operators)[1]["code"], "closed")

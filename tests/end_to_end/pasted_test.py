@@ -38,6 +38,7 @@ ELSEWHERE = [
     "make packages", "import weir\n", "import asyncio",  # python_client_test.py
     "make\ncmake --install", "find_package(weir",  # The test installed_package
     "weir rebuild-etcd",  # etcd_loss_test.py
+    "weir recover --site",  # sites_test.py
     "bench/field/machine", "net.core.somaxconn",  # These need real machines.
 ]
 NOT_TO_BE_RUN = ["weir up --dir DIR", "clients.tsv", "disjunction =", "expected a comparison", "Published now", "client    ",

@@ -1,0 +1,25 @@
+# Administering many tenants
+
+**Status: stands.**
+
+## The problem
+
+A revoked firm left 64 sessions holding back the disks, and `weir status` named five. Prometheus needed a credential that could change quotas. No metric had a tenant, and
+the log said that a tenant had changed, but not who had changed what. A firm could not see what its own sessions held.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where a list comes from | The groups' leaders, 200 sessions a page, with the groups that each leads. The command can then tell a short list from a whole one | etcd's names, which have no state or lag, and include names whose sessions are gone |
+| The cursor | The last name | A session's number in its group, which would tell a tenant how many others there are |
+| What a tenant's `explain` reads | Its own stored selectors | The index and summaries, whose nearest entry is somebody else's filter |
+| Deleting a tenant | The command revokes, waits for every broker to confirm, deletes the sessions, and marks the record. Each step can be repeated | Having the brokers sweep, which needs a new protocol and cannot say when it is done. Removing the record, after which a stale copy of it would look newer |
+| When an audit line is written | Before the order acts, and again if it fails | After it, where a crash leaves an act with no line |
+| Tenants' counters | Added once for each connection in a round, and put only in the report for `/metrics` | In every report, which for 400 tenants would add about 60 KB to each poll of `weir top` |
+
+A tenant's questions run on the event loop, so they are limited to 50 a second at each broker.
+
+## Not built
+
+Widening an entitlement in place needs the session's log to record the point at which each version began, or a replay would bring events from before it.
