@@ -57,8 +57,9 @@ typedef struct {
 } weir_delivery;
 
 typedef struct {
-  bool connected, resumed;
+  bool connected, resumed, is_standing_by;
   weir_bytes broker, reason;
+  const int64_t* last_sequence;  ///< Null if the publisher's name has none.
 } weir_status;
 
 /// The first argument of each callback. `release` is called with it once, when no callback can follow.
@@ -77,12 +78,13 @@ typedef struct {
 
 typedef struct {
   weir_bytes name;
-  weir_bytes advertisement;  ///< For a publisher.
-  weir_open_mode mode;       ///< For a session, like the next.
+  weir_bytes advertisement, sequence;  ///< For a publisher, like the next.
+  bool is_standby;
+  weir_open_mode mode;  ///< For a session, like the next.
   bool accept_gap;
   weir_context context;
   void (*on_event)(void*, const weir_delivery*);
-  /// Once for each request, in order. A saved event's ID is `publisher:number`.
+  /// Once for each request, in order. A saved event's ID is `publisher:number`, and a duplicate's number is 0.
   void (*on_answer)(void*, weir_outcome, weir_bytes publisher, uint64_t number);
   void (*on_status)(void*, const weir_status*);
   /// The code is "closed" if the application asked for the end.

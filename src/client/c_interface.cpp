@@ -52,7 +52,9 @@ template <class Options>
 Options common_options(const weir_channel_options& given, const std::shared_ptr<void>& context) {
   Options options{.name = copy(given.name)};
   options.on_status = [context, call = given.on_status](const ConnectionStatus& status) {
-    const weir_status told{status.connected, status.resumed, bytes(status.broker), bytes(status.reason)};
+    const weir_status told{status.connected,      status.resumed,
+                           status.is_standing_by, bytes(status.broker),
+                           bytes(status.reason),  status.last_sequence ? &*status.last_sequence : nullptr};
     if (call) call(context.get(), &told);
   };
   options.on_ended = [context, call = given.on_ended](const Ending& ending) {
@@ -116,6 +118,8 @@ extern "C" weir_channel* weir_publisher_new(weir_client* client, const weir_chan
   const std::shared_ptr<void> context = share(given->context);
   auto options = common_options<PublisherOptions>(*given, context);
   options.advertisement = copy(given->advertisement);
+  options.sequence = copy(given->sequence);
+  options.is_standby = given->is_standby;
   options.on_answer = [context, call = given->on_answer](const PublishAnswer& answer) {
     if (call) call(context.get(), outcome(answer.code, answer.message), bytes(answer.publisher), answer.number);
   };

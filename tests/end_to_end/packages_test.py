@@ -88,7 +88,7 @@ class Packages(SecureTest):
         output = run("java", "-cp", self.jar, ROOT / "clients/java/examples/Thermometer.java", timeout=PATIENCE)
         self.assertRegex(output, r"^saved as \S+:\d+\ngot 34.5\n$")
         for case in ("values", "refusals", "handlerThatThrows", "cleanCloseRepeatsNothing", "unconfirmedEventsComeAgain",
-                     "callbacksChangeFiltersButCannotWait"):
+                     "callbacksChangeFiltersButCannotWait", "standby"):
             with self.subTest(case):
                 self.assertEqual(run(*self.java(case), timeout=PATIENCE), "")  # -Xcheck:jni prints its warnings there.
 

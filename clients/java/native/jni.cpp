@@ -113,8 +113,9 @@ void answer(void* data, weir_outcome outcome, weir_bytes publisher, std::uint64_
 }
 
 void tell_status(void* data, const weir_status* status) {
-  call(data, on_status, jboolean(status->connected), jboolean(status->resumed), local(status->broker).array,
-       local(status->reason).array);
+  call(data, on_status, jboolean(status->connected), jboolean(status->resumed), jboolean(status->is_standing_by),
+       local(status->broker).array, local(status->reason).array, jboolean(status->last_sequence != nullptr),
+       jlong(status->last_sequence ? *status->last_sequence : 0));
 }
 
 void tell_end(void* data, weir_outcome outcome) {
@@ -135,7 +136,7 @@ extern "C" JNIEXPORT jint JNI_OnLoad(JavaVM* loader, void*) {
   on_checkpoint = env->GetMethodID(client, "onCheckpoint", "(J)V");
   on_unreachable = env->GetMethodID(client, "onUnreachable", "([B[B)V");
   on_answer = env->GetMethodID(channel, "onAnswer", "([B[B[BJ)V");
-  on_status = env->GetMethodID(channel, "onStatus", "(ZZ[B[B)V");
+  on_status = env->GetMethodID(channel, "onStatus", "(ZZZ[B[BZJ)V");
   on_ended = env->GetMethodID(channel, "onEnded", "([B[B)V");
   const jclass session = env->FindClass("weir/Session");
   on_event = env->GetMethodID(session, "onEvent", "([BJ[B[J)V");
@@ -177,10 +178,12 @@ jbyteArray Java_weir_Native_deleteSession(JNIEnv* env, jclass, jlong client, jby
 }
 
 jlong Java_weir_Native_newPublisher(JNIEnv* env, jclass, jlong client, jobject listener, jbyteArray name,
-                                    jbyteArray advertisement) {
-  const Text texts[] = {{env, name}, {env, advertisement}};
+                                    jbyteArray advertisement, jbyteArray sequence, jboolean is_standby) {
+  const Text texts[] = {{env, name}, {env, advertisement}, {env, sequence}};
   const weir_channel_options options{.name = texts[0],
                                      .advertisement = texts[1],
+                                     .sequence = texts[2],
+                                     .is_standby = is_standby != 0,
                                      .context = context_for(env, listener),
                                      .on_answer = answer,
                                      .on_status = tell_status,

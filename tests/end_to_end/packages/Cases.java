@@ -153,6 +153,20 @@ public class Cases {
         same(List.of(next(), next()), List.of(1L, 6L));
     }
 
+    static void standby(Client client) throws Exception {
+        Publisher live = client.publisher("exchange").sequence("n").open();
+        live.publish(numbered(7)).join();
+        BlockingQueue<Status> statuses = new LinkedBlockingQueue<>();
+        Publisher standby = client.publisher("exchange").sequence("n").standby().onStatus(statuses::add).open();
+        same(statuses.take().standingBy(), true);
+        live.close();
+        Status status;
+        do status = statuses.take(); while (!status.connected());
+        same(status.lastSequence().getAsLong(), 7L);
+        same(standby.publish(numbered(7)).join(), EventId.DUPLICATE);
+        same(standby.publish(numbered(8)).join().equals(EventId.DUPLICATE), false);
+    }
+
     /** It prints its broker's name, and goes on publishing until it is told that this has been killed. */
     static void failover(Client client) throws Exception {
         AtomicLong last = new AtomicLong();

@@ -3,6 +3,7 @@ package weir;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.BooleanSupplier;
@@ -220,8 +221,10 @@ public abstract sealed class Channel<T> implements AutoCloseable permits Publish
         }
     }
 
-    private void onStatus(boolean connected, boolean resumed, byte[] broker, byte[] reason) {
-        Status status = new Status(connected, resumed, Utf8.decode(broker), Utf8.decode(reason));
+    private void onStatus(boolean connected, boolean resumed, boolean standingBy, byte[] broker, byte[] reason,
+                          boolean hasSequence, long sequence) {
+        Status status = new Status(connected, resumed, standingBy, Utf8.decode(broker), Utf8.decode(reason),
+                                   hasSequence ? OptionalLong.of(sequence) : OptionalLong.empty());
         Client.LOG.log(Level.DEBUG, "{0}: {1}", name(), status);
         try {
             if (!hasEnded()) statusListener.accept(status);

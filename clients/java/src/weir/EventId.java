@@ -7,6 +7,9 @@ package weir;
  * @param number rises with each event of that publisher
  */
 public record EventId(String publisher, long number) {
+    /** The answer to an event that was not published again, because its name had got beyond its sequence number. */
+    public static final EventId DUPLICATE = new EventId("", 0);
+
     @Override
     public String toString() {
         return publisher + ":" + Long.toUnsignedString(number);

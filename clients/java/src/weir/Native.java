@@ -43,7 +43,8 @@ final class Native {
     /** Returns the code, a space and the message, or nothing if it succeeded. */
     static native byte[] deleteSession(long client, byte[] name, long timeoutMs);
 
-    static native long newPublisher(long client, Publisher listener, byte[] name, byte[] advertisement);
+    static native long newPublisher(long client, Publisher listener, byte[] name, byte[] advertisement, byte[] sequence,
+                                    boolean isStandby);
     static native long newSession(long client, Session listener, byte[] name, int mode, boolean acceptGap);
     static native byte[] name(long channel);
     static native void close(long channel);

@@ -22,14 +22,15 @@ public final class Publisher extends Channel<EventId> {
 
     @Override
     EventId valueOfAnswer(byte[] publisher, long number) {
-        return new EventId(Utf8.decode(publisher), number);
+        return number == 0 ? EventId.DUPLICATE : new EventId(Utf8.decode(publisher), number);
     }
 
     /** The options of a publisher. */
     public static final class Builder {
         private final Client client;
         private final byte[] name;
-        private byte[] advertisement = {};
+        private byte[] advertisement = {}, sequence = {};
+        private boolean isStandby;
         private Consumer<Status> statusListener = status -> {};
 
         Builder(Client client, String name) {
@@ -43,6 +44,18 @@ public final class Publisher extends Channel<EventId> {
             return this;
         }
 
+        /** Names an integer attribute that rises with each event. See {@link EventId#DUPLICATE}. */
+        public Builder sequence(String attribute) {
+            sequence = Utf8.encode(attribute);
+            return this;
+        }
+
+        /** Has it wait until no living process has the name, instead of fencing that one out. */
+        public Builder standby() {
+            isStandby = true;
+            return this;
+        }
+
         /** Sets who is told when it connects or is disconnected. */
         public Builder onStatus(Consumer<Status> listener) {
             statusListener = Objects.requireNonNull(listener);
@@ -52,7 +65,7 @@ public final class Publisher extends Channel<EventId> {
         /** {@return the publisher, without waiting for a broker} */
         public Publisher open() {
             Publisher publisher = new Publisher(this);
-            client.open(publisher, handle -> Native.newPublisher(handle, publisher, name, advertisement));
+            client.open(publisher, handle -> Native.newPublisher(handle, publisher, name, advertisement, sequence, isStandby));
             return publisher;
         }
     }
