@@ -5,6 +5,7 @@
 //
 // - Only weir_delete_session() and the two functions that free wait. Callbacks tell of answers and of the end.
 // - A client always has a thread of its own, which makes all its callbacks. Any thread may call it, callbacks too.
+//   The first may come before the call that opens a channel has returned.
 // - Options that are zeroed have their defaults, and any callback may be null.
 // - Whatever is passed in is copied, and whatever a callback is passed lasts only for that call.
 
@@ -62,7 +63,8 @@ typedef struct {
   const int64_t* last_sequence;  ///< Null if the publisher's name has none.
 } weir_status;
 
-/// The first argument of each callback. `release` is called with it once, when no callback can follow.
+/// The first argument of each callback. `release` is called with it once, when no callback can follow. It
+/// must not call the library.
 typedef struct {
   void* data;
   void (*release)(void* data);
@@ -94,10 +96,11 @@ typedef struct {
 
 /// Returns null, and sets errno, if the system has no thread or descriptor to spare.
 weir_client* weir_client_new(const weir_client_options*);
-/// Its publishers and sessions keep working. It waits for a callback that is running on another thread.
+/// Its publishers and sessions keep working, though nothing can confirm their checkpoints any more. It waits for a
+/// callback that is running on another thread.
 void weir_client_free(weir_client*);
 void weir_confirm(weir_client*, uint64_t checkpoint);
-/// Calls `on_outcome` on the caller's thread, before it returns.
+/// Calls `on_outcome` on the caller's thread, before it returns. A negative timeout means none.
 void weir_delete_session(weir_client*, weir_bytes name, int64_t timeout_ms, void (*on_outcome)(void*, weir_outcome),
                          void* data);
 

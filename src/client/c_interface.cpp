@@ -109,8 +109,9 @@ extern "C" void weir_confirm(weir_client* client, std::uint64_t checkpoint) {
 extern "C" void weir_delete_session(weir_client* client, weir_bytes name, std::int64_t timeout_ms,
                                     void (*on_outcome)(void*, weir_outcome), void* data) {
   constexpr std::int64_t kLongestMs = std::chrono::floor<std::chrono::milliseconds>(kForever).count();
-  const std::chrono::milliseconds timeout(std::clamp<std::int64_t>(timeout_ms, 0, kLongestMs));
-  const Error error = client->client.delete_session(copy(name), timeout_ms < kLongestMs ? timeout : kForever);
+  const bool has_limit = timeout_ms >= 0 && timeout_ms < kLongestMs;
+  const Error error =
+      client->client.delete_session(copy(name), has_limit ? std::chrono::milliseconds(timeout_ms) : kForever);
   if (on_outcome) on_outcome(data, outcome(error.code, error.message));
 }
 

@@ -85,7 +85,7 @@ public class Cases {
         Session session = client.session("wrong").open(got::add);
         same(codeOf(session.subscribe(1, "n >")::join), "Refused invalid_filter");
         same(codeOf(session::flush), "Refused invalid_filter");
-        same(codeOf(client.session("wrong").mode(Session.Mode.CREATE).open(got::add).ended()::join), "Ended session_exists");
+        same(codeOf(client.session("wrong").mode(Session.Mode.CREATE).open(got::add)::close), "Ended session_exists");
         client.deleteSession("wrong", Duration.ofDays(1));
         same(codeOf(session.ended()::join), "Ended session_deleted");
         same(codeOf(session::close), "Ended session_deleted");
@@ -109,6 +109,7 @@ public class Cases {
         same(first == 1 ? next() : first, 2L);
         same(next(), 3L);
         same(status.join().resumed(), true);
+        same(thrownBy(client::close).getCause().getClass(), ArithmeticException.class);
     }
 
     static void cleanCloseRepeatsNothing(Client client) throws Exception {

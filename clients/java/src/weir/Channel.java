@@ -89,12 +89,14 @@ public abstract sealed class Channel<T> implements AutoCloseable permits Publish
         } catch (InterruptedException interruption) {
             giveUp(interruption);
         }
+        client.forget(this);
         throwWhatWentWrong();
     }
 
     /** Disconnects at once, as a crash would. A session's next process may get the last few events again. */
     public final void abandon() {
         end(new Ended("closed", "it was abandoned", null), false);
+        client.forget(this);
     }
 
     abstract T valueOfAnswer(byte[] publisher, long number);
@@ -190,9 +192,9 @@ public abstract sealed class Channel<T> implements AutoCloseable permits Publish
         } finally {
             client.releaseConfirmations();
         }
-        client.forget(this);
         orphans.forEach(answer -> answer.completeExceptionally(why));
         if (isAsAsked) {
+            client.forget(this);
             ended.complete(null);
         } else {
             ended.completeExceptionally(why);

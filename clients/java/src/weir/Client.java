@@ -73,7 +73,7 @@ public final class Client implements AutoCloseable {
     public void deleteSession(String name, Duration timeout) {
         Native.checkMayWait();
         byte[] text = Utf8.encode(name);
-        long timeoutMs = TimeUnit.MILLISECONDS.convert(timeout);
+        long timeoutMs = Math.max(0, TimeUnit.MILLISECONDS.convert(timeout));
         long own = Native.newClient(this, servers, credential, ca);  // So that close() need not wait for this.
         String[] failure = Utf8.decode(Native.deleteSession(own, text, timeoutMs)).split(" ", 2);
         Native.freeClient(own);
@@ -81,7 +81,7 @@ public final class Client implements AutoCloseable {
         if (!failure[0].isEmpty()) throw new WeirException.Refused(failure[0], failure[1]);
     }
 
-    /** Closes its publishers and sessions, and throws what the first of them does. */
+    /** Closes each publisher and session that has not been closed or abandoned, and throws what the first of them does. */
     @Override
     public void close() {
         Native.checkMayWait();
@@ -114,8 +114,8 @@ public final class Client implements AutoCloseable {
     void open(Channel<?> channel, LongUnaryOperator opening) {
         synchronized (lock) {
             if (isClosing) throw new IllegalStateException("the client is closed");
-            channels.add(channel);
             channel.open(() -> opening.applyAsLong(handle));
+            channels.add(channel);
         }
     }
 
