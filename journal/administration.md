@@ -18,7 +18,12 @@ the log said that a tenant had changed, but not who had changed what. A firm cou
 | When an audit line is written | Before the order acts, and again if it fails | After it, where a crash leaves an act with no line |
 | Tenants' counters | Added once for each connection in a round, and put only in the report for `/metrics` | In every report, which for 400 tenants would add about 60 KB to each poll of `weir top` |
 
-A tenant's questions run on the event loop, so they are limited to 50 a second at each broker.
+## What a second reader found
+
+- A tenant's `explain` ran its stored filters outside the crash guard, so a session in quarantine could have brought brokers down again. It now needs the session to be connected, and marks the step.
+- Questions were limited by number alone. They run on the event loop, so they are now charged their measured time, to the tenant and to all tenants together.
+- Audit lines were notices. A monitor could read them, and an administrator could use up their rate limit and then act unrecorded.
+- A credential issued and revoked during a deletion could have left a session to the name's next owner. The last step now holds only if the record is unchanged.
 
 ## Not built
 

@@ -18,9 +18,10 @@ namespace {
 namespace json = boost::json;
 using Reply = std::function<void(std::string)>;
 
-/// For each tenant that may not administer.
+/// For the tenants that may not administer.
 constexpr std::uint64_t kQuestionsPerSecond = 50;
-constexpr std::size_t kMostEventBytesFromATenant = 4096;
+constexpr int kPercentOfTimeForEach = 2, kPercentOfTimeForAll = 5;
+constexpr std::size_t kLongestFromATenant = 9 << 10;  ///< An event of 4 KiB in hexadecimal, and the rest.
 
 std::string outcome(const Error& error) {
   if (error.code == Code::ok) return "{}";
@@ -260,13 +261,13 @@ bool is_order(const json::object& request) {
 }
 
 /// The line is written before the order can act, so that no crash leaves an act without one. A failure gets another.
-Reply audit(const Caller& caller, json::object order, Telemetry& telemetry, Reply reply) {
+Reply audit(const Caller& caller, json::object order, const Telemetry& telemetry, Reply reply) {
   if (order.contains("hash")) order["id"] = credential_id(text(order, "hash"));
   for (const char* unwanted : {"hash", "pseudonym_key", "moment"}) order.erase(unwanted);
   const std::string what = caller.describe() + " orders " + json::serialize(order);
-  telemetry.notice("audit", what);
+  telemetry.audit(what);
   return [what, &telemetry, reply = std::move(reply)](std::string answer) {
-    if (answer.starts_with(R"({"error")")) telemetry.notice("audit", what + ", and is answered " + answer);
+    if (answer.starts_with(R"({"error")")) telemetry.audit(what + ", and is answered " + answer);
     reply(std::move(answer));
   };
 }
@@ -289,19 +290,9 @@ void check_and_report(const json::object& request, Roles& roles, const AddToRepo
   });
 }
 
-}  // namespace
-
-void answer_operator(const Caller& caller, std::string_view question, directory::Guard& directory,
+void answer_question(const Caller& caller, std::string_view question, directory::Guard& directory,
                      MembershipWatcher& membership_watcher, Roles* roles, const AddToReport& add_to_report,
                      Reply reply) {
-  constexpr std::size_t kLongestFromATenant = 2 * kMostEventBytesFromATenant + 1024;
-  if (!caller.may_administer()) {
-    const Instant now = roles->services.context.clock.now;
-    RateLimiter& questions = caller.account->questions;
-    if (question.size() > kLongestFromATenant) return reply(outcome({Code::forbidden, "the question is too long"}));
-    if (questions.allowed_at() > now) return reply(outcome({Code::unavailable, "the tenant is asking too often"}));
-    questions.charge(RateLimiter::price_of(1, kQuestionsPerSecond), now);
-  }
   json::error_code malformed;
   const json::value parsed = json::parse(question, malformed);
   if (!parsed.is_object()) return reply(outcome({Code::invalid_request, "expected a JSON object"}));
@@ -348,6 +339,28 @@ void answer_operator(const Caller& caller, std::string_view question, directory:
     membership["moment"] = moment_of(*roles).to_json();
     reply(json::serialize(membership));
   });
+}
+
+}  // namespace
+
+void answer_operator(const Caller& caller, std::string_view question, directory::Guard& directory,
+                     MembershipWatcher& membership_watcher, Roles* roles, const AddToReport& add_to_report,
+                     Reply reply) {
+  const auto answer = [&] {
+    answer_question(caller, question, directory, membership_watcher, roles, add_to_report, std::move(reply));
+  };
+  if (caller.may_administer()) return answer();
+  Context& context = roles->services.context;
+  RateLimiter &own = caller.account->questions, &shared = context.tenants.accounts.questions;
+  if (question.size() > kLongestFromATenant) return reply(outcome({Code::forbidden, "the question is too long"}));
+  if (std::max(own.allowed_at(), shared.allowed_at()) > context.clock.now)
+    return reply(outcome({Code::unavailable, "too many questions are being asked"}));
+  Stopwatch stopwatch(context.work_clock);
+  answer();
+  const Duration took = stopwatch.lap() * 1ns;
+  own.charge(std::max(RateLimiter::price_of(1, kQuestionsPerSecond), took * 100 / kPercentOfTimeForEach),
+             context.clock.now);
+  shared.charge(took * 100 / kPercentOfTimeForAll, context.clock.now);
 }
 
 }  // namespace weir

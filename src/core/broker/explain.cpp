@@ -66,10 +66,10 @@ std::vector<wire::SubscriptionId> read_selectors(json::object& hop, const Sessio
   const EventView event = query.event;
   std::vector<wire::SubscriptionId> accepting;
   Nearest nearest(event);
-  std::size_t bytes = 0, examined = 0;
-  for (const auto& [id, selector] : record.selectors) {
-    if (bytes > kMostSelectorBytesRead) break;
-    if (examined++ < query.first_selector) continue;
+  std::size_t bytes = 0, examined = std::min(query.first_selector, record.selectors.size());
+  for (auto at = record.selectors.after(examined); at != record.selectors.end() && bytes <= kMostSelectorBytesRead;
+       ++at, ++examined) {
+    const auto [id, selector] = *at;
     bytes += selector.size();
     const auto filter = account ? account->entitlement.confine(selector, SelectorOrigin::stored)
                                 : Filter::parse(selector, SelectorOrigin::stored);
@@ -118,6 +118,14 @@ Result<json::object> explain_at_edge(Roles& roles, const ExplainQuery& query, st
   if (query.first_entry > 0) return json::object{{"summary", evaluate_summary(roles.edge.upstream().summary(), query)}};
   const auto [record, attached] = find_session(roles.edge, session);
   if (!record) return Error{Code::unavailable, "the session has just moved"};
+  // If a tenant's filter brings this broker down, its session must get the blame, and then stay in quarantine.
+  std::optional<LoadMarker::Step> step;
+  if (query.is_by_tenant) {
+    if (!attached || !attached->is_active() || attached->state <= Session::State::joining)
+      return Error{Code::invalid_request,
+                   "the session is not connected, so only an administrator can have it explained"};
+    step.emplace(roles.edge.load_marker(), attached);
+  }
   json::object hop{{"role", "edge"},
                    {"state", SessionLookup{record, attached}.state()},
                    {"subscriptions", record->selectors.size()}};

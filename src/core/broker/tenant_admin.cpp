@@ -169,7 +169,10 @@ void administer_tenants(const json::object& request, TenantRegistry& tenants, co
   if (action == "refresh") {
     return tenants.refresh(name, [&accounts, name, now, reply](bool reached) {
       if (!reached) return reply(kUnreachable);
-      reply(json::object{{"revision", revision_of(accounts, name)}, {"moment", now().to_json()}});
+      const auto known = accounts.find(name);
+      reply(json::object{{"revision", revision_of(accounts, name)},
+                         {"deleted", known != accounts.end() && known->second.tenant.is_deleted},
+                         {"moment", now().to_json()}});
     });
   }
   const auto edit = [&accounts, request, name, now](Tenant& tenant) {

@@ -24,6 +24,10 @@ struct Telemetry {
   void notice(std::string_view what, std::string_view detail = {}) {
     if (notices.add(what, detail, clock.now) && listener) listener(what, detail);
   }
+  /// Records an administrator's act. It is never dropped, and is only in the log, which a monitor cannot read.
+  void audit(std::string_view detail) const {
+    if (listener) listener("audit", detail);
+  }
 };
 
 }  // namespace weir

@@ -111,6 +111,7 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   /// More than one tenant is connected to the cluster, with sessions or publishers. A tenant that is alone can delay
   /// nobody else, so it is not held to a share of a broker's time.
   bool has_several_in_use = false;
+  RateLimiter questions;              ///< Those of all tenants together.
   SharedTime shared_time;             ///< `loading` and `advertising` are charged through it.
   bool has_unreported_usage = false;  ///< Some quota or usage has changed since the other brokers were last told.
   std::uint64_t pending_bytes = 0, queued_event_bytes = 0,

@@ -241,6 +241,9 @@ int delete_tenant(const TenantFlags& flags) {
   if (flags.name == "operator" || (client::configure_tls(caller) && flags.name == tenant_of(caller.credential)))
     return fail({Code::invalid_request, "neither the operator nor the caller's own tenant can be deleted"});
   if (const int status = change(flags, "revoke")) return status;
+  const json::object question = request_for("refresh", flags.name);
+  const admin::Reply revoked = admin::ask(caller, question, kTimeout);
+  if (!revoked) return fail(revoked.error());
   admin::Observer cluster(caller, admin::kCheckTimeout);
   std::size_t deleted = 0;
   for (bool may_have_more = true; may_have_more;) {
@@ -250,7 +253,13 @@ int delete_tenant(const TenantFlags& flags) {
     deleted += list->sessions.size();
     may_have_more = !list->sessions.empty();
   }
-  if (const auto reply = submit(caller, request_for("delete", flags.name)); !reply) return fail(reply.error());
+  const auto make_order = [&](const json::value& state) -> Result<json::object> {
+    if (admin::field(state, "revision") != admin::field(*revoked, "revision") && !admin::flag(state, "deleted"))
+      return Error{Code::conflict, "the tenant was changed meanwhile, and may have new sessions, so it is not deleted"};
+    return request_for("delete", flags.name);
+  };
+  if (const auto reply = admin::give_order(caller, question, make_order, kTimeout, print_doubt); !reply)
+    return fail(reply.error());
   return print_outcome(flags, fmt::format("The tenant {} is deleted, with its {} sessions.", flags.name, deleted));
 }
 

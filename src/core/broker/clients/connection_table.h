@@ -67,7 +67,7 @@ class ConnectionTable {
     const auto found = clients_.find(connection);
     return found == clients_.end() ? nullptr : &found->second;
   }
-  /// The connection must be open. Returns null in a cluster without security.
+  /// For these the connection must be open. There is no account in a cluster without security.
   Caller caller_of(ConnectionId connection) const {
     const auto& [account, credential_hash] = clients_.at(connection).identity;
     return {account, credential_id(credential_hash)};

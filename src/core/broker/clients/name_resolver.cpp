@@ -549,8 +549,7 @@ void NameResolver::open_or_redirect(ChannelKey key, const wire::Open& open, LogI
   if (account && open.role == wire::Role::publisher) WEIR_CHECK(account->tenant.rights.publish);
   if (!logs_.is_accepting(log)) return redirect(key, log);
   if (account && open.erase && context_.tenants.accounts.owner_of(open.name) != account)
-    context_.telemetry.notice("audit_session",
-                              connections_.caller_of(key.connection).describe() + " deletes " + std::string(open.name));
+    context_.telemetry.audit(connections_.caller_of(key.connection).describe() + " deletes " + std::string(open.name));
 
   // A tenant that has been unloaded may still publish and delete sessions, but may not open one.
   const LoadShedder& shedder = context_.tenants.shedder;
