@@ -71,7 +71,7 @@ class Packages(SecureTest):
         self.assertIn("ExecStart=weir node", (self.root / "usr/lib/systemd/system/weir@.service").read_text())
         self.assertIn('.SS "weir tenant revoke"', (share / "man/man1/weir.1").read_text())
         script = 'source "$0"; COMP_WORDS=("$@"); COMP_CWORD=$(($# - 1)); _weir "$1" "${!#}"; echo "${COMPREPLY[*]}"'
-        for typed, offered in ("te", "tenant"), ("tenant rev", "revoke"), ("pub --json --se", "--server"), ("pub --ca ", ""):
+        for typed, offered in ("te", "tenant"), ("tenant rev", "revoke"), ("pub --json --ser", "--server"), ("pub --ca ", ""):
             words = typed.split(" ")
             self.assertEqual(run("bash", "-c", script, share / "bash-completion/completions/weir", WEIR, *words).strip(), offered)
 
