@@ -60,6 +60,11 @@ Result<Native> load_native(Context::Side side, const Files& files) {
   if (side != Side::client) SSL_CTX_set_max_cert_list(native, HandshakeLimit::kMostMessageBytes);
   if (side != Side::server) {
     if (SSL_CTX_load_verify_file(native, files.authority.c_str()) != 1) return unusable(files.authority);
+    // OpenSSL decodes a certificate's extensions when it first needs them. Do that before threads share it.
+    STACK_OF(X509)* const authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(native));
+    for (int index = 0; index < sk_X509_num(authorities); ++index)
+      X509_check_purpose(sk_X509_value(authorities, index), -1, 0);
+    sk_X509_pop_free(authorities, X509_free);
     // The authority may be an intermediate, whose root has certified much else.
     X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(native), X509_V_FLAG_PARTIAL_CHAIN);
     SSL_CTX_set_verify(native, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
