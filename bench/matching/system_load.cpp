@@ -48,7 +48,8 @@ class SystemLoad : public Workload {
 
 }  // namespace
 
-std::unique_ptr<Workload> make_system_load(const std::string& shape, std::size_t filters, std::uint64_t seed) {
+std::unique_ptr<Workload> make_system_load(const std::string& shape, std::size_t filters, double fanout,
+                                           std::uint64_t seed) {
   constexpr double kChangesPerFilterSecond = 150'000 / 2e6;
   const double count = filters;
   return std::make_unique<SystemLoad>(bench::Recipe{.shape = shape,
@@ -57,7 +58,8 @@ std::unique_ptr<Workload> make_system_load(const std::string& shape, std::size_t
                                                     .subscribers = count,
                                                     .subscriptions = count,
                                                     .changes = count * kChangesPerFilterSecond,
-                                                    .recorders = 0});
+                                                    .recorders = 0,
+                                                    .fanout = fanout});
 }
 
 }  // namespace weir::matching

@@ -206,14 +206,16 @@ struct OrNotLike : Even {
 }  // namespace
 
 std::vector<std::string> workload_names() {
-  std::vector<std::string> names{"tidewater", "one-key", "three-ranges", "weak-set", "or-not-like"};
+  std::vector<std::string> names{"tidewater", "one-key", "three-ranges", "weak-set", "or-not-like", "random"};
   for (const std::string& shape : bench::shape_names()) names.push_back("system-" + shape);
   return names;
 }
 
 std::unique_ptr<Workload> make_workload(const std::string& name, std::size_t filters, double matches,
                                         std::uint64_t seed) {
-  if (name.starts_with("system-")) return make_system_load(name.substr(name.find('-') + 1), filters, seed);
+  // In the system's loads, matches grow with the number of filters, as they do from broker to broker.
+  if (name.starts_with("system-")) return make_system_load(name.substr(name.find('-') + 1), filters, 20, seed);
+  if (name == "random") return make_system_load(name, filters, matches * 2e6 / filters, seed);
   if (name == "one-key") return std::make_unique<OneKey>(matches / filters, seed);
   if (name == "three-ranges") return std::make_unique<ThreeRanges>(matches / filters, seed);
   if (name == "weak-set") return std::make_unique<WeakSet>(matches / filters, seed);

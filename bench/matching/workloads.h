@@ -31,7 +31,8 @@ std::vector<std::string> workload_names();
 std::unique_ptr<Workload> make_workload(const std::string& name, std::size_t filters, double matches,
                                         std::uint64_t seed);
 
-/// One of the shapes that `weir bench` runs. Matches grow with the number of filters, as they do from broker to broker.
-std::unique_ptr<Workload> make_system_load(const std::string& shape, std::size_t filters, std::uint64_t seed);
+/// One of the shapes that `weir bench` runs. `fanout` is the matches for each event if there were two million filters.
+std::unique_ptr<Workload> make_system_load(const std::string& shape, std::size_t filters, double fanout,
+                                           std::uint64_t seed);
 
 }  // namespace weir::matching

@@ -17,8 +17,8 @@ std::size_t Adapter::sampling_interval() const {
   return events_.size() < Sample::kEvents ? 7 : 4001;
 }
 
-void Adapter::on_matched(std::vector<std::string>& events, Work work) {
-  for (std::string& event : events) {
+void Adapter::on_matched(std::vector<std::string>& sampled, std::size_t matched, Work work) {
+  for (std::string& event : sampled) {
     if (planner_) break;
     if (events_.size() < Sample::kEvents)
       events_.push_back(std::move(event));
@@ -26,8 +26,26 @@ void Adapter::on_matched(std::vector<std::string>& events, Work work) {
       events_[oldest_event_++ % Sample::kEvents] = std::move(event);
     ++new_events_;
   }
-  events.clear();
+  sampled.clear();
+  watch_for_shifts(matched, work);
   spend(work);
+}
+
+// The sample is renewed only slowly. If events suddenly take twice the work, they are no longer like it.
+void Adapter::watch_for_shifts(std::size_t matched, Work work) {
+  constexpr std::size_t kEventsWatched = 16'384;
+  if (is_adapting() || events_.size() < Sample::kEvents) {
+    watched_events_ = watched_work_ = usual_work_ = 0;
+    return;
+  }
+  watched_events_ += matched;
+  watched_work_ += work;
+  if (watched_events_ < kEventsWatched) return;
+  const Work recent = std::exchange(watched_work_, 0) / std::exchange(watched_events_, 0);
+  if (usual_work_ == 0) usual_work_ = recent;
+  if (recent <= 2 * usual_work_) return;
+  events_.clear();
+  new_events_ = 0;
 }
 
 // An addition pays for moving about two filters like it, so a growing index has done so well before it next doubles.

@@ -19,14 +19,15 @@ class Adapter {
 
   /// It wants to see one event in this many. Zero means none.
   std::size_t sampling_interval() const;
-  /// Takes the sampled events, and is told the work of matching all.
-  void on_matched(std::vector<std::string>& events, Work work);
+  /// Takes the sampled events, and is told how many were matched, and with how much work.
+  void on_matched(std::vector<std::string>& sampled, std::size_t matched, Work work);
   void on_added(std::size_t rows, bool is_unplanned);
   void on_removed();
 
   bool is_adapting() const { return planner_ || unmoved_ > 0; }
 
  private:
+  void watch_for_shifts(std::size_t matched, Work work);
   bool is_plan_due() const;
   void spend(Work credit);
   Work plan();
@@ -42,6 +43,10 @@ class Adapter {
   std::size_t oldest_event_ = 0;
   // Since planning last began.
   std::size_t new_events_ = 0, added_ = 0, unplanned_ = 0, size_at_planning_ = 0;
+
+  std::size_t watched_events_ = 0;
+  Work watched_work_ = 0;
+  Work usual_work_ = 0;  ///< For each event, since the last plan. Zero until it is known.
 
   std::int64_t credit_ = 0;
   std::unique_ptr<Planner> planner_;

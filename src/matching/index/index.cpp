@@ -27,7 +27,7 @@ struct Index::Scratch::State {
   Lookup lookup;
   std::vector<std::string> events;
   std::size_t until_sample = 0;
-  Work absorbed_work = 0;
+  MatchCounts absorbed;
 };
 
 struct Index::Parts {
@@ -110,9 +110,11 @@ void Index::match(std::span<const Bytes> events, Matches& matches, Scratch& scra
 void Index::absorb(Scratch& scratch) {
   Scratch::State* state = scratch.state_.get();
   if (!state || state->index_serial != parts_->serial) return;
-  const MatchCounts& counts = state->lookup.counts();
-  const Work work = kWorkOfAVisit * (4 * counts.events + counts.lookups + counts.visits + counts.checks);
-  parts_->adapter.on_matched(state->events, work - std::exchange(state->absorbed_work, work));
+  const auto work_of = [](const MatchCounts& counts) {
+    return kWorkOfAVisit * (4 * counts.events + counts.lookups + counts.visits + counts.checks);
+  };
+  const MatchCounts now = state->lookup.counts(), before = std::exchange(state->absorbed, now);
+  parts_->adapter.on_matched(state->events, now.events - before.events, work_of(now) - work_of(before));
 }
 
 std::string Index::describe_plan() const { return parts_->placer.plan().describe(); }

@@ -416,8 +416,8 @@ class Load {
   }
 
   /// Returns the visits and checks for each event, once the index has adapted.
-  double settle(const std::function<Event()>& next_event) {
-    for (int group = 0; group < 100 || index.is_adapting(); ++group) match(next_event);
+  double settle(const std::function<Event()>& next_event, int groups = 100) {
+    for (int group = 0; group < groups || index.is_adapting(); ++group) match(next_event);
     const MatchCounts before = scratch_.counts();
     for (int group = 0; group < 8; ++group) match(next_event);
     const MatchCounts after = scratch_.counts();
@@ -463,6 +463,16 @@ TEST(IndexPlan, LearnsFromEventsWhichKeyIsSelective) {
   });
   EXPECT_LT(load.settle([&] { return Event().set("a", 0).set("b", load.any(9000)); }), 6);
   EXPECT_THAT(load.index.describe_plan(), testing::HasSubstr("keys: b"));
+}
+
+TEST(IndexPlan, ChangesItsKeyWhenTheEventsShift) {
+  Load load;
+  load.add(3000, [&] {
+    return fmt::format("a IN (0, {}, {}) AND b IN (0, {}, {})", load.any(1e6), load.any(1e6), load.any(1e6),
+                       load.any(1e6));
+  });
+  load.settle([&] { return Event().set("a", 0).set("b", load.any(1e6)); }, 300);
+  EXPECT_LT(load.settle([&] { return Event().set("a", load.any(1e6)).set("b", 0); }, 400), 3);
 }
 
 TEST(IndexPlan, SharesTreesAmongTheManyFormsOfOneKey) {
