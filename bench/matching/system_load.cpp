@@ -58,8 +58,8 @@ std::unique_ptr<Workload> make_system_load(const std::string& shape, std::size_t
                                                     .subscribers = count,
                                                     .subscriptions = count,
                                                     .changes = count * kChangesPerFilterSecond,
-                                                    .recorders = 0,
-                                                    .fanout = fanout});
+                                                    .fanout = fanout,
+                                                    .recorders = 0});
 }
 
 }  // namespace weir::matching
