@@ -241,7 +241,9 @@ unsigned Lookup::slots_failing(const Hit& hit) {
   std::array<double, kMaxColumns> values;
   for (const Layout::Place& place : probe.layout->places) {
     if (place.feature.is_set) break;
-    const double value = number_of(reader_.key(place.feature, hit.event));
+    const double value =
+        number_of(place.feature.facet == Facet::number ? reader_.number(place.feature.attribute, hit.event)
+                                                       : reader_.key(place.feature, hit.event));
     values[place.column] = value;
     if (place.has_high) values[place.column + place.has_low] = -value;
   }

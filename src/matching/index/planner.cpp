@@ -10,7 +10,7 @@ namespace weir::match {
 namespace {
 
 // The cost model, in nanoseconds for each event. See journal/general-index.md.
-constexpr double kCostOfACheck = 20, kCostOfAVisit = 12;
+constexpr double kCostOfACheck = 35, kCostOfAVisit = 12;
 /// Of one more row for every filter, with a change for every six events or so.
 constexpr double kCostOfACopy = 40;
 /// A branch must save at least this much, or it is likely to be noise.
@@ -216,7 +216,7 @@ std::vector<std::size_t> Planner::choose_fields(const Group& group, Recipe& reci
 std::optional<std::size_t> Planner::best_column(const Group& group, const Recipe& recipe,
                                                 std::span<const std::size_t> held) const {
   constexpr double kManyRows = 48, kLargeTree = 400, kSharp = 0.25, kLeastFill = 0.6;
-  constexpr std::size_t kFewestPairs = 3;
+  constexpr std::size_t kFewestPairs = 4;
   if (group.forced.size() == kMaxColumns / 2) return std::nullopt;
   std::vector<std::size_t> saved(sample_.dimensions().size()), terms(saved.size());
   std::vector<double> shares(saved.size());
