@@ -124,7 +124,7 @@ void ShardEncoder::run(std::span<const Slice> slices, std::span<Shard> shards, s
   shard_->frames->room(std::min({std::size_t(1.25 * bytes_of_a_match_ * own_matches), unshared_bytes, most_bytes}));
   for_each_connection([&](Matches matches) {
     const auto is_dropped = [&](const Match& match) { return dropped.contains(match.session); };
-    if (!dropped.empty()) matches = {matches.begin(), std::ranges::remove_if(matches, is_dropped).begin()};
+    if (!dropped.empty()) matches = {matches.begin(), std::remove_if(matches.begin(), matches.end(), is_dropped)};
     if (!matches.empty()) encode(matches, share, most_bytes);
   });
   bytes_of_a_match_ = double(shard_->frames->size()) / own_matches;
@@ -165,10 +165,9 @@ void ShardEncoder::encode(Matches matches, std::size_t share, std::size_t most_b
   for (const Match& match : matches)
     if (shard_->overflowed.empty() || shard_->overflowed.back() != match.session)
       shard_->overflowed.push_back(match.session);
-  shard_->deliveries += deliveries;
   if (!frame_start) return;
   wire::end_frame(out, *frame_start, wire::ClientType::deliveries);
-  shard_->sent.push_back({any_session.connection, start, out.size() - start});
+  shard_->sent.push_back({any_session.connection, start, out.size() - start, any_session.account, deliveries});
 }
 
 /// After a crash a session's open change batch may or may not be in force, so an event is sent now only if both
@@ -201,14 +200,14 @@ ShardEncoder::Matches ShardEncoder::set_aside_held(const Matches of_an_event) {
 void ShardEncoder::hold(Session* session, const flow::Event& event, Matches in_force) {
   Buffer& out = shard_->held_frames;
   const std::size_t start = out.size();
+  std::uint64_t sessions = 0;
   if (!in_force.empty()) {
     wire::begin_frame(out, wire::ClientType::deliveries);
     wire::DeltaEncoder::write_alone(out, event.publication);
-    std::uint64_t sessions = 0;
     out.commit_to(write_recipients(out.room(most_recipient_bytes(in_force.size())), in_force, sessions));
     wire::end_frame(out, start, wire::ClientType::deliveries);
   }
-  shard_->held.push_back({session, start, out.size() - start});
+  shard_->held.push_back({session, start, out.size() - start, session->account, sessions});
 }
 
 void ShardEncoder::clear() {
@@ -226,7 +225,6 @@ void Shard::clear() {
   held_frames.release_spare();
   clear_for_next_round(held);
   clear_for_next_round(overflowed);
-  deliveries = 0;
 }
 
 }  // namespace weir
