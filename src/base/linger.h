@@ -26,6 +26,8 @@ class Linger {
     next_ = std::clamp(next_, now - kSavedUp * linger_, now) + std::min(wait, kLongest);
   }
 
+  /// A write of this size costs little more for each byte than a larger one, so it need not wait.
+  static constexpr std::size_t kFullBytes = 64 << 10;
   /// Heartbeats wait too, so no wait is longer than this.
   static constexpr Duration kLongest = 50ms;
 

@@ -8,8 +8,6 @@
 namespace weir::net {
 namespace {
 
-/// A write of this size costs little more for each byte than a larger one, so it does not linger.
-constexpr std::size_t kFullBytes = 64 << 10;
 /// Fewer bytes cost less to copy than to share.
 constexpr std::size_t kLeastSharedBytes = 512;
 
@@ -79,7 +77,7 @@ void TcpNetwork::send_output(PortState& port, Instant now, bool is_due) {
       destroy(connection);
     } else if (connection.output.size() == 0) {
       pool_.put_back(std::move(connection.output.own));
-    } else if (connection.agent && connection.output.size() >= kFullBytes) {
+    } else if (connection.agent && connection.output.size() >= Linger::kFullBytes) {
       ++counters_.sent_when_full;
       hand_over(connection);
     } else if (connection.agent && !std::exchange(connection.is_lingering, true)) {

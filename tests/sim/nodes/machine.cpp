@@ -8,7 +8,7 @@ namespace weir::sim {
 
 BrokerProcess::BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options,
                              SimWorkers::Conditions workers, bool has_address)
-    : Process(network, host), peer_address_(options.self.peer_address), workers_(*this, workers) {
+    : Process(network, host, options.settings[setting::linger]), peer_address_(options.self.peer_address), workers_(*this, workers) {
   if (has_address) {
     network.listen(options.self.peer_address, host, this);
     network.listen(options.self.client_address, host, this);

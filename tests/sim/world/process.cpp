@@ -5,8 +5,8 @@
 
 namespace weir::sim {
 
-Process::Process(SimNetwork& network, Host& host)
-    : network_(network), host_(host), clock_base_(network.world().random().between(1s, Duration(1000h))) {}
+Process::Process(SimNetwork& network, Host& host, Duration linger)
+    : network_(network), host_(host), clock_base_(network.world().random().between(1s, Duration(1000h))), turn_linger_(linger), output_linger_(linger) {}
 
 Instant Process::clock() const { return clock_base_ + network_.world().now() * clock_percent_ / 100; }
 
@@ -30,7 +30,11 @@ void Process::kill() {
   on_killed();
 }
 
-void Process::wake() { schedule_turn(world().random().between(5us, 60us)); }
+Duration Process::time_until(Instant due) const {
+  return (std::clamp(due, clock(), clock() + 1h) - clock()) * 100 / clock_percent_;
+}
+
+void Process::wake() { schedule_turn(time_until(turn_linger_.next()) + world().random().between(5us, 60us)); }
 
 void Process::post(std::function<void()> task) {
   if (!alive_) return;
@@ -55,13 +59,30 @@ void Process::turn(const std::function<void()>& task) {
   for (const auto& posted : std::exchange(tasks_, {})) posted();
   const std::size_t count = open_.size(), first = world().random().below(count + 1);
   for (std::size_t i = 0; i < count; ++i) read(*open_[(first + i) % count]);
-  const Instant due = end_turn();
+  Instant due = end_turn();
 
   discarded_.clear();
   std::erase_if(open_, [](const Socket* socket) { return !socket->owner; });
-  for (Socket* socket : open_)
-    if (!socket->unsent.empty()) network_.transmit(*socket);
-  if (due != kNever) schedule_turn((std::clamp(due, clock(), clock() + 1h) - clock()) * 100 / clock_percent_ + 20us);
+  if (send_output(/*is_due=*/output_linger_.next() <= clock())) due = std::min(due, output_linger_.next());
+  turn_linger_.on_batch(clock());
+  if (due != kNever) schedule_turn(time_until(due <= clock() ? due : std::max(due, turn_linger_.next())) + 20us);
+}
+
+bool Process::send_output(bool is_due) {
+  std::size_t writes = 0;
+  bool is_any_lingering = false;
+  for (Socket* socket : open_) {
+    if (!socket->owner || socket->unsent.empty()) continue;
+    const std::size_t before = socket->unsent.size();
+    if (is_due || before >= Linger::kFullBytes) {
+      network_.transmit(*socket);
+      writes += socket->unsent.size() < before;
+    } else {
+      is_any_lingering = true;
+    }
+  }
+  if (is_due && writes > 0) output_linger_.on_batch(clock(), writes);
+  return is_any_lingering;
 }
 
 void Process::read(Socket& socket) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/linger.h"
 #include "ports/network.h"
 #include "tests/sim/world/sim_network.h"
 
@@ -9,7 +10,8 @@ namespace weir::sim {
 /// actions point at a Process, so its owner must keep it until the run ends, even once it is dead.
 class Process : public Network {
  public:
-  Process(SimNetwork& network, Host& host);
+  /// With a `linger`, it batches its turns and its output as a broker's runtime does.
+  Process(SimNetwork& network, Host& host, Duration linger = {});
   Process(const Process&) = delete;
 
   Host& host() { return host_; }
@@ -69,6 +71,7 @@ class Process : public Network {
   Duration round_trip(ConnectionId connection) const override;
   Duration unacknowledged_for(ConnectionId connection) const override;
   void pause_input(ConnectionId connection, bool paused) override;
+  void send_to_peers() override { send_output(/*is_due=*/true); }
   void close(ConnectionId connection) override;
 
  protected:
@@ -87,6 +90,9 @@ class Process : public Network {
   ConnectionId adopt(Socket& socket);
   void read(Socket& socket);
   void schedule_turn(Duration delay);
+  Duration time_until(Instant due) const;
+  /// Returns whether any is left to linger.
+  bool send_output(bool is_due);
 
   SimNetwork& network_;
   Host& host_;
@@ -96,6 +102,7 @@ class Process : public Network {
   int clock_percent_ = 100;
   Duration next_turn_ = Duration::max();
   Duration reading_time_{}, last_read_{}, next_read_{};
+  Linger turn_linger_, output_linger_;
   std::uint64_t turns_ = 0;
   std::vector<Socket*> by_id_{nullptr};
   std::vector<Socket*> open_;
