@@ -70,6 +70,7 @@ void BrokerProcess::ask(std::string request, std::function<void(std::string)> do
 
 void BrokerProcess::ask_verbatim(std::string json, std::function<void(std::string)> reply) {
   post([this, json = std::move(json), reply = std::move(reply)] { call_broker([&] { broker_->ask(json, reply); }); });
+  wake_without_lingering();  // Cluster::report() needs all its answers at nearly one time.
 }
 
 void BrokerProcess::on_accepted(ConnectionId connection, std::string_view address) {

@@ -82,6 +82,7 @@ class Process : public Network {
   virtual void on_closed(ConnectionId connection) = 0;
   virtual void on_killed() = 0;
 
+  void wake_without_lingering() { schedule_turn(60us); }
   /// Takes a turn now, with `task` in it.
   void turn(const std::function<void()>& task = {});
 
