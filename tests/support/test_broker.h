@@ -39,7 +39,14 @@ struct TestBroker {
   }
 
   NullPorts null_ports;
-  Context context;
+  /// The workers read whichever clock a test gives to the context.
+  struct ClockOfContext : WorkClock {
+    explicit ClockOfContext(const Context& context) : context(context) {}
+    Duration read() override { return context.work_clock ? context.work_clock->read() : Duration{}; }
+    const Context& context;
+  } clock_of_workers{context};
+  InlineWorkers workers{&clock_of_workers};
+  Context context{.workers = workers};
   Peers peers{context, null_ports};
   Placements placements{context.clock, context.cluster, null_ports};
   FlowTable flows{context, peers, placements};

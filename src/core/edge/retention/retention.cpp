@@ -100,7 +100,7 @@ void Retention::review(SessionGroup& group, GroupState& state, const OffsetVecto
   if (awaits_directory) placements_.refresh(group.id());
   const bool is_worth_waiting =
       awaits_directory && context_.clock.now - state.began < 3 * settings[setting::heartbeat_timeout];
-  if (upstream_.passed() >= state.fence && group.log().saved() >= state.head && !is_worth_waiting) {
+  if (offsets_.passed() >= state.fence && group.log().saved() >= state.head && !is_worth_waiting) {
     end_round(group, state, edge);
     group.flush();
     begin_round(group, state);
@@ -217,7 +217,7 @@ bool Retention::is_waiting_for_its_share(const Session& session, const GroupStat
   const bool is_joining = session.state == Session::State::joining;
   const bool holds_back = is_joining || (session.batch_size() && (session.is_behind() || !session.logged()));
   if (!session.account || !holds_back) return false;
-  const RateLimiter& limiter = is_joining ? session.account->loading : session.account->indexing;
+  const RateLimiter& limiter = session.account->loading;
   if (limiter.allowed_at() <= state.began) return false;
   session_state.rounds_waited += 1 / context_.tenants.accounts.shared_time.slowdown_of(limiter);
   if (session_state.rounds_waited < 1) return false;
