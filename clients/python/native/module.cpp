@@ -51,6 +51,7 @@ py::tuple tuple_of(const Changed& answer) {
 py::tuple tuple_of(const StatusChanged& status) {
   return py::make_tuple("status", status.connected, object_of(status.broker), object_of(status.reason), status.resumed);
 }
+py::tuple tuple_of(const Waiting& waiting) { return py::make_tuple("waiting", object_of(waiting.reason)); }
 py::tuple tuple_of(Checkpoint checkpoint) {
   return py::make_tuple("checkpoint", static_cast<std::uint64_t>(checkpoint));
 }
@@ -65,14 +66,15 @@ std::string_view text_of(py::handle text) {
   return {bytes, static_cast<std::size_t>(size)};
 }
 
-Value value_of(py::handle value) {
+/// Returns nothing for a value that weir._values.flattened() has to convert.
+std::optional<Value> value_of(py::handle value) {
   if (PyBool_Check(value.ptr())) return value.ptr() == Py_True;
   if (PyFloat_Check(value.ptr())) return PyFloat_AS_DOUBLE(value.ptr());
   if (PyUnicode_Check(value.ptr())) return text_of(value);
-  if (!PyIndex_Check(value.ptr())) throw py::type_error("an attribute must be a str, int, float or bool");
-  const std::int64_t integer = PyLong_AsLongLong(value.ptr());
-  if (PyErr_Occurred()) throw py::error_already_set();
-  return integer;
+  if (!PyLong_Check(value.ptr())) return std::nullopt;
+  int overflow = 0;
+  const std::int64_t integer = PyLong_AsLongLongAndOverflow(value.ptr(), &overflow);
+  return overflow ? std::nullopt : std::optional<Value>(integer);
 }
 
 // ---- The two kinds of channel, each with a client to itself ----
@@ -132,10 +134,15 @@ class PublisherChannel : public Channel {
 
   const std::string& name() const { return publisher_.name(); }
 
-  /// The event and its receipt are queued in one step, which no exception can cut in half.
-  bool try_publish(const py::dict& attributes, std::string_view payload, py::object receipt) {
+  /// The event and its receipt are queued in one step, which no exception can cut in half. Returns None if an
+  /// attribute has to be converted first.
+  std::optional<bool> try_publish(const py::dict& attributes, std::string_view payload, py::object receipt) {
     event_.clear().set_payload(payload);
-    for (const auto& [name, value] : attributes) event_.set(text_of(name), value_of(value));
+    for (const auto& [name, given] : attributes) {
+      const std::optional<Value> value = value_of(given);
+      if (!value) return std::nullopt;
+      event_.set(text_of(name), *value);
+    }
     if (!count(publisher_.try_publish(event_))) return false;
     receipts_.push_back(std::move(receipt));
     return true;
@@ -167,6 +174,7 @@ class SessionChannel : public Channel {
     const auto on_answer = [this](const ChangeAnswer& answer) {
       mailbox_.post(Changed{{answer.code, std::string(answer.message)}, answer.op, answer.id});
     };
+    const auto on_waiting = [this](std::string_view reason) { mailbox_.post(Waiting{std::string(reason)}); };
     // Python keeps the limit on changes, since one counts until the application has read its answer.
     session_ = mailbox_.client().session(with_status_callbacks(SessionOptions{.name = name,
                                                                               .window_changes = SIZE_MAX,
@@ -174,7 +182,8 @@ class SessionChannel : public Channel {
                                                                               .on_event = on_event,
                                                                               .on_answer = on_answer,
                                                                               .mode = OpenMode{mode},
-                                                                              .accept_gap = accept_gap}));
+                                                                              .accept_gap = accept_gap,
+                                                                              .on_waiting = on_waiting}));
   }
 
   const std::string& name() const { return session_.name(); }
