@@ -58,6 +58,7 @@ constexpr Scalar kScalars[] = {
     {"runtime", "turns", "loop_turns_total", "Turns of the event loop."},
     {"runtime", "bytes_read", "read_bytes_total", "Bytes read from clients and brokers."},
     {"runtime", "bytes_written", "written_bytes_total", "Bytes written to clients and brokers."},
+    {"runtime", "reads", "reads_total", "Reads from clients and brokers."},
     {"runtime", "sent_at_once", "batches_sent_at_once_total", "Writes that did not linger, because the broker had been idle."},
     {"runtime", "sent_when_full", "batches_sent_when_full_total", "Writes that did not linger, because they were large."},
     {"runtime", "sent_at_deadline", "batches_sent_at_deadline_total", "Writes that lingered."},
