@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 
 #include "base/time.h"
@@ -25,6 +26,10 @@ class Linger {
     const auto wait = std::chrono::duration_cast<Duration>(linger_ * std::sqrt(static_cast<double>(writes)));
     next_ = std::clamp(next_, now - kSavedUp * linger_, now) + std::min(wait, kLongest);
   }
+
+  /// The cost of writing to so many clients. The more there are, the less of each is in the processor's cache, and the
+  /// likelier it is that the write must wake it.
+  static std::size_t cost_of_clients(std::size_t count) { return 1 + count * std::bit_width(count) / 2; }
 
   /// A write of this size costs little more for each byte than a larger one, so it need not wait.
   static constexpr std::size_t kFullBytes = 64 << 10;

@@ -40,8 +40,8 @@ class Network {
   /// does.
   virtual bool is_waiting_to_dial(ConnectionId) const { return false; }
 
-  /// The connection's unsent bytes, to append frames to. They leave when the turn ends. The reference is good until
-  /// the turn ends or the connection closes. For a closed connection it is a buffer that is thrown away.
+  /// The connection's unsent bytes, to append frames to. They leave when the turn ends, or may linger
+  /// (base/linger.h). The reference is good until the turn ends or the connection closes. For a closed connection it is a buffer that is thrown away.
   virtual Buffer& output(ConnectionId connection) = 0;
 
   /// Appends whole frames to the output, if possible without copying them. They must not change while `owner` lives,
@@ -80,12 +80,8 @@ class Network {
   /// For how long the connection has had input that waits for its turn to be read.
   virtual Duration input_delay(ConnectionId) const { return {}; }
 
-  /// Events are waiting for what comes next on this connection, so it should cut short the rest after this turn.
-  virtual void expedite(ConnectionId) {}
-
-  /// The rest of this turn will be long, so what has been written to peers should leave now. References to their output
-  /// are no longer good.
-  virtual void send_to_peers() {}
+  /// What this turn writes to that port has lingered already, or is the last, so it leaves when the turn ends.
+  virtual void end_batch(Port) {}
 
   /// Sends what it can without waiting, and closes. Nothing more is reported of the connection, not even the close.
   virtual void close(ConnectionId connection) = 0;

@@ -79,10 +79,12 @@ net::TcpNetwork::Options network_options(const Settings& tuning, const os::Descr
   return {.source = os::Endpoint::numeric({os::local_address(listener).host, 0}),
           .most_connections = files - reserve,
           .more_for_peers = reserve * 5 / 16,
-          .linger = tuning[setting::linger],
+          .linger = linger_of(tuning),
           .peer_threads = threads > 1 ? std::min<std::size_t>((threads + 3) / 4, 4) : 0,
-          .client_threads = threads > 1 ? std::min<std::size_t>(threads / 2, 8) : 0,
-          .offload = {.least_share = tuning[setting::io_offload_percent] / 100.0},
+          .client_threads = threads > 1 ? std::min<std::size_t>(threads * 2 / 3, 8) : 0,
+          // Each of an event's hops between brokers would wait for two more threads, so peers stay for longer.
+          .peer_offload = {.least_share = 2 * tuning[setting::io_offload_percent] / 100.0},
+          .client_offload = {.least_share = tuning[setting::io_offload_percent] / 100.0},
           .most_unread_bytes = 2 * tuning[setting::client_backlog_bytes],
           .tls = std::move(tls)};
 }
@@ -154,7 +156,7 @@ BrokerOptions broker_options(const Config& config, loop::EventLoop& loop, Worker
   };
   return {.self = config.broker.member(),
           .founders = config.founders,
-          .settings = with_memory_limit(config.tuning),
+          .settings = with_memory_limit(config.tuning).with(setting::linger, linger_of(config.tuning)),
           .seed = random_number(),
           .notice = os::log,
           .operator_hash = config.security ? config.security->operator_hash : "",
@@ -261,7 +263,10 @@ class BrokerProcess final : public loop::Protocol {
     for (Instant due; !broker_.is_ready_to_stop() && Instant::clock::now() < deadline;)
       due = std::min(loop_.turn(*this, due), deadline);
   }
-  void announce_stop() { broker_.announce_stop(); }
+  void announce_stop() {
+    broker_.announce_stop();
+    loop_.network().send_output(Instant::clock::now());
+  }
   bool must_restart() const { return must_restart_; }
 
   void begin_turn(Instant now) override {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/cluster/settings.h"
 #include "runtime/os/control_groups.h"
 #include "runtime/os/memory.h"
 #include "server/settings.h"
@@ -17,6 +18,13 @@ inline std::size_t threads_of(const Settings& tuning) {
   const std::size_t share =
       std::min((os::available_cores() + brokers / 2) / brokers, os::available_memory() / kMemoryForEach);
   return std::clamp<std::size_t>(share, 1, kMostByDefault);
+}
+
+/// A turn and a write cost the same however few cores a broker has, so one that has few must take them less often.
+inline Duration linger_of(const Settings& tuning) {
+  constexpr double kEnoughCores = 3, kMostFactor = 8;
+  const double cores = static_cast<double>(os::available_cores()) / tuning[setting::brokers_on_host];
+  return std::chrono::duration_cast<Duration>(tuning[setting::linger] * std::clamp(kEnoughCores / cores, 1.0, kMostFactor));
 }
 
 }  // namespace weir::server

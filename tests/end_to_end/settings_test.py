@@ -7,7 +7,7 @@ from harness import WeirTest, stop, weir
 
 SIZES = ["segment_bytes", "cache_bytes", "unsaved_bytes", "chunk_bytes", "link_backlog_bytes", "client_backlog_bytes",
          "edge_backlog_bytes", "hold_bytes", "catch_up_buffer_bytes", "replay_cache_bytes", "pending_bytes"]
-PACES = ["edge_tick", "linger", "relay_fanout", "checkpoint", "watermark_interval"]
+PACES = ["linger", "relay_fanout", "checkpoint", "watermark_interval"]
 LEAST, MOST = 0, 1
 
 

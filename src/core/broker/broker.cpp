@@ -194,14 +194,6 @@ Instant Broker::end_turn() {
   return std::min(context.clock.next_turn, parts.next_housekeeping);
 }
 
-bool Broker::holds_a_stream() const {
-  if (!parts_->roles) return false;
-  const auto& replicas = parts_->roles->logs.replicas();
-  return !replicas.empty() && parts_->context.cluster.membership.is_stream(replicas.begin()->first);
-}
-
-bool Broker::awaits_the_disk() const { return parts_->journal.is_urgent_flush_pending(); }
-
 std::optional<Suspect> Broker::suspect(std::size_t worker) const {
   const Edge* edge = parts_->edge;
   return edge ? edge->suspect(worker) : std::nullopt;

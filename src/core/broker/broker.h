@@ -67,10 +67,6 @@ class Broker {
   void begin_turn(Instant now);
   /// Returns when the next turn is due even if nothing happens. That may be at once, for work done in slices.
   Instant end_turn();
-  /// Whether it has a copy of a stream. If not, events that arrive only wait for a beat, so it needs fewer turns.
-  bool holds_a_stream() const;
-  /// Whether events are waiting for a flush, whose end should then cut any rest short.
-  bool awaits_the_disk() const;
 
   /// From now on it acknowledges nothing more, and its turns only write the saved marks
   /// (core/log/placement/saved_marks.h).

@@ -7,8 +7,8 @@
 namespace weir::net {
 namespace {
 
-/// Sleeping, waking and waking the loop cost about as much as this many writes.
-constexpr std::size_t kWakeUpCost = 4;
+/// Waking, reading little from each socket, and waking the loop cost about as much as this many writes.
+constexpr std::size_t kWakeUpCost = 16;
 
 void move_reports(Reports& from, Reports& to) {
   move_all(from.list, to.list);

@@ -49,7 +49,7 @@ class TcpNetwork final : public Network {
     Duration linger{};
     /// How many threads each port may use. With none, the loop does all its I/O.
     std::size_t peer_threads = 0, client_threads = 0;
-    Offload::Options offload;
+    Offload::Options peer_offload, client_offload;
     std::size_t most_unread_bytes = 64 << 20;  ///< A client that has more waiting for it is not read.
     TlsContexts tls;
   };
@@ -93,12 +93,12 @@ class TcpNetwork final : public Network {
   void pause_input(ConnectionId connection, bool paused) override;
   void set_input_group(ConnectionId connection, InputGroup group) override;
   Duration input_delay(ConnectionId connection) const override;
-  void send_to_peers() override;
+  void end_batch(Port port) override { state_of(port).has_batch_ended = true; }
   void close(ConnectionId connection) override;
 
  private:
   struct PortState {
-    explicit PortState(const Options& options) : linger(options.linger), offload(options.offload) {}
+    PortState(Duration linger, Offload::Options offload) : linger(linger), offload(offload) {}
 
     std::deque<std::shared_ptr<accept::AcceptedConnection>> accepted;
     ReadQueue to_read;
@@ -106,6 +106,7 @@ class TcpNetwork final : public Network {
     std::vector<ConnectionId> touched;  ///< Written to or closed in this turn.
     std::vector<ConnectionId> lingering;
     Linger linger;
+    bool has_batch_ended = false;
     Offload offload;
     bool has_threads = false;
     std::vector<std::unique_ptr<IoAgent>> agents;
@@ -133,7 +134,7 @@ class TcpNetwork final : public Network {
 
   // tcp_network_output.cpp
   void touch(Connection& connection);
-  void send_output(PortState& port, Instant now, bool is_due);
+  void send_output(Port which, Instant now);
   void hand_over(Connection& connection);
   void destroy(Connection& connection);
 

@@ -11,6 +11,10 @@ namespace {
 /// Fewer bytes cost less to copy than to share.
 constexpr std::size_t kLeastSharedBytes = 512;
 
+/// An event crosses several links between brokers, so a few of those are written in every turn. An edge's rounds end the
+/// clients' batches sooner than this, so their deadline matters only when there are no events.
+std::size_t cost_of(Port port, std::size_t writes) { return port == Port::peer ? (writes + 3) / 4 : 2 * Linger::cost_of_clients(writes); }
+
 }  // namespace
 
 void TcpNetwork::touch(Connection& connection) {
@@ -61,14 +65,14 @@ Duration TcpNetwork::unacknowledged_for(ConnectionId id) const {
 
 void TcpNetwork::send_output(Instant now) {
   discarded_.release();
-  for (PortState& port : ports_) send_output(port, now, /*is_due=*/port.linger.next() <= now);
+  for (const Port port : {Port::peer, Port::client}) send_output(port, now);
 }
-
-void TcpNetwork::send_to_peers() { send_output(state_of(Port::peer), Instant::clock::now(), /*is_due=*/true); }
 
 /// A port's connections share one deadline. Each of thousands may be nearly idle while the writes to all of them fill
 /// several processors.
-void TcpNetwork::send_output(PortState& port, Instant now, bool is_due) {
+void TcpNetwork::send_output(Port which, Instant now) {
+  PortState& port = state_of(which);
+  const bool is_due = std::exchange(port.has_batch_ended, false) || port.linger.next() <= now;
   const bool has_lingered = !port.lingering.empty();
   for (const ConnectionId id : port.touched) {
     Connection& connection = *slots_[slot_of(id)];
@@ -96,7 +100,7 @@ void TcpNetwork::send_output(PortState& port, Instant now, bool is_due) {
       hand_over(*connection);
     }
     port.lingering.clear();
-    port.linger.on_batch(now, writes);
+    port.linger.on_batch(now, cost_of(which, writes));
     (has_lingered ? counters_.sent_at_deadline : counters_.sent_at_once) += writes;
   }
   for (const auto& agent : port.agents) agent->send();

@@ -59,11 +59,11 @@ TEST_F(BrokerFile, FoundersMayBeInlineOrInAFileOfTheirOwn) {
 
 TEST_F(BrokerFile, SettingsHaveUnitsAndTheCommandLinePrevails) {
   const auto config = read(kLeast +
-                               "[settings]\nedge_tick = '1.5ms'\nsegment_bytes = '2MiB'\nhold_bytes = 4096\n"
+                               "[settings]\nlinger = '1.5ms'\nsegment_bytes = '2MiB'\nhold_bytes = 4096\n"
                                "flush_on_thread = true\nthreads = 1",
                            {"threads=25"});
   ASSERT_TRUE(config);
-  EXPECT_EQ(config->tuning[setting::edge_tick], 1500us);
+  EXPECT_EQ(config->tuning[setting::linger], 1500us);
   EXPECT_EQ(config->tuning[setting::segment_bytes], 2 << 20);
   EXPECT_EQ(config->tuning[setting::hold_bytes], 4096);
   EXPECT_TRUE(config->tuning[setting::flush_on_thread]);

@@ -44,7 +44,6 @@ Settings draw_settings(World& world) {
   settings[setting::heartbeat_timeout] = settings[setting::heartbeat] * random("heartbeat_timeout").between(3, 5);
   settings[setting::failback_delay] = random("failback_delay").scaled(200ms, 1500ms);
   settings[setting::slow_disk] = random("slow_disk").scaled(20ms, 200ms);
-  settings[setting::edge_tick] = random("edge_tick").scaled(100us, 20ms);
   settings[setting::linger] = random("linger").scaled(25us, 2500us);
   settings[setting::checkpoint] = random("checkpoint").scaled(10ms, 300ms);
   settings[setting::watermark_interval] = random("watermark_interval").scaled(100ms, 1s);

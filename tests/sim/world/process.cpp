@@ -63,12 +63,13 @@ void Process::turn(const std::function<void()>& task) {
 
   discarded_.clear();
   std::erase_if(open_, [](const Socket* socket) { return !socket->owner; });
-  if (send_output(/*is_due=*/output_linger_.next() <= clock())) due = std::min(due, output_linger_.next());
+  if (send_output()) due = std::min(due, output_linger_.next());
   turn_linger_.on_batch(clock());
   if (due != kNever) schedule_turn(time_until(due <= clock() ? due : std::max(due, turn_linger_.next())) + 20us);
 }
 
-bool Process::send_output(bool is_due) {
+bool Process::send_output() {
+  const bool is_due = std::exchange(has_batch_ended_, false) || output_linger_.next() <= clock();
   std::size_t writes = 0;
   bool is_any_lingering = false;
   for (Socket* socket : open_) {

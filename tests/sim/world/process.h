@@ -71,7 +71,7 @@ class Process : public Network {
   Duration round_trip(ConnectionId connection) const override;
   Duration unacknowledged_for(ConnectionId connection) const override;
   void pause_input(ConnectionId connection, bool paused) override;
-  void send_to_peers() override { send_output(/*is_due=*/true); }
+  void end_batch(Port) override { has_batch_ended_ = true; }
   void close(ConnectionId connection) override;
 
  protected:
@@ -93,7 +93,7 @@ class Process : public Network {
   void schedule_turn(Duration delay);
   Duration time_until(Instant due) const;
   /// Returns whether any is left to linger.
-  bool send_output(bool is_due);
+  bool send_output();
 
   SimNetwork& network_;
   Host& host_;
@@ -104,6 +104,7 @@ class Process : public Network {
   Duration next_turn_ = Duration::max();
   Duration reading_time_{}, last_read_{}, next_read_{};
   Linger turn_linger_, output_linger_;
+  bool has_batch_ended_ = false;
   std::uint64_t turns_ = 0;
   std::vector<Socket*> by_id_{nullptr};
   std::vector<Socket*> open_;

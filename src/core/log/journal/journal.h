@@ -123,8 +123,6 @@ class Journal {
   void test_idle_disk();
 
   void on_flushed(Mark mark);
-  /// Whether events are waiting for the flush that is under way, or for the next.
-  bool is_urgent_flush_pending() const { return flushed_ < requested_ && flushed_ < events_written_; }
   void work();
 
  private:
