@@ -41,7 +41,8 @@ class Network {
   virtual bool is_waiting_to_dial(ConnectionId) const { return false; }
 
   /// The connection's unsent bytes, to append frames to. They leave when the turn ends, or may linger
-  /// (base/linger.h). The reference is good until the turn ends or the connection closes. For a closed connection it is a buffer that is thrown away.
+  /// (base/linger.h). The reference is good until the turn ends or the connection closes. For a closed connection it is
+  /// a buffer that is thrown away.
   virtual Buffer& output(ConnectionId connection) = 0;
 
   /// Appends whole frames to the output, if possible without copying them. They must not change while `owner` lives,

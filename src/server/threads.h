@@ -24,7 +24,8 @@ inline std::size_t threads_of(const Settings& tuning) {
 inline Duration linger_of(const Settings& tuning) {
   constexpr double kEnoughCores = 3, kMostFactor = 8;
   const double cores = static_cast<double>(os::available_cores()) / tuning[setting::brokers_on_host];
-  return std::chrono::duration_cast<Duration>(tuning[setting::linger] * std::clamp(kEnoughCores / cores, 1.0, kMostFactor));
+  return std::chrono::duration_cast<Duration>(tuning[setting::linger] *
+                                              std::clamp(kEnoughCores / cores, 1.0, kMostFactor));
 }
 
 }  // namespace weir::server

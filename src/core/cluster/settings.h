@@ -26,7 +26,8 @@ inline const Choice copies("copies", {"one-site", "two-sites"},
 /// See base/linger.h.
 inline const Time linger("linger", 250us, {0s, 10ms},
                          "How long a busy broker waits to fill a batch. More saves CPU, and less saves latency. The "
-                         "wait grows with the square root of the number of connections to write to, and up to eightfold in a broker that has less than three cores.");
+                         "wait grows with the square root of the number of connections to write to, and up to "
+                         "eightfold in a broker that has less than three cores.");
 
 inline const Count relay_fanout("relay_fanout", 40, {0, 100'000},
                                 "A site with more brokers gets a second tier of relays. With 0 there are no relays, "

@@ -44,7 +44,8 @@ class EventLoopTest : public testing::TestWithParam<Io>, public Protocol {
  protected:
   void start(net::TcpNetwork::Options options = {}) {
     if (GetParam() != Io::on_the_loop) options.peer_threads = options.client_threads = 2;
-    options.peer_offload = options.client_offload = GetParam() == Io::moving ? net::Offload::Options{0.02, 100us, 300us} : net::Offload::Options{0};
+    options.peer_offload = options.client_offload =
+        GetParam() == Io::moving ? net::Offload::Options{0.02, 100us, 300us} : net::Offload::Options{0};
     loop.emplace(options);
     auto listener = os::listen_on({"127.0.0.1", 0});
     address = os::local_address(*listener);

@@ -27,7 +27,9 @@ std::string tls_required_reply() {
 }  // namespace
 
 TcpNetwork::TcpNetwork(os::Inbox& inbox, Options options)
-    : inbox_(inbox), options_(std::move(options)), ports_{PortState(options_.linger, options_.peer_offload), PortState(options_.linger, options_.client_offload)} {
+    : inbox_(inbox),
+      options_(std::move(options)),
+      ports_{PortState(options_.linger, options_.peer_offload), PortState(options_.linger, options_.client_offload)} {
   for (const auto& [port, threads] :
        {std::pair(Port::peer, options_.peer_threads), {Port::client, options_.client_threads}}) {
     PortState& state = state_of(port);
@@ -154,7 +156,7 @@ Instant TcpNetwork::due() const {
     if (!port.to_read.empty() || !port.accepted.empty() || !port.touched.empty() ||
         std::ranges::any_of(port.agents, &IoAgent::has_work))
       return Instant();
-    if (!port.lingering.empty()) due = std::min(due, port.linger.next());
+    if (!port.lingering.empty()) due = std::min(due, port.deadline);
   }
   return due;
 }

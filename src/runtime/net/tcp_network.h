@@ -106,6 +106,7 @@ class TcpNetwork final : public Network {
     std::vector<ConnectionId> touched;  ///< Written to or closed in this turn.
     std::vector<ConnectionId> lingering;
     Linger linger;
+    Instant deadline;
     bool has_batch_ended = false;
     Offload offload;
     bool has_threads = false;

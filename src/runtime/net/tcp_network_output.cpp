@@ -11,9 +11,10 @@ namespace {
 /// Fewer bytes cost less to copy than to share.
 constexpr std::size_t kLeastSharedBytes = 512;
 
-/// An event crosses several links between brokers, so a few of those are written in every turn. An edge's rounds end the
-/// clients' batches sooner than this, so their deadline matters only when there are no events.
-std::size_t cost_of(Port port, std::size_t writes) { return port == Port::peer ? (writes + 3) / 4 : 2 * Linger::cost_of_clients(writes); }
+/// An event crosses several links between brokers, so a few of those are written in every turn.
+std::size_t cost_of(Port port, std::size_t writes) {
+  return port == Port::peer ? (writes + 3) / 4 : Linger::cost_of_clients(writes);
+}
 
 }  // namespace
 
@@ -72,7 +73,7 @@ void TcpNetwork::send_output(Instant now) {
 /// several processors.
 void TcpNetwork::send_output(Port which, Instant now) {
   PortState& port = state_of(which);
-  const bool is_due = std::exchange(port.has_batch_ended, false) || port.linger.next() <= now;
+  const bool was_ended = std::exchange(port.has_batch_ended, false), is_due = was_ended || port.deadline <= now;
   const bool has_lingered = !port.lingering.empty();
   for (const ConnectionId id : port.touched) {
     Connection& connection = *slots_[slot_of(id)];
@@ -101,6 +102,8 @@ void TcpNetwork::send_output(Port which, Instant now) {
     }
     port.lingering.clear();
     port.linger.on_batch(now, cost_of(which, writes));
+    // Whoever ended this batch will end the next at about the same time, and should not be forestalled.
+    port.deadline = port.linger.next() + (was_ended ? (port.linger.next() - now) / 2 : Duration{});
     (has_lingered ? counters_.sent_at_deadline : counters_.sent_at_once) += writes;
   }
   for (const auto& agent : port.agents) agent->send();

@@ -7,8 +7,8 @@
 namespace weir::sim {
 
 BrokerProcess::BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options,
-                             SimWorkers::Conditions workers, bool has_address)
-    : Process(network, host, options.settings[setting::linger]), peer_address_(options.self.peer_address), workers_(*this, workers) {
+                             SimWorkers::Conditions workers, Duration linger, bool has_address)
+    : Process(network, host, linger), peer_address_(options.self.peer_address), workers_(*this, workers) {
   if (has_address) {
     network.listen(options.self.peer_address, host, this);
     network.listen(options.self.client_address, host, this);
@@ -117,7 +117,9 @@ void Machine::start() {
       if (life == processes_.size()) crash();
     });
   };
-  processes_.push_back(std::make_unique<BrokerProcess>(network_, host_, drive_, etcd_, options_, workers, has_address));
+  const Duration linger = runtime_lingers ? options_.settings[setting::linger] : Duration{};
+  processes_.push_back(
+      std::make_unique<BrokerProcess>(network_, host_, drive_, etcd_, options_, workers, linger, has_address));
   // As the server does, it exits and tries again a little later.
   process().on_disk_error = [this, life = processes_.size()] {
     network_.world().after({}, [this, life] {

@@ -13,7 +13,7 @@ namespace weir::sim {
 class BrokerProcess final : public Process {
  public:
   BrokerProcess(SimNetwork& network, Host& host, Drive& drive, Etcd& etcd, BrokerOptions options,
-                SimWorkers::Conditions workers, bool has_address);
+                SimWorkers::Conditions workers, Duration linger, bool has_address);
 
   /// Is called with each frame from a client, just before the broker gets it.
   std::function<void(Bytes frame)> on_client_frame;
@@ -86,6 +86,7 @@ class Machine {
   std::function<void(Bytes frame)> on_client_frame;
   std::vector<std::function<void()>> on_next_memory_reading;
   SimWorkers::Conditions workers;   ///< A change takes effect at the next start.
+  bool runtime_lingers = false;     ///< Likewise.
   std::uint64_t memory_in_use = 0;  ///< The memory use that its processes are told of.
   Duration time_of_day_error{};     ///< How far its time of day is ahead.
   bool gone = false;                ///< Dead for good, or retired: nobody should wait for it.

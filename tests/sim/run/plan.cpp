@@ -88,6 +88,7 @@ ClusterPlan draw_plan(World& world, bool has_three_sites) {
   plan.network.jitter = random("jitter").scaled(10us, 5ms);
   plan.network.window_bytes = random("window_bytes").scaled(2 << 10, 256 << 10);
   plan.flush_time = random("flush_time").scaled(200us, 10ms);
+  plan.runtime_lingers = random("runtime_lingers").percent(75);
   plan.workers = {random("workers").one_of({1u, 2u, 3u, 4u, 8u}), random("workers").scaled(20us, 10ms),
                   random("workers").one_of<Duration>({1ns, 1ns, 1us, 100us})};
   plan.network.handshakes = random("handshakes").one_of({0, 1});

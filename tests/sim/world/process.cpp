@@ -6,7 +6,11 @@
 namespace weir::sim {
 
 Process::Process(SimNetwork& network, Host& host, Duration linger)
-    : network_(network), host_(host), clock_base_(network.world().random().between(1s, Duration(1000h))), turn_linger_(linger), output_linger_(linger) {}
+    : network_(network),
+      host_(host),
+      clock_base_(network.world().random().between(1s, Duration(1000h))),
+      turn_linger_(linger),
+      output_linger_(linger) {}
 
 Instant Process::clock() const { return clock_base_ + network_.world().now() * clock_percent_ / 100; }
 
