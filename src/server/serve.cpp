@@ -76,13 +76,11 @@ std::size_t files_in_reserve() {
 net::TcpNetwork::Options network_options(const Settings& tuning, const os::Descriptor& listener, net::TlsContexts tls) {
   const std::size_t files = os::raise_open_file_limit() - files_for_stomp();
   const std::size_t reserve = files_in_reserve(), threads = threads_of(tuning);
-  // Among many brokers on one machine, a few relays have far more than their share of the traffic.
-  const bool may_use_threads = threads > 1 || (tuning[setting::threads] == 0 && os::available_cores() > 1);
   return {.source = os::Endpoint::numeric({os::local_address(listener).host, 0}),
           .most_connections = files - reserve,
           .more_for_peers = reserve * 5 / 16,
           .linger = linger_of(tuning),
-          .peer_threads = may_use_threads ? std::min<std::size_t>((threads + 3) / 4, 4) : 0,
+          .peer_threads = threads > 1 ? std::min<std::size_t>((threads + 3) / 4, 4) : 0,
           .client_threads = threads > 1 ? std::min<std::size_t>(threads * 2 / 3, 8) : 0,
           // Each of an event's hops between brokers would wait for two more threads, so peers stay for longer.
           .peer_offload = {.least_share = 2 * tuning[setting::io_offload_percent] / 100.0},

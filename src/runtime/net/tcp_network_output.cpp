@@ -11,9 +11,9 @@ namespace {
 /// Fewer bytes cost less to copy than to share.
 constexpr std::size_t kLeastSharedBytes = 512;
 
-/// An event crosses several links between brokers, so a few of those are written in every turn.
+/// An event crosses several links between brokers, and waits at each, so those count for less.
 std::size_t cost_of(Port port, std::size_t writes) {
-  return port == Port::peer ? (writes + 3) / 4 : Linger::cost_of_clients(writes);
+  return port == Port::peer ? (writes + 1) / 2 : Linger::cost_of_clients(writes);
 }
 
 }  // namespace
