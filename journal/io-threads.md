@@ -52,4 +52,4 @@ links between brokers and only two with clients.
 ## What is left
 
 With 30,000 connections a write costs 16 µs, three fifths of it in the kernel, and no function has over 5% of it: it is cache misses throughout. Brokers and
-generator then need 27 to 29 cores, and fall seconds behind on one machine. OpenSSL copies each record twice, which is about 4% of all the brokers' time on 9 brokers.
+generator then need 27 to 29 cores, and fall seconds behind on one machine. On 9 brokers, copying on the I/O threads is 3 to 4% of all the brokers' time.
