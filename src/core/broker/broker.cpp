@@ -153,10 +153,9 @@ Instant Broker::end_turn() {
     return context.clock.now + context.settings[setting::heartbeat];
   }
   if (!parts.roles && parts.membership_watcher.enrolled()) {
-    parts.roles.emplace(
-        parts.services, parts.network, parts.directory, parts.membership_watcher, std::move(parts.found),
-        [this](std::string_view json, auto reply) { ask(json, std::move(reply)); }, parts.inspect_directory,
-        parts.check_gateway);
+    parts.roles.emplace(parts.services, parts.network, parts.directory, parts.membership_watcher,
+                        std::move(parts.found), std::bind_front(&Broker::answer, this), parts.inspect_directory,
+                        parts.check_gateway);
     parts.edge = &parts.roles->edge;
   }
   context.clock.housekeeping = context.clock.now >= parts.next_housekeeping;
@@ -193,14 +192,6 @@ Instant Broker::end_turn() {
   parts.journal.work();
   return std::min(context.clock.next_turn, parts.next_housekeeping);
 }
-
-bool Broker::holds_a_stream() const {
-  if (!parts_->roles) return false;
-  const auto& replicas = parts_->roles->logs.replicas();
-  return !replicas.empty() && parts_->context.cluster.membership.is_stream(replicas.begin()->first);
-}
-
-bool Broker::awaits_the_disk() const { return parts_->journal.is_urgent_flush_pending(); }
 
 std::optional<Suspect> Broker::suspect(std::size_t worker) const {
   const Edge* edge = parts_->edge;
@@ -255,9 +246,11 @@ void Broker::on_closed(ConnectionId connection) {
 
 void Broker::on_flushed(std::uint64_t token) { parts_->journal.on_flushed(token); }
 
-void Broker::ask(std::string_view json, std::function<void(std::string)> reply) {
-  answer_operator(json, parts_->directory, parts_->membership_watcher, parts_->roles ? &*parts_->roles : nullptr,
-                  parts_->add_to_report, std::move(reply));
+void Broker::ask(std::string_view json, std::function<void(std::string)> reply) { answer({}, json, std::move(reply)); }
+
+void Broker::answer(const Caller& caller, std::string_view json, std::function<void(std::string)> reply) {
+  answer_operator(caller, json, parts_->directory, parts_->membership_watcher,
+                  parts_->roles ? &*parts_->roles : nullptr, parts_->add_to_report, std::move(reply));
 }
 
 void Broker::issue_rank(std::function<void(Result<std::uint64_t>)> done) {

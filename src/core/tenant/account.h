@@ -43,6 +43,11 @@ struct Account {
   std::uint64_t form_terms = 0;        ///< Of the different forms among its filters here. See FormCounts.
   std::uint64_t publishers_bound = 0;  ///< How many bindings this process has written for its publishers.
 
+  RateLimiter questions;  ///< About its sessions, unless it may administer.
+  struct {
+    std::uint64_t events = 0, bytes = 0;
+  } delivered;  ///< By this process.
+
   /// What counts against its quotas at this broker.
   Usage usage_here() const;
 
@@ -109,6 +114,7 @@ struct Accounts : std::map<std::string, Account, std::less<>> {
   /// More than one tenant is connected to the cluster, with sessions or publishers. A tenant that is alone can delay
   /// nobody else, so it is not held to a share of a broker's time.
   bool has_several_in_use = false;
+  RateLimiter questions;              ///< Those of all tenants together.
   SharedTime shared_time;             ///< `loading` and `advertising` are charged through it.
   bool has_unreported_usage = false;  ///< Some quota or usage has changed since the other brokers were last told.
   std::uint64_t pending_bytes = 0, queued_event_bytes = 0,
