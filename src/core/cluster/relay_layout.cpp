@@ -1,6 +1,7 @@
 #include "core/cluster/relay_layout.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace weir {
 
@@ -9,26 +10,57 @@ std::uint32_t RelayLayout::relay_tiers(BrokerId broker) const {
   return rings_.ring_of(broker).size() > relay_fanout_ ? 2 : 1;
 }
 
+/// For the second tier, a site's brokers are divided round-robin into blocks, each with relays of its own.
+std::size_t RelayLayout::relay_blocks(BrokerId child, std::uint32_t tier) const {
+  return tier == 1 || relay_fanout_ == 0 ? 1 : (rings_.ring_of(child).size() + relay_fanout_ - 1) / relay_fanout_;
+}
+
+/// The brokers that may be the child's relays in that tier, beginning with those of the lanes.
+std::vector<BrokerId> RelayLayout::relay_ring(BrokerId child, std::uint32_t tier) const {
+  const std::vector<BrokerId>& site = rings_.ring_of(child);
+  const std::size_t blocks = relay_blocks(child, tier);
+  std::vector<BrokerId> ring;
+  for (std::size_t slot = rings_.slot_of(child) % blocks; slot < site.size(); slot += blocks)
+    ring.push_back(site[slot]);
+  // The busiest roles have the slots at the start.
+  if (tier == 1 || relay_fanout_ == 0)
+    std::ranges::rotate(ring, ring.begin() + 2 * rings_.streams_in_site() % ring.size());
+  else
+    std::ranges::reverse(ring);
+  return ring;
+}
+
 std::vector<BrokerId> RelayLayout::relays(BrokerId child, std::uint32_t lane, std::uint32_t tier) const {
-  const auto& ring = rings_.ring_of(child);
-  const std::size_t lanes = rings_.membership().shape.lanes, first_slot = 2 * rings_.streams_in_site();
+  const std::vector<BrokerId> ring = relay_ring(child, tier);
+  const std::size_t standbys = tier == 1 || relay_fanout_ == 0 ? rings_.streams_in_site() : 0;
   std::vector<BrokerId> list;
-  if (tier == 1 || relay_fanout_ == 0) {
-    rings_.extend(list, ring, first_slot + lane, 1);
-    rings_.extend(list, ring, first_slot + lanes + rings_.streams_in_site() + lane, SiteRings::kLocalChoices - 2);
-  } else {
-    // The site's brokers are divided round-robin into blocks. A block's relays are taken from its end, because the
-    // busiest roles have the slots at its start.
-    const std::size_t blocks = (ring.size() + relay_fanout_ - 1) / relay_fanout_;
-    std::vector<BrokerId> block;
-    for (std::size_t slot = rings_.slot_of(child) % blocks; slot < ring.size(); slot += blocks)
-      block.push_back(ring[slot]);
-    std::ranges::reverse(block);
-    rings_.extend(list, block, lane, 1);
-    rings_.extend(list, block, lanes + lane, SiteRings::kLocalChoices - 2);
-  }
+  rings_.extend(list, ring, lane, 1);
+  rings_.extend(list, ring, rings_.membership().shape.lanes + standbys + lane, SiteRings::kLocalChoices - 2);
   if (!std::ranges::count(list, child)) list.push_back(child);
   return list;
+}
+
+std::uint32_t RelayLayout::most_spread(BrokerId child, std::uint32_t tier) const {
+  constexpr std::size_t kFewestChildren = 3;
+  const std::size_t brokers = rings_.ring_of(child).size() / relay_blocks(child, tier),
+                    lanes = rings_.membership().shape.lanes;
+  return brokers <= lanes ? 0 : std::bit_floor(std::clamp<std::size_t>(brokers / kFewestChildren, 1, brokers - lanes));
+}
+
+std::optional<BrokerId> RelayLayout::own_relay(BrokerId child, std::uint32_t stream, std::uint32_t spread,
+                                               std::uint32_t tier) const {
+  if (spread == 0) return std::nullopt;
+  std::vector<BrokerId> ring = relay_ring(child, tier);
+  ring.erase(ring.begin(), ring.begin() + std::min<std::size_t>(rings_.membership().shape.lanes, ring.size()));
+  if (ring.empty()) return std::nullopt;
+  // The parts' relays lie evenly around the ring. Doubling the spread leaves half of the children where they are.
+  const std::size_t place = rings_.slot_of(child) / relay_blocks(child, tier);
+  std::size_t start = stream;
+  for (std::uint32_t bit = 1; bit < spread; bit *= 2)
+    if (place & bit) start += ring.size() / (2 * bit);
+  std::vector<BrokerId> list;
+  rings_.extend(list, ring, start, 1);
+  return list.empty() ? std::nullopt : std::optional(list.front());
 }
 
 }  // namespace weir

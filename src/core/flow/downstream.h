@@ -5,6 +5,7 @@
 
 #include "core/cluster/peers.h"
 #include "core/flow/entries.h"
+#include "core/flow/match_bypass.h"
 #include "core/flow/messages.h"
 #include "core/flow/selection.h"
 
@@ -117,10 +118,11 @@ class Downstream {
   std::deque<std::unique_ptr<Child>> removed_;  ///< Each keeps its slot until its entries are out of the index.
   std::vector<std::uint32_t> free_slots_;
   std::vector<bool> selected_slots_;  ///< The children for which the last offer() selected events.
+  MatchBypass bypass_;
   Selection selection_{context_.workers};
   std::uint64_t events_ = 0, events_wanted_ = 0;
   BatchMatcher matcher_;
-  Term scratch_;
+  SummaryEntry scratch_;
 };
 
 }  // namespace weir

@@ -6,7 +6,7 @@
 
 namespace weir::summary {
 
-/// A baseline policy that needs no updates: it has one entry that admits everything, for as long as there is a member.
+/// The policy that needs no updates: it has one entry that admits everything, for as long as there is a member.
 class FloodSummary final : public Summary {
  public:
   Member add(const Filter&) override { return add(Term{}); }
@@ -38,13 +38,13 @@ class FloodSummary final : public Summary {
 
  private:
   ChangeTracker::Render renderer() const {
-    return [this](ChangeTracker::Owner, EntryId) -> const Term& { return everything_; };
+    return [this](ChangeTracker::Owner, EntryId) -> const SummaryEntry& { return everything_; };
   }
 
   ChangeTracker tracker_;
   std::optional<EntryId> entry_;
   std::size_t members_ = 0;
-  Term everything_;
+  SummaryEntry everything_;
 };
 
 }  // namespace weir::summary

@@ -11,6 +11,11 @@
 
 namespace weir {
 
+/// An entry of a summary. Whoever treats it as a bare term only takes it to be wider than it is.
+struct SummaryEntry : Term {
+  std::string exclusions;  ///< See exclusions.h.
+};
+
 /// What an edge or a relay tells its parents about all the filters below it: a set of *entries* that together cover
 /// every *member*. An edge's members are filters, and a relay's are its children's entries. A summary may accept events
 /// that no member wants, but never rejects one that some member does. It is single-threaded and deterministic, and does
@@ -24,8 +29,8 @@ class Summary {
   using Member = std::uint32_t;
   /// Small and dense, so that a receiver can keep its entries in a vector. Used again after a drop.
   using EntryId = std::uint32_t;
-  /// Sets an entry, new or not. The term lives only for the call.
-  using Put = std::function<void(EntryId, const Term&)>;
+  /// Sets an entry, new or not. It lives only for the call.
+  using Put = std::function<void(EntryId, const SummaryEntry&)>;
   using Drop = std::function<void(EntryId)>;
 
   struct Counters {
@@ -73,10 +78,10 @@ class Summary {
 };
 
 /// Returns null if the policy is none of these:
-///   merged  a few boxes for each key value, with slack, and a bound on their number (the default)
-///   exact   exact covering: a term is sent unless another covers it (a baseline)
-///   flood   one entry that admits everything, while there are members (a baseline)
-/// An edge's summary may have more keys than a relay's, because it goes to a few nearby relays and not to every stream.
-std::unique_ptr<Summary> make_summary(std::string_view policy, bool for_edge = false);
+///   flood     one entry that admits everything, while there are members
+///   merged    a few boxes for each key value, with slack, and a bound on their number. Relays use it
+///   unmerged  the members' terms, with a little slack, unless a simple one covers them. Edges use it
+///   exact     a term is sent unless any other covers it. Brokers do not use it: it is a yardstick for benchmarks
+std::unique_ptr<Summary> make_summary(std::string_view policy);
 
 }  // namespace weir
