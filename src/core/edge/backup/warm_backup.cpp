@@ -27,7 +27,7 @@ void WarmBackup::work(const SessionTable& table, bool is_urgent) {
   if (job_ && !job_->is_done()) return;
   job_.reset();
   if (context_.clock.now >= next_review_ && !is_urgent) {
-    next_review_ = context_.clock.now + 2 * context_.settings[setting::checkpoint];
+    next_review_ = context_.clock.now + 5 * context_.settings[setting::checkpoint];
     note_activity(table);
     choose_sessions(table);
   }

@@ -5,7 +5,8 @@
 namespace weir::setting {
 
 /// Streams are trimmed only as often as both this and `watermark_interval` come round.
-inline const Time checkpoint("checkpoint", 250ms, {1ms, 1min},
+/// A failover or a handover first replays about this much that the clients have had (journal/failover-at-peak-load.md).
+inline const Time checkpoint("checkpoint", 100ms, {1ms, 1min},
                              "The least time between a connection's routine checkpoints.");
 
 /// A session away or behind for longer, by its own fault, is ended. That keeps one absent subscriber from filling the
