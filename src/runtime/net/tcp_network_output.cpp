@@ -8,10 +8,13 @@
 namespace weir::net {
 namespace {
 
-/// A write of this size costs little more for each byte than a larger one, so it does not linger.
-constexpr std::size_t kFullBytes = 64 << 10;
 /// Fewer bytes cost less to copy than to share.
 constexpr std::size_t kLeastSharedBytes = 512;
+
+/// An event crosses several links between brokers, and waits at each, so those count for less.
+std::size_t cost_of(Port port, std::size_t writes) {
+  return port == Port::peer ? (writes + 1) / 2 : Linger::cost_of_clients(writes);
+}
 
 }  // namespace
 
@@ -63,14 +66,14 @@ Duration TcpNetwork::unacknowledged_for(ConnectionId id) const {
 
 void TcpNetwork::send_output(Instant now) {
   discarded_.release();
-  for (PortState& port : ports_) send_output(port, now, /*is_due=*/port.linger.next() <= now);
+  for (const Port port : {Port::peer, Port::client}) send_output(port, now);
 }
-
-void TcpNetwork::send_to_peers() { send_output(state_of(Port::peer), Instant::clock::now(), /*is_due=*/true); }
 
 /// A port's connections share one deadline. Each of thousands may be nearly idle while the writes to all of them fill
 /// several processors.
-void TcpNetwork::send_output(PortState& port, Instant now, bool is_due) {
+void TcpNetwork::send_output(Port which, Instant now) {
+  PortState& port = state_of(which);
+  const bool was_ended = std::exchange(port.has_batch_ended, false), is_due = was_ended || port.deadline <= now;
   const bool has_lingered = !port.lingering.empty();
   for (const ConnectionId id : port.touched) {
     Connection& connection = *slots_[slot_of(id)];
@@ -79,7 +82,7 @@ void TcpNetwork::send_output(PortState& port, Instant now, bool is_due) {
       destroy(connection);
     } else if (connection.output.size() == 0) {
       pool_.put_back(std::move(connection.output.own));
-    } else if (connection.agent && connection.output.size() >= kFullBytes) {
+    } else if (connection.agent && connection.output.size() >= Linger::kFullBytes) {
       ++counters_.sent_when_full;
       hand_over(connection);
     } else if (connection.agent && !std::exchange(connection.is_lingering, true)) {
@@ -98,7 +101,9 @@ void TcpNetwork::send_output(PortState& port, Instant now, bool is_due) {
       hand_over(*connection);
     }
     port.lingering.clear();
-    port.linger.on_batch(now, writes);
+    port.linger.on_batch(now, cost_of(which, writes));
+    // Whoever ended this batch will end the next at about the same time, and should not be forestalled.
+    port.deadline = port.linger.next() + (was_ended ? (port.linger.next() - now) / 2 : Duration{});
     (has_lingered ? counters_.sent_at_deadline : counters_.sent_at_once) += writes;
   }
   for (const auto& agent : port.agents) agent->send();

@@ -46,7 +46,6 @@ Settings draw_settings(World& world) {
   settings[setting::heartbeat_timeout] = settings[setting::heartbeat] * random("heartbeat_timeout").between(3, 5);
   settings[setting::failback_delay] = random("failback_delay").scaled(200ms, 1500ms);
   settings[setting::slow_disk] = random("slow_disk").scaled(20ms, 200ms);
-  settings[setting::edge_tick] = random("edge_tick").scaled(100us, 20ms);
   settings[setting::linger] = random("linger").scaled(25us, 2500us);
   settings[setting::checkpoint] = random("checkpoint").scaled(10ms, 300ms);
   settings[setting::watermark_interval] = random("watermark_interval").scaled(100ms, 1s);
@@ -94,6 +93,7 @@ ClusterPlan draw_plan(World& world, bool has_three_sites) {
   plan.network.jitter = random("jitter").scaled(10us, 5ms);
   plan.network.window_bytes = random("window_bytes").scaled(2 << 10, 256 << 10);
   plan.flush_time = random("flush_time").scaled(200us, 10ms);
+  plan.runtime_lingers = random("runtime_lingers").percent(75);
   plan.workers = {random("workers").one_of({1u, 2u, 3u, 4u, 8u}), random("workers").scaled(20us, 10ms),
                   random("workers").one_of<Duration>({1ns, 1ns, 1us, 100us})};
   plan.network.handshakes = random("handshakes").one_of({0, 1});
