@@ -114,3 +114,7 @@ The bytes leave out the compiled filter, about 160 on Tidewater, which the index
 - `logs` hashes thirteen lengths of prefix for each event. A test on the cheapest first would spare most.
 - A filter with `OR`, `NOT BETWEEN` or loosened arithmetic has a row for each term, even where one row and its check would do. That is
   what makes the dearest changes.
+- Known cliffs, by seed of `--shape system-random`, as visits and checks for each event: 1 (250, 5) and 4 (390, 9) have many bands;
+  212 (60, 2), 228 (33, 1) and 223 (53, 9, and 25 lookups) have many trees; 15 (46, 18) and 222 (8, 19) have arithmetic with
+  subscribers' own constants. There the loose terms pass events that the filter does not, and each check then evaluates an expression,
+  finding its attributes by name. Weighted sums with own constants have no term at all, and are checked for every event.
