@@ -123,7 +123,8 @@ void BrokerFinder::on_redirect(Channel& channel, Link& link, const wire::Redirec
   // It is destroyed when this turn ends. Another Open could take the name from the process that has replaced it.
   if (channel.intent() == Channel::Intent::release) return;
   if (redirect.log != kNoLog) search.log = redirect.log;
-  search.likely_address = redirect.address.empty() ? link.address : redirect.address;
+  if (!redirect.address.empty()) search.likely_address = redirect.address;
+  if (search.likely_address.empty()) search.likely_address = link.address;
   if (was_open) {
     search.since = now_;
     search.hops = 0;

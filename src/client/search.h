@@ -36,7 +36,7 @@ struct Search {
   Instant since;                ///< When the search began, or an open channel last made progress.
   Instant due = kNever;         ///< When to try another broker, or to check an open channel's progress.
   std::uint64_t answered_at_last_check = 0;  ///< How far an open channel had got when `due` was set.
-  /// The broker that the last Redirect named, or else the one that sent it or the last Opened.
+  /// The broker that a Redirect last named, or that last sent an Opened. Failing those, the first that answered.
   std::string likely_address;
 
   bool open() const { return current.link != nullptr; }

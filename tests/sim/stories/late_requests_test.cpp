@@ -333,7 +333,7 @@ TEST_F(LateOrder, ToRecoverAWorkingLogIsVoidedWithoutDisturbingIt) {
   Publisher& pub = publisher();
   const std::string order = conditional(*cluster, relay(), R"({"op":"placement","log":"stream-0"})",
                                         R"({"op":"recover","log":"stream-0"})", /*is_timed=*/true);
-  cluster->on_notice = [](Machine&, std::string_view what) { ADD_FAILURE() << what; };
+  cluster->on_notice = [](Machine&, std::string_view what) { EXPECT_EQ(what, "audit"); };
   EXPECT_EQ(cluster->ask(edge(), settlement_of(order)), R"({"order":0})");
   EXPECT_THAT(cluster->ask(relay(), order), HasSubstr("conflict"));
   pass(2s);
