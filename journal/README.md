@@ -31,6 +31,10 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [saved-marks.md](saved-marks.md) | Noticing that both disks are old, and IDs that never repeat | Stands |
 | [orders.md](orders.md) | Recording an operator's order before it acts | Stands |
 | [no-unsafe-modes.md](no-unsafe-modes.md) | Removing the settings that could lose events | Stands |
+| [fencing-at-the-source.md](fencing-at-the-source.md) | Fencing a deposed edge without a lease | Stands |
+| [failover-at-peak-load.md](failover-at-peak-load.md) | Losing a broker at peak load | Stands |
+| [two-sites.md](two-sites.md) | Copies in two sites | Stands |
+| [placement-by-load.md](placement-by-load.md) | Placing new sessions and publishers by load | Stands |
 
 ## etcd
 
@@ -56,6 +60,9 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [stomp-clients-and-dialects.md](stomp-clients-and-dialects.md) | Common STOMP clients, and other brokers' dialects | Stands |
 | [success-is-never-inferred.md](success-is-never-inferred.md) | Reporting success only on proof | Stands |
 | [accepting-a-gap.md](accepting-a-gap.md) | Going on after lost events | Stands |
+| [standby-publishers.md](standby-publishers.md) | Sequence numbers and standby publishers | Stands |
+| [reconnection-storms.md](reconnection-storms.md) | Thousands of TLS clients connecting at once | Stands |
+| [java-and-packages.md](java-and-packages.md) | The Java client, Python in batches, and packages | Stands |
 
 ## Matching and routing
 
@@ -69,6 +76,11 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [shapes.md](shapes.md) | Loads other than Tidewater | Stands |
 | [relays-or-mesh.md](relays-or-mesh.md) | Relays or a direct mesh | Stands |
 | [relays.md](relays.md) | How relays are chosen and replaced | Partly replaced |
+| [general-index.md](general-index.md) | One index for every shape of filter | Stands |
+| [arithmetic.md](arithmetic.md) | Arithmetic in selectors | Stands |
+| [random-loads.md](random-loads.md) | Loads that are drawn from a seed | Stands |
+| [summary-precision.md](summary-precision.md) | How precise a summary should be | Stands |
+| [relays-follow-the-load.md](relays-follow-the-load.md) | Spreading and packing relays | Stands |
 
 ## Speed
 
@@ -82,6 +94,10 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [memory.md](memory.md) | The heap | Stands |
 | [heartbeats.md](heartbeats.md) | The cost of an idle broker | Stands |
 | [load-generator.md](load-generator.md) | The load generator | Stands |
+| [rounds.md](rounds.md) | Delivering in rounds, on a pool of workers | Stands |
+| [io-threads.md](io-threads.md) | Sockets and TLS on other threads | Stands |
+| [linger.md](linger.md) | One rule for batching | Stands |
+| [changes-on-workers.md](changes-on-workers.md) | Changes of filter on workers | Stands |
 
 ## Security and operation
 
@@ -99,6 +115,11 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [edge-parts.md](edge-parts.md) | The parts of the edge, and who owns which state | Stands |
 | [dispatcher-parts.md](dispatcher-parts.md) | The parts of the Dispatcher | Stands |
 | [formats.md](formats.md) | Messages and stored records that can gain fields | Stands |
+| [administration.md](administration.md) | Administering many tenants | Stands |
+| [hosts-as-they-are.md](hosts-as-they-are.md) | Names, certificates and limits on real hosts | Stands |
+| [declaring-settings.md](declaring-settings.md) | Declaring settings and counters | Stands |
+| [log-parts.md](log-parts.md) | The parts of a replica and of a local log | Stands |
+| [build-and-ci.md](build-and-ci.md) | A faster build, and CI | Stands |
 
 ## Measurements
 
@@ -112,6 +133,7 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [capacity.md](capacity.md) | What limits a cluster's capacity | Record |
 | [half-failures-cost.md](half-failures-cost.md) | What the later defences cost | Record |
 | [rivals.md](rivals.md) | A comparison with ActiveMQ and NATS | Record |
+| [measurements-with-threads.md](measurements-with-threads.md) | The redesign, step by step, on a quiet machine | Record |
 
 ## Finding bugs
 
