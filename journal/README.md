@@ -146,3 +146,4 @@ of batched sends, and a *rest* is the linger time after it. A *half failure* is 
 | [final-check.md](final-check.md) | Five rounds of checks under crashes | Record |
 | [half-failures-check.md](half-failures-check.md) | Checks under partial failures | Record |
 | [checking-the-rules-clients.md](checking-the-rules-clients.md) | An independent check of the rules for clients | Record |
+| [checking-threads-and-failover.md](checking-threads-and-failover.md) | An independent check of the redesign | Record |
