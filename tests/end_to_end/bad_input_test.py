@@ -38,6 +38,10 @@ class BadInput(WeirTest):
         self.assert_refused(weir("up", "--dir", self.folder, "--set", "slience=1s"), "invalid_config", "'slience'")
         self.assert_refused(weir("up", "--dir", self.folder, "--etcd", "/nowhere"), "invalid_config", "/nowhere")
 
+    def test_a_wrong_subcommand_is_named(self):
+        for words in ("stauts",), ("session", "lisst"):
+            self.assertIn(f"Unknown subcommand or option: {words[-1]}", weir(*words).stderr)
+
     def test_a_port_in_use_is_named(self):
         for port in (self.port, self.port + 2, self.port + 3):
             with socket.create_server(("127.0.0.1", port)):

@@ -164,6 +164,12 @@ int run_program(int argc, char** argv) {
     refuse_vanishing_arguments(std::span(argv, argc).subspan(1));
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
+    // The parser would say that a subcommand is required, when the user has given a wrong one.
+    const std::vector<std::string> unknown = app.remaining(/*recurse=*/true);
+    if (dynamic_cast<const CLI::RequiredError*>(&error) && !unknown.empty()) {
+      app.exit(CLI::ExtrasError("Unknown subcommand or option: " + unknown.front(), CLI::ExitCodes::ExtrasError));
+      return kUsageStatus;
+    }
     return app.exit(error) == 0 ? 0 : kUsageStatus;
   }
   return program.chosen ? run_to_the_end(program.chosen) : kUsageStatus;
