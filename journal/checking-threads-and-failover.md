@@ -13,6 +13,12 @@ Each run is `tests/promises/run --seed SEED --set threads=3`, with the Python cl
 |---|---|---|---|--:|--:|--:|--:|--:|
 | 36228ac9 | 759079 | `shared-hosts` | | 57 | 282,366 | 111,225 | 784,457 | 0 |
 | 2def0698 | 779258 | `six-in-memory` | `copies=two-sites`, `warm_backup_bytes=0`, `relay_work=2ms` | 50 | 228,762 | 111,799 | 608,534 | 0 |
+| d2a137a1 | 290311 | `two-sites` | | 55 | 210,976 | 123,795 | 697,097 | 0 |
+| d2a137a1 | 400594 | `shared-hosts` | `copies=two-sites` | 54 | 221,594 | 97,731 | 505,371 | 0 |
+| d2a137a1 | 918999 | `shared-hosts` | `warm_backup_bytes=0`, `relay_work=2ms` | 63 | 230,679 | 121,557 | 672,400 | 0 |
+
+The last three ran side by side, and none of them played `disks_really_fill`, which seed 779258 did. In seed 918999 a STOMP client with `ack:auto` was killed
+with seven events unread, which the documents allow.
 
 **The check's sessions are small, so by default it may never have a warm backup or a relay that sheds streams.** Give it the last two settings above.
 
@@ -99,7 +105,7 @@ The brokers' logs of seeds 851607 and 924491 show 170 warm takeovers and 35 spre
 
 ## What was found
 
-These were seen at 36228ac9 or 2def0698.
+These were seen at 36228ac9 or 2def0698. Since c7b6aae5 the documents state the first three. The behaviour of all four is unchanged.
 
 1. **A frozen site passes for a stopped one in `weir recover --site`.** With `copies=one-site` it woke on a sound network, and at once acknowledged ten events that nobody got.
    The runbook tells the operator to make sure that the site is stopped, so this is outside the promises. The command's own test finds only brokers that answer.
