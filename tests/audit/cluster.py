@@ -269,23 +269,31 @@ class Cluster:
         """Waits for the best state that is possible while a dead broker is still a member."""
         return self.await_status(lambda status: 0 < status["logs"] == status["logs_in_sync"], "two copies of every log")
 
-    def etcd_contents(self, member):
-        """A digest of the keys that this member would give a broker, asked of etcd itself."""
+    def etcd_contents(self, member, revision=0):
+        """A digest of the keys that this member would give a broker, asked of etcd itself. Revision 0 is the latest."""
         context = ssl.create_default_context(cafile=self.ca)
         key = next(self.plan_folder.glob(f"hosts/*/tls/{member}.key"))
         context.load_cert_chain(key.with_suffix(".pem"), key)
         address = f"https://{self.nodes[member]['client']}/v3/kv/range"
+        question = json.dumps({"key": "AA==", "range_end": "AA==", "revision": revision}).encode()
         try:
-            with urllib.request.urlopen(address, b'{"key": "AA==", "range_end": "AA=="}', 10, context=context) as reply:
+            with urllib.request.urlopen(address, question, 10, context=context) as reply:
                 answer = json.load(reply)
         except OSError as failure:
             return f"{member}: {failure}"
-        return f"{answer['header']['revision']}:{hashlib.sha1(json.dumps(answer.get('kvs')).encode()).hexdigest()[:8]}"
+        return f"{revision or answer['header']['revision']}:{hashlib.sha1(json.dumps(answer.get('kvs')).encode()).hexdigest()[:8]}"
 
     def compare_etcd_members(self):
-        """Writes may come between the reads, so members differ only if they do so again and again."""
+        """Writes may come between the reads. So if members differ, all must agree on the highest revision that any has given."""
+        def read():
+            latest = [self.etcd_contents(member) for member in self.etcd]
+            revisions = [contents.partition(":")[0] for contents in latest]
+            if len(set(latest)) == 1 or not all(map(str.isdigit, revisions)):
+                return latest
+            return [self.etcd_contents(member, max(map(int, revisions))) for member in self.etcd]
+
         deadline = time.monotonic() + 10
-        while len(set(contents := [self.etcd_contents(member) for member in self.etcd])) > 1 and time.monotonic() < deadline:
+        while len(set(contents := read())) > 1 and time.monotonic() < deadline:
             time.sleep(0.2)
         self.record.note("etcd_members_compared", contents=contents)
 

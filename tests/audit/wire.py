@@ -84,13 +84,13 @@ class Connection:
 
         One that is given a claim is sent once more, on a channel beyond all of those.
         """
-        last = spare = max(asked)
+        spare = max(asked)
         self.send(*(opening(channel, *arguments) for channel, arguments in asked.items()))
         unanswered = len(asked)
         while unanswered:
             kind, body = self.next(OPENED, REDIRECT, ENDED)
             channel, log, claim = redirection(body) if kind == REDIRECT else (0, 0, 0)
-            if claim and channel <= last:
+            if claim and channel in asked:
                 spare += 1
                 self.send(opening(spare, *asked[channel], log=log, claim=claim))
             else:
