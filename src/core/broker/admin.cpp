@@ -353,7 +353,8 @@ void answer_operator(const Caller& caller, std::string_view question, directory:
   Context& context = roles->services.context;
   RateLimiter &own = caller.account->questions, &shared = context.tenants.accounts.questions;
   if (question.size() > kLongestFromATenant) return reply(outcome({Code::forbidden, "the question is too long"}));
-  if (std::max(own.allowed_at(), shared.allowed_at()) > context.clock.now)
+  // Busy tenants must not blind a monitor.
+  if (own.allowed_at() > context.clock.now || (!caller.may_monitor() && shared.allowed_at() > context.clock.now))
     return reply(outcome({Code::unavailable, "too many questions are being asked"}));
   Stopwatch stopwatch(context.work_clock);
   answer();
