@@ -333,10 +333,14 @@ std::span<const Kernels> usable_kernels() {
   static const std::vector<Kernels> usable = [] {
     __builtin_cpu_init();
     const bool sse4 =
-        __builtin_cpu_supports("x86-64-v2") && __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul");
+        __builtin_cpu_supports("sse4.2") && __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul");
+    const bool avx2 = sse4 && __builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi") &&
+                      __builtin_cpu_supports("bmi2") && __builtin_cpu_supports("fma");
+    const bool avx512 = avx2 && __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512vl") &&
+                        __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512bw");
     std::vector<Kernels> all;
-    if (sse4 && __builtin_cpu_supports("x86-64-v4")) all.push_back(N_AVX3::kernels("avx512"));
-    if (sse4 && __builtin_cpu_supports("x86-64-v3")) all.push_back(N_AVX2::kernels("avx2"));
+    if (avx512) all.push_back(N_AVX3::kernels("avx512"));
+    if (avx2) all.push_back(N_AVX2::kernels("avx2"));
     if (sse4) all.push_back(N_SSE4::kernels("sse4"));
     all.push_back(HWY_STATIC_DISPATCH(kernels)("plain"));
     return all;

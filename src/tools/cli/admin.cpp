@@ -220,7 +220,7 @@ Result<std::string> give_up_site(RecoverFlags flags) {
   }
   flags.empty = true;
   const Result<std::string> recovered = recover_all(flags);
-  if (!recovered) return recovered;
+  if (!recovered) return recovered.error();
   return fmt::format("Site {} is given up. {}", flags.site, *recovered);
 }
 

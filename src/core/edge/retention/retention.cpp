@@ -89,7 +89,7 @@ void Retention::work() {
     GroupState& state = groups_.at(id);
     if (reviewed >= std::max(sessions / (turns + 1), kSessionsReviewedTogether)) break;
     if (!std::exchange(state.is_review_due, false)) continue;
-    std::erase_if(at_risk_, [&](const Risk& risk) { return risk.group == group.id(); });
+    std::erase_if(at_risk_, [log = id](const Risk& risk) { return risk.group == log; });
     review(group, state, edge);
     reviewed += group.attached_count();
   }
