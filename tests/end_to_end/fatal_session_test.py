@@ -137,10 +137,11 @@ class Bugs(Cluster):
         pid = self.brokers[self.home]["pid"]
 
         def ticks_used():
-            return sum(map(int, Path(f"/proc/{pid}/task/{pid}/stat").read_text().rpartition(") ")[2].split()[11:13]))
+            """By thread, since the loop or any worker may compile the filter."""
+            return {stat: sum(map(int, stat.read_text().rpartition(") ")[2].split()[11:13])) for stat in Path(f"/proc/{pid}/task").glob("*/stat")}
 
         before = ticks_used()
-        wait_until(lambda: ticks_used() > before + 50, "the broker to be in the filter")
+        wait_until(lambda: any(ticks > before.get(thread, 0) + 50 for thread, ticks in ticks_used().items()), "the broker to be in the filter")
         os.kill(pid, signal.SIGSTOP)
         self.switch.unlink()
         os.kill(pid, signal.SIGABRT)

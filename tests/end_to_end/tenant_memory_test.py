@@ -51,7 +51,7 @@ class TenantMemory(LoadTest):
 
     def test_nor_do_filters_that_share_their_values_and_cannot_be_merged(self):
         values = ", ".join(str(value) for value in range(200))
-        bands = (f"y BETWEEN {10 * number} AND {10 * number + 1}" for number in range(560))
+        bands = (f"y BETWEEN {10 * number} AND {10 * number + 1}" for number in range(800))
         self.check_the_charge([f"{ALTERNATIVES} AND x IN ({values}) AND {band}" for band in bands])
 
     def test_a_light_tenant_is_not_shed_for_the_memory_of_one_that_has_been(self):

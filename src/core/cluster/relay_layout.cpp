@@ -24,7 +24,7 @@ std::vector<BrokerId> RelayLayout::relay_ring(BrokerId child, std::uint32_t tier
     ring.push_back(site[slot]);
   // The busiest roles have the slots at the start.
   if (tier == 1 || relay_fanout_ == 0)
-    std::ranges::rotate(ring, ring.begin() + 2 * rings_.streams_in_site() % ring.size());
+    std::rotate(ring.begin(), ring.begin() + 2 * rings_.streams_in_site() % ring.size(), ring.end());
   else
     std::ranges::reverse(ring);
   return ring;

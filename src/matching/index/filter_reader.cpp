@@ -64,7 +64,8 @@ void FilterReader::read_term(Reader& in) {
   constraints_.clear();
   for (std::uint64_t left = in.varint(); left > 0; --left) constraints_.push_back(ConstraintView::read(in));
   if (const std::size_t room = kMaxConditions - negations_.size(); constraints_.size() > room) {
-    std::ranges::stable_partition(constraints_, [](const ConstraintView& each) { return !each.keys.empty(); });
+    std::stable_partition(constraints_.begin(), constraints_.end(),
+                          [](const ConstraintView& each) { return !each.keys.empty(); });
     constraints_.resize(room);
     is_complete_ = false;
   }

@@ -207,7 +207,8 @@ void Sample::test_set(const Use& use, std::span<const Point> points, const Bins&
   if (set.is_negated)
     for (const Events& events : by_bin) test.passing |= events;
   for (std::size_t i = 0; i < std::min(set.size(), kMostKeysTested); ++i)
-    for (const Point& point : std::ranges::equal_range(points, set.key(i), {}, &Point::key)) {
+    for (const Point& point : std::span(std::ranges::lower_bound(points, set.key(i), {}, &Point::key),
+                                        std::ranges::upper_bound(points, set.key(i), {}, &Point::key))) {
       if (set.is_negated)
         test.passing.remove(point.event);
       else if (point.donor != use.term->filter)
