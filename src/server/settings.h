@@ -5,7 +5,7 @@
 namespace weir::setting {
 
 inline const Count io_offload_percent(
-    "io_offload_percent", 25, {0, 1000},
+    "io_offload_percent", 60, {0, 1000},
     "Clients' sockets move to I/O threads when they take this much of one processor, and peers' at twice that.",
     Audience::tests);
 

@@ -13,7 +13,7 @@ namespace {
 constexpr std::size_t kMostTimedFences = 1024;
 /// What a fence costs, for its Linger. An edge's also sets off a round of packets and a flush for each step of a
 /// change.
-constexpr std::size_t kWritesForARelaysFence = 36, kWritesForAnEdgesFence = 400;
+constexpr std::size_t kWritesForARelaysFence = 16, kWritesForAnEdgesFence = 100;
 }  // namespace
 
 Upstream::Upstream(FlowTable& flows, BatchSink& sink) : Upstream(flows, sink, 0) {
