@@ -220,7 +220,7 @@ void Journal::work() {
 }
 
 void Journal::begin_flush() {
-  constexpr std::size_t kWritesForEvents = 1, kWritesForOthers = 200;
+  constexpr std::size_t kWritesForEvents = 1, kWritesForOthers = 64;
   if (!context_.clock.due((events_written_ > requested_ ? events_linger_ : linger_).next())) return;
   events_linger_.on_batch(context_.clock.now, kWritesForEvents);
   linger_.on_batch(context_.clock.now, kWritesForOthers);
