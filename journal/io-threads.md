@@ -35,8 +35,19 @@ Three brokers cannot do without the threads: their loops are 90% busy with no I/
 
 Nearly idle, on a shared machine, always using threads took 1.8 cores against 1.2 to 1.5, and 33,000 wake-ups a second against 10,000 to 17,000.
 
-**So the loop keeps the work while it is light.** Clients move to threads at a quarter of a core, and peers at half, since an event crosses four
-links between brokers and only two with clients.
+**So the loop keeps the work while it is light.** Clients move to threads at 60% of a core, and peers at twice that, since an event crosses four
+links between brokers and only two with clients. A loop cannot reach that, so by default peers stay on it.
+
+The threshold was 25% at first. Single runs of 8 s show that 60% saves nine brokers about two cores, and no clear change in latency:
+
+| `io_offload_percent` | 9 brokers: p50, p99, worst second, cores | 3 brokers |
+|---|---|---|
+| 25 | 11.5, 65, 84, 15.3 | 13.8, 76, 92, 11.7 |
+| 60 | 10.8, 68, 82, 13.3 | 14.1, 68, 80, 11.1 |
+| 60, with [closer fences and flushes](linger.md) | 12.5, 76, 92, 13.6 | |
+| 60, with closer fences and `linger` 500 µs | 13.6, 56, 70, 11.4 | |
+
+The last row is best under load, but a longer `linger` slows an idle cluster's changes. With the third row's defaults, killing a broker delayed an event by at most 1.7 s.
 
 ## Wrong guesses
 

@@ -59,3 +59,17 @@ The default is 250 µs, because changes on an idle cluster suffer from more, and
 - **That the cost of a batch should be measured.** A thread that lost its processor for 5 ms would then wait longer still, as stretching did. Counting writes needs no clock,
   and gives the simulator the same waits. This was reasoned, not built.
 - **That each link needs its own deadline.** Each of 30,000 connections is nearly idle, so all would be written at once, at two million writes a second. A port has one deadline.
+
+## What fences and sessions' flushes cost
+
+One run of 8 s for each row, on 32 quiet virtual cores. The costs are in writes.
+
+| An edge's fence | A relay's | A flush without events | Change p99, nearly idle |
+|--:|--:|--:|--:|
+| 400 | 36 | 200 | 13.6 |
+| 100 | 16 | 200 | 8.7 |
+| 36 | 9 | 200 | 8.7 |
+| **100** | **16** | **64** | 6.3 |
+
+The p50 of events was 1.2 to 1.4 in all. The higher costs were meant to spare 80 brokers on one machine. Those
+[collapse in some runs](summary-precision.md) with either, and the runs are too few to say with which more often.

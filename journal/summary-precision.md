@@ -104,3 +104,28 @@ which charges for them. The price is that the edge's siblings get the whole feed
 
 With 80 brokers on one machine of 32 cores, each of the nine relays takes half a core at the mean rate, and a burst fills it. About 38% of that is
 sockets and TLS, a quarter matching and encoding, and a fifth the index's updates. [More relays](relays-follow-the-load.md) would each repeat the first and the last.
+
+### Eighty brokers sometimes collapse, and the summary's policy is not the cause
+
+Tidewater with TLS on 32 quiet virtual cores, 8 s for each run. Each figure is one run's p99 in ms, and 47954efc had 84. Each group ran on a
+host of its own, and hosts differ by more than the variants do. A star marks a run from which the host withheld over one core.
+
+| Group | Variant | Edges unmerged | Edges with boxes |
+|---|---|---|---|
+| 1 | 2def0698 | 401 | 500 |
+| | Edges never flood | 508 | 233 |
+| | Nobody floods, no warm backups | | 270 |
+| 2 | 2def0698, profiled | | 5,767 |
+| | No bypass of matching | 9,961* | 15,466* |
+| | No bypass, nobody floods | 1,278 | 9,437 |
+| | The same, no warm backups, closer fences | | 434 |
+| | No bypass, nobody floods, `linger` 400 µs | | 328 |
+| 3 | `relay_work` 1 s, closer fences and flushes | 393, 541, 16,515 | 475, 5,767, 11,796* |
+| 4 | The same, and one of many siblings floods only if it pulls half the feed | 590, 6,423, 12,583 | |
+
+A run either has a p99 of a few hundred ms or collapses. Groups 2 and 3 counted what happened. In each of their seven collapses relays moved
+streams (2 to 110 moves), and wherever edges were allowed to flood, 5 to 8 did. No other run had an edge that flooded, or more than one move.
+Whether those start a collapse or only follow it is not known. They were never both turned off, and that is the experiment to do next.
+
+Wrong guesses: that boxes would cure it, that the bypass fired (it did not in the one collapse where that was counted), that a higher `relay_work` would stop
+the moves (110 in one run), and that churn alone made edges flood. The last two rules are in `experiments/crowded-relays.patch`.

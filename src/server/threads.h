@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "core/cluster/settings.h"
-#include "core/transit/relay/settings.h"
 #include "runtime/os/control_groups.h"
 #include "runtime/os/memory.h"
 #include "server/settings.h"
@@ -21,23 +20,12 @@ inline std::size_t threads_of(const Settings& tuning) {
   return std::clamp<std::size_t>(share, 1, kMostByDefault);
 }
 
-/// This broker's share of the machine's cores.
-inline double cores_of(const Settings& tuning) {
-  return static_cast<double>(os::available_cores()) / tuning[setting::brokers_on_host];
-}
-
 /// A turn and a write cost the same however few cores a broker has, so one that has few must take them less often.
 inline Duration linger_of(const Settings& tuning) {
   constexpr double kEnoughCores = 3, kMostFactor = 8;
+  const double cores = static_cast<double>(os::available_cores()) / tuning[setting::brokers_on_host];
   return std::chrono::duration_cast<Duration>(tuning[setting::linger] *
-                                              std::clamp(kEnoughCores / cores_of(tuning), 1.0, kMostFactor));
-}
-
-/// Where brokers outnumber their machine's cores, another relay brings no processor with it, and repeats the upkeep of
-/// every summary. So a relay there sheds streams only when it needs a whole core (journal/relays-follow-the-load.md).
-inline Duration relay_work_of(const Settings& tuning) {
-  const bool is_default = tuning[setting::relay_work] == Settings()[setting::relay_work];
-  return is_default && cores_of(tuning) < 1 ? Duration(1s) : tuning[setting::relay_work];
+                                              std::clamp(kEnoughCores / cores, 1.0, kMostFactor));
 }
 
 }  // namespace weir::server

@@ -47,10 +47,7 @@ void FloodPolicy::judge(Instant now, const Totals& sample, const Situation& situ
   peak_feed_ = std::max(peak_feed_, sample.feed / seconds);
   const double gain = return_on_precision(seconds, sample, situation);
   if (!floods_) {
-    // A parent that is behind makes the feed look small beside the churn. If its many children then flooded, it would
-    // fall further behind. So one of many floods only if that no more than doubles what it is sent.
-    const bool is_bearable = situation.siblings <= kFewSiblings || 2 * sample.pulled >= sample.feed;
-    if (gain < 1 && is_bearable) flood(now);
+    if (gain < 1) flood(now);
   } else if (gain > kReturnWorthGoingBack && now - switched_at_ >= flood_time_.wait(timing_.least_flood)) {
     floods_ = false;
     has_gone_back_ = true;
