@@ -35,8 +35,8 @@ Three brokers cannot do without the threads: their loops are 90% busy with no I/
 
 Nearly idle, on a shared machine, always using threads took 1.8 cores against 1.2 to 1.5, and 33,000 wake-ups a second against 10,000 to 17,000.
 
-**So the loop keeps the work while it is light.** Clients move to threads at 60% of a core, and peers at twice that, since an event crosses four
-links between brokers and only two with clients. A loop cannot reach that, so by default peers stay on it.
+**So the loop keeps the work while it is light.** Clients move to threads at 60% of a core, and peers at 80%, since an event crosses four
+links between brokers and only two with clients. The runs below had peers at twice the clients' figure, which at 60% no loop can reach.
 
 The threshold was 25% at first. Single runs of 8 s show that 60% saves nine brokers about two cores, and no clear change in latency:
 

@@ -127,5 +127,5 @@ A run either has a p99 of a few hundred ms or collapses. Groups 2 and 3 counted 
 streams (2 to 110 moves), and wherever edges were allowed to flood, 5 to 8 did. No other run had an edge that flooded, or more than one move.
 Whether those start a collapse or only follow it is not known. They were never both turned off, and that is the experiment to do next.
 
-Wrong guesses: that boxes would cure it, that the bypass fired (it did not in the one collapse where that was counted), that a higher `relay_work` would stop
+Wrong guesses: that boxes would cure it, that the bypass fired (it did not in the four collapses where that was counted), that a higher `relay_work` would stop
 the moves (110 in one run), and that churn alone made edges flood. The last two rules are in `experiments/crowded-relays.patch`.

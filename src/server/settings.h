@@ -6,7 +6,7 @@ namespace weir::setting {
 
 inline const Count io_offload_percent(
     "io_offload_percent", 60, {0, 1000},
-    "Clients' sockets move to I/O threads when they take this much of one processor, and peers' at twice that.",
+    "Clients' sockets move to I/O threads when they take this much of one processor, and peers' at a third more.",
     Audience::tests);
 
 inline const Size stomp_bytes("stomp_bytes", kGiB, {32 * kMiB, kMaxMemory},
