@@ -34,6 +34,23 @@ The host withheld up to 3.5 processors in the last two rows, and their worst run
 | `listings`, `adverts`, p99 | | | 6,291, 7,078 |
 | Random loads, p99 | | 12,059 (seed 600132) | 109 (932962), 18,543 (804835) |
 
+## 73520d20 against 47954efc
+
+Three alternating runs of each, with fresh seeds, in the order run. The host withheld 1.1 processors in the third run of the new build on 9 brokers, and at most 0.4 in any other.
+
+| Figure | 47954efc | 73520d20 | Target |
+|---|---|---|--:|
+| Idle, p50 | 5.8, 5.4, 6.1 | 1.2, 1.4, 1.3 | 1.5 |
+| Idle, change p99 | 25.6, 24.6, 26.6 | 5.9, 6.3, 6.1 | 8 |
+| 9 brokers, p50 | 21.5, 17.9, 20.5 | 11.3, 13.1, 14.1 | 5 |
+| 9 brokers, worst second | 172, 147, 143 | 92, 100, 102 | 15 |
+| 9 brokers, change p99 | 233, 209, 201 | 152, 176, 168 | 40 |
+| 9 brokers, cores | 8.8, 8.5, 8.6 | 13.3, 13.6, 13.2 | 11 |
+| 3 brokers, worst second | 14,156, 8,258, 12,299 | 94, 90, 96 | 25 |
+| Busiest broker killed, longest | 8,041, 5,806, 6,206 | 1,575, 905, 5,251 | 250 |
+
+The slow third failover was not traced.
+
 ## The wrong guess
 
 The design assumed that the idle cores were there for the taking. On 9 brokers they are not. Threads raised the brokers from 9 processors to 15, and the generator from 6.5 to 8,
