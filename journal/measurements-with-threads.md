@@ -56,3 +56,8 @@ The slow third failover was not traced.
 The design assumed that the idle cores were there for the taking. On 9 brokers they are not. Threads raised the brokers from 9 processors to 15, and the generator from 6.5 to 8,
 mostly in smaller packets and wake-ups. A burst then needs more than the machine has, and p99 is the time that it takes to drain: without bursts it was 24 ms. Threads did cure
 the loads that one thread per broker could not carry at all. What is left is the processor time of each event and each change, and no one function has over 5% of it.
+
+## Fresh seeds of the simulator
+
+Of seeds 6188000 to 6207999 at 73520d20, one failed. In 6195366, a1 is not ready in time after the faults end. Its links hold only 3,325 bytes, and logs were still moving 20 s after
+they began to. Nothing was lost or wrong. The cause is not traced.

@@ -18,3 +18,8 @@ a new session's Open for two heartbeats, and redirects it if that is still so. A
 Processor time is not part of the load, since a new session has no filters yet, and a burst is placed before it uses any. The size of filters is not either.
 
 **Not built.** Sessions that exist never move to a broker that joins, and neither do publishers whose rates turn out uneven.
+
+## The margin
+
+`session_imbalance` began at 128. A client that opened 900 sessions at one broker of an idle cluster then had the 129th sent elsewhere, though so few are no load: an edge of Tidewater
+has over 3,000. It is now 1,024, just above a tenant's default quota of sessions.

@@ -8,7 +8,7 @@ inline const Count max_sessions("max_sessions", 200'000, {1, 1'000'000'000},
                                 "A broker that has this many sessions takes no new ones.");
 
 inline const Count session_imbalance(
-    "session_imbalance", 128, {1, 1'000'000'000},
+    "session_imbalance", 1024, {1, 1'000'000'000},
     "A broker sends new sessions to another of its site once it has a quarter more than that one, and this many "
     "besides. Raise it to keep sessions where their clients dialled.");
 
