@@ -25,7 +25,9 @@ class Attack:
     def __init__(self, cluster, rng, attack, target):
         self.cluster, self.attack, self.tenant, self.counts, self.peak_bytes = cluster, attack, f"hostile{next(tenant_numbers)}", {}, 0
         self.memory_limit = cluster.await_health()["brokers"][0]["report"]["gauges"]["memory_limit_bytes"]
-        credential = cluster.order("tenant", "add", self.tenant, "--rights", "publish,subscribe")
+        # A whole default quota of filters takes about `memory_limit`, so it would often stop a hoarder before it had to be shed.
+        quota = ["--max-filter-bytes", "0"] if attack == "hoard_filters" else []
+        credential = cluster.order("tenant", "add", self.tenant, "--rights", "publish,subscribe", *quota)
         others = [name for name in cluster.brokers() if name != target]
         addresses = [cluster.nodes[name]["client"] for name in [target, *rng.sample(others, len(others))]]
         self.process = cluster.start_helper("attacker.py", attack, cluster.program, rng.random(), *addresses,

@@ -9,7 +9,7 @@ struct LoadBalancerTest : testing::Test {
   static constexpr BrokerId kSelf{0}, kOne{1}, kTwo{2};
 
   ClusterView cluster{.self = kSelf};
-  Settings settings;
+  Settings settings = Settings().with(setting::session_imbalance, std::uint64_t{128});
   LoadBalancer balancer{settings, cluster};
   Instant now{1h};
 };

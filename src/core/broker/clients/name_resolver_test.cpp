@@ -183,7 +183,10 @@ TEST_F(ATakeoverUnderWay, DropsTheOpenOfAClientThatHasGone) {
 
 /// This broker has 1,000 sessions, and the other two have said that they have none.
 struct ABusierBroker : NameResolverTest {
-  ABusierBroker() { hear(0, 0); }
+  ABusierBroker() {
+    context.settings[setting::session_imbalance] = 128;
+    hear(0, 0);
+  }
 
   void hear(std::uint64_t first, std::uint64_t second) {
     resolver.update_loads({.sessions = 1000}, {{BrokerId{1}, {true, first}}, {BrokerId{2}, {true, second}}});
