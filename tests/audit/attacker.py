@@ -72,14 +72,19 @@ def session(name, broker, changes, lines_to_read=None):
     process.wait()
 
 
-def hoard_filters():
+def hoard_filters(most=300):
     """Short filters that compile large, all at one broker, and then changed for ever."""
     alternatives = " AND ".join(f"(a{n} = 1 OR b{n} = 1)" for n in range(5))
     selector = lambda: f"{alternatives} AND x IN ({','.join(str(rng.randrange(10**6)) for _ in range(1000))})"
-    changes = lambda: (("subscribe", number, selector()) if number < 300 else ("modify", number % 300, selector())
+    changes = lambda: (("subscribe", number, selector()) if number < most else ("modify", number % most, selector())
                        for number in itertools.count() if not time.sleep(0.02))
     for number in range(4):
         keep_doing(lambda name: session(name, BROKERS[0], changes()), f"hoard{number}")
+
+
+def hoard_without_quota():
+    """The same, with several times as many filters as a broker has memory for."""
+    hoard_filters(1200)
 
 
 def dear_filters():
@@ -180,7 +185,7 @@ def report():
         time.sleep(0.5)
 
 
-for act in (hoard_filters, dear_filters, never_read, flood_names, flood_handshakes):
+for act in (hoard_filters, hoard_without_quota, dear_filters, never_read, flood_names, flood_handshakes):
     if act.__name__ == ATTACK:
         act()
 trespass()

@@ -1,4 +1,4 @@
-"""A tenant with default quotas attacks while brokers fail. The honest tenants' records are judged as in every other series."""
+"""A tenant attacks while brokers fail, with default quotas in all attacks but one. The honest tenants' records are judged as in every other series."""
 
 import json
 import re
@@ -17,6 +17,9 @@ from scenarios import linger
 # Each attack in attacker.py, and how its counts show that it has taken hold.
 ATTACKS = {"hoard_filters": ("quota_exceeded", 1), "dear_filters": ("quota_exceeded", 1), "never_read": ("changes answered", 8000),
            "flood_names": ("names answered", 4000), "flood_handshakes": ("calls", 2000)}
+# A whole default quota of filters takes about `memory_limit`, so it may stop a hoarder before that has to be shed.
+WITHOUT_QUOTA = "hoard_without_quota"
+ATTACKS[WITHOUT_QUOTA] = ("nothing but being shed", 1)
 
 
 class Attack:
@@ -25,8 +28,7 @@ class Attack:
     def __init__(self, cluster, rng, attack, target):
         self.cluster, self.attack, self.tenant, self.counts, self.peak_bytes = cluster, attack, f"hostile{next(tenant_numbers)}", {}, 0
         self.memory_limit = cluster.await_health()["brokers"][0]["report"]["gauges"]["memory_limit_bytes"]
-        # A whole default quota of filters takes about `memory_limit`, so it would often stop a hoarder before it had to be shed.
-        quota = ["--max-filter-bytes", "0"] if attack == "hoard_filters" else []
+        quota = ["--max-filter-bytes", "0"] if attack == WITHOUT_QUOTA else []
         credential = cluster.order("tenant", "add", self.tenant, "--rights", "publish,subscribe", *quota)
         others = [name for name in cluster.brokers() if name != target]
         addresses = [cluster.nodes[name]["client"] for name in [target, *rng.sample(others, len(others))]]
