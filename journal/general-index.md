@@ -118,3 +118,8 @@ The bytes leave out the compiled filter, about 160 on Tidewater, which the index
   212 (60, 2), 228 (33, 1) and 223 (53, 9, and 25 lookups) have many trees; 15 (46, 18) and 222 (8, 19) have arithmetic with
   subscribers' own constants. There the loose terms pass events that the filter does not, and each check then evaluates an expression,
   finding its attributes by name. Weighted sums with own constants have no term at all, and are checked for every event.
+
+## A wrong answer that the fuzzer found
+
+The reader's cache of attribute names shifted a short name to the top of a word. A string named with the byte 1 and then `x` therefore looked like a double named `x`, and after one such event the
+index missed matches on `x`. It showed only after an earlier input, so the saved input alone passed. The key now keeps the name's length in a fixed place.

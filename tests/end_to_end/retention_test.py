@@ -121,7 +121,7 @@ class Room(RetentionTest):
             self.await_round()
         self.assertEqual(len(self.resume("a1", "absent").events(saved)), saved)
         wait_until(lambda: not self.metric("weir_disk_nearly_full"), "the logs to be trimmed")
-        self.await_health()  # The backup's disk counts too, and it is trimmed a moment later.
+        self.await_health()  # The primary hears a moment later that its backup has room.
         self.publish("a1", BATCH)
 
 

@@ -86,7 +86,8 @@ EventReader::Source EventReader::look_up(Bytes name, Type type) const {
   if (size > sizeof(KnownName::bytes) || name.empty()) [[unlikely]]
     return look_up(name, type);
   const std::size_t beyond = std::max(size, kWord) - kWord, spare_bits = 8 * (kWord + beyond - size);
-  const auto word_at = [&](std::size_t at) { return load<std::uint64_t>(start + at) << spare_bits; };
+  // The length stays in the second byte, so that names of different lengths never look alike.
+  const auto word_at = [&](std::size_t at) { return load<std::uint64_t>(start + at) << spare_bits >> spare_bits; };
   const std::uint64_t head = word_at(0), middle = word_at(beyond / 2), tail = word_at(beyond);
   for (std::size_t at = (head + std::rotr(middle, 19) + std::rotr(tail, 41)) * SplitMix::kStep >> 55;; ++at) {
     KnownName& known = known_names_[at % kNameSlots];

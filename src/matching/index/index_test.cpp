@@ -371,6 +371,15 @@ TEST(Index, MatchesABatchAsItWouldEachEvent) {
   }
 }
 
+TEST(Index, DoesNotTakeANameForAShorterOneThatItEndsWith) {
+  Index index;
+  index.add(*Filter::parse("x > 0"), 7);
+  std::vector<std::uint32_t> found;
+  index.match(Event().set("\x01x", Bytes("text")).bytes(), found);
+  index.match(Event().set("x", 1.5).bytes(), found);
+  EXPECT_EQ(found, std::vector<std::uint32_t>{7});
+}
+
 TEST(Index, MatchesOnSeveralThreadsAtOnceBetweenChanges) {
   RandomSelectors random(9);
   Index index;
