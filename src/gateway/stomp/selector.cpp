@@ -109,6 +109,8 @@ Result<std::string> filter_for(Bytes destination, Bytes selector) {
   if (Error error = check_destination(destination); error.code != Code::ok) return error;
   Result<std::string> where = condition_on(destination);
   if (!where) return where;
+  if (const Error error = check_syntax(*where); error.code == Code::invalid_filter)
+    return Error{Code::invalid_request, "in the destination, " + error.message};
   if (selector.find_first_not_of(" \t\r\n") == Bytes::npos) return where->empty() ? std::string("TRUE") : *where;
   // Checked alone, so that the caret points into what the client wrote and no stray parenthesis can undo ours.
   if (Error error = check_syntax(selector); error.code != Code::ok) return error;
