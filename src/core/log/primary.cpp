@@ -34,6 +34,7 @@ void Primary::start_epoch(std::unique_ptr<Replicator> backup, bool backup_was_co
   state.backup_restarted = false;
   state.declined_since = kNever;
   state.handover.reset();
+  led_at_ = context_.clock.now;
   // The entries that we inherited may have been acknowledged, but we know them to be committed only once an entry of
   // this epoch is. So we append an empty one.
   append({});
@@ -56,11 +57,26 @@ void Primary::lead() {
   keep_backup();
   if (local_log_.unreadable()) backfill_.work({placement_.backup, placement_.former});
   if (change_.proposal() && change_.has_learner() && state_.backup()) change_.keep_proposed_learner();
-  commit();
+  if (!is_checking_after_a_pause()) commit();
   if (change_.has_learner()) change_.learners_replicator()->probe(state_.round);
   if (!state_.backup()) return;
   state_.backup()->probe(state_.round);
   release_spare_copies();
+}
+
+/// Both holders may have been frozen, and given up by an operator meanwhile. They still agree with each other, so only
+/// the directory can tell them. If it does not answer we go on, since commits must not depend on it.
+bool Primary::is_checking_after_a_pause() {
+  constexpr Duration kLongPause = 3s;  // `weir recover` waits longer than this for a broker to answer.
+  const Instant now = context_.clock.now;
+  if (now - std::exchange(led_at_, now) > kLongPause + context_.settings[setting::heartbeat]) woke_at_ = now;
+  if (woke_at_ == kNever) return false;
+  if (placements_.read_at(storage_.id()) >= woke_at_ || context_.clock.due(woke_at_ + kLongPause)) {
+    woke_at_ = kNever;
+    return false;
+  }
+  placements_.refresh(storage_.id());
+  return true;
 }
 
 bool Primary::has_two_complete_copies() const {

@@ -25,6 +25,7 @@ class Primary {
  private:
   void keep_backup();
   bool is_replacing_declining_backup(Link backup);
+  bool is_checking_after_a_pause();
   void commit();
   void release_spare_copies();
 
@@ -38,6 +39,7 @@ class Primary {
   Context& context_;
   Peers& peers_;
   Placements& placements_;
+  Instant led_at_, woke_at_ = kNever;
 };
 
 }  // namespace weir

@@ -36,6 +36,32 @@ TEST_F(SiteOutage, AChangeIsToldOnceWhatItIsWaitingFor) {
   acknowledged(change);
 }
 
+TEST_F(SiteOutage, FrozenHoldersThatWereGivenUpAcknowledgeNothingWhenTheyWake) {
+  begin();
+  Publisher& pub = publisher("feed", "a1");
+  acknowledged(pub.publish({"blue"}));
+  pub.app().pause();
+  for (Machine* frozen : {&primary(), &backup()}) frozen->process().pause();
+  pass(5s);
+  command(replacement(), R"({"op":"recover","log":"stream-0","empty":true})");
+  Subscriber& sub = subscriber();
+  acknowledged(sub.subscribe(1, topic_is("red")));
+
+  // The holders and their publisher hear each other sooner than anybody else.
+  for (Machine* frozen : {&primary(), &backup()}) {
+    for (Host* other : cluster->hosts_other_than(pub.app().host()))
+      if (other != &primary().host() && other != &backup().host()) hold(*other, frozen->host());
+    frozen->process().resume();
+  }
+  pub.app().resume();
+  const Publication& event = pub.publish({"red"});
+  pass(200ms);
+  EXPECT_EQ(event.answered, kNotYet);
+  pub.app().kill();
+  release_all();
+  until_received(sub, acknowledged(publisher("feed", "a1").publish({"red"})));
+}
+
 /// The parameter says whether the edge is new too, and so has never heard from stream-0.
 class ResumedInAnOutage : public SiteOutage, public testing::WithParamInterface<bool> {};
 INSTANTIATE_TEST_SUITE_P(, ResumedInAnOutage, testing::Bool());
