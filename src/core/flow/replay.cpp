@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint32_t kUnfilteredBatches = 2 * flow::kReplayWindow;
 constexpr std::uint64_t kLogEntriesInShortRange = 64;
 constexpr std::size_t kTypicalEntryBytes = 50;
+/// A larger summary is never sent, because the replay of each stream would have it indexed again, all in one turn.
+constexpr std::size_t kMostSummaryBytes = 1 << 20;
 /// The default window is enough for a round trip of up to this length.
 constexpr Duration kRoundTripForEachWindow = 50ms;
 /// A replay may always have this many batches in flight. Batches on the wire are not in any link's backlog, so a small
@@ -20,15 +22,18 @@ constexpr std::uint64_t kBatchesAlwaysAllowed = 64;
 constexpr int kTimeoutsToWaitForRelay = 6;
 }  // namespace
 
-EncodedSummary::EncodedSummary(const Summary& summary) : entries(summary.entries()) {
+EncodedSummary::EncodedSummary(const Summary& summary, std::size_t most_bytes) : entries(summary.entries()) {
+  if (entries > most_bytes / kTypicalEntryBytes) return;
   Buffer changes;
+  std::size_t bytes = 0;
   summary.for_each_entry([&](Summary::EntryId entry, const Term& term) {
+    if (bytes > most_bytes) return;
     flow::write_put(changes, entry, term);
     if (changes.size() < flow::kEntriesFrameBytes) return;
-    frames.emplace_back(changes.view());
+    bytes += frames.emplace_back(changes.view()).size();
     changes.clear();
   });
-  frames.emplace_back(changes.view());
+  if (bytes + frames.emplace_back(changes.view()).size() > most_bytes) frames.clear();
 }
 
 Replay::Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until)
@@ -46,9 +51,10 @@ Replay::Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until,
 Replay::Replay(FlowTable& flows, flow::Stream stream, Offset from, Offset until, const EncodedSummary& encoded_summary)
     : ChildEnd(flows), stream_(stream), until_(until), received_(from), encoded_summary_(&encoded_summary) {}
 
-bool Replay::is_summary_worth_sending() const {
-  return summary_ && count_of(until_) > count_of(received_) + kLogEntriesInShortRange &&
-         summary_().entries() * kTypicalEntryBytes <= flows_.context.settings[setting::chunk_bytes];
+std::optional<EncodedSummary> Replay::summary_within(std::size_t bytes) const {
+  EncodedSummary encoded(summary_(), bytes);
+  if (encoded.frames.empty()) return std::nullopt;
+  return encoded;
 }
 
 /// The relay may be waiting for a stream that is out of reach, so it is left only for a primary that is well linked.
@@ -62,11 +68,12 @@ bool Replay::should_leave_relay() {
 
 void Replay::start(bool may_ask_relay) {
   WEIR_CHECK(received_ < until_ && arrived_.empty());
-  const bool sends_summary = is_summary_worth_sending();
+  const bool is_long = summary_ && count_of(until_) > count_of(received_) + kLogEntriesInShortRange;
+  const auto small_summary = is_long ? summary_within(flows_.context.settings[setting::chunk_bytes]) : std::nullopt;
   unfiltered_batches_left_ = 0;
   window_ = flow::kReplayWindow;
   asked_relay_at_ = kNever;
-  if (may_ask_relay && !sends_summary && parents_ && parents_->tier() > 0) {
+  if (may_ask_relay && !small_summary && parents_ && parents_->tier() > 0) {
     asked_relay_at_ = flows_.context.clock.now;
     const ChildEnd* live = parents_->relay_of(stream_);
     if (live && may_retry())
@@ -76,8 +83,8 @@ void Replay::start(bool may_ask_relay) {
     if (encoded_summary_) return send_summary(*encoded_summary_);
     // For a short range, receiving every event costs less than sending a large summary. Such a summary is therefore
     // sent only if the replay turns out to be long.
-    if (sends_summary)
-      send_summary(EncodedSummary(summary_()));
+    if (small_summary)
+      send_summary(*small_summary);
     else if (summary_)
       unfiltered_batches_left_ = kUnfilteredBatches;
   }
@@ -99,9 +106,8 @@ void Replay::on(const flow::Batch& batch) {
   received_ = batch.to;
   arrived_.emplace_back(batch);
   if (received_ >= until_) return detach();
-  if (unfiltered_batches_left_ == 0) return;
-  --unfiltered_batches_left_;
-  if (unfiltered_batches_left_ == 0) send_summary(EncodedSummary(summary_()));
+  if (unfiltered_batches_left_ == 0 || --unfiltered_batches_left_ > 0) return;
+  if (const auto summary = summary_within(kMostSummaryBytes)) send_summary(*summary);
 }
 
 void Replay::send_summary(const EncodedSummary& encoded_summary) {

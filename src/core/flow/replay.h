@@ -20,7 +20,8 @@ class Parents {
 
 /// A summary, encoded to be sent with a replay. The replays of any number of streams can share one.
 struct EncodedSummary {
-  explicit EncodedSummary(const Summary& summary);
+  /// If it would be over `most_bytes`, it has no frames.
+  explicit EncodedSummary(const Summary& summary, std::size_t most_bytes = SIZE_MAX);
 
   std::size_t entries;
   std::vector<std::string> frames;  ///< Each is the body of one flow::Entries message.
@@ -61,7 +62,7 @@ class Replay : public ChildEnd {
   void start(bool may_ask_relay);
   bool should_leave_relay();
   void widen_window();
-  bool is_summary_worth_sending() const;
+  std::optional<EncodedSummary> summary_within(std::size_t bytes) const;
   void send_summary(const EncodedSummary& encoded_summary);
 
   const flow::Stream stream_;

@@ -30,9 +30,12 @@ Upstream::Upstream(FlowTable& flows, BatchSink& sink, std::uint32_t tier)
                      .sample_events = flows.context.settings[setting::flood_sample_events],
                      .least_flood = flows.context.settings[setting::failback_delay]}) {}
 
-/// A relay's summary stands for a whole site and goes to every stream, so its members are merged into boxes.
+/// A relay's summary stands for a whole site and goes to every stream, so its members are merged into boxes. Primaries
+/// hold several of them during a failover, and have no tenant to shed for that.
 std::unique_ptr<Summary> Upstream::make_policy() const {
-  return make_summary(floods_ ? "flood" : is_edge() ? "unmerged" : "merged");
+  constexpr std::uint64_t kShareOfMemory = 4;
+  const std::string_view precise = is_edge() ? "unmerged" : "merged";
+  return make_summary(floods_ ? "flood" : precise, flows_.context.settings[setting::memory_limit] / kShareOfMemory);
 }
 
 std::uint32_t Upstream::parent_tier() const {

@@ -82,6 +82,7 @@ class Summary {
 ///   merged    a few boxes for each key value, with slack, and a bound on their number. Relays use it
 ///   unmerged  the members' terms, with a little slack, unless a simple one covers them. Edges use it
 ///   exact     a term is sent unless any other covers it. Brokers do not use it: it is a yardstick for benchmarks
-std::unique_ptr<Summary> make_summary(std::string_view policy);
+/// A merged summary becomes coarser rather than take much more than `most_bytes` at a broker, unless that is zero.
+std::unique_ptr<Summary> make_summary(std::string_view policy, std::uint64_t most_bytes = 0);
 
 }  // namespace weir

@@ -7,6 +7,10 @@
 
 namespace weir::summary {
 
+/// The memory for one entry at a broker that is the edge, a relay and a primary at once.
+/// journal/filter-costs.md has the measurements.
+inline constexpr std::size_t kBytesOfAnEntry = 1536;
+
 /// The parameters of MergedSummary, which trade unwanted events against updates. journal/summary-policy.md has the
 /// measurements.
 struct Tuning {

@@ -214,6 +214,21 @@ TEST_F(CatchingUp, ASessionThatIsSentMoreMeanwhileThanMayBeHeldStartsOnlyOneRepl
   EXPECT_EQ(count("catch_up_started"), 1);
 }
 
+TEST_F(CatchingUp, ASummaryOfAFewHugeEntriesIsNotSentWithAReplay) {
+  begin();
+  Publisher& pub = publisher();
+  Subscriber& sub = subscriber_at("b5", "red");
+  for (int id = 2; id < 30; ++id) {
+    Clause huge;
+    for (int topic = 0; topic < 1000; ++topic) huge.topics.push_back(fmt::format("{}-{}", id, topic));
+    acknowledged(sub.subscribe(id, {{huge}}));
+  }
+  sub.app().kill();
+  const Serials owed = publish_bulk(pub, "red", 500);
+  until_it_has(return_of(sub), owed);
+  EXPECT_EQ(count("replay_entries_sent"), 0);
+}
+
 TEST_F(CatchingUp, EdgesWithLargeSummariesShareOneFetchByTheirRelay) {
   begin();
   Publisher& pub = publisher();

@@ -2,6 +2,7 @@
 
 #include "core/edge/delivery/use_counts.h"
 #include "core/edge/sessions/compiled_filter.h"
+#include "matching/summary/tuning.h"
 
 namespace weir {
 
@@ -13,9 +14,7 @@ namespace weir {
 /// this, and keeps a Counted for each filter.
 class KeyCounts {
  public:
-  /// The memory for one entry at a broker that is the edge, a relay and a primary at once.
-  /// journal/filter-costs.md has the measurements.
-  static constexpr std::uint64_t kBytesOfAnEntry = 1536;
+  static constexpr std::uint64_t kBytesOfAnEntry = summary::kBytesOfAnEntry;
 
   struct Counted {
     std::uint64_t digest = 0;
