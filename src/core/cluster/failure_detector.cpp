@@ -17,13 +17,13 @@ constexpr Duration kBetweenPaddedHeartbeats = 5s;
 
 std::vector<FailureDetector::Unreachable> FailureDetector::unreachable() const {
   std::vector<Unreachable> list;
-  for (std::uint32_t id = 0; id < links_.direct.size(); ++id) {
-    const PathState &direct = links_.direct[id], &proxied = links_.proxied[id];
+  for (const BrokerId peer : links_.met) {
+    const PathState &direct = links_.direct[raw(peer)], &proxied = links_.proxied[raw(peer)];
     if (!direct.down || context_.clock.now - direct.failing_since < context_.settings[setting::heartbeat_timeout])
       continue;
     if (context_.clock.now - direct.wanted_at > LinkTable::kIdleTimeout / 2) continue;
     const bool is_needed = context_.clock.now - proxied.wanted_at < context_.settings[setting::heartbeat_timeout];
-    list.push_back({BrokerId{id}, is_needed, raw(proxied.established) ? proxied.via : kNoBroker});
+    list.push_back({peer, is_needed, raw(proxied.established) ? proxied.via : kNoBroker});
   }
   return list;
 }
@@ -98,8 +98,10 @@ void FailureDetector::discount_own_delay(Duration lateness) {
       state.own_delay = context_.clock.now - state.heard_at;
     }
   };
-  std::ranges::for_each(links_.direct, discount);
-  std::ranges::for_each(links_.proxied, discount);
+  for (const BrokerId peer : links_.met) {
+    discount(links_.direct[raw(peer)]);
+    discount(links_.proxied[raw(peer)]);
+  }
 }
 
 void FailureDetector::work(const PathCheck& check_identity) {
@@ -110,11 +112,10 @@ void FailureDetector::work(const PathCheck& check_identity) {
   }
   next_timeout_ = kNever;
   bool has_link_in_site = false;
-  for (std::uint32_t id = 0; id < links_.direct.size(); ++id) {
-    if (BrokerId{id} == context_.cluster.self) continue;
-    check_path(PeerPath{BrokerId{id}}, links_.direct[id], check_identity);
-    check_path(PeerPath{BrokerId{id}, true}, links_.proxied[id], check_identity);
-    has_link_in_site |= raw(links_.direct[id].established) && links_.is_in_our_site(BrokerId{id});
+  for (const BrokerId peer : links_.met) {
+    check_path(PeerPath{peer}, links_.direct[raw(peer)], check_identity);
+    check_path(PeerPath{peer, true}, links_.proxied[raw(peer)], check_identity);
+    has_link_in_site |= raw(links_.direct[raw(peer)].established) && links_.is_in_our_site(peer);
   }
   is_alone_in_site_ = !has_link_in_site && links_.linked_peers() > 0;
   context_.clock.wake_at(next_timeout_);

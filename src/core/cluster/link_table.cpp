@@ -10,7 +10,9 @@ PathState& LinkTable::state_of(BrokerId peer) {
     proxied.resize(direct.size());
     direct[raw(context_.cluster.self)].established = kLoopback;
   }
-  return direct[raw(peer)];
+  PathState& state = direct[raw(peer)];
+  if (!std::exchange(state.is_met, true) && peer != context_.cluster.self) met.insert(peer);
+  return state;
 }
 
 PathState& LinkTable::state_of(PeerPath path) {
@@ -19,8 +21,7 @@ PathState& LinkTable::state_of(PeerPath path) {
 }
 
 std::size_t LinkTable::linked_peers() const {
-  return std::ranges::count_if(
-      direct, [](const PathState& state) { return raw(state.established) && state.established != kLoopback; });
+  return std::ranges::count_if(met, [this](BrokerId peer) { return raw(direct[raw(peer)].established) != 0; });
 }
 
 std::size_t LinkTable::proxied_links() const {

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
 #include <vector>
 #include "base/backoff.h"
 #include "core/cluster/context.h"
@@ -43,7 +44,7 @@ struct PathState {
   Instant failing_since = kNever;  ///< Its first failure since it was last steady.
   std::uint64_t incarnation = 0;
   std::uint32_t tenure = 0;  ///< Of the process at the other end of the one that is established.
-  bool down = false, is_redialling = false;
+  bool is_met = false, down = false, is_redialling = false;
   bool is_alone_in_site = false;   ///< As its last heartbeat said.
   bool was_short_lived = false;    ///< Whether the last link failed soon after it was made.
   bool is_wanted_by_peer = true;   ///< As its last heartbeat said. The next may be queued behind a large frame.
@@ -98,6 +99,7 @@ class LinkTable {
   void close(ConnectionId connection);
 
   std::vector<PathState> direct, proxied;  ///< By peer. The two are always the same size.
+  std::set<BrokerId> met;  ///< The other brokers whose state has ever been used. In a large cluster they are few.
   boost::unordered_flat_map<ConnectionId, PeerPath> connections;
 
  private:

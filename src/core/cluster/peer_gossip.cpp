@@ -19,10 +19,9 @@ bool PeerGossip::may_fill_again(BrokerId peer, Duration more) const {
 
 std::map<BrokerId, BrokerLoad> PeerGossip::loads_in_site() const {
   std::map<BrokerId, BrokerLoad> loads;
-  for (std::uint32_t id = 0; id < links_.direct.size(); ++id) {
-    const BrokerId peer{id};
-    if (peer == context_.cluster.self || !raw(links_.direct[id].established) || !links_.is_in_our_site(peer)) continue;
-    loads[peer] = links_.direct[id].load;
+  for (const BrokerId peer : links_.met) {
+    if (!raw(links_.direct[raw(peer)].established) || !links_.is_in_our_site(peer)) continue;
+    loads[peer] = links_.direct[raw(peer)].load;
     loads[peer].takes_sessions &= !is_full(peer);
   }
   return loads;

@@ -80,8 +80,8 @@ void Confirmer::read_root_if_due() {
   if (!(is_awaited && has_changed) && context_.clock.now < next_root_check_) return;
 
   const Duration heartbeat = context_.settings[setting::heartbeat];
-  // If nothing waits but for this read, it is soon tried again.
-  if (etcd_.state() == State::starting || is_awaited)
+  // If nothing waits but for this read, it is soon tried again. All brokers together may wait long for the founding.
+  if (etcd_.state() == State::starting || (is_awaited && !founding_.awaits_founding()))
     next_root_check_ = context_.clock.now + heartbeat;
   else
     next_root_check_ = context_.clock.now +

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <map>
 
+#include "runtime/etcd/compression.h"
 #include "runtime/http/base64.h"
 
 namespace weir::etcd {
@@ -44,7 +45,7 @@ Store::Revision revision_of(const json::value& response) {
 }
 
 Store::Value value_of(const json::value& pair) {
-  return {from_base64(text(field(pair, "value"))), number(field(pair, "mod_revision"))};
+  return {decompressed(from_base64(text(field(pair, "value")))), number(field(pair, "mod_revision"))};
 }
 
 void add(Changes& changes, const json::value& pair) {
@@ -63,7 +64,7 @@ std::string get_request(std::string_view key) {
 }
 
 std::string put_request(std::string_view key, std::string_view bytes) {
-  return fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", to_base64(key), to_base64(bytes));
+  return fmt::format(R"({{"request_put":{{"key":"{}","value":"{}"}}}})", to_base64(key), to_base64(compressed(bytes)));
 }
 
 std::string request_for(const Operation& operation) {

@@ -24,6 +24,7 @@ struct Client::State {
   tls::Context tls;
   os::Resolver resolver;
   std::map<std::string, std::vector<std::unique_ptr<Transport>>> idle;
+  std::map<std::string, std::size_t> abandoned;
   std::map<std::string, std::optional<std::chrono::seconds>> validity_left;
   std::thread thread;
 };
@@ -44,7 +45,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   void start() {
     if (over_) return;
     timer_.expires_at(request_.timeout == Duration::zero() ? kNever : Instant::clock::now() + request_.timeout);
-    timer_.async_wait([self = shared_from_this()](error_code) { self->fail(); });
+    timer_.async_wait([self = shared_from_this()](error_code) { self->time_out(); });
     if (!idle().empty()) {
       socket_ = std::move(idle().back());
       idle().pop_back();
@@ -58,16 +59,45 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     });
   }
 
+  /// Nobody wants the response any more. The exchange goes on for a while, so that its connection can be used again.
+  /// Otherwise a server that is slow would be made to do more handshakes, and so become slower.
+  void abandon() {
+    if (over_ || is_abandoned_) return;
+    if (!socket_ || request_.on_line || abandoned() == kMostIdle) return end();
+    is_abandoned_ = true;
+    ++abandoned();
+    timer_.expires_after(kAbandonedFor);
+    timer_.async_wait([self = shared_from_this()](error_code) { self->fail(); });
+  }
+
+ private:
+  static constexpr std::size_t kMostIdle = 4;
+  static constexpr Duration kAbandonedFor = 5s;
+
   void end() {
     over_ = true;
+    abandoned() -= is_abandoned_;
     timer_.cancel();
     error_code ignored;
     if (socket_) socket_->socket().close(ignored);
   }
 
- private:
-  static constexpr std::size_t kMostIdle = 4;
+  void finish(int status, std::string_view body) {
+    end();
+    if (!is_abandoned_) done_(status, body);
+  }
 
+  void time_out() {
+    if (over_ || is_abandoned_) return;
+    abandon();
+    done_(0, {});
+  }
+
+  void keep_connection() {
+    if (idle().size() < kMostIdle) idle().push_back(std::move(socket_));
+  }
+
+  std::size_t& abandoned() { return state_.abandoned[request_.server.text()]; }
   std::vector<std::unique_ptr<Transport>>& idle() { return state_.idle[request_.server.text()]; }
 
   /// A completion handler that goes on to `step` if all is well.
@@ -92,7 +122,11 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void secure() { socket_->secure(state_.tls, request_.server.host, then(&Exchange::write)); }
 
-  void write() { beast::http::async_write(*socket_, message_, then(&Exchange::read)); }
+  void write() {
+    if (!is_abandoned_) return beast::http::async_write(*socket_, message_, then(&Exchange::read));
+    keep_connection();
+    end();
+  }
 
   void read() {
     input_.reserve(16 << 10);  // Beast reads no more at a time than the buffer has room for.
@@ -104,9 +138,8 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     if (over_) return;
     if (!parser_.is_done()) return read();
     state_.validity_left[request_.server.text()] = socket_->peer_validity_left();
-    if (parser_.keep_alive() && idle().size() < kMostIdle) idle().push_back(std::move(socket_));
-    end();
-    done_(parser_.get().result_int(), parser_.get().body());
+    if (parser_.keep_alive()) keep_connection();
+    finish(parser_.get().result_int(), parser_.get().body());
   }
 
   void report_lines() {
@@ -124,8 +157,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   void fail() {
     if (over_) return;
     idle().clear();  // They are likely to be dead too.
-    end();
-    done_(0, {});
+    finish(0, {});
   }
 
   State& state_;
@@ -136,7 +168,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   beast::http::request<beast::http::string_body> message_;
   beast::flat_buffer input_;
   beast::http::response_parser<beast::http::string_body> parser_;
-  bool over_ = false;
+  bool over_ = false, is_abandoned_ = false;
 };
 
 Client::Client(std::optional<os::Endpoint> source, tls::Context tls) : state_(std::make_unique<State>()) {
@@ -172,7 +204,7 @@ Client::Cancel Client::send(Request request, Done done) {
   const auto exchange = std::make_shared<Exchange>(*state_, std::move(request), std::move(done));
   run([exchange] { exchange->start(); });
   return [weak = std::weak_ptr(exchange)] {
-    if (const auto exchange = weak.lock()) exchange->end();
+    if (const auto exchange = weak.lock()) exchange->abandon();
   };
 }
 
