@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "base/time.h"
+
 namespace weir {
 
 /// Direct access to etcd: a map with compare-and-swap that is linearizable only for as long as its disks can be
@@ -72,6 +74,9 @@ class Store {
   /// Reports every key under `prefix`, now and after each write, for ever. It may lag, repeat itself and skip values
   /// that were overwritten. Deletions are not reported. After the store has gone back, it reports every key again.
   virtual void watch(std::string prefix, std::function<void(const std::string& key, const Value&)> changed) = 0;
+
+  /// So many brokers share the store that each should leave this long between requests that it adds of its own accord.
+  virtual void set_pace(Duration) {}
 };
 
 }  // namespace weir

@@ -75,7 +75,8 @@ void FailureDetector::note_failure(PathState& state) {
   // Nor does silence undo a refusal: it may only be that the next process is slow to start.
   if (state.dialled_at > state.since && state.last_call != Fate::died) state.last_call = Fate::out_of_reach;
   state.failing_since = std::min(state.failing_since, context_.clock.now);
-  state.redial_at = context_.clock.now + Backoff<5>::after(state.failures).wait(kFirstRedial);
+  state.redial_at = context_.clock.now +
+                    Backoff<5>::after(state.failures).wait(kFirstRedial * context_.cluster.membership.backoff_factor());
   ++state.failures;
 }
 

@@ -83,6 +83,9 @@ struct Membership {
   /// Whether more than half of the brokers that are not retired do.
   bool asks_for_two_sites() const;
 
+  /// Waits before a retry are multiplied by this, because every broker may be retrying at the same one, or at etcd.
+  std::uint32_t backoff_factor() const { return 1 + members.size() / 100; }
+
   std::uint32_t log_count() const { return shape.streams + members.size() * shape.groups_per_broker; }
   bool is_stream(LogId log) const { return raw(log) < shape.streams; }
   /// The generation of the directory in which the log was added to the cluster.

@@ -7,7 +7,6 @@
 namespace weir {
 namespace {
 constexpr Duration kLeastSpacing = 10ms, kMostSpacing = 200ms;
-constexpr std::size_t kAskersAtUsualSpacing = 100;
 }  // namespace
 
 std::string Placements::key_of(const Membership& membership, LogId log) {
@@ -60,9 +59,7 @@ void Placements::refresh(LogId log) {
   directory_.get(key_of(log), [this, log, &known, began = clock_.now](const Directory::Answer& answer) {
     known.reading = false;
     known.spacing = std::clamp(known.spacing * 5 / 4, kLeastSpacing, kMostSpacing);
-    // Every broker of a large cluster may be asking about the same stream.
-    const std::size_t askers = cluster_.membership.is_stream(log) ? cluster_.membership.members.size() : 0;
-    known.next_read = clock_.now + known.spacing * (1 + askers / kAskersAtUsualSpacing);
+    known.next_read = clock_.now + known.spacing * cluster_.membership.backoff_factor();
     if (!answer.reached) {
       unanswered_.insert(log);
       return;

@@ -1,11 +1,24 @@
 #include "core/directory/guard.h"
 
 #include <fmt/format.h>
+#include "core/directory/routine_interval.h"
+#include "protocol/directory_value.h"
 
 #include "core/directory/listed.h"
 #include "core/log/settings.h"
 
 namespace weir::directory {
+namespace {
+
+/// A new broker may be one of a thousand that start together.
+Duration pace_at_start(const LocalCopy& local) {
+  const auto saved = local.values().find(Membership::kKey);
+  const auto membership =
+      saved == local.values().end() ? std::nullopt : decode_directory_value<Membership>(saved->second.bytes);
+  return membership ? routine_interval(*membership, {}) : 3s;
+}
+
+}  // namespace
 
 Guard::Guard(Context& context, Store& store, Peers& peers, Journal& journal, std::string name, Runtime runtime,
              Names names)
@@ -33,10 +46,14 @@ void Guard::on_entered(State state) {
 
 void Guard::work() {
   if (lifetime_.must_restart()) return;
-  if (!std::exchange(has_started_, true)) etcd_.start();
+  if (!std::exchange(has_started_, true)) {
+    store_.set_pace(pace_at_start(local_));
+    etcd_.start();
+  }
   if (lifetime_.finish_stepping_aside()) return;
   for (const auto& callback : std::exchange(next_turn_, {})) callback();
   if (context_.clock.housekeeping) {
+    if (etcd_.is_enrolled()) store_.set_pace(routine_interval(context_.cluster.membership, {}));
     unsent_.expire(context_.clock.now);
     unchecked_.expire(context_.clock.now);
     confirmer_.expire_answers();

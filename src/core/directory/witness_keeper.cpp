@@ -17,7 +17,8 @@ bool WitnessKeeper::is_review_due(const Witnesses& witnesses) {
   };
   // It is urgent only at first, since a witness that cannot be replaced may stay down for ever.
   const bool is_fresh = lost_since_ == kNever || context_.clock.now - lost_since_ < heartbeat;
-  const bool is_urgent = is_fresh && std::ranges::any_of(witnesses.current.groups, has_one_down);
+  const bool is_urgent = is_fresh && witnesses.includes(context_.cluster.self) &&
+                         std::ranges::any_of(witnesses.current.groups, has_one_down);
   if (!context_.clock.housekeeping && !(is_urgent && context_.clock.now - reviewed_at_ >= heartbeat / 16)) return false;
   reviewed_at_ = context_.clock.now;
   return true;
@@ -47,11 +48,11 @@ bool WitnessKeeper::is_out_of_reach(BrokerId broker) { return !is_fit(broker) &&
 bool WitnessKeeper::are_too_few_up(const Witnesses& witnesses) {
   const Membership& membership = context_.cluster.membership;
   const auto is_draining = [&](BrokerId broker) { return membership.has(broker) && membership[broker].draining; };
-  if (std::ranges::none_of(membership.members, [](const Member& one) { return one.draining && !one.retired; }))
-    return false;
   const std::vector<BrokerId> all = witnesses.all();
   const BrokerId self = context_.cluster.self;
   if (!witnesses.includes(self) && !(is_draining(self) && std::ranges::any_of(all, is_draining))) return false;
+  if (std::ranges::none_of(membership.members, [](const Member& one) { return one.draining && !one.retired; }))
+    return false;
   std::vector<BrokerId> possible = possible_witnesses(membership);
   // With two witnesses that may be stopped, the rest could not go on alone.
   if (std::ranges::any_of(possible, is_draining)) return false;

@@ -11,6 +11,7 @@ constexpr int kRoundTripsToFirstAnswer = 4;
 /// A relay is first passed over for this many times `failback_delay`.
 constexpr int kFirstPause = 10;
 constexpr int kMostDoublings = 5;
+constexpr std::uint32_t kTurnsForEachBackoff = 3;
 }  // namespace
 
 void StreamProbe::do_housekeeping() {
@@ -41,6 +42,11 @@ bool RelayWatch::observe(flow::Stream stream, const StreamReceiver& receiver, co
     progress.since = now;
     return true;
   }
+  // The children of a large cluster take turns, or all would call a primary just as it takes over.
+  const ClusterView& cluster = flows_.context.cluster;
+  const std::uint32_t place =
+      raw(cluster.self) % (kTurnsForEachBackoff * (cluster.membership.backoff_factor() - 1) + 1);
+  if (now - progress.since < (2 + 2 * place) * flows_.context.settings[setting::heartbeat_timeout]) return false;
   if (!progress.probe) progress.probe = std::make_unique<StreamProbe>(flows_, stream);
   progress.probe->do_housekeeping();
   if (progress.probe->head_start() > patience() + allowance) {

@@ -9,7 +9,10 @@ namespace weir {
 
 std::unique_ptr<Summary> make_summary(std::string_view policy, std::uint64_t most_bytes) {
   summary::Tuning tuning;
-  if (most_bytes) tuning.max_keyed_entries = std::min(tuning.max_keyed_entries, most_bytes / summary::kBytesOfAnEntry);
+  constexpr std::size_t kFewestEntries = 1 << 16;  // A few boxes for each of 10,000 keys.
+  if (most_bytes)
+    tuning.max_keyed_entries =
+        std::clamp(most_bytes / summary::kBytesOfAnEntry, kFewestEntries, tuning.max_keyed_entries);
   if (policy == "merged") return std::make_unique<summary::MergedSummary>(tuning);
   if (policy == "unmerged") return std::make_unique<summary::UnmergedSummary>();
   if (policy == "exact") return std::make_unique<summary::ExactSummary>();

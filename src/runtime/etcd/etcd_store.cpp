@@ -53,9 +53,7 @@ void EtcdStore::watch(std::string prefix, std::function<void(const std::string& 
       for (const auto& [key, value] : changes.values) (*shared)(key, value);
     });
   };
-  http_.run([this, prefix = options_.prefix + prefix, report = std::move(report)] {
-    watches_.emplace_back(http_, members_, prefix, report).start();
-  });
+  http_.run([this, prefix = options_.prefix + prefix, report = std::move(report)] { watch_.add(prefix, report); });
 }
 
 void EtcdStore::inspect(Inspection::Done done) {
@@ -70,7 +68,7 @@ void EtcdStore::inspect(Inspection::Done done) {
 void EtcdStore::on_moved() {
   transactions_.forget_last_responder();
   name_transactions_.forget_last_responder();
-  for (Watch& watch : watches_) watch.start();
+  watch_.start();
 }
 
 }  // namespace weir::etcd

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <list>
-
 #include "runtime/etcd/inspection.h"
 #include "runtime/etcd/transactions.h"
 #include "runtime/etcd/watch.h"
@@ -32,6 +30,7 @@ class EtcdStore final : public Store {
   void swap(std::string key, Revision expected, std::string bytes, Writes required, Done done) override;
   void list(std::string after, std::string end, std::function<void(const Page&)> done) override;
   void watch(std::string prefix, std::function<void(const std::string& key, const Value&)> changed) override;
+  void set_pace(Duration pace) override { members_.pace = pace; }
 
   /// Serves as an InspectDirectory.
   void inspect(Inspection::Done done);
@@ -47,7 +46,7 @@ class EtcdStore final : public Store {
   Members members_;
   /// Name bindings come in bursts, so they have their own queue, and other operations do not wait behind them.
   Transactions transactions_, name_transactions_;
-  std::list<Watch> watches_;
+  Watch watch_{http_, members_};
 };
 
 }  // namespace weir::etcd

@@ -19,15 +19,18 @@ Members::Members(http::Client& http, std::vector<os::Address> addresses, Notice 
 Duration Members::timeout() const {
   // When no member has answered in time, all of them may be far away.
   if (failures_in_a_row_ >= size()) return kMostTimeout;
-  return std::clamp(kRoundTripsToAsk * round_trip_, kLeastTimeout, kMostTimeout);
+  return std::clamp(paced(kRoundTripsToAsk * round_trip_), kLeastTimeout, kMostTimeout);
 }
 
 void Members::keep_checking() {
+  http_.after(kCheckEvery, [this] { keep_checking(); });
+  const Instant now = Instant::clock::now();
+  if (failures_in_a_row_ == 0 && now < last_round_at_ + pace.load()) return;
+  last_round_at_ = now;
   due_ = std::exchange(shown_at_last_round_, latest_.revision);
   check();
   ++rounds_;
   if (rounds_ % kRoundsBetweenReturns == 0 && current_ != 0 && failures_in_a_row_ == 0) try_nearest();
-  http_.after(kCheckEvery, [this] { keep_checking(); });
 }
 
 void Members::check() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <vector>
 
 #include "runtime/etcd/interruptions.h"
@@ -37,6 +38,10 @@ class Members {
   /// Checks the current member now, without waiting for the next regular check.
   void check();
 
+  /// The least wait between checks, and before a request counts as late. Any thread may set it.
+  std::atomic<Duration> pace{};
+  Duration paced(Duration usual) const { return std::max(usual, pace.load()); }
+
  private:
   struct Shown {
     std::size_t by = 0;
@@ -55,6 +60,7 @@ class Members {
   std::function<void()> moved_;
   std::size_t current_ = 0, failures_in_a_row_ = 0, rounds_ = 0;
   Duration round_trip_{};
+  Instant last_round_at_;
   Shown latest_;
   std::uint64_t shown_at_last_round_ = 0, due_ = 0;  ///< `latest_` at the last regular check, and at the one before.
   bool checking_ = false;

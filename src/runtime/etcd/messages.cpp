@@ -204,11 +204,19 @@ double quota_in(std::string_view page) {
 
 std::string range_request(const std::string& prefix) { return fmt::format("{{{}}}", keys_under(prefix)); }
 
-std::optional<Changes> read_range(std::string_view response) {
+std::string ranges_request(const std::vector<std::string>& prefixes) {
+  std::vector<std::string> requests;
+  for (const std::string& prefix : prefixes)
+    requests.push_back(fmt::format(R"({{"request_range":{}}})", range_request(prefix)));
+  return fmt::format(R"({{"success":[{}]}})", fmt::join(requests, ","));
+}
+
+std::optional<Changes> read_ranges(std::string_view response) {
   const json::value whole = parse(response);
   Changes changes{.through = revision_of(whole)};
   if (changes.through == 0) return std::nullopt;
-  for (const json::value& pair : list(field(whole, "kvs"))) add(changes, pair);
+  for (const json::value& part : list(field(whole, "responses")))
+    for (const json::value& pair : list(field(field(part, "response_range"), "kvs"))) add(changes, pair);
   return changes;
 }
 
@@ -219,14 +227,19 @@ std::string page_request(const std::string& after, const std::string& end) {
 }
 
 Store::Page read_page(std::string_view response) {
-  std::optional<Changes> changes = read_range(response);
-  if (!changes) return {};
-  return {.reached = true, .has_more = is_true(field(parse(response), "more")), .values = std::move(changes->values)};
+  const json::value whole = parse(response);
+  if (revision_of(whole) == 0) return {};
+  Changes changes;
+  for (const json::value& pair : list(field(whole, "kvs"))) add(changes, pair);
+  return {.reached = true, .has_more = is_true(field(whole, "more")), .values = std::move(changes.values)};
 }
 
-std::string watch_request(const std::string& prefix, Store::Revision after) {
-  return fmt::format(R"({{"create_request":{{{},"start_revision":"{}","filters":["NODELETE"]}}}})", keys_under(prefix),
-                     after + 1);
+std::string watch_request(const std::vector<std::string>& prefixes, Store::Revision after) {
+  std::string requests;
+  for (const std::string& prefix : prefixes)
+    requests += fmt::format(R"({{"create_request":{{{},"start_revision":"{}","filters":["NODELETE"]}}}})",
+                            keys_under(prefix), after + 1);
+  return requests;
 }
 
 std::optional<Changes> read_watch_line(std::string_view line) {

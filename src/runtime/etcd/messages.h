@@ -59,6 +59,7 @@ double quota_in(std::string_view page);
 struct Changes {
   std::vector<std::pair<std::string, Store::Value>> values;
   Store::Revision through = 0;  ///< Nothing up to this revision is left to report.
+  bool confirms_watch = false;  ///< etcd has begun to watch one of the prefixes.
 };
 
 /// A swap that is bound to fail. It goes through etcd's log like any write, but has no writer and adds no revision.
@@ -66,12 +67,13 @@ std::string failing_swap_request(const std::string& key);
 
 /// Asks for all keys under `prefix`.
 std::string range_request(const std::string& prefix);
-std::optional<Changes> read_range(std::string_view response);
+std::string ranges_request(const std::vector<std::string>& prefixes);
+std::optional<Changes> read_ranges(std::string_view response);
 
 std::string page_request(const std::string& after, const std::string& end);
 Store::Page read_page(std::string_view response);
 
-std::string watch_request(const std::string& prefix, Store::Revision after);
+std::string watch_request(const std::vector<std::string>& prefixes, Store::Revision after);
 /// Yields nothing if the watch has ended, as when the revisions that it needed were compacted away.
 std::optional<Changes> read_watch_line(std::string_view line);
 

@@ -24,7 +24,7 @@ void TransactionSender::send(std::size_t member) {
     if (attempt == 1 && attempt == self->attempts_.size()) self->probe_all();
   };
   attempts_.push_back(http_.send({members_[member], "/v3/kv/txn", make_request_(!attempts_.empty())}, on_response));
-  later(kLate * attempts_.size() + members_.round_trip(), [this] { probe_all(); });
+  later(members_.paced(kLate) * attempts_.size() + members_.round_trip(), [this] { probe_all(); });
 }
 
 void TransactionSender::probe_all() {

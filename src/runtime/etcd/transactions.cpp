@@ -15,6 +15,7 @@ constexpr std::size_t kMostBytes = 256 << 10;
 constexpr std::size_t kMostBatchesInFlight = 2;
 
 constexpr Duration kQuick = 250ms, kSlow = 1s;
+constexpr int kPauseForASlowAnswer = 4;
 /// An operation may wait this long in the queue, and as long again for its answer. It is about etcd's own limit.
 constexpr Duration kTimeout = 5s;
 
@@ -36,7 +37,7 @@ void Transactions::add(Operation operation) {
 void Transactions::schedule_sending() {
   if (is_sending_scheduled_) return;
   is_sending_scheduled_ = true;
-  http_.run([this] { send_batches(); });
+  http_.after(std::max<Duration>(paused_until_ - Instant::clock::now(), 0s), [this] { send_batches(); });
 }
 
 void Transactions::send_batches() {
@@ -132,8 +133,11 @@ void Transactions::finish(Batch& batch, std::vector<Store::Answer> answers) {
   if (taken < kQuick) batch_limit_ = std::min(batch_limit_ + batch.operations.size(), kMostOperations);
   if (taken > kSlow) batch_limit_ = std::max(batch_limit_ / 2, kLeastBatchLimit);
   for (const Operation& operation : batch.operations) keys_in_flight_.erase(operation.key);
-  --batches_in_flight_;
   finished_(std::move(batch.operations), std::move(answers));
+  // The more requests etcd has open, the longer it takes over each. So the brokers of a large cluster take turns.
+  const Duration pause = std::min(kPauseForASlowAnswer * (taken - kQuick / 4), members_.pace.load() / 2);
+  --batches_in_flight_;
+  paused_until_ = Instant::clock::now() + pause;
   schedule_sending();
 }
 

@@ -52,6 +52,7 @@ class Transactions {
   std::list<Waiting> waiting_;
   std::unordered_set<std::string, KeyedHash> keys_in_flight_;
   std::size_t batches_in_flight_ = 0;
+  Instant paused_until_;
   bool is_sending_scheduled_ = false;
   std::optional<std::size_t> last_responder_;
   /// This shrinks when etcd is slow, so that the brokers together do not queue more than it can do before they time

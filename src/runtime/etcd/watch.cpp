@@ -1,15 +1,24 @@
 #include "runtime/etcd/watch.h"
 
+#include <algorithm>
+
 namespace weir::etcd {
 
+void Watch::add(std::string prefix, std::function<void(Changes)> report) {
+  prefixes_.push_back(std::move(prefix));
+  reports_.push_back(std::move(report));
+  start();
+}
+
 void Watch::start() {
+  if (prefixes_.empty()) return;
   ++starts_;
   cancel_();
   seen_ = 0;
   member_ = members_.current();
-  cancel_ = http_.send({members_[member_], "/v3/kv/range", range_request(prefix_), 10s},
+  cancel_ = http_.send({members_[member_], "/v3/kv/txn", ranges_request(prefixes_), 10s},
                        [this](int status, std::string_view body) {
-                         if (status == 200 && take(read_range(body))) {
+                         if (status == 200 && take(read_ranges(body))) {
                            follow();
                          } else {
                            retry();
@@ -18,9 +27,13 @@ void Watch::start() {
 }
 
 void Watch::follow() {
+  unconfirmed_ = prefixes_.size();
+  http_.after(10s, [this, start_number = starts_] {
+    if (start_number == starts_ && unconfirmed_ > 0) retry();
+  });
   cancel_ = http_.send({.server = members_[member_],
                         .target = "/v3/watch",
-                        .body = watch_request(prefix_, seen_),
+                        .body = watch_request(prefixes_, seen_),
                         .on_line =
                             [this](std::string_view line) {
                               if (!take(read_watch_line(line))) retry();
@@ -31,7 +44,13 @@ void Watch::follow() {
 bool Watch::take(std::optional<Changes> changes) {
   if (!changes) return false;
   seen_ = std::max(seen_, changes->through);
-  if (!changes->values.empty()) report_(std::move(*changes));
+  unconfirmed_ -= changes->confirms_watch;
+  for (std::size_t index = 0; index < prefixes_.size(); ++index) {
+    Changes its_own;
+    std::ranges::copy_if(changes->values, std::back_inserter(its_own.values),
+                         [&](const auto& change) { return change.first.starts_with(prefixes_[index]); });
+    if (!its_own.values.empty()) reports_[index](std::move(its_own));
+  }
   return true;
 }
 

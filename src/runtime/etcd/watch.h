@@ -5,14 +5,16 @@
 
 namespace weir::etcd {
 
-/// Watches the keys under one prefix. Each start reads all the keys and then watches from that revision, so a lost
+/// Watches the keys under some prefixes. Each start reads all the keys and then watches from that revision, so a lost
 /// member, a compaction and an etcd that has lost writes need no special handling. EtcdStore owns it, and it runs on
 /// the HTTP client's thread.
+///
+/// All prefixes share one request, because etcd takes time over every response for each request that it has open.
 class Watch {
  public:
-  Watch(http::Client& http, Members& members, std::string prefix, std::function<void(Changes)> report)
-      : http_(http), members_(members), prefix_(std::move(prefix)), report_(std::move(report)) {}
+  Watch(http::Client& http, Members& members) : http_(http), members_(members) {}
 
+  void add(std::string prefix, std::function<void(Changes)> report);
   /// Starts, or starts again, on the current member.
   void start();
 
@@ -23,10 +25,10 @@ class Watch {
 
   http::Client& http_;
   Members& members_;
-  std::string prefix_;
-  std::function<void(Changes)> report_;
+  std::vector<std::string> prefixes_;
+  std::vector<std::function<void(Changes)>> reports_;  ///< One for each prefix.
   Store::Revision seen_ = 0;
-  std::size_t member_ = 0;
+  std::size_t member_ = 0, unconfirmed_ = 0;
   std::uint64_t starts_ = 0;
   http::Client::Cancel cancel_ = [] {};
 };

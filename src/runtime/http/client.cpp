@@ -4,6 +4,7 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
+#include <deque>
 #include <map>
 #include <thread>
 
@@ -23,8 +24,14 @@ struct Client::State {
   std::optional<os::Endpoint> source;
   tls::Context tls;
   os::Resolver resolver;
-  std::map<std::string, std::vector<std::unique_ptr<Transport>>> idle;
-  std::map<std::string, std::size_t> abandoned;
+  /// The connections to one server. They are made one at a time, since a request that waits can often reuse one.
+  struct Pool {
+    std::vector<std::unique_ptr<Transport>> idle;
+    std::deque<std::weak_ptr<Exchange>> waiting;
+    const Exchange* connecting = nullptr;
+    std::size_t abandoned = 0;
+  };
+  std::map<std::string, Pool> pools;
   std::map<std::string, std::optional<std::chrono::seconds>> validity_left;
   std::thread thread;
 };
@@ -33,7 +40,11 @@ struct Client::State {
 class Client::Exchange : public std::enable_shared_from_this<Exchange> {
  public:
   Exchange(State& state, Request request, Done done)
-      : state_(state), request_(std::move(request)), done_(std::move(done)), timer_(state.io) {
+      : state_(state),
+        pool_(state.pools[request.server.text()]),
+        request_(std::move(request)),
+        done_(std::move(done)),
+        timer_(state.io) {
     message_.method(request_.body.empty() || request_.is_get ? beast::http::verb::get : beast::http::verb::post);
     message_.target(request_.target);
     message_.set(beast::http::field::host, request_.server.text());
@@ -46,26 +57,17 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
     if (over_) return;
     timer_.expires_at(request_.timeout == Duration::zero() ? kNever : Instant::clock::now() + request_.timeout);
     timer_.async_wait([self = shared_from_this()](error_code) { self->time_out(); });
-    if (!idle().empty()) {
-      socket_ = std::move(idle().back());
-      idle().pop_back();
-      return write();
-    }
-    if (const auto endpoint = state_.resolver.known(request_.server)) return connect(endpoint);
-    state_.resolver.resolve(request_.server, [&io = state_.io, weak = weak_from_this()](auto endpoint) {
-      asio::post(io, [weak, endpoint] {
-        if (const auto self = weak.lock(); self && !self->over_) self->connect(endpoint);
-      });
-    });
+    pool_.waiting.push_back(weak_from_this());
+    serve_waiting();
   }
 
   /// Nobody wants the response any more. The exchange goes on for a while, so that its connection can be used again.
   /// Otherwise a server that is slow would be made to do more handshakes, and so become slower.
   void abandon() {
     if (over_ || is_abandoned_) return;
-    if (!socket_ || request_.on_line || abandoned() == kMostIdle) return end();
+    if (!socket_ || request_.on_line || pool_.abandoned == kMostIdle) return end();
     is_abandoned_ = true;
-    ++abandoned();
+    ++pool_.abandoned;
     timer_.expires_after(kAbandonedFor);
     timer_.async_wait([self = shared_from_this()](error_code) { self->fail(); });
   }
@@ -76,10 +78,39 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void end() {
     over_ = true;
-    abandoned() -= is_abandoned_;
+    pool_.abandoned -= is_abandoned_;
     timer_.cancel();
     error_code ignored;
     if (socket_) socket_->socket().close(ignored);
+    stop_connecting();
+  }
+
+  void take_connection() {
+    if (!pool_.idle.empty()) {
+      socket_ = std::move(pool_.idle.back());
+      pool_.idle.pop_back();
+      return write();
+    }
+    pool_.connecting = this;
+    if (const auto endpoint = state_.resolver.known(request_.server)) return connect(endpoint);
+    state_.resolver.resolve(request_.server, [&io = state_.io, weak = weak_from_this()](auto endpoint) {
+      asio::post(io, [weak, endpoint] {
+        if (const auto self = weak.lock(); self && !self->over_) self->connect(endpoint);
+      });
+    });
+  }
+
+  void stop_connecting() {
+    if (pool_.connecting == this) pool_.connecting = nullptr;
+    asio::post(state_.io, [self = shared_from_this()] { self->serve_waiting(); });
+  }
+
+  void serve_waiting() {
+    while (!pool_.waiting.empty() && (!pool_.idle.empty() || !pool_.connecting)) {
+      const auto next = pool_.waiting.front().lock();
+      pool_.waiting.pop_front();
+      if (next && !next->over_) next->take_connection();
+    }
   }
 
   void finish(int status, std::string_view body) {
@@ -94,11 +125,8 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
   void keep_connection() {
-    if (idle().size() < kMostIdle) idle().push_back(std::move(socket_));
+    if (pool_.idle.size() < kMostIdle) pool_.idle.push_back(std::move(socket_));
   }
-
-  std::size_t& abandoned() { return state_.abandoned[request_.server.text()]; }
-  std::vector<std::unique_ptr<Transport>>& idle() { return state_.idle[request_.server.text()]; }
 
   /// A completion handler that goes on to `step` if all is well.
   auto then(void (Exchange::*step)()) {
@@ -123,6 +151,7 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
   void secure() { socket_->secure(state_.tls, request_.server.host, then(&Exchange::write)); }
 
   void write() {
+    stop_connecting();
     if (!is_abandoned_) return beast::http::async_write(*socket_, message_, then(&Exchange::read));
     keep_connection();
     end();
@@ -156,11 +185,12 @@ class Client::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void fail() {
     if (over_) return;
-    idle().clear();  // They are likely to be dead too.
+    pool_.idle.clear();  // They are likely to be dead too.
     finish(0, {});
   }
 
   State& state_;
+  State::Pool& pool_;
   Request request_;
   Done done_;
   std::unique_ptr<Transport> socket_;

@@ -20,6 +20,21 @@ std::optional<Error> flush_folder_of(const std::filesystem::path& path) {
   return std::nullopt;
 }
 
+std::string draft_of(const std::filesystem::path& path) { return path.string() + ".new"; }
+
+/// It sets the disk to work, but does not wait for it.
+std::optional<Error> write_draft(const std::string& draft, const NewFile& contents) {
+  const Descriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, contents.mode));
+  if (!file) return last_error("cannot create " + draft);
+  for (std::string_view rest = contents.bytes; !rest.empty();) {
+    const ssize_t count = write(*file, rest.data(), rest.size());
+    if (count < 0) return last_error("cannot write " + draft);
+    rest.remove_prefix(count);
+  }
+  sync_file_range(*file, 0, 0, SYNC_FILE_RANGE_WRITE);
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool is_absent(const std::filesystem::path& path) {
@@ -45,17 +60,24 @@ Result<std::string> read_text_file(const std::filesystem::path& path) {
 }
 
 std::optional<Error> replace_file(const std::filesystem::path& path, std::string_view contents, mode_t mode) {
-  const std::string draft = path.string() + ".new";
-  const Descriptor file(open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, mode));
-  if (!file) return last_error("cannot create " + draft);
-  while (!contents.empty()) {
-    const ssize_t count = write(*file, contents.data(), contents.size());
-    if (count < 0) return last_error("cannot write " + draft);
-    contents.remove_prefix(count);
+  return replace_files({{path, {std::string(contents), mode}}});
+}
+
+std::optional<Error> replace_files(const NewFiles& files) {
+  for (const auto& [path, file] : files)
+    if (auto error = write_draft(draft_of(path), file)) return error;
+  for (const auto& [path, file] : files) {
+    const Descriptor draft(open(draft_of(path).c_str(), O_RDONLY | O_CLOEXEC));
+    if (!draft || fsync(*draft) != 0) return last_error("cannot flush " + draft_of(path));
   }
-  if (fsync(*file) != 0) return last_error("cannot flush " + draft);
-  if (rename(draft.c_str(), path.c_str()) != 0) return last_error("cannot replace " + path.string());
-  return flush_folder_of(path);
+  std::map<std::filesystem::path, std::filesystem::path> one_in_each_folder;
+  for (const auto& [path, file] : files) {
+    if (rename(draft_of(path).c_str(), path.c_str()) != 0) return last_error("cannot replace " + path.string());
+    one_in_each_folder.emplace(path.parent_path(), path);
+  }
+  for (const auto& [folder, path] : one_in_each_folder)
+    if (auto error = flush_folder_of(path)) return error;
+  return std::nullopt;
 }
 
 std::optional<Error> make_folder(const std::filesystem::path& path) {

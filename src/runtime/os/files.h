@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <map>
 #include <optional>
 
 #include "runtime/os/descriptor.h"
@@ -20,6 +21,14 @@ Result<std::string> read_text_file(const std::filesystem::path& path);
 /// Readers see the old contents or the new, never a part. Once it has returned, the new survive a power cut.
 [[nodiscard]] std::optional<Error> replace_file(const std::filesystem::path& path, std::string_view contents,
                                                 mode_t mode = 0644);
+
+struct NewFile {
+  std::string bytes;
+  mode_t mode = 0644;
+};
+using NewFiles = std::map<std::filesystem::path, NewFile>;
+/// Does the same for many files, in no particular order. They share most of the waiting for the disk.
+[[nodiscard]] std::optional<Error> replace_files(const NewFiles& files);
 
 /// Makes its parents too. Once it has returned, they all survive a power cut.
 [[nodiscard]] std::optional<Error> make_folder(const std::filesystem::path& path);

@@ -151,12 +151,13 @@ std::optional<Error> Plan::write() const {
       if (founding.contains(machine)) files.emplace_back(host.founders_file(), founders);
     }
   }
-  files.emplace_back(folder_ / kInventoryFile, to_toml(inventory_));  // Last, since it marks the plan as made.
+  os::NewFiles to_write;
   for (const auto& [file, contents] : files) {
     if (auto error = os::make_folder(file.parent_path())) return error;
-    if (auto error = os::replace_file(file, contents)) return error;
+    to_write[file] = {contents};
   }
-  return std::nullopt;
+  if (auto error = os::replace_files(to_write)) return error;
+  return os::replace_file(folder_ / kInventoryFile, to_toml(inventory_));  // Last, since it marks the plan as made.
 }
 
 /// A host's folder must not keep the key of a process that now runs elsewhere.

@@ -15,11 +15,6 @@ namespace fs = std::filesystem;
 
 constexpr mode_t kOwnerOnly = S_IRUSR | S_IWUSR;
 
-std::optional<Error> save(const tls::Identity& identity, const fs::path& certificate, const fs::path& key) {
-  if (auto error = os::replace_file(key, identity.key, kOwnerOnly)) return error;
-  return os::replace_file(certificate, identity.certificate);
-}
-
 Result<tls::Identity> read_identity(const fs::path& certificate_file, const fs::path& key_file) {
   const auto certificate = os::read_text_file(certificate_file), key = os::read_text_file(key_file);
   if (!certificate || !key) return certificate ? key.error() : certificate.error();
@@ -27,12 +22,14 @@ Result<tls::Identity> read_identity(const fs::path& certificate_file, const fs::
 }
 
 std::optional<Error> issue(const tls::Identity& issuer, const std::string& name, const std::vector<std::string>& hosts,
-                           const tls::Files& files) {
+                           const tls::Files& files, os::NewFiles& to_write) {
   const auto identity = tls::issue(issuer, name, hosts);
   if (!identity) return identity.error();
   if (auto error = os::make_folder(files.key.parent_path())) return error;
-  if (auto error = os::replace_file(files.authority, issuer.certificate)) return error;
-  return save(*identity, files.certificate, files.key);
+  to_write[files.authority] = {issuer.certificate};
+  to_write[files.certificate] = {identity->certificate};
+  to_write[files.key] = {identity->key, kOwnerOnly};
+  return std::nullopt;
 }
 
 /// etcd checks that a peer calls from an address in its certificate. A machine may call from any address that it has,
@@ -78,18 +75,19 @@ std::optional<Error> Secrets::issue_all(const Keys& keys, const Inventory& inven
   if (os::is_absent(kept_authority()))
     if (auto error = os::replace_file(kept_authority(), keys.authority.certificate, kOwnerOnly)) return error;
   if (auto error = os::make_folder(authority().parent_path())) return error;
-  if (auto error = os::replace_file(authority(), keys.authority.certificate)) return error;
+  os::NewFiles to_write{{authority(), {keys.authority.certificate}}};
   for (const server::BrokerSpec& broker : inventory.brokers) {
     const tls::Files files = files_of(broker.name, broker.address);
-    if (auto error = issue(keys.authority, broker.name, {broker.address.host}, files)) return error;
+    if (auto error = issue(keys.authority, broker.name, {broker.address.host}, files, to_write)) return error;
   }
   for (std::size_t index = 0; index < inventory.etcd.size(); ++index) {
     const std::string name = inventory.name_of_etcd(index);
     const os::Address& address = inventory.etcd[index].client;
-    if (auto error = issue(keys.authority, name, addresses_of_etcd(inventory, address), files_of(name, address)))
+    if (auto error =
+            issue(keys.authority, name, addresses_of_etcd(inventory, address), files_of(name, address), to_write))
       return error;
   }
-  return std::nullopt;
+  return os::replace_files(to_write);
 }
 
 }  // namespace weir::deploy
