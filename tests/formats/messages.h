@@ -68,6 +68,7 @@ void for_each_message(Visit&& visit) {
   visit("weir.session_log.LoadAttempts", SessionTable::LoadAttempts{});
   visit("weir.session_log.CrashReported", SessionTable::CrashReported{});
   visit("weir.session_log.StoppedAtGap", SessionTable::StoppedAtGap{});
+  visit("weir.session_log.FilterRun", SessionTable::FilterRun{});
   visit("weir.stream_log.PublisherOpened", PublisherTable::PublisherOpened{});
   visit("weir.stream_log.RequestsTaken", PublisherTable::RequestsTaken{});
   visit("weir.stream_log.Refused", PublisherTable::Refused{});

@@ -28,7 +28,8 @@ std::size_t BackupIndex::read(Bytes notes, Work most) {
   for (Bytes note; work < most && wire::split_frame(rest, note, rest.size()) == wire::Split::frame;) {
     work += kWorkOfANote;
     using Table = SessionTable;
-    wire::dispatch<Table::FilterPut, Table::FilterRemoved>(note, [&](const auto& change) { work += apply(change); });
+    wire::dispatch<Table::FilterPut, Table::FilterRemoved, Table::FilterRun>(
+        note, [&](const auto& change) { work += apply(change); });
     wire::dispatch<Table::Ended, Table::Erased>(note, [&](const auto& end) { forget(end.session); });
   }
   return notes.size() - rest.size();
@@ -50,6 +51,13 @@ Work BackupIndex::apply(const SessionTable::FilterPut& note) {
     filters.emplace(note.id, Place{tag, index_.add(*filter, tag)});
   }
   return filter->footprint().cost(note.selector.size()).work_to_load();
+}
+
+Work BackupIndex::apply(const SessionTable::FilterRun& note) {
+  Work work = 0;
+  for (Selectors::Iterator next(note.records); next != std::default_sentinel; ++next)
+    work += apply(SessionTable::FilterPut{note.session, next->id, next->selector});
+  return work;
 }
 
 Work BackupIndex::apply(const SessionTable::FilterRemoved& note) {

@@ -49,8 +49,9 @@ class BackupIndex {
     Filters filters;
   };
 
-  // These three return the estimated work.
+  // These return the estimated work.
   Work apply(const SessionTable::FilterPut& note);
+  Work apply(const SessionTable::FilterRun& note);
   Work apply(const SessionTable::FilterRemoved& note);
   Work remove(Place place);
   Tag unused_tag();

@@ -114,7 +114,8 @@ void CatchUp::join(Session& session) {
 }
 
 bool CatchUp::join_early(Session& session) {
-  if (!needs_replay(session) || offsets_.passed_anywhere() < session.join_fence()) return false;
+  if (!needs_replay(session)) return false;
+  if (!session.is_borrowing() && offsets_.passed_anywhere() < session.join_fence()) return false;
   session.progress.edit().has_joined_early = true;
   join(session);
   return true;

@@ -44,7 +44,7 @@ class CatchUp {
   void join(Session& session);
   /// The same while that fence is held up on some stream. The session is replayed the others, and each of the rest once
   /// the fence has passed there. Returns false, and does nothing, if it is owed no events, or the fence has passed
-  /// nowhere.
+  /// nowhere and it does not borrow its filters.
   bool join_early(Session& session);
   void on_stopping(Session& session) { leave_replay_group(session); }
 

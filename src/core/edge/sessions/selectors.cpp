@@ -1,4 +1,5 @@
 // A record is the id, then zero for a removal or one more than the selector's length, and then the selector.
+// Snapshots store records, so that must not change.
 
 #include "core/edge/sessions/selectors.h"
 
@@ -110,6 +111,51 @@ std::optional<wire::SubscriptionId> Selectors::visit_from(wire::SubscriptionId f
       if (next->id >= first && !visit(*next)) return next->id;
   }
   return std::nullopt;
+}
+
+Selectors::Run Selectors::run_from(wire::SubscriptionId first, std::size_t bytes) const {
+  const auto next_block = std::ranges::upper_bound(blocks_, first, {}, &Block::first_id);
+  Block& block = *std::prev(next_block);
+  if (block.sorted < block.used) block.rewrite(0);
+  Run run{block.records(), next_block == blocks_.end() ? std::nullopt : std::optional(next_block->first_id)};
+  if (first == block.first_id && block.used <= bytes) return run;
+  std::size_t length = 0;
+  for (Reader in(block.records()); !in.empty();) {
+    const SelectorRecord record = SelectorRecord::read(in);
+    if (length >= bytes) return {run.records.substr(0, length), record.id};
+    if (record.id < first)
+      run.records = in.rest();
+    else
+      length += record.whole.size();
+  }
+  return run;
+}
+
+std::optional<std::size_t> Selectors::count_run(Bytes records) {
+  std::size_t count = 0;
+  wire::SubscriptionId last = 0;
+  for (Reader in(records); !in.empty(); ++count) {
+    const SelectorRecord record = SelectorRecord::read(in);
+    if (!in.ok() || !record.selector || (count > 0 && record.id <= last)) return std::nullopt;
+    last = record.id;
+  }
+  return count;
+}
+
+bool Selectors::put_run(Bytes records) {
+  const std::optional<std::size_t> count = count_run(records);
+  if (!count) return false;
+  Block& block = blocks_.front();
+  if (blocks_.size() > 1 || block.used > 0) {
+    for (Iterator next(records); next != end(); ++next) put(next->id, next->selector);
+    return true;
+  }
+  block.count = *count;
+  block.used = block.sorted = records.size();
+  block.capacity = records.size() + records.size() / kSpareShare;
+  block.bytes = std::make_unique_for_overwrite<char[]>(block.capacity);
+  store_bytes(block.bytes.get(), records);
+  return true;
 }
 
 std::size_t Selectors::size() const {

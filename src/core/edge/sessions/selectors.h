@@ -29,6 +29,8 @@ class Selectors {
   class Iterator {
    public:
     explicit Iterator(std::span<const Block> blocks) : later_(blocks), rest_(Bytes{}) { ++*this; }
+    /// The run must be well formed.
+    explicit Iterator(Bytes run) : rest_(run) { ++*this; }
     const Item& operator*() const { return item_; }
     const Item* operator->() const { return &item_; }
     Iterator& operator++();
@@ -40,6 +42,18 @@ class Selectors {
     Item item_;
     bool is_done_ = false;
   };
+
+  /// Some subscriptions by ascending id, as a block holds them. Snapshots store runs, which are copied and not rebuilt.
+  struct Run {
+    Bytes records;
+    std::optional<wire::SubscriptionId> next;  ///< Where the next run begins, if there may be one.
+  };
+  /// The subscriptions from that id on, until they have at least so many bytes. It is valid until the next change.
+  Run run_from(wire::SubscriptionId first, std::size_t bytes) const;
+  /// How many subscriptions a run has, or nothing if it is malformed.
+  static std::optional<std::size_t> count_run(Bytes records);
+  /// Puts each subscription of a run. Returns false, and does nothing, if that is malformed.
+  [[nodiscard]] bool put_run(Bytes records);
 
   void put(wire::SubscriptionId id, Bytes selector) { append(id, selector); }
   void remove(wire::SubscriptionId id) { append(id, std::nullopt); }

@@ -8,6 +8,36 @@
 namespace weir {
 namespace {
 
+TEST(Selectors, AreCopiedWholeByRunsOfAnyLength) {
+  Selectors original;
+  for (int id = -9000; id < 9000; ++id) original.put(id * 7 % 9001, std::string(id & 511, 'a' + (id & 15)));
+  for (int id = 0; id < 5000; ++id) original.remove(id);
+  for (const std::size_t bytes : {1 << 10, 64 << 10, 16 << 20}) {
+    Selectors copy;
+    for (std::optional next = std::numeric_limits<wire::SubscriptionId>::min(); next;) {
+      const Selectors::Run run = original.run_from(*next, bytes);
+      ASSERT_TRUE(copy.put_run(run.records));
+      next = run.next;
+    }
+    ASSERT_EQ(copy.size(), original.size());
+    for (Selectors::Iterator copied = copy.begin(); const auto& [id, selector] : original) {
+      ASSERT_EQ(copied->id, id);
+      ASSERT_EQ(copied->selector, selector);
+      ++copied;
+    }
+  }
+}
+
+TEST(Selectors, RefuseARunThatIsCutShortOrOutOfOrderOrHasARemoval) {
+  using namespace std::string_view_literals;
+  Selectors selectors;
+  for (const Bytes run : {"\2\3x"sv, "\2"sv, "\4\2x\2\2y"sv, "\2\2x\2\2y"sv, "\2\0"sv})
+    EXPECT_FALSE(selectors.put_run(run));
+  EXPECT_TRUE(selectors.empty());
+  EXPECT_TRUE(selectors.put_run("\2\2x\4\2y"));
+  EXPECT_EQ(selectors.find(2), "y");
+}
+
 TEST(Selectors, ReadAsAMapWouldWheneverTheyAreRead) {
   std::mt19937 random(1);
   for (const unsigned changes_between_reads : {1, 7, 500}) {

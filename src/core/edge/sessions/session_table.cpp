@@ -47,6 +47,10 @@ void SessionTable::apply(Session& session, const OffsetsReached& note) {
   if (!note.bookmark.empty()) std::string(note.bookmark).swap(session.bookmark);  // A longer one's room is freed.
 }
 
+void SessionTable::apply(Session& session, const FilterRun& note) {
+  if (!session.selectors.put_run(note.records)) throw UnreadableRecord("a run of filters in a session group's log");
+}
+
 void SessionTable::apply(Session& session, const RequestsTaken& note) {
   session.outcomes.take(note.through, note.answered);
   if (!session.bookmark.empty()) std::string().swap(session.bookmark);
@@ -145,7 +149,9 @@ void SessionTable::read_snapshot(Bytes parts) {
 }
 
 bool SessionTable::can_read(Bytes entry) const {
-  return Notes::can_read(entry, [](const auto&) {});
+  bool has_run = false;  // Only snapshots have those.
+  return Notes::can_read(entry, [&]<class Kind>(const Kind&) { has_run |= std::is_same_v<Kind, FilterRun>; }) &&
+         !has_run;
 }
 
 bool SessionTable::adds_a_name(Bytes entry) const {
@@ -205,13 +211,10 @@ void SessionTable::restate(Buffer& out, const Session& session) {
 /// written yet.
 std::optional<wire::SubscriptionId> SessionTable::restate_filters(Buffer& out, const Session& session,
                                                                   wire::SubscriptionId first) {
-  constexpr std::size_t kBytes = 256 << 10;
-  const std::size_t end = out.size() + kBytes;
-  return session.selectors.visit_from(first, [&](const Selectors::Item& item) {
-    if (out.size() > end) return false;
-    wire::write(out, FilterPut{session.number, item.id, item.selector});
-    return true;
-  });
+  constexpr std::size_t kBytes = 64 << 10;
+  const Selectors::Run run = session.selectors.run_from(first, kBytes);
+  if (!run.records.empty()) wire::write(out, FilterRun{session.number, run.records});
+  return run.next;
 }
 
 bool SessionTable::write_snapshot_part(Buffer& out, Cursor& cursor) const {

@@ -67,7 +67,8 @@ class SessionTable : public StateMachine {
     filter_cost = 32,
     load_attempts,
     crash_reported,
-    stopped_at_gap
+    stopped_at_gap,
+    filter_run
   };
 
   /// A process opened the session, which is made if it is new.
@@ -99,6 +100,13 @@ class SessionTable : public StateMachine {
     Number session;
     wire::SubscriptionId id;
     Bytes selector;
+  };
+  /// Does what a FilterPut for each of many filters would. See Selectors::Run.
+  struct FilterRun {
+    static constexpr auto kType = Note::filter_run;
+    static constexpr int kFieldNumbers[] = {1, 2};
+    Number session;
+    Bytes records;
   };
   struct FilterRemoved {
     static constexpr auto kType = Note::filter_removed;
@@ -191,8 +199,9 @@ class SessionTable : public StateMachine {
   std::size_t divide_snapshot(Bytes parts, std::size_t bytes) const override;
 
  private:
-  using Notes = wire::NoteReader<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost,
-                                 SessionOpened, Refused, Ended, Erased, LoadAttempts, CrashReported, StoppedAtGap>;
+  using Notes =
+      wire::NoteReader<OffsetsReached, FilterPut, RequestsTaken, CurrentOffsets, FilterRemoved, FilterCost,
+                       SessionOpened, Refused, Ended, Erased, LoadAttempts, CrashReported, StoppedAtGap, FilterRun>;
 
   /// Writes the notes that rebuild all of a session except its filters.
   static void restate(Buffer& out, const Session& session);
@@ -207,6 +216,7 @@ class SessionTable : public StateMachine {
   void apply(const AboutOne& note);
   void apply(Session& session, const OffsetsReached& note);
   void apply(Session& session, const FilterPut& note) { session.selectors.put(note.id, note.selector); }
+  void apply(Session& session, const FilterRun& note);
   void apply(Session& session, const FilterRemoved& note) { session.selectors.remove(note.id); }
   void apply(Session& session, const Refused& note) { session.outcomes.refusals.push_back(note.refusal); }
   void apply(Session& session, const RequestsTaken& note);

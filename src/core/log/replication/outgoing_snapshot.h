@@ -11,7 +11,7 @@ namespace weir {
 /// makes no long turn at either end, takes little memory, and does not crowd other traffic off the link.
 class OutgoingSnapshot {
  public:
-  static constexpr std::uint64_t kSlicesInATurn = 2, kMostUnacknowledged = 16;
+  static constexpr std::uint64_t kSlicesInATurn = 8, kMostUnacknowledged = 16;
 
   OutgoingSnapshot(ReplicaStorage& storage, Link link, replication::ReplicationId replication_id)
       : storage_(storage), link_(link), replication_id_(replication_id) {}
