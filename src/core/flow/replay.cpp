@@ -117,7 +117,7 @@ void Replay::send_summary(const EncodedSummary& encoded_summary) {
   send(flow::SummarySynced{id(), 0});
 }
 
-std::optional<flow::OwnedBatch> Replay::take() {
+bool Replay::poll() {
   const bool leaves_relay = should_leave_relay();
   if (leaves_relay) detach();
   if (received_ < until_ && !is_attached() && arrived_.empty()) {
@@ -125,7 +125,11 @@ std::optional<flow::OwnedBatch> Replay::take() {
     widen_window();
   }
   if (flows_.context.clock.housekeeping) flows_.peers.keep(link());
-  if (arrived_.empty()) return std::nullopt;
+  return has_batch();
+}
+
+std::optional<flow::OwnedBatch> Replay::take() {
+  if (!poll()) return std::nullopt;
   flows_.context.clock.wake_at(flows_.context.clock.now);
   std::optional<flow::OwnedBatch> batch = std::move(arrived_.front());
   arrived_.pop_front();

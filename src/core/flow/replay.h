@@ -49,6 +49,8 @@ class Replay : public ChildEnd {
   std::optional<flow::OwnedBatch> next();
   /// Like next(), but ignores the allowance. It is for a caller that limits its own work in a turn.
   std::optional<flow::OwnedBatch> take();
+  /// Keeps it going as those two do, but takes nothing. Returns has_batch().
+  bool poll();
   bool has_batch() const { return !arrived_.empty(); }
   bool is_done() const { return received_ >= until_ && arrived_.empty(); }
   Offset until() const { return until_; }

@@ -3,6 +3,7 @@
 namespace weir {
 
 void CatchUpBuffer::add(const flow::Batch& batch) {
+  constexpr std::uint32_t kEventsWorthCopying = 16;
   if (batch.from == batch.to) return;
   if (batch.stream >= streams_.size()) streams_.resize(batch.stream + 1);
   StreamBuffer& buffer = streams_[batch.stream];
@@ -13,10 +14,15 @@ void CatchUpBuffer::add(const flow::Batch& batch) {
     buffer.pieces.push_back({batch.from, batch.from, {}});
   Piece& piece = buffer.pieces.back();
   const std::size_t before = piece.events.capacity();
-  arrived_.clear();
-  arrived_.add(batch);
-  auto next = arrived_.each();
-  for (flow::Event event; next(event);) piece.events.add(event);
+  // A short batch is mostly the names of its publishers and attributes, so it is encoded again to share those.
+  if (batch.count >= kEventsWorthCopying && !flow::has_duplicates(batch)) {
+    piece.events.append(batch);
+  } else {
+    arrived_.clear();
+    arrived_.add(batch);
+    auto next = arrived_.each();
+    for (flow::Event event; next(event);) piece.events.add(event);
+  }
   piece.to = batch.to;
   buffer.bytes += piece.events.capacity() - before;
   bytes_ += piece.events.capacity() - before;

@@ -90,8 +90,8 @@ void FilterLoader::try_to_borrow() {
     session.join_fence.edit() = upstream_.request_fence();
     if (!catch_up_.join_early(session)) awaiting_fence_.push_back(&session);
     const Duration heartbeat = context_.settings[setting::heartbeat];
-    borrowers_.push_back({&session, context_.clock.now + 2 * heartbeat});
-    borrowers_start_at_ = std::min(borrowers_start_at_, context_.clock.now + heartbeat / 8);
+    borrowers_.push_back({&session, context_.clock.now + context_.settings[setting::heartbeat_timeout]});
+    borrowers_start_at_ = std::min(borrowers_start_at_, context_.clock.now + heartbeat / 16);
   }
   if (borrowers_start_at_ == kNever || !started_.empty()) return;
   if (borrowed_.expects_more() && !context_.clock.due(borrowers_start_at_)) return;

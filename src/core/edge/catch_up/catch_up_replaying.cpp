@@ -1,0 +1,315 @@
+// How CatchUp advances its replay groups, and what it does when their members cannot keep together.
+
+#include "base/check.h"
+#include "core/cluster/settings.h"
+#include "core/edge/catch_up/catch_up.h"
+#include "core/edge/sessions/settings.h"
+
+namespace weir {
+namespace {
+/// Paused replay groups do not count as running, so that clients that do not read cannot keep others from catching up.
+/// They have this limit of their own.
+constexpr std::ptrdiff_t kMostPausedReplayGroups = 16;
+/// A member waits for its group's cursor if that will reach it within this many reviews, at the present pace.
+constexpr std::uint64_t kReviewsWorthWaiting = 4;
+}  // namespace
+
+std::vector<const Replay*> CatchUp::replays_waiting_since(Instant then) const {
+  std::vector<const Replay*> waiting;
+  for (const ReplayGroup& replay_group : replay_groups_)
+    for (const auto& replay : replay_group.feed->replays())
+      if (replay && replay->has_waited_since(then)) waiting.push_back(replay.get());
+  return waiting;
+}
+
+void CatchUp::find_barrier(ReplayGroup& replay_group) const {
+  for (const SessionRef& member : replay_group.members) {
+    const OffsetVector& barrier = member->progress().barrier.offsets;
+    if (!replay_group.has(member) || !barrier || !awaits_barrier(*member)) continue;
+    Offsets reached = *member->progress().sent;
+    raise(reached, replay_group.cursor);
+    if (is_short_of(reached, *barrier) && (!replay_group.barrier || is_short_of(*barrier, *replay_group.barrier)))
+      replay_group.barrier = barrier;
+  }
+}
+
+/// A session that falls behind again loses what its replay had fetched, and on a long path it would spend most of its
+/// time fetching that again. A replay group that is reading a log therefore pauses instead, if all its members'
+/// connections are full.
+bool CatchUp::pause_for(const ClientConnection& connection) {
+  // If the connection's sessions are not all in one replay group, they must fall behind and start again together, or
+  // one group could starve the others.
+  const auto has_whole_connection = [&](const ReplayGroup& replay_group) {
+    return std::ranges::all_of(connection.sessions(), [&](const auto& entry) {
+      const SessionRef& session = entry.second;
+      return replay_group.has(session) || !session->may_be_owed_events();
+    });
+  };
+  const auto replay_group = std::ranges::find_if(replay_groups_, has_whole_connection);
+  if (replay_group == replay_groups_.end()) return false;
+  if (replay_group->is_paused) return true;
+  const auto could_go_on = [&](const SessionRef& member) {
+    return replay_group->has(member) && !backlogs_.is_full(*member->connection);
+  };
+  const bool is_reading_a_log =
+      std::ranges::any_of(replay_group->feed->replays(), [](const auto& replay) { return !!replay; });
+  if (!is_reading_a_log || std::ranges::any_of(replay_group->members, could_go_on)) return false;
+  if (std::ranges::count(replay_groups_, true, &ReplayGroup::is_paused) >= kMostPausedReplayGroups) return false;
+  replay_group->is_paused = true;
+  flows_.context.clock.wake_at(flows_.context.clock.now);
+  return true;
+}
+
+bool CatchUp::has_reader_with_room(const ReplayGroup& replay_group) const {
+  return std::ranges::any_of(replay_group.members, [&](const SessionRef& member) {
+    return replay_group.has(member) && backlogs_.has_room_for_replay(*member->connection);
+  });
+}
+
+bool CatchUp::resume(ReplayGroup& replay_group) {
+  if (!replay_group.is_paused) return true;
+  replay_group.is_paused = !has_reader_with_room(replay_group);
+  if (replay_group.is_paused) {
+    // No event tells us when a client has read, so poll.
+    flows_.context.clock.wake_at(flows_.context.clock.now + flows_.context.settings[setting::heartbeat] / 16);
+    return false;
+  }
+  replay_group.last_delivery = flows_.context.clock.now;
+  find_barrier(replay_group);
+  return true;
+}
+
+void CatchUp::deliver(ReplayGroup& replay_group, flow::Stream stream, const ReplayFeed::Range& range) {
+  // A gap here would be a silent loss, and a step back would repeat events.
+  WEIR_CHECK(range.from <= replay_group.cursor[stream] && replay_group.cursor[stream] < range.to);
+  if (range.is_lost) {
+    for (const SessionRef& member : replay_group.members) {
+      if (!replay_group.has(member)) continue;
+      // What it holds from before the gap may yet be discarded, so it meets the gap once its change has been answered.
+      if (member->batch_size())
+        drop_from_replay(*member);
+      else
+        stop_at_gap(*member, {.stream = stream, .from = range.from, .to = range.to});
+    }
+  }
+  if (replay_group.next_review == kNever) schedule_review(replay_group);
+  replay_group.batch.stream = stream;
+  replay_group.batch.to = range.to;
+  replay_group.batch.next = 0;
+  replay_group.batch.long_searches.clear();
+  deliver_slice(replay_group);
+}
+
+/// A checkpoint can stand only between two entries, since all the events of an entry have the same offset.
+bool CatchUp::deliver_entries(ReplayGroup& replay_group) {
+  ReplayGroup::Batch& batch = replay_group.batch;
+  const std::size_t spacing = checkpoints_.spacing_bytes();
+  const std::size_t end = end_of_entries(batch.events, batch.next, std::max(replay_group.step_bytes, spacing));
+  const std::size_t first = batch.next;
+  batch.next =
+      dispatcher_.deliver_replayed(batch.events, first, batch.stream, replay_group.cursor, batch.long_searches, end);
+  replay_group.costs.add_events(batch.next - first);
+  for (const SessionRef& session : dispatcher_.overflows().take()) drop_from_replay(*session);
+  if (batch.next < end) return false;
+  Offset& cursor = replay_group.cursor[batch.stream];
+  cursor = end == batch.events.size() ? batch.to : std::max(cursor, batch.events[end - 1].offset);
+  bool has_checkpoint = false;
+  for (ClientConnection* connection : dispatcher_.writer().written()) {
+    const std::uint64_t last = connection->checkpoints().last_number;
+    checkpoints_.send_if_much_was_delivered(*connection);
+    has_checkpoint |= connection->checkpoints().last_number != last;
+  }
+  const std::size_t longer = std::min(2 * std::max(replay_group.step_bytes, spacing), 16 * spacing);
+  replay_group.step_bytes = has_checkpoint ? replay_group.step_bytes / 2 : longer;
+  return true;
+}
+
+void CatchUp::deliver_slice(ReplayGroup& replay_group) {
+  ReplayGroup::Batch& batch = replay_group.batch;
+  bool has_time = deliver_entries(replay_group);
+  while (has_time && batch.next < batch.events.size()) has_time = deliver_entries(replay_group);
+  replay_group.last_delivery = flows_.context.clock.now;
+  const bool is_finished = batch.next == batch.events.size();
+  if (is_finished && !replay_group.is_within_batch) return;
+  replay_group.is_within_batch = !is_finished;
+  for (const SessionRef& member : replay_group.members) {
+    if (!replay_group.has(member)) continue;
+    member->progress.edit().is_within_batch = !is_finished;
+    if (is_finished) on_progress_(*member);
+  }
+  flows_.context.clock.wake_at(flows_.context.clock.now);
+}
+
+/// A session that falls behind again starts from the beginning of its batch. If that is more than a connection may
+/// have unread, it would never get through, so the replay group goes no faster than its fastest client.
+void CatchUp::resume_batch(ReplayGroup& replay_group) {
+  replay_group.is_paused |= !has_reader_with_room(replay_group);
+  if (!resume(replay_group) &&
+      std::ranges::count(replay_groups_, true, &ReplayGroup::is_paused) <= kMostPausedReplayGroups)
+    return;
+  for (const SessionRef& member : replay_group.members)
+    if (replay_group.has(member) && (replay_group.is_paused || backlogs_.is_full(*member->connection)))
+      drop_from_replay(*member);
+  if (!replay_group.is_paused) deliver_slice(replay_group);
+}
+
+bool CatchUp::read_batch(ReplayGroup& replay_group, flow::Stream stream, std::ptrdiff_t& budget) {
+  ReplayFeed& feed = *replay_group.feed;
+  if ((!feed.replays()[stream] && replay_group.waits_on(stream)) || !feed.poll(stream)) return false;
+  if (budget <= 0) {
+    flows_.context.clock.wake_at(flows_.context.clock.now);
+    return false;
+  }
+  replay_group.batch.events.clear();
+  const Offset stop = replay_group.barrier ? (*replay_group.barrier)[stream] : std::numeric_limits<Offset>::max();
+  const ReplayFeed::Range range = feed.read(stream, stop, replay_group.batch.events);
+  budget -= range.bytes + 1;
+  deliver(replay_group, stream, range);
+  return true;
+}
+
+/// The streams take turns, a batch at a time, so that the oldest events of all come before the newest of any.
+void CatchUp::read_streams(ReplayGroup& replay_group) {
+  // The group reads far more than has just arrived, so that it gains however long the edge's turns are.
+  constexpr std::size_t kForEachLiveByte = 4, kMostWorkers = 4;
+  const Context& context = flows_.context;
+  const std::size_t chunks = 2 * std::min(context.workers.count(), kMostWorkers) - 1;
+  std::ptrdiff_t budget = chunks * context.settings[setting::chunk_bytes] + kForEachLiveByte * newly_buffered_bytes_;
+  const flow::Stream streams = replay_group.cursor.size();
+  for (flow::Stream stream = replay_group.first_stream, without_a_batch = 0;
+       without_a_batch < streams && !replay_group.is_within_batch; stream = (stream + 1) % streams) {
+    ++without_a_batch;
+    if (!read_batch(replay_group, stream, budget)) continue;
+    without_a_batch = 0;
+    replay_group.first_stream = (stream + 1) % streams;
+  }
+}
+
+void CatchUp::skip_ahead(ReplayGroup& replay_group) {
+  Offsets needed = *offsets_.current();
+  for (const SessionRef& member : replay_group.members)
+    if (replay_group.has(member)) lower(needed, *member->progress().sent);
+  for (flow::Stream stream = 0; stream < needed.size(); ++stream) {
+    if (needed[stream] <= replay_group.cursor[stream]) continue;
+    replay_group.cursor[stream] = needed[stream];
+    replay_group.feed->on_skipped(stream);
+  }
+}
+
+void CatchUp::schedule_review(ReplayGroup& replay_group) const {
+  replay_group.next_review = flows_.context.clock.now + flows_.context.settings[setting::heartbeat] / 3;
+  replay_group.reviewed = replay_group.cursor;
+}
+
+/// Entries differ so much in size that only the group's pace can tell how long a member would wait. The sessions of one
+/// connection stay together (see pause_for()).
+void CatchUp::release_waiting_members(ReplayGroup& replay_group) {
+  const std::uint64_t pace = entries_behind(replay_group.reviewed, replay_group.cursor);
+  replay_group.next_review = kNever;
+  const auto is_rival = [&](const ReplayGroup& other) { return other.holds_a_place(replay_group.is_far); };
+  if (pace == 0 ||
+      std::cmp_greater_equal(std::ranges::count_if(replay_groups_, is_rival), ReplayScheduler::kUsualReplays))
+    return;
+  boost::unordered_flat_set<const ClientConnection*> staying;
+  for (const SessionRef& member : replay_group.members)
+    if (replay_group.has(member) && !member->progress().has_gap &&
+        entries_behind(replay_group.cursor, *member->progress().sent) <= kReviewsWorthWaiting * pace)
+      staying.insert(member->connection);
+  if (staying.empty()) return;  // They would only form the same group again.
+  for (const SessionRef& member : replay_group.members)
+    if (replay_group.has(member) && !member->progress().has_gap && !staying.contains(member->connection))
+      drop_from_replay(*member);
+}
+
+void CatchUp::drop_costly_tenants(ReplayGroup& replay_group, const MatchingWork& before) {
+  const MatchingWork& after = dispatcher_.work_of_replays();
+  if (after.total() == before.total()) return;
+  ReplayScheduler::Tenants tenants;
+  for (const SessionRef& member : replay_group.members)
+    if (replay_group.has(member) && tenants.insert(member->account).second)
+      replay_group.costs.add_work(member->account, after.part_of(member->account) - before.part_of(member->account));
+  const Work enough = flows_.context.settings[setting::matching_per_turn] / 1ns / 8;
+  const std::vector<const Account*> costly = replay_group.costs.take_costly_tenants(enough);
+  // The tenants are in the order of their addresses, which must not decide who replays first: seeds would not repeat.
+  for (const SessionRef& member : replay_group.members) {
+    if (!replay_group.has(member) || std::ranges::find(costly, member->account) == costly.end()) continue;
+    ++member->replay_tier.edit();
+    drop_from_replay(*member);
+  }
+}
+
+bool CatchUp::advance(ReplayGroup& replay_group) {
+  const auto is_empty = [&] {
+    return std::ranges::none_of(replay_group.members, std::bind_front(&ReplayGroup::has, &replay_group));
+  };
+  if (replay_group.is_within_batch) {
+    // Even if this finishes the batch, the next waits a turn, so that change batches can open between the two.
+    resume_batch(replay_group);
+    return is_empty();
+  }
+  if (!resume(replay_group)) return is_empty();
+  if (flows_.context.clock.now >= replay_group.next_review) release_waiting_members(replay_group);
+  if (std::exchange(replay_group.has_lost_members, false)) {
+    if (is_empty()) return true;
+    skip_ahead(replay_group);
+  }
+  // If the edge had never heard from such a stream, the cursor began far below what any member needs.
+  if (replay_group.feed->note_fenced_streams()) skip_ahead(replay_group);
+  // A stream that is out of reach must not hold up the others.
+  const bool is_stalled =
+      flows_.context.clock.now - replay_group.last_delivery > flows_.context.settings[setting::heartbeat_timeout];
+  if (is_stalled) replay_group.barrier = nullptr;
+  read_streams(replay_group);
+  if (replay_group.is_within_batch) return is_empty();
+  if (replay_group.barrier && !is_short_of(replay_group.cursor, *replay_group.barrier)) {
+    replay_group.barrier = nullptr;
+    flows_.context.clock.wake_at(flows_.context.clock.now);
+  }
+  if (replay_group.cursor != *offsets_.current() || replay_group.feed->awaits_fence()) return is_empty();
+  const OffsetVector reached = offset_vector_at(replay_group.cursor);
+  for (const SessionRef& member : replay_group.members) {
+    if (!replay_group.has(member)) continue;
+    WEIR_CHECK(member->state == Session::State::catching_up);
+    if (member->progress().has_gap) {
+      fall_behind(*member, offsets_.reached(*member));
+      on_progress_(*member);
+      continue;
+    }
+    member->progress.edit().replayed = nullptr;
+    if (!member->batch_size()) member->progress.edit().sent = reached;
+    make_live(*member);
+  }
+  flows_.context.telemetry.notice("caught_up", std::to_string(replay_group.members.size()) + " sessions");
+  return true;
+}
+
+/// Buffering stops whenever no session is behind, so the buffer may end before the edge's offsets. Trimming also
+/// unblocks a replay group that has reached such an end: once the buffer is empty, the group reads the rest from the
+/// log.
+void CatchUp::trim_catch_up_buffer() {
+  Offsets needed(flows_.context.cluster.membership.shape.streams, std::numeric_limits<Offset>::max());
+  for (const ReplayGroup& replay_group : replay_groups_) lower(needed, replay_group.cursor);
+  for (const SessionRef& session : admission_.waiting()) lower(needed, *session->progress().sent);
+  catch_up_buffer_.forget_through(needed);
+}
+
+void CatchUp::work() {
+  const std::size_t sharing =
+      std::max<std::size_t>(std::ranges::count(replay_groups_, false, &ReplayGroup::is_paused), 1);
+  replay_groups_.remove_if([&](ReplayGroup& replay_group) {
+    const bool is_shared = replay_group.has_several_tenants();
+    dispatcher_.begin_replay(sharing, is_shared, replay_group.sources());
+    if (!is_shared) return advance(replay_group);
+    const MatchingWork before = dispatcher_.work_of_replays();
+    if (advance(replay_group)) return true;
+    drop_costly_tenants(replay_group, before);
+    return false;
+  });
+  newly_buffered_bytes_ = 0;
+  if (!has_waiting() && replay_groups_.empty())
+    catch_up_buffer_.clear();
+  else if (flows_.context.clock.housekeeping)
+    trim_catch_up_buffer();
+}
+
+}  // namespace weir

@@ -1,0 +1,134 @@
+#include "core/edge/catch_up/replay_feed.h"
+
+#include "core/cluster/settings.h"
+#include "core/edge/sessions/session_group.h"
+#include "core/edge/sessions/settings.h"
+
+namespace weir {
+namespace {
+
+/// For more filters than this, the edge's own summary is about as tight, and costs nothing to make.
+constexpr std::size_t kMostFiltersToSummarise = 1500;
+/// Within these two limits, it costs less to send a replay group's summary to every primary than to have the relays
+/// fetch all events.
+constexpr std::size_t kMostFiltersForPrimaries = 25'000;
+constexpr std::uint64_t kLeastEntriesForPrimaries = 256;
+/// That summary is made in one turn, so its filters may be only a fraction of those of a heavy session.
+constexpr std::uint64_t kSummariesInAHeavySession = 3;
+
+}  // namespace
+
+bool has_failed_over(const FlowTable& flows, const Session& session) {
+  return flows.peers.detector().is_silent(flows.context.cluster.layout.home_of(session.group->id()));
+}
+
+ReplayFeed::ReplayFeed(const Services& services, const ReplayMembers& group, bool reads_before_fence)
+    : services_(services),
+      group_(group),
+      reads_before_fence_(reads_before_fence),
+      joined_(group.cursor.size()),
+      replays_(group.cursor.size()) {
+  for (const SessionRef& member : group.members) {
+    const Session::Progress& progress = member->progress();
+    if (progress.joined && is_short_of(*progress.sent, *progress.joined)) raise(joined_, *progress.joined);
+    if (progress.has_joined_early) join_fence_ = std::max(join_fence_, member->join_fence());
+  }
+  if (join_fence_ != 0)
+    for (flow::Stream stream = 0; stream < joined_.size(); ++stream) unfenced_.insert(stream);
+  if (should_read_primaries()) encoded_summary_.emplace(*group.summarise(services.load_marker));
+}
+
+/// This is true for sessions that have failed over from a silent broker to one that stayed up. They need a long range,
+/// and only that broker's few failover targets want it, so a relay would fetch all events with nobody to share them.
+bool ReplayFeed::should_read_primaries() const {
+  const Context& context = services_.flows.context;
+  // An edge that floods, as it does for borrowed filters, is sent every event anyway.
+  return !services_.upstream.is_flooding() && group_.sources() == BorrowedIndexes::kOwn &&
+         context.clock.now - context.clock.started > context.settings[setting::failback_delay] &&
+         std::ranges::all_of(group_.members,
+                             [&](const SessionRef& member) { return has_failed_over(services_.flows, *member); }) &&
+         group_.bytes_of_filters() <= context.settings[setting::heavy_session_bytes] / kSummariesInAHeavySession &&
+         group_.has_at_most(kMostFiltersForPrimaries) &&
+         is_behind_by(kLeastEntriesForPrimaries, group_.cursor, *services_.offsets.current());
+}
+
+const Summary& ReplayFeed::summary() {
+  if (!summary_ && !has_changed_filters_ && group_.has_at_most(kMostFiltersToSummarise))
+    summary_ = group_.summarise(services_.load_marker);
+  return summary_ ? *summary_ : services_.upstream.summary();
+}
+
+std::unique_ptr<Replay> ReplayFeed::replay_for(flow::Stream stream, Offset until) {
+  const Offset from = group_.cursor[stream];
+  if (encoded_summary_) return std::make_unique<Replay>(services_.flows, stream, from, until, *encoded_summary_);
+  return std::make_unique<Replay>(services_.flows, stream, from, until, services_.upstream.uplinks(),
+                                  [this]() -> const Summary& { return summary(); });
+}
+
+bool ReplayFeed::poll(flow::Stream stream) {
+  std::unique_ptr<Replay>& replay = replays_[stream];
+  const Offset cursor = group_.cursor[stream], live = services_.offsets.cursor(stream);
+  if (!replay && unfenced_.contains(stream)) {
+    // The cursor is zero if the edge had never heard from the stream.
+    if (!reads_before_fence_ || cursor == 0 || cursor >= live) return false;
+    replay = std::make_unique<Replay>(services_.flows, stream, cursor, live);
+  } else if (!replay) {
+    // If the buffer drops its oldest events during this replay, another is started for those.
+    const Offset until = std::max(joined_[stream], services_.buffer.start(stream, live));
+    if (cursor < until) replay = replay_for(stream, until);
+  }
+  return replay ? replay->poll() : services_.buffer.after(stream, cursor).has_value();
+}
+
+ReplayFeed::Range ReplayFeed::read(flow::Stream stream, Offset stop, flow::EventList& events) {
+  if (std::unique_ptr<Replay>& replay = replays_[stream]) {
+    const flow::OwnedBatch owned = *replay->take();
+    const flow::Batch batch = owned.get();
+    if (replay->is_done()) replay.reset();
+    events.add(batch);
+    return {batch.from, batch.to, batch.lost, batch.events.size()};
+  }
+  // One piece of the buffer is too little to share among the workers.
+  const std::size_t enough = services_.flows.context.settings[setting::chunk_bytes];
+  Range range{group_.cursor[stream], group_.cursor[stream], false, 0};
+  while (range.bytes < enough && range.to < stop) {
+    const std::optional<flow::Batch> piece = services_.buffer.after(stream, range.to);
+    if (!piece) break;
+    events.add(*piece);
+    range.to = piece->to;
+    range.bytes += piece->events.size();
+  }
+  return range;
+}
+
+bool ReplayFeed::note_fenced_streams() {
+  const auto is_fenced = [this](flow::Stream stream) {
+    if (services_.offsets.passed(stream) < join_fence_) return false;
+    joined_[stream] = services_.offsets.cursor(stream);
+    return true;
+  };
+  return std::erase_if(unfenced_, is_fenced) > 0;
+}
+
+/// The edge's summary has covered the new filters since the barrier. A replay that was asked for before that ends
+/// before it, so only the group's own summary could leave out what they need.
+void ReplayFeed::on_filters_changing() {
+  has_changed_filters_ = true;
+  if (!summary_ && !encoded_summary_) return;
+  for (std::unique_ptr<Replay>& replay : replays_) replay.reset();
+  summary_.reset();
+  encoded_summary_.reset();
+}
+
+bool ReplayFeed::is_starved() const {
+  const Context& context = services_.flows.context;
+  const Instant long_ago = context.clock.now - context.settings[setting::heartbeat_timeout];
+  bool is_waiting = awaits_fence();
+  for (const auto& replay : replays_) {
+    if (replay && !replay->has_waited_since(long_ago)) return false;
+    is_waiting |= replay != nullptr;
+  }
+  return is_waiting;
+}
+
+}  // namespace weir

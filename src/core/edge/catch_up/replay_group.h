@@ -1,0 +1,44 @@
+#pragma once
+
+#include "core/edge/catch_up/replay_costs.h"
+#include "core/edge/catch_up/replay_feed.h"
+#include "core/edge/delivery/long_searches.h"
+
+namespace weir {
+
+/// Sessions that are being replayed the same events together. CatchUp owns it.
+struct ReplayGroup : ReplayMembers {
+  std::optional<ReplayFeed> feed;  ///< It is set as soon as the members have joined.
+  bool is_far = false;             ///< See ReplayAdmission.
+  Instant began;
+  /// The first barrier that a member's change or close is waiting for. No stream goes beyond it until all are there,
+  /// or else the streams that are quickest to read could keep a slow client's connection full for ever.
+  OffsetVector barrier;
+  Instant last_delivery;
+  bool is_paused = false;         ///< It waits for some member's client to read.
+  bool has_lost_members = false;  ///< Since the last skip_ahead().
+  /// When release_waiting_members() is next due, and where the cursor was when that was set.
+  Instant next_review = kNever;
+  Offsets reviewed;
+  ReplayCosts costs;
+  /// How many bytes of events it matches between two chances of a checkpoint. Many are quicker to match together.
+  std::size_t step_bytes = 0;
+
+  /// The batch that is being delivered. One that is too much for a turn takes several, and `cursor` moves at its end.
+  struct Batch {
+    flow::Stream stream = 0;
+    Offset to = 0;
+    flow::EventList events;
+    std::size_t next = 0;
+    LongSearchResults long_searches;
+  } batch;
+  flow::Stream first_stream = 0;  ///< The stream that it reads first in a turn.
+  bool is_within_batch = false;
+
+  bool waits_on(flow::Stream stream) const { return barrier && cursor[stream] >= (*barrier)[stream]; }
+  bool is_starved() const { return !is_paused && feed->is_starved(); }
+  /// Those that wait for a client or a stream do not count as running, so that they cannot keep others from starting.
+  bool holds_a_place(bool far) const { return is_far == far && !is_paused && !is_starved(); }
+};
+
+}  // namespace weir

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "core/edge/delivery/borrowed_indexes.h"
+#include "matching/summary/summary.h"
+
+namespace weir {
+
+/// Whether `sent` is more than so many log entries short of `now` on some stream.
+bool is_behind_by(std::uint64_t entries, const Offsets& sent, const Offsets& now);
+/// The sum over all streams.
+std::uint64_t entries_behind(const Offsets& sent, const Offsets& now);
+
+/// The sessions of a replay group, and how far the group has read. The sessions point at `cursor`, so it never moves.
+struct ReplayMembers {
+  Offsets cursor;
+  std::vector<SessionRef> members;  ///< It still lists those that have left. See has().
+
+  bool has(const SessionRef& session) const { return session->progress().replayed == &cursor; }
+  bool has_at_most(std::size_t filters) const;
+  std::uint64_t bytes_of_filters() const;
+  bool has_several_tenants() const;
+  BorrowedIndexes::Sources sources() const;
+  std::unique_ptr<Summary> summarise(LoadMarker& marker) const;
+};
+
+}  // namespace weir
