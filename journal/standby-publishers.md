@@ -32,6 +32,12 @@ last *saved* number, and the library answers what lies below that by itself. An 
 Half a second for a holder to reconnect is a judgement. It makes a takeover from a killed process slower than the 50 to 82 ms of an ordinary Open, and saves a living holder whose connection was reset.
 A program that knows that the holder is dead can open without `standby`, and the sequence still protects it.
 
+## When the number is lost
+
+A stream that was started afresh forgot the number in silence, so a standby published its window again under new IDs. The number cannot be worked out from the salvaged events: the last ones may be lost
+and yet have been delivered. Nor does a standby know it, since it hears only four times a second. Keeping it in etcd would be seconds stale. So the stream says `data_lost` until a person gives the number. The doubt is
+stored in the name's record, or a process without a sequence would clear it by opening the name. A recovery from a copy that may be old counts too. A restart from both disks does not, or every power cut would need a person.
+
 ## Checks
 
 The simulator's seeds have no such publisher, so they were run once with every publisher given a sequence, and made a standby whenever no other process had its name. That found that a standby called an

@@ -99,6 +99,9 @@ struct PublisherOptions {
   /// Waits until no living process has the name, instead of fencing it out. With `sequence`, queued events are answered
   /// as duplicates meanwhile, as that process gets beyond them.
   bool is_standby = false;
+  /// Raises the name's last sequence number to this. After an operator has recovered the stream that number may be
+  /// lost, and a publisher with a `sequence` ends with `data_lost` until one process has given this.
+  std::optional<std::int64_t> resume_after;
 };
 
 /// Whether a named session is expected to exist already.

@@ -11,6 +11,7 @@ PublisherChannel::PublisherChannel(PublisherOptions options, Identity identity, 
       advertisement_(std::move(options.advertisement)),
       sequence_(std::move(options.sequence)),
       is_standby_(options.is_standby),
+      resume_after_{options.resume_after.has_value(), options.resume_after.value_or(0)},
       on_answer_(std::move(options.on_answer)) {
   if (!is_standby_) return;
   // If it is malformed, the broker ends the channel before any event is answered.
@@ -34,6 +35,7 @@ void PublisherChannel::keep_alive() {
 
 void PublisherChannel::on_standing_by(wire::LastSequence saved) {
   last_sequence_.raise_to(saved);
+  if (saved.covers(resume_after_.number)) resume_after_ = {};
   mark_dirty();
 }
 
@@ -59,6 +61,8 @@ wire::Open PublisherChannel::open_message() const {
   open.advertisement = advertisement_;
   open.sequence = sequence_;
   open.is_standby = is_standby_;
+  // It does not cover a loss that comes later.
+  if (!search.ever_opened) open.resume_after = resume_after_;
   return open;
 }
 

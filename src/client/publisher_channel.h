@@ -45,7 +45,7 @@ class PublisherChannel final : public Channel {
   std::string advertisement_, sequence_, id_name_;
   bool is_standby_;
   Filter standby_advertisement_;  ///< For the events that a standby answers by itself.
-  wire::LastSequence last_sequence_;
+  wire::LastSequence last_sequence_, resume_after_;
   std::uint64_t id_base_ = 0;
   std::uint64_t last_refused_ = 0, reported_ = 0;  ///< The latter is the `answered` of the last Publish.
   bool wants_keep_alive_ = false;

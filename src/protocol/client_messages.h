@@ -147,6 +147,8 @@ struct Open {
   Bytes sequence;           ///< The attribute that holds a publisher's sequence numbers (sequence.h), if it has any.
   /// Unless it is resuming, this publisher waits until no living process has the name. It gets StandingBy meanwhile.
   bool is_standby = false;
+  /// The name has got at least this far. Without it, a publisher whose last sequence number may be lost is refused.
+  LastSequence resume_after;
 
   bool is_first_of_a_session() const { return role == Role::subscriber && !resuming && !erase; }
   bool must_be_new() const { return is_first_of_a_session() && mode == OpenMode::create; }

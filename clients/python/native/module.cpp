@@ -144,7 +144,7 @@ class Channel {
 class PublisherChannel : public Channel {
  public:
   PublisherChannel(Servers servers, std::string credential, std::string ca, std::string name, std::string advertisement,
-                   std::string sequence, bool is_standby)
+                   std::string sequence, bool is_standby, std::optional<std::int64_t> resume_after)
       : Channel({servers, credential, ca}, /*holds_checkpoints=*/false) {
     const auto on_answer = [this](const PublishAnswer& answer) {
       mailbox_.post(Published{
@@ -155,7 +155,8 @@ class PublisherChannel : public Channel {
                                                                                     .advertisement = advertisement,
                                                                                     .on_answer = on_answer,
                                                                                     .sequence = sequence,
-                                                                                    .is_standby = is_standby}));
+                                                                                    .is_standby = is_standby,
+                                                                                    .resume_after = resume_after}));
   }
 
   const std::string& name() const { return publisher_.name(); }
@@ -264,7 +265,7 @@ PYBIND11_MODULE(_native, module) {
       .def("peek", &Channel::peek)
       .def("requests", &Channel::requests);
   py::class_<PublisherChannel, Channel>(module, "Publisher")
-      .def(py::init<Servers, string, string, string, string, string, bool>())
+      .def(py::init<Servers, string, string, string, string, string, bool, std::optional<std::int64_t>>())
       .def("name", &PublisherChannel::name)
       .def("last_sequence", &PublisherChannel::last_sequence)
       .def("try_publish", &PublisherChannel::try_publish)

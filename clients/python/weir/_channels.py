@@ -115,14 +115,14 @@ os.register_at_fork(after_in_child=_leave_channels_to_parent)
 
 class PublisherChannel(Channel[_native.Publisher]):
     def __init__(self, cluster: Cluster | str = "", name: str = "", *, advertisement: str = "", sequence: str = "",
-                 standby: bool = False) -> None:
+                 standby: bool = False, resume_after: int | None = None) -> None:
         """A later publisher with the same name fences this one out. Without a name, one is generated.
 
         `advertisement` is a filter that all its events satisfy: others are refused. `sequence` names an int attribute that
         rises with each event: one that the name has got beyond is not published again. A `standby` waits until no living
-        process has the name, instead of fencing it out.
+        process has the name, instead of fencing it out. `resume_after` gives the name's last number, if a recovery may have lost it.
         """
-        super().__init__(_native.Publisher(*connection_args(cluster), name, advertisement, sequence, standby))
+        super().__init__(_native.Publisher(*connection_args(cluster), name, advertisement, sequence, standby, resume_after))
         self._refusals = Refusals()
 
     @property

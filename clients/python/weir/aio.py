@@ -66,8 +66,8 @@ class Publisher(PublisherChannel):
     """See `weir.Publisher`. Any number of tasks on one loop may share it, and their calls take effect in the order made."""
 
     def __init__(self, cluster: Cluster | str = "", name: str = "", *, advertisement: str = "", sequence: str = "",
-                 standby: bool = False) -> None:
-        super().__init__(cluster, name, advertisement=advertisement, sequence=sequence, standby=standby)
+                 standby: bool = False, resume_after: int | None = None) -> None:
+        super().__init__(cluster, name, advertisement=advertisement, sequence=sequence, standby=standby, resume_after=resume_after)
         self._waiters = _Waiters()
         self._queue: tuple[asyncio.AbstractEventLoop, asyncio.Lock] | None = None
 

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <charconv>
+
 #include "admin/jsonl/write.h"
 #include "base/text.h"
 #include "tools/cli/client_flags.h"
@@ -12,6 +14,8 @@ struct PubFlags : ClientFlags {
   std::string name, advertisement, types, sequence;
   bool is_csv = false, has_decimal_comma = false, is_standby = false;
   std::vector<std::string> events;
+  std::string resume_after_text;
+  std::optional<std::int64_t> resume_after;
 };
 
 /// Runs `weir pub`. Every line or row that is not blank gets one answer, in order, so a malformed one is refused
@@ -28,6 +32,7 @@ class Pub {
         .on_ended = [this](const Ending& ending) { on_ended(ending); },
         .sequence = flags.sequence,
         .is_standby = flags.is_standby,
+        .resume_after = flags.resume_after,
     });
   }
 
@@ -120,7 +125,12 @@ class Pub {
   bool was_connected_ = false, was_lost_ = false, ended_ = false, all_saved_ = true;
 };
 
-int run_pub(const PubFlags& flags) {
+int run_pub(PubFlags& flags) {
+  if (const std::string& text = flags.resume_after_text; !text.empty()) {
+    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), flags.resume_after.emplace());
+    if (error != std::errc() || end != text.data() + text.size() || flags.sequence.empty())
+      return fail({Code::invalid_request, "--resume-after takes an integer, and needs --sequence"});
+  }
   if (flags.name.empty() && (flags.is_standby || !flags.sequence.empty()))
     return fail({Code::invalid_request, "--sequence and --standby need --name, which a later process must share"});
   const auto types = csv::read_column_types(flags.types);
@@ -145,6 +155,10 @@ const Registration pub(
           .value_name("ATTRIBUTE");
       command.flag("--standby", flags.is_standby,
                    "Wait until no living process has the name, instead of fencing it out");
+      command
+          .option("--resume-after", flags.resume_after_text,
+                  "The name's last sequence number, if a recovery of its stream may have lost that")
+          .value_name("NUMBER");
       command.flag("--csv", flags.is_csv, "The input is a table, whose first row names the attributes");
       command
           .option("--types", flags.types,

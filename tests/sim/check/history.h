@@ -89,6 +89,7 @@ struct History {
   std::map<std::string, std::deque<Incarnation>> publishers;
   std::deque<SessionLife> sessions;
   bool disk_was_full = false;
+  std::set<std::string> lost_publishers;  ///< The test has destroyed their stream, so they may end with `data_lost`.
   /// For each time that a broker was short of memory: when that began, and when the broker had seen it end.
   std::vector<std::pair<LogicalTime, LogicalTime>> memory_shortages;
   Duration least_fault_for_expiry{};  ///< No session with less `time_at_fault` may expire.

@@ -22,8 +22,9 @@ void App::on_frame(ConnectionId connection, Bytes frame) {
   core_->on_frame(connection, frame);
 }
 
-Publisher& App::publisher(std::string name, std::optional<Predicate> advertisement, Sequencing sequencing) {
-  return publishers_.emplace_back(*this, std::move(name), std::move(advertisement), sequencing);
+Publisher& App::publisher(std::string name, std::optional<Predicate> advertisement, Sequencing sequencing,
+                          PublisherOptions options) {
+  return publishers_.emplace_back(*this, std::move(name), std::move(advertisement), sequencing, std::move(options));
 }
 
 void App::pause_reading(bool paused) {
@@ -126,13 +127,14 @@ void Actor::on_ended(const Ending& ending) {
 
 // ---- Publisher ----
 
-Publisher::Publisher(App& app, std::string name, std::optional<Predicate> advertisement, Sequencing sequencing)
+Publisher::Publisher(App& app, std::string name, std::optional<Predicate> advertisement, Sequencing sequencing,
+                     PublisherOptions options)
     : Actor(app, name, app.history().publishers[name].emplace_back()),
       advertisement_(std::move(advertisement)),
       incarnation_index_(app.history().publishers[name].size() - 1) {
-  PublisherOptions options{.advertisement = advertisement_ ? advertisement_->selector() : "",
-                           .sequence = sequencing == Sequencing::none ? "" : "sequence",
-                           .is_standby = sequencing == Sequencing::standby};
+  options.advertisement = advertisement_ ? advertisement_->selector() : "";
+  options.sequence = sequencing == Sequencing::none ? "" : "sequence";
+  options.is_standby = sequencing == Sequencing::standby;
   listen(options);
   options.on_answer = [this](const PublishAnswer& answer) { on_answer(answer); };
   channel_ = &app.core().open_publisher(std::move(options));

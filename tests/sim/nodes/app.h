@@ -71,7 +71,8 @@ enum class Sequencing { none, sequenced, standby };
 /// One incarnation of a publisher.
 class Publisher final : public Actor {
  public:
-  Publisher(App& app, std::string name, std::optional<Predicate> advertisement, Sequencing sequencing);
+  Publisher(App& app, std::string name, std::optional<Predicate> advertisement, Sequencing sequencing,
+            PublisherOptions options);
 
   std::optional<std::int64_t> last_sequence() const;
   const std::optional<Predicate>& advertisement() const { return advertisement_; }
@@ -121,7 +122,7 @@ class App final : public Process {
 
   /// These open a publisher or a session. The object that is returned lasts until the run ends.
   Publisher& publisher(std::string name, std::optional<Predicate> advertisement = {},
-                       Sequencing sequencing = Sequencing::none);
+                       Sequencing sequencing = Sequencing::none, PublisherOptions options = {});
   Subscriber& subscriber(SessionLife& life, OpenMode mode = OpenMode::either, bool accept_gap = false) {
     return subscribers_.emplace_back(*this, life, mode, accept_gap);
   }

@@ -159,6 +159,46 @@ TEST_F(Standby, TheLastNumberOutlastsAPowerCutEverywhere) {
   expect_every_tick_once();
 }
 
+/// The parameter says whether the stream is started afresh. Otherwise it goes on from a copy that lacks the last ticks.
+class StandbyAfterARecovery : public Standby, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, StandbyAfterARecovery, testing::Bool());
+
+TEST_P(StandbyAfterARecovery, IsRefusedUntilOneSaysWhereToResume) {
+  Publisher& first = start_holder();
+  tick_for(200ms);
+  primary().drive().back_up();
+  tick_for(50ms);
+  expect_every_tick_once();
+  const std::int64_t delivered = last_tick;
+  Publisher& waiting = start(Sequencing::standby);
+  witness->life().wants_every_sequence = false;  // It has had them all, and is deleted.
+  witness->erase();
+  ending_of(*witness);
+  first.app().kill();
+  cluster->history().lost_publishers.insert("feed");
+  kill_for_good(backup());
+  primary().crash();
+  primary().drive().damage(GetParam() ? Damage::emptied : Damage::rolled_back);
+  primary().start();
+  pass(5s);
+  recover_stuck_logs(/*empty=*/GetParam());
+  EXPECT_EQ(ending_of(waiting), Code::data_lost);
+
+  // Neither a process without a sequence nor a failover settles it.
+  publisher().close();
+  until_replicated();
+  kill_for_good(holder(kStream, "primary"));
+  EXPECT_EQ(ending_of(start(Sequencing::sequenced, 1, "b2")), Code::data_lost);
+
+  Publisher& told = app_near("b2").publisher("feed", {}, Sequencing::sequenced, {.resume_after = delivered});
+  EXPECT_EQ(answered(told.publish({.topic = "tick", .sequence = delivered})).code, Code::duplicate);
+  told.app().kill();
+  Publisher& next = start(Sequencing::standby, 1, "b2");
+  until([&] { return next.opened(); });
+  EXPECT_EQ(next.last_sequence(), delivered);
+  acknowledged(next.publish({.topic = "tick", .sequence = delivered + 1}));
+}
+
 class StandbyAtRandom : public Standby, public testing::WithParamInterface<int> {};
 
 TEST_P(StandbyAtRandom, EveryTickArrivesOnceWhileHandlersAndBrokersFail) {

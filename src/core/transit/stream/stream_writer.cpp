@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "core/cluster/settings.h"
 #include "core/log/settings.h"
+#include "core/log/storage/epoch_ends.h"
 #include "core/transit/stream/metrics.h"
 #include "matching/filter/event.h"
 #include "protocol/publication.h"
@@ -29,6 +30,12 @@ bool is_too_costly_to_check(const Filter& advertisement) {
   constexpr Work kMostWorkForAnEvent = 2000;
   constexpr std::size_t kAssumedStringBytes = 256;
   return advertisement.footprint().work_to_check(kAssumedStringBytes) > kMostWorkForAnEvent;
+}
+
+Error lost_sequence(wire::LastSequence kept) {
+  return {Code::data_lost, "the stream has been recovered, and may have lost this name's last sequence number" +
+                               (kept.is_known ? ", which is at least " + std::to_string(kept.number) : "") +
+                               "; say once where to go on, as with `weir pub --resume-after NUMBER`"};
 }
 
 }  // namespace
@@ -80,7 +87,7 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
     if (const auto holder = channels_by_name_.find(open.name); holder != channels_by_name_.end())
       channels_.at(holder->second).is_awaited = true;
     // A name that the stream does not know would have its binding written again each time that the process asks.
-    if (!known) note_holder(open.name, present.after({.instance = open.instance}, context_.random), account);
+    if (!known) note_holder({.name = open.name}, present.after({.instance = open.instance}, context_.random), account);
     append();
     return wire::write(network_.output(key.connection), wire::Redirect{key.channel, replica_.id()});
   }
@@ -94,10 +101,10 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
                          (verdict == NameHolder::Verdict::obey && present.is_unbroken_for(open));
     const Error why = is_lost ? Error{Code::data_lost, "the stream that held this publisher was lost"}
                               : Error{Code::fenced, "another process is publishing under this name"};
-    // A deposed primary would come to the same conclusion wrongly, so we answer only once an entry has been saved.
-    channels_[key] = {};  // If we have been deposed, this channel is redirected with the others.
-    return append([this, key, why] { end(key, why); });
+    return refuse_once_saved(key, why);
   }
+  if (!open.sequence.empty() && is_sequence_lost(open))
+    return refuse_once_saved(key, lost_sequence(known ? known->last_sequence() : wire::LastSequence{}));
   if (const auto holder = channels_by_name_.find(open.name); holder != channels_by_name_.end()) {
     WEIR_CHECK(known);
     if (known->instance == open.instance) {
@@ -115,8 +122,24 @@ void StreamWriter::open(ChannelKey key, const wire::Open& open, Account* account
   channels_[key] = std::move(channel);
   const bool is_sole_holder = channels_by_name_.emplace(open.name, key).second;
   WEIR_CHECK(is_sole_holder);
-  note_holder(open.name, next, account);
+  note_holder(open, next, account);
   append([this, key] { finish_opening(key); });
+}
+
+/// A deposed primary would refuse the same Open wrongly.
+void StreamWriter::refuse_once_saved(ChannelKey key, Error why) {
+  channels_[key] = {};  // If we have been deposed, this channel is redirected with the others.
+  append([this, key, why = std::move(why)] { end(key, why); });
+}
+
+/// Whether the name may have got further than the table says. An operator's recovery can lose a whole record, or go on
+/// from a copy that lacks the last entries. A process that resumes has shown by its answers that it lacks none.
+bool StreamWriter::is_sequence_lost(const wire::Open& open) const {
+  if (open.resume_after.is_known) return false;
+  if (!knows(open.name)) return replica_.record_resets() > 0;
+  const PublisherTable::Publisher& known = *publisher_table_.find(open.name);
+  const bool was_recovered = replica_.placement().epoch >= known.claimed_in + kEpochsSkippedByForce;
+  return known.is_sequence_lost || (was_recovered && !open.resuming);
 }
 
 void StreamWriter::give_up(std::string_view name) {
@@ -124,7 +147,7 @@ void StreamWriter::give_up(std::string_view name) {
   if (const auto holder = channels_by_name_.find(name); holder != channels_by_name_.end()) redirect(holder->second);
   NameHolder nobody = publisher_table_.find(name)->holder();
   nobody.instance = 0;
-  note_holder(name, nobody, nullptr);
+  note_holder({.name = name}, nobody, nullptr);
   append();
 }
 
@@ -133,7 +156,8 @@ void StreamWriter::charge_for_advertising(Account* account, Work work) const {
     context_.tenants.accounts.shared_time.charge(*account, &Account::advertising, work * 1ns, context_.clock.now);
 }
 
-void StreamWriter::note_holder(Bytes name, const NameHolder& holder, const Account* account) {
+void StreamWriter::note_holder(const wire::Open& open, const NameHolder& holder, const Account* account) {
+  const Bytes name = open.name;
   const std::uint64_t least_id = replica_.least_unused_id(replica_.record_resets());
   const PublisherTable::Publisher* known = knows(name) ? publisher_table_.find(name) : nullptr;
   if (known && known->instance != holder.instance) {
@@ -142,9 +166,10 @@ void StreamWriter::note_holder(Bytes name, const NameHolder& holder, const Accou
     if (known->id_base + known->outcomes.taken < last_id)
       wire::write(notes_, PublisherTable::RequestsTaken{name, last_id - known->id_base, last_id - known->id_base});
   }
-  wire::write(notes_, PublisherTable::PublisherOpened{name, holder.instance, least_id,
-                                                      account ? Bytes(account->name) : Bytes(), holder.stored_claim,
-                                                      holder.rank, /*edition=*/1 + replica_.record_resets()});
+  wire::write(notes_, PublisherTable::PublisherOpened{
+                          name, holder.instance, least_id, account ? Bytes(account->name) : Bytes(),
+                          holder.stored_claim, holder.rank, /*edition=*/1 + replica_.record_resets(),
+                          is_sequence_lost(open), open.resume_after.is_known, open.resume_after.number});
 }
 
 /// Until when the process that has the name open counts as still publishing.

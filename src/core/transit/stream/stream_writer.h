@@ -86,7 +86,9 @@ class StreamWriter {
   };
   using Channels = std::map<ChannelKey, Channel>;
 
-  void note_holder(Bytes name, const NameHolder& holder, const Account* account);
+  bool is_sequence_lost(const wire::Open& open) const;
+  void refuse_once_saved(ChannelKey key, Error why);
+  void note_holder(const wire::Open& open, const NameHolder& holder, const Account* account);
   Instant active_until(std::string_view name) const;
   bool is_held(std::string_view name) const;
   void stand_by(ChannelKey key, std::string_view name);
